@@ -47,6 +47,13 @@ public final class DrillCommand implements Callable<Integer> {
   @Nullable Path cluster;
 
   @Option(
+      names = "--build",
+      paramLabel = "DIR",
+      description =
+          "Run another build's replicas and workers, to compare releases. DIR is a checkout or an unpacked distribution.")
+  @Nullable Path build;
+
+  @Option(
       names = "--check",
       paramLabel = "DIR",
       description = "Run nothing: check an earlier drill's record again.")
@@ -58,8 +65,11 @@ public final class DrillCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (cluster != null && build != null) {
+      throw Failure.badInput("a running cluster has its own build: give --cluster or --build");
+    }
     Path record;
-    if (earlier != null && file == null && out == null && cluster == null) {
+    if (earlier != null && file == null && out == null && cluster == null && build == null) {
       record = earlier;
     } else if (earlier == null && file != null) {
       record = run(read(file));
@@ -80,9 +90,10 @@ public final class DrillCommand implements Callable<Integer> {
 
   private Path run(String scenario) throws IOException {
     var drill = new Drill(scenario, this::narrate);
+    Launcher launcher = build == null ? Launcher.likeThisProcess() : Launcher.ofBuild(build);
     Path record = out != null ? out : Files.createTempDirectory("custody-drill");
     if (cluster == null) {
-      drill.runOnFreshCluster(Launcher.likeThisProcess(), record);
+      drill.runOnFreshCluster(launcher, record);
     } else {
       drill.runOnCluster(cluster, record);
     }

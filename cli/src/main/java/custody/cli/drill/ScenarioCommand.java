@@ -40,7 +40,10 @@ public final class ScenarioCommand implements Callable<Integer> {
   @Option(names = "--shards", paramLabel = "N", description = "How many shards the sink has.")
   @Nullable Integer shards;
 
-  @Option(names = "--jobs", paramLabel = "N", description = "How many jobs.")
+  @Option(
+      names = "--jobs",
+      paramLabel = "N",
+      description = "How many jobs. In an evacuation, how many the drained zone holds.")
   @Nullable Integer jobs;
 
   @Option(

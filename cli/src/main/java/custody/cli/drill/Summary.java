@@ -49,12 +49,12 @@ final class Summary {
     table.addIfSet("Blackout", spread(report.blackoutMs()));
     table.addIfSet("First payment", spread(report.firstPaymentMs()));
     table.addIfSet("Its overhead", spread(report.firstPaymentOverheadMs()));
-    for (Report.Drain drain : report.drains()) {
-      table.add(
-          "Drain of " + drain.zone(),
-          format(
-              "%,d moved, %,d left, in %.1f s; %s",
-              drain.moved(), drain.left(), drain.seconds(), spread(drain.handoffMs())));
+    table.addIfSet("Lateness", spread(report.latenessMs()));
+    report.drains().forEach(drain -> addDrain(table, drain));
+    report.cutOffs().forEach(cutOff -> table.add("Cut-off", cutOff(cutOff)));
+    Double written = report.cost().writtenBytesPerStateByte();
+    if (written != null && !report.drains().isEmpty()) {
+      table.add("Written", format("%,.1f times the moved states' bytes, by all replicas", written));
     }
     table.add("Unsettled", number(report.peakUnsettled()) + " at most");
     if (report.settleAfterHealMs() > 0) {
@@ -74,7 +74,53 @@ final class Summary {
         format(
             "%,d accepted, %,d stale rejected, %,d doubled, %,d lost, %,d early",
             paid.accepted(), paid.staleRejected(), paid.doubled(), paid.lost(), paid.early()));
+    Report.Proxies proxies = report.proxies();
+    if (proxies != null) {
+      table.add(
+          "Proxies",
+          format(
+              "%,d packets: %,d lost by falling behind, %,d over 10 ms late, %,.1f ms at most",
+              proxies.packets(), proxies.lost(), proxies.late(), proxies.lagMsMax()));
+    }
     return table;
+  }
+
+  private static void addDrain(Table table, Report.Drain drain) {
+    table.add(
+        "Drain of " + drain.zone(),
+        format(
+            "%,d moved, %,d left, %s %.1f s; %s",
+            drain.moved(),
+            drain.left(),
+            drain.cancelled() ? "cancelled after" : "in",
+            drain.seconds(),
+            spread(drain.handoffMs())));
+    Long wire = drain.wireBytes();
+    Double share = drain.uplinkShare();
+    table.add(
+        "  Bytes",
+        format("%,.1f MB of states", drain.stateBytes() / 1e6)
+            + (share == null ? "" : format(", which fill %.1f%% of the uplink", share * 100))
+            + (wire == null ? "" : format("; %,.1f MB sent in all", wire / 1e6)));
+    drain
+        .blackoutOverFloorMs()
+        .forEach((bytes, ms) -> table.add(format("  Stop, %,d B", bytes), overFloor(ms, "job")));
+    table.addIfSet("  Lateness", spread(drain.latenessMs()));
+    table.addIfSet("  Other moves", overFloor(drain.otherMovesOverFloorMs(), "move"));
+  }
+
+  private static String overFloor(Spread ms, String noun) {
+    return ms.count() == 0 ? "" : spread(ms) + " over the floor, for " + count(ms.count(), noun);
+  }
+
+  private static String cutOff(Report.CutOff cutOff) {
+    return format(
+        "%s fell due within %,d ms of %.1f s; %s after %,d ms",
+        count(cutOff.jobs(), "job"),
+        cutOff.allDueMs(),
+        cutOff.dueAtMs() / 1e3,
+        cutOff.unpaid() == 0 ? "all had paid" : format("%,d had not paid", cutOff.unpaid()),
+        cutOff.allPaidMs());
   }
 
   private static String moves(Report.Moves moves) {

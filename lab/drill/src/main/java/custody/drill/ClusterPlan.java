@@ -69,6 +69,11 @@ public record ClusterPlan(
         zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars, shards);
   }
 
+  public ClusterPlan withWorkers(int workers, List<String> jobJars) {
+    return new ClusterPlan(
+        zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars, shards);
+  }
+
   public ClusterPlan withJobs(long jobsPerZone, long stateMibPerZone) {
     return new ClusterPlan(
         zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars, shards);

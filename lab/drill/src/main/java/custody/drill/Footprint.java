@@ -19,20 +19,25 @@ public final class Footprint {
 
   /** In bytes. */
   public static long rss(ProcessHandle process) {
-    return status(process, "VmRSS:");
+    return number(process, "status", "VmRSS:") << 10;
   }
 
   /** The most that has been resident since the process started, in bytes. */
   public static long peakRss(ProcessHandle process) {
-    return status(process, "VmHWM:");
+    return number(process, "status", "VmHWM:") << 10;
   }
 
-  /** See proc_pid_status(5). */
-  private static long status(ProcessHandle process, String field) {
-    try (Stream<String> lines = Files.lines(Path.of("/proc/" + process.pid() + "/status"))) {
+  /** The bytes that it has caused to be written to disks since it started. */
+  public static long writtenBytes(ProcessHandle process) {
+    return number(process, "io", "write_bytes:");
+  }
+
+  /** See proc_pid_status(5) and proc_pid_io(5). */
+  private static long number(ProcessHandle process, String file, String field) {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/" + process.pid(), file))) {
       return lines
           .filter(line -> line.startsWith(field))
-          .mapToLong(line -> Long.parseLong(CharMatcher.inRange('0', '9').retainFrom(line)) << 10)
+          .mapToLong(line -> Long.parseLong(CharMatcher.inRange('0', '9').retainFrom(line)))
           .sum();
     } catch (IOException | UncheckedIOException goneOrNotLinux) {
       return 0;

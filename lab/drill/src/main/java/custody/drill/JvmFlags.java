@@ -18,6 +18,9 @@ final class JvmFlags {
 
   private static final long MOST_JOBS_IN_FLOOR_HEAP = 200_000;
 
+  /** A replica keeps its states on disk, and holds only those that are on their way. */
+  private static final long MOST_STATE_MIB_IN_REPLICA = 1024;
+
   private static final int CORES_FOR_SOME_INLINING = 5;
   private static final int CORES_FOR_TRAINED_COMPILING = 8;
   private static final int ZONES_FOR_EARLY_COMPILING = 8;
@@ -102,7 +105,10 @@ final class JvmFlags {
       return BASE_HEAP_MIB + Math.max(forJobs, forJobs * plan.zones() / 4) / plan.shards().count();
     }
     // A state can be in a worker, in a log entry and in a message at once.
-    return BASE_HEAP_MIB + forJobs + 3 * plan.stateMibPerZone();
+    long forStates = 3 * plan.stateMibPerZone();
+    return BASE_HEAP_MIB
+        + forJobs
+        + (node.isReplica() ? Math.min(forStates, MOST_STATE_MIB_IN_REPLICA) : forStates);
   }
 
   /** Libraries size their thread pools by this. */

@@ -48,11 +48,11 @@ final class Processes implements AutoCloseable {
       // So many busy processes would starve the proxies and the sink, which all of them wait for.
       command.addAll(List.of("nice", "-n", "19"));
     }
-    command.add(launcher.java().toString());
+    command.addAll(launcher.java());
     command.addAll(markers(node));
     command.addAll(launcher.jvmFlags());
     command.addAll(JvmFlags.of(node, plan));
-    command.add(launcher.mainClass());
+    command.add(Launcher.MAIN_CLASS);
     if (node.isReplica()) {
       command.add(node.isOfSink() ? "sink" : "node");
       plan.settings()

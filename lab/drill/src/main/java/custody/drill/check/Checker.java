@@ -61,9 +61,10 @@ public final class Checker {
           new Sorter(files, timeline, shuffle, findings).tasks(federation, shards), threads());
       checkComplete(files);
       shards.forEach(ShardChecks::checkEnd);
-      Parallel.run(shuffle.tasks(this::checkJob), threads());
+      var lateness = new Lateness(timeline);
+      Parallel.run(shuffle.tasks(facts -> checkJob(facts, lateness)), threads());
+      return new Reporter(timeline, findings, lateness).report();
     }
-    return new Reporter(timeline, findings).report();
   }
 
   private void checkComplete(RecordFiles files) {
@@ -74,7 +75,7 @@ public final class Checker {
     ended.getMissingList().forEach(it -> findings.violation(Check.EVIDENCE_COMPLETE, "", "%s", it));
   }
 
-  private void checkJob(JobFacts facts) {
+  private void checkJob(JobFacts facts, Lateness lateness) {
     Op.Create creator = timeline.scenario.jobs().creator(facts.getJob());
     if (creator == null) {
       // A cluster that was already running may have jobs of its own.
@@ -95,6 +96,7 @@ public final class Checker {
       new ReplyChecks(timeline, findings).check(history, moves);
       new SettlementChecks(timeline, findings).check(history, moves);
       new MoveTally(timeline, findings).count(history, moves);
+      lateness.measure(history);
     }
   }
 

@@ -27,6 +27,7 @@ final class Findings {
       int line,
       boolean drained,
       String prefix,
+      int stateBytes,
       String from,
       String to,
       String shard,
@@ -69,6 +70,11 @@ final class Findings {
   final Map<String, Long> heldByZone = new ConcurrentHashMap<>();
   final Queue<Handoff> handoffs = new ConcurrentLinkedQueue<>();
   final Samples blackouts = new Samples();
+  final Map<String, Samples> blackoutsByPrefix = new ConcurrentHashMap<>();
+
+  /** Drained jobs' blackouts over their floors, by the drain's line and the size of the state. */
+  final Map<Integer, Map<Integer, Samples>> drainedOverFloor = new ConcurrentHashMap<>();
+
   final Samples firstPayments = new Samples();
   final Samples firstPaymentOverheads = new Samples();
   final Samples settlementsAfterHeal = new Samples();

@@ -1,6 +1,9 @@
 package custody.drill.check;
 
+import com.google.protobuf.ByteString;
+import custody.api.CustodyRecord;
 import custody.api.Payment;
+import custody.drill.record.Call;
 import custody.drill.record.JobFacts;
 import custody.drill.record.Started;
 import custody.drill.scenario.Op;
@@ -15,6 +18,7 @@ import java.util.TreeMap;
 record History(
     JobFacts facts,
     Op.Create creator,
+    ByteString firstState,
     Chain chain,
     Ledger ledger,
     Pace pace,
@@ -25,11 +29,31 @@ record History(
       startedUs.merge(start.getEpoch(), start.getTimeUs(), Math::min);
     }
     var ledger = new Ledger(facts.getPaymentsList());
-    return new History(facts, creator, chain, ledger, Pace.of(facts.getJob(), creator), startedUs);
+    long firstDelayMs =
+        facts.getCallsList().stream().mapToLong(Call::getFirstDelayMs).max().orElse(0);
+    ByteString state = creator.terms(firstDelayMs).initialState(facts.getJob());
+    var pace = Pace.of(state, creator.stepMs());
+    return new History(facts, creator, state, chain, ledger, pace, startedUs);
   }
 
   String job() {
     return facts.getJob();
+  }
+
+  /**
+   * When its schedule began: by the sink's word, but not after its first payment, nor before it was
+   * created. If it has not paid, that is when it was created.
+   */
+  long firstDueMs(boolean sharedClock) {
+    CustodyRecord create = chain.opening(1);
+    long createdMs = create == null ? 0 : create.getTimeMs();
+    if (ledger.payments().isEmpty()) {
+      return createdMs;
+    }
+    Payment first = ledger.payments().getFirst();
+    long saidMs =
+        first.getNextDueMs() == 0 ? first.getTimeMs() : first.getNextDueMs() - pace.delayAfterMs(1);
+    return Math.min(first.getTimeMs(), Math.max(saidMs, sharedClock ? createdMs : 0));
   }
 
   /** When the first step that is left to this epoch was due, at the latest. */

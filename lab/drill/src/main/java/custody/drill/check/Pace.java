@@ -1,13 +1,12 @@
 package custody.drill.check;
 
-import custody.drill.job.SettlementJob;
-import custody.drill.scenario.Op;
+import com.google.protobuf.ByteString;
+import custody.drill.job.Settlement;
 
 /** The delays between one job's steps. */
 record Pace(long firstDelayMs, long stepMs) {
-  static Pace of(String job, Op.Create creator) {
-    var state = SettlementJob.initialState(job, creator.stateBytes(), creator.stepMs());
-    return new Pace(new SettlementJob().step(state, 1).delay().toMillis(), creator.stepMs());
+  static Pace of(ByteString firstState, long stepMs) {
+    return new Pace(Settlement.step(firstState, 1).delay().toMillis(), stepMs);
   }
 
   long delayAfterMs(long step) {

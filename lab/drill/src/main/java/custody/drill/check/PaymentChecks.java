@@ -45,11 +45,10 @@ record PaymentChecks(Timeline timeline, Findings findings) {
   private void checkTimes(History history) {
     List<Payment> payments = history.ledger().payments();
     long slackMs = timeline.sharedClock() ? 0 : CLOCKS_AGREE_MS;
+    long firstDueMs = history.firstDueMs(timeline.sharedClock());
     ToLongFunction<Payment> earlyMs =
         payment ->
-            firstDueMs(history)
-                + history.pace().sinceFirstMs(payment.getStep())
-                - payment.getTimeMs();
+            firstDueMs + history.pace().sinceFirstMs(payment.getStep()) - payment.getTimeMs();
     List<Payment> early =
         payments.stream().filter(it -> earlyMs.applyAsLong(it) > slackMs).toList();
     findings.early.add(early.size());
@@ -61,18 +60,6 @@ record PaymentChecks(Timeline timeline, Findings findings) {
           show(early.getFirst()),
           earlyMs.applyAsLong(early.getFirst()));
     }
-  }
-
-  /** By the sink's word, but not before the job was created. */
-  private long firstDueMs(History history) {
-    Payment first = history.ledger().payments().getFirst();
-    CustodyRecord create = history.chain().opening(1);
-    long saidMs =
-        first.getNextDueMs() == 0
-            ? first.getTimeMs()
-            : first.getNextDueMs() - history.pace().delayAfterMs(1);
-    long createdMs = timeline.sharedClock() && create != null ? create.getTimeMs() : 0;
-    return Math.min(first.getTimeMs(), Math.max(saidMs, createdMs));
   }
 
   /** Returns whether the steps run 1, 2, 3 and so on. */
@@ -141,9 +128,7 @@ record PaymentChecks(Timeline timeline, Findings findings) {
 
   /** Runs the job from its first state, and compares each payment. */
   private void replay(History history) {
-    ByteString state =
-        SettlementJob.initialState(
-            history.job(), history.creator().stateBytes(), history.creator().stepMs());
+    ByteString state = history.firstState();
     for (Payment payment : history.ledger().payments()) {
       Step.Continue step = JOB.step(state, payment.getStep());
       if (!step.effects().equals(payment.getEffectsList())) {

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *     were due by the time they could step
  * @param firstPaymentOverheadMs each of those less the one-way trips from sender to receiver to
  *     shard
+ * @param latenessMs from each step's due time until the sink took it, for the steps that fell due
+ *     before every move had settled. One that was never paid counts until then
  * @param byPrefix the handoffs of each {@code create} line's jobs
  * @param drains their handoffs count from each job's slot in the pace
  * @param peakUnsettled the most transfers that the zones together reported. They are asked every 25
@@ -48,8 +50,12 @@ public record Report(
     Spread blackoutMs,
     Spread firstPaymentMs,
     Spread firstPaymentOverheadMs,
+    Spread latenessMs,
     Map<String, Spread> byPrefix,
+    Map<String, Spread> blackoutByPrefix,
+    Map<String, Spread> latenessByPrefix,
     List<Drain> drains,
+    List<CutOff> cutOffs,
     long peakUnsettled,
     double settleAfterHealMs,
     double longestStallMs,
@@ -58,6 +64,7 @@ public record Report(
     Audits audits,
     Cost cost,
     @Nullable Carriers carriers,
+    @Nullable Proxies proxies,
     double donePerSecond,
     List<LeaderPause> leaderPauses,
     Spread refusalMs,
@@ -79,8 +86,51 @@ public record Report(
       Map<String, Long> refused,
       Map<String, Long> failures) {}
 
-  /** How a {@code drain} line ended. */
-  public record Drain(String zone, long moved, long left, double seconds, Spread handoffMs) {}
+  /**
+   * How a {@code drain} line ended, and what happened meanwhile. A state's crossing time is what it
+   * needs to pass the narrowest cap on its way, with that cap to itself.
+   *
+   * @param stateBytes the size of the states that it moved
+   * @param wireBytes all that the zone sent to other sites meanwhile, lost or not, with packets'
+   *     headers; null if no line of the scenario needs the proxies
+   * @param uplinkShare {@code stateBytes} over what the zone's uplink could have carried meanwhile;
+   *     null if it has no cap
+   * @param blackoutOverFloorMs its jobs' blackouts, each less the one-way trip and the crossing
+   *     time, by the size of the state in bytes
+   * @param latenessMs of every job's steps that were due and unpaid at some moment of the drain
+   * @param otherMovesOverFloorMs the overhead of each {@code move} line that was issued meanwhile
+   *     and done, less its crossing time
+   */
+  public record Drain(
+      String zone,
+      long moved,
+      long left,
+      boolean cancelled,
+      double seconds,
+      Spread handoffMs,
+      long stateBytes,
+      @Nullable Long wireBytes,
+      @Nullable Double uplinkShare,
+      Map<Integer, Spread> blackoutOverFloorMs,
+      Spread latenessMs,
+      Spread otherMovesOverFloorMs) {}
+
+  /**
+   * The jobs that fell due together, at one {@code due_at_ms}.
+   *
+   * @param allPaidMs from that time until the last had paid, or until the run's end if some had not
+   * @param allDueMs from that time until the last was really due. A job is as late for it as its
+   *     creation was slow, and that is part of {@code allPaidMs}
+   */
+  public record CutOff(long dueAtMs, long jobs, long unpaid, long allPaidMs, long allDueMs) {}
+
+  /**
+   * How well the proxies kept up with UDP packets.
+   *
+   * @param lost by falling behind, which is a problem
+   * @param late delivered over 10 ms after the time that the scenario gives them
+   */
+  public record Proxies(long packets, long lost, long late, double lagMsMax) {}
 
   /** The transfers that were under way when a cut between their sites healed. */
   public record Caught(Spread settleAfterHealMs, long admittedBeforeHeal, long returned) {}
@@ -93,6 +143,9 @@ public record Report(
 
   /**
    * Each is null if the cluster was not the drill's own, or if it is per move and none was done.
+   *
+   * @param writtenBytesPerStateByte what all replicas wrote to their disks, the sink's included,
+   *     over the size of the states that were moved
    */
   public record Cost(
       @Nullable Double cpuMsPerMove,
@@ -100,7 +153,8 @@ public record Report(
       @Nullable Double replicaRssMibMax,
       @Nullable Double diskBytesPerMove,
       @Nullable Double diskBytesPerMovePerReplica,
-      @Nullable Double drillCpuMsPerMove) {}
+      @Nullable Double drillCpuMsPerMove,
+      @Nullable Double writtenBytesPerStateByte) {}
 
   /**
    * The longest that a site's waiting moves went without one being done, after a leader's fault.

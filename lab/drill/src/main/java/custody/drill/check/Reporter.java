@@ -1,18 +1,24 @@
 package custody.drill.check;
 
+import com.google.common.collect.Maps;
+import custody.api.DrainInfo;
+import custody.drill.check.Findings.Samples;
 import custody.drill.record.Audit;
 import custody.drill.record.Begun;
 import custody.drill.record.RecordFiles;
+import custody.drill.record.Relayed;
 import custody.drill.record.Usage;
 import custody.drill.scenario.Line;
 import custody.drill.scenario.Op;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the checks that are not about one job's history, and puts the report together. */
-record Reporter(Timeline timeline, Findings findings) {
+record Reporter(Timeline timeline, Findings findings, Lateness lateness) {
   Report report() {
     var speeds = new Speeds(timeline, findings.handoffs);
     List<Report.Drain> drains = checkDrains(speeds);
@@ -35,8 +41,12 @@ record Reporter(Timeline timeline, Findings findings) {
         findings.blackouts.spread(),
         findings.firstPayments.spread(),
         findings.firstPaymentOverheads.spread(),
+        lateness.spread(),
         speeds.byPrefix(),
+        blackoutByPrefix(),
+        lateness.byPrefix(),
         drains,
+        lateness.cutOffs(),
         timeline.peakUnsettled,
         afterHeal.max(),
         findings.longestStallUs.get() / 1e3,
@@ -51,6 +61,7 @@ record Reporter(Timeline timeline, Findings findings) {
         audits,
         speeds.cost(),
         carriers,
+        proxies(),
         speeds.donePerSecond(),
         speeds.leaderPauses(),
         findings.refusals.spread(),
@@ -94,17 +105,52 @@ record Reporter(Timeline timeline, Findings findings) {
           checkEmptied(drain.zone(), news.drain().getLeft());
         }
         if (news != null) {
-          drains.add(
-              new Report.Drain(
-                  drain.zone(),
-                  news.drain().getMoved(),
-                  news.drain().getLeft(),
-                  seconds(news.dueUs(), news.heardUs()),
-                  speeds.drainHandoff(line.number())));
+          drains.add(drain(line.number(), drain.zone(), news, speeds));
         }
       }
     }
     return drains;
+  }
+
+  private Report.Drain drain(int line, String zone, Timeline.DrainNews news, Speeds speeds) {
+    long begunUs = timeline.begun.getTimeUs();
+    long stateBytes = speeds.drainedBytes(line);
+    Double capacity =
+        timeline.links.capacityBytes(zone, news.dueUs() - begunUs, news.heardUs() - begunUs);
+    Map<Integer, Samples> bySize = findings.drainedOverFloor.getOrDefault(line, Map.of());
+    return new Report.Drain(
+        zone,
+        news.drain().getMoved(),
+        news.drain().getLeft(),
+        news.drain().getState() == DrainInfo.State.CANCELLED,
+        seconds(news.dueUs(), news.heardUs()),
+        speeds.drainHandoff(line),
+        stateBytes,
+        timeline.wireBytesByLine.get(line),
+        capacity == null ? null : Speeds.round(stateBytes / capacity),
+        new TreeMap<>(Maps.transformValues(bySize, Samples::spread)),
+        lateness.duringDrain(line),
+        speeds.overFloor(news.dueUs(), news.heardUs()));
+  }
+
+  private Map<String, Spread> blackoutByPrefix() {
+    var spreads = new LinkedHashMap<String, Spread>();
+    for (Op.Create create : timeline.scenario.jobs().creators()) {
+      Samples blackouts = findings.blackoutsByPrefix.getOrDefault(create.prefix(), new Samples());
+      spreads.put(create.prefix(), blackouts.spread());
+    }
+    return spreads;
+  }
+
+  private Report.@Nullable Proxies proxies() {
+    Relayed relayed = timeline.relayed;
+    return relayed == null
+        ? null
+        : new Report.Proxies(
+            relayed.getPackets(),
+            relayed.getLost(),
+            relayed.getLate(),
+            relayed.getLagUsMax() / 1e3);
   }
 
   /** The zone has been closed since, so whatever it holds now, the drain left behind. */

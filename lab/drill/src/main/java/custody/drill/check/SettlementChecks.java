@@ -7,6 +7,7 @@ import custody.api.Head;
 import custody.api.Payment;
 import custody.api.RecordType;
 import custody.drill.check.Chain.Transfer;
+import custody.drill.check.Findings.Samples;
 import custody.drill.record.Call;
 import custody.drill.record.Outage;
 import custody.drill.scenario.Op;
@@ -14,6 +15,7 @@ import custody.lineage.Succession;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +94,7 @@ record SettlementChecks(Timeline timeline, Findings findings) {
     long dueUs = history.dueUs(epoch);
     boolean wasDue = dueUs <= startedUs;
     if (start != null && isMeasured(transfer)) {
-      findings.blackouts.add(startedUs - transfer.sealedUs());
+      measureBlackout(history, transfer, startedUs - transfer.sealedUs());
       if (pays && history.dueAtSinkUs(epoch) <= startedUs) {
         measureFirstPayment(transfer, endUs - transfer.sealedUs());
       }
@@ -105,6 +107,29 @@ record SettlementChecks(Timeline timeline, Findings findings) {
     if (!wasDue && dueUs < endUs) {
       var _ = checkStall(history, transfer, dueUs, endUs);
     }
+  }
+
+  private void measureBlackout(History history, Transfer transfer, long tookUs) {
+    findings.blackouts.add(tookUs);
+    findings
+        .blackoutsByPrefix
+        .computeIfAbsent(history.creator().prefix(), _ -> new Samples())
+        .add(tookUs);
+    CustodyRecord seal = transfer.seal();
+    int bytes = history.firstState().size();
+    long atUs = transfer.sealedUs() - timeline.begun.getTimeUs();
+    long floorUs =
+        timeline.links.oneWayUs(seal.getZone(), seal.getPeer(), atUs)
+            + timeline.links.crossingUs(seal.getZone(), seal.getPeer(), bytes, atUs);
+    history.facts().getDrainedList().stream()
+        .filter(drained -> drained.getJob().getEpoch() == seal.getEpoch() + 1)
+        .findAny()
+        .ifPresent(drained ->
+            findings
+                .drainedOverFloor
+                .computeIfAbsent(drained.getLine(), _ -> new ConcurrentHashMap<>())
+                .computeIfAbsent(bytes, _ -> new Samples())
+                .add(tookUs - floorUs));
   }
 
   private void measureFirstPayment(Transfer transfer, long tookUs) {

@@ -12,8 +12,10 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The report's figures on speed and cost. */
@@ -45,11 +47,23 @@ final class Speeds {
   }
 
   Spread overhead() {
-    RoundTrips links = timeline.links;
+    return Spread.ofMicros(measured.stream().mapToLong(this::overheadUs));
+  }
+
+  private long overheadUs(Handoff h) {
+    return h.durationUs()
+        - timeline.links.floorUs(h.from(), h.to(), h.shard(), h.dueUs() - begunUs);
+  }
+
+  /** Of the {@code move} lines in a time: each overhead, less what its state needs to cross. */
+  Spread overFloor(long fromUs, long untilUs) {
+    Links links = timeline.links;
     return Spread.ofMicros(
         measured.stream()
+            .filter(h -> h.dueUs() >= fromUs && h.dueUs() <= untilUs)
             .mapToLong(h ->
-                h.durationUs() - links.floorUs(h.from(), h.to(), h.shard(), h.dueUs() - begunUs)));
+                overheadUs(h)
+                    - links.crossingUs(h.from(), h.to(), h.stateBytes(), h.dueUs() - begunUs)));
   }
 
   Map<String, Spread> byPrefix() {
@@ -62,7 +76,15 @@ final class Speeds {
   }
 
   Spread drainHandoff(int line) {
-    return spread(all.stream().filter(h -> h.drained() && h.line() == line).toList());
+    return spread(drained(line).toList());
+  }
+
+  long drainedBytes(int line) {
+    return drained(line).mapToLong(Handoff::stateBytes).sum();
+  }
+
+  private Stream<Handoff> drained(int line) {
+    return all.stream().filter(h -> h.drained() && h.line() == line);
   }
 
   /** Of {@code move} lines, from the end of the warm-up to when the last fell due. */
@@ -140,9 +162,14 @@ final class Speeds {
   Report.Cost cost() {
     Usage usage = timeline.usage;
     if (usage == null) {
-      return new Report.Cost(null, null, null, null, null, null);
+      return new Report.Cost(null, null, null, null, null, null, null);
     }
-    long moves = all.stream().filter(h -> h.heardUs() >= timeline.measuredFromUs()).count();
+    LongSummaryStatistics states =
+        all.stream()
+            .filter(h -> h.heardUs() >= timeline.measuredFromUs())
+            .mapToLong(Handoff::stateBytes)
+            .summaryStatistics();
+    long moves = states.getCount();
     int replicasPerMove = 2 * timeline.scenario.cluster().replicas();
     return new Report.Cost(
         per(usage.getCpuUs() / 1e3, moves),
@@ -150,7 +177,8 @@ final class Speeds {
         per((double) usage.getReplicaRssBytesMax(), 1 << 20),
         per((double) usage.getDiskBytes(), moves),
         per((double) usage.getDiskBytes(), moves * replicasPerMove),
-        per(usage.getDrillCpuUs() / 1e3, moves));
+        per(usage.getDrillCpuUs() / 1e3, moves),
+        per((double) usage.getWrittenBytes(), states.getSum()));
   }
 
   private static @Nullable Double per(double total, long count) {

@@ -8,6 +8,7 @@ import custody.drill.record.Call;
 import custody.drill.record.Ended;
 import custody.drill.record.Event;
 import custody.drill.record.Outage;
+import custody.drill.record.Relayed;
 import custody.drill.record.Usage;
 import custody.drill.scenario.Op;
 import custody.drill.scenario.Scenario;
@@ -32,14 +33,16 @@ final class Timeline {
   }
 
   final Scenario scenario;
-  final RoundTrips links;
+  final Links links;
   final List<Outage> outages = new ArrayList<>();
   final List<Audit> audits = new ArrayList<>();
   final List<String> problems = new ArrayList<>();
   final Map<Integer, DrainNews> drainsByLine = new HashMap<>();
+  final Map<Integer, Long> wireBytesByLine = new HashMap<>();
   Begun begun = Begun.getDefaultInstance();
   @Nullable Ended ended;
   @Nullable Usage usage;
+  @Nullable Relayed relayed;
   long peakUnsettled;
 
   private final List<String> shardNames;
@@ -49,7 +52,7 @@ final class Timeline {
 
   Timeline(Scenario scenario) {
     this.scenario = scenario;
-    this.links = new RoundTrips(scenario);
+    this.links = new Links(scenario);
     this.shardNames = scenario.shards().sites();
   }
 
@@ -67,6 +70,8 @@ final class Timeline {
       }
       case AUDIT -> audits.add(event.getAudit());
       case USAGE -> usage = event.getUsage();
+      case SENT -> wireBytesByLine.put(event.getSent().getLine(), event.getSent().getWireBytes());
+      case RELAYED -> relayed = event.getRelayed();
       case PROBLEM -> problems.add(event.getProblem());
       case ENDED -> ended = event.getEnded();
       case FORMAT, EVENT_NOT_SET -> {}

@@ -25,11 +25,11 @@ final class Geography {
   }
 
   /** Sets every link. Coming after the jobs' creation, it does not slow that. */
-  void linkAll(Script script) {
+  void linkAll(Script script, Object... more) {
     List<String> sites = knobs.maxRttMs() == 0 ? List.of() : knobs.zonesAndSink();
     for (int a = 0; a < sites.size(); a++) {
       for (int b = a + 1; b < sites.size(); b++) {
-        script.setUp("link", link(sites.get(a), sites.get(b)));
+        script.setUp("link", link(sites.get(a), sites.get(b), more));
       }
     }
   }

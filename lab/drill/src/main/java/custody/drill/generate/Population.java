@@ -5,12 +5,13 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
 
-/** Jobs of mixed sizes spread evenly over some zones, and skewed traffic among those zones. */
+/** Jobs of mixed sizes spread over some zones, and skewed traffic among those zones. */
 final class Population {
   /**
    * A job that was drawn more recently is drawn again. Otherwise the hottest jobs would still be in
@@ -32,34 +33,33 @@ final class Population {
   private final List<List<Group>> groupsByZone = new ArrayList<>();
   private final Map<String, Whereabouts> moved = new HashMap<>();
 
-  /** Writes the lines that create the jobs. */
+  /** Writes the lines that create the jobs, as many in each zone. */
   Population(Script script, RandomGenerator random, Habits habits, List<String> zones, int jobs) {
+    this(script, random, habits, zones, _ -> jobs / zones.size());
+  }
+
+  Population(
+      Script script,
+      RandomGenerator random,
+      Habits habits,
+      List<String> zones,
+      ToIntFunction<String> jobsIn) {
     this.script = script;
     this.random = random;
     this.habits = habits;
     this.zones = zones;
     this.zoneRanks = zipf(zones.size(), habits.zoneSkew());
     for (String zone : zones) {
-      groupsByZone.add(
-          habits.breeds().stream().map(breed -> create(zone, breed, jobs / zones.size())).toList());
+      int jobs = jobsIn.applyAsInt(zone);
+      groupsByZone.add(habits.breeds().stream().map(breed -> create(zone, breed, jobs)).toList());
     }
   }
 
   private Group create(String zone, Habits.Breed breed, int jobsInZone) {
     String prefix = zone + "-" + breed.name() + "-";
-    int count = (int) Math.max(1, Math.round(jobsInZone * breed.ofJobs()));
-    script.setUp(
-        "create",
-        "zone",
-        zone,
-        "prefix",
-        prefix,
-        "count",
-        count,
-        "state_bytes",
-        breed.bytes(),
-        "step_ms",
-        breed.stepMs());
+    int count = breed.among(jobsInZone);
+    Object[] more = habits.churn() == 0 ? new Object[0] : new Object[] {"churn", habits.churn()};
+    script.create(zone, prefix, count, breed.bytes(), breed.stepMs(), more);
     return new Group(prefix, count, zipf(count, habits.jobSkew()));
   }
 

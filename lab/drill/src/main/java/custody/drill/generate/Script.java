@@ -1,5 +1,6 @@
 package custody.drill.generate;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.gson.Gson;
 import com.google.gson.JsonObject;
 import java.util.ArrayList;
@@ -32,6 +33,13 @@ final class Script {
   /** Takes each field's name and then its value. */
   void setUp(String op, Object... fields) {
     setUp.add(line(new JsonObject(), op, fields));
+  }
+
+  void create(String zone, String prefix, int count, int bytes, int stepMs, Object... more) {
+    Object[] fields = {
+      "zone", zone, "prefix", prefix, "count", count, "state_bytes", bytes, "step_ms", stepMs
+    };
+    setUp("create", ObjectArrays.concat(fields, more, Object.class));
   }
 
   void at(double atMs, String op, Object... fields) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Splitter;
 import custody.drill.DrillException;
+import custody.drill.record.Relayed;
 import custody.transport.quic.Segments;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -31,7 +32,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +55,8 @@ final class Gates implements AutoCloseable {
   /** Apart, or gates would take threads in turn with their TCP twins, and use only every other. */
   private final EventLoopGroup packetLoops = loops(/* coresEach= */ 2, "packets");
 
-  private final LongAdder unsent = new LongAdder();
+  private final Tally tally = new Tally();
+  private volatile long lostBeforeReset;
 
   /** As /proc/net/udp writes their ports. */
   private final Set<String> ports = ConcurrentHashMap.newKeySet();
@@ -115,7 +116,7 @@ final class Gates implements AutoCloseable {
                   @Override
                   protected void initChannel(Channel gate) {
                     gate.pipeline()
-                        .addLast(new Segments(() -> EPOLL), new PacketRelay(ways, unsent));
+                        .addLast(new Segments(() -> EPOLL), new PacketRelay(ways, tally));
                   }
                 });
     if (EPOLL) {
@@ -125,17 +126,32 @@ final class Gates implements AutoCloseable {
     return socket.bind(address);
   }
 
+  /** Counts from now. */
+  void resetCounts() {
+    lostBeforeReset = packetsMishandled();
+    tally.reset();
+  }
+
+  Relayed counts() {
+    return Relayed.newBuilder()
+        .setPackets(tally.delivered.sum())
+        .setLost(packetsMishandled() - lostBeforeReset)
+        .setLate(tally.late.sum())
+        .setLagUsMax(tally.lagNanosMax.get() / 1000)
+        .build();
+  }
+
   /** How many packets were lost here, and not by any link's settings. Only Linux tells of all. */
-  long packetsMishandled() {
+  private long packetsMishandled() {
     try (var sockets = Files.lines(Path.of("/proc/net/udp"))) {
-      return unsent.sum()
+      return tally.unsent.sum()
           + sockets
               .map(Splitter.on(' ').omitEmptyStrings()::splitToList)
               .filter(row -> ports.contains(row.get(1).replaceFirst("^0100007F", "")))
               .mapToLong(row -> Long.parseLong(row.getLast()))
               .sum();
     } catch (IOException notLinux) {
-      return unsent.sum();
+      return tally.unsent.sum();
     }
   }
 

@@ -1,5 +1,6 @@
 package custody.drill.proxy;
 
+import com.google.common.primitives.Longs;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 
@@ -13,14 +14,33 @@ final class Link {
   private final Random jitter;
   private final Random fates;
   private final Random packetFates;
+  private final Losses packetLosses;
+
+  private final Uplink sender;
+  private final Uplink recipient;
   private volatile LinkSettings settings = LinkSettings.PERFECT;
   private volatile Cap cap = new Cap();
-  private boolean lostLastPacket;
 
+  /** One that passes through no site's uplink. */
   Link(long seed) {
+    this(seed, new Uplink(seed), new Uplink(seed));
+  }
+
+  Link(long seed, Uplink sender, Uplink recipient) {
+    this.sender = sender;
+    this.recipient = recipient;
     fates = new Random(seed);
     jitter = new Random(fates.nextLong());
     packetFates = new Random(~seed);
+    packetLosses = new Losses(packetFates);
+  }
+
+  Uplink sender() {
+    return sender;
+  }
+
+  Uplink recipient() {
+    return recipient;
   }
 
   void set(LinkSettings settings, Cap cap) {
@@ -39,16 +59,23 @@ final class Link {
     return (long) ((now.rttMs() + extraMs) / 2 * 1e6);
   }
 
-  /** Queues bytes behind those that the cap is holding back, and returns when they will be sent. */
+  /**
+   * Queues a connection's bytes at each cap on their way, and returns when the last lets them go.
+   */
   long departureNanos(long nowNanos, int bytes) {
-    double mbitPerSecond = settings.mbitPerSecond();
-    return mbitPerSecond == 0 ? nowNanos : cap.departureNanos(nowNanos, bytes, mbitPerSecond);
+    return Longs.max(
+        sender.departureNanos(nowNanos, bytes),
+        cap.departureNanos(nowNanos, bytes, settings.mbitPerSecond()),
+        recipient.departureNanos(nowNanos, bytes));
   }
 
   /** Draws how many times one message arrives: 0, 1 or 2. */
   int copies() {
     LinkSettings now = settings;
-    if (outage.dark() || fates.nextDouble() < now.loss()) {
+    if (outage.dark()
+        || fates.nextDouble() < now.loss()
+        || sender.losesMessage()
+        || recipient.losesMessage()) {
       return 0;
     }
     return fates.nextDouble() < now.duplicate() ? 2 : 1;
@@ -58,22 +85,22 @@ final class Link {
     return settings.udp();
   }
 
-  /** Draws how many times one packet arrives. A loss makes the next likelier: Gilbert's model. */
-  synchronized int packetCopies() {
-    double loss = settings.loss();
-    double afterLoss = loss == 0 ? 0 : Math.max(loss, 1 - 1 / settings.burst());
-    double afterArrival = loss == 1 ? 1 : loss * (1 - afterLoss) / (1 - loss);
-    lostLastPacket = packetFates.nextDouble() < (lostLastPacket ? afterLoss : afterArrival);
-    if (lostLastPacket) {
+  /** Draws how many times one packet arrives, unless a queue drops it: 0, 1 or 2. */
+  int packetCopies() {
+    LinkSettings now = settings;
+    // Each of the three sees every packet, so that its bursts have the length that was asked for.
+    boolean lostOnLink = packetLosses.losesNext(now.loss(), now.burst());
+    boolean lostAtSender = sender.losesPacket();
+    boolean lostAtRecipient = recipient.losesPacket();
+    if (lostOnLink || lostAtSender || lostAtRecipient) {
       return 0;
     }
-    return packetFates.nextDouble() < settings.duplicate() ? 2 : 1;
+    return packetFates.nextDouble() < now.duplicate() ? 2 : 1;
   }
 
-  /** Returns how long the cap holds a packet back, or -1 if the queue has no room for it. */
-  long queuePacket(long nowNanos, int payloadBytes) {
-    double mbitPerSecond = settings.mbitPerSecond();
-    return mbitPerSecond == 0 ? 0 : cap.queuePacket(nowNanos, payloadBytes, mbitPerSecond);
+  /** See {@link Cap#queuePacket}. */
+  long queuePacket(long arrivedNanos, long nowNanos, int payloadBytes) {
+    return cap.queuePacket(arrivedNanos, nowNanos, payloadBytes, settings.mbitPerSecond());
   }
 
   /** How long Linux waits to resend a segment that has been lost {@code losses} times in a row. */

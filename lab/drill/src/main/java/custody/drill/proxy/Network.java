@@ -6,6 +6,7 @@ import custody.api.Federation;
 import custody.api.Member;
 import custody.api.Shards;
 import custody.api.Site;
+import custody.drill.record.Relayed;
 import custody.keys.SiteDirectory;
 import custody.transport.Addresses;
 import custody.transport.Directory;
@@ -30,6 +31,15 @@ public final class Network implements AutoCloseable {
 
   private record Target(Host host, InetSocketAddress address, @Nullable Impostor impostor) {}
 
+  /**
+   * A site's line to all others, each way.
+   *
+   * @param spread the link between its own replicas
+   */
+  private record Premises(Uplink out, Uplink in, Link spread) {}
+
+  private final Map<String, Premises> premises = new HashMap<>();
+  private final Set<Host> replicas = new HashSet<>();
   private final Set<SitePair> intercepted = new HashSet<>();
   private final Map<SitePair, Link> links = new HashMap<>();
   private final Map<String, Target> targets = new HashMap<>();
@@ -58,10 +68,17 @@ public final class Network implements AutoCloseable {
       long seed) {
     disguises = new Disguises(siteDirectories, new Directory(federation));
     List<Site> sites = Shards.sitesIn(federation);
+    var siteSeeds = new SplittableRandom(~seed);
+    for (Site site : sites) {
+      var out = new Uplink(siteSeeds.nextLong());
+      var in = new Uplink(siteSeeds.nextLong());
+      premises.put(site.getName(), new Premises(out, in, new Link(siteSeeds.nextLong())));
+    }
     var seeds = new SplittableRandom(seed);
     for (Site from : sites) {
       for (Site to : sites) {
-        links.put(new SitePair(from.getName(), to.getName()), new Link(seeds.nextLong()));
+        var pair = new SitePair(from.getName(), to.getName());
+        links.put(pair, newLink(pair, seeds.nextLong()));
       }
     }
     for (SitePair pair : messageLevel) {
@@ -77,6 +94,12 @@ public final class Network implements AutoCloseable {
       close();
       throw e;
     }
+  }
+
+  private Link newLink(SitePair pair, long seed) {
+    return pair.from().equals(pair.to())
+        ? new Link(seed)
+        : new Link(seed, premises(pair.from()).out(), premises(pair.to()).in());
   }
 
   /** The HTTP CONNECT proxy and UDP relay of one process, such as "replica-2". It never changes. */
@@ -117,6 +140,23 @@ public final class Network implements AutoCloseable {
     link(b, a).set(settings, back);
   }
 
+  /** Sets the cap and the loss that all of a site's traffic with other sites meets, each way. */
+  public void setUplink(String site, double mbitPerSecond, double loss, double burst) {
+    var settings = new LinkSettings(0, 0, loss, burst, 0, mbitPerSecond, true);
+    premises(site).out().set(settings);
+    premises(site).in().set(settings);
+  }
+
+  /** Sets the round trip between a site's replicas, if they send to each other through gates. */
+  public void setSpread(String site, double rttMs) {
+    premises(site).spread().set(new LinkSettings(rttMs, 0, 0, 0, 0), new Cap());
+  }
+
+  /** All that the site has sent to others, with the IP and UDP headers of its packets. */
+  public long sentBytes(String site) {
+    return premises(site).out().offeredBytes();
+  }
+
   /** Silently drops what one site sends to another. A two-way cut is two of these. */
   public Fault cut(String from, String to) {
     checkArgument(!from.equals(to), "a cut parts two different sites, but both are %s", from);
@@ -133,9 +173,13 @@ public final class Network implements AutoCloseable {
     return marooning(host(site, process)).begin();
   }
 
-  /** How many UDP packets the gates themselves lost, by falling behind. */
-  public long packetsMishandled() {
-    return gates.packetsMishandled();
+  /** How well the gates have kept up with UDP packets, since the last reset. */
+  public Relayed counts() {
+    return gates.counts();
+  }
+
+  public void resetCounts() {
+    gates.resetCounts();
   }
 
   @Override
@@ -158,6 +202,7 @@ public final class Network implements AutoCloseable {
       InetSocketAddress address = Addresses.resolve(member.getAddress());
       targets.put(member.getAddress(), new Target(host, address, impostor));
       sockets.put(address, host);
+      replicas.add(host);
     }
   }
 
@@ -186,8 +231,21 @@ public final class Network implements AutoCloseable {
         caller.site().equals(callee.site())
             ? List.of(isolation(caller), isolation(callee))
             : List.of(isolation(caller), isolation(callee), marooning(caller), marooning(callee));
-    Link out = link(caller.site(), callee.site());
-    return new Way(ends, out, link(callee.site(), caller.site()), destination, intercepted);
+    return new Way(ends, link(caller, callee), link(callee, caller), destination, intercepted);
+  }
+
+  private Link link(Host from, Host to) {
+    return from.site().equals(to.site()) && replicas.contains(from) && replicas.contains(to)
+        ? premises(from.site()).spread()
+        : link(from.site(), to.site());
+  }
+
+  private Premises premises(String site) {
+    Premises found = premises.get(site);
+    if (found == null) {
+      throw new IllegalArgumentException("there is no site " + site);
+    }
+    return found;
   }
 
   private Host host(String site, String process) {

@@ -9,11 +9,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramPacket;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.List;
 import java.util.concurrent.ScheduledFuture;
-import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,21 +31,21 @@ final class PacketRelay extends SimpleChannelInboundHandler<DatagramPacket> {
   /** A gate that is behind must go on reading, or its socket would drop what it should delay. */
   private static final int MOST_AT_ONCE = 64;
 
-  private record Flight(long dueNanos, long serial, Way way, DatagramPacket packet) {}
+  private record Parcel(Way way, DatagramPacket packet) {}
 
   private final Ways ways;
+  private final Tally tally;
   private final ChannelFutureListener countUnsent;
-  private final Queue<Flight> flights =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Flight::dueNanos).thenComparingLong(Flight::serial));
-  private long serial;
+  private final Flights<Parcel> flights =
+      new Flights<>(it -> new Parcel(it.way(), it.packet().copy()), it -> it.packet().release());
+  private final List<DatagramPacket> batch = new ArrayList<>();
   private @Nullable ScheduledFuture<?> timer;
   private long timerNanos;
 
-  /** Counts in {@code unsent} each packet that its socket fails to send. */
-  PacketRelay(Ways ways, LongAdder unsent) {
+  PacketRelay(Ways ways, Tally tally) {
     this.ways = ways;
-    countUnsent = sent -> unsent.add(sent.isSuccess() ? 0 : 1);
+    this.tally = tally;
+    countUnsent = sent -> tally.unsent.add(sent.isSuccess() ? 0 : 1);
   }
 
   @Override
@@ -58,17 +57,10 @@ final class PacketRelay extends SimpleChannelInboundHandler<DatagramPacket> {
       return;
     }
     RelayedDatagrams.setFarEnd(bytes, packet.sender());
-    Link link = way.out();
-    long nowNanos = System.nanoTime();
-    for (int copies = link.packetCopies(); copies > 0; copies--) {
-      long waitNanos =
-          link.queuePacket(nowNanos, bytes.readableBytes() - RelayedDatagrams.HEADER_BYTES);
-      if (waitNanos >= 0) {
-        // A slice would hold its whole batch's buffer for the length of the trip.
-        var copy = new DatagramPacket(bytes.copy(), recipient);
-        flights.add(new Flight(nowNanos + waitNanos + link.delayNanos(), serial++, way, copy));
-      }
-    }
+    // A slice would hold its whole batch's buffer for the length of the trip.
+    var parcel = new Parcel(way, new DatagramPacket(bytes.copy(), recipient));
+    int payloadBytes = bytes.readableBytes() - RelayedDatagrams.HEADER_BYTES;
+    flights.send(parcel, payloadBytes, way.out(), System.nanoTime());
   }
 
   @Override
@@ -78,22 +70,23 @@ final class PacketRelay extends SimpleChannelInboundHandler<DatagramPacket> {
 
   private void deliver(ChannelHandlerContext context) {
     long nowNanos = System.nanoTime();
-    for (int i = 0; i < MOST_AT_ONCE && isDue(nowNanos); i++) {
-      Flight flight = flights.remove();
-      if (flight.way().dropsPackets()) {
-        flight.packet().release();
+    for (Flights.Flight<Parcel> flight;
+        batch.size() < MOST_AT_ONCE && (flight = flights.poll(nowNanos)) != null; ) {
+      if (flight.packet.way().dropsPackets()) {
+        flight.packet.packet().release();
       } else {
-        context.write(flight.packet()).addListener(countUnsent);
+        tally.onDelivery(nowNanos - flight.dueNanos);
+        batch.add(flight.packet.packet());
       }
     }
+    // Only neighbours with one recipient can go through the kernel as one. The sort is stable.
+    batch.sort(Comparator.comparingInt(packet -> packet.recipient().getPort()));
+    batch.forEach(packet -> context.write(packet).addListener(countUnsent));
+    batch.clear();
     context.flush();
     if (!flights.isEmpty()) {
-      wakeBy(context, flights.element().dueNanos() + TICK_NANOS);
+      wakeBy(context, flights.nextDueNanos() + TICK_NANOS);
     }
-  }
-
-  private boolean isDue(long nowNanos) {
-    return !flights.isEmpty() && flights.element().dueNanos() <= nowNanos;
   }
 
   private void wakeBy(ChannelHandlerContext context, long atNanos) {
@@ -114,7 +107,6 @@ final class PacketRelay extends SimpleChannelInboundHandler<DatagramPacket> {
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
-    flights.forEach(flight -> flight.packet().release());
-    flights.clear();
+    flights.dropAll();
   }
 }

@@ -4,7 +4,6 @@ import custody.api.CreateJobRequest;
 import custody.api.MoveReply;
 import custody.api.Request;
 import custody.drill.DrillException;
-import custody.drill.job.SettlementJob;
 import custody.drill.record.Call;
 import custody.drill.scenario.Op;
 import java.util.ArrayDeque;
@@ -29,23 +28,29 @@ final class Creator {
   private final Calls calls;
   private final Moves moves;
   private final List<String> zones;
+  private final String kind;
+  private final RunStart start;
 
   /** Bounds the number and the size of all lines' unanswered requests. */
   private final Semaphore window;
 
-  Creator(Calls calls, Moves moves, List<String> zones) {
+  Creator(Calls calls, Moves moves, List<String> zones, String kind, RunStart start) {
     this.calls = calls;
     this.moves = moves;
     this.zones = zones;
+    this.kind = kind;
+    this.start = start;
     window =
         new Semaphore(Math.max(LEAST_PERMITS, PERMITS_PER_ZONE * zones.size()), /* fair= */ true);
   }
 
-  void create(Cue cue, Op.Create create) {
+  /** Spreads the requests evenly over {@code overUs}, which is 0 for as fast as possible. */
+  void create(Cue cue, Op.Create create, long overUs) {
     Queue<CompletableFuture<Call>> unchecked = new ArrayDeque<>();
     int permits = 1 + create.stateBytes() / BYTES_PER_PERMIT;
-    int burst = Math.max(1, PERMITS_PER_BURST / permits);
+    int burst = overUs > 0 ? 1 : Math.max(1, PERMITS_PER_BURST / permits);
     for (int index = 0; index < create.count(); index++) {
+      Clock.sleepUntil(cue.dueUs() + (long) ((double) overUs * index / create.count()));
       if (index % burst == 0) {
         window.acquireUninterruptibly(permits * Math.min(burst, create.count() - index));
       }
@@ -65,14 +70,18 @@ final class Creator {
   }
 
   private CompletableFuture<Call> send(Cue cue, Op.Create create, String job) {
+    long firstDelayMs = create.dueAtMs().isEmpty() ? 0 : start.msUntil(create.dueAtMs().getAsInt());
     var request =
         CreateJobRequest.newBuilder()
             .setJob(job)
-            .setKind(SettlementJob.KIND)
+            .setKind(kind)
             .putAllLabels(create.labels())
-            .setState(SettlementJob.initialState(job, create.stateBytes(), create.stepMs()))
+            .setState(create.terms(firstDelayMs).initialState(job))
             .setRequestId(calls.requestId(cue));
-    return calls.insist(cue, create.zone(), Request.newBuilder().setCreateJob(request).build());
+    return calls.insist(
+        new Cue(cue.line(), cue.dueUs(), firstDelayMs),
+        create.zone(),
+        Request.newBuilder().setCreateJob(request).build());
   }
 
   private static void check(Call call) {

@@ -75,8 +75,10 @@ final class Harms {
 
   private Optional<Victim> claim(Harm harm, String site) {
     if (harm.who().equals(Harm.WORKER)) {
-      return Optional.of(new Victim(Node.worker(site, 1), false))
-          .filter(victim -> harmed.add(victim.node()));
+      return cluster.nodes(site).stream()
+          .filter(node -> !node.isReplica() && harmed.add(node))
+          .findFirst()
+          .map(worker -> new Victim(worker, false));
     }
     if (!harm.kind().losesData()) {
       return claimReplica(harm, site, _ -> true);

@@ -11,8 +11,11 @@ import custody.drill.LocalCluster;
 import custody.drill.LocalPostgres;
 import custody.drill.Node;
 import custody.drill.Parallel;
+import custody.drill.job.PortableJob;
+import custody.drill.job.SettlementJob;
 import custody.drill.record.Outage;
 import custody.drill.record.RecordFiles;
+import custody.drill.record.Relayed;
 import custody.drill.record.Usage;
 import custody.drill.scenario.Op;
 import custody.drill.scenario.Scenario;
@@ -20,12 +23,13 @@ import custody.transport.Route;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A fresh cluster on this machine, behind the drill's proxies. Only its logs outlive it. */
@@ -36,6 +40,7 @@ final class LocalStage implements Stage {
   private final Wiring wiring;
   private final Meter meter;
   private final Harms harms;
+  private final boolean runsOtherBuild;
   private final @Nullable LocalPostgres database;
 
   /** Starts no process but the database. */
@@ -43,20 +48,34 @@ final class LocalStage implements Stage {
     this.scenario = scenario;
     this.files = files;
     this.database = scenario.cluster().hasOwnDatabase() ? LocalPostgres.create() : null;
+    this.runsOtherBuild = launcher.otherVersion() != null;
     var settings = new HashMap<>(scenario.cluster().settings());
     if (database != null) {
       scenario.shards().sites().forEach(database::createDatabase);
       settings.put(Op.Cluster.LEDGER, database.url(ClusterPlan.SITE));
     }
-    this.cluster =
-        LocalCluster.create(
-            files.cluster(), Sizing.plan(scenario).withSettings(settings), launcher);
+    ClusterPlan plan = Sizing.plan(scenario).withSettings(settings);
+    if (runsOtherBuild) {
+      plan = plan.withWorkers(plan.workers(), List.of(jobJar(files).toString()));
+    }
+    this.cluster = LocalCluster.create(files.cluster(), plan, launcher);
     this.wiring = new Wiring(scenario, cluster);
     this.meter = new Meter(cluster);
     this.harms = new Harms(cluster, wiring, meter);
   }
 
+  private static Path jobJar(RecordFiles files) {
+    return files.cluster().resolve("stand-in.jar").toAbsolutePath();
+  }
+
   void start() {
+    if (runsOtherBuild) {
+      try {
+        PortableJob.writeJar(jobJar(files));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
     cluster.routeBy(node -> wiring.route(node));
     cluster.startAll();
     cluster.awaitReady();
@@ -85,6 +104,26 @@ final class LocalStage implements Stage {
   @Override
   public void setLink(Op.Link link) {
     wiring.set(link);
+  }
+
+  @Override
+  public void setSite(Op.Site site) {
+    wiring.set(site);
+  }
+
+  @Override
+  public String kind() {
+    return runsOtherBuild ? PortableJob.KIND : SettlementJob.KIND;
+  }
+
+  @Override
+  public OptionalLong sentBytes(String site) {
+    return wiring.sentBytes(site);
+  }
+
+  @Override
+  public Optional<Relayed> relayed() {
+    return wiring.counts();
   }
 
   @Override
@@ -141,7 +180,7 @@ final class LocalStage implements Stage {
 
   @Override
   public List<String> mishaps() {
-    return Stream.concat(harms.crashes().stream(), wiring.problem().stream()).toList();
+    return harms.crashes();
   }
 
   @Override

@@ -6,6 +6,7 @@ import static custody.drill.Footprint.rss;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import custody.api.ReplicaInfo;
+import custody.drill.Footprint;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
 import custody.drill.Parallel;
@@ -22,6 +23,7 @@ import java.util.function.ToLongFunction;
 final class Meter implements AutoCloseable {
   private final LocalCluster cluster;
   private final Map<Long, Long> cpuUsByPid = new ConcurrentHashMap<>();
+  private final Map<Long, Long> writtenBytesByPid = new ConcurrentHashMap<>();
   private final Map<Long, ReplicaInfo> replicasByPid = new ConcurrentHashMap<>();
   private final AtomicLong rssBytesMax = new AtomicLong();
   private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor();
@@ -50,6 +52,7 @@ final class Meter implements AutoCloseable {
         .setQuicMessages(now.getQuicMessages() - atStart.getQuicMessages())
         .setGrpcMessages(now.getGrpcMessages() - atStart.getGrpcMessages())
         .setDiskBytes(now.getDiskBytes() - atStart.getDiskBytes())
+        .setWrittenBytes(now.getWrittenBytes() - atStart.getWrittenBytes())
         .setReplicaRssBytesMax(rssBytesMax.get())
         .build();
   }
@@ -61,6 +64,7 @@ final class Meter implements AutoCloseable {
         .ifPresent(process -> {
           cpuUsByPid.merge(process.pid(), cpuUs(process), Math::max);
           if (node.isReplica()) {
+            writtenBytesByPid.merge(process.pid(), Footprint.writtenBytes(process), Math::max);
             cluster.describe(node).ifPresent(info -> replicasByPid.put(process.pid(), info));
           }
         });
@@ -76,6 +80,7 @@ final class Meter implements AutoCloseable {
         .setSignatures(sum(ReplicaInfo::getSignatures))
         .setQuicMessages(sum(ReplicaInfo::getQuicMessages))
         .setGrpcMessages(sum(ReplicaInfo::getGrpcMessages))
+        .setWrittenBytes(writtenBytesByPid.values().stream().reduce(0L, Long::sum))
         .setDiskBytes(
             zoneReplicas().stream()
                 .mapToLong(replica -> bytesIn(cluster.layout().data(replica).toFile()))

@@ -57,7 +57,9 @@ final class Recorder implements AutoCloseable {
   CompletableFuture<Call> call(
       Cue cue, String site, Request request, Function<Request, CompletableFuture<Reply>> send) {
     var call = Call.newBuilder().setLine(cue.line()).setSite(site).setDueUs(cue.dueUs());
-    call.setRequest(withoutState(request)).setSentUs(Clock.nowUs());
+    call.setRequest(withoutState(request))
+        .setFirstDelayMs(cue.firstDelayMs())
+        .setSentUs(Clock.nowUs());
     return send.apply(request).handle((reply, error) -> end(call, reply, error));
   }
 

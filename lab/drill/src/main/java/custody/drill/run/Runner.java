@@ -1,5 +1,8 @@
 package custody.drill.run;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
+
 import custody.client.CustodyClient;
 import custody.drill.Await;
 import custody.drill.DrillException;
@@ -7,15 +10,17 @@ import custody.drill.record.Begun;
 import custody.drill.record.Ended;
 import custody.drill.record.Event;
 import custody.drill.record.RecordFiles;
+import custody.drill.record.Relayed;
 import custody.drill.scenario.Line;
 import custody.drill.scenario.Op;
 import custody.drill.scenario.Scenario;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Plays a scenario on a stage, from its set-up to a complete raw record. It judges nothing. */
 final class Runner implements AutoCloseable {
@@ -24,6 +29,8 @@ final class Runner implements AutoCloseable {
 
   /** Outlasts any fault worth drilling. */
   private static final Duration CALL_TIMEOUT = Duration.ofMinutes(15);
+
+  private static final Duration AFTER_DUE_TIME = Duration.ofSeconds(10);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
@@ -38,6 +45,7 @@ final class Runner implements AutoCloseable {
   private final Lookout lookout;
   private final Underway underway;
   private final Traffic traffic;
+  private final RunStart start = new RunStart();
 
   Runner(Scenario scenario, Stage stage, RecordFiles files, Consumer<String> narrator) {
     this.scenario = scenario;
@@ -52,7 +60,7 @@ final class Runner implements AutoCloseable {
     probes = new Probes(calls, clients.workers(), scenario.shards());
     lookout = new Lookout(observer, recorder, scenario);
     underway = new Underway(recorder);
-    traffic = new Traffic(scenario, stage, calls, probes, underway::onProgress);
+    traffic = new Traffic(scenario, stage, calls, probes, start, underway::onProgress);
   }
 
   void run() {
@@ -73,21 +81,52 @@ final class Runner implements AutoCloseable {
   private void setUp() {
     awaitQuiet();
     long payments = lookout.countPayments();
-    var creating = new ArrayList<CompletableFuture<?>>();
-    for (Line line : scenario.setUp()) {
+    List<Line> lines = scenario.setUp();
+    for (int next = 0; next < lines.size(); ) {
+      List<Line> rest = lines.subList(next, lines.size());
       // Neighbouring create lines run together: their jobs differ, so their order cannot show.
-      if (line.op() instanceof Op.Create create) {
-        creating.add(traffic.issue(Cue.now(line.number()), create));
-        payments += create.count();
+      List<Line> creates = rest.stream().takeWhile(it -> it.op() instanceof Op.Create).toList();
+      if (creates.isEmpty()) {
+        finish(traffic.issue(Cue.now(rest.getFirst().number()), rest.getFirst().op()));
       } else {
-        creating.forEach(this::finish);
-        finish(traffic.issue(Cue.now(line.number()), line.op()));
+        payments = createAll(creates, rest.subList(creates.size(), rest.size()), payments);
       }
+      next += Math.max(1, creates.size());
     }
-    creating.forEach(this::finish);
     awaitPayments(payments);
     stage.endSetUp();
     awaitQuiet();
+  }
+
+  /** Returns what the sink's count of {@code payments} will be once these jobs too have paid. */
+  private long createAll(List<Line> lines, List<Line> later, long payments) {
+    Map<Boolean, List<Line>> hasDueTime =
+        lines.stream().collect(partitioningBy(it -> ((Op.Create) it.op()).dueAtMs().isPresent()));
+    long expected = payments + create(requireNonNull(hasDueTime.get(false)), 0);
+    List<Line> due = requireNonNull(hasDueTime.get(true));
+    if (!due.isEmpty()) {
+      awaitPayments(expected);
+      awaitQuiet();
+      start.fixAfter(Stream.concat(creates(due), creates(later)));
+      expected += create(due, RunStart.pacedUs(creates(due)));
+    }
+    return expected;
+  }
+
+  /** Returns how many jobs it has created. */
+  private long create(List<Line> lines, long overUs) {
+    lines.stream()
+        .map(line -> traffic.create(Cue.now(line.number()), (Op.Create) line.op(), overUs))
+        .toList()
+        .forEach(this::finish);
+    return creates(lines).mapToLong(Op.Create::count).sum();
+  }
+
+  private static Stream<Op.Create> creates(List<Line> lines) {
+    return lines.stream()
+        .map(Line::op)
+        .filter(Op.Create.class::isInstance)
+        .map(Op.Create.class::cast);
   }
 
   /** Waits for a line of the set-up, which a crash could otherwise hold up for long. */
@@ -130,7 +169,13 @@ final class Runner implements AutoCloseable {
     long warmupUs = scenario.cluster().warmupMs() * 1000;
     stage.startMeter();
     lookout.start();
-    long begunUs = Clock.nowUs();
+    Duration overrun = start.await();
+    if (overrun.isPositive()) {
+      recorder.problem(
+          "Set-up ended %,d ms after the start that \"due_at_ms\" counts from. Create those jobs last, before any link, or use more cores."
+              .formatted(overrun.toMillis()));
+    }
+    long begunUs = start.timeUs();
     var begun = Begun.newBuilder().setTimeUs(begunUs).setSetUpBeganUs(setUpBeganUs);
     recorder.add(Event.newBuilder().setBegun(begun));
     long lastHealUs = begunUs;
@@ -149,6 +194,18 @@ final class Runner implements AutoCloseable {
       }
     }
     Clock.sleepUntil(lastHealUs);
+    awaitDueTimes();
+  }
+
+  /** The run lasts until jobs that fall due together have had time to pay, if that is soon. */
+  private void awaitDueTimes() {
+    long soonMs = (Clock.nowUs() - start.timeUs()) / 1000 + Op.Create.SOON.toMillis();
+    scenario.jobs().creators().stream()
+        .flatMapToInt(create -> create.dueAtMs().stream())
+        .filter(atMs -> atMs <= soonMs)
+        .max()
+        .ifPresent(
+            atMs -> Clock.sleepUntil(start.timeUs() + (atMs + AFTER_DUE_TIME.toMillis()) * 1000));
   }
 
   /** Whatever is left unfinished shows in the record, where the checker finds it. */
@@ -162,8 +219,18 @@ final class Runner implements AutoCloseable {
     Await.poll(PATIENCE, POLL_INTERVAL, lookout::unfinishedWork, Optional::isEmpty)
         .ifPresent(work -> recorder.problem("When the drill stopped waiting, " + work + "."));
     stage.readMeter().ifPresent(usage -> recorder.add(Event.newBuilder().setUsage(usage)));
+    stage.relayed().ifPresent(this::recordProxies);
     lookout.close();
     var _ = lookout.countPayments();
+  }
+
+  private void recordProxies(Relayed relayed) {
+    recorder.add(Event.newBuilder().setRelayed(relayed));
+    if (relayed.getLost() > 0) {
+      recorder.problem(
+          "The drill fell behind, and lost %,d UDP packets that the scenario spares. Use more cores."
+              .formatted(relayed.getLost()));
+    }
   }
 
   @Override

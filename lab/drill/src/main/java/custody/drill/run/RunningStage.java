@@ -3,7 +3,9 @@ package custody.drill.run;
 import custody.api.Federation;
 import custody.api.Site;
 import custody.drill.ClusterLayout;
+import custody.drill.job.SettlementJob;
 import custody.drill.record.Outage;
+import custody.drill.record.Relayed;
 import custody.drill.record.Usage;
 import custody.drill.scenario.Line;
 import custody.drill.scenario.Op;
@@ -11,6 +13,7 @@ import custody.drill.scenario.Scenario;
 import custody.transport.Route;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** A cluster that somebody else runs. Its links are real, and its faults come from outside. */
@@ -46,6 +49,25 @@ record RunningStage(Federation federation, ClusterLayout layout) implements Stag
   /** Here a {@code link} line only tells the report what the real round trip is. */
   @Override
   public void setLink(Op.Link link) {}
+
+  /** And a {@code site} line, what the real uplink is. */
+  @Override
+  public void setSite(Op.Site site) {}
+
+  @Override
+  public String kind() {
+    return SettlementJob.KIND;
+  }
+
+  @Override
+  public OptionalLong sentBytes(String site) {
+    return OptionalLong.empty();
+  }
+
+  @Override
+  public Optional<Relayed> relayed() {
+    return Optional.empty();
+  }
 
   @Override
   public List<CompletableFuture<Outage.Builder>> inflict(Op.Fault fault, Span span) {

@@ -3,11 +3,13 @@ package custody.drill.run;
 import custody.api.Federation;
 import custody.drill.ClusterLayout;
 import custody.drill.record.Outage;
+import custody.drill.record.Relayed;
 import custody.drill.record.Usage;
 import custody.drill.scenario.Op;
 import custody.transport.Route;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** The cluster under a drill, and whatever the drill can do to it other than call it. */
@@ -23,7 +25,18 @@ interface Stage extends AutoCloseable {
   /** Whether its processes read the drill's clock. */
   boolean sharesClock();
 
+  /** The kind under which its workers run the stand-in job. */
+  String kind();
+
   void setLink(Op.Link link);
+
+  void setSite(Op.Site site);
+
+  /** All that the site has sent to other sites, if that can be known. */
+  OptionalLong sentBytes(String site);
+
+  /** How well the proxies have kept up since set-up ended, if there are any. */
+  Optional<Relayed> relayed();
 
   /** Each outage that the fault causes, which completes when it has healed. */
   List<CompletableFuture<Outage.Builder>> inflict(Op.Fault fault, Span span);

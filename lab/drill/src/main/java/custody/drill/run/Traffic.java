@@ -6,14 +6,9 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.gson.JsonPrimitive;
-import custody.api.DrainInfo;
-import custody.api.DrainPlan;
 import custody.api.Policy;
 import custody.api.Request;
 import custody.api.SetPolicyRequest;
-import custody.api.StartDrainRequest;
-import custody.api.WatchDrainReply;
-import custody.api.WatchDrainRequest;
 import custody.client.audit.Auditor;
 import custody.client.audit.Lineage;
 import custody.drill.record.Audit;
@@ -25,7 +20,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /** Carries out one line of a scenario at a time, without waiting for it. */
@@ -37,37 +31,51 @@ final class Traffic {
   private final Moves moves;
   private final Creator creator;
   private final Auditor auditor;
-  private final Runnable onProgress;
-  private final Map<Map.Entry<String, Map<String, String>>, Object> turns =
-      new ConcurrentHashMap<>();
+  private final Drains drains;
 
   /** The faults that wait for each job's next move. */
   private final ListMultimap<String, Span> untilMoved = ArrayListMultimap.create();
 
   /** Calls {@code onProgress} whenever a drain that is under way has moved more jobs. */
-  Traffic(Scenario scenario, Stage stage, Calls calls, Probes probes, Runnable onProgress) {
+  Traffic(
+      Scenario scenario,
+      Stage stage,
+      Calls calls,
+      Probes probes,
+      RunStart start,
+      Runnable onProgress) {
     this.stage = stage;
     this.calls = calls;
     this.moves = new Moves(calls, scenario.jobs(), probes);
-    this.creator = new Creator(calls, moves, scenario.zones());
+    this.creator = new Creator(calls, moves, scenario.zones(), stage.kind(), start);
     this.auditor = new Auditor(calls.client()::call, stage.federation(), AUDIT_PATIENCE);
-    this.onProgress = onProgress;
+    this.drains = new Drains(stage, calls, moves, onProgress);
   }
 
   CompletableFuture<?> issue(Cue cue, Op op) {
     return switch (op) {
       case Op.Move move -> move(cue, move);
-      case Op.Create create -> inBackground(() -> creator.create(cue, create));
+      case Op.Create create -> create(cue, create, 0);
       case Op.Policy policy -> setPolicy(cue, policy);
-      case Op.Drain drain -> inBackground(() -> drainInTurn(cue, drain));
+      case Op.Drain drain -> drains.drain(cue, drain);
+      case Op.Cancel cancel -> drains.cancel(cue, cancel.zone());
       case Op.Audit audit -> inBackground(() -> audit(cue, audit));
       case Op.Fault fault -> inflict(cue, fault);
       case Op.Link link -> {
         stage.setLink(link);
         yield completedFuture(true);
       }
+      case Op.Site site -> {
+        stage.setSite(site);
+        yield completedFuture(true);
+      }
       case Op.Cluster _ -> completedFuture(true);
     };
+  }
+
+  /** See {@link Creator#create}. */
+  CompletableFuture<?> create(Cue cue, Op.Create create, long overUs) {
+    return inBackground(() -> creator.create(cue, create, overUs));
   }
 
   private static CompletableFuture<?> inBackground(Runnable steps) {
@@ -116,45 +124,6 @@ final class Traffic {
             "!(%1$s in labels && labels[%1$s] == %2$s)"
                 .formatted(new JsonPrimitive(label.getKey()), new JsonPrimitive(label.getValue())))
         .collect(joining(" && "));
-  }
-
-  /** A zone refuses a second drain of the same jobs while the first runs. */
-  private void drainInTurn(Cue cue, Op.Drain drain) {
-    synchronized (
-        turns.computeIfAbsent(Map.entry(drain.zone(), drain.labels()), _ -> new Object())) {
-      drain(cue, drain);
-    }
-  }
-
-  private void drain(Cue cue, Op.Drain drain) {
-    var plan =
-        DrainPlan.newBuilder()
-            .setId(calls.requestId(cue))
-            .addAllTo(drain.to())
-            .putAllLabels(drain.labels())
-            .setPerMinute(drain.perMinute())
-            .setReason("drill");
-    var start = Request.newBuilder().setStartDrain(StartDrainRequest.newBuilder().setPlan(plan));
-    long moved = calls.require(cue, drain.zone(), start).getStartDrain().getMoved();
-    var watch = WatchDrainRequest.newBuilder().setId(plan.getId());
-    WatchDrainReply news;
-    do {
-      news =
-          calls
-              .require(cue, drain.zone(), Request.newBuilder().setWatchDrain(watch))
-              .getWatchDrain();
-      watch.setCursor(news.getCursor());
-      news.getDoneList().forEach(job -> moves.learn(job.getJob(), job.getTo(), job.getEpoch()));
-      if (news.getDrain().getMoved() > moved) {
-        moved = news.getDrain().getMoved();
-        onProgress.run();
-      }
-    } while (news.getDoneCount() > 0 || isUnfinished(news.getDrain()));
-  }
-
-  private static boolean isUnfinished(DrainInfo drain) {
-    return drain.getState() == DrainInfo.State.RUNNING
-        || drain.getState() == DrainInfo.State.PAUSED;
   }
 
   private void audit(Cue cue, Op.Audit audit) {

@@ -1,5 +1,7 @@
 package custody.drill.run;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
@@ -10,13 +12,17 @@ import custody.drill.proxy.LinkSettings;
 import custody.drill.proxy.Network;
 import custody.drill.proxy.SitePair;
 import custody.drill.record.Outage;
+import custody.drill.record.Relayed;
 import custody.drill.scenario.Op;
 import custody.drill.scenario.Scenario;
 import custody.transport.Route;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Puts proxies where a scenario needs them, and nowhere else, since each hop has a cost. */
@@ -25,8 +31,8 @@ final class Wiring implements AutoCloseable {
 
   private final Network network;
   private final Set<String> sitesWithIsolations;
+  private final Set<String> spreadSites;
   private final boolean proxied;
-  private long lostInSetUp = Long.MAX_VALUE;
 
   Wiring(Scenario scenario, LocalCluster cluster) {
     sitesWithIsolations =
@@ -35,8 +41,10 @@ final class Wiring implements AutoCloseable {
             .filter(harm -> harm.kind() == Op.Harm.Kind.ISOLATE)
             .flatMap(harm -> harm.sites().stream())
             .collect(toSet());
+    spreadSites = sitesWhere(scenario, site -> site.spreadMs() > 0);
     proxied =
         !sitesWithIsolations.isEmpty()
+            || scenario.ops(Op.Site.class).findAny().isPresent()
             || scenario.ops(Op.Between.class).findAny().isPresent()
             || scenario.ops(Op.Harm.class).anyMatch(harm -> harm.kind() == Op.Harm.Kind.MAROON);
     Set<SitePair> messageLevel =
@@ -45,13 +53,24 @@ final class Wiring implements AutoCloseable {
             .filter(Wiring::needsMessages)
             .flatMap(op -> op.ways().stream())
             .map(way -> new SitePair(way.from(), way.to()))
-            .collect(toSet());
+            .collect(toCollection(HashSet::new));
+    for (String lossy : sitesWhere(scenario, site -> site.loss() > 0)) {
+      cluster.plan().siteNames().forEach(other -> messageLevel.add(new SitePair(lossy, other)));
+    }
     network =
         new Network(
             cluster.federation(),
             cluster.plan().siteNames().stream().collect(toMap(it -> it, cluster.layout()::site)),
             messageLevel,
             SEED);
+  }
+
+  private static Set<String> sitesWhere(Scenario scenario, Predicate<Op.Site> test) {
+    return scenario
+        .ops(Op.Site.class)
+        .filter(test)
+        .flatMap(it -> it.sites().stream())
+        .collect(toSet());
   }
 
   private static boolean needsMessages(Op.Between op) {
@@ -74,9 +93,9 @@ final class Wiring implements AutoCloseable {
 
   Route route(Node node) {
     String site = node.site();
-    return proxied
-        ? network.route(site, node.name(), sitesWithIsolations.contains(site))
-        : Route.DIRECT;
+    boolean proxyOwnSite =
+        sitesWithIsolations.contains(site) || (node.isReplica() && spreadSites.contains(site));
+    return proxied ? network.route(site, node.name(), proxyOwnSite) : Route.DIRECT;
   }
 
   /** No link lies between a client and its site, but an isolated replica must lose it too. */
@@ -94,6 +113,17 @@ final class Wiring implements AutoCloseable {
     } else {
       pairs.forEach(pair -> network.setLink(pair.from(), pair.to(), settings(link)));
     }
+  }
+
+  void set(Op.Site op) {
+    for (String site : op.sites()) {
+      network.setUplink(site, op.uplinkMbitPerSecond(), op.loss(), op.burst());
+      network.setSpread(site, op.spreadMs());
+    }
+  }
+
+  OptionalLong sentBytes(String site) {
+    return proxied ? OptionalLong.of(network.sentBytes(site)) : OptionalLong.empty();
   }
 
   /** The cut is in force on return, and has healed when the result completes. */
@@ -124,16 +154,11 @@ final class Wiring implements AutoCloseable {
 
   /** Set-up is untimed, and may use every core. What the proxies lost in it changes no figure. */
   void endSetUp() {
-    lostInSetUp = network.packetsMishandled();
+    network.resetCounts();
   }
 
-  /** How the proxies have failed to be the links that the scenario describes, if they have. */
-  Optional<String> problem() {
-    return Optional.of(network.packetsMishandled() - lostInSetUp)
-        .filter(count -> count > 0)
-        .map(count ->
-            "The drill fell behind, and lost %,d UDP packets that the scenario spares. Use more cores."
-                .formatted(count));
+  Optional<Relayed> counts() {
+    return proxied ? Optional.of(network.counts()) : Optional.empty();
   }
 
   @Override

@@ -2,25 +2,35 @@ package custody.drill.scenario;
 
 import custody.api.Shards;
 import custody.drill.ClusterPlan;
+import custody.drill.job.Settlement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalInt;
 
-/** What one line of a scenario asks for. docs/testing.md gives the meaning of each field. */
+/** What one line of a scenario asks for. docs/drills.md gives the meaning of each field. */
 public sealed interface Op {
   /** The first line. */
   record Cluster(
-      int zones, int replicas, Shards shards, long warmupMs, Map<String, String> settings)
+      int zones,
+      int replicas,
+      int workers,
+      Shards shards,
+      long warmupMs,
+      Map<String, String> settings)
       implements Op {
     public static final String LEDGER = "ledger";
 
     public ClusterPlan plan() {
-      return ClusterPlan.ofZones(zones).withReplicas(replicas).withShards(shards.count());
+      return ClusterPlan.ofZones(zones)
+          .withReplicas(replicas)
+          .withWorkers(workers, List.of())
+          .withShards(shards.count());
     }
 
     Cluster withShards(Shards others) {
-      return new Cluster(zones, replicas, others, warmupMs, settings);
+      return new Cluster(zones, replicas, workers, others, warmupMs, settings);
     }
 
     /** Whether the drill starts a database server for the sink. */
@@ -82,11 +92,26 @@ public sealed interface Op {
       boolean udp)
       implements Between {}
 
+  /**
+   * Sets what all of a site's links have in common.
+   *
+   * @param sites one, or every shard of the sink
+   * @param uplinkMbitPerSecond 0 for no cap
+   * @param spreadMs the round trip between the site's own replicas
+   */
+  record Site(
+      List<String> sites, double uplinkMbitPerSecond, double loss, double burst, double spreadMs)
+      implements Op {}
+
   /** Drops traffic for a while. */
   record Cut(List<String> a, List<String> b, long forMs, String until, boolean oneWay)
       implements Between, Fault {}
 
-  /** Creates paying jobs. */
+  /**
+   * Creates paying jobs.
+   *
+   * @param dueAtMs the time of the run at which their second steps fall due, if they do so together
+   */
   record Create(
       String zone,
       String prefix,
@@ -94,13 +119,20 @@ public sealed interface Op {
       int stateBytes,
       int stepMs,
       Map<String, String> labels,
-      int hops)
+      int hops,
+      OptionalInt dueAtMs,
+      double churn)
       implements Op {
     /** The longest that a drill waits for a moved job's next payment to fall due. */
     public static final Duration SOON = Duration.ofMinutes(1);
 
     public boolean paysSoon() {
-      return stepMs <= SOON.toMillis();
+      return stepMs <= SOON.toMillis() && dueAtMs.isEmpty();
+    }
+
+    /** With a {@code dueAtMs}, a job's first delay depends on when it is created. */
+    public Settlement terms(long firstDelayMs) {
+      return new Settlement(stateBytes, stepMs, firstDelayMs, churn);
     }
 
     public String job(int index) {
@@ -122,6 +154,9 @@ public sealed interface Op {
    */
   record Drain(String zone, List<String> to, Map<String, String> labels, int perMinute)
       implements Op {}
+
+  /** Cancels a zone's open drains. */
+  record Cancel(String zone) implements Op {}
 
   /** Verifies a job's lineage. */
   record Audit(String job) implements Op {}

@@ -8,8 +8,11 @@ import custody.api.Shards;
 import custody.drill.ClusterPlan;
 import custody.drill.scenario.Op.Harm;
 import custody.lineage.Labels;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -17,11 +20,13 @@ import java.util.stream.Collectors;
 final class OpReader {
   private static final int MAX_JOBS_PER_LINE = 100_000_000;
   private static final int MAX_COPIES = 100;
+  private static final int MAX_WORKERS = 100;
   private static final int MAX_BURST = 10_000;
   private static final int MAX_DELAY_MS = 60_000;
 
   private final Op.Cluster cluster;
   private final JobNames jobs;
+  private final Set<String> drained = new HashSet<>();
 
   /** Each name maps to itself, so that a million lines share one string. */
   private final Map<String, String> sites;
@@ -47,21 +52,25 @@ final class OpReader {
     return new Op.Cluster(
         zones,
         replicas,
+        fields.whole("workers", 1, MAX_WORKERS, 1),
         new Shards(fields.whole("shards", 1, Shards.MOST, 1)),
         fields.whole("warmup_ms", 0, MAX_VALUE, 0),
         fields.settings("settings"));
   }
 
-  Op read(Fields fields, boolean timed) {
+  Op read(Fields fields, double atMs) {
+    boolean timed = atMs >= 0;
     String op = fields.text("op");
     return switch (op) {
       case "move" ->
           new Op.Move(
               job(fields), zone(fields.text("to")), fields.whole("copies", 1, MAX_COPIES, 1));
       case "link" -> link(fields);
-      case "create" -> create(fields, timed);
+      case "site" -> site(fields);
+      case "create" -> create(fields, atMs);
       case "policy" -> new Op.Policy(zone(fields.text("zone")), labels(fields, "deny_labels"));
       case "drain" -> drain(fields);
+      case "cancel" -> cancel(fields, timed);
       case "audit" -> new Op.Audit(job(fields));
       case "cut" ->
           new Op.Cut(
@@ -82,8 +91,8 @@ final class OpReader {
           throw new BadLine(
               "there is no op "
                   + Fields.quote(op)
-                  + ". Use link, create, policy, move, drain, audit, cut, kill, pause, slow,"
-                  + " isolate, maroon, wipe or rollback.");
+                  + ". Use link, site, create, policy, move, drain, cancel, audit, cut, kill,"
+                  + " pause, slow, isolate, maroon, wipe or rollback.");
     };
   }
 
@@ -95,24 +104,43 @@ final class OpReader {
             fields.number("rtt_ms", MAX_DELAY_MS, 0),
             fields.number("jitter_ms", MAX_DELAY_MS, 0),
             fields.number("loss", 1, 0),
-            fields.number("burst", MAX_BURST, 1),
+            burst(fields),
             fields.number("duplicate", 1, 0),
-            fields.number("mbit_s", MAX_VALUE, 0),
+            cap(fields, "mbit_s"),
             fields.flag("shared"),
             !fields.has("udp") || fields.flag("udp"));
-    if (link.burst() < 1) {
-      throw new BadLine("\"burst\" is how many packets are lost in a row. Make it 1 or more.");
-    }
-    if (fields.has("mbit_s") && link.mbitPerSecond() == 0) {
-      throw new BadLine("\"mbit_s\" is 0. Leave it out for no cap, or use a cut.");
-    }
     if (link.shared() && link.mbitPerSecond() == 0) {
       throw new BadLine("\"shared\" makes these links share a cap. Give it as \"mbit_s\".");
     }
     return link;
   }
 
-  private Op.Create create(Fields fields, boolean timed) {
+  private Op.Site site(Fields fields) {
+    return new Op.Site(
+        sites(fields.text("zone")),
+        cap(fields, "uplink_mbit_s"),
+        fields.number("loss", 1, 0),
+        burst(fields),
+        fields.number("spread_ms", MAX_DELAY_MS, 0));
+  }
+
+  private static double burst(Fields fields) {
+    double burst = fields.number("burst", MAX_BURST, 1);
+    if (burst < 1) {
+      throw new BadLine("\"burst\" is how many packets are lost in a row. Make it 1 or more.");
+    }
+    return burst;
+  }
+
+  private static double cap(Fields fields, String name) {
+    double mbitPerSecond = fields.number(name, MAX_VALUE, 0);
+    if (fields.has(name) && mbitPerSecond == 0) {
+      throw new BadLine("\"" + name + "\" is 0. Leave it out for no cap, or use a cut.");
+    }
+    return mbitPerSecond;
+  }
+
+  private Op.Create create(Fields fields, double atMs) {
     var create =
         new Op.Create(
             zone(fields.text("zone")),
@@ -121,7 +149,15 @@ final class OpReader {
             fields.whole("state_bytes", 0, Limits.STATE_BYTES, 256),
             fields.whole("step_ms", 1, MAX_VALUE, 60_000),
             labels(fields, "labels"),
-            fields.whole("hops", 0, MAX_VALUE, 0));
+            fields.whole("hops", 0, MAX_VALUE, 0),
+            fields.has("due_at_ms")
+                ? OptionalInt.of(fields.whole("due_at_ms", 0, MAX_VALUE))
+                : OptionalInt.empty(),
+            fields.number("churn", 1, 0));
+    if (create.dueAtMs().isPresent() && create.dueAtMs().getAsInt() <= atMs) {
+      throw new BadLine(
+          "the jobs would fall due before they exist. Put \"due_at_ms\" after \"at_ms\".");
+    }
     if (create.job(create.count() - 1).length() > Limits.NAME_CHARS) {
       throw new BadLine(
           "a job id has at most " + Limits.NAME_CHARS + " characters. Shorten \"prefix\".");
@@ -129,7 +165,7 @@ final class OpReader {
     if (create.hops() % 2 != 0) {
       throw new BadLine("an odd number of \"hops\" cannot end in \"zone\". Make it even.");
     }
-    if (create.hops() > 0 && timed) {
+    if (create.hops() > 0 && atMs >= 0) {
       throw new BadLine("\"hops\" are made only in set-up. Remove \"at_ms\" or \"hops\".");
     }
     if (create.hops() > 0 && cluster.zones() < 2) {
@@ -146,8 +182,20 @@ final class OpReader {
     if (to.contains(zone)) {
       throw new BadLine("a zone cannot drain into itself. Take " + zone + " out of \"to\".");
     }
+    drained.add(zone);
     return new Op.Drain(
         zone, to, labels(fields, "labels"), fields.whole("per_minute", 1, MAX_VALUE, 0));
+  }
+
+  private Op.Cancel cancel(Fields fields, boolean timed) {
+    String zone = zone(fields.text("zone"));
+    if (!drained.contains(zone)) {
+      throw new BadLine("no earlier line drains " + zone + ". Add a drain, or name another zone.");
+    }
+    if (!timed) {
+      throw new BadLine("a drain in set-up ends before the next line. Give both an \"at_ms\".");
+    }
+    return new Op.Cancel(zone);
   }
 
   private Harm harm(Harm.Kind kind, Fields fields, boolean timed) {

@@ -75,7 +75,7 @@ public final class ScenarioReader {
     var ops = new OpReader(cluster, jobs);
     for (Fields fields = nextLine(); fields != null; fields = nextLine()) {
       double atMs = fields.number("at_ms", Integer.MAX_VALUE, Line.SET_UP);
-      Op op = ops.read(fields, atMs >= 0);
+      Op op = ops.read(fields, atMs);
       fields.refuseOthers();
       add(new Line(number, atMs, op));
     }

@@ -305,7 +305,8 @@ class CheckerTest {
     assertThat(report.firstPaymentOverheadMs().max()).isEqualTo(1079);
     assertThat(report.settleAfterHealMs()).isEqualTo(100);
     assertThat(report.drains())
-        .containsExactly(new Report.Drain("z02", 1, 0, 0.05, new Spread(1, 50, 50, 50, 50)));
+        .map(it -> List.of(it.zone(), it.moved(), it.left(), it.seconds(), it.handoffMs()))
+        .containsExactly(List.of("z02", 1L, 0L, 0.05, new Spread(1, 50, 50, 50, 50)));
     assertThat(report.payments()).isEqualTo(new Report.Payments(3, 0, 0, 0, 0));
     assertThat(report.checked()).isEqualTo(new Report.Checked(1, 5, 1));
     assertThat(new RecordFiles(directory).report()).content().contains("\"peak_unsettled\"");

@@ -38,9 +38,10 @@ class LinkTest {
     int passed = 0;
     // Twice the cap for 10 s, in packets of 1,250 bytes with their headers.
     for (int i = 0; i < 20_000; i++) {
-      long waitNanos = link.queuePacket(startNanos + i * 500_000L, 1222);
-      assertThat(waitNanos).isLessThanOrEqualTo(MILLISECONDS.toNanos(51));
-      passed += waitNanos < 0 ? 0 : 1;
+      long nowNanos = startNanos + i * 500_000L;
+      long leavesNanos = link.queuePacket(nowNanos, nowNanos, 1222);
+      assertThat(leavesNanos).isLessThanOrEqualTo(nowNanos + MILLISECONDS.toNanos(51));
+      passed += leavesNanos == Cap.DROPPED ? 0 : 1;
     }
 
     assertThat(passed).isBetween(10_000, 10_051);
@@ -54,7 +55,9 @@ class LinkTest {
     other.set(new LinkSettings(0, 0, 0, 0, 10), cap);
     long nowNanos = System.nanoTime();
 
-    assertThat(link.queuePacket(nowNanos, 1222)).isEqualTo(MILLISECONDS.toNanos(1));
-    assertThat(other.queuePacket(nowNanos, 1222)).isEqualTo(MILLISECONDS.toNanos(2));
+    assertThat(link.queuePacket(nowNanos, nowNanos, 1222) - nowNanos)
+        .isEqualTo(MILLISECONDS.toNanos(1));
+    assertThat(other.queuePacket(nowNanos, nowNanos, 1222) - nowNanos)
+        .isEqualTo(MILLISECONDS.toNanos(2));
   }
 }

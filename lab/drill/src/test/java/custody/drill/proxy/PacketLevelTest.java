@@ -66,7 +66,7 @@ class PacketLevelTest {
     assertThat(back.sender()).isEqualTo(replica.address());
     assertThat(there.nanos() - sentNanos).isGreaterThanOrEqualTo(MILLISECONDS.toNanos(50));
     assertThat(back.nanos() - there.nanos()).isGreaterThanOrEqualTo(MILLISECONDS.toNanos(50));
-    assertThat(network.packetsMishandled()).isZero();
+    assertThat(network.counts().getLost()).isZero();
   }
 
   @Test

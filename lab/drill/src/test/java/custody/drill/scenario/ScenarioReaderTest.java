@@ -11,6 +11,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.zip.GZIPOutputStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -40,9 +41,19 @@ class ScenarioReaderTest {
   void readsOpsWithTheirDefaults() {
     Scenario scenario = ScenarioReader.parse(SCENARIO);
 
-    assertThat(scenario.cluster()).isEqualTo(new Op.Cluster(3, 3, Shards.ONE, 0, Map.of()));
+    assertThat(scenario.cluster()).isEqualTo(new Op.Cluster(3, 3, 1, Shards.ONE, 0, Map.of()));
     assertThat(scenario.op(2))
-        .isEqualTo(new Op.Create("z01", "eu-", 20, 256, 60_000, Map.of("residency", "eu"), 0));
+        .isEqualTo(
+            new Op.Create(
+                "z01",
+                "eu-",
+                20,
+                256,
+                60_000,
+                Map.of("residency", "eu"),
+                0,
+                OptionalInt.empty(),
+                0));
     assertThat(scenario.timed())
         .containsExactly(
             new Line(3, 0, new Op.Move("eu-17", "z02", 1)),

@@ -1,0 +1,119 @@
+package custody.drill.run;
+
+import custody.api.DrainInfo;
+import custody.api.DrainPlan;
+import custody.api.Request;
+import custody.api.StartDrainRequest;
+import custody.api.UpdateDrainRequest;
+import custody.api.WatchDrainReply;
+import custody.api.WatchDrainRequest;
+import custody.drill.record.Event;
+import custody.drill.record.Sent;
+import custody.drill.scenario.Op;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Carries out {@code drain} and {@code cancel} lines. One thread calls it, and is never blocked.
+ */
+final class Drains {
+  /** A line's drain, which may still be waiting for its turn. */
+  private record Issued(
+      Op.Drain op, String id, CompletableFuture<Boolean> started, CompletableFuture<?> ended) {}
+
+  private final Stage stage;
+  private final Calls calls;
+  private final Moves moves;
+  private final Runnable onProgress;
+  private final List<Issued> issued = new ArrayList<>();
+
+  /** Calls {@code onProgress} whenever a drain that is under way has moved more jobs. */
+  Drains(Stage stage, Calls calls, Moves moves, Runnable onProgress) {
+    this.stage = stage;
+    this.calls = calls;
+    this.moves = moves;
+    this.onProgress = onProgress;
+  }
+
+  /** A zone refuses a second drain of the same jobs while the first runs, so that one waits. */
+  CompletableFuture<?> drain(Cue cue, Op.Drain op) {
+    CompletableFuture<?>[] earlier =
+        open(op.zone())
+            .filter(it -> it.op().labels().equals(op.labels()))
+            .map(Issued::ended)
+            .toArray(CompletableFuture<?>[]::new);
+    var started = new CompletableFuture<Boolean>();
+    CompletableFuture<?> ended =
+        CompletableFuture.allOf(earlier)
+            .handle((_, _) -> true)
+            .thenRunAsync(() -> run(cue, op, started), Thread::startVirtualThread)
+            .whenComplete((_, _) -> started.complete(false));
+    issued.add(new Issued(op, calls.requestId(cue), started, ended));
+    return ended;
+  }
+
+  /** Cancels each drain that has not ended, once it has started. There may be none. */
+  CompletableFuture<?> cancel(Cue cue, String zone) {
+    return CompletableFuture.allOf(
+        open(zone)
+            .map(it ->
+                it.started()
+                    .thenAcceptAsync(began -> cancelIf(began, cue, it), Thread::startVirtualThread))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private Stream<Issued> open(String zone) {
+    return issued.stream().filter(it -> it.op().zone().equals(zone) && !it.ended().isDone());
+  }
+
+  private void cancelIf(boolean began, Cue cue, Issued drain) {
+    if (began) {
+      var update =
+          UpdateDrainRequest.newBuilder().setId(drain.id()).setState(DrainInfo.State.CANCELLED);
+      var _ = calls.require(cue, drain.op().zone(), Request.newBuilder().setUpdateDrain(update));
+    }
+  }
+
+  private void run(Cue cue, Op.Drain drain, CompletableFuture<Boolean> started) {
+    var plan =
+        DrainPlan.newBuilder()
+            .setId(calls.requestId(cue))
+            .addAllTo(drain.to())
+            .putAllLabels(drain.labels())
+            .setPerMinute(drain.perMinute())
+            .setReason("drill");
+    OptionalLong sentBefore = stage.sentBytes(drain.zone());
+    var start = Request.newBuilder().setStartDrain(StartDrainRequest.newBuilder().setPlan(plan));
+    long moved = calls.require(cue, drain.zone(), start).getStartDrain().getMoved();
+    started.complete(true);
+    watch(cue, drain.zone(), moved);
+    sentBefore.ifPresent(before -> {
+      long bytes = stage.sentBytes(drain.zone()).orElseThrow() - before;
+      var sent = Sent.newBuilder().setLine(cue.line()).setWireBytes(bytes);
+      calls.recorder().add(Event.newBuilder().setSent(sent));
+    });
+  }
+
+  private void watch(Cue cue, String zone, long movedAtStart) {
+    var watch = WatchDrainRequest.newBuilder().setId(calls.requestId(cue));
+    long moved = movedAtStart;
+    WatchDrainReply news;
+    do {
+      news = calls.require(cue, zone, Request.newBuilder().setWatchDrain(watch)).getWatchDrain();
+      watch.setCursor(news.getCursor());
+      news.getDoneList().forEach(job -> moves.learn(job.getJob(), job.getTo(), job.getEpoch()));
+      if (news.getDrain().getMoved() > moved) {
+        moved = news.getDrain().getMoved();
+        onProgress.run();
+      }
+    } while (news.getDoneCount() > 0 || isUnfinished(news.getDrain()));
+  }
+
+  private static boolean isUnfinished(DrainInfo drain) {
+    return drain.getState() == DrainInfo.State.RUNNING
+        || drain.getState() == DrainInfo.State.PAUSED;
+  }
+}
