@@ -98,8 +98,8 @@ public record Report(
    * @param blackoutOverFloorMs its jobs' blackouts, each less the one-way trip and the crossing
    *     time, by the size of the state in bytes
    * @param latenessMs of every job's steps that were due and unpaid at some moment of the drain
-   * @param otherMovesOverFloorMs the overhead of each {@code move} line that was issued meanwhile
-   *     and done, less its crossing time
+   * @param otherMovesOverFloorMs the overhead of each single move that was asked for meanwhile and
+   *     done, less its crossing time
    */
   public record Drain(
       String zone,
