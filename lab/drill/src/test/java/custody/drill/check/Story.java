@@ -1,5 +1,7 @@
 package custody.drill.check;
 
+import custody.drill.job.Settlement;
+import java.util.function.UnaryOperator;
 import static custody.api.RecordType.ADMIT;
 import static custody.api.RecordType.CREATE;
 import static custody.api.RecordType.SEAL;
@@ -92,7 +94,9 @@ final class Story {
   Consumer<SinkJob.Builder> spoilSink = _ -> {};
   int signatures = 2;
   final List<String> problems = new ArrayList<>();
+  final List<Event.Builder> moreEvents = new ArrayList<>();
   String moreLines = "";
+  UnaryOperator<String> rewrite = UnaryOperator.identity();
 
   /** When a worker might step the job, by epoch. */
   final Map<Long, Long> starts = new HashMap<>(Map.of(2L, 2070L, 3L, 60_040L));
@@ -112,9 +116,15 @@ final class Story {
 
   /** With a long step the job is never due again, and so pays only once. */
   Story(Shards shards, int stepMs) {
+    this(shards, new Settlement(256, stepMs, 0, 0));
+  }
+
+  /** Terms other than the pace must also be written into the scenario, by {@link #rewrite}. */
+  Story(Shards shards, Settlement terms) {
     this.shards = shards;
-    this.stepMs = stepMs;
-    state = SettlementJob.initialState(JOB, 256, stepMs);
+    this.stepMs = (int) terms.stepMs();
+    state = terms.initialState(JOB);
+    create.setFirstDelayMs(terms.firstDelayMs());
     own = shards.siteOf(JOB);
     other = shards.site((shards.indexOf(JOB) + 1) % shards.count());
     probe = call(0, own, 2051, 2052);
@@ -200,7 +210,7 @@ final class Story {
     var files = new RecordFiles(directory);
     try (OutputStream scenario = MessageFile.gzip(files.scenario())) {
       scenario.write(
-          (SCENARIO.replace("STEP_MS", Integer.toString(stepMs)) + moreLines).getBytes(UTF_8));
+          (rewrite.apply(SCENARIO).replace("STEP_MS", Integer.toString(stepMs)) + moreLines).getBytes(UTF_8));
     }
     FederationFile.write(
         files.federation(), FederationFile.of(sites.stream().map(Notary::site).toList()));
@@ -230,6 +240,7 @@ final class Story {
             Event.newBuilder().setBegun(Begun.newBuilder().setTimeUs(ms(0) * 1000)),
             Event.newBuilder().setAudit(audit),
             Event.newBuilder().setEnded(ended)),
+        moreEvents.stream(),
         problems.stream().map(problem -> Event.newBuilder().setProblem(problem)),
         outages.stream().map(outage -> Event.newBuilder().setOutage(outage)),
         Stream.concat(Stream.of(create, move, probe, count, watch), moreCalls.stream())

@@ -1,5 +1,7 @@
 package custody.drill.generate;
 
+import static java.util.stream.Collectors.summingInt;
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
@@ -96,6 +98,41 @@ class RecipeTest {
     assertThat(Multimaps.asMap(lossesMs).values())
         .hasSameSizeAs(SMALL.siteNames())
         .allMatch(times -> times.size() == 2 && times.getLast() - times.getFirst() >= 24_000);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"EVACUATION", "CUT_OFF", "SICK_ZONE"})
+  void anEvacuatedZoneHasItsJobsInTheMixOfSizesAndOthersTradeMeanwhile(Recipe recipe) {
+    Scenario scenario = ScenarioReader.parse(text(recipe, recipe.defaults(), 1));
+    List<Op.Create> drained = scenario.ops(Op.Create.class).filter(it -> it.zone().equals("z01")).toList();
+    Map<String, Integer> jobsByZone =
+        scenario.ops(Op.Create.class).collect(groupingBy(Op.Create::zone, summingInt(Op.Create::count)));
+    long bytes = drained.stream().mapToLong(it -> (long) it.count() * it.stateBytes()).sum();
+    double uplink = scenario.ops(Op.Site.class).toList().getLast().uplinkMbitPerSecond();
+
+    assertThat(jobsByZone).containsEntry("z01", 200_000);
+    assertThat(jobsByZone.values()).hasSize(5).doesNotHaveDuplicates();
+    assertThat(bytes).isCloseTo(3_400_000_000L, withinPercentage(2));
+    assertThat(drained).anyMatch(it -> it.stepMs() < 1000);
+    assertThat(uplink).isEqualTo(recipe == Recipe.SICK_ZONE ? 150 : 1000);
+    assertThat(scenario.ops(Op.Link.class)).allMatch(it -> it.loss() == 0.01);
+    assertThat(scenario.ops(Op.Move.class)).noneMatch(it -> it.to().equals("z01"));
+    assertThat(scenario.timed().getLast().atMs() - Draft.WARMUP_MS)
+        .as("how long they trade, against a drain at 60% of the uplink")
+        .isGreaterThan(bytes * 8 / uplink / 1000 / 0.6);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20000, 30000", "200000, 300000", "1000000, 300000"})
+  void aCutOffFallsInMidDrain(int jobs, int due) {
+    Scenario scenario = ScenarioReader.parse(text(Recipe.CUT_OFF, new Knobs(5, 3, 1, jobs, 60, 0, 340), 1));
+    List<Op.Create> lines = scenario.ops(Op.Create.class).filter(it -> it.dueAtMs().isPresent()).toList();
+
+    assertThat(lines.stream().mapToInt(Op.Create::count).sum()).isEqualTo(due);
+    // A job's 17 kB need 0.137 ms.
+    assertThat(lines.stream().map(it -> it.dueAtMs().getAsInt() - Draft.WARMUP_MS).distinct())
+        .singleElement()
+        .matches(ms -> ms > 0 && ms < jobs * 0.137);
   }
 
   private static String text(Recipe recipe, Knobs knobs, long seed) {

@@ -1,5 +1,13 @@
 package custody.drill.job;
 
+import java.io.IOException;
+import java.io.ByteArrayOutputStream;
+import java.util.zip.DeflaterOutputStream;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import custody.client.worker.Job;
+import com.google.common.collect.Iterables;
 import static custody.drill.job.SettlementJob.initialState;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
@@ -44,6 +52,56 @@ class SettlementJobTest {
             .mapToObj(i -> job.step(initialState("j" + i, 256, 10_000), 1).delay())
             .collect(groupingBy(delay -> (delay.toMillis() - 1) / 1000, counting()));
     assertThat(perSecond.values()).hasSize(10).allMatch(count -> count > 850 && count < 1150);
+  }
+
+  @Test
+  void aGivenFirstDelayComesBeforeTheUsualOnes() {
+    Step.Continue first = job.step(new Settlement(0, 1000, 123_456, 0).initialState("a"), 1);
+
+    assertThat(first.delay()).hasMillis(123_456);
+    assertThat(job.step(first.state(), 2).delay()).hasMillis(1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.02, 0.5, 1})
+  void eachStepRewritesItsShareOfAStateThatNeverCompresses(double churn) throws IOException {
+    ByteString state = new Settlement(100_000, 1000, 0, churn).initialState("a");
+    for (int number = 1; number <= 5; number++) {
+      ByteString before = state;
+      ByteString after = job.step(before, number).state();
+      long changed = IntStream.range(0, 100_000).filter(i -> before.byteAt(i) != after.byteAt(i)).count();
+      var deflated = new ByteArrayOutputStream();
+      try (var deflater = new DeflaterOutputStream(deflated)) {
+        after.writeTo(deflater);
+      }
+
+      // The step's hash changes too, and one new byte in 256 is the same as the old.
+      assertThat((double) changed).isCloseTo(churn * 100_000 + 8, withinPercentage(1));
+      assertThat(deflated.size()).isGreaterThanOrEqualTo(after.size());
+      state = after;
+    }
+  }
+
+  @Test
+  void aJobWithoutThoseTermsPaysWhatItDidInEarlierReleases() {
+    Step.Continue first = job.step(initialState("a", 256, 60_000), 1);
+
+    assertThat(job.step(first.state(), 2).effects().getFirst().getReference()).isEqualTo("6adfa1c697644725");
+    assertThat(first.delay()).hasMillis(49121);
+  }
+
+  @Test
+  void aWorkerCanLoadItFromItsJar(@TempDir Path directory) throws Exception {
+    Path jar = directory.resolve("job.jar");
+    PortableJob.writeJar(jar);
+    ByteString state = new Settlement(256, 1000, 5, 0.5).initialState("a");
+
+    Job loaded = Iterables.getOnlyElement(Jobs.load(List.of(jar)));
+
+    assertThat(loaded.kind()).isNotEqualTo(job.kind());
+    assertThat(loaded.step(state, 1)).isEqualTo(job.step(state, 1));
+    // Another build has only these two of the package, so they may need no nested class.
+    assertThat(List.of(PortableJob.class, Settlement.class)).allMatch(it -> it.getNestMembers().length == 1);
   }
 
   @Test

@@ -118,6 +118,42 @@ class PacketLevelTest {
     assertThat(replica.next().number()).isEqualTo(2);
   }
 
+  @Test
+  void aSitesUplinkBearsOnBothWaysAndNotOnWhatStaysInside() throws InterruptedException {
+    var sibling = new Host();
+    sibling.socket.pipeline().addFirst(new RelayedDatagrams(network.gate("z02", "worker-1")));
+    // A packet of 32 bytes with its headers then takes 100 ms.
+    network.setUplink("z02", 0.00256, 0, 1);
+    long sentNanos = System.nanoTime();
+    worker.send(1, replica.address());
+    Arrival there = replica.next();
+    replica.send(2, worker.address());
+
+    assertThat(there.nanos() - sentNanos).isGreaterThanOrEqualTo(MILLISECONDS.toNanos(100));
+    assertThat(worker.next().nanos() - there.nanos()).isGreaterThanOrEqualTo(MILLISECONDS.toNanos(100));
+    network.setUplink("z02", 0, 1, 1);
+    sibling.send(3, replica.address());
+    assertThat(replica.next().number()).isEqualTo(3);
+    assertThat(network.sentBytes("z02")).isEqualTo(32);
+    assertThat(network.counts().getPackets()).isEqualTo(3);
+  }
+
+  @Test
+  void aSpreadDelaysASitesReplicasAndNotItsWorkers() throws InterruptedException {
+    var other = new Host();
+    other.socket.pipeline().addFirst(new RelayedDatagrams(network.gate("z02", "replica-2")));
+    var sibling = new Host();
+    sibling.socket.pipeline().addFirst(new RelayedDatagrams(network.gate("z02", "worker-1")));
+    network.setSpread("z02", 200);
+    long sentNanos = System.nanoTime();
+    other.send(1, replica.address());
+    assertThat(replica.next().nanos() - sentNanos).isGreaterThanOrEqualTo(MILLISECONDS.toNanos(100));
+
+    network.setSpread("z02", 3_600_000);
+    sibling.send(2, replica.address());
+    assertThat(replica.next().number()).isEqualTo(2);
+  }
+
   private Fault set(LinkSettings settings) {
     network.setLink("z01", "z02", settings);
     return () -> network.setLink("z01", "z02", LinkSettings.PERFECT);

@@ -63,6 +63,29 @@ class ScenarioReaderTest {
   }
 
   @Test
+  void readsTheOpsOfAnEvacuation() {
+    Scenario scenario =
+        ScenarioReader.parse(
+            """
+            {"op":"cluster","zones":2,"shards":2,"workers":3}
+            {"op":"site","zone":"sink"}
+            {"op":"create","zone":"z01","prefix":"j","count":1,"due_at_ms":0,"churn":0.25}
+            {"at_ms":0,"op":"site","zone":"z01","uplink_mbit_s":150,"loss":0.03,"burst":5,"spread_ms":2}
+            {"at_ms":0,"op":"drain","zone":"z01"}
+            {"at_ms":9,"op":"cancel","zone":"z01"}
+            """);
+
+    assertThat(scenario.cluster().plan().workers()).isEqualTo(3);
+    assertThat(scenario.ops(Op.Site.class))
+        .containsExactly(
+            new Op.Site(List.of("sink-1-of-2", "sink-2-of-2"), 0, 0, 1, 0),
+            new Op.Site(List.of("z01"), 150, 0.03, 5, 2));
+    assertThat(scenario.op(3))
+        .isEqualTo(new Op.Create("z01", "j", 1, 256, 60_000, Map.of(), 0, OptionalInt.of(0), 0.25));
+    assertThat(scenario.op(6)).isEqualTo(new Op.Cancel("z01"));
+  }
+
+  @Test
   void theSinkStandsForEveryShardAndAShardForItself() {
     String oneShard =
         """
@@ -108,6 +131,11 @@ class ScenarioReaderTest {
           {"op":"link","a":["z01"],"b":["z02"],"loss":NaN}            | goes wrong after "loss"
           {"op":"move","job":"eu-1","to":"z02","to":"z03"}            | "to" is given twice
           {"op":"audit","job":"eu-1"},                                | no array around them
+          {"op":"site","zone":"z01","uplink_mbit_s":0}                | Leave it out for no cap
+          {"op":"site","zone":"z01","burst":0}                        | 1 or more
+          {"op":"cancel","zone":"z01","at_ms":1}                      | no earlier line drains z01
+          {"op":"create","zone":"z01","prefix":"a","count":1,"churn":2} | a number from 0 to 1
+          {"op":"create","zone":"z01","prefix":"a","count":1,"at_ms":5,"due_at_ms":5} | before they exist
           {"op":"fly"}                                                | no op "fly"
           {"op":"move","job":"eu-20","to":"z02"}                      | no earlier line creates "eu-20"
           {"op":"move","job":"eu-01","to":"z02"}                      | no earlier line creates "eu-01"
