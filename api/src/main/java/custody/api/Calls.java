@@ -43,6 +43,7 @@ public final class Calls {
           true;
       case SET_POLICY -> !request.getSetPolicy().getDryRun();
       case WRITE_OFF -> !request.getWriteOff().getDryRun();
+      case FINALIZE -> !request.getFinalize().getDryRun();
       default -> false;
     };
   }

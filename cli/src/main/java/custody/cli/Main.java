@@ -17,6 +17,7 @@ import custody.cli.output.StandardOutput;
 import custody.cli.process.ReplicaProcess;
 import custody.cli.process.WorkerCommand;
 import custody.cli.site.FederationCommand;
+import custody.cli.site.FinalizeCommand;
 import custody.cli.site.InitCommand;
 import custody.cli.site.KeysCommand;
 import custody.cli.site.ReplicaCommand;
@@ -66,6 +67,7 @@ public final class Main {
           FederationCommand.class,
           ReplicaCommand.class,
           KeysCommand.class,
+          FinalizeCommand.class,
           LedgerCommand.class,
           ConsoleCommand.class,
           // Evidence

@@ -6,6 +6,8 @@ import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import custody.api.CreateJobReply;
 import custody.api.CreateJobRequest;
+import custody.api.FinalizeReply;
+import custody.api.FinalizeRequest;
 import custody.api.GetReplicaRequest;
 import custody.api.JobInfo;
 import custody.api.MoveReply;
@@ -148,6 +150,12 @@ public final class CustodyClient implements AutoCloseable {
   /** Like {@link #call}, but a refusal, even for overload, is returned as the reply. */
   public CompletableFuture<Reply> exchange(String site, Request request, Duration timeout) {
     return attempt(() -> session(site).submit(request, timeout, false));
+  }
+
+  /** Ends the upgrade of a zone or of one shard. It needs that site's own operator. */
+  public CompletableFuture<FinalizeReply> finalizeSite(String site, FinalizeRequest request) {
+    return call(site, Request.newBuilder().setFinalize(request).build())
+        .thenApply(Reply::getFinalize);
   }
 
   public ZoneClient zone(String name) {

@@ -44,6 +44,7 @@ public final class Access {
               GET_CONSISTENCY,
               GET_ZONE ->
               servedIf(!sink, site) && reader;
+          case FINALIZE -> operator;
           case SET_SITE -> caller.role() == Role.OPERATOR;
           case RESERVE, ADVANCE -> servedIf(sink, site) && fromZone && caller.role() == Role.PEER;
           case WRITE -> servedIf(sink, site) && fromZone && caller.role() == Role.WORKER;

@@ -27,9 +27,6 @@ public final class Committed {
   /** The newest format of entry that this release can apply. */
   public static final int FORMAT = 5;
 
-  /** Entries of formats 1 and 2 are still applied, but never written. */
-  private static final int OLDEST_WRITTEN = 3;
-
   private final Entry entry;
   private @Nullable ByteString bytes;
   private @Nullable ByteString hash;
@@ -102,7 +99,7 @@ public final class Committed {
    * states the new one, so that a replica of an earlier release applies no part of it.
    */
   public static Entry entry(Format format, long timeMs, List<Command> commands) {
-    int stated = Math.max(format.number(), OLDEST_WRITTEN);
+    int stated = format.number();
     for (Command command : commands) {
       stated = Math.max(stated, command.getUseFormat());
     }

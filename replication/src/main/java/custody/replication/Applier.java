@@ -1,6 +1,7 @@
 package custody.replication;
 
 import com.google.protobuf.ByteString;
+import custody.replication.disk.Disk;
 import custody.replication.disk.SegmentLog;
 import custody.replication.proto.LogRecord;
 import custody.replication.rows.RowStore;
@@ -30,6 +31,7 @@ final class Applier<E> {
   private static final int SWAMPED_ENTRIES = 32_768;
 
   private final StateMachine<E> machine;
+  private final Disk disk;
   private final SegmentLog log;
   private final RowStore rows;
   private final Threads threads;
@@ -43,8 +45,9 @@ final class Applier<E> {
   private volatile long appliedIndex;
   private volatile long leadingTerm;
 
-  Applier(StateMachine<E> machine, SegmentLog log, RowStore rows, Threads threads) {
-    this.log = log;
+  Applier(StateMachine<E> machine, Disk disk, RowStore rows, Threads threads) {
+    this.disk = disk;
+    this.log = disk.log();
     this.machine = machine;
     this.rows = rows;
     this.threads = threads;
@@ -53,6 +56,10 @@ final class Applier<E> {
     writer = threads.serial("writer");
     database = rows.view(writer);
     appliedIndex = database.appliedIndex();
+  }
+
+  int newestFormat() {
+    return machine.newestFormat();
   }
 
   long appliedIndex() {
@@ -204,6 +211,7 @@ final class Applier<E> {
 
   private Runnable decode(ByteString command) {
     E entry = machine.decode(command);
+    disk.raiseFormat(machine.formatOf(entry));
     return () -> machine.apply(entry);
   }
 

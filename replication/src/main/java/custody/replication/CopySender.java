@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import custody.replication.disk.CorruptionException;
+import custody.replication.disk.Disk;
 import custody.replication.proto.Changes;
 import custody.replication.proto.Part;
 import custody.replication.proto.Spans;
@@ -41,15 +42,17 @@ final class CopySender {
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
   private final RowStore rows;
+  private final Disk disk;
   private final Threads threads;
   private final Duration longestLag;
 
   /** Changes under this object's lock. A copy that is taken out ends. */
   private final List<Copy> copies = new CopyOnWriteArrayList<>();
 
-  CopySender(RowStore rows, Threads threads, Duration longestLag) {
+  CopySender(Storage storage, Threads threads, Duration longestLag) {
     this.longestLag = longestLag;
-    this.rows = rows;
+    this.rows = storage.rows();
+    this.disk = storage.disk();
     this.threads = threads;
   }
 
@@ -109,6 +112,7 @@ final class CopySender {
 
     private long keptBytes;
     private long made;
+    private int callerReads;
 
     Copy(Call call) {
       this.call = call;
@@ -140,6 +144,7 @@ final class CopySender {
         Spans spans = call.asked.remove();
         call.out.request(1);
         id = spans.getCopy();
+        callerReads = Math.max(spans.getNewestFormat(), Disk.BASE_FORMAT);
         if (id == 0 || spans.getEarlier() == answered) {
           answered++;
           send(copy.compare(spans.getSpansList()));
@@ -163,7 +168,14 @@ final class CopySender {
     }
 
     private void send(Changes changes) throws StatusException {
-      ByteString bytes = changes.toByteString();
+      // The format is raised before its rows are written, so it covers those that have been read.
+      int format = disk.format();
+      if (format > callerReads) {
+        throw aborted(
+            "these rows have format %d, and the caller reads up to %d; run a newer release"
+                .formatted(format, callerReads));
+      }
+      ByteString bytes = changes.toBuilder().setFormat(format).build().toByteString();
       int from = 0;
       do {
         int to = Math.min(from + PART_BYTES, bytes.size());

@@ -114,8 +114,8 @@ final class RaftReplica<E> implements Replica {
               halt(cause);
               onFailure.accept(cause);
             });
-    applier = new Applier<>(machine, log, storage.rows(), threads);
-    sender = new CopySender(storage.rows(), threads, retention.copyAge());
+    applier = new Applier<>(machine, storage.disk(), storage.rows(), threads);
+    sender = new CopySender(storage, threads, retention.copyAge());
     scrubber = new Scrubber(storage.rows(), threads, retention.logAge());
     copier = new RowCopier(storage, applier, threads, peers, retention, this::onAdopted);
     mesh = new Mesh(self, peers, this::step, new Inputs());

@@ -247,7 +247,7 @@ final class RowCopier {
           InterruptedException,
           InvalidProtocolBufferException {
     for (Spans spans = rows.spansFrom(ByteString.EMPTY, SPANS_AT_ONCE); spans != null; ) {
-      call.write(spans);
+      call.write(spans.toBuilder().setNewestFormat(applier.newestFormat()).build());
       ByteString next = nextKey(spans);
       spans = null;
       if (!next.isEmpty()) {
@@ -294,6 +294,7 @@ final class RowCopier {
           InvalidProtocolBufferException {
     Changes changes = call.read();
     checkRunning();
+    storage.disk().raiseFormat(changes.getFormat());
     fetchedBytes += changes.getSerializedSize();
     return changes;
   }

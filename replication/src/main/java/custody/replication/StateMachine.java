@@ -1,6 +1,7 @@
 package custody.replication;
 
 import com.google.protobuf.ByteString;
+import custody.replication.disk.Disk;
 import java.util.List;
 
 /**
@@ -11,6 +12,18 @@ import java.util.List;
 public interface StateMachine<E> {
   /** Does the work on a committed entry that needs no state. Called on any thread. */
   E decode(ByteString entry);
+
+  /** The newest format of data that it can read. Called on any thread. */
+  default int newestFormat() {
+    return Disk.BASE_FORMAT;
+  }
+
+  /**
+   * The format that a release must read to open rows that have this entry. Called on any thread.
+   */
+  default int formatOf(E entry) {
+    return Disk.BASE_FORMAT;
+  }
 
   /**
    * Whether data that names no owner is this site's. Called while the replica is being opened.

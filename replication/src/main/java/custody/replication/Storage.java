@@ -93,7 +93,7 @@ record Storage(DataDirectory directory, Disk disk, RowStore rows) implements Aut
       throw new CorruptionException(
           "the last run gave up " + directory.replica() + " (" + reason.get() + ")");
     }
-    HardState state = Disk.load(directory);
+    HardState state = Disk.load(directory, machine.newestFormat());
     checkOwner(state.getOwner().isEmpty() || state.getOwner().equals(config.owner()), config);
     var rows = new RowStore(directory.replica(), config.cacheBytes());
     try {

@@ -61,6 +61,9 @@ final class Group implements AutoCloseable {
   /** Likewise. */
   Retention retention;
 
+  /** Likewise. */
+  int newestFormat = 5;
+
   private final Path root;
   private final Map<Integer, Node> running = new ConcurrentSkipListMap<>();
   private final int size;
@@ -125,6 +128,7 @@ final class Group implements AutoCloseable {
             address -> network.port(number, address, Network.Kind.CALLS),
             caller -> callers.test(caller));
     var book = new Notebook();
+    book.newestFormat = newestFormat;
     var config =
         new ReplicaConfig(
             number,
@@ -239,7 +243,10 @@ final class Group implements AutoCloseable {
   }
 
   private void writeNote(ByteString rest) {
-    String note = "note-" + committed.size();
+    commitNote("note-" + committed.size(), rest);
+  }
+
+  void commitNote(String note, ByteString rest) {
     commit(ByteString.copyFromUtf8(note).concat(rest), book -> book.notes.contains(note));
     committed.add(note);
   }

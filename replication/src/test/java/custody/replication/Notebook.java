@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A state machine that keeps numbered notes. An entry is a note, then optional padding after a
- * space; the note "erase" deletes all earlier rows, "strike-N" erases the text of one, and "poison"
- * throws.
+ * space; the note "erase" deletes all earlier rows, "strike-N" erases the text of one, "poison"
+ * throws, and "format-5" raises the format.
  */
 @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes.
 final class Notebook implements StateMachine<ByteString> {
@@ -25,11 +25,22 @@ final class Notebook implements StateMachine<ByteString> {
   volatile long leadingTerm;
   volatile int loads;
   volatile int applies;
+  int newestFormat = 5;
   private @Nullable Database database;
 
   @Override
   public ByteString decode(ByteString entry) {
     return entry;
+  }
+
+  @Override
+  public int newestFormat() {
+    return newestFormat;
+  }
+
+  @Override
+  public int formatOf(ByteString entry) {
+    return note(entry).equals("format-5") ? 5 : 4;
   }
 
   @Override

@@ -6,6 +6,7 @@ import custody.api.ReplicaInfo;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Site;
+import custody.core.Format;
 import custody.keys.SigningKeys;
 import custody.replication.Replica;
 import custody.server.health.ReplicaReport;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The replica as callers see it: its calls, and its account of itself. Any thread may use it. */
 final class Front implements Backend {
+  private static final String RELEASE =
+      Objects.requireNonNullElse(Front.class.getPackage().getImplementationVersion(), "unreleased");
+
   private final int number;
   private final Path directory;
   private final KeyCheck keyCheck = new KeyCheck();
@@ -71,6 +75,8 @@ final class Front implements Backend {
         .setUnnoted(seat.machine().isUnnoted())
         .setTimeMs(System.currentTimeMillis())
         .setProtocol(Protocol.VERSION)
+        .setRelease(RELEASE)
+        .setNewestFormat(Format.NEWEST.number())
         .setSignatures(notary.signatures())
         .build();
   }

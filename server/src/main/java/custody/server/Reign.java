@@ -25,6 +25,7 @@ final class Reign implements Host, Loop.Chores {
   private final long term;
   private final Replica replica;
   private final Membership membership;
+  private final ReleaseCheck releases;
   private final Loop loop;
   private final Encoder entries;
   private final Leader leader;
@@ -34,22 +35,29 @@ final class Reign implements Host, Loop.Chores {
   private final AnsweredCalls answeredCalls = new AnsweredCalls(System.nanoTime());
   private boolean over;
 
-  Reign(long term, Replica replica, Machine machine, Membership membership, Loop loop) {
+  Reign(
+      long term,
+      Replica replica,
+      Machine machine,
+      Membership membership,
+      ReleaseCheck releases,
+      Loop loop) {
     this.term = term;
     this.replica = replica;
     this.membership = membership;
+    this.releases = releases;
     this.loop = loop;
     this.entries = new Encoder(loop);
-    this.leader =
-        machine.lead(
-            term,
-            this,
-            task ->
-                loop.execute(() -> {
-                  if (!over) {
-                    task.run();
-                  }
-                }));
+    this.leader = machine.lead(term, this, this::whileLeading);
+  }
+
+  /** Runs the task on the loop, unless the term has ended by then. */
+  private void whileLeading(Runnable task) {
+    loop.execute(() -> {
+      if (!over) {
+        task.run();
+      }
+    });
   }
 
   long term() {
@@ -76,6 +84,8 @@ final class Reign implements Host, Loop.Chores {
     Consumer<Reply> reply = AdminLog.watch(caller, request, replies);
     if (request.hasSetSite()) {
       membership.setSite(leader, caller, request, reply);
+    } else if (request.hasFinalize()) {
+      releases.finalizeSite(leader, this::whileLeading, caller, request, reply);
     } else {
       leader.onRequest(caller, request, reply);
     }

@@ -10,7 +10,9 @@ import custody.api.Caller;
 import custody.api.ReplicaInfo;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.Site;
 import custody.core.Committed;
+import custody.core.Format;
 import custody.core.Trust;
 import custody.lineage.OpenBundle;
 import custody.replication.Database;
@@ -18,6 +20,7 @@ import custody.replication.Replica;
 import custody.replication.ReplicaConfig;
 import custody.replication.Replicas;
 import custody.replication.StateMachine;
+import custody.server.health.ReplicaReport;
 import custody.server.migration.UnownedData;
 import custody.transport.Directory;
 import custody.transport.Listener;
@@ -45,6 +48,7 @@ final class Seat implements StateMachine<Committed>, Siblings {
   private final int number;
   private final String address;
   private final Directory directory;
+  private final Function<Site, List<ReplicaReport>> survey;
   private final Loop loop;
   private final Machine machine;
   private final Replica replica;
@@ -59,12 +63,14 @@ final class Seat implements StateMachine<Committed>, Siblings {
       String site,
       ReplicaConfig config,
       Directory directory,
+      Function<Site, List<ReplicaReport>> survey,
       Loop loop,
       Function<Siblings, Machine> newMachine) {
     this.site = site;
     this.number = config.number();
     this.address = requireNonNull(config.members().get(number));
     this.directory = directory;
+    this.survey = survey;
     this.loop = loop;
     this.machine = newMachine.apply(this);
     this.replica = Replicas.open(config, this);
@@ -179,6 +185,16 @@ final class Seat implements StateMachine<Committed>, Siblings {
   }
 
   @Override
+  public int newestFormat() {
+    return Format.NEWEST.number();
+  }
+
+  @Override
+  public int formatOf(Committed entry) {
+    return entry.format();
+  }
+
+  @Override
   public boolean recognises(Database rows, List<ByteString> firstEntries) {
     machine.load(new Rows(rows));
     return UnownedData.belongsTo(
@@ -215,7 +231,11 @@ final class Seat implements StateMachine<Committed>, Siblings {
   public void onLeading(long term) {
     LOG.info("Leading {} in term {}", site, term);
     lastTermLed = term;
-    reign = new Reign(term, replica, machine, new Membership(site, replica, machine), loop);
+    var releases =
+        new ReleaseCheck(
+            () -> requireNonNull(machine.trust().site(site)), replica::members, survey);
+    var membership = new Membership(site, replica, machine);
+    reign = new Reign(term, replica, machine, membership, releases, loop);
     loop.setChores(reign);
     standbys.forEach(Runnable::run);
     standbys.clear();

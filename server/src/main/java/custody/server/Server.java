@@ -136,6 +136,7 @@ public final class Server implements AutoCloseable {
             site,
             replication,
             directory,
+            own -> new SiteSurvey(dialer, own).askAll(),
             loop,
             siblings ->
                 self.isOfSink()

@@ -1,7 +1,5 @@
 package custody.server;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import custody.api.GetReplicaRequest;
 import custody.api.Member;
 import custody.api.ReplicaGrpc;
@@ -11,34 +9,41 @@ import custody.server.health.ReplicaReport;
 import custody.transport.Dialer;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 
 /** Asks a replica's siblings what {@code custody status} would ask them. */
 record SiteSurvey(Dialer dialer, Site site) {
-  private static final int PATIENCE_SECONDS = 2;
+  /** For a page of metrics, which must come even if a replica hangs. */
+  private static final Duration GLANCE = Duration.ofSeconds(2);
 
-  /** Blocks until each has answered or timed out. */
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  /** Blocks until each of the others has answered or timed out. */
   List<ReplicaReport> ask(ReplicaInfo self) {
-    List<Member> members = site.getReplicasList();
-    return members.stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                members.size(),
-                it ->
-                    it.getNumber() == self.getNumber()
-                        ? ReplicaReport.answered(it, self)
-                        : ask(it)))
-        .toList();
+    return ofEach(it ->
+        it.getNumber() == self.getNumber() ? ReplicaReport.answered(it, self) : ask(it, GLANCE));
   }
 
-  private ReplicaReport ask(Member member) {
+  /** Asks this replica too, and waits longer. */
+  List<ReplicaReport> askAll() {
+    return ofEach(member -> ask(member, PATIENCE));
+  }
+
+  private List<ReplicaReport> ofEach(Function<Member, ReplicaReport> report) {
+    List<Member> members = site.getReplicasList();
+    return members.stream().gather(Gatherers.mapConcurrent(members.size(), report)).toList();
+  }
+
+  private ReplicaReport ask(Member member, Duration patience) {
     ManagedChannel channel = dialer.dial(site.getName(), member.getAddress());
     try {
       return ReplicaReport.answered(
           member,
           ReplicaGrpc.newBlockingStub(channel)
-              .withDeadlineAfter(PATIENCE_SECONDS, SECONDS)
+              .withDeadlineAfter(patience)
               .getReplica(GetReplicaRequest.getDefaultInstance()));
     } catch (StatusRuntimeException e) {
       return ReplicaReport.failed(member, String.valueOf(e.getMessage()), false);

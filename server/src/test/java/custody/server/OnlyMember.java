@@ -49,6 +49,7 @@ final class OnlyMember {
         "sink",
         config,
         new Directory(federation),
+        _ -> List.of(),
         loop,
         siblings -> new SinkMachine(Shard.WHOLE, federation, 1 << 20, null, null, siblings));
   }

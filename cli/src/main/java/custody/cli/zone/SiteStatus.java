@@ -4,6 +4,7 @@ import custody.api.SinkInfo;
 import custody.api.ZoneInfo;
 import custody.cli.Text;
 import custody.server.health.Problem;
+import custody.server.health.Releases;
 import custody.server.health.ReplicaReport;
 import custody.server.health.SiteReport;
 import java.util.List;
@@ -13,11 +14,14 @@ import org.jspecify.annotations.Nullable;
  * What {@code custody status} shows of a site.
  *
  * @param health "well", or the severity of its worst problem
+ * @param format its logged format, or 0 if its leader did not answer
  * @param problems the worst first
  */
 record SiteStatus(
     String site,
     String health,
+    int format,
+    boolean canFinalize,
     List<ReplicaReport> replicas,
     @Nullable ZoneInfo zone,
     @Nullable SinkInfo sink,
@@ -26,6 +30,8 @@ record SiteStatus(
     return new SiteStatus(
         report.name(),
         problems.isEmpty() ? "well" : Text.words(problems.getFirst().severity()),
+        report.format(),
+        Releases.canFinalize(report),
         report.replicas(),
         report.zone(),
         report.sink(),

@@ -12,6 +12,7 @@ import custody.cli.output.Style;
 import custody.cli.output.Table;
 import custody.core.zone.Drains;
 import custody.lineage.Roster;
+import custody.server.health.Releases;
 import custody.server.health.ReplicaReport;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +54,7 @@ final class StatusView {
     }
     table.print();
     printLedger(sites.stream().filter(site -> Shards.isSink(site.site())).toList());
+    ReleaseView.printAll(sites);
     printProblems(sites);
   }
 
@@ -74,6 +76,7 @@ final class StatusView {
     facts.add("Site", site.site());
     facts.add("Health", site.health());
     facts.add("State", state(site));
+    ReleaseView.addFacts(facts, site);
     SinkInfo sink = site.sink();
     ZoneInfo zone = site.zone();
     if (sink != null) {
@@ -113,7 +116,7 @@ final class StatusView {
   }
 
   private static Table replicas(SiteStatus site) {
-    var table = new Table("REPLICA", "ADDRESS", "ROLE", "TERM", "APPLIED");
+    var table = new Table("REPLICA", "ADDRESS", "ROLE", "TERM", "APPLIED", "RELEASE");
     for (ReplicaReport replica : site.replicas()) {
       ReplicaInfo info = replica.info();
       if (info == null) {
@@ -124,7 +127,8 @@ final class StatusView {
             replica.address(),
             info.getRole(),
             info.getTerm(),
-            info.getAppliedIndex());
+            info.getAppliedIndex(),
+            Releases.of(info));
       }
     }
     return table;

@@ -30,14 +30,14 @@ class RolesIT {
   private static final Map<String, String> ALLOWED =
       Map.ofEntries(
           entry(
-              "Zone/(CreateJob|RetireJob|RetryJob|Move|Abort|SetPolicy|StartDrain|UpdateDrain|Close|Reopen|SetRoster|SetSite)|Replica/Vouch",
+              "Zone/(CreateJob|RetireJob|RetryJob|Move|Abort|SetPolicy|StartDrain|UpdateDrain|Close|Reopen|SetRoster|SetSite|Finalize)|Replica/Vouch",
               "z01/operator"),
           entry(
               "Zone/(Get.*|List.*|PreviewDrain|WatchDrain)|Sink/(ListHeads|GetSink)",
               ".*/(operator|auditor)"),
           entry("Sink/GetHeads", ".*/(operator|auditor)|z0./peer"),
           entry("Sink/ListPayments", "sink/(operator|auditor)"),
-          entry("Sink/(SetSite|ArchivePayments|WriteOff)", "sink/operator"),
+          entry("Sink/(SetSite|Finalize|ArchivePayments|WriteOff)", "sink/operator"),
           entry("Sink/(Reserve|Advance)", "z0./peer"),
           entry("Sink/Write", "z0./worker"),
           entry("Workers/Attach", "z01/worker"),

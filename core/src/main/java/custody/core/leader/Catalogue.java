@@ -138,6 +138,7 @@ record Catalogue(
     Multiset<String> disputes = writeOffs.openDisputesByZone();
     var info =
         ZoneInfo.newBuilder()
+            .setFormat(term.state().format().number())
             .setSite(requireNonNull(state.trust().site(state.name())))
             .setHeld(state.jobs().countHeld())
             .setDisputed(disputes.size())

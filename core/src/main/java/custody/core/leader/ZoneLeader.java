@@ -15,6 +15,7 @@ import custody.api.WorkerReport;
 import custody.core.Access;
 import custody.core.Answer;
 import custody.core.Committed;
+import custody.core.Finalization;
 import custody.core.Inputs;
 import custody.core.Leader;
 import custody.core.OpenCalls;
@@ -176,6 +177,9 @@ public final class ZoneLeader implements Leader {
       case REOPEN -> governance.reopen(answer);
       case CLOSE -> governance.close(answer);
       case SET_ROSTER -> governance.setRoster(request.getSetRoster(), answer);
+      case FINALIZE ->
+          new Finalization(term.state()::format, term.proposals(), term.barriers())
+              .onRequest(request.getFinalize(), answer);
       case SET_SITE -> governance.setSite(request.getSetSite(), answer);
       default -> queries.onRequest(caller, request, answer);
     }

@@ -18,6 +18,7 @@ import custody.core.Allowance;
 import custody.core.Answer;
 import custody.core.Barriers;
 import custody.core.Committed;
+import custody.core.Finalization;
 import custody.core.Host;
 import custody.core.Leader;
 import custody.core.Proposals;
@@ -192,6 +193,8 @@ public final class SinkLeader implements Leader {
                   ::read);
     } else if (request.hasExcuseZones()) {
       answer.send(Reply.newBuilder().setExcuseZones(gate.excuse(request.getExcuseZones())));
+    } else if (request.hasFinalize()) {
+      new Finalization(state::format, proposals, barriers).onRequest(request.getFinalize(), answer);
     } else if (request.hasWriteOff()) {
       writeOffs.decide(request.getWriteOff(), answer);
     } else if (request.hasArchivePayments()) {

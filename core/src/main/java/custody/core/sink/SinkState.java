@@ -133,6 +133,7 @@ public final class SinkState {
           reply.setGetSink(
               totals
                   .clone()
+                  .setFormat(format().number())
                   .setArchived(ledger.payments().freed())
                   .setFederation(Shards.federationOf(trust.sites()))
                   .setLateness(steps.lateness().describe()));

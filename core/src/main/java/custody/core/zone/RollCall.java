@@ -3,7 +3,7 @@ package custody.core.zone;
 import com.google.protobuf.ByteString;
 import custody.api.Member;
 import custody.api.Site;
-import custody.core.Committed;
+import custody.core.Format;
 import custody.core.log.Presence;
 import java.util.HashMap;
 import java.util.List;
@@ -12,10 +12,13 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 
 /**
- * One replica's part in R15's two checks. The leader names a size now and then, and each replica
- * tells all the others its root at that size and the newest format of entry that it can apply.
+ * One replica's part in R15's check of roots. The leader names a size now and then, and each
+ * replica tells all the others its root at that size.
  */
 public final class RollCall {
+  /** A leader of 0.3.1 switches to the format that all replicas name, without being asked. */
+  private static final int AUTOMATIC = Format.V4.number();
+
   private final ZoneState state;
   private final Map<Integer, Presence> heard = new HashMap<>();
 
@@ -28,11 +31,7 @@ public final class RollCall {
     // Another's answer can overtake the leader's question.
     heard.values().removeIf(presence -> presence.getSize() != asked);
     long size = Math.clamp(asked, 0, state.archive().tree().size());
-    return Presence.newBuilder()
-        .setSize(size)
-        .setRoot(root(size))
-        .setFormat(Committed.FORMAT)
-        .build();
+    return Presence.newBuilder().setSize(size).setRoot(root(size)).setFormat(AUTOMATIC).build();
   }
 
   /** Throws {@link IllegalStateException} if a majority has another root than this replica. */
@@ -55,11 +54,6 @@ public final class RollCall {
                   state.name(),
                   others.stream().map(String::valueOf).collect(Collectors.joining(", "))));
     }
-  }
-
-  /** The newest format that every replica has said it can apply, or 0 while one has not spoken. */
-  public int commonFormat() {
-    return members().stream().mapToInt(member -> of(member).getFormat()).min().orElse(0);
   }
 
   private Presence of(int replica) {

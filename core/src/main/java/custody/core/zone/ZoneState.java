@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * that it decided by, and foreign evidence (R9).
  */
 public final class ZoneState {
+  /** Entries of formats 1 and 2 are still applied, but never written. */
+  private static final int OLDEST_WRITTEN = 3;
+
   private final String name;
   private final Store store;
   private final ZoneRow.Builder row;
@@ -337,7 +340,7 @@ public final class ZoneState {
 
   /** The zone's logged format. One that has logged nothing will start with the newest. */
   public Format format() {
-    return isNew ? Format.NEWEST : new Format(row.getFormat());
+    return isNew ? Format.NEWEST : new Format(Math.max(row.getFormat(), OLDEST_WRITTEN));
   }
 
   /** Whether it has rows for jobs' sizes, and for any number of quarantined jobs. */

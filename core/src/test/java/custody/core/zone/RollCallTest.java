@@ -47,17 +47,8 @@ class RollCallTest {
   }
 
   @Test
-  void aFormatIsCommonOnlyWhileEveryReplicaSaysSo() {
-    Presence newer = same.toBuilder().setFormat(Committed.FORMAT + 1).build();
-    own.hear(1, newer);
-    own.hear(2, newer);
-    assertThat(own.commonFormat()).isZero();
-    own.hear(3, same);
-    assertThat(own.commonFormat()).isEqualTo(Committed.FORMAT);
-    own.hear(3, newer);
-    assertThat(own.commonFormat()).isEqualTo(Committed.FORMAT + 1);
-    var _ = own.begin(3);
-    assertThat(own.commonFormat()).isZero();
+  void aLeaderOf031IsOfferedNoFormatBeyondItsOwn() {
+    assertThat(own.begin(3).getFormat()).isEqualTo(4);
   }
 
   @Test

@@ -80,13 +80,20 @@ public record Launcher(List<String> java, List<String> jvmFlags, @Nullable Strin
   private static List<String> flags(String classPath, @Nullable String cache) {
     var flags = new ArrayList<>(List.of("-cp", classPath));
     if (cache != null) {
-      flags.add("-XX:AOTCache=" + cache);
-      flags.addAll(
-          List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching", "-Xlog:aot=off"));
-      // Processes that start together on few cores would all compile before any could serve.
-      flags.add("-XX:-AOTReplayTraining");
+      flags.addAll(flagsForCache(cache));
     }
     return List.copyOf(flags);
+  }
+
+  /** For a process that is to start from this ahead-of-time cache. */
+  public static List<String> flagsForCache(String cache) {
+    return List.of(
+        "-XX:AOTCache=" + cache,
+        "-XX:+UnlockDiagnosticVMOptions",
+        "-XX:-AOTAdapterCaching",
+        "-Xlog:aot=off",
+        // Processes that start together on few cores would all compile before any could serve.
+        "-XX:-AOTReplayTraining");
   }
 
   /** For processes that end before the JVM's optimizing compiler would repay its cost. */

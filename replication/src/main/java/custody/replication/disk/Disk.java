@@ -13,15 +13,18 @@ import java.util.Arrays;
 
 /** A replica's log and hard state. */
 public final class Disk implements Store, AutoCloseable {
-  /** Covers the log and the rows too. */
-  private static final int VERSION = 4;
+  /**
+   * The oldest format that is written. Data keeps it until an entry or a copy needs a newer one.
+   */
+  public static final int BASE_FORMAT = 4;
 
   private static final int CHECKSUM_BYTES = 4;
 
   private final Path file;
   private final Path foundingMarker;
   private final SegmentLog log;
-  private HardState state;
+  private volatile HardState state;
+  private volatile int leastFormat;
   private boolean founding;
 
   /** Opens the log that goes with rows whose last entry is at the position. */
@@ -33,24 +36,39 @@ public final class Disk implements Store, AutoCloseable {
     log = new SegmentLog(directory.replica().resolve("log"), applied);
   }
 
-  /** Reads or creates the hard state. It comes first, since its version covers everything else. */
-  public static HardState load(DataDirectory directory) throws IOException {
+  /** Reads or creates the hard state. It comes first, since its format covers everything else. */
+  public static HardState load(DataDirectory directory, int newestFormat) throws IOException {
     Path file = directory.state();
     if (Files.exists(file)) {
-      return read(file);
+      return read(file, newestFormat);
     }
     if (Files.exists(directory.replica().resolve("log"))) {
       throw new CorruptionException(file + " is missing");
     }
     Durable.createDirectory(directory.replica());
-    return write(file, HardState.newBuilder().setVersion(VERSION).setRebuilding(true).build());
+    return write(file, HardState.newBuilder().setVersion(BASE_FORMAT).setRebuilding(true).build());
   }
 
-  /** Binds the data to its owner, and to this release's format, which earlier releases refuse. */
+  /** Binds the data to its owner. */
   public void claim(String owner) {
-    HardState claimed = state.toBuilder().setVersion(VERSION).setOwner(owner).build();
-    if (!claimed.equals(state)) {
-      save(claimed);
+    if (!state.getOwner().equals(owner)) {
+      save(state.toBuilder().setOwner(owner).build());
+    }
+    raiseFormat(BASE_FORMAT);
+  }
+
+  /** A release that reads only lower formats refuses this data. From any thread. */
+  public int format() {
+    return state.getVersion();
+  }
+
+  /** Call it before any row of this format is written. It is durable on return. From any thread. */
+  public void raiseFormat(int format) {
+    if (format > format()) {
+      synchronized (this) {
+        leastFormat = Math.max(leastFormat, format);
+        save(state);
+      }
     }
   }
 
@@ -65,9 +83,10 @@ public final class Disk implements Store, AutoCloseable {
   }
 
   @Override
-  public void save(HardState next) {
+  public synchronized void save(HardState next) {
     try {
-      state = write(file, next);
+      int format = Math.max(next.getVersion(), leastFormat);
+      state = write(file, next.toBuilder().setVersion(format).build());
       if (founding && next.hasSettled()) {
         // From now on an empty disk is a loss, not a birth.
         Durable.delete(foundingMarker);
@@ -88,7 +107,7 @@ public final class Disk implements Store, AutoCloseable {
     log.close();
   }
 
-  private static HardState read(Path file) throws IOException {
+  private static HardState read(Path file, int newestFormat) throws IOException {
     byte[] bytes;
     try {
       bytes = Files.readAllBytes(file);
@@ -100,10 +119,10 @@ public final class Disk implements Store, AutoCloseable {
       throw new CorruptionException(file + " fails its checksum");
     }
     HardState state = HardState.parseFrom(body);
-    if (state.getVersion() > VERSION) {
+    if (state.getVersion() > newestFormat) {
       throw new IOException(
           "%s has format %d and this release reads up to %d; run the release that wrote it"
-              .formatted(file, state.getVersion(), VERSION));
+              .formatted(file, state.getVersion(), newestFormat));
     }
     return state;
   }

@@ -24,7 +24,7 @@ class DiskTest {
   void open(@TempDir Path temporary) throws IOException {
     root = temporary;
     directory = new DataDirectory(root);
-    disk = new Disk(directory, Disk.load(directory), Position.getDefaultInstance());
+    disk = new Disk(directory, Disk.load(directory, 4), Position.getDefaultInstance());
     disk.log().append(LogRecord.newBuilder().setIndex(1).setTerm(1).build());
   }
 
@@ -35,15 +35,22 @@ class DiskTest {
   }
 
   @Test
-  void dataOf030TakesANewerFormatWhenItIsClaimedAndANewerOneIsRefused() throws IOException {
+  void dataOf030TakesTheFormatOf031WhenItIsClaimed() throws IOException {
     disk.save(disk.state().toBuilder().setVersion(3).build());
     disk.claim("owner");
-    int version = Disk.load(directory).getVersion();
-    assertThat(version).as("0.3.0 reads up to 3").isGreaterThan(3);
+    assertThat(Disk.load(directory, 5).getVersion()).isEqualTo(4);
+  }
 
-    disk.save(disk.state().toBuilder().setVersion(version + 1).build());
-    assertThatThrownBy(() -> Disk.load(directory))
-        .hasMessageContaining("run the release that wrote it");
+  @Test
+  void anEarlierReleaseRefusesARaisedFormatWhateverIsSavedAfterwards() throws IOException {
+    var vote = disk.state().toBuilder().setTerm(2).build();
+    disk.raiseFormat(5);
+    disk.save(vote);
+    disk.claim("owner");
+
+    assertThat(Disk.load(directory, 5).getTerm()).isEqualTo(2);
+    assertThatThrownBy(() -> Disk.load(directory, 4))
+        .hasMessageContaining("has format 5 and this release reads up to 4");
   }
 
   @Test

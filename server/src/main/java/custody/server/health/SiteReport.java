@@ -9,6 +9,7 @@ import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.api.ZoneInfo;
+import custody.core.Format;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,14 @@ public record SiteReport(
 
   public boolean answered() {
     return zone != null || sink != null;
+  }
+
+  /** Its logged format, or 0 if its leader did not answer. */
+  public int format() {
+    if (zone != null) {
+      return Format.orV4(zone.getFormat()).number();
+    }
+    return sink == null ? 0 : Format.orV4(sink.getFormat()).number();
   }
 
   public List<ReplicaInfo> answers() {

@@ -1,0 +1,231 @@
+package custody.cli.e2e;
+
+import static custody.cli.e2e.Cluster.eventually;
+import static custody.client.CustodyClient.await;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import custody.api.DrainInfo;
+import custody.api.DrainPlan;
+import custody.api.FinalizeRequest;
+import custody.api.Payment;
+import custody.api.ReplicaInfo;
+import custody.client.CustodyClient;
+import custody.client.ZoneClient;
+import custody.drill.LocalCluster;
+import custody.drill.Node;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The procedures of docs/upgrading.md, on a cluster of the last release that drains and pays
+ * throughout. It fails if this build writes anything that the last release cannot apply before its
+ * site is finalized.
+ */
+class RollingUpgradeIT {
+  private static final int JOBS = 120;
+  private static final int LATE_MS = 2000;
+  private static final String SHARD = "sink-1-of-2";
+  private static final List<String> ZONES = List.of("z01", "z02");
+
+  @AutoClose private final Cluster cluster = Cluster.empty();
+
+  /** By the time at which it began, what the test was doing. */
+  private final NavigableMap<Long, String> story = new TreeMap<>();
+
+  private int drains;
+
+  RollingUpgradeIT() throws IOException {}
+
+  @Test
+  void aClusterIsUpgradedTakenBackUpgradedAgainAndFinalized() throws IOException {
+    var release = Checkout.ofLastRelease(cluster.custody().directory());
+    Custody oldCommand = release.in(cluster.custody().directory());
+    oldCommand.ok("up", "--zones=2", "--shards=2", "--workers=2");
+    Stream<String> ids = IntStream.range(0, JOBS).mapToObj(i -> "job-" + i);
+    Files.write(cluster.file("jobs.csv"), Stream.concat(Stream.of("job"), ids).toList());
+    oldCommand.ok("job", "import", "jobs.csv", "--zone=z01", "--every=1s");
+    cluster.run("status").says("The release is 0.3.1 or earlier, and the format is 4");
+
+    try (var clock = new IdleClock(cluster.file("clock"));
+        CustodyClient client = cluster.client();
+        var older = LocalCluster.open(cluster.home(), release.launcher());
+        var newer = LocalCluster.open(cluster.home(), Checkout.CURRENT.launcher())) {
+      awaitPaidThrough(client, System.currentTimeMillis());
+      List<Node> processes = newer.nodes();
+      List<Node> firstReplicas = List.of(Node.replica("z01", 1), Node.replica(SHARD, 1));
+      List<Node> others = processes.stream().filter(it -> !firstReplicas.contains(it)).toList();
+
+      restartEach(client, firstReplicas, newer, "upgrading");
+      checkFinalizeNamesTheOthers();
+      restartEach(client, others, newer, "upgrading");
+      cluster.ok("finalize", "sink", "z01", "--dry-run").says("z01 can go from format 4 to 5");
+      restartEach(client, processes.reversed(), older, "taking back");
+      oldCommand.ok("audit");
+      restartEach(client, processes, newer, "upgrading again");
+      List<Node> followers = List.of(follower(newer, "z02"), follower(newer, SHARD));
+      followers.forEach(replica -> checkOneReplicaHoldsItsSiteBack(client, replica, older, newer));
+      finalizeAll(client);
+      checkPayments(client, clock);
+
+      followers.forEach(replica -> checkTheLastReleaseRefuses(replica, older, newer));
+      cluster.ok("audit");
+    }
+  }
+
+  private void restartEach(CustodyClient client, List<Node> nodes, LocalCluster build, String why) {
+    for (Node node : nodes) {
+      keepDraining(client);
+      story.put(System.currentTimeMillis(), why + " " + node);
+      build.stop(node);
+      build.start(node);
+      awaitWell(build);
+    }
+  }
+
+  /** What `custody status` waits for, without a process for each try. */
+  private static void awaitWell(LocalCluster build) {
+    assertThat(build.nodes())
+        .as("see the logs of those that have ended")
+        .allMatch(build::isRunning);
+    build.awaitReady();
+    eventually(() ->
+        assertThat(build.nodes().stream().filter(Node::isReplica).map(build::describe))
+            .allMatch(it -> it.filter(RollingUpgradeIT::followsOrIsFollowed).isPresent()));
+  }
+
+  private static boolean followsOrIsFollowed(ReplicaInfo replica) {
+    return !replica.getLeader().isEmpty() && replica.getStragglersCount() == 0;
+  }
+
+  /** The zones take turns to drain into each other. */
+  private void keepDraining(CustodyClient client) {
+    if (drains > 0) {
+      ZoneClient last = client.zone(ZONES.get((drains - 1) % 2));
+      DrainInfo drain = await(last.drain("drain-" + (drains - 1)));
+      if (drain.getState() == DrainInfo.State.RUNNING) {
+        return;
+      }
+      assertThat(drain.getMoved()).as("%s", drain).isEqualTo(JOBS);
+      await(last.reopen());
+    }
+    var plan = DrainPlan.newBuilder().setId("drain-" + drains).setPerMinute(3 * JOBS);
+    await(client.zone(ZONES.get(drains % 2)).startDrain(plan.build()));
+    drains++;
+  }
+
+  private void checkFinalizeNamesTheOthers() {
+    cluster
+        .run("finalize", "z01", "sink")
+        .exits(1)
+        .says("z01 cannot take format 5")
+        .says("replica 2 runs 0.3.1 or earlier; replica 3 runs 0.3.1 or earlier");
+    cluster.run("status").says("upgrade or start its other replicas");
+  }
+
+  private void checkOneReplicaHoldsItsSiteBack(
+      CustodyClient client, Node replica, LocalCluster older, LocalCluster newer) {
+    story.put(System.currentTimeMillis(), "holding back " + replica);
+    newer.stop(replica);
+    newer.saveDisk(replica);
+    checkTheLeaderRefuses(client, replica, "is down");
+    older.start(replica);
+    awaitWell(older);
+    // An old replica that happened to lead would not know the call.
+    if (!older.leader(replica.site()).equals(replica)) {
+      checkTheLeaderRefuses(client, replica, "runs 0.3.1 or earlier");
+    }
+    restartEach(client, List.of(replica), newer, "upgrading once more");
+  }
+
+  private void finalizeAll(CustodyClient client) {
+    story.put(System.currentTimeMillis(), "finalizing");
+    cluster.run("status").says("`custody finalize " + SHARD + "`");
+    // A zone may go first or last.
+    cluster.ok("finalize", "z01", "sink").says(SHARD + " has gone from format 4 to 5");
+    keepDraining(client);
+    awaitPaidThrough(client, System.currentTimeMillis() + 1000);
+    cluster.ok("finalize", "z01", "z02").says("z01 already has format 5");
+    cluster.run("status").says("and the format is 5");
+  }
+
+  private static Collection<List<Payment>> paymentsByJob(CustodyClient client) {
+    return client.sink().payments("").collect(groupingBy(Payment::getJob)).values();
+  }
+
+  private static void awaitPaidThrough(CustodyClient client, long timeMs) {
+    eventually(() ->
+        assertThat(client.sink().heads().map(job -> job.getDueMs() > timeMs))
+            .hasSize(JOBS)
+            .containsOnly(true));
+  }
+
+  private void checkPayments(CustodyClient client, IdleClock clock) {
+    long beganMs = story.firstKey();
+    long endedMs = System.currentTimeMillis();
+    awaitPaidThrough(client, endedMs);
+    var delays = new TreeMap<Long, String>();
+    long worstWallMs = 0;
+    for (List<Payment> steps : paymentsByJob(client)) {
+      assertThat(steps.stream().map(Payment::getStep))
+          .containsExactlyElementsOf(LongStream.rangeClosed(1, steps.size()).boxed().toList());
+      for (int i = 1; i < steps.size(); i++) {
+        Payment paid = steps.get(i);
+        long dueMs = steps.get(i - 1).getNextDueMs();
+        if (dueMs >= beganMs) {
+          worstWallMs = Math.max(worstWallMs, paid.getTimeMs() - dueMs);
+          delays.put(
+              clock.betweenMs(dueMs, paid.getTimeMs()),
+              "step %d of %s, while %s"
+                  .formatted(paid.getStep(), paid.getJob(), story.floorEntry(dueMs).getValue()));
+        }
+      }
+    }
+    System.out.printf(
+        "In %d s and %d drains, the latest payment was %d ms late. The idle clock ran for %d s, and by it the worst was %s%n",
+        (endedMs - beganMs) / 1000,
+        drains,
+        worstWallMs,
+        clock.betweenMs(beganMs, endedMs) / 1000,
+        delays.lastEntry());
+    assertThat(delays.lastKey()).as(delays.lastEntry().getValue()).isLessThanOrEqualTo(LATE_MS);
+  }
+
+  private static Node follower(LocalCluster build, String site) {
+    return Node.replica(site, build.leader(site).number() % 3 + 1);
+  }
+
+  /** An old disk stands for a replica that went back just before the entry reached it. */
+  private void checkTheLastReleaseRefuses(Node replica, LocalCluster older, LocalCluster newer) {
+    newer.stop(replica);
+    checkEnds(replica, older, "has format 5 and this release reads up to 4");
+    newer.restoreDisk(replica);
+    checkEnds(replica, older, "the log has entries of format 5; run a newer release");
+    newer.start(replica);
+    awaitWell(newer);
+  }
+
+  private static void checkEnds(Node replica, LocalCluster build, String message) {
+    build.start(replica);
+    eventually(() -> assertThat(build.crash(replica)).isPresent());
+    assertThat(build.layout().log(replica)).content().contains(message);
+    build.stop(replica);
+  }
+
+  /** The command would refuse this by itself, so the call is made without it. */
+  private static void checkTheLeaderRefuses(CustodyClient client, Node replica, String reason) {
+    var request = FinalizeRequest.getDefaultInstance();
+    assertThatThrownBy(() -> await(client.finalizeSite(replica.site(), request)))
+        .hasMessageContaining("replica %d %s", replica.number(), reason);
+  }
+}

@@ -1,0 +1,74 @@
+package custody.server;
+
+import custody.api.Caller;
+import custody.api.FinalizeReply;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.Site;
+import custody.core.Answer;
+import custody.core.Leader;
+import custody.core.Refused;
+import custody.server.health.Releases;
+import custody.server.health.ReplicaReport;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Holds a {@code Finalize} back until every replica has said that it can read the format. Used on
+ * the loop.
+ *
+ * <p>A replica may still go back a release just after it has answered. It then stops at the entry
+ * that raises the format, with its data whole, and is given no copy of the newer rows.
+ *
+ * @param described the site's logged description, which has its newcomers too
+ * @param voters by number, the addresses of Raft's voters, whether or not they are suspended
+ * @param survey asks each replica of the site, and blocks
+ */
+record ReleaseCheck(
+    Supplier<Site> described,
+    Supplier<Map<Integer, String>> voters,
+    Function<Site, List<ReplicaReport>> survey) {
+
+  /** The loop must run nothing once the leader's term has ended. */
+  void finalizeSite(
+      Leader leader, Executor loop, Caller caller, Request request, Consumer<Reply> reply) {
+    var dryRun = request.toBuilder();
+    dryRun.getFinalizeBuilder().setDryRun(true);
+    leader.onRequest(
+        caller,
+        dryRun.build(),
+        trial -> {
+          FinalizeReply plan = trial.getFinalize();
+          if (trial.hasRefusal() || plan.getFormat() == plan.getFormatBefore()) {
+            reply.accept(trial);
+            return;
+          }
+          Site asked = described.get();
+          var answer = new Answer(request.getId(), reply);
+          Thread.startVirtualThread(() -> {
+            List<ReplicaReport> replicas = survey.apply(asked);
+            loop.execute(() ->
+                answer.attempt(() -> {
+                  check(asked, replicas, plan.getFormat());
+                  leader.onRequest(caller, request, reply);
+                }));
+          });
+        });
+  }
+
+  private void check(Site asked, List<ReplicaReport> replicas, int format) {
+    List<String> missing = Releases.missing(replicas, format);
+    if (!missing.isEmpty()) {
+      throw Refused.notNow(Releases.refusal(asked.getName(), format, missing));
+    }
+    if (!asked.equals(described.get()) || !Membership.addresses(asked).equals(voters.get())) {
+      throw Refused.notNow(
+          "the replicas of %1$s are being changed. Finish that with `custody replica apply %1$s`"
+              .formatted(asked.getName()));
+    }
+  }
+}
