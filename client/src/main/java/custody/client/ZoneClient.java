@@ -60,7 +60,7 @@ public final class ZoneClient {
     return call(request().setGetZone(GetZoneRequest.getDefaultInstance()), Reply::getGetZone);
   }
 
-  /** Every roster that has been in force, oldest first. A leader of 0.3.0 gives none. */
+  /** Every roster that has been in force, oldest first. */
   public CompletableFuture<List<String>> rosters() {
     return call(
         request().setGetZone(GetZoneRequest.newBuilder().setWithAllRosters(true)),

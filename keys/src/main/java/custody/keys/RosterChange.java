@@ -41,14 +41,6 @@ public record RosterChange(SiteChange change) {
           && retired.contains(info.getSigningKeysList().getLast())) {
         keys.add(presentKey(replica, before));
         unasked.add("replica " + replica.number() + " has only retired keys");
-      } else if (info != null
-          && info.getSigningKeysCount() > 0
-          && history.isEmpty()
-          && mayHaveOnlyRetired(info.getSigningKeysList(), before)) {
-        keys.add(presentKey(replica, before));
-        unasked.add(
-            "replica %d has lost its key, and the leader runs an older release that cannot say whether its others are retired"
-                .formatted(replica.number()));
       } else if (info != null && info.getSigningKeysCount() > 0) {
         keys.add(info.getSigningKeysList().getLast());
       } else {
@@ -77,14 +69,6 @@ public record RosterChange(SiteChange change) {
         .flatMap(roster -> roster.keys().stream())
         .filter(key -> !inForce.keys().contains(key) && !zone.getRevokedKeysList().contains(key))
         .toList();
-  }
-
-  /** No key is retired under the first roster, and a newcomer has none, since its number is new. */
-  private static boolean mayHaveOnlyRetired(List<String> held, Roster inForce) {
-    String owner = ownerOf(held.getLast());
-    return inForce.version() > 1
-        && inForce.keys().stream()
-            .anyMatch(key -> ownerOf(key).equals(owner) && !held.contains(key));
   }
 
   private void install(Site zone, Roster roster, List<String> revoked) {

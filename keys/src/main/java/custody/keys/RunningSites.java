@@ -31,7 +31,7 @@ public interface RunningSites {
 
   Roster roster(String zone);
 
-  /** Every one that has been in force. A leader of 0.3.0 gives none. */
+  /** Every one that has been in force. */
   List<Roster> rosters(String zone);
 
   /** Returns once the site has stored its description, and its replicas match it. */

@@ -191,10 +191,7 @@ public final class SiteKeys {
     if (next.equals(site)) {
       return site;
     }
-    // Left out where the list tells it, since programs built on 0.2.0 refuse a file that has it.
-    int highest = keys.lastNumber();
-    boolean isListed = next.getReplicasList().stream().anyMatch(it -> it.getNumber() == highest);
-    return keys.publish(next.toBuilder().setHighestNumber(isListed ? 0 : highest));
+    return keys.publish(next.toBuilder().setHighestNumber(keys.lastNumber()));
   }
 
   private static void createSigningKeys(

@@ -259,41 +259,7 @@ class KilledChangesTest {
   }
 
   @Test
-  void norOneOfWhichAnOldLeaderCannotTell() throws IOException {
-    var sites = new FakeSites(home.resolve("z01"), 0);
-    SigningKeys.add(sites.zone.resolve("replica-1"));
-    var change = new RosterChange(new SiteChange(sites.zone, sites));
-    Roster rotated = change.apply(List.of()).roster();
-    Files.delete(sites.zone.resolve("replica-1/signing/0002.key"));
-    sites.hasOldLeader = true;
-
-    assertThat(change.apply(List.of()).unasked())
-        .singleElement()
-        .asString()
-        .contains("replica 1", "older release");
-    assertThat(sites.roster.note()).isEqualTo(rotated.note());
-    assertThat(Rotation.roster(sites.zone).note()).isEqualTo(rotated.note());
-  }
-
-  @Test
-  void butUnderAnOldLeaderKeysThatCannotBeRetiredAreTaken() throws IOException {
-    var sites = new FakeSites(home.resolve("z01"), 0);
-    sites.hasOldLeader = true;
-    var change = new RosterChange(new SiteChange(sites.zone, sites));
-    Path replica = sites.zone.resolve("replica-1");
-    String lost = sites.roster.keys().getFirst();
-
-    SigningKeys.add(replica);
-    Files.delete(replica.resolve("signing/0001.key"));
-    String afterTheFirstRoster = change.apply(List.of()).roster().keys().getFirst();
-    SigningKeys.add(replica);
-    String afterTheOneInForce = change.apply(List.of()).roster().keys().getFirst();
-
-    assertThat(List.of(lost, afterTheFirstRoster, afterTheOneInForce)).doesNotHaveDuplicates();
-  }
-
-  @Test
-  void aReplicaIsReplacedUnderAnOldLeader() throws IOException {
+  void aReplicaIsReplacedWhileAnotherHasLostItsKey() throws IOException {
     var sites = new FakeSites(home.resolve("z01"), 0);
     String lost = sites.roster.keys().getFirst();
     SigningKeys.add(sites.zone.resolve("replica-2"));
@@ -301,7 +267,6 @@ class KilledChangesTest {
     String ofTheSecond = sites.roster.keys().get(1);
     Files.delete(sites.zone.resolve("replica-2/signing/0002.key"));
     SigningKeys.add(sites.zone.resolve("replica-3"));
-    sites.hasOldLeader = true;
     sites.dead = Set.of(1);
     SiteKeys.addReplicas(sites.zone, List.of("d:1"));
 
@@ -350,7 +315,6 @@ class KilledChangesTest {
     ReplicaInfo said = ReplicaInfo.newBuilder().setRole(ReplicaInfo.Role.LEADER).build();
     Runnable afterWrite = () -> {};
     Set<Integer> dead = Set.of();
-    boolean hasOldLeader;
     boolean killed;
     private int pointsLeft;
 
@@ -407,9 +371,7 @@ class KilledChangesTest {
 
     @Override
     public List<Roster> rosters(String zone) {
-      return hasOldLeader
-          ? List.of()
-          : Stream.concat(replaced.stream(), Stream.of(roster)).toList();
+      return Stream.concat(replaced.stream(), Stream.of(roster)).toList();
     }
 
     @Override

@@ -2,7 +2,6 @@ package custody.server;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.MessageLite;
 import custody.api.Caller;
 import custody.api.Caller.Role;
@@ -43,19 +42,15 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The gRPC services of a replica, and who may open each stream. {@link Access} judges each call.
  */
 record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
-  private static final Logger LOG = LoggerFactory.getLogger(Services.class);
-  private static final String OLD_WORKER =
-      "a worker of 0.2.0 tells the sink no due times, and could pay early: run its jars on this release's worker";
-
-  /** Such a worker dials again at once, and logs nothing itself. */
-  private static final RateLimiter OLD_WORKER_WARNINGS = RateLimiter.create(0.1);
+  /** A worker that follows no protocol tells the sink no due times, and could pay early. */
+  private static final Status NO_PROTOCOL =
+      Status.INVALID_ARGUMENT.withDescription(
+          "the inventory has no protocol: see docs/worker-protocol.md, or use this release's worker");
 
   private interface Opener<I, O> {
     Inbound.Handler<I> open(Caller caller, Origin origin, Reign reign, Consumer<O> stream);
@@ -92,13 +87,9 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
 
             @Override
             public @Nullable Status objection(WorkerReport report) {
-              if (!report.hasInventory() || report.getInventory().getProtocol() != 0) {
-                return null;
-              }
-              if (OLD_WORKER_WARNINGS.tryAcquire()) {
-                LOG.warn("Refusing {}, since {}", caller, OLD_WORKER);
-              }
-              return Status.INVALID_ARGUMENT.withDescription(OLD_WORKER);
+              boolean lacksProtocol =
+                  report.hasInventory() && report.getInventory().getProtocol() == 0;
+              return lacksProtocol ? NO_PROTOCOL : null;
             }
 
             @Override

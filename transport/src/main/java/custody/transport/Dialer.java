@@ -114,7 +114,7 @@ public final class Dialer implements AutoCloseable {
       builder.offloadExecutor(MoreExecutors.directExecutor());
     }
     if (credentials.caller().role() == Caller.Role.PEER) {
-      builder.intercept(new Protocol.Towards(site));
+      builder.intercept(new Protocol.Stating());
     }
     return builder.build();
   }

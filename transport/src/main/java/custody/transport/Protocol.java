@@ -12,7 +12,6 @@ import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
-import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -24,13 +23,13 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * The version that replicas state to one another as each stream opens. The newer end decides
- * whether it can work with the older. Clients and workers state none.
+ * The version that replicas state to one another as each stream opens. A replica refuses a stream
+ * from a release that it cannot work with. Clients and workers state none.
  */
 public final class Protocol {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
 
-  /** Releases up to 0.2.0 state nothing, which counts as 0. */
+  /** That of 0.3.1. A replica that states nothing counts as 0. */
   private static final int OLDEST = 2;
 
   private static final Metadata.Key<String> HEADER =
@@ -64,8 +63,8 @@ public final class Protocol {
         headers);
   }
 
-  /** For a replica's calls to a site. An old one accepts any stream, so this end must end it. */
-  record Towards(String site) implements ClientInterceptor {
+  /** For a replica's calls to any site. */
+  static final class Stating implements ClientInterceptor {
     @Override
     public <O, I> ClientCall<O, I> interceptCall(
         MethodDescriptor<O, I> method, CallOptions options, Channel next) {
@@ -75,43 +74,9 @@ public final class Protocol {
           : new SimpleForwardingClientCall<>(call) {
             @Override
             public void start(ClientCall.Listener<I> listener, Metadata headers) {
-              super.start(new Answers<>(site, call, listener), stated(headers));
+              super.start(listener, stated(headers));
             }
           };
-    }
-  }
-
-  private static final class Answers<I> extends SimpleForwardingClientCallListener<I> {
-    private final String site;
-    private final ClientCall<?, I> call;
-    private @Nullable Status refusal;
-
-    Answers(String site, ClientCall<?, I> call, ClientCall.Listener<I> listener) {
-      super(listener);
-      this.site = site;
-      this.call = call;
-    }
-
-    @Override
-    public void onHeaders(Metadata headers) {
-      refusal = refusal(site, headers);
-      if (refusal == null) {
-        super.onHeaders(headers);
-      } else {
-        call.cancel(refusal.getDescription(), null);
-      }
-    }
-
-    @Override
-    public void onMessage(I message) {
-      if (refusal == null) {
-        super.onMessage(message);
-      }
-    }
-
-    @Override
-    public void onClose(Status status, Metadata trailers) {
-      super.onClose(requireNonNullElse(refusal, status), trailers);
     }
   }
 
@@ -130,7 +95,7 @@ public final class Protocol {
       return null;
     }
     String why =
-        "a replica of %s speaks protocol %d (0 is release 0.2.0 or earlier), and %d is needed: upgrade it. Until then it is cut off"
+        "a replica of %s speaks protocol %d, and %d is needed: upgrade it. Until then it is cut off"
             .formatted(site, theirs, OLDEST);
     if (LOGGED.asMap().putIfAbsent(site, true) == null) {
       LoggerFactory.getLogger(Protocol.class).warn("Refusing streams, since {}", why);

@@ -104,7 +104,7 @@ final class UdpPeers implements AutoCloseable {
     QuicPeer peer = peer(site, address);
     return new Connection.Quic(
         credentials.caller().role() == Caller.Role.PEER
-            ? ClientInterceptors.intercept(peer, new Protocol.Towards(site))
+            ? ClientInterceptors.intercept(peer, new Protocol.Stating())
             : peer);
   }
 

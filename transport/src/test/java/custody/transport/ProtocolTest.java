@@ -5,18 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.ManagedChannel;
-import io.grpc.Server;
 import io.grpc.netty.NettyChannelBuilder;
-import io.grpc.netty.NettyServerBuilder;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Plain gRPC, which states no version, stands for release 0.2.0. */
+/** Plain gRPC, which states no version, stands for a release that is too old. */
 class ProtocolTest {
-  private static final String REFUSED = "FAILED_PRECONDITION: a replica of %s speaks protocol 0";
-
   @TempDir Path home;
 
   @Test
@@ -24,28 +20,10 @@ class ProtocolTest {
     try (var sites = new Fixture(home)) {
       sites.startReplica(3);
       assertThatThrownBy(() -> firstReply(dialPlainly(sites, "z02/replica-1")))
-          .hasMessageStartingWith(REFUSED.formatted("z02"));
+          .hasMessageStartingWith("FAILED_PRECONDITION: a replica of z02 speaks protocol 0");
       assertThat(sites.accepted).hasValue(0);
       assertThat(firstReply(dialPlainly(sites, "z02/worker"))).isNotNull();
       assertThat(firstReply(dial(sites, "z02/replica-1"))).isNotNull();
-    }
-  }
-
-  @Test
-  void aReplicaEndsAStreamThatAnOldOneAccepts() throws Exception {
-    try (var sites = new Fixture(home)) {
-      var tls = SslContextBuilder.forServer(sites.credentials("z01/replica-3").keyManager());
-      Server old =
-          NettyServerBuilder.forAddress(Addresses.resolve(sites.leader))
-              .sslContext(Network.tls(tls))
-              .addService(sites.echo(sites.leader))
-              .build()
-              .start();
-      sites.keep(old::shutdownNow);
-
-      assertThatThrownBy(() -> firstReply(dial(sites, "z02/replica-1")))
-          .hasMessageStartingWith(REFUSED.formatted("z01"));
-      assertThat(firstReply(dial(sites, "z02/operator"))).isNotNull();
     }
   }
 

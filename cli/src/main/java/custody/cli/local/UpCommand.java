@@ -1,14 +1,18 @@
 package custody.cli.local;
 
+import custody.api.Caller.Role;
 import custody.api.Shards;
 import custody.api.Site;
 import custody.cli.Errors;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.HomeDirectory;
+import custody.cli.Sites;
 import custody.cli.Text;
 import custody.cli.output.Output;
 import custody.cli.site.Federations;
+import custody.cli.zone.SiteReports;
+import custody.client.CustodyClient;
 import custody.client.worker.Jobs;
 import custody.drill.ClusterPlan;
 import custody.drill.DrillException;
@@ -16,7 +20,10 @@ import custody.drill.Launcher;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
 import custody.lineage.Descriptions;
+import custody.server.health.Releases;
+import custody.server.health.SiteReport;
 import custody.server.migration.RootSigning;
+import custody.transport.Directory;
 import custody.transport.FederationFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,7 +71,8 @@ public final class UpCommand implements Runnable {
 
   @Override
   public void run() {
-    try (LocalCluster cluster = LocalCluster.exists(home.directory()) ? reopen() : create()) {
+    boolean existed = LocalCluster.exists(home.directory());
+    try (LocalCluster cluster = existed ? reopen() : create()) {
       cluster.startAll();
       cluster.awaitReady();
       cluster.detach();
@@ -82,6 +90,29 @@ public final class UpCommand implements Runnable {
                   Text.sink(cluster.plan().shards()),
                   started.processes(),
                   started.home()));
+      if (existed) {
+        offerToFinalize(cluster);
+      }
+    }
+  }
+
+  /** Finalizing cannot be undone, so it is left to the user. */
+  private static void offerToFinalize(LocalCluster cluster) {
+    Path auditor = cluster.layout().credentials(cluster.plan().shards().site(0), Role.AUDITOR);
+    List<String> older;
+    try (var client = CustodyClient.open(cluster.layout().federationFile(), auditor)) {
+      Directory directory = client.directory();
+      older =
+          Sites.names(directory).parallelStream()
+              .map(name -> SiteReports.ask(client, Sites.site(directory, name), client.timeout()))
+              .filter(Releases::canFinalize)
+              .map(SiteReport::name)
+              .toList();
+    }
+    if (!older.isEmpty()) {
+      System.err.printf(
+          "An earlier release made this cluster, which keeps its format until you run `custody finalize %s`.%n",
+          String.join(" ", older));
     }
   }
 

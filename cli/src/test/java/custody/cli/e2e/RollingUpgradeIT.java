@@ -17,6 +17,7 @@ import custody.drill.LocalCluster;
 import custody.drill.Node;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
@@ -43,6 +44,7 @@ class RollingUpgradeIT {
   /** By the time at which it began, what the test was doing. */
   private final NavigableMap<Long, String> story = new TreeMap<>();
 
+  private final List<LocalCluster> builds = new ArrayList<>();
   private int drains;
 
   RollingUpgradeIT() throws IOException {}
@@ -61,6 +63,7 @@ class RollingUpgradeIT {
         CustodyClient client = cluster.client();
         var older = LocalCluster.open(cluster.home(), release.launcher());
         var newer = LocalCluster.open(cluster.home(), Checkout.CURRENT.launcher())) {
+      builds.addAll(List.of(older, newer));
       awaitPaidThrough(client, System.currentTimeMillis());
       List<Node> processes = newer.nodes();
       List<Node> firstReplicas = List.of(Node.replica("z01", 1), Node.replica(SHARD, 1));
@@ -87,10 +90,15 @@ class RollingUpgradeIT {
     for (Node node : nodes) {
       keepDraining(client);
       story.put(System.currentTimeMillis(), why + " " + node);
-      build.stop(node);
+      stop(node);
       build.start(node);
       awaitWell(build);
     }
+  }
+
+  /** The build that started a process would take any other's stop for a crash. */
+  private void stop(Node node) {
+    builds.forEach(build -> build.stop(node));
   }
 
   /** What `custody status` waits for, without a process for each try. */
@@ -136,7 +144,7 @@ class RollingUpgradeIT {
   private void checkOneReplicaHoldsItsSiteBack(
       CustodyClient client, Node replica, LocalCluster older, LocalCluster newer) {
     story.put(System.currentTimeMillis(), "holding back " + replica);
-    newer.stop(replica);
+    stop(replica);
     newer.saveDisk(replica);
     checkTheLeaderRefuses(client, replica, "is down");
     older.start(replica);
@@ -207,7 +215,7 @@ class RollingUpgradeIT {
 
   /** An old disk stands for a replica that went back just before the entry reached it. */
   private void checkTheLastReleaseRefuses(Node replica, LocalCluster older, LocalCluster newer) {
-    newer.stop(replica);
+    stop(replica);
     checkEnds(replica, older, "has format 5 and this release reads up to 4");
     newer.restoreDisk(replica);
     checkEnds(replica, older, "the log has entries of format 5; run a newer release");
@@ -215,11 +223,11 @@ class RollingUpgradeIT {
     awaitWell(newer);
   }
 
-  private static void checkEnds(Node replica, LocalCluster build, String message) {
+  private void checkEnds(Node replica, LocalCluster build, String message) {
     build.start(replica);
     eventually(() -> assertThat(build.crash(replica)).isPresent());
     assertThat(build.layout().log(replica)).content().contains(message);
-    build.stop(replica);
+    stop(replica);
   }
 
   /** The command would refuse this by itself, so the call is made without it. */

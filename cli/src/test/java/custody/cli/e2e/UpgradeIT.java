@@ -47,11 +47,12 @@ class UpgradeIT {
   void aKilledClusterOpensWholeSettlesAndPaysNothingEarly(String release) throws IOException {
     try (OldCluster old = OldCluster.unpack(release)) {
       Cluster cluster = old.cluster();
-      cluster.ok("up");
+      cluster.ok("up").says("`custody finalize z01 z02 sink`");
       try (CustodyClient client = cluster.client()) {
         eventually(() -> ZONES.forEach((part, zones) -> checkSettled(client, part, zones)));
         checkOrders(cluster, client);
         checkHistory(client);
+        cluster.ok("finalize", "z01", "z02", "sink").says("z01 has gone from format 3 to 5");
         cluster.ok("move", "idle-early", "--to", "z01");
         eventually(() -> assertThat(runners(client, "idle-early")).containsExactly("z01"));
         cluster.ok("audit");

@@ -424,7 +424,7 @@ public final class Advancer {
         }
       }
     }
-    return (term.state().usesFormat4() ? own : own.clearWriter()).build();
+    return own.build();
   }
 
   private void log(Command.Builder command, List<JobView.Taken> taken, List<Job> refused) {

@@ -25,13 +25,11 @@ import org.jspecify.annotations.Nullable;
 public final class Footprints {
   private static final int SIZES_PER_COMMAND = 2048;
 
-  private final ZoneState state;
   private final Map<String, Long> heard = new HashMap<>();
   private final SequencedSet<String> unlogged = new LinkedHashSet<>();
   private boolean isLogging;
 
   Footprints(ZoneState state) {
-    this.state = state;
     state
         .sizes()
         .forEach((id, bytes) -> {
@@ -79,13 +77,8 @@ public final class Footprints {
   }
 
   void forget(Job job) {
-    if (heard.remove(job.id()) == null) {
-      return;
-    }
-    if (state.usesFormat4()) {
+    if (heard.remove(job.id()) != null) {
       unlogged.add(job.id());
-    } else {
-      unlogged.remove(job.id());
     }
   }
 
@@ -97,7 +90,7 @@ public final class Footprints {
 
   /** One command at a time, so that a size which keeps changing is logged once for many changes. */
   void log(Proposals<Applied> proposals) {
-    if (state.usesFormat4() && !isLogging && !unlogged.isEmpty()) {
+    if (!isLogging && !unlogged.isEmpty()) {
       var sizes = NoteSizes.newBuilder();
       while (!unlogged.isEmpty() && sizes.getSizesCount() < SIZES_PER_COMMAND) {
         String id = unlogged.removeFirst();

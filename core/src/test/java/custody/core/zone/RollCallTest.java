@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RollCallTest {
-  private final Presence same = new RollCall(replica("a", "b")).begin(2);
   private final Presence other = new RollCall(replica("a", "x")).begin(2);
   private final ZoneState state = replica("a", "b");
   private final RollCall own = new RollCall(state);

@@ -46,7 +46,7 @@ final class Answers {
     refusedBy.values().removeIf(site::equals);
   }
 
-  /** A zone applies its log as 0.3.0 did until it takes format 4, which is after two seconds. */
+  /** A zone applies its log as 0.3.0 did while its format is below 4. */
   void excuseFalseBranches() {
     tellsBranchesApart = false;
   }

@@ -271,7 +271,7 @@ class ContainmentTest extends Script {
     assertThat(repeat.outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
   }
 
-  /** The backup is from before z1 took format 4, so the refusal is logged as 0.3.0 logged it. */
+  /** The zone has format 3, so the refusal is logged as 0.3.0 logged it. */
   @Test
   @StartsWithFormat(number = 3, sites = "z1")
   void norForADisputeFromBeforeTheUpgrade() {

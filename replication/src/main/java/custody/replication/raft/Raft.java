@@ -339,7 +339,7 @@ public final class Raft {
   }
 
   private void onAppend(Member leader, Message message) {
-    disowned = node.isCondemned() && message.hasCondemned() && !message.getCondemned();
+    disowned = node.isCondemned() && !message.getCondemned();
     if (disowned) {
       return;
     }

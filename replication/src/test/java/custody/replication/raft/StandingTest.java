@@ -285,22 +285,6 @@ class StandingTest {
   }
 
   @Test
-  void aCondemnedReplicaFollowsALeaderOfAReleaseThatDoesNotSayWhetherItIs() {
-    world.cut = it -> it.message().hasCondemned() && world.packets.add(asIn030(it));
-    c.raft.condemn();
-    world.write();
-    world.pass(LONG);
-
-    assertThat(c.raft.waitingFor()).isEmpty();
-    assertThat(c.disk.last()).isEqualTo(a.disk.last());
-  }
-
-  private static Packet asIn030(Packet packet) {
-    return new Packet(
-        packet.from(), packet.to(), packet.message().toBuilder().clearCondemned().build());
-  }
-
-  @Test
   void aReplicaThatHasTheHaltInItsLogButNotInItsRowsJoinsThoseThatAppliedIt() {
     a.raft.propose(a.raft.term(), World.HALT);
     world.write();

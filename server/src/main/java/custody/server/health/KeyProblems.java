@@ -12,14 +12,13 @@ import custody.api.ZoneInfo;
 import custody.keys.SigningKeys;
 import custody.lineage.Roster;
 import custody.lineage.VerifierKey;
-import custody.transport.Protocol;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Finds keys that cannot sign, and changes of keys, replicas or release that are half made. */
+/** Finds keys that cannot sign, and changes of keys or replicas that are half made. */
 final class KeyProblems {
   private static final long LONG_UNCERTIFIED_MS = 5000;
 
@@ -27,12 +26,7 @@ final class KeyProblems {
 
   static void find(SiteReport site, Map<String, Long> newestVersions, List<Problem> problems) {
     for (ReplicaInfo replica : site.answers()) {
-      if (replica.getProtocol() == 0) {
-        problems.add(
-            CHANGE_UNFINISHED.saying(
-                "replica %d runs release 0.2.0 or earlier, and is cut off from those that speak protocol %d. Upgrade it",
-                replica.getNumber(), Protocol.VERSION));
-      } else if (!replica.getSigningProblem().isEmpty()) {
+      if (!replica.getSigningProblem().isEmpty()) {
         problems.add(
             SIGNER_LOST.saying(
                 "replica %d cannot sign: %s", replica.getNumber(), replica.getSigningProblem()));

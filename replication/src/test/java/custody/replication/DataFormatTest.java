@@ -3,6 +3,8 @@ package custody.replication;
 import static custody.replication.Group.await;
 import static custody.replication.Group.holds;
 import static custody.replication.StorageTest.awaitCompacted;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,8 +16,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A replica of an earlier release runs until the format is raised, and never opens newer rows. */
-class FormatTest {
+class DataFormatTest {
   private static final String REFUSAL = "has format 5 and this release reads up to 4";
+  private static final Retention ERASING = new Retention(1 << 10, ofMillis(200), ofSeconds(1));
 
   @TempDir Path root;
 
@@ -35,7 +38,7 @@ class FormatTest {
 
   @Test
   void oneThatMissedTheEntryGetsNoCopyUntilItIsUpgradedAndThenCannotGoBack() throws IOException {
-    try (Group group = new Group(root, 3, Group.BRIEF).startAll()) {
+    try (Group group = new Group(root, 3, ERASING).startAll()) {
       int number = group.followers().getFirst().number();
       group.stop(number);
       raiseFormat(group);
