@@ -22,7 +22,9 @@ class EvacuationDrillIT {
         new GsonBuilder()
             .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
             .create()
-            .fromJson(Custody.in(directory).ok("drill", SCENARIO, "--out", "out", "--json").out(), Report.class);
+            .fromJson(
+                Custody.in(directory).ok("drill", SCENARIO, "--out", "out", "--json").out(),
+                Report.class);
 
     assertThat(report.drains()).map(Report.Drain::cancelled).containsExactly(true, false);
     Report.Drain cancelled = report.drains().getFirst();

@@ -1,8 +1,9 @@
 package custody.drill.proxy;
 
-import java.util.Comparator;
-import java.util.PriorityQueue;
+import java.util.ArrayDeque;
+import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -29,25 +30,27 @@ final class Flights<P> {
     long dueNanos;
     private final Link link;
     private final int bytes;
-    private final long serial;
     private Leg leg = Leg.SENDERS_UPLINK;
 
-    private Flight(P packet, int bytes, Link link, long dueNanos, long serial) {
+    private Flight(P packet, int bytes, Link link, long dueNanos) {
       this.packet = packet;
       this.bytes = bytes;
       this.link = link;
       this.dueNanos = dueNanos;
-      this.serial = serial;
     }
   }
 
-  private final Queue<Flight<P>> waiting =
-      new PriorityQueue<>(
-          Comparator.<Flight<P>>comparingLong(it -> it.dueNanos)
-              .thenComparingLong(it -> it.serial));
+  /** A packet may wait this long behind one that was queued sooner and is due later. */
+  private static final long SLOT_NANOS = 100_000;
+
+  /**
+   * By slot of time, and none is empty. A heap of single packets took half of a core at 1 Gbit/s
+   * (journal/measuring-evacuations.md).
+   */
+  private final NavigableMap<Long, Queue<Flight<P>>> waiting = new TreeMap<>();
+
   private final UnaryOperator<P> repeat;
   private final Consumer<P> drop;
-  private long serial;
 
   /** Takes how to make a second packet of one that is repeated, and what to do with a lost one. */
   Flights(UnaryOperator<P> repeat, Consumer<P> drop) {
@@ -56,13 +59,17 @@ final class Flights<P> {
   }
 
   void send(P packet, int payloadBytes, Link link, long nowNanos) {
-    advance(new Flight<>(packet, payloadBytes, link, nowNanos, serial++), nowNanos);
+    advance(new Flight<>(packet, payloadBytes, link, nowNanos), nowNanos);
   }
 
   /** Takes the next packet that has arrived by now, if any has. */
   @Nullable Flight<P> poll(long nowNanos) {
-    while (!waiting.isEmpty() && waiting.element().dueNanos <= nowNanos) {
-      Flight<P> flight = waiting.remove();
+    while (!isEmpty() && nextDueNanos() <= nowNanos) {
+      Queue<Flight<P>> slot = waiting.firstEntry().getValue();
+      Flight<P> flight = slot.remove();
+      if (slot.isEmpty()) {
+        waiting.pollFirstEntry();
+      }
       if (flight.leg == Leg.ARRIVAL) {
         return flight;
       }
@@ -77,11 +84,11 @@ final class Flights<P> {
 
   /** When {@link #poll} next has work to do. There must be a packet. */
   long nextDueNanos() {
-    return waiting.element().dueNanos;
+    return waiting.firstEntry().getValue().element().dueNanos;
   }
 
   void dropAll() {
-    waiting.forEach(flight -> drop.accept(flight.packet));
+    waiting.values().forEach(slot -> slot.forEach(flight -> drop.accept(flight.packet)));
     waiting.clear();
   }
 
@@ -95,7 +102,7 @@ final class Flights<P> {
         int copies = link.packetCopies();
         if (copies == 2) {
           P again = repeat.apply(flight.packet);
-          cross(new Flight<>(again, flight.bytes, link, flight.dueNanos, serial++), nowNanos);
+          cross(new Flight<>(again, flight.bytes, link, flight.dueNanos), nowNanos);
         }
         if (copies == 0) {
           drop.accept(flight.packet);
@@ -126,7 +133,9 @@ final class Flights<P> {
     } else {
       flight.leg = leg;
       flight.dueNanos = dueNanos;
-      waiting.add(flight);
+      waiting
+          .computeIfAbsent(Math.floorDiv(dueNanos, SLOT_NANOS), _ -> new ArrayDeque<>())
+          .add(flight);
     }
   }
 }

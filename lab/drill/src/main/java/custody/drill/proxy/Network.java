@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class Network implements AutoCloseable {
   private record Host(String site, String process) {}
 
+  private record Ends(Host caller, Host callee, InetSocketAddress socket) {}
+
   private record Target(Host host, InetSocketAddress address, @Nullable Impostor impostor) {}
 
   /**
@@ -49,6 +51,7 @@ public final class Network implements AutoCloseable {
   /** Who has each UDP socket: a replica its own port, and anybody those that it has sent from. */
   private final Map<InetSocketAddress, Host> sockets = new ConcurrentHashMap<>();
 
+  private final Map<Ends, Way> packetWays = new ConcurrentHashMap<>();
   private final Map<Host, InetSocketAddress> ports = new ConcurrentHashMap<>();
   private final Gates gates = new Gates();
   private final Disguises disguises;
@@ -223,7 +226,10 @@ public final class Network implements AutoCloseable {
       sockets.put(from, caller);
     }
     Host callee = sockets.get(to);
-    return callee == null ? null : way(caller, callee, to, false);
+    return callee == null
+        ? null
+        : packetWays.computeIfAbsent(
+            new Ends(caller, callee, to), _ -> way(caller, callee, to, false));
   }
 
   private Way way(Host caller, Host callee, InetSocketAddress destination, boolean intercepted) {

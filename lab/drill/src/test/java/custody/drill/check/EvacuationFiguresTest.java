@@ -85,7 +85,8 @@ class EvacuationFiguresTest {
   void aDrainIsMeasuredAgainstItsUplink() throws IOException {
     edits.addAll(List.of(KILL, site(1500, 0.8)));
     story.drain().setState(DrainInfo.State.CANCELLED);
-    story.moreEvents.add(Event.newBuilder().setSent(Sent.newBuilder().setLine(7).setWireBytes(1300)));
+    story.moreEvents.add(
+        Event.newBuilder().setSent(Sent.newBuilder().setLine(7).setWireBytes(1300)));
 
     Report.Drain drain = check().drains().getFirst();
 
@@ -100,7 +101,12 @@ class EvacuationFiguresTest {
 
   @Test
   void anUplinkThatChangesCountsForAsLongAsEachCapHeld() throws IOException {
-    edits.addAll(List.of(KILL, site(1500, 0.8), "{\"at_ms\":70000,\"op\":\"audit\",\"job\":\"j0\"}", site(60_010, 1.8)));
+    edits.addAll(
+        List.of(
+            KILL,
+            site(1500, 0.8),
+            "{\"at_ms\":70000,\"op\":\"audit\",\"job\":\"j0\"}",
+            site(60_010, 1.8)));
 
     // 1,000 bytes in the first 10 ms, and 9,000 in the other 40.
     assertThat(check().drains().getFirst().uplinkShare()).isEqualTo(0.1);
@@ -148,7 +154,9 @@ class EvacuationFiguresTest {
   }
 
   private Report judge() throws IOException {
-    edits.addAll(List.of("\"count\":1", "\"count\":1,\"state_bytes\":1000,\"due_at_ms\":1990,\"churn\":0.5"));
+    edits.addAll(
+        List.of(
+            "\"count\":1", "\"count\":1,\"state_bytes\":1000,\"due_at_ms\":1990,\"churn\":0.5"));
     story.rewrite =
         original -> {
           String text = original;

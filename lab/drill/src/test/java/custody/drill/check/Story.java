@@ -1,7 +1,5 @@
 package custody.drill.check;
 
-import custody.drill.job.Settlement;
-import java.util.function.UnaryOperator;
 import static custody.api.RecordType.ADMIT;
 import static custody.api.RecordType.CREATE;
 import static custody.api.RecordType.SEAL;
@@ -23,6 +21,7 @@ import custody.api.SinkJob;
 import custody.api.Written;
 import custody.client.worker.Starts;
 import custody.client.worker.Step;
+import custody.drill.job.Settlement;
 import custody.drill.job.SettlementJob;
 import custody.drill.record.Audit;
 import custody.drill.record.Begun;
@@ -46,6 +45,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -210,7 +210,8 @@ final class Story {
     var files = new RecordFiles(directory);
     try (OutputStream scenario = MessageFile.gzip(files.scenario())) {
       scenario.write(
-          (rewrite.apply(SCENARIO).replace("STEP_MS", Integer.toString(stepMs)) + moreLines).getBytes(UTF_8));
+          (rewrite.apply(SCENARIO).replace("STEP_MS", Integer.toString(stepMs)) + moreLines)
+              .getBytes(UTF_8));
     }
     FederationFile.write(
         files.federation(), FederationFile.of(sites.stream().map(Notary::site).toList()));

@@ -1,10 +1,9 @@
 package custody.drill.generate;
 
-import static java.util.stream.Collectors.summingInt;
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.summingInt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -104,9 +104,12 @@ class RecipeTest {
   @EnumSource(names = {"EVACUATION", "CUT_OFF", "SICK_ZONE"})
   void anEvacuatedZoneHasItsJobsInTheMixOfSizesAndOthersTradeMeanwhile(Recipe recipe) {
     Scenario scenario = ScenarioReader.parse(text(recipe, recipe.defaults(), 1));
-    List<Op.Create> drained = scenario.ops(Op.Create.class).filter(it -> it.zone().equals("z01")).toList();
+    List<Op.Create> drained =
+        scenario.ops(Op.Create.class).filter(it -> it.zone().equals("z01")).toList();
     Map<String, Integer> jobsByZone =
-        scenario.ops(Op.Create.class).collect(groupingBy(Op.Create::zone, summingInt(Op.Create::count)));
+        scenario
+            .ops(Op.Create.class)
+            .collect(groupingBy(Op.Create::zone, summingInt(Op.Create::count)));
     long bytes = drained.stream().mapToLong(it -> (long) it.count() * it.stateBytes()).sum();
     double uplink = scenario.ops(Op.Site.class).toList().getLast().uplinkMbitPerSecond();
 
@@ -125,8 +128,10 @@ class RecipeTest {
   @ParameterizedTest
   @CsvSource({"20000, 30000", "200000, 300000", "1000000, 300000"})
   void aCutOffFallsInMidDrain(int jobs, int due) {
-    Scenario scenario = ScenarioReader.parse(text(Recipe.CUT_OFF, new Knobs(5, 3, 1, jobs, 60, 0, 340), 1));
-    List<Op.Create> lines = scenario.ops(Op.Create.class).filter(it -> it.dueAtMs().isPresent()).toList();
+    Scenario scenario =
+        ScenarioReader.parse(text(Recipe.CUT_OFF, new Knobs(5, 3, 1, jobs, 60, 0, 340), 1));
+    List<Op.Create> lines =
+        scenario.ops(Op.Create.class).filter(it -> it.dueAtMs().isPresent()).toList();
 
     assertThat(lines.stream().mapToInt(Op.Create::count).sum()).isEqualTo(due);
     // A job's 17 kB need 0.137 ms.

@@ -1,26 +1,26 @@
 package custody.drill.job;
 
-import java.io.IOException;
-import java.io.ByteArrayOutputStream;
-import java.util.zip.DeflaterOutputStream;
-import static org.assertj.core.api.Assertions.withinPercentage;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import custody.client.worker.Job;
-import com.google.common.collect.Iterables;
 import static custody.drill.job.SettlementJob.initialState;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import custody.api.Limits;
+import custody.client.worker.Job;
 import custody.client.worker.Jobs;
 import custody.client.worker.Step;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.zip.DeflaterOutputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -69,7 +69,8 @@ class SettlementJobTest {
     for (int number = 1; number <= 5; number++) {
       ByteString before = state;
       ByteString after = job.step(before, number).state();
-      long changed = IntStream.range(0, 100_000).filter(i -> before.byteAt(i) != after.byteAt(i)).count();
+      long changed =
+          IntStream.range(0, 100_000).filter(i -> before.byteAt(i) != after.byteAt(i)).count();
       var deflated = new ByteArrayOutputStream();
       try (var deflater = new DeflaterOutputStream(deflated)) {
         after.writeTo(deflater);
@@ -86,7 +87,8 @@ class SettlementJobTest {
   void aJobWithoutThoseTermsPaysWhatItDidInEarlierReleases() {
     Step.Continue first = job.step(initialState("a", 256, 60_000), 1);
 
-    assertThat(job.step(first.state(), 2).effects().getFirst().getReference()).isEqualTo("6adfa1c697644725");
+    assertThat(job.step(first.state(), 2).effects().getFirst().getReference())
+        .isEqualTo("6adfa1c697644725");
     assertThat(first.delay()).hasMillis(49121);
   }
 
@@ -101,7 +103,8 @@ class SettlementJobTest {
     assertThat(loaded.kind()).isNotEqualTo(job.kind());
     assertThat(loaded.step(state, 1)).isEqualTo(job.step(state, 1));
     // Another build has only these two of the package, so they may need no nested class.
-    assertThat(List.of(PortableJob.class, Settlement.class)).allMatch(it -> it.getNestMembers().length == 1);
+    assertThat(List.of(PortableJob.class, Settlement.class))
+        .allMatch(it -> it.getNestMembers().length == 1);
   }
 
   @Test

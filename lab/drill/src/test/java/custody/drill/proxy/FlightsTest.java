@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Packets through sites' uplinks, on a clock that the test turns. Each is 1,250 bytes on the wire. */
+/**
+ * Packets through sites' uplinks, on a clock that the test turns. Each is 1,250 bytes on the wire.
+ */
 class FlightsTest {
   private static final int PAYLOAD_BYTES = 1222;
   private static final long MS = MILLISECONDS.toNanos(1);
@@ -39,7 +41,8 @@ class FlightsTest {
 
     offer(List.of(to(site, 10), to(site, 340)), 20_000, MS / 2, MS / 2);
 
-    assertThat(arrivals.stream().filter(it -> it.atNanos() >= 1000 * MS && it.atNanos() < 9000 * MS))
+    assertThat(
+            arrivals.stream().filter(it -> it.atNanos() >= 1000 * MS && it.atNanos() < 9000 * MS))
         .hasSize(8000);
   }
 

@@ -130,7 +130,8 @@ class PacketLevelTest {
     replica.send(2, worker.address());
 
     assertThat(there.nanos() - sentNanos).isGreaterThanOrEqualTo(MILLISECONDS.toNanos(100));
-    assertThat(worker.next().nanos() - there.nanos()).isGreaterThanOrEqualTo(MILLISECONDS.toNanos(100));
+    assertThat(worker.next().nanos() - there.nanos())
+        .isGreaterThanOrEqualTo(MILLISECONDS.toNanos(100));
     network.setUplink("z02", 0, 1, 1);
     sibling.send(3, replica.address());
     assertThat(replica.next().number()).isEqualTo(3);
@@ -147,7 +148,8 @@ class PacketLevelTest {
     network.setSpread("z02", 200);
     long sentNanos = System.nanoTime();
     other.send(1, replica.address());
-    assertThat(replica.next().nanos() - sentNanos).isGreaterThanOrEqualTo(MILLISECONDS.toNanos(100));
+    assertThat(replica.next().nanos() - sentNanos)
+        .isGreaterThanOrEqualTo(MILLISECONDS.toNanos(100));
 
     network.setSpread("z02", 3_600_000);
     sibling.send(2, replica.address());
