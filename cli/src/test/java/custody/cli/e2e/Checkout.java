@@ -32,6 +32,6 @@ record Checkout(Path root) {
       caches.forEach(cache -> flags.addAll(Launcher.flagsForCache(cache.toString())));
     }
     Launcher own = Launcher.likeThisProcess();
-    return new Launcher(own.java(), flags, own.mainClass()).shortLived();
+    return new Launcher(own.java(), flags, own.otherVersion()).shortLived();
   }
 }
