@@ -7,10 +7,25 @@ interface Reading {
   time_ms: number;
   replicas: Replica[];
   zone?: ZoneInfo;
-  sink?: { jobs: Count; payments: Count; stale_rejected: Count; forks_refused: Count };
+  sink?: {
+    jobs: Count;
+    payments: Count;
+    stale_rejected: Count;
+    forks_refused: Count;
+    halted: string;
+    awaiting: string;
+  };
   transfers: Transfer[];
   drains: Drain[];
   problems: Problem[];
+  write_off?: WriteOff;
+}
+
+interface WriteOff {
+  zone: string;
+  is_final: boolean;
+  text: string;
+  stranded?: { count: number; first: string[] };
 }
 
 interface Problem {
@@ -95,7 +110,7 @@ interface Drain {
     left: Count;
     started_ms: Count;
   };
-  left_jobs: { job: string; reason: string }[];
+  reasons: { text: string; count: number; first: string[] }[];
 }
 
 interface Transfer {
@@ -112,6 +127,7 @@ interface Lineage {
   status: "VERIFIED" | "INCOMPLETE" | "BROKEN" | "UNKNOWN_JOB";
   problem: string;
   stranded_by: string;
+  checked_ms: number;
   kind: string;
   labels: string;
   records: Entry[];
@@ -142,6 +158,7 @@ interface Flow {
 interface Moment {
   sites: Reading[];
   flows: Flow[];
+  hasRates: boolean;
   movesPerMinute: number;
   paymentsPerSecond: number;
   worstP99Ms: number;

@@ -11,9 +11,11 @@ const MAX_SITES_NAMED = 6;
  * Its worst problem, or else what it is doing.
  * @type {(site: Reading) => [tone: string, text: string]}
  */
-export function condition({ zone, drains, problems: [worst] }) {
+export function condition({ zone, drains, write_off, problems: [worst] }) {
+  if (write_off) return write_off.is_final ? ["warn", "written off"] : ["bad", "declared lost"];
   if (worst) return [TONES[worst.severity], worst.kind.toLowerCase().replaceAll("_", " ")];
   if (drains.some((drain) => drain.info.state === "RUNNING")) return ["busy", "draining"];
+  if (zone?.workers.length === 0) return ["idle", "no worker"];
   return zone?.closed ? ["idle", "closed"] : ["good", "healthy"];
 }
 

@@ -13,6 +13,8 @@ export function record(sites) {
   moments.push({
     sites,
     flows,
+    // A rate needs two readings of a site, and a new console may be given the same one twice.
+    hasRates: sites.every((site) => !(site.zone ?? site.sink) || earlier(site) !== undefined),
     movesPerMinute: sum(flows.map((flow) => flow.perMinute)),
     paymentsPerSecond: sum(sites.map(paymentsPerSecond)),
     // A zone's figure covers its last thousand moves, however long ago those were.

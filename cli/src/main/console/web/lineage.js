@@ -35,6 +35,7 @@ export function lineagePage(lineage, until) {
       html("bdi", {}, job),
       html("small", {}, [kind, labels].filter(Boolean).join(" · ")),
     ),
+    lineage.stranded_by && stranded(lineage.stranded_by),
     verdict(lineage),
     page.length > 0 && [
       panel("route", "Route", pager(job, start, end, records.length), lanes(page)),
@@ -48,12 +49,21 @@ export function lineagePage(lineage, until) {
   ];
 }
 
+/** @type {(lostZone: string) => Element} */
+const stranded = (lostZone) =>
+  html(
+    "p",
+    { class: "verdict bad stranded" },
+    html("strong", {}, "Stranded"),
+    `This job never pays again, because ${lostZone} is written off.`,
+  );
+
 /** @type {(lineage: Lineage) => Element} */
-function verdict({ status, problem, stranded_by, records }) {
+function verdict({ status, problem, stranded_by, checked_ms, records }) {
   const hops = records.filter((record) => record.type === "ADMIT").length;
   const whole = `One certified chain leads from the Create to the sink's head. Records: ${count(records.length)}. Hops: ${count(hops)}.`;
   const [tone, word] = {
-    VERIFIED: ["good", "Verified"],
+    VERIFIED: [stranded_by ? "idle" : "good", "Verified"],
     INCOMPLETE: ["warn", "Incomplete"],
     BROKEN: ["bad", "Broken"],
     UNKNOWN_JOB: ["idle", "Not found"],
@@ -63,7 +73,12 @@ function verdict({ status, problem, stranded_by, records }) {
     { class: ["verdict", tone].join(" ") },
     html("strong", {}, word),
     status === "VERIFIED" ? whole : problem,
-    stranded_by ? ` The write-off of ${stranded_by} has stranded it: it never pays again.` : "",
+    html(
+      "small",
+      {},
+      `Checked at ${time(checked_ms)}UTC. `,
+      html("button", { id: "check-again", type: "button" }, "Check again"),
+    ),
   );
 }
 

@@ -125,6 +125,11 @@ find("#search").addEventListener("submit", (event) => {
   );
   void navigate();
 });
+document.addEventListener("click", ({ target }) => {
+  if (trace && target instanceof Element && target.id === "check-again") {
+    void startTrace(trace.job).then(draw);
+  }
+});
 document.addEventListener("input", ({ target }) => {
   if (trace && target instanceof HTMLInputElement && target.type === "range") {
     history.replaceState(null, "", route({ job: trace.job, until: target.value }));

@@ -4,13 +4,14 @@ import { MAX_FLOWS, flowMap } from "./flows.js";
 import { HANDOFF_PROMISE_MS, attention, condition, dot, serves } from "./health.js";
 import { badge, count, duration, panel, siteLink, sum, table } from "./parts.js";
 import { drains, transfers } from "./work.js";
+import { writeOffs } from "./writeoffs.js";
 
 const SINK = /^sink(-\d+-of-\d+)?$/;
 
 /** @type {(now: Moment, past: Moment[]) => Child} */
 export function overview(now, past) {
-  const zones = now.sites.filter((site) => !SINK.test(site.name));
-  const shards = now.sites.length - zones.length;
+  const zones = now.sites.filter((site) => !SINK.test(site.name) && !site.write_off);
+  const shards = now.sites.filter((site) => SINK.test(site.name)).length;
   const sink = shards > 1 ? `a sink of ${count(shards)} shards` : "the sink";
   const legend =
     now.flows.length > MAX_FLOWS
@@ -19,6 +20,7 @@ export function overview(now, past) {
   return [
     figures(now, past, zones),
     attention(now.sites),
+    writeOffs(now.sites),
     panel("flows", "Live flows", legend, flowMap(zones, now.flows)),
     panel("sites", "Zones", `${count(zones.length)} and ${sink}`, sites(now)),
     drains(zones, zones),
@@ -31,15 +33,24 @@ function figures(now, past, zones) {
   const replicas = now.sites.flatMap((site) => site.replicas);
   const down = replicas.filter((replica) => !serves(replica)).length;
   const silent = zones.filter((site) => !site.zone).length;
-  const running = `${count(sum(zones.map((site) => site.zone?.running)))} running`;
+  const stopped = now.sites.filter((site) => SINK.test(site.name) && !pays(site));
+  const running = stopped.length
+    ? `but ${stopped.map((shard) => shard.name).join(", ")} pays nothing`
+    : `${count(sum(zones.map((site) => site.zone?.running)))} running`;
   const held = silent ? `in the ${count(zones.length - silent)} zones that answer` : running;
+  const stranded = sum(now.sites.map((site) => site.write_off?.stranded?.count));
   /** @type {(value: number) => string} */
-  const rate = (value) => (past.length > 1 ? count(value) : "–");
+  const rate = (value) => (now.hasRates ? count(value) : "–");
   const slow = now.worstP99Ms > HANDOFF_PROMISE_MS;
   return html(
     "section",
     { class: "figures", "data-key": "figures" },
-    figure("Jobs held", count(sum(zones.map((site) => site.zone?.held))), silent > 0, held),
+    figure(
+      "Jobs held",
+      count(sum(zones.map((site) => site.zone?.held))),
+      silent > 0 || stopped.length > 0,
+      [held, stranded > 0 && `; ${count(stranded)} more stranded`],
+    ),
     figure(
       "Moves a minute",
       rate(now.movesPerMinute),
@@ -67,6 +78,9 @@ function figures(now, past, zones) {
     ),
   );
 }
+
+/** @type {(shard: Reading) => boolean} */
+const pays = ({ sink }) => sink !== undefined && !sink.halted && !sink.awaiting;
 
 /** @type {(label: string, value: string, worrying: boolean, detail: Child) => Element} */
 function figure(label, value, worrying, detail) {

@@ -38,6 +38,19 @@ export const siteLink = (site) => html("a", { href: route({ site }) }, site);
 /** @type {(job: string) => Element} */
 export const jobLink = (job) => html("a", { href: route({ job }), dir: "auto" }, job);
 
+/**
+ * The first jobs of a list that has `total` in all.
+ * @type {(heading: string, first: string[], total: number) => Element}
+ */
+export const jobLinks = (heading, first, total) =>
+  html(
+    "div",
+    { class: "left" },
+    html("small", {}, heading),
+    first.map(jobLink),
+    total > first.length && `and ${count(total - first.length)} more`,
+  );
+
 /** @type {(tone: string, text: string) => Element} */
 export const badge = (tone, text) => html("span", { class: `badge ${tone}` }, text);
 

@@ -3,13 +3,16 @@ import { html } from "./dom.js";
 import { attention, condition, dot, leaderOf, linkState, role } from "./health.js";
 import { badge, bytes, count, duration, empty, panel, siteLink, sum, table } from "./parts.js";
 import { drains, transfers } from "./work.js";
+import { writeOffs } from "./writeoffs.js";
 
 /** @type {(now: Moment, name: string) => Child} */
 export function sitePage(now, name) {
   const site = now.sites.find((it) => it.name === name);
   if (!site) return empty(`The federation file has no site named ${name}.`);
+  const heading = html("h1", {}, name, badge(...condition(site)));
+  if (site.write_off) return [heading, writeOffs([site])];
   return [
-    html("h1", {}, name, badge(...condition(site))),
+    heading,
     attention([site]),
     panel("replicas", "Replicas", "", replicas(site)),
     site.sink && panel("ledger", "Ledger", "", ledger(site.sink)),

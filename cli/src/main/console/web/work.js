@@ -1,7 +1,19 @@
 // The work in progress at some sites: drains and unfinished moves.
 import { html } from "./dom.js";
 import { linkState } from "./health.js";
-import { badge, count, duration, empty, jobLink, panel, siteLink, sum, table } from "./parts.js";
+import {
+  badge,
+  count,
+  duration,
+  empty,
+  jobLink,
+  jobLinks,
+  panel,
+  prose,
+  siteLink,
+  sum,
+  table,
+} from "./parts.js";
 
 const MAX_ENDED_DRAINS = 5;
 const MAX_TRANSFERS = 50;
@@ -24,10 +36,11 @@ export function drains(sites, federation) {
 }
 
 /** @type {(drain: Drain & {site: Reading}, down: string[]) => Element} */
-function progress({ site, info, left_jobs }, down) {
+function progress({ site, info, reasons }, down) {
   const { plan, moved, total, left } = info;
   const [tone, word, why] = drainState(site, info, down);
   const pace = plan.per_minute ? `${count(plan.per_minute)} a minute` : "uncapped";
+  const named = sum(reasons.map((reason) => reason.first.length));
   return html(
     "article",
     { class: "drain", "data-key": `${site.name} ${plan.id}` },
@@ -45,17 +58,12 @@ function progress({ site, info, left_jobs }, down) {
       {},
       `${count(moved)} of ${count(total)} moved · ${pace}`,
       why && ` · ${why}`,
-      Number(left) > 0 && ` · ${count(left)} could not move`,
-      Number(left) > left_jobs.length && "; custody drain watch lists all",
+      Number(left) > 0 &&
+        ` · ${count(left)} ${info.state === "CANCELLED" ? "stayed" : "could not move"}`,
+      Number(left) > named &&
+        prose(`; \`custody drain watch ${site.name} ${plan.id} --json\` lists all`),
     ),
-    [...Map.groupBy(left_jobs, (it) => it.reason)].map(([reason, jobs]) =>
-      html(
-        "div",
-        { class: "left" },
-        html("small", {}, reason),
-        jobs.map((it) => jobLink(it.job)),
-      ),
-    ),
+    reasons.map((it) => jobLinks(`${count(it.count)}: ${it.text}`, it.first, it.count)),
   );
 }
 

@@ -54,7 +54,17 @@ public final class ShardClient {
 
   /** Every job of this shard, in order of id. */
   public Stream<SinkJob> heads() {
-    var list = ListHeadsRequest.newBuilder().setAllowIncomplete(allowIncomplete);
+    return heads(ListHeadsRequest.newBuilder().setAllowIncomplete(allowIncomplete));
+  }
+
+  /** This shard's part of {@link SinkClient#stranded}. */
+  public Stream<SinkJob> stranded(String zone) {
+    // A shard of 0.3.1 ignores the filter.
+    return heads(ListHeadsRequest.newBuilder().setStrandedBy(zone))
+        .filter(job -> job.getStrandedBy().equals(zone) && !job.getFinished());
+  }
+
+  private Stream<SinkJob> heads(ListHeadsRequest.Builder list) {
     return Pages.of(
         "",
         after -> call(Request.newBuilder().setListHeads(list.setAfter(after)), Reply::getListHeads),
@@ -86,7 +96,7 @@ public final class ShardClient {
     return call(Request.newBuilder().setArchivePayments(archive), Reply::getArchivePayments);
   }
 
-  /** At this shard alone. The list of stranded jobs is whole only once the zones have caught up. */
+  /** At this shard alone. {@link SinkClient#writeOff} asks them all. */
   public CompletableFuture<WriteOffReply> writeOff(WriteOffRequest request) {
     return call(Request.newBuilder().setWriteOff(request), Reply::getWriteOff);
   }

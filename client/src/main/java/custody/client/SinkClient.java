@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -99,6 +100,19 @@ public final class SinkClient {
     return job.isEmpty()
         ? merge(shard -> shard.paymentsAfter(0), BY_TIME)
         : shard(client.directory().shards().siteOf(job)).payments(job, 0);
+  }
+
+  /**
+   * The jobs that a zone's write-off has stranded and that still owe a step, in order of id. It
+   * fails unless that write-off is final at every shard.
+   */
+  public Stream<SinkJob> stranded(String zone) {
+    return merge(shard -> shard.stranded(zone), BY_ID);
+  }
+
+  /** Prepares the write-off of a lost zone. {@code progress} is told what it waits for. */
+  public WriteOff writeOff(String zone, Consumer<String> progress) {
+    return new WriteOff(client, zone, progress);
   }
 
   /** Tells every shard. After a failure, even a refusal, some may have taken it: repeat it. */

@@ -18,6 +18,10 @@ public enum Setting {
   /** A drain that can move nothing for this long ends, and names the rest. */
   DRAIN_PATIENCE_MS(120_000, 1),
   WITNESS_EVERY_MS(30_000, 100),
+  /**
+   * The sink declares a zone lost only after this long. Longer than links are known to stay dark.
+   */
+  WRITE_OFF_SILENCE_MS(90_000, 2_000),
   ELECTION_TIMEOUT_MS(400, 300),
   CACHE_MIB(16, 1),
   /** The sink's cache of jobs, which takes at most a third of the heap, and only as it fills. */

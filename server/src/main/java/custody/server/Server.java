@@ -207,14 +207,16 @@ public final class Server implements AutoCloseable {
       throw new IllegalArgumentException(
           "archive is \"%s\"; give a directory's absolute path".formatted(archive));
     }
-    return new MigratingSink(
+    var machine =
         new SinkMachine(
             shard,
             federation,
             Math.min(cacheBytes, Runtime.getRuntime().maxMemory() / 3),
             given.get(Setting.LEDGER),
             archive == null ? null : Path.of(archive),
-            siblings));
+            siblings);
+    machine.setWriteOffSilenceMs(Setting.WRITE_OFF_SILENCE_MS.in(settings));
+    return new MigratingSink(machine);
   }
 
   private static Member find(

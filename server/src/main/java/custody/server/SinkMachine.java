@@ -8,6 +8,7 @@ import custody.api.Federation;
 import custody.core.Committed;
 import custody.core.Host;
 import custody.core.Leader;
+import custody.core.Setting;
 import custody.core.Store;
 import custody.core.Trust;
 import custody.core.log.Command;
@@ -21,6 +22,7 @@ import custody.server.postgres.Connector;
 import custody.server.postgres.FeedingLeader;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ public final class SinkMachine implements Machine {
   private final @Nullable Connector database;
   private final boolean forgetsDatabase;
   private final boolean hasArchive;
+  private int writeOffSilenceMs = Setting.WRITE_OFF_SILENCE_MS.in(Map.of());
   private @Nullable SinkState state;
   private volatile boolean halted;
   private volatile boolean unnoted;
@@ -57,6 +60,10 @@ public final class SinkMachine implements Machine {
     this.shard = shard;
     this.cacheBytes = cacheBytes;
     this.federation = federation;
+  }
+
+  void setWriteOffSilenceMs(int ms) {
+    writeOffSilenceMs = ms;
   }
 
   public long cacheBytes() {
@@ -112,6 +119,7 @@ public final class SinkMachine implements Machine {
             archive.filesFor(loop),
             ByteString.copyFrom(secret));
     clocks.onLeading(term, leader);
+    leader.setWriteOffSilenceMs(writeOffSilenceMs);
     if (forgetsDatabase) {
       leader.forgetDatabase();
     }

@@ -27,13 +27,13 @@ final class ConsoleServer implements AutoCloseable {
           + " require-trusted-types-for 'script'; trusted-types 'none'";
 
   private final Pass pass = new Pass();
+  private final CustodyClient client;
   private final Overview overview;
-  private final Auditor auditor;
   private final HttpListener server;
 
   ConsoleServer(CustodyClient client, int port) {
+    this.client = client;
     overview = new Overview(client);
-    auditor = new Auditor(client);
     server = new HttpListener(HOST + ":" + port, null, this::answer);
   }
 
@@ -70,12 +70,22 @@ final class ConsoleServer implements AutoCloseable {
       return switch (call.path()) {
         case "/api/key" -> json(pass.key());
         case "/api/overview" -> json(overview.sites(query));
-        case "/api/lineage" -> json(LineageView.of(auditor.lineage(query)));
+        case "/api/lineage" -> json(LineageView.of(auditor().lineage(query)));
         default -> notFound();
       };
     } catch (RuntimeException e) {
       return Response.error(Status.Code.UNAVAILABLE, String.valueOf(e.getMessage()));
     }
+  }
+
+  /** It goes by what the overview has learnt, so it waits for no site that is down or lost. */
+  private Auditor auditor() {
+    return new Auditor(
+        (site, request) ->
+            client.exchange(
+                site, request, overview.isDown(site) ? Overview.PATIENCE : client.timeout()),
+        client.directory().federation(),
+        client.timeout());
   }
 
   private static Response asset(String path) throws IOException {

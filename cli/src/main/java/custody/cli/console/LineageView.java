@@ -12,6 +12,7 @@ record LineageView(
     Lineage.Status status,
     String problem,
     String strandedBy,
+    long checkedMs,
     String kind,
     String labels,
     List<Entry> records) {
@@ -36,6 +37,7 @@ record LineageView(
         lineage.status(),
         lineage.problem(),
         lineage.strandedBy(),
+        System.currentTimeMillis(),
         head == null ? "" : head.getKind(),
         head == null ? "" : head.getLabels(),
         lineage.records().stream().map(LineageView::entry).toList());

@@ -12,6 +12,7 @@ import custody.api.TransferInfo;
 import custody.api.ZoneInfo;
 import custody.cli.Sites;
 import custody.cli.zone.SiteReports;
+import custody.cli.zone.WriteOffStatus;
 import custody.client.CustodyClient;
 import custody.client.CustodyException;
 import custody.server.health.Health;
@@ -19,6 +20,7 @@ import custody.server.health.Problem;
 import custody.server.health.ReplicaReport;
 import custody.server.health.SiteReport;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +36,10 @@ final class Overview {
   private static final Duration FORGET_AFTER = Duration.ofSeconds(10);
   private static final int TRANSFERS_PER_ZONE = 50;
 
-  /** What the page gets of a site. If its leader did not answer, it has no zone and no sink. */
+  /**
+   * What the page gets of a site. If its leader did not answer, it has no zone and no sink. A zone
+   * that the sink has given up has nothing but its write-off.
+   */
   record Reading(
       String name,
       long timeMs,
@@ -43,7 +48,8 @@ final class Overview {
       @Nullable SinkInfo sink,
       List<TransferInfo> transfers,
       List<KnownDrains.Drain> drains,
-      List<Problem> problems) {}
+      List<Problem> problems,
+      @Nullable WriteOffStatus writeOff) {}
 
   private record Sample(
       SiteReport report,
@@ -53,11 +59,13 @@ final class Overview {
 
   private final CustodyClient client;
   private final KnownDrains drains;
+  private final KnownWriteOffs writeOffs;
   private final LoadingCache<String, Sample> samples;
 
   Overview(CustodyClient client) {
     this.client = client;
     this.drains = new KnownDrains(client);
+    this.writeOffs = new KnownWriteOffs(client);
     this.samples =
         CacheBuilder.newBuilder()
             .refreshAfterWrite(RENEW_AFTER)
@@ -74,10 +82,25 @@ final class Overview {
         names.stream()
             .gather(Gatherers.mapConcurrent(names.size(), samples::getUnchecked))
             .toList();
-    var health = new Health(all.stream().map(Sample::report).toList());
-    return all.stream()
-        .map(sample -> reading(sample, health.of(sample.report()), inDetail))
-        .toList();
+    List<SiteReport> reports = all.stream().map(Sample::report).toList();
+    var health = new Health(reports);
+    var readings = new LinkedHashMap<String, Reading>();
+    for (Sample sample : all) {
+      readings.put(sample.report().name(), reading(sample, health.of(sample.report()), inDetail));
+    }
+    writeOffs.among(reports).forEach(writeOff -> readings.put(writeOff.zone(), reading(writeOff)));
+    return List.copyOf(readings.values());
+  }
+
+  /** Whether the latest reading shows that asking the site would only mean a wait. */
+  boolean isDown(String site) {
+    Sample latest = samples.getIfPresent(site);
+    return latest != null && !SiteReport.mayHaveLeader(latest.report().replicas());
+  }
+
+  private static Reading reading(WriteOffStatus writeOff) {
+    return new Reading(
+        writeOff.zone(), 0, List.of(), null, null, List.of(), List.of(), List.of(), writeOff);
   }
 
   private Sample sample(String name) {
@@ -115,7 +138,8 @@ final class Overview {
         report.sink() == null ? null : report.sink().toBuilder().clearFederation().build(),
         sample.transfers(),
         sample.drains(),
-        problems);
+        problems,
+        null);
   }
 
   private static ReplicaReport slim(ReplicaReport replica) {

@@ -1,20 +1,24 @@
 package custody.cli.zone;
 
+import com.google.common.collect.ImmutableMap;
 import custody.api.Caller;
 import custody.api.LinkInfo;
+import custody.api.Shards;
 import custody.api.Site;
 import custody.cli.Connection;
 import custody.cli.Exit;
 import custody.cli.Sites;
+import custody.cli.Text;
 import custody.cli.output.Output;
 import custody.client.CustodyClient;
+import custody.client.CustodyException;
 import custody.drill.Await;
 import custody.server.health.Health;
 import custody.server.health.SiteReport;
 import custody.transport.Directory;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -42,22 +46,65 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     try (CustodyClient client = connection.open(TIMEOUT)) {
-      List<String> names = names(client.directory());
-      List<SiteReport> answers =
-          names.stream()
-              .map(name -> Sites.site(client.directory(), name))
-              .gather(Gatherers.mapConcurrent(names.size(), it -> ask(client, it)))
-              .toList();
+      List<SiteReport> answers = askAll(client, names(client.directory()));
       var health = new Health(answers);
       List<SiteStatus> sites =
           answers.stream().map(it -> SiteStatus.of(it, health.of(it))).toList();
       if (site == null || sites.size() > 1) {
-        output.show(Map.of("sites", sites), () -> StatusView.printAll(sites));
-      } else {
-        output.show(sites.getFirst(), () -> StatusView.printOne(sites.getFirst()));
+        return showAll(sites, WriteOffStatus.findAll(client.directory(), answers));
       }
-      return sites.stream().allMatch(it -> it.problems().isEmpty()) ? Exit.OK : Exit.FAILED;
+      return showOne(client, sites.getFirst());
     }
+  }
+
+  /** A zone that the sink has given up is shown as that, whatever its replicas say. */
+  private int showAll(List<SiteStatus> asked, List<WriteOffStatus> writeOffs) {
+    List<SiteStatus> sites =
+        asked.stream()
+            .filter(it -> writeOffs.stream().noneMatch(lost -> lost.zone().equals(it.site())))
+            .toList();
+    output.show(
+        ImmutableMap.of("sites", sites, "write_offs", writeOffs),
+        () -> StatusView.printAll(sites, writeOffs));
+    return sites.stream().allMatch(it -> it.problems().isEmpty()) ? Exit.OK : Exit.FAILED;
+  }
+
+  /** The sink is asked only about a zone that is in trouble, so that a sound one needs no sink. */
+  private int showOne(CustodyClient client, SiteStatus status) {
+    boolean isWell = status.problems().isEmpty();
+    Optional<WriteOffStatus> writeOff =
+        isWell || Shards.isSink(status.site()) ? Optional.empty() : writeOff(client, status.site());
+    writeOff.ifPresentOrElse(
+        it ->
+            output.show(
+                ImmutableMap.of("site", it.zone(), "health", it.state(), "write_off", it),
+                () -> StatusView.printOne(it)),
+        () -> output.show(status, () -> StatusView.printOne(status)));
+    return isWell ? Exit.OK : Exit.FAILED;
+  }
+
+  private static Optional<WriteOffStatus> writeOff(CustodyClient client, String zone) {
+    List<SiteReport> shards = askAll(client, client.directory().shards().sites());
+    return WriteOffStatus.findAll(client.directory(), shards).stream()
+        .filter(it -> it.zone().equals(zone))
+        .findAny()
+        .map(it -> it.isFinal() ? withList(client, it) : it);
+  }
+
+  private static WriteOffStatus withList(CustodyClient client, WriteOffStatus writeOff) {
+    try {
+      return writeOff.with(WriteOffStatus.Stranded.list(client, writeOff.zone()));
+    } catch (CustodyException e) {
+      System.err.println("Its stranded jobs cannot be listed: " + Text.printable(e.getMessage()));
+      return writeOff;
+    }
+  }
+
+  private static List<SiteReport> askAll(CustodyClient client, List<String> names) {
+    return names.stream()
+        .map(name -> Sites.site(client.directory(), name))
+        .gather(Gatherers.mapConcurrent(names.size(), it -> ask(client, it)))
+        .toList();
   }
 
   /** A leader that has just taken office has heard from nobody yet, and that is no fault. */

@@ -23,7 +23,7 @@ import java.util.Objects;
 final class StatusView {
   private StatusView() {}
 
-  static void printAll(List<SiteStatus> sites) {
+  static void printAll(List<SiteStatus> sites, List<WriteOffStatus> writeOffs) {
     var table =
         new Table(
             "SITE",
@@ -52,9 +52,11 @@ final class StatusView {
       }
       table.add(cells.toArray());
     }
+    writeOffs.forEach(it -> table.add(it.zone(), "-", it.state()));
     table.print();
     printLedger(sites.stream().filter(site -> Shards.isSink(site.site())).toList());
     ReleaseView.printAll(sites);
+    writeOffs.forEach(it -> System.out.println(it.text()));
     printProblems(sites);
   }
 
@@ -98,6 +100,17 @@ final class StatusView {
       printSection(workers(zone));
     }
     printProblems(List.of(site));
+  }
+
+  static void printOne(WriteOffStatus writeOff) {
+    var facts = new Table();
+    facts.add("Site", writeOff.zone());
+    facts.add("State", writeOff.state());
+    if (writeOff.stranded() != null) {
+      facts.add("Stranded jobs that still owe", writeOff.stranded().count());
+    }
+    facts.print();
+    System.out.println("\n" + writeOff.text());
   }
 
   private static void addFacts(Table facts, ZoneInfo zone) {

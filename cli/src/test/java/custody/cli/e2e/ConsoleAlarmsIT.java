@@ -8,6 +8,8 @@ import custody.api.ZoneInfo;
 import custody.client.CustodyClient;
 import custody.drill.Node;
 import custody.drill.Signals;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -62,12 +64,15 @@ class ConsoleAlarmsIT {
       browser.driver.get(Browser.linkOf(console));
       eventually(() -> assertThat(zone(client, "z01").getLinks(0).getUnfit()).isNotEmpty());
 
+      browser.awaitText(".sites [data-key=z02]", "no worker");
+
       try (var drain = cluster.custody().start("drain", "z01")) {
         browser.awaitText(".drain", "stalled", "z02 has no worker");
         eventually(() -> assertThat(drain.err()).contains("z02 has no worker"));
 
         processes.nodes("sink").forEach(processes::kill);
         eventually(() -> assertThat(drain.err()).contains("z01 cannot reach the sink"));
+        browser.awaitText(".figures", "sink pays nothing");
         workers.forEach(processes::start);
         browser.awaitText(".drain", "z01 cannot reach the sink, which each move waits for");
       }
@@ -76,6 +81,51 @@ class ConsoleAlarmsIT {
       browser.awaitText("#notice", "The console is not answering, so what is shown");
       Signals.resume(console.process().toHandle());
       eventually(() -> assertThat(browser.texts("#notice")).isEmpty());
+    }
+  }
+
+  /** The console's federation file never notes the write-off. */
+  @Test
+  void aLostZoneIsShownAsDeclaredLostAndThenAsWrittenOffWithItsStrandedJobs() throws Exception {
+    try (var cluster = Cluster.up("--zones=2");
+        var processes = cluster.processes();
+        var browser = new Browser()) {
+      List.of("loan-1", "loan-2").forEach(job -> cluster.ok("job", "create", job, "--zone=z01"));
+      cluster.ok("job", "create", "stays", "--zone=z02");
+      cluster.ok("move", "loan-1", "loan-2", "--to=z02");
+      Path old = Files.copy(cluster.home().resolve("federation.json"), cluster.file("old.json"));
+      processes.nodes("z02").forEach(processes::kill);
+      processes.nodes("z01").forEach(processes::pause);
+      cluster
+          .run("federation", "write-off", "z02", "--accept-risk", "--force", "--timeout=10s")
+          .exits(3);
+
+      try (var console = cluster.custody().start("console", "--no-browser", "--federation", old)) {
+        browser.driver.get(Browser.linkOf(console));
+        browser.awaitText(".sites [data-key=z02]", "declared lost");
+        browser.awaitText(".write-offs", "Create none of its jobs again");
+        browser.awaitText(".attention", "write-off of z02 is not final", "records of z01");
+        browser.screenshot("declared-lost");
+
+        processes.nodes("z01").forEach(processes::resume);
+        browser.awaitText(".sites [data-key=z02]", "written off");
+        browser.awaitText(".write-offs", "still owe: 3", "loan-1", "loan-2", "stays");
+        browser.awaitText(".figures", "3 more stranded", "all are up");
+        eventually(() -> assertThat(browser.texts(".attention")).isEmpty());
+        browser.screenshot("written-off");
+        browser.click("loan-1");
+        browser.awaitText(".verdict.bad", "Stranded", "z02 is written off");
+        assertThat(browser.texts(".verdict.good")).isEmpty();
+        browser.screenshot("stranded-job");
+      }
+
+      cluster.ok("federation", "write-off", "z02");
+      try (var console = cluster.custody().start("console", "--no-browser")) {
+        assertThat(browser.errors()).allMatch(error -> error.contains("ERR_CONNECTION"));
+        browser.driver.get(Browser.linkOf(console) + "&site=z02");
+        browser.awaitText("h1", "z02", "written off");
+        browser.awaitText(".write-offs", "still owe: 3");
+      }
     }
   }
 

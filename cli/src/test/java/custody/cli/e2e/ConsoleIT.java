@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
 
 /** The console in a real browser, on a real cluster. Screenshots go to target/screenshots. */
 @Tag("chromium")
@@ -87,15 +88,20 @@ class ConsoleIT {
 
   @Test
   void aDrainNamesWhatItLeftAndAFailedJobIsShownAsStatusShowsIt() throws Exception {
-    List.of("kept-1", "kept-2").forEach(job -> create("z03", job, Map.of("desk", "kept")));
+    IntStream.range(0, 60).forEach(i -> create("z03", "kept-" + i, Map.of("desk", "kept")));
+    create("z03", "unwanted", Map.of("desk", "kept", "unwanted", "yes"));
     CLUSTER.ok("job", "create", "garbled", "--zone=z03", "--kind=settlement", "--state=junk");
-    CLUSTER.ok("policy", "set", "z03", "--leave", "labels.desk != 'kept'");
+    CLUSTER.ok("policy", "set", "z03", "--leave", "labels.desk != 'kept' || has(labels.unwanted)");
+    for (String zone : List.of("z01", "z02")) {
+      CLUSTER.ok("policy", "set", zone, "--enter", "!has(labels.unwanted)");
+    }
     try {
       var plan = DrainPlan.newBuilder().setId("night-7").setReason("Storage maintenance");
       await(client.zone("z03").startDrain(plan.putLabels("desk", "kept").build()));
       browser.driver.get(link);
-      browser.awaitText(".drain", "night-7", "Storage maintenance", "2 could not move");
-      browser.awaitText(".drain .left", "kept-1", "kept-2", "leave");
+      browser.awaitText(".drain", "night-7", "Storage maintenance", "61 could not move");
+      browser.awaitText(".drain", "custody drain watch z03 night-7 --json");
+      browser.awaitText(".drain .left", "kept-1", "leave", "and 40 more", "unwanted", "enter");
       browser.awaitText(".sites .badge.bad", "jobs failed");
       // A site that was slow to answer one reading is listed for a moment, and perhaps first.
       eventually(() -> {
@@ -187,6 +193,10 @@ class ConsoleIT {
       browser.awaitText(".links", "sink", "z01", "QUIC", "%");
       browser.awaitText(".workers", "settlement", "MiB of");
       browser.screenshot("zone");
+      browser.resize(390);
+      var data = browser.box(".replicas td[data-name=Data]");
+      assertThat(data.x + data.width).isLessThan(390);
+      browser.screenshot("phone-zone");
     } finally {
       CLUSTER.ok("up");
     }
@@ -215,8 +225,8 @@ class ConsoleIT {
       }
       assertThat(await(stuck).getOutcome()).isEqualTo(MoveReply.Outcome.DONE);
     }
-    browser.trace(MARKUP);
-    browser.awaitText(".verdict", "Verified", "Hops: 2.");
+    browser.driver.findElement(By.id("check-again")).click();
+    browser.awaitText(".verdict", "Verified", "Hops: 2.", "Checked at");
     assertThat(browser.texts("h1 bdi, .timeline bdi"))
         .filteredOn(MARKUP::equals)
         .hasSizeGreaterThan(1);
@@ -243,6 +253,10 @@ class ConsoleIT {
     assertThat(browser.box(".timeline td[data-name=Reason]:has(bdi:not(:empty))").width)
         .isGreaterThan(300);
     browser.screenshot("narrow-lineage");
+    browser.resize(390);
+    assertThat(browser.box(".lanes text").height).isGreaterThan(9);
+    browser.screenshot("phone-lineage");
+    browser.resize(1100);
     browser.click("First");
     browser.awaitText(".timeline tbody tr:last-child", "create", "z01/operator/operator");
     browser.click("Later");

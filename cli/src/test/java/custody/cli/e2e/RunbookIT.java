@@ -79,6 +79,7 @@ class RunbookIT {
             "--jobs=" + JobJar.of(Loan.class, files.resolve("loan.jar")),
             // So that a job is still sealed to a zone that has just stopped.
             "--set=silent_after_ms=60000",
+            "--set=write_off_silence_ms=3000",
             "--set=witness_every_ms=1000");
     client = cluster.client();
     processes = cluster.processes();
@@ -90,20 +91,25 @@ class RunbookIT {
         .forEach((loan, zone) -> lend(loan, zone, MANY));
     assertThat(totals.keySet().stream().map(client.directory().shards()::siteOf).distinct())
         .hasSize(2);
-    writeOff("z02", "--federation=" + without("z02"))
+    writeOff("z02", "--federation=" + without("z02"), "--timeout=10s")
         .exits(1)
         .says("z02 may be running", "Nothing was changed");
 
-    lend("ends", "z02", 30);
+    lend("ends", "z02", 10);
     replicas("z02").forEach(processes::kill);
     sealToZ02("a", "z01");
     sealToZ02("c", "z03");
     replicas("z01").forEach(processes::kill);
 
-    writeOff("z02", "--federation=" + without("z03"))
-        .exits(1)
-        .says("z03 may be running", "Nothing was changed");
-    writeOff("z02").exits(3).says("z01 is left out", "Run this again");
+    // Its new leader has never heard z02, and so need not wait out silent_after_ms.
+    replicas("z03").forEach(processes::kill);
+    replicas("z03").forEach(processes::start);
+    eventually(() ->
+        assertThat(await(client.sink().heads(List.of("ends"))).getFirst().getFinished()).isTrue());
+
+    Result unfinished = writeOff("z02", "--timeout=10s");
+    unfinished.exits(3).says("waits for the records of z01", "Create none of its jobs again");
+    assertThat(unfinished.out()).isEmpty();
     List<JsonObject> ofZ01 = writeOff("z01").exits(0).jsonLines();
     List<JsonObject> ofZ02 = writeOff("z02").exits(0).jsonLines();
     assertThat(ofZ01).map(row -> text(row, "job")).containsExactly("d");

@@ -126,7 +126,7 @@ class ShardsIT {
     kill(SECOND);
     Result refused =
         cluster.run("federation", "write-off", "z02", "--accept-risk", "--timeout=10s");
-    refused.exits(3).says(SECOND + " is left out", "Make none of them again");
+    refused.exits(3).says(SECOND + " is left out", "Create none of its jobs again");
     assertThat(refused.out()).isEmpty();
 
     try (LocalCluster processes = cluster.processes();

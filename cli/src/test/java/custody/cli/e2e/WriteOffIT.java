@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonObject;
+import custody.api.SinkJob;
 import custody.cli.Sites;
 import custody.drill.Node;
 import custody.lineage.Descriptions;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class WriteOffIT {
   @Test
   void aLostZonesJobsAreListedAndPayNoMoreThoughItsWorkerRuns() throws Exception {
-    try (var cluster = Cluster.up("--zones=3");
+    try (var cluster = Cluster.up("--zones=3", "--set=write_off_silence_ms=5000");
         var processes = cluster.processes();
         var client = cluster.client()) {
       for (String job : List.of("held", "gone", "ended")) {
@@ -29,7 +30,10 @@ class WriteOffIT {
       cluster.ok("lineage", "export", "held", "--out=held.jsonl");
       Path old = cluster.home().resolve("old.json");
       Files.copy(cluster.home().resolve("federation.json"), old);
-      cluster.run("federation", "write-off", "z02", "--accept-risk").exits(1).says("is running");
+      cluster
+          .run("federation", "write-off", "z02", "--accept-risk")
+          .exits(1)
+          .says("is running", "Nothing was changed");
       assertThatThrownBy(() ->
               await(
                   client
@@ -50,17 +54,20 @@ class WriteOffIT {
           .exits(1)
           .says("may not");
       processes.nodes("z03").forEach(processes::pause);
-      cluster
-          .run(
+      Result unfinished =
+          cluster.run(
               "federation",
               "write-off",
               "z02",
               "--accept-risk",
-              "--force",
               "--credentials=.custody/sink/operator",
-              "--timeout=10s")
-          .exits(3)
-          .says("held", "z03 is left out", "the list may lack some");
+              "--timeout=10s");
+      unfinished.exits(3).says("z02 is declared lost at sink", "waits for the records of z03");
+      assertThat(unfinished.out()).isEmpty();
+      assertThatThrownBy(() -> client.sink().stranded("z02").toList())
+          .hasMessageContaining("not final");
+      cluster.run("status", "z02").exits(1).says("declared lost", "Create none of its jobs again");
+      cluster.run("status", "sink").exits(1).says("its write-off of z02 is not final");
       processes.nodes("z03").forEach(processes::resume);
       List<JsonObject> stranded =
           cluster.ok("federation", "write-off", "z02", "--accept-risk", "--json").jsonLines();
@@ -83,6 +90,15 @@ class WriteOffIT {
                       "--credentials=.custody/z01/operator")
                   .jsonLines())
           .isEqualTo(stranded);
+      assertThat(client.sink().writeOff("z02", _ -> {}).complete(false))
+          .extracting(SinkJob::getJob)
+          .containsExactly("held");
+      Result status = cluster.run("status", "z02", "--federation", old).exits(1);
+      assertThat(status.out())
+          .contains("written off")
+          .containsPattern("Stranded jobs that still owe +1\n")
+          .doesNotContain("Start it");
+      eventually(() -> cluster.ok("status", "--federation", old).says("z02 is written off"));
       cluster.run("lineage", "show", "gone").exits(3).says("record 0", "z02 is written off");
       cluster.ok("job", "show", "held", "--federation", old).says("stranded", "desk=fx");
       cluster.ok("job", "show", "ended").says("retired");
@@ -93,6 +109,34 @@ class WriteOffIT {
           .exits(3)
           .says("z02 is written off", "has stranded 1 job,");
       assertThat(cluster.ok("job", "list").out()).contains("gone").doesNotContain("held");
+    }
+  }
+
+  @Test
+  void aSinkThatWaitsForTheLostZoneTakesNoWriteOffUntilThatIsExcused() throws Exception {
+    try (var cluster = Cluster.up("--zones=1", "--set=write_off_silence_ms=2000" /*OFFSITE*/);
+        var processes = cluster.processes();
+        var client = cluster.client()) {
+      cluster.ok("job", "create", "held", "--zone=z01", "--every=100ms");
+      eventually(() -> assertThat(client.sink().payments("held")).isNotEmpty());
+      processes.nodes("z01").forEach(processes::kill);
+      processes.nodes("sink").forEach(processes::kill);
+      processes.nodes("sink").forEach(processes::start);
+      eventually(() -> assertThat(await(client.sink().info()).getAwaiting()).contains("z01"));
+
+      cluster
+          .run("federation", "write-off", "z01", "--accept-risk", "--timeout=5s")
+          .exits(1)
+          .says("federation excuse z01", "Nothing was changed");
+      assertThat(await(client.sink().info()).getAwaiting()).contains("z01");
+
+      cluster.ok("federation", "excuse", "z01", "--accept-risk");
+      JsonObject listed =
+          cluster
+              .ok("federation", "write-off", "z01", "--accept-risk", "--json")
+              .jsonLines()
+              .getFirst();
+      assertThat(client.sink().payments("held")).hasSize(listed.get("last_step").getAsInt());
     }
   }
 }

@@ -1,6 +1,7 @@
 package custody.core.leader;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import custody.api.RecordType;
 import custody.api.Site;
@@ -12,15 +13,23 @@ import custody.core.term.Term;
 import custody.core.zone.Job;
 import custody.core.zone.Jobs;
 import custody.lineage.Descriptions;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
-/** Logs the write-offs that the sink tells of, which has those zones' certificates refused. */
+/**
+ * A zone's part in another's write-off. Once a shard declares a zone lost, this zone logs that, and
+ * from then on neither seals to it nor admits from it. It then brings the shard its earlier
+ * records, and reports that it has caught up.
+ */
 final class WriteOffs {
   private final Term term;
   private final SinkLinks sink;
   private final Set<String> known;
   private final Set<String> inForce;
+  private final Map<Integer, CatchUp> catchUpByShard = new HashMap<>();
 
   WriteOffs(Term term, SinkLinks sink) {
     this.term = term;
@@ -63,13 +72,43 @@ final class WriteOffs {
 
   void tick() {
     for (SinkLink shard : sink.all()) {
-      for (String zone : shard.writtenOff()) {
+      for (String zone : Iterables.concat(shard.writtenOff(), shard.declaredLost())) {
         Site site = term.state().trust().site(zone);
         if (site != null && !zone.equals(term.state().name()) && known.add(zone)) {
           log(site);
         }
       }
+      catchUp(shard);
     }
+  }
+
+  /** The shard has seen all of the job's records, and lacks one that only a lost zone can write. */
+  void onAwaitsLostZone(Job job) {
+    CatchUp catchUp = catchUpByShard.get(sink.shards().indexOf(job.id()));
+    if (catchUp != null) {
+      catchUp.giveUp(job);
+    }
+  }
+
+  private void catchUp(SinkLink shard) {
+    List<String> lost = shard.declaredLost();
+    if (lost.isEmpty() || lost.stream().anyMatch(this::isBeingLogged)) {
+      catchUpByShard.remove(shard.shard());
+      shard.reportCaughtUpWith(List.of());
+      return;
+    }
+    CatchUp catchUp = catchUpByShard.get(shard.shard());
+    if (catchUp == null || !catchUp.lostZones().equals(lost)) {
+      catchUp = new CatchUp(term, lost, job -> sink.shards().indexOf(job.id()) == shard.shard());
+      catchUpByShard.put(shard.shard(), catchUp);
+    }
+    if (catchUp.isDone()) {
+      shard.reportCaughtUpWith(lost);
+    }
+  }
+
+  private boolean isBeingLogged(String zone) {
+    return known.contains(zone) && !inForce.contains(zone);
   }
 
   /** Seals wait in both of the log's lines, so it goes through both. */

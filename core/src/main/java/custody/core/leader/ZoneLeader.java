@@ -292,6 +292,11 @@ public final class ZoneLeader implements Leader {
     }
 
     @Override
+    public void onAwaitsLostZone(Job job) {
+      writeOffs.onAwaitsLostZone(job);
+    }
+
+    @Override
     public void onStranded(Job job) {
       moves.onStranded(job);
     }

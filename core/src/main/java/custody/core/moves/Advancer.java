@@ -62,6 +62,9 @@ public final class Advancer {
 
     /** The log says that the sink has the job as forked or stranded. */
     void onRefused(Job job);
+
+    /** The sink has seen all of the job's records, and lacks one that a lost zone must write. */
+    void onAwaitsLostZone(Job job);
   }
 
   /** A job whose records all lie below this size of the tree. */
@@ -288,6 +291,9 @@ public final class Advancer {
       Job job = term.state().jobs().findActive(heard.getJob());
       if (job == null) {
         continue;
+      }
+      if (heard.getAwaitsLostZone() && !said.relayed() && sawAll) {
+        listener.onAwaitsLostZone(job);
       }
       Advanced answer = ofOwnBranch(said.relayed() ? asHearsay(heard, job) : heard, job);
       if (answer.getResult() != Advanced.Result.STRANDED && !isDue(answer.getHash(), job)) {

@@ -201,6 +201,11 @@ public final class Arrivals {
   }
 
   private void propose(Call call) {
+    if (term.state().trust().isWrittenOff(call.zone())) {
+      // The sink may have been told that this zone has no more jobs from there.
+      refuse(call, Refused.denied(call.zone() + " is written off"));
+      return;
+    }
     if (!call.rulings().advance(term.ruleTime())) {
       putOff(call, term.ruleTime()::later);
       return;

@@ -191,7 +191,7 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
     Site site = term.state().trust().site(zone);
     boolean writtenOff = site != null && site.getWrittenOff();
     for (SinkLink shard : sink.all()) {
-      writtenOff |= shard.writtenOff().contains(zone);
+      writtenOff |= shard.hasGivenUp(zone);
     }
     return writtenOff;
   }

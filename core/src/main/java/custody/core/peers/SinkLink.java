@@ -62,6 +62,7 @@ public final class SinkLink {
   private List<String> rumoured = List.of();
 
   private long rumouredMs = Long.MIN_VALUE;
+  private List<String> caughtUpWith = List.of();
   private String relay = NO_RELAY;
   private Consumer<Said> late = _ -> {};
   private long probedMs = Long.MIN_VALUE / 2;
@@ -165,6 +166,21 @@ public final class SinkLink {
     return view.getWrittenOffList();
   }
 
+  /** The zones whose write-off it has begun, and has not made final. */
+  public List<String> declaredLost() {
+    return view.getDeclaredLostList();
+  }
+
+  /** Whether the zone is at either stage of a write-off. */
+  public boolean hasGivenUp(String zone) {
+    return writtenOff().contains(zone) || declaredLost().contains(zone);
+  }
+
+  /** Each probe from now on tells the shard so. */
+  public void reportCaughtUpWith(List<String> lostZones) {
+    caughtUpWith = lostZones;
+  }
+
   /** Whether it has been heard, and did not list the zone among those that can pay. */
   public boolean lacks(String zone) {
     return view.getVersion() > 0 && !view.getZonesList().contains(zone);
@@ -183,7 +199,7 @@ public final class SinkLink {
   public boolean accepts(String zone) {
     Neighbour neighbour = neighbours.get(zone);
     return neighbour.canRelay(shard)
-        ? !writtenOff().contains(zone)
+        ? !hasGivenUp(zone)
         : (viewedMs >= neighbour.pulse().heardSinceMs() && !lacks(zone))
             || isRumouredToPay(neighbour);
   }
@@ -197,7 +213,7 @@ public final class SinkLink {
     return !isReachable()
         && rumouredMs >= neighbour.pulse().heardSinceMs()
         && rumoured.contains(neighbour.zone())
-        && !writtenOff().contains(neighbour.zone())
+        && !hasGivenUp(neighbour.zone())
         && room.isHeard()
         && !room.hasNoWorker()
         && (room.unpayableShards() & (1L << shard)) == 0;
@@ -374,6 +390,7 @@ public final class SinkLink {
       List<Mark> hearsay = marks.hearsay();
       probes.put(lastProbeId, new Probe(probedMs, hearsay));
       var probe = emptyAdvance().addAllHearsay(hearsay);
+      probe.addAllHeard(neighbours.heardSince(term.nowMs() - 2 * IDLE_PROBE_MS));
       if (!isReachable()) {
         // A relay shows its own mark with the request.
         var _ =
@@ -384,7 +401,7 @@ public final class SinkLink {
                     .setAdvance(probe.clone().addHearsay(mark())));
       }
       probe.setTestimony(testimony.given());
-      probe.addAllHeard(neighbours.heardSince(term.nowMs() - 2 * IDLE_PROBE_MS));
+      probe.addAllCaughtUpWith(caughtUpWith);
       send(Request.newBuilder().setId(lastProbeId).setAdvance(probe));
     }
   }

@@ -49,13 +49,17 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
     for (Site site : trust.sites()) {
       if (site.getWrittenOff()) {
         view.addWrittenOff(site.getName());
+      } else if (ledger.lostZones().contains(site.getName())) {
+        view.addDeclaredLost(site.getName());
       } else if (!Shards.isSink(site.getName())) {
         view.addZones(site.getName());
       }
     }
     view.setFormat(totals.getFormat());
     // A zone is never forgotten, a write-off is never undone, and a format never falls.
-    view.setVersion(1 + view.getZonesCount() + 2 * view.getWrittenOffCount() + view.getFormat());
+    int zones = view.getZonesCount() + view.getDeclaredLostCount() + view.getWrittenOffCount();
+    int stages = ledger.lostZones().all().size() + view.getWrittenOffCount();
+    view.setVersion(1 + zones + stages + view.getFormat());
     var reply = AdvanceReply.newBuilder().setLastSeen(lastSeen(request));
     return view.getVersion() == request.getViewVersion() ? reply : reply.setView(view);
   }
@@ -163,6 +167,8 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
           Advanced.newBuilder()
               .setJob(id)
               .setResult(result)
+              .setAwaitsLostZone(
+                  result == Result.BEHIND && ledger.lostZones().writeNextRecordOf(job))
               .setPosition(last.position())
               .setHash(last.record().hash())
               .setHeadPosition(job.position())

@@ -12,6 +12,9 @@ import java.util.function.Predicate;
 
 /** One page of a shard's heads. It can be long, since an audit waits a round trip for each. */
 record HeadPage(ListHeadsRequest request, List<String> writtenOff, long leaptMs) {
+  /** Ends a page of stranded jobs, which may be few among millions. */
+  private static final int MOST_VISITED = 50_000;
+
   /** On any thread. */
   Reply.Builder read(Store rows) {
     int limit =
@@ -22,19 +25,34 @@ record HeadPage(ListHeadsRequest request, List<String> writtenOff, long leaptMs)
     var visitor =
         new Predicate<SinkJob>() {
           int bytes;
+          int visited;
+          String last = "";
 
           @Override
           public boolean test(SinkJob job) {
-            if (page.getJobsCount() == limit || bytes >= Work.PAGE_BYTES) {
-              page.setNext(page.getJobs(page.getJobsCount() - 1).getJob());
+            if (page.getJobsCount() == limit
+                || bytes >= Work.PAGE_BYTES
+                || visited == MOST_VISITED) {
+              page.setNext(last);
               return false;
             }
-            page.addJobs(Listings.shown(job, writtenOff, leaptMs));
-            bytes += job.getSerializedSize();
+            SinkJob shown = Listings.shown(job, writtenOff, leaptMs);
+            if (isWanted(shown)) {
+              page.addJobs(shown);
+              bytes += job.getSerializedSize();
+            }
+            visited++;
+            last = job.getJob();
             return true;
           }
         };
     JobTable.visitAfter(rows, Listings.idOrEmpty("after", request.getAfter()), visitor);
     return Reply.newBuilder().setListHeads(page);
+  }
+
+  /** A stranded job that has paid its final step owes nothing, and must not be created again. */
+  private boolean isWanted(SinkJob job) {
+    String zone = request.getStrandedBy();
+    return zone.isEmpty() || (job.getStrandedBy().equals(zone) && !job.getFinished());
   }
 }

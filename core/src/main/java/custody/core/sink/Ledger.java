@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sink's data, in its replicated rows. All that one entry writes is atomic, and durable once
- * answered. It has the tables C, a, c, e, f, i, j, k, l, n, o, q, r, w and z. 0.2.0 also had h, m,
- * p and s.
+ * answered. It has the tables C, a, c, e, f, i, j, k, l, n, o, q, r, v, w and z. 0.2.0 also had h,
+ * m, p and s.
  */
 public class Ledger {
   /** So small that any test makes it forget. */
@@ -31,6 +31,7 @@ public class Ledger {
   private final ZoneCheckpoints checkpoints;
   private final Payments payments;
   private final History history;
+  private final LostZones lostZones;
   private final HeldRow<SinkInfo> storedTotals;
   private @Nullable ShardNote note;
   private long changes;
@@ -50,6 +51,7 @@ public class Ledger {
     checkpoints = new ZoneCheckpoints(store);
     payments = new Payments(store, totals.getPayments());
     history = new History(store);
+    lostZones = new LostZones(store);
     note = store.get(NOTE, ShardNote.parser());
   }
 
@@ -59,6 +61,10 @@ public class Ledger {
 
   public History history() {
     return history;
+  }
+
+  LostZones lostZones() {
+    return lostZones;
   }
 
   public List<TrustRow> trust() {

@@ -87,7 +87,7 @@ public final class SinkLeader implements Leader {
         new Gate(state, federation, notebook, processes, marks, database, offsiteLog, host, secret);
     this.leaps = new Leaps(notebook, host);
     this.calendar = new Calendar(host, clocks, this::onClocksRead);
-    this.writeOffs = new WriteOffDesk(state, proposals, host);
+    this.writeOffs = new WriteOffDesk(state, proposals, Runnable::run, host);
     this.archive = new ArchiveReader(state.ledger(), files, host);
     this.watch =
         new ArchiveWatch(
@@ -114,6 +114,10 @@ public final class SinkLeader implements Leader {
   /** The operator says that the shard no longer has a database. */
   public void forgetDatabase() {
     database.giveUp();
+  }
+
+  public void setWriteOffSilenceMs(int ms) {
+    writeOffs.setSilenceMs(ms);
   }
 
   private boolean hasResumed() {
@@ -182,21 +186,17 @@ public final class SinkLeader implements Leader {
   }
 
   private void serve(Caller caller, Request request, Answer answer) {
-    if (request.hasListHeads()) {
-      turns.readAside(
-          caller,
-          request,
-          answer,
-          () ->
-              new HeadPage(
-                      request.getListHeads(), state.trust().writtenOff(), state.ledger().leaptMs())
-                  ::read);
+    if (!request.getListHeads().getStrandedBy().isEmpty()) {
+      String zone = request.getListHeads().getStrandedBy();
+      writeOffs.onceListIsFinal(caller, zone, answer, it -> listHeads(caller, request, it));
+    } else if (request.hasListHeads()) {
+      listHeads(caller, request, answer);
     } else if (request.hasExcuseZones()) {
       answer.send(Reply.newBuilder().setExcuseZones(gate.excuse(request.getExcuseZones())));
     } else if (request.hasFinalize()) {
       new Finalization(state::format, proposals, barriers).onRequest(request.getFinalize(), answer);
     } else if (request.hasWriteOff()) {
-      writeOffs.decide(request.getWriteOff(), answer);
+      writeOffs.onRequest(caller, request.getWriteOff(), answer);
     } else if (request.hasArchivePayments()) {
       archiver.start(limitMs(request.getArchivePayments()), answer);
     } else if (request.hasListPayments()) {
@@ -216,6 +216,17 @@ public final class SinkLeader implements Leader {
     } else {
       submit(caller, request, answer);
     }
+  }
+
+  private void listHeads(Caller caller, Request request, Answer answer) {
+    turns.readAside(
+        caller,
+        request,
+        answer,
+        () ->
+            new HeadPage(
+                    request.getListHeads(), state.trust().writtenOff(), state.ledger().leaptMs())
+                ::read);
   }
 
   /** Payments are dated by the calendar, which the caller's clock may be far ahead of. */
@@ -315,6 +326,7 @@ public final class SinkLeader implements Leader {
           .getGetSinkBuilder()
           .setClocksDisagree(calendar.isInDispute())
           .setAwaiting(gate.describe())
+          .addAllDeclaredLost(writeOffs.describe())
           .addAllAwaitedZones(gate.awaitedZones())
           .setArchiveProblem(watch.problem().isEmpty() ? archive.problem() : watch.problem());
       if (database.isUnfed()) {
@@ -360,6 +372,9 @@ public final class SinkLeader implements Leader {
   @Override
   public void tick() {
     watch.tick();
+    if (gate.isOpen()) {
+      writeOffs.tick();
+    }
   }
 
   @Override

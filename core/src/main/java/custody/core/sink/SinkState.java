@@ -65,6 +65,11 @@ public final class SinkState {
     return trust;
   }
 
+  /** The zones whose write-off has begun and is not final, earliest first. */
+  public List<String> declaredLost() {
+    return ledger.lostZones().all().stream().filter(zone -> !trust.isWrittenOff(zone)).toList();
+  }
+
   /** Returns each command's reply. The commands must have passed {@link SinkRequests#check}. */
   public List<Reply.Builder> apply(Committed entry) {
     isNew = false;
@@ -76,6 +81,7 @@ public final class SinkState {
     boolean writesOff = false;
     for (Command command : entry.commands()) {
       writesOff |= command.getSinkCall().getRequest().getSetSite().getSite().getWrittenOff();
+      writesOff |= command.hasDeclareLost();
       try {
         replies.add(apply(command, entry));
       } catch (Refused refused) {
@@ -94,6 +100,8 @@ public final class SinkState {
       ledger.payments().addFile(command.getAddArchiveFile());
     } else if (command.hasFreePayments()) {
       ledger.payments().free(command.getFreePayments());
+    } else if (command.hasDeclareLost()) {
+      ledger.lostZones().declare(command.getDeclareLost());
     } else if (command.hasNoteShard()) {
       ledger.putNote(command.getNoteShard());
     } else if (!command.hasUseFormat() && !ledger.history().apply(command)) {
@@ -106,6 +114,7 @@ public final class SinkState {
     Request request = call.getRequest();
     if (!request.hasSetSite()) {
       ledger.history().requireRunning();
+      ledger.lostZones().checkSender(call.getSite(), request);
     }
     var reply = Reply.newBuilder();
     return switch (request.getCallCase()) {

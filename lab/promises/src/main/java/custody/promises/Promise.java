@@ -35,6 +35,8 @@ public enum Promise {
   TRUTHFUL_ANSWERS,
   /** No job is sealed or admitted against policy, and no state stays behind its job. */
   RESIDENCY,
+  /** A write-off lists exactly the jobs that it strands, and none of them pays again. */
+  EXACT_WRITE_OFF,
   /** An honest federation disputes no job and raises no alarm. */
   NO_FALSE_ALARM,
   /**

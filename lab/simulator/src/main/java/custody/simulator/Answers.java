@@ -37,7 +37,7 @@ final class Answers {
   }
 
   void onRequest(Request request) {
-    anyZoneIsWrittenOff |= request.hasWriteOff();
+    anyZoneIsWrittenOff |= request.hasWriteOff() || request.getSetSite().getSite().getWrittenOff();
     creates.putIfAbsent(request.getCreateJob().getRequestId(), request.getCreateJob());
   }
 

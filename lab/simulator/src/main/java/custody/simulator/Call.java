@@ -55,6 +55,10 @@ final class Call {
     return new Call(world, site, caller, request);
   }
 
+  String siteName() {
+    return site.name;
+  }
+
   boolean isAnswered() {
     return reply != null;
   }

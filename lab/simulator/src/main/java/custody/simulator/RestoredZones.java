@@ -190,7 +190,9 @@ final class RestoredZones {
 
   private boolean mayStayStopped(String job) {
     CustodyRecord head = world.books.head(job);
-    if (head == null) {
+    if (world.writeOffs.isGone(job)) {
+      return true;
+    } else if (head == null) {
       return world.zones().stream()
           .noneMatch(zone ->
               zone.view().holds(job)

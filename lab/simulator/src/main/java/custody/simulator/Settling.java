@@ -52,15 +52,12 @@ final class Settling {
     if (!world.lineages.isHonest()) {
       // Jobs may stall for ever. The books go on checking what is paid.
       world.time.runFor(PROMISED_MS / 2);
-      world.zones().forEach(this::checkContainment);
+      world.remainingZones().forEach(this::checkContainment);
       return;
     }
     long healedMs = world.time.nowMs();
     Map<String, Long> steps = new TreeMap<>();
-    world
-        .lineages
-        .chains()
-        .forEach(chain -> steps.put(chain.job(), world.books.steps(chain.job())));
+    chains().forEach(chain -> steps.put(chain.job(), world.books.steps(chain.job())));
     await(
         Promise.SETTLES,
         PROMISED_MS,
@@ -72,8 +69,14 @@ final class Settling {
         () ->
             Stream.of(unanswered(), runningDrains(), outOfPlace(), misplaced())
                 .flatMap(Function.identity()));
-    world.zones().forEach(this::checkAtRest);
+    world.remainingZones().forEach(this::checkAtRest);
     checkVerifiable();
+  }
+
+  private List<Chain> chains() {
+    return world.lineages.chains().stream()
+        .filter(it -> !world.writeOffs.isGone(it.job()))
+        .toList();
   }
 
   private void await(Promise promise, int limitMs, Supplier<Stream<String>> problems) {
@@ -86,7 +89,7 @@ final class Settling {
   }
 
   private Stream<String> sealedBefore(long healedMs) {
-    return world.zones().stream()
+    return world.remainingZones().stream()
         .flatMap(zone -> zone.view().unsettledSeals().stream())
         .filter(seal -> world.lineages.committedMs(seal.getHash()) <= healedMs)
         .map(seal -> seal.getJob() + " is unsettled at " + seal.getZone());
@@ -109,7 +112,7 @@ final class Settling {
   }
 
   private Stream<String> runningDrains() {
-    return world.zones().stream()
+    return world.remainingZones().stream()
         .flatMap(zone ->
             zone.view().drains().stream()
                 .filter(drain -> drain.getState() == DrainInfo.State.RUNNING)
@@ -117,7 +120,7 @@ final class Settling {
   }
 
   private Stream<String> outOfPlace() {
-    return world.zones().stream()
+    return world.remainingZones().stream()
         .flatMap(zone ->
             zone.view().awaitingEviction().stream()
                 .map(job -> job + " stays against the rule of " + zone.name));
@@ -125,14 +128,14 @@ final class Settling {
 
   private Stream<String> unanswered() {
     return world.calls.stream()
-        .filter(call -> !call.isAnswered())
+        .filter(call -> !call.isAnswered() && !world.writeOffs.isLost(call.siteName()))
         .map(call -> call + " has no answer");
   }
 
   /** Everything is at rest when zones, workers and the sink all agree with the chains. */
   private Stream<String> misplaced() {
     var problems = new ArrayList<String>();
-    for (Chain chain : world.lineages.chains()) {
+    for (Chain chain : chains()) {
       String job = chain.job();
       Head head = chain.head();
       boolean live = head.getType() != RecordType.RETIRE;
@@ -143,7 +146,7 @@ final class Settling {
       } else if (live && isOverdue(job)) {
         problems.add(job + " has a step overdue");
       }
-      for (SimulatedZone zone : world.zones()) {
+      for (SimulatedZone zone : world.remainingZones()) {
         boolean holder = live && zone.name.equals(head.getZone());
         ZoneView view = zone.view();
         List<Long> running =
@@ -175,7 +178,8 @@ final class Settling {
         zone.view().countDisputed() == 0 && zone.view().alarms().isEmpty(),
         "%s suspects an honest peer",
         zone.name);
-    long states = PayingJob.countStatesIn(zone.store());
+    // A stranded job's state is kept until it is retired.
+    long states = PayingJob.countStatesIn(zone.store()) - zone.view().countStranded();
     Promise.RESIDENCY.require(
         states == zone.view().countHeld(),
         "%s keeps %d states for %d jobs",
@@ -204,7 +208,7 @@ final class Settling {
   private void checkVerifiable() {
     var wanted = new HashSet<ByteString>();
     var request = GetRecordsRequest.newBuilder();
-    for (Chain chain : world.lineages.chains().stream().limit(Limits.PAGE_ITEMS).toList()) {
+    for (Chain chain : chains().stream().limit(Limits.PAGE_ITEMS).toList()) {
       request.addJobs(chain.job());
       chain.records().forEach(record -> wanted.add(record.hash()));
     }

@@ -14,6 +14,7 @@ import custody.api.SinkJob;
 import custody.api.Written;
 import custody.core.Committed;
 import custody.core.MemoryStore;
+import custody.core.log.Command;
 import custody.core.sink.Job;
 import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
@@ -65,6 +66,10 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
                     "%s gave out sequence %d again",
                     name,
                     payment.getSequence());
+                Promise.EXACT_WRITE_OFF.require(
+                    !requireNonNull(state).declaredLost().contains(payment.getZone()),
+                    "%s paid after it was declared lost",
+                    payment.getZone());
                 world.books.onPayment(payment);
                 super.addPayment(payment);
               }
@@ -75,6 +80,13 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
   @Override
   Consumer<Committed> newFollower(MemoryStore rows) {
     return new SinkState(shard, new Ledger(rows))::apply;
+  }
+
+  @Override
+  void beforeApply(Committed entry) {
+    entry.commands().stream()
+        .filter(Command::hasDeclareLost)
+        .forEach(command -> world.writeOffs.onDeclared(this, command.getDeclareLost()));
   }
 
   @Override

@@ -31,6 +31,8 @@ public final class Simulation {
   /** Whether a restored zone and the others race with two branches of one job. */
   private final boolean forks;
 
+  private final boolean losesZones;
+
   private Simulation(long seed, @Nullable Consumer<String> printer) {
     var shape = new Dice(~seed);
     int zones = shape.between(2, 4);
@@ -39,6 +41,8 @@ public final class Simulation {
     forks = shape.percent(10);
     world = new World(seed, zones, shards, tickMs, printer);
     dice = world.dice;
+    losesZones = shape.percent(20);
+    world.settings.put(Setting.WRITE_OFF_SILENCE_MS, shape.spread(2000, 10_000));
   }
 
   /** Runs a seed, and tells the printer each thing that happens, if there is one. */
@@ -104,6 +108,9 @@ public final class Simulation {
     }
     if (dice.percent(5)) {
       scatter(dice.spread(1, 30), durationMs, List.of(new Liar(world)::lie));
+    }
+    if (losesZones) {
+      scatter(dice.percent(25) ? 2 : 1, durationMs, List.of(world.writeOffs::loseAZone));
     }
     world.time.runFor(durationMs);
     workload.stop();

@@ -3,6 +3,7 @@ package custody.simulator;
 import com.google.protobuf.ByteString;
 import custody.api.Federation;
 import custody.core.Leader;
+import custody.core.Setting;
 import custody.core.log.ClockReading;
 import custody.core.sink.ArchiveFiles;
 import custody.core.sink.Clocks;
@@ -35,6 +36,7 @@ final class SinkTerm extends Term implements Clocks {
             this,
             ArchiveFiles.NONE,
             ByteString.copyFromUtf8(site.name + number));
+    leader.setWriteOffSilenceMs(Setting.WRITE_OFF_SILENCE_MS.in(world.settings));
   }
 
   @Override

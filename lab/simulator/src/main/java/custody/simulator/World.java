@@ -34,6 +34,7 @@ final class World {
   final Runners runners;
   final Answers answers;
   final RestoredZones restoredZones = new RestoredZones(this);
+  final WriteOffs writeOffs;
   final Shards shards;
   final List<SimulatedSink> sinks;
   final int tickMs;
@@ -57,6 +58,7 @@ final class World {
     books = new Books(lineages, timetable);
     runners = new Runners(lineages, books, trace);
     answers = new Answers(lineages, books);
+    writeOffs = new WriteOffs(this, dice);
     this.shards = shards;
     sinks =
         shards.sites().stream().map(site -> new SimulatedSink(this, Shard.named(site))).toList();
@@ -109,6 +111,11 @@ final class World {
     return List.copyOf(zones.values());
   }
 
+  /** Without those that a shard has declared lost. */
+  List<SimulatedZone> remainingZones() {
+    return zones.values().stream().filter(zone -> !writeOffs.isLost(zone.name)).toList();
+  }
+
   List<SimulatedSite<?>> sites() {
     var sites = new ArrayList<SimulatedSite<?>>(zones.values());
     sites.addAll(sinks);
@@ -137,7 +144,9 @@ final class World {
   /** Heals, and checks all that must be so soon afterwards. */
   void settle() {
     heal();
+    writeOffs.finish();
     new Settling(this).check();
     restoredZones.settle();
+    writeOffs.checkLists();
   }
 }

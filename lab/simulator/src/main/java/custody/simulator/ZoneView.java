@@ -182,6 +182,10 @@ final class ZoneView {
     return state.policy();
   }
 
+  int countStranded() {
+    return state.jobs().countStranded();
+  }
+
   Roster roster() {
     return state.roster();
   }

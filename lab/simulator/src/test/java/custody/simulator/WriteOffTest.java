@@ -19,8 +19,10 @@ import custody.api.LinkInfo;
 import custody.api.Policy;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.SetSiteRequest;
 import custody.api.WriteOffRequest;
 import custody.api.ZoneInfo;
+import custody.lineage.Descriptions;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -29,7 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The sink's operator writes off zones. */
+/** What the zones make of a write-off. {@link WriteOffStagesTest} has the sink's side. */
 class WriteOffTest extends Script {
   /** A stranded job never settles. */
   @AfterEach
@@ -43,6 +45,22 @@ class WriteOffTest extends Script {
     seconds(91);
     assertThat(writeOff("z2", false).hasWriteOff()).isTrue();
     seconds(3);
+  }
+
+  private void loseZ2InOneStage() {
+    isolate("z2");
+    seconds(91);
+    writeOffInOneStage("z2");
+    seconds(3);
+  }
+
+  /**
+   * Logs what 0.3.1 did, which strands the jobs whose records the other zones have yet to bring.
+   */
+  private void writeOffInOneStage(String zone) {
+    var site =
+        SetSiteRequest.newBuilder().setSite(Descriptions.writtenOff(world.zone(zone).keys.site()));
+    assertThat(atSink(Request.newBuilder().setSetSite(site)).hasSetSite()).isTrue();
   }
 
   private void isolate(String zone) {
@@ -108,7 +126,7 @@ class WriteOffTest extends Script {
     z3.operator.move(JOB, "z1");
     until(() -> holds(z1));
     isolate("z2");
-    assertThat(writeOff("z2", true).hasWriteOff()).isTrue();
+    writeOffInOneStage("z2");
 
     advances.remove();
 
@@ -132,7 +150,7 @@ class WriteOffTest extends Script {
     Call late = z1.operator.move(JOB, "z3");
     seconds(1);
     isolate("z2");
-    assertThat(writeOff("z2", true).hasWriteOff()).isTrue();
+    writeOffInOneStage("z2");
 
     advances.remove();
 
@@ -161,7 +179,7 @@ class WriteOffTest extends Script {
     Call waiting = z1.operator.move(JOB, 1, "z3", 0);
     seconds(1);
     isolate("z2");
-    assertThat(writeOff("z2", true).hasWriteOff()).isTrue();
+    writeOffInOneStage("z2");
     advances.remove();
     until(() -> status(z1) == JobInfo.Status.STRANDED);
 
@@ -221,7 +239,7 @@ class WriteOffTest extends Script {
     seconds(2);
     assertThat(info(z1).getUnsettled()).isZero();
     isolate("z2");
-    assertThat(writeOff("z2", true).hasWriteOff()).isTrue();
+    writeOffInOneStage("z2");
     if (newLeader) {
       z1.replaceLeader();
     }
@@ -246,7 +264,7 @@ class WriteOffTest extends Script {
     until(() -> holds(z3));
     seconds(2);
     isolate("z2");
-    assertThat(writeOff("z2", true).hasWriteOff()).isTrue();
+    writeOffInOneStage("z2");
 
     advances.remove();
     until(() -> status(z1) == JobInfo.Status.STRANDED);
@@ -280,7 +298,7 @@ class WriteOffTest extends Script {
     seconds(2);
     assertThat(info(z1).getUnsettled()).isEqualTo(1);
     isolate("z2");
-    assertThat(writeOff("z2", true).hasWriteOff()).isTrue();
+    writeOffInOneStage("z2");
 
     advances.remove();
     until(() -> status(z1) == JobInfo.Status.STRANDED);
@@ -311,7 +329,7 @@ class WriteOffTest extends Script {
   @Test
   void norByAZoneThatHasBeenCutFromTheSinkSinceBeforeTheWriteOff() {
     network.cut("z1", SINK);
-    loseZ2();
+    loseZ2InOneStage();
     network.heal("z1", "z2");
     network.heal("z2", SINK);
 
@@ -343,7 +361,7 @@ class WriteOffTest extends Script {
     Network.Tap queued =
         network.hold(packet -> packet.goes("z1", SINK) && (packet.isAdvance() || packet.isFence()));
 
-    loseZ2();
+    loseZ2InOneStage();
     seconds(10);
 
     assertThat(queued.packets()).filteredOn(Packet::isAdvance).hasSize(1);
@@ -394,7 +412,7 @@ class WriteOffTest extends Script {
     z2.operator.move(JOB, "z3");
     until(() -> holds(z3));
 
-    loseZ2();
+    loseZ2InOneStage();
     advances.remove();
 
     until(() -> !holds(z3));
@@ -477,7 +495,7 @@ class WriteOffTest extends Script {
     z1.operator.move(JOB, "z2");
     until(() -> z1.view().isUnsettled(JOB));
     z1.replaceLeader();
-    loseZ2();
+    loseZ2InOneStage();
 
     ZoneInfo behind = info(z1);
     assertThat(behind.getSinkReachable()).isTrue();
@@ -487,7 +505,8 @@ class WriteOffTest extends Script {
   @Test
   void aJobThatIsStillStoppingIsNotSealedOnceItsDestinationIsWrittenOff() {
     Network.Tap views = network.hold(packet -> packet.goes(SINK, "z1"));
-    assertThat(writeOff("z2", true).hasWriteOff()).isTrue();
+    var declare = WriteOffRequest.newBuilder().setZone("z2").setForce(true).setNoWait(true);
+    assertThat(atSink(Request.newBuilder().setWriteOff(declare)).hasWriteOff()).isTrue();
     world.time.runFor(700);
     z1.workers().getFirst().pause();
     Call move = z1.operator.move(JOB, "z2");

@@ -25,6 +25,7 @@ import custody.api.Alarm;
 import custody.api.DrainInfo;
 import custody.api.LinkInfo;
 import custody.api.Losses;
+import custody.api.LostZone;
 import custody.api.SinkInfo;
 import custody.api.WorkerInfo;
 import custody.api.ZoneInfo;
@@ -207,6 +208,16 @@ public final class Health {
     Losses.in(sink).ifPresent(loss -> problems.add(SINK_HALTED.saying("%s", loss)));
     if (!sink.getAwaiting().isEmpty() && sink.getHalted().isEmpty()) {
       problems.add(SINK_WAITING.saying("it %s. %s", sink.getAwaiting(), waysOutOfWaiting(sink)));
+    }
+    for (LostZone lost : sink.getDeclaredLostList()) {
+      problems.add(
+          CHANGE_UNFINISHED.saying(
+              "its write-off of %s is not final%s. See the runbook",
+              lost.getZone(),
+              lost.getWaitingForCount() == 0
+                  ? ""
+                  : ", and waits for the records of "
+                      + String.join(", ", lost.getWaitingForList())));
     }
     if (sink.getClocksDisagree()) {
       problems.add(CLOCKS_DISAGREE.saying("no majority of its clocks agrees, so steps may wait"));

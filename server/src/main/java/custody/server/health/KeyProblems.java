@@ -60,6 +60,8 @@ final class KeyProblems {
         .flatMap(site -> site.answers().stream())
         .flatMap(replica -> replica.getSiteVersionsMap().entrySet().stream())
         .forEach(it -> newest.merge(it.getKey(), it.getValue(), Math::max));
+    // A write-off gives a zone's description the highest version.
+    sites.forEach(site -> site.declaredLost().forEach(zone -> newest.put(zone, Long.MAX_VALUE)));
     return newest;
   }
 

@@ -2,6 +2,7 @@ package custody.server.health;
 
 import custody.api.GetSinkRequest;
 import custody.api.GetZoneRequest;
+import custody.api.LostZone;
 import custody.api.ReplicaInfo;
 import custody.api.Reply;
 import custody.api.Request;
@@ -69,6 +70,13 @@ public record SiteReport(
       return Format.orV4(zone.getFormat()).number();
     }
     return sink == null ? 0 : Format.orV4(sink.getFormat()).number();
+  }
+
+  /** If it is a shard: the zones whose write-off it has begun, and has not made final. */
+  public List<String> declaredLost() {
+    return sink == null
+        ? List.of()
+        : sink.getDeclaredLostList().stream().map(LostZone::getZone).toList();
   }
 
   public List<ReplicaInfo> answers() {

@@ -1,0 +1,248 @@
+package custody.client;
+
+import static custody.client.CustodyClient.await;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
+import custody.api.GetZoneRequest;
+import custody.api.Request;
+import custody.api.SinkInfo;
+import custody.api.SinkJob;
+import custody.api.Site;
+import custody.api.WriteOffReply;
+import custody.api.WriteOffReply.Stage;
+import custody.api.WriteOffRequest;
+import custody.api.ZoneInfo;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Gives up a lost zone at every shard of the sink. Each shard decides for itself, so this only asks
+ * them all in turn. Its methods block, and throw {@link CustodyException}.
+ */
+public final class WriteOff {
+  /** How long a zone gets to show this client that it runs. */
+  private static final Duration LOOK = Duration.ofSeconds(3);
+
+  private final CustodyClient client;
+  private final String zone;
+  private final Consumer<String> progress;
+
+  WriteOff(CustodyClient client, String zone, Consumer<String> progress) {
+    this.client = client;
+    this.zone = zone;
+    this.progress = progress;
+  }
+
+  /** How far one shard has come with a zone's write-off. */
+  public static Stage stageIn(SinkInfo shard, String zone) {
+    if (shard.getFederation().getZonesList().stream()
+        .anyMatch(site -> site.getName().equals(zone) && site.getWrittenOff())) {
+      return Stage.FINAL;
+    }
+    return shard.getDeclaredLostList().stream().anyMatch(lost -> lost.getZone().equals(zone))
+        ? Stage.DECLARED_LOST
+        : Stage.IN_SERVICE;
+  }
+
+  /** What each shard says of itself, by its name. It changes nothing. */
+  public Map<String, SinkInfo> shards() {
+    return ask(client.directory().shards().sites(), ShardClient::info);
+  }
+
+  /**
+   * Has every shard declare the zone lost, waits until the write-off is final at all of them, and
+   * returns the stranded jobs that still owe. This cannot be undone. If it fails with a refusal, it
+   * has changed nothing. After any other failure, call it again: it goes on from where it stopped.
+   *
+   * @param force skips the checks that the zone has stopped, as a hostile zone needs
+   */
+  public List<SinkJob> complete(boolean force) {
+    var declared = new ArrayList<String>();
+    try {
+      declareLost(force, declared);
+      awaitFinal();
+      return client.sink().stranded(zone).toList();
+    } catch (CustodyException e) {
+      throw declared.isEmpty() && e.isRefusal()
+          ? CustodyException.refused(e.code(), e.getMessage() + ". Nothing was changed")
+          : CustodyException.unanswered(e.code(), e.getMessage() + ". " + unfinished(declared));
+    }
+  }
+
+  private String unfinished(List<String> declared) {
+    String done =
+        declared.isEmpty()
+            ? "No shard is known to have declared " + zone + " lost"
+            : zone + " is declared lost at " + String.join(", ", declared);
+    return done + ". Create none of its jobs again until you have repeated this, and have its list";
+  }
+
+  /** Adds each shard to {@code declared} as soon as it is known to have declared the zone lost. */
+  private void declareLost(boolean force, List<String> declared) {
+    var lacking = new ArrayList<String>();
+    ask(
+        client.directory().shards().sites(),
+        ShardClient::info,
+        (name, info) -> (stageIn(info, zone) == Stage.IN_SERVICE ? lacking : declared).add(name));
+    if (lacking.isEmpty()) {
+      return;
+    }
+    // What one shard has declared cannot be undone, so the others must follow.
+    boolean isDecided = force || !declared.isEmpty();
+    WriteOffReply silence = tryAt(lacking);
+    if (!isDecided) {
+      requireNoSignOfLife(List.of(zone));
+      awaitSilence(lacking, silence);
+      requireNoSignOfLife(otherZones());
+    }
+    var declare = WriteOffRequest.newBuilder().setZone(zone).setForce(isDecided).setNoWait(true);
+    ask(lacking, shard -> shard.writeOff(declare.build()), (name, _) -> declared.add(name));
+  }
+
+  /** A dry run, so that no shard begins what another would refuse. Returns the longest wait. */
+  private WriteOffReply tryAt(List<String> shards) {
+    var dryRun = WriteOffRequest.newBuilder().setZone(zone).setDryRun(true).build();
+    Map<String, WriteOffReply> replies = ask(shards, shard -> shard.writeOff(dryRun));
+    replies.forEach((shard, reply) -> {
+      if (reply.getStage() == Stage.STAGE_UNSPECIFIED) {
+        throw refusal(shard + " runs an older release. Upgrade and finalize it first");
+      }
+    });
+    return Collections.max(replies.values(), Comparator.comparingLong(WriteOffReply::getWaitMs));
+  }
+
+  /** Its last messages may come late, so it counts as running only if it outlasts the timeout. */
+  private void awaitSilence(List<String> shards, WriteOffReply first) {
+    if (first.getWaitMs() == 0) {
+      return;
+    }
+    progress.accept(
+        "Waiting %s s: %s.".formatted(Math.ceilDiv(first.getWaitMs(), 1000), first.getObstacle()));
+    var waited = Stopwatch.createStarted();
+    Duration patience = client.timeout().plusMillis(first.getWaitMs());
+    WriteOffReply last =
+        Polling.until(
+            () -> tryAt(shards),
+            left ->
+                left.getWaitMs() == 0
+                    || waited.elapsed().plusMillis(left.getWaitMs()).compareTo(patience) > 0,
+            patience);
+    if (last.getWaitMs() > 0) {
+      throw refusal(zone + " may be running: " + last.getObstacle());
+    }
+  }
+
+  /** This client may reach zones that the sink cannot. One that does not answer shows nothing. */
+  private void requireNoSignOfLife(List<String> zones) {
+    var get = Request.newBuilder().setGetZone(GetZoneRequest.getDefaultInstance()).build();
+    Maps.toMap(zones, asked -> client.call(asked, get, LOOK).exceptionally(_ -> null))
+        .forEach((asked, answer) -> {
+          var reply = answer.join();
+          if (reply != null && asked.equals(zone)) {
+            throw refusal(zone + " is running. Drain it, and stop it first");
+          } else if (reply != null && hearsTheZone(reply.getGetZone())) {
+            throw refusal(zone + " is running: " + asked + " hears it");
+          }
+        });
+  }
+
+  private boolean hearsTheZone(ZoneInfo other) {
+    return other.getLinksList().stream()
+        .anyMatch(it -> it.getZone().equals(zone) && !it.getSilent());
+  }
+
+  private List<String> otherZones() {
+    return client.directory().zones().stream()
+        .map(Site::getName)
+        .filter(other -> !other.equals(zone) && !client.isWrittenOff(other))
+        .toList();
+  }
+
+  private void awaitFinal() {
+    Map<String, SinkInfo> late = notFinal();
+    if (!late.isEmpty()) {
+      progress.accept(zone + " is declared lost. Waiting for the other zones to catch up.");
+      late = Polling.until(this::notFinal, Map::isEmpty, client.timeout());
+    }
+    if (!late.isEmpty()) {
+      throw CustodyException.unanswered(
+          Status.Code.DEADLINE_EXCEEDED,
+          "the write-off is not final yet: "
+              + late.entrySet().stream()
+                  .map(shard -> shard.getKey() + " " + whyNotFinal(shard.getValue()))
+                  .collect(joining("; ")));
+    }
+  }
+
+  private Map<String, SinkInfo> notFinal() {
+    return Maps.filterValues(shards(), shard -> stageIn(shard, zone) != Stage.FINAL);
+  }
+
+  private static String whyNotFinal(SinkInfo shard) {
+    if (!shard.getHalted().isEmpty()) {
+      return "has halted";
+    } else if (!shard.getAwaiting().isEmpty()) {
+      return shard.getAwaiting();
+    }
+    List<String> behind =
+        shard.getDeclaredLostList().stream()
+            .flatMap(lost -> lost.getWaitingForList().stream())
+            .distinct()
+            .toList();
+    return behind.isEmpty()
+        ? "has yet to log it"
+        : "waits for the records of %s. Bring each back, or write it off too"
+            .formatted(String.join(", ", behind));
+  }
+
+  private <T> Map<String, T> ask(
+      Collection<String> shards, Function<ShardClient, CompletableFuture<T>> call) {
+    var answers = new LinkedHashMap<String, T>();
+    ask(shards, call, answers::put);
+    return answers;
+  }
+
+  /** Calls the shards side by side. Once all are done, it fails for those that did, by name. */
+  private <T> void ask(
+      Collection<String> shards,
+      Function<ShardClient, CompletableFuture<T>> call,
+      BiConsumer<String, T> onAnswer) {
+    var failures = new LinkedHashMap<String, CustodyException>();
+    Maps.toMap(shards, name -> call.apply(client.sink().shard(name)))
+        .forEach((name, answer) -> {
+          try {
+            onAnswer.accept(name, await(answer));
+          } catch (CustodyException e) {
+            failures.put(name, e);
+          }
+        });
+    if (failures.isEmpty()) {
+      return;
+    }
+    Status.Code code = failures.firstEntry().getValue().code();
+    String message =
+        failures.entrySet().stream()
+            .map(it -> it.getKey() + " is left out: " + it.getValue().getMessage())
+            .collect(joining("; "));
+    throw failures.values().stream().allMatch(CustodyException::isRefusal)
+        ? CustodyException.refused(code, message)
+        : CustodyException.unanswered(code, message);
+  }
+
+  private static CustodyException refusal(String message) {
+    return CustodyException.refused(Status.Code.FAILED_PRECONDITION, message);
+  }
+}

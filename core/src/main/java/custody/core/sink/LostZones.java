@@ -1,0 +1,62 @@
+package custody.core.sink;
+
+import com.google.protobuf.ByteString;
+import custody.api.Request;
+import custody.core.Key;
+import custody.core.Refused;
+import custody.core.Store;
+import custody.core.rows.LostZonesRow;
+import custody.lineage.Succession;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The zones that a shard has declared lost, which is the first stage of a write-off. The second
+ * stage marks the zone's description as written off. A zone stays in this list after that.
+ */
+final class LostZones {
+  private static final ByteString ROW = Key.of('v');
+
+  private final Store store;
+  private LostZonesRow row;
+
+  LostZones(Store store) {
+    this.store = store;
+    this.row =
+        Objects.requireNonNullElse(
+            store.get(ROW, LostZonesRow.parser()), LostZonesRow.getDefaultInstance());
+  }
+
+  /** Earliest first. It lacks the write-offs of releases that had only one stage. */
+  List<String> all() {
+    return row.getZonesList();
+  }
+
+  boolean contains(String zone) {
+    return all().contains(zone);
+  }
+
+  void declare(String zone) {
+    if (!contains(zone)) {
+      row = row.toBuilder().addZones(zone).build();
+      store.put(ROW, row);
+    }
+  }
+
+  /**
+   * Throws {@link Refused} if a lost zone or its worker makes the request, even through a relay.
+   * Other zones may still bring the lost zone's records that they hold.
+   */
+  void checkSender(String site, Request request) {
+    for (String zone : all()) {
+      if (zone.equals(site) || zone.equals(request.getAdvance().getZone())) {
+        throw Refused.denied(zone + " is declared lost, so the sink takes nothing from it");
+      }
+    }
+  }
+
+  /** Whether only a lost zone could write the job's next record. */
+  boolean writeNextRecordOf(Job job) {
+    return contains(job.hasHead() ? Succession.nextWriter(job.row().getHead()) : job.reservedBy());
+  }
+}

@@ -1,0 +1,293 @@
+package custody.simulator;
+
+import static custody.api.MoveReply.Outcome.DESTINATION_CLOSED;
+import static custody.api.WriteOffReply.Stage.DECLARED_LOST;
+import static custody.api.WriteOffReply.Stage.FINAL;
+import static custody.api.WriteOffReply.Stage.IN_SERVICE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import custody.api.Caller;
+import custody.api.GetSinkRequest;
+import custody.api.ListHeadsRequest;
+import custody.api.LostZone;
+import custody.api.PeerCall;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SinkInfo;
+import custody.api.SinkJob;
+import custody.api.WriteOffReply.Stage;
+import custody.api.WriteOffRequest;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** When a shard declares a zone lost, and when it makes that final. */
+class WriteOffStagesTest extends Script {
+  private final SimulatedSink sink = world.sinks.getFirst();
+
+  /** A stranded job never settles. */
+  @AfterEach
+  @Override
+  void settle() {
+    world.sites().forEach(SimulatedSite::checkReplay);
+  }
+
+  @Test
+  void aDeclaredZonePaysNothingAndHasNoListUntilEveryOtherZoneHasCaughtUp() {
+    isolate("z3");
+    Call writeOff = call(request("z1").setForce(true));
+    seconds(1);
+
+    assertPaysNothingFor(100);
+    assertThat(writeOff.isAnswered()).isFalse();
+    assertThat(info().getDeclaredLostList())
+        .containsExactly(LostZone.newBuilder().setZone("z1").addWaitingFor("z3").build());
+    assertThat(list("z1").getRefusal().getMessage()).contains("not final");
+
+    network.heal();
+    assertThat(writeOff.await().getWriteOff().getStage()).isEqualTo(FINAL);
+    assertThat(info().getDeclaredLostList()).isEmpty();
+    assertListsTheJob("z1");
+  }
+
+  @Test
+  void itBecomesFinalWithNoFurtherCallUnderANewLeader() {
+    isolate("z3");
+    declareLost("z1");
+    sink.replaceLeader();
+    z2.replaceLeader();
+    network.heal();
+    seconds(5);
+
+    assertListsTheJob("z1");
+  }
+
+  @Test
+  void noJobIsSealedToAZoneThatIsOnlyDeclaredLost() {
+    isolate("z3");
+    declareLost("z2");
+    seconds(1);
+
+    assertThat(z1.operator.move(JOB, "z2").outcome()).isEqualTo(DESTINATION_CLOSED);
+  }
+
+  @Test
+  void aJobThatALiveZoneHadAdmittedGoesOnThoughTheSinkHadNotSeenItsSeal() {
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    isolate("z1");
+    declareLost("z1");
+    seconds(10);
+    assertThat(stage("z1")).isEqualTo(DECLARED_LOST);
+
+    advances.remove();
+
+    assertThat(awaitList("z1")).isEmpty();
+    assertPaysIn(z2);
+  }
+
+  @Test
+  void aJobThatWasSealedToItIsListedThoughItsTransferHadSettled() {
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    seconds(3);
+    isolate("z2");
+    declareLost("z2");
+    seconds(10);
+    assertThat(list("z2").hasRefusal()).isTrue();
+
+    advances.remove();
+
+    assertListsTheJob("z2");
+  }
+
+  @Test
+  void aDeclaredZoneCannotTakeItsOwnRecordsToTheSinkEvenThroughARelay() {
+    isolate("z3");
+    network.cut("z1", SINK);
+    declareLost("z1");
+    seconds(3);
+    Network.Tap relayed = network.record(packet -> packet.goes("z2", SINK) && packet.isAdvance());
+
+    z1.operator.retire(JOB);
+    awaitPacket(relayed);
+    seconds(3);
+    network.heal();
+
+    assertListsTheJob("z1");
+  }
+
+  /** The sink never hears of z1's new keys, so it can never take the Seal or z2's Admit. */
+  @Test
+  void recordsThatOnlyTheLostZoneCouldMakeGoodDoNotHoldItUp() {
+    network.hold(packet -> packet.goes("z1", SINK));
+    network.hold(packet -> packet.body() instanceof PeerCall call && call.hasRelay());
+    z1.operator.rotateKeys();
+    seconds(3);
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    seconds(3);
+    assertThat(z2.view().unconfirmedRecords(JOB)).isPositive();
+
+    declareLost("z1");
+
+    assertListsTheJob("z1");
+  }
+
+  @Test
+  void twoLostZonesDoNotWaitForEachOtherAndAJobBetweenThemIsOnTheFirstList() {
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    z1.operator.move(JOB, "z2");
+    awaitPacket(envelopes);
+    seconds(1);
+    List.of("z1", "z2").forEach(this::isolate);
+
+    declareLost("z2");
+    declareLost("z1");
+
+    assertListsTheJob("z2");
+    assertThat(awaitList("z1")).isEmpty();
+  }
+
+  @Test
+  void aDryRunOrARefusalChangesNothing() {
+    isolate("z2");
+    seconds(60);
+    assertThat(call(request("z2")).await().getRefusal().getMessage()).contains("90 s of silence");
+    seconds(31);
+
+    assertThat(call(request("z2").setDryRun(true)).await().getWriteOff().getWaitMs()).isZero();
+
+    network.heal();
+    seconds(5);
+    assertThat(stage("z2")).isEqualTo(IN_SERVICE);
+    moveAndWait(z1, z2);
+    assertPaysIn(z2);
+  }
+
+  @Test
+  void aZoneThatReachesTheSinkOnlyThroughARelaySaysWhomItHears() {
+    List.of(SINK, "z3").forEach(site -> network.cut("z1", site));
+    network.cut("z2", SINK);
+    seconds(100);
+
+    assertThat(call(request("z1")).await().getRefusal().getMessage()).contains("heard z1");
+  }
+
+  @Test
+  void aTriedWriteOffEndsNoWaitAfterAColdStart() {
+    isolate("z1");
+    startCold();
+    seconds(100);
+
+    for (WriteOffRequest.Builder tried :
+        List.of(request("z1").setDryRun(true), request("z1"), request("z1").setForce(true))) {
+      assertThat(call(tried).await().getRefusal().getMessage()).contains("federation excuse");
+    }
+    assertThat(info().getAwaitedZonesList()).containsExactly("z1");
+
+    sink.excuse("z1").await();
+    assertThat(call(request("z1")).await().getWriteOff().getStage()).isEqualTo(FINAL);
+    assertListsTheJob("z1");
+  }
+
+  @Test
+  void aColdStartBetweenTheStagesWaitsForTheLostZoneToo() {
+    List.of("z1", "z3").forEach(this::isolate);
+    declareLost("z1");
+    startCold();
+    network.heal("z3", SINK);
+    seconds(30);
+    assertThat(info().getAwaitedZonesList()).containsExactly("z1");
+    assertThat(info().getDeclaredLostList()).extracting(LostZone::getZone).containsExactly("z1");
+
+    sink.excuse("z1").await();
+
+    assertListsTheJob("z1");
+  }
+
+  @Test
+  void aHaltedShardTakesNoWriteOffAndGivesNoList() {
+    assertThat(call(request("z3").setForce(true)).await().hasWriteOff()).isTrue();
+    SimulatedSite.Backup backup = sink.backUp();
+    seconds(10);
+    sink.restore(backup);
+    seconds(10);
+
+    assertThat(call(request("z1").setForce(true)).await().getRefusal().getMessage())
+        .contains("has halted");
+    assertThat(info().getDeclaredLostList()).isEmpty();
+    assertThat(list("z3").getRefusal().getMessage()).contains("has halted");
+  }
+
+  @Test
+  @StartsWithFormat(sites = SINK)
+  void aShardRefusesUntilItsUpgradeIsFinalized() {
+    assertThat(call(request("z1").setForce(true)).await().getRefusal().getMessage())
+        .contains("custody finalize sink");
+    assertPaysIn(z1);
+
+    sink.finalizeFormat();
+    seconds(1);
+
+    declareLost("z1");
+    assertListsTheJob("z1");
+  }
+
+  private void startCold() {
+    sink.restartProcesses();
+    sink.replaceLeader();
+  }
+
+  private void isolate(String zone) {
+    world.sites().forEach(site -> network.cut(zone, site.name));
+  }
+
+  private void declareLost(String zone) {
+    assertThat(call(request(zone).setForce(true).setNoWait(true)).await().getWriteOff().getStage())
+        .isEqualTo(DECLARED_LOST);
+  }
+
+  private void assertListsTheJob(String zone) {
+    assertThat(awaitList(zone))
+        .extracting(SinkJob::getJob, SinkJob::getLastStep)
+        .containsExactly(tuple(JOB, world.books.steps(JOB)));
+    assertPaysNothingFor(10);
+  }
+
+  private List<SinkJob> awaitList(String zone) {
+    until(() -> list(zone).hasListHeads());
+    return list(zone).getListHeads().getJobsList();
+  }
+
+  private Stage stage(String zone) {
+    return call(request(zone).setDryRun(true)).await().getWriteOff().getStage();
+  }
+
+  private Reply list(String zone) {
+    return call(Request.newBuilder()
+            .setListHeads(ListHeadsRequest.newBuilder().setStrandedBy(zone)))
+        .await();
+  }
+
+  private SinkInfo info() {
+    return call(Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()))
+        .await()
+        .getGetSink();
+  }
+
+  private static WriteOffRequest.Builder request(String zone) {
+    return WriteOffRequest.newBuilder().setZone(zone);
+  }
+
+  private Call call(WriteOffRequest.Builder request) {
+    return call(Request.newBuilder().setWriteOff(request));
+  }
+
+  private Call call(Request.Builder request) {
+    return new Call(world, sink, new Caller(SINK, Caller.Role.OPERATOR, "ada"), request.build());
+  }
+}
