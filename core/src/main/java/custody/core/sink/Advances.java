@@ -127,6 +127,11 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
     if (records.size() > 1) {
       records.sort(BY_POSITION);
     }
+    String bringer = call.getRequest().getAdvance().getZone();
+    ledger.lostZones().dropUncited(records, Sent::record, bringer);
+    if (records.isEmpty()) {
+      return;
+    }
     Job job = ledger.find(id);
     long headNumber = job.headNumber();
     Result result = Result.TAKEN;

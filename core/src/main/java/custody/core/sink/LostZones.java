@@ -1,5 +1,11 @@
 package custody.core.sink;
 
+import custody.api.CustodyRecord;
+import custody.api.RecordType;
+import custody.lineage.HashedRecord;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.function.Function;
 import com.google.protobuf.ByteString;
 import custody.api.Request;
 import custody.core.Key;
@@ -43,14 +49,34 @@ final class LostZones {
     }
   }
 
-  /**
-   * Throws {@link Refused} if a lost zone or its worker makes the request, even through a relay.
-   * Other zones may still bring the lost zone's records that they hold.
-   */
+  /** Throws {@link Refused} if a lost zone or its worker makes the request, even by a relay. */
   void checkSender(String site, Request request) {
     for (String zone : all()) {
       if (zone.equals(site) || zone.equals(request.getAdvance().getZone())) {
         throw Refused.denied(zone + " is declared lost, so the sink takes nothing from it");
+      }
+    }
+  }
+
+  /**
+   * Removes the lost zones' records from those of one job, which are in order. Two kinds stay: a
+   * verdict that the sender brings, and a record that leads to one of a remaining zone.
+   */
+  <T> void dropUncited(List<T> sent, Function<T, HashedRecord> recordOf, String bringer) {
+    if (all().isEmpty()) {
+      return;
+    }
+    var cited = new HashSet<ByteString>();
+    for (Iterator<T> newestFirst = sent.reversed().iterator(); newestFirst.hasNext(); ) {
+      HashedRecord hashed = recordOf.apply(newestFirst.next());
+      CustodyRecord record = hashed.record();
+      boolean isVerdict = record.getType() == RecordType.ADMIT || record.getType() == RecordType.ABORT;
+      if (!contains(record.getZone())
+          || cited.contains(hashed.hash())
+          || (isVerdict && record.getPeer().equals(bringer))) {
+        cited.add(record.getPrevious());
+      } else {
+        newestFirst.remove();
       }
     }
   }

@@ -120,6 +120,20 @@ class WriteOffStagesTest extends Script {
     assertListsTheJob("z1");
   }
 
+  @Test
+  void norCanAnotherZoneBringOneThatNoRecordOfItsOwnCites() {
+    isolate("z3");
+    Network.Tap advances = network.hold(packet -> packet.goes("z1", SINK) && packet.isAdvance());
+    z1.operator.retire(JOB);
+    awaitPacket(advances);
+    declareLost("z1");
+
+    advance(z2, ((Request) advances.packets().getFirst().body()).getAdvance().getBundles(0));
+
+    network.heal();
+    assertListsTheJob("z1");
+  }
+
   /** The sink never hears of z1's new keys, so it can never take the Seal or z2's Admit. */
   @Test
   void recordsThatOnlyTheLostZoneCouldMakeGoodDoNotHoldItUp() {
