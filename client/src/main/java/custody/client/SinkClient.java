@@ -129,6 +129,7 @@ public final class SinkClient {
           .setArchived(total.getArchived() + shard.getArchived())
           .setStaleRejected(total.getStaleRejected() + shard.getStaleRejected())
           .setForksRefused(total.getForksRefused() + shard.getForksRefused())
+          .addAllDeclaredLost(shard.getDeclaredLostList())
           .clearLateness();
       addProblems(total, shard);
       if (total.getDatabase().getProblem().isEmpty()) {

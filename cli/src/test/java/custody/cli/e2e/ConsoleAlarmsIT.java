@@ -36,13 +36,10 @@ class ConsoleAlarmsIT {
       processes.nodes("z01").forEach(processes::kill);
       replicas.forEach(processes::restoreDisk);
       cluster.ok("up");
-      for (String job : List.of("after-1", "after-2")) {
-        cluster.ok("job", "create", job, "--zone=z01", "--every=1h");
-      }
 
       browser.driver.get(Browser.linkOf(console));
-      browser.awaitText(".attention .bad", "1 job in dispute", "ALARM about z01");
-      browser.awaitText(".sites .badge.bad", "jobs disputed", "alarm");
+      browser.awaitText(".attention .bad", "restored", "1 job in dispute", "ALARM about z01");
+      browser.awaitText(".sites .badge.bad", "zone restored", "alarm");
       browser.screenshot("alarms");
       browser.trace("forgotten");
       browser.awaitText(".verdict.bad", "Broken", "z01");

@@ -126,7 +126,7 @@ class WriteOffIT {
 
       cluster
           .run("federation", "write-off", "z01", "--accept-risk", "--timeout=5s")
-          .exits(1)
+          .exits(3)
           .says("federation excuse z01", "Nothing was changed");
       assertThat(await(client.sink().info()).getAwaiting()).contains("z01");
 

@@ -1,20 +1,20 @@
 package custody.core.sink;
 
+import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.RecordType;
-import custody.lineage.HashedRecord;
-import java.util.HashSet;
-import java.util.Iterator;
-import java.util.function.Function;
-import com.google.protobuf.ByteString;
 import custody.api.Request;
 import custody.core.Key;
 import custody.core.Refused;
 import custody.core.Store;
 import custody.core.rows.LostZonesRow;
+import custody.lineage.HashedRecord;
 import custody.lineage.Succession;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 
 /**
  * The zones that a shard has declared lost, which is the first stage of a write-off. The second
@@ -70,7 +70,8 @@ final class LostZones {
     for (Iterator<T> newestFirst = sent.reversed().iterator(); newestFirst.hasNext(); ) {
       HashedRecord hashed = recordOf.apply(newestFirst.next());
       CustodyRecord record = hashed.record();
-      boolean isVerdict = record.getType() == RecordType.ADMIT || record.getType() == RecordType.ABORT;
+      boolean isVerdict =
+          record.getType() == RecordType.ADMIT || record.getType() == RecordType.ABORT;
       if (!contains(record.getZone())
           || cited.contains(hashed.hash())
           || (isVerdict && record.getPeer().equals(bringer))) {

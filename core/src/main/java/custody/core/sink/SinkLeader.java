@@ -180,6 +180,8 @@ public final class SinkLeader implements Leader {
     } else if (request.hasAdvance()) {
       // It takes no record. A zone of 0.3.1 answers the inquiry only if that is not a refusal.
       answer.send(Reply.newBuilder().setAdvance(probe(caller, request.getAdvance())));
+    } else if (gate.awaitedZones().contains(request.getWriteOff().getZone())) {
+      throw WriteOffDesk.mustExcuseFirst(request.getWriteOff().getZone());
     } else {
       throw gate.refusal();
     }

@@ -61,7 +61,10 @@ public final class SinkRequests {
     return switch (request.getCallCase()) {
       case GET_SINK, SET_SITE, EXCUSE_ZONES -> true;
       case GET_HEADS -> request.getGetHeads().getAllowIncomplete();
-      case LIST_HEADS -> request.getListHeads().getAllowIncomplete();
+      // Jobs are created again from a list of stranded ones, so it must never be incomplete.
+      case LIST_HEADS ->
+          request.getListHeads().getAllowIncomplete()
+              && request.getListHeads().getStrandedBy().isEmpty();
       case LIST_PAYMENTS -> request.getListPayments().getAllowIncomplete();
       default -> false;
     };

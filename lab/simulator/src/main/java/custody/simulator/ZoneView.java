@@ -150,7 +150,9 @@ final class ZoneView {
         .filter(head -> holds(head.getJob()))
         .filter(state.routing().selector(eviction.getPlan()))
         .filter(head ->
-            state.otherZones().stream().filter(to -> !state.trust().isWrittenOff(to)).anyMatch(to -> state.routing().obstacle(head, to) == null))
+            state.otherZones().stream()
+                .filter(to -> !state.trust().isWrittenOff(to))
+                .anyMatch(to -> state.routing().obstacle(head, to) == null))
         .map(Head::getJob)
         .toList();
   }

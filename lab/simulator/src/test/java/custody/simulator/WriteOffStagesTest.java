@@ -199,7 +199,8 @@ class WriteOffStagesTest extends Script {
 
     for (WriteOffRequest.Builder tried :
         List.of(request("z1").setDryRun(true), request("z1"), request("z1").setForce(true))) {
-      assertThat(call(tried).await().getRefusal().getMessage()).contains("federation excuse");
+      assertThat(call(tried).await().getRefusal().getMessage())
+          .contains("federation excuse z1 --accept-risk");
     }
     assertThat(info().getAwaitedZonesList()).containsExactly("z1");
 
@@ -283,7 +284,8 @@ class WriteOffStagesTest extends Script {
 
   private Reply list(String zone) {
     return call(Request.newBuilder()
-            .setListHeads(ListHeadsRequest.newBuilder().setStrandedBy(zone)))
+            .setListHeads(
+                ListHeadsRequest.newBuilder().setStrandedBy(zone).setAllowIncomplete(true)))
         .await();
   }
 
