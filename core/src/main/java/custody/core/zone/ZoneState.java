@@ -253,6 +253,7 @@ public final class ZoneState {
           ADD_ARCHIVE_FILE,
           FREE_PAYMENTS,
           NOTE_SHARD,
+          DECLARE_LOST,
           UNDECIDED_SEAL,
           UNDECIDED_RECEIVE,
           UNDECIDED_SETTLE,
