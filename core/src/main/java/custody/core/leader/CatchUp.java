@@ -13,13 +13,11 @@ import java.util.function.Predicate;
  * it stopped dealing with the lost zones. They may seal a job to one, or admit a job from one.
  */
 final class CatchUp {
-  private final Term term;
   private final List<String> lostZones;
   private final long treeSize;
   private final Set<Job> jobs = new LinkedHashSet<>();
 
   CatchUp(Term term, List<String> lostZones, Predicate<Job> isOfShard) {
-    this.term = term;
     this.lostZones = lostZones;
     this.treeSize = term.state().archive().tree().size();
     term.state().jobs().activeJobs().stream()
