@@ -186,7 +186,7 @@ final class WriteOffs {
   private void poll(Part part) {
     var list = ListHeadsRequest.newBuilder().setStrandedBy(part.zone());
     send(part, Request.newBuilder().setListHeads(list), reply -> onList(part, reply));
-    world.time.after(POLL_MS * (lists.containsKey(part) ? 10 : 1), () -> poll(part));
+    world.time.after(lists.containsKey(part) ? 10L * POLL_MS : POLL_MS, () -> poll(part));
   }
 
   private void onList(Part part, Reply reply) {
