@@ -184,7 +184,7 @@ final class ZoneView {
     return state.policy();
   }
 
-  int countStranded() {
+  long countStranded() {
     return state.jobs().countStranded();
   }
 
