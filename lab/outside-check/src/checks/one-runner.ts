@@ -168,6 +168,29 @@ export const oneRunner: Check[] = [
     },
   },
   {
+    // The check below misses a payment between an answer and the read that follows it. This one
+    // sees it by its date.
+    name: 'NO_PAYMENT_DATED_AFTER_THE_END',
+    needsOneClock: true,
+    *run(view) {
+      for (const call of view.history.calls) {
+        const ended = endedBy(call);
+        if (!ended) continue;
+        const paid = view.payments.get(ended.job) ?? [];
+        const late = paid.find(
+          (payment) =>
+            payment.epoch <= ended.epoch && view.paidAt(payment).from > must(call.answeredAt),
+        );
+        if (late) yield `${quote(late)} after ${quote(call)}`;
+      }
+    },
+    doctor(view) {
+      const { asked, answeredAt } = view.moves('DONE')[0];
+      const timeMs = view.shown(view.homeOf(asked.job), 'after', answeredAt);
+      Object.assign(lastPayment(view), { job: asked.job, epoch: asked.epoch, timeMs });
+    },
+  },
+  {
     // It uses no clock, since a payment's date is the sink's calendar, and no one replica's time.
     name: 'ENDED_EPOCH_PAYS_NOTHING',
     *run(view) {

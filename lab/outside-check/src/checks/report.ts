@@ -34,10 +34,12 @@ export function report(history: History): boolean {
       ...(history.plan.upgradeTo ? [byTrials('UPGRADE_NEEDS_NO_STOP')] : []),
     ],
   };
+  const hasOneClock = !history.plan.borrowed && Object.keys(history.skewsMs).length === 0;
   const broken: string[] = [];
   let passed = true;
   for (const [promise, checks] of Object.entries(promises)) {
     for (const check of checks) {
+      if (check.needsOneClock && !hasOneClock) continue;
       const found = violations(check, view);
       const result = found.length
         ? `BROKEN ${found.length} times`

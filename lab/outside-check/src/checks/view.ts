@@ -22,6 +22,8 @@ export interface Check {
   name: string;
   /** Its doctor may need a scene, a fault or a log that a borrowed cluster does not give. */
   staged?: boolean;
+  /** It holds only where every process reads the clock that the checker reads. */
+  needsOneClock?: boolean;
   /** Yields what is wrong. Throwing counts too. */
   run(view: View): Iterable<string>;
   /** Alters a true history so that this check must fail. */

@@ -191,21 +191,6 @@ class CarriersTest {
   }
 
   @Test
-  @KnownBug("udp-policer-holds-a-link")
-  void aLinkThatHealsDuringATrialStaysOnUdp() throws Exception {
-    var stream = overQuic(open(route, NEVER));
-    police(32_000);
-    tcp.onDialed = () -> relay.tamper = List::of;
-
-    assertThat(ask(stream, request(1, 4 << 20))).isEqualTo("1");
-
-    // A slow dial may have left it on gRPC for a moment. A detour would last 30 s.
-    while (!stream.isOverQuic()) {
-      assertThat(events.poll(15, SECONDS)).as("the return to QUIC").isNotNull();
-    }
-  }
-
-  @Test
   void aNewStreamDoesNotWaitBehindWhatAClosedOneHadQueued() throws Exception {
     var dialer = zone.dialer("z02/worker", route);
     var old = overQuic(open(dialer, NEVER));

@@ -24,6 +24,8 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
@@ -85,6 +87,26 @@ class LeaderStreamTest {
     }
     for (int id = 1; id <= 5000; id++) {
       assertThat(replies.remove("reply " + id)).as("reply %d", id).isTrue();
+    }
+  }
+
+  /** With both carriers open, a busy machine may cause a detour. The owner then sends again. */
+  @Test
+  void aBurstIsAnsweredWholeWhicheverCarrierItTakes() throws Exception {
+    var stream = connect(Route.DIRECT, TRUSTING);
+    var unanswered = new TreeMap<String, Requests>();
+    IntStream.rangeClosed(1, 5000).forEach(id -> unanswered.put("reply " + id, request(id, 1)));
+
+    unanswered.values().forEach(stream::send);
+    int streams = 1;
+    while (!unanswered.isEmpty()) {
+      String event = next(events);
+      if (event.equals("connected")) {
+        streams++;
+        assertThat(streams).as("streams").isLessThan(10);
+        unanswered.values().forEach(stream::send);
+      }
+      unanswered.remove(event);
     }
   }
 

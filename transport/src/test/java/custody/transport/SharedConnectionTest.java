@@ -106,8 +106,12 @@ class SharedConnectionTest {
     }
   }
 
+  /**
+   * Only the order of two timers on one thread decides this. A dial is replaced after 10 s, and
+   * repeats its certificate after three times its age, which is over 6 s. A busy machine only adds to that age.
+   */
   @Test
-  @KnownBug("lost-handshake")
+  @KnownBug(value = "lost-handshake", failsWith = "what follows a lost certificate")
   void aDialThatHasWaitedOutACutRepeatsItsCertificateIfThatIsLost() throws Exception {
     zone.startReplica(3);
     var dials = new HashSet<String>();
@@ -117,6 +121,7 @@ class SharedConnectionTest {
           // RFC 9000, section 17.2. Only a hello has an id that is longer than ours.
           if (packet[0] < 0 && packet[5] > Long.BYTES) {
             if (dials.add(HexFormat.of().formatHex(packet, 6, 6 + packet[5]))) {
+              relay.losesAnswers = false;
               events.add("dial");
             }
             long now = System.nanoTime();
@@ -134,8 +139,11 @@ class SharedConnectionTest {
 
     dial(route);
 
-    assertThat(List.of(next(events), next(events), next(events)))
-        .containsExactly("dial", "certificate", "certificate");
+    // On a busy machine a dial may be replaced before it has come as far as its certificate.
+    for (int dial = 0; !next(events).equals("certificate"); dial++) {
+      assertThat(dial).as("dials that sent no certificate").isLessThan(20);
+    }
+    assertThat(next(events)).as("what follows a lost certificate").isEqualTo("certificate");
   }
 
   private void dial(Route by) {

@@ -101,11 +101,12 @@ class StepRunnerTest {
     assertThat(((Computed.Failed) results.getFirst()).problem()).contains("step 1 hung for 1000");
   }
 
+  /** That a new job then waits is K17, below. It must not be failed for the others' fault. */
   @Test
-  void whenEveryThreadIsLostTheRestWait() throws Exception {
+  void whenEveryThreadIsLostASoundJobIsNotFailed() throws Exception {
     runner = new StepRunner(job, Duration.ofMillis(200), carriers, wakes::release);
     loseEveryThreadOfNewJobs();
-    assertThat(outcomeOf(Start.newBuilder())).isInstanceOf(Computed.Stalled.class);
+    assertThat(outcomeOf(Start.newBuilder())).isInstanceOfAny(Computed.Stalled.class, Computed.Stepped.class);
   }
 
   @ParameterizedTest
@@ -131,7 +132,7 @@ class StepRunnerTest {
   }
 
   @Test
-  @KnownBug("K17")
+  @KnownBug(value = "K17", failsWith = "Stalled")
   void soDoesANewOne() throws Exception {
     runner = new StepRunner(job, Duration.ofMillis(200), carriers, wakes::release);
     loseEveryThreadOfNewJobs();

@@ -14,14 +14,22 @@ final class ExpectedFailure implements InvocationInterceptor {
       ReflectiveInvocationContext<Method> invocation,
       ExtensionContext context)
       throws Throwable {
-    require(context.getRequiredTestMethod().getAnnotation(KnownBug.class).value(), test);
+    KnownBug bug = context.getRequiredTestMethod().getAnnotation(KnownBug.class);
+    require(bug.value(), bug.failsWith(), test);
   }
 
-  static void require(String bug, Invocation<@Nullable Void> test) throws Throwable {
+  static void require(String bug, String failsWith, Invocation<@Nullable Void> test) throws Throwable {
+    if (failsWith.isBlank()) {
+      throw new IllegalArgumentException("Known bug " + bug + " must name its failure");
+    }
     try {
       test.proceed();
-    } catch (AssertionError expected) {
-      System.out.println("Known bug " + bug + " still shows: " + expected.getMessage());
+    } catch (AssertionError failure) {
+      if (!String.valueOf(failure.getMessage()).contains(failsWith)) {
+        throw new AssertionError(
+            "Known bug %s fails with \"%s\", but this is another failure".formatted(bug, failsWith), failure);
+      }
+      System.out.println("Known bug " + bug + " still shows: " + failure.getMessage());
       return;
     }
     throw new AssertionError(

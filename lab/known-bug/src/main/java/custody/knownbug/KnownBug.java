@@ -8,7 +8,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
  * Marks a {@code @Test} that asserts the right behaviour, which the product does not have yet. It
- * passes while an assertion fails. It fails once the bug is gone, and on any other exception.
+ * passes while the assertion that it names fails. It fails once the bug is gone, and on any other failure. So the bug must show in every run, however busy the machine is.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
@@ -16,4 +16,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 public @interface KnownBug {
   /** The bug's name, as in the README's known issues and in {@code journal/bugs/}. */
   String value();
+
+  /** Part of the failure's message, which no other assertion of the test can produce. */
+  String failsWith();
 }

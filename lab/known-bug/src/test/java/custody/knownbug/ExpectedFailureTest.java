@@ -8,23 +8,39 @@ import org.junit.jupiter.api.Test;
 
 class ExpectedFailureTest {
   @Test
-  @KnownBug("an-example")
+  @KnownBug(value = "an-example", failsWith = "the answer")
   void aMarkedTestPassesWhileItsAssertionFails() {
-    assertThat("wrong").isEqualTo("right");
+    assertThat("wrong").as("the answer").isEqualTo("right");
   }
 
   @Test
   void aMarkedTestFailsOnceItsBugIsGone() {
-    assertThatThrownBy(() -> ExpectedFailure.require("gone", () -> null))
+    assertThatThrownBy(() -> ExpectedFailure.require("gone", "the answer", () -> null))
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("gone no longer shows");
+  }
+
+  @Test
+  void anotherAssertionIsNotTakenForTheBug() {
+    assertThatThrownBy(() ->
+            ExpectedFailure.require("open", "the answer", () -> {
+                  throw new AssertionError("no leader");
+                }))
+        .hasMessageContaining("another failure")
+        .hasRootCauseMessage("no leader");
+  }
+
+  @Test
+  void aMarkMustNameAFailure() {
+    assertThatThrownBy(() -> ExpectedFailure.require("open", "", () -> null))
+        .isInstanceOf(IllegalArgumentException.class);
   }
 
   @Test
   void aBrokenSetUpIsNotTakenForTheBug() {
     assertThatThrownBy(() ->
             ExpectedFailure.require(
-                "open",
+                "open", "no cluster",
                 () -> {
                   throw new IOException("no cluster");
                 }))

@@ -73,7 +73,7 @@ class RunsTest extends Script {
     // Moves or none, each of the two zones stores the mark of a probe twice a second.
     int probes = 2 * (jobs.size() * gapMs + 1000) / 500;
     assertThat(z1.countEntries() + z2.countEntries() - before - probes)
-        .isLessThan(3 * jobs.size() + 5);
+        .isLessThanOrEqualTo(3 * jobs.size());
     assertThat(all.packets()).hasSize(4 * jobs.size());
   }
 

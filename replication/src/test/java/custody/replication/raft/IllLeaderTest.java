@@ -260,7 +260,7 @@ class IllLeaderTest {
   }
 
   @Test
-  @KnownBug("healed-cuts-block-handover")
+  @KnownBug(value = "healed-cuts-block-handover", failsWith = "the lead is back after the heal")
   void norOnceThatReplicaHasForgottenItsCut() {
     assertTheLeadComesBackAfterShortCuts(320, 22);
   }
@@ -288,7 +288,7 @@ class IllLeaderTest {
       world.awaitLeader().hears = second.leads() ? Set.of(one, two) : Set.of(two);
       world.pass(30 * SECOND);
 
-      assertThat(second.leads()).isTrue();
+      assertThat(second.leads()).as("the lead is back after the heal").isTrue();
     }
     assertThat(elections()).isLessThanOrEqualTo(3);
   }

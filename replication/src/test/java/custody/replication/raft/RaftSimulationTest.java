@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Random faults, then calm. {@code -Draft.seeds=N} runs more seeds, on all cores. */
+/** Random faults, then calm. {@code -Draft.seeds=N} runs more seeds. */
 class RaftSimulationTest {
   private static final int USUAL_SEEDS = 300;
   private static final int STEPS = 10_000;
@@ -58,11 +58,8 @@ class RaftSimulationTest {
     assertThat(seen).contains("renewal", "copy", "wipe", "rollback");
   }
 
-  /** The usual seeds take one core, since other tests may be running beside them. */
   private static Set<String> runAll(IntFunction<Storm> storms) {
-    Integer asked = Integer.getInteger("raft.seeds");
-    IntStream seeds =
-        asked == null ? IntStream.range(0, USUAL_SEEDS) : IntStream.range(0, asked).parallel();
+    IntStream seeds = IntStream.range(0, Integer.getInteger("raft.seeds", USUAL_SEEDS)).parallel();
     Set<String> seen = ConcurrentHashMap.newKeySet();
     seeds.forEach(seed -> {
       try {

@@ -330,7 +330,7 @@ class CodedLinkTest {
   @ParameterizedTest
   @CsvSource({"1,20,0.05", "5,50,0.3", "40,20,0.05", "40,300,0.05", "40,50,0.3", "40,300,0.35"})
   void anOverflowDoesNotFeedItself(int senders, int queueMs, double narrowedTo) {
-    assertThat(lateAfterAnOverflow(senders, queueMs, narrowedTo)).isLessThan(0.01);
+    assertThat(lateAfterAnOverflow(senders, queueMs, narrowedTo, 0)).isLessThan(0.01);
   }
 
   /**
@@ -340,17 +340,24 @@ class CodedLinkTest {
   @ParameterizedTest
   @CsvSource({"20,0.05", "50,0.3", "300,0.05"})
   void norDoesOneAmongVeryManyQuietSenders(int queueMs, double narrowedTo) {
-    assertThat(lateAfterAnOverflow(150, queueMs, narrowedTo)).isLessThan(0.01 + 150 / 8000.0);
+    assertThat(lateAfterAnOverflow(150, queueMs, narrowedTo, 0)).isLessThan(0.01 + 150 / 8000.0);
+  }
+
+  /** Without that burst they meet the same bound as a few senders. */
+  @ParameterizedTest
+  @CsvSource({"20,0.05", "50,0.3", "300,0.05"})
+  void veryManyQuietSendersThatBeginInTurnAreRarelyLate(int queueMs, double narrowedTo) {
+    assertThat(lateAfterAnOverflow(150, queueMs, narrowedTo, SECOND / 400)).isLessThan(0.01);
   }
 
   /** They see no moment without a queue, so they keep the parity that they have. */
   @Test
-  @KnownBug("K26")
+  @KnownBug(value = "K26", failsWith = "Mbit/s offered after the overflow")
   void norOneThatNeverLetsUp() {
-    assertThat(lateAfterAnOverflow(200, 50, 0.3)).isLessThan(0.01 + 200 / 8000.0);
+    assertThat(lateAfterAnOverflow(200, 50, 0.3, 0)).isLessThan(0.01 + 200 / 8000.0);
   }
 
-  private double lateAfterAnOverflow(int senders, int queueMs, double narrowedTo) {
+  private double lateAfterAnOverflow(int senders, int queueMs, double narrowedTo, long staggerUs) {
     // Small messages and their copies take two fifths of it.
     double mbit = 16;
     out.mbit = mbit;
@@ -364,13 +371,19 @@ class CodedLinkTest {
     wan.after(20 * SECOND, () -> out.mbit = mbit);
     wan.run(40 * SECOND);
     long bytes = out.bytes;
-    var after =
-        ends.stream().map(it -> it.sendFor(20 * SECOND, 400.0 / senders, () -> 900)).toList();
-    wan.run(20 * SECOND);
+    long endUs = wan.now + 20 * SECOND;
+    var after = new ArrayList<Flow>();
+    for (End end : ends) {
+      after.add(end.sendFor(endUs - wan.now, 400.0 / senders, () -> 900));
+      if (staggerUs > 0) {
+        wan.run(staggerUs);
+      }
+    }
+    wan.run(endUs - wan.now);
     double offeredMbit = (out.bytes - bytes) * 8.0 / (20 * SECOND);
     wan.run(SECOND);
 
-    assertThat(offeredMbit).isLessThan(mbit);
+    assertThat(offeredMbit).as("Mbit/s offered after the overflow").isLessThan(mbit);
     return shareOver(170 + 50, after);
   }
 

@@ -4,6 +4,7 @@ import static custody.transport.coded.Wan.MS;
 import static custody.transport.coded.Wan.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.knownbug.KnownBug;
 import custody.transport.coded.Wan.End;
 import custody.transport.coded.Wan.Flow;
 import custody.transport.coded.Wan.Wire;
@@ -130,6 +131,26 @@ class RecoveryTest {
     wan.run(30 * SECOND);
     assertThat(end.link.health(wan.now).lags()).isFalse();
     assertThat(end.peer().link.health(wan.now).lags()).isFalse();
+  }
+
+  /**
+   * A stream takes its detour if the link still lags when gRPC has won its trial. On a link that has
+   * just healed, the trial takes about twelve round trips.
+   */
+  @Test
+  @KnownBug(value = "udp-policer-holds-a-link", failsWith = "lags when the trial is won")
+  void aLinkThatHealsAsATrialBeginsHasStoppedLaggingByItsEnd() {
+    long tripUs = 20 * MS;
+    out.mbit = 0.256;
+    End end = wan.connect(new Crowd(), out, new Crowd(), wan.new Wire(), tripUs);
+    end.sendBacklog(new Flow(), 4 << 20);
+    wan.run(12 * SECOND);
+    assertThat(end.link.health(wan.now).lags()).isTrue();
+
+    out.mbit = 100;
+    wan.run(12 * tripUs);
+
+    assertThat(end.link.health(wan.now).lags()).as("lags when the trial is won").isFalse();
   }
 
   @ParameterizedTest
