@@ -108,7 +108,8 @@ class SharedConnectionTest {
 
   /**
    * Only the order of two timers on one thread decides this. A dial is replaced after 10 s, and
-   * repeats its certificate after three times its age, which is over 6 s. A busy machine only adds to that age.
+   * repeats its certificate after three times its age, which is over 6 s. A busy machine only adds
+   * to that age.
    */
   @Test
   @KnownBug(value = "lost-handshake", failsWith = "what follows a lost certificate")

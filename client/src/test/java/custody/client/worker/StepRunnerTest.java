@@ -106,7 +106,8 @@ class StepRunnerTest {
   void whenEveryThreadIsLostASoundJobIsNotFailed() throws Exception {
     runner = new StepRunner(job, Duration.ofMillis(200), carriers, wakes::release);
     loseEveryThreadOfNewJobs();
-    assertThat(outcomeOf(Start.newBuilder())).isInstanceOfAny(Computed.Stalled.class, Computed.Stepped.class);
+    assertThat(outcomeOf(Start.newBuilder()))
+        .isInstanceOfAny(Computed.Stalled.class, Computed.Stepped.class);
   }
 
   @ParameterizedTest

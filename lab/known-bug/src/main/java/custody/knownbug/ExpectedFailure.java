@@ -18,7 +18,8 @@ final class ExpectedFailure implements InvocationInterceptor {
     require(bug.value(), bug.failsWith(), test);
   }
 
-  static void require(String bug, String failsWith, Invocation<@Nullable Void> test) throws Throwable {
+  static void require(String bug, String failsWith, Invocation<@Nullable Void> test)
+      throws Throwable {
     if (failsWith.isBlank()) {
       throw new IllegalArgumentException("Known bug " + bug + " must name its failure");
     }
@@ -27,7 +28,8 @@ final class ExpectedFailure implements InvocationInterceptor {
     } catch (AssertionError failure) {
       if (!String.valueOf(failure.getMessage()).contains(failsWith)) {
         throw new AssertionError(
-            "Known bug %s fails with \"%s\", but this is another failure".formatted(bug, failsWith), failure);
+            "Known bug %s fails with \"%s\", but this is another failure".formatted(bug, failsWith),
+            failure);
       }
       System.out.println("Known bug " + bug + " still shows: " + failure.getMessage());
       return;

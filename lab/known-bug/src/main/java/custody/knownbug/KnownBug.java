@@ -8,7 +8,8 @@ import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
  * Marks a {@code @Test} that asserts the right behaviour, which the product does not have yet. It
- * passes while the assertion that it names fails. It fails once the bug is gone, and on any other failure. So the bug must show in every run, however busy the machine is.
+ * passes while the assertion that it names fails. It fails once the bug is gone, and on any other
+ * failure. So the bug must show in every run, however busy the machine is.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)

@@ -23,7 +23,10 @@ class ExpectedFailureTest {
   @Test
   void anotherAssertionIsNotTakenForTheBug() {
     assertThatThrownBy(() ->
-            ExpectedFailure.require("open", "the answer", () -> {
+            ExpectedFailure.require(
+                "open",
+                "the answer",
+                () -> {
                   throw new AssertionError("no leader");
                 }))
         .hasMessageContaining("another failure")
@@ -40,7 +43,8 @@ class ExpectedFailureTest {
   void aBrokenSetUpIsNotTakenForTheBug() {
     assertThatThrownBy(() ->
             ExpectedFailure.require(
-                "open", "no cluster",
+                "open",
+                "no cluster",
                 () -> {
                   throw new IOException("no cluster");
                 }))

@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
   @Test
   void fixedSeedsKeepEveryPromiseAndReachEveryRareSituation() {
-    Campaign.Tally tally = new Campaign(1, 500).run(Runtime.getRuntime().availableProcessors(), () -> true);
+    Campaign.Tally tally =
+        new Campaign(1, 500).run(Runtime.getRuntime().availableProcessors(), () -> true);
 
     Simulation.Result failure = tally.failure();
     if (failure != null) {

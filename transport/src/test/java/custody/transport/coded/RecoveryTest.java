@@ -134,8 +134,8 @@ class RecoveryTest {
   }
 
   /**
-   * A stream takes its detour if the link still lags when gRPC has won its trial. On a link that has
-   * just healed, the trial takes about twelve round trips.
+   * A stream takes its detour if the link still lags when gRPC has won its trial. On a link that
+   * has just healed, the trial takes about twelve round trips.
    */
   @Test
   @KnownBug(value = "udp-policer-holds-a-link", failsWith = "lags when the trial is won")
