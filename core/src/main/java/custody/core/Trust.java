@@ -228,6 +228,20 @@ public final class Trust {
     return true;
   }
 
+  /** Whether the zone's root key signed this roster, and it is newer than the known one. */
+  public boolean isNewer(String zone, String note) {
+    Site site = sites.get(zone);
+    Roster known = rosters.get(zone);
+    if (site == null || known == null || note.isEmpty() || note.equals(known.note())) {
+      return false;
+    }
+    try {
+      return Roster.open(note, zone, site.getRootKey()).version() > known.version();
+    } catch (LineageException _) {
+      return false;
+    }
+  }
+
   /** Whether a quorum of the zone's newest roster signed it, so a retired key certifies nothing. */
   public boolean certifies(Certificate certificate) {
     Roster roster = rosters.get(certificate.getZone());

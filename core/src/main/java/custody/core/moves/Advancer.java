@@ -8,6 +8,7 @@ import custody.api.Bundle;
 import custody.api.Certificate;
 import custody.api.CustodyRecord;
 import custody.api.Limits;
+import custody.api.RecordType;
 import custody.api.Request;
 import custody.api.Shards;
 import custody.api.TakenHeads;
@@ -83,9 +84,6 @@ public final class Advancer {
 
   /** The jobs with lost transfers that it is asking about. It asks again only after the answer. */
   private final Set<Job> asking = new HashSet<>();
-
-  /** The jobs that the shard last lacked a record of. Z5: their next advance has older rosters. */
-  private final Set<Job> behind = new HashSet<>();
 
   private long sweepAtMs = Long.MIN_VALUE;
 
@@ -193,7 +191,8 @@ public final class Advancer {
         sink.emptyAdvance()
             .setByLeaf(sink.isReachable())
             .addAllBundles(batch.places.prove(term.state().archive(), certificate));
-    if (batch.wasBehind && sink.format().has(5)) {
+    if (batch.hasReturns) {
+      // Z5: the writer of an Abort may have forgotten it, and changed its keys.
       advance.addAllOlderRosters(peersRostersOf(advance.getBundlesList()));
     }
     Request request = Request.newBuilder().setAdvance(advance).build();
@@ -221,7 +220,7 @@ public final class Advancer {
     final Places places = new Places();
 
     boolean lacksSeals;
-    boolean wasBehind;
+    boolean hasReturns;
 
     Batch(Certificate certificate) {
       this.certificate = certificate;
@@ -237,9 +236,9 @@ public final class Advancer {
 
     /** Records that the certificate does not cover are due again, from their own entry. */
     void add(Due due) {
-      wasBehind |= behind.remove(due.job());
       int before = places.count();
       List<Unconfirmed> records = firstBranch(due.job());
+      hasReturns |= hasReturn(due.job(), records);
       if (due.omitsSeal() && areSealAndVerdict(records)) {
         records = records.subList(1, 2);
         lacksSeals = true;
@@ -300,8 +299,6 @@ public final class Advancer {
         if (answer.getResult() == Advanced.Result.TAKEN) {
           closeIfMovedOn(job, answer);
         }
-      } else if (answer.getResult() == Advanced.Result.BEHIND) {
-        behind.add(job);
       } else if (answer.getResult() == Advanced.Result.TAKEN) {
         // Earlier releases put a held job in dispute by the head's position, and still would.
         believed.addJobs(answer.toBuilder().clearHeadPosition());
@@ -367,6 +364,16 @@ public final class Advancer {
   private void onTaken(JobView.Taken taken, long nowMs) {
     term.jobs().onTaken(taken);
     listener.onTaken(taken.job(), taken.endedEpoch(), nowMs);
+  }
+
+  /** The records of an ordinary move are not read. */
+  private boolean hasReturn(Job job, List<Unconfirmed> records) {
+    if (records.size() < 2 || (areSealAndVerdict(records) && job.type() == RecordType.ADMIT)) {
+      return false;
+    }
+    return records.stream()
+        .filter(Unconfirmed::isOwn)
+        .anyMatch(own -> term.state().archive().record(own.index()).getType() == RecordType.RETURN);
   }
 
   private static boolean areSealAndVerdict(List<Unconfirmed> records) {

@@ -183,7 +183,7 @@ public final class Neighbour {
     shardsReached = pong.getShardsReachable();
     Advert advert = pong.getAdvert();
     if (!learning
-        && advert.getVersion() > advertVersion()
+        && isNews(advert)
         && advert.getSerializedSize() <= MAX_ADVERT_BYTES
         && advert.getSite().getName().equals(zone)
         && !advert.getSite().getWrittenOff()) {
@@ -197,6 +197,12 @@ public final class Neighbour {
               });
     }
     endRefreshes();
+  }
+
+  /** A zone that was restored may give its new keys under an old version. */
+  private boolean isNews(Advert advert) {
+    return advert.getVersion() > advertVersion()
+        || term.state().trust().isNewer(zone, advert.getRoster());
   }
 
   private void onConsistency(ConsistencyReply reply) {

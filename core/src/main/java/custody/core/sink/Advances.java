@@ -235,7 +235,8 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
       fits = ledger.recordHash(job.row(), position).equals(record.hash());
     }
     if (!fits) {
-      return Result.FORKED;
+      // Z1: it may follow a verdict that has yet to replace this Abort.
+      return position == next && endsInOpenAbort(job) ? Result.BEHIND : Result.FORKED;
     }
     return position == next && leavesAwaitedZone(job, record) ? Result.BEHIND : Result.TAKEN;
   }

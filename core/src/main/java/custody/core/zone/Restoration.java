@@ -6,11 +6,8 @@ import custody.api.Certificate;
 import custody.api.LastSeen;
 import custody.core.Refused;
 import custody.core.rows.ZoneRow;
-import custody.lineage.LineageException;
 import custody.lineage.MerkleTree;
-import custody.lineage.Roster;
 import java.security.MessageDigest;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,14 +57,6 @@ public final class Restoration {
     unlogged = finding;
   }
 
-  /**
-   * Peers ignore an advert whose version is below one that they have, as this zone's now may be.
-   * The time is above every version that was counted, and above an earlier restore's.
-   */
-  void log(String finding, long timeMs) {
-    row.setRestored(finding).setAdvertVersion(Math.max(row.getAdvertVersion() + 1, timeMs));
-  }
-
   public boolean tagsAdverts() {
     return !row.getAdvertTagKey().isEmpty();
   }
@@ -94,7 +83,7 @@ public final class Restoration {
   public @Nullable String lacking(LastSeen seen) {
     if (lacks(seen.getCheckpoint())) {
       return "its own checkpoint of size " + seen.getCheckpoint().getSize();
-    } else if (lacksRoster(seen.getRoster())) {
+    } else if (zone.trust().isNewer(zone.name(), seen.getRoster())) {
       return "its newest roster of signing keys";
     }
     return lacksAdvert(seen) ? "a change of its own policy, keys or closure" : null;
@@ -108,16 +97,6 @@ public final class Restoration {
         && checkpoint.getZone().equals(zone.name())
         && (size > tree.size() || !tree.root(size).equals(checkpoint.getRoot()))
         && zone.trust().certifies(checkpoint);
-  }
-
-  private boolean lacksRoster(String note) {
-    String rootKey = Objects.requireNonNull(zone.trust().site(zone.name())).getRootKey();
-    try {
-      return !note.isEmpty()
-          && Roster.open(note, zone.name(), rootKey).version() > zone.roster().version();
-    } catch (LineageException _) {
-      return false;
-    }
   }
 
   private boolean lacksAdvert(LastSeen seen) {

@@ -59,6 +59,9 @@ public final class ZoneState {
   private final Format1 format1 = new Format1(this);
   private boolean changed;
 
+  /** Of the entry that is being applied. */
+  private long entryTimeMs;
+
   /** It has applied no entry yet. */
   private boolean isNew;
 
@@ -99,6 +102,7 @@ public final class ZoneState {
   /** Returns each command's result. */
   public List<Applied> apply(Committed entry, Changes changes) {
     isNew = false;
+    entryTimeMs = entry.timeMs();
     if (entry.format() > Format.V4.number()) {
       raiseFormat(entry.format());
     }
@@ -241,7 +245,7 @@ public final class ZoneState {
         }
       }
       case REFUSE_MOVE -> refusedMoves.add(command.getRefuseMove(), archive.tree().size());
-      case NOTE_RESTORED -> restoration.log(command.getNoteRestored(), entry.timeMs());
+      case NOTE_RESTORED -> readvertise().setRestored(command.getNoteRestored());
       case START_ADVERT_TAGS -> restoration.startTags(command.getStartAdvertTags());
       case KEEP_MARK -> sinkMarks().keep(command.getKeepMark());
       case SINK_CALL,
@@ -419,9 +423,14 @@ public final class ZoneState {
     return store;
   }
 
-  /** The zone's row, for a change that peers should hear of. */
+  /**
+   * The zone's row, for a change that peers should hear of. They take only a higher version than
+   * they have. A restored zone would count through versions that it has used, so from format 5 a
+   * version is at least the time.
+   */
   ZoneRow.Builder readvertise() {
-    return row.setAdvertVersion(row.getAdvertVersion() + 1);
+    long next = row.getAdvertVersion() + 1;
+    return row.setAdvertVersion(format().has(5) ? Math.max(next, entryTimeMs) : next);
   }
 
   /** Refuses a command unless what the leader decided it by still holds. */

@@ -236,6 +236,20 @@ class RestoredZoneTest extends Script {
     assertThat(info(z1).getRestored()).contains("roster");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, -86_400_000})
+  void peersLearnTheNewKeysOfAZoneThatHasForgottenAsManyChanges(int clockErrorMs) {
+    SimulatedSite.Backup backup = z2.backUp();
+    z2.operator.rotateKeys().await();
+    seconds(1);
+    z2.restoreUnnoticed(backup);
+    requireNonNull(z2.leader()).jumpClocks(0, clockErrorMs);
+
+    z2.operator.rotateKeys().await();
+
+    moveAndWait(z1, z2);
+  }
+
   @Test
   void aDisputeIsCountedAgainstTheZoneThatBeganItsBranch() {
     SimulatedSite.Backup backup = z2.backUp();
@@ -372,6 +386,36 @@ class RestoredZoneTest extends Script {
     assertRefused(create, "has forgotten it");
   }
 
+  /** Only z2 knows that the job left z1 and paid, and it is silent. */
+  @Test
+  void aZoneThatIsRestoredAlongWithTheSinkPaysNoStepAgain() {
+    SimulatedSink sink = world.sinks.getFirst();
+    List.of(SINK, "z1", "z2").forEach(site -> network.cut("z3", site));
+    SimulatedSite.Backup oldSink = sink.backUp();
+    SimulatedSite.Backup oldZone = z1.backUp();
+    worker(z1).kill();
+    moveAndWait(z1, z2);
+    assertPaysIn(z2);
+    worker(z2).pause();
+    seconds(2);
+    network.heal();
+    List.of(SINK, "z1", "z3").forEach(site -> network.cut("z2", site));
+    SimulatedSite.Backup wholeSink = sink.backUp();
+    SimulatedSite.Backup wholeZone = z1.backUp();
+
+    sink.restore(oldSink);
+    z1.restore(oldZone);
+    z1.addWorker();
+
+    assertPaysNothingFor(60);
+    network.heal();
+    assertPaysNothingFor(10);
+    z1.restore(wholeZone);
+    sink.restore(wholeSink);
+    worker(z2).resume();
+    assertPaysIn(z2);
+  }
+
   /** Returns the move. Only z1 has its Abort, which z2 signed with keys that it has replaced. */
   private Call returnUnderOldKeys(Runnable afterRotation) {
     SimulatedSite.Backup backup = z2.backUp();
@@ -400,7 +444,34 @@ class RestoredZoneTest extends Script {
   }
 
   @Test
-  void butNotOnceThoseKeysAreRevoked() {
+  void aReturnIsNotRefusedWhileTheSinkHasAnotherAbortThanItsOwn() {
+    SimulatedSite.Backup backup = z2.backUp();
+    Network.Tap envelopes = network.record(Packet::isReclaim);
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    Call move = abortUnheard(verdicts);
+    Network.Tap ofSender = network.hold(it -> it.isAdvance() && it.from().equals("z1"));
+    verdicts.deliver();
+    until(() -> holds(z1));
+    z2.restore(backup);
+    z2.operator.rotateKeys().await();
+    envelopes.deliver();
+    seconds(3);
+    assertThat(requireNonNull(world.books.head(JOB)).getTimeMs())
+        .isGreaterThan(world.lineages.of(JOB).getLast().getTimeMs());
+
+    // A sender of 0.3.1 brings no older roster, so its Abort counts for nothing.
+    var withoutRosters = ((Request) ofSender.packets().getLast().body()).getAdvance();
+    assertThat(advance(z1, z1.foundingRoster, withoutRosters.getBundlesList()).getJobsList())
+        .extracting(Advanced::getResult)
+        .containsExactly(Advanced.Result.BEHIND);
+    network.heal();
+
+    assertThat(move.outcome()).isEqualTo(Outcome.RETURNED);
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void anAbortUnderRevokedKeysCountsForNothing() {
     world.lineages.expectForks();
     var revoke = SetSiteRequest.newBuilder().setSite(z2.keys.revoking(1));
     Call move =

@@ -1,0 +1,144 @@
+// Z1 and Z5: one Seal, whose receiver or sender may be restored from a backup and not notice.
+//
+// The sink has the Seal. A receiver that is restored forgets its verdict, and may give another. A
+// sender that is restored forgets the verdict that it heard. Whatever was once sent can arrive at
+// any later time, often or never. Nobody lies, and no key is revoked.
+#include "checker.h"
+
+BOUND(RECEIVER_RESTORES, 2);
+BOUND(SENDER_RESTORES, 1);
+BOUND(ROTATES, 1);  // of the receiver's keys
+
+RULE(AbortIsReplaced);   // Z1: until its Return comes, another verdict takes an Abort's place
+RULE(SenderKeepsAbort);  // Z1: only its writer hears that such an Abort is taken
+RULE(ReturnIsFinal);     // Z1: nothing replaces an Abort that has its Return
+RULE(AdmitIsFinal);      // Z1: or an Admit
+RULE(OlderRoster);       // Z5: the sender's copy of a verdict counts under an older roster
+
+CASE(SecondVerdictTaken);
+CASE(FirstAbortTakenBack);
+
+constexpr int kMost = 4;
+enum : u8 { kNone, kAdmit, kAbort };
+
+struct Verdict {
+  u8 type, hasOldKeys;
+  u8 hasReturn;  // the sender has written one after it
+};
+
+// Verdicts are numbered from 1, and 0 means none.
+struct State {
+  Verdict verdict[kMost + 1];
+  u8 count, atReceiver, atSender, atSink;
+  u8 senderDroppedAbort, sinkHasReturn, saidDone, wasOpened, wasReplaced;
+  u8 receiverRestores, senderRestores, rotates;
+};
+
+u8 typeAt(const State& s, int i) { return s.verdict[i].type; }
+
+bool takesVerdict(const State& s, int i) {
+  if (!s.atSink || s.atSink == i) return true;
+  if (typeAt(s, s.atSink) == kAdmit) return !AdmitIsFinal;
+  return AbortIsReplaced && !(s.sinkHasReturn && ReturnIsFinal);
+}
+
+void open(State& s) {
+  promise("OpenedOnce", !s.wasOpened);
+  s.wasOpened = 1;
+}
+
+void takeVerdict(State& s, int i) {
+  if (s.atSink == i) return;
+  if (s.atSink) SecondVerdictTaken = s.wasReplaced = 1;
+  s.atSink = i, s.sinkHasReturn = 0;
+  if (typeAt(s, i) == kAdmit) open(s);
+}
+
+void takeReturn(State& s) {
+  if (!s.sinkHasReturn) open(s);
+  s.sinkHasReturn = 1;
+  FirstAbortTakenBack |= s.wasReplaced && s.atSink == 1;
+}
+
+void sink(const State& s, int i, Actions<State>& go) {
+  Verdict it = s.verdict[i];
+  if (takesVerdict(s, i)) {
+    auto take = [&](State& t) { takeVerdict(t, i); };
+    Label label{"the receiver brings verdict %d", i};
+    // The receiver signs what it has again, with its new keys.
+    if (s.atReceiver == i) go.act(label, take);
+    else if (!it.hasOldKeys) go.fault(label, take);
+  }
+  if (!it.hasReturn) return;
+  bool isSending = s.atSender == i;
+  if (s.atSink == i) {
+    Label label{"the sender brings the Return after verdict %d", i};
+    isSending ? go.act(label, takeReturn) : go.fault(label, takeReturn);
+  }
+  if (!takesVerdict(s, i) || (it.hasOldKeys && !OlderRoster)) return;
+  go.fault({"the sender brings Abort %d, before its Return is signed", i}, [&](State& t) {
+    takeVerdict(t, i);
+    t.senderDroppedAbort |= isSending && !SenderKeepsAbort;
+  });
+  auto both = [&](State& t) { takeVerdict(t, i), takeReturn(t); };
+  Label label{"the sender brings Abort %d with its Return", i};
+  isSending && !s.senderDroppedAbort ? go.act(label, both) : go.fault(label, both);
+}
+
+void sender(const State& s, int i, Actions<State>& go) {
+  auto hear = [&](State& t) {
+    t.atSender = i;
+    (typeAt(s, i) == kAdmit ? t.saidDone : t.verdict[i].hasReturn) = 1;
+  };
+  Label label{"the sender hears verdict %d", i};
+  s.atReceiver == i ? go.act(label, hear) : go.fault(label, hear);
+}
+
+void receiver(const State& s, Actions<State>& go) {
+  auto give = [](u8 type) {
+    return [type](State& t) {
+      needs(t.count < kMost);
+      t.verdict[t.atReceiver = ++t.count].type = type;
+    };
+  };
+  go.fault({"the receiver admits"}, give(kAdmit));
+  // Only a sender that lacks a verdict still asks.
+  Label label{"the receiver aborts"};
+  s.atSender ? go.fault(label, give(kAbort)) : go.act(label, give(kAbort));
+}
+
+void actions(const State& s, Actions<State>& go) {
+  if (!s.atReceiver) receiver(s, go);
+  for (int i = 1; i <= s.count; i++) {
+    sink(s, i, go);
+    if (!s.atSender) sender(s, i, go);
+  }
+  if (s.atReceiver && s.receiverRestores < RECEIVER_RESTORES)
+    go.fault({"the receiver is restored"}, [](State& t) { t.receiverRestores++, t.atReceiver = 0; });
+  if (s.atSender && s.senderRestores < SENDER_RESTORES)
+    go.fault({"the sender is restored"},
+             [](State& t) { t.senderRestores++, t.atSender = t.senderDroppedAbort = 0; });
+  if (s.rotates < ROTATES)
+    go.fault({"the receiver rotates its keys"}, [](State& t) {
+      t.rotates++;
+      for (int i = 1; i <= t.count; i++) t.verdict[i].hasOldKeys = 1;
+    });
+}
+
+void tidy(State& s) {
+  promise("NeverBoth", !(s.saidDone && s.sinkHasReturn) || (s.senderRestores && s.receiverRestores));
+}
+
+// The job runs where the sink says. It may stay stopped if its sender was restored, or if the
+// receiver has lost an Admit that the sink or the sender has acted on.
+bool goal(const State& s) {
+  if (s.senderRestores) return true;
+  for (int i : {s.atSink, s.atSender})
+    if (typeAt(s, i) == kAdmit && s.atReceiver != i) return true;
+  return typeAt(s, s.atSink) == kAdmit || s.sinkHasReturn;
+}
+
+int main(int count, char** arguments) {
+  readArguments(count, arguments);
+  Search<State>().run(State{});
+}
