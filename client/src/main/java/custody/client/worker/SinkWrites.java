@@ -18,7 +18,6 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 
 /**
  * Batches writes for one shard of the sink. A batch goes again after a refusal, on a new stream, or
@@ -37,7 +36,7 @@ final class SinkWrites {
 
   static final int BATCH_BYTES = 256 << 10;
 
-  /** No new batch leaves while this much is unanswered. Periodic steps may fill only a quarter. */
+  /** No new batch of arrivals leaves while this much is unanswered. Other lines get a quarter. */
   static final int WINDOW_BYTES = 4 << 20;
 
   /**
@@ -90,21 +89,34 @@ final class SinkWrites {
   private static final Comparator<Batch> BY_DUE =
       Comparator.comparingLong(Batch::resendAtMs).thenComparingLong(Batch::id);
 
-  /** One kind of step. The sink may refuse one kind, and that must not hold up the other. */
+  /**
+   * One kind of step. The sink may refuse or hold back one kind, so each has limits of its own, and
+   * holds up no other.
+   */
   private static final class Line {
+    final int windowBytes;
     final SequencedMap<Run, Unconfirmed> queued = new LinkedHashMap<>();
     final SequencedSet<Batch> late = new TreeSet<>(BY_DUE);
+    int unansweredBytes;
     int copiesBytes;
+
+    Line(int windowBytes) {
+      this.windowBytes = windowBytes;
+    }
   }
 
   private final String worker;
   private final NewestMark mark = new NewestMark();
-  private final Line arrivals = new Line();
-  private final Line periodic = new Line();
+  private final Line arrivals = new Line(WINDOW_BYTES);
+  private final Line periodic = new Line(WINDOW_BYTES / 4);
+
+  /** Steps that have heard NOT_YET, which may go on for as long as a zone is cut off. */
+  private final Line awaiting = new Line(WINDOW_BYTES / 4);
+
+  private final List<Line> lines = List.of(arrivals, periodic, awaiting);
   private final SequencedMap<Long, Batch> unanswered = new LinkedHashMap<>();
   private final TreeSet<Batch> awaited = new TreeSet<>(BY_DUE);
   private final ReplyAges ages = new ReplyAges();
-  private int unansweredBytes;
   private long lastId;
   private long answeredId;
   private boolean isLossless;
@@ -126,7 +138,7 @@ final class SinkWrites {
 
   void cancel(Run run) {
     if (run.phase == Run.Phase.PAYING) {
-      lineOf(run).queued.remove(run);
+      lines.forEach(line -> line.queued.remove(run));
     }
   }
 
@@ -188,17 +200,15 @@ final class SinkWrites {
       reconnected = false;
       List.copyOf(unanswered.values()).forEach(batch -> resend(batch, FIRST_RESEND_MS, nowMs, out));
     }
-    sendQueued(arrivals, WINDOW_BYTES, nowMs, out);
+    sendQueued(arrivals, nowMs, out);
     while (!awaited.isEmpty() && awaited.first().resendAtMs() <= nowMs) {
       Batch batch = awaited.removeFirst();
       batch.line().copiesBytes -= batch.copyBytes();
       batch.line().late.add(batch);
     }
-    sendLate(arrivals, nowMs, out);
-    sendLate(periodic, nowMs, out);
-    // Again, since a resend makes room when it leaves out the steps of stopped jobs.
-    sendQueued(arrivals, WINDOW_BYTES, nowMs, out);
-    sendQueued(periodic, WINDOW_BYTES / 4, nowMs, out);
+    lines.forEach(line -> sendLate(line, nowMs, out));
+    // Arrivals again, since a resend makes room when it leaves out the steps of stopped jobs.
+    lines.forEach(line -> sendQueued(line, nowMs, out));
     boolean isIdle = out.isEmpty() && unanswered.isEmpty() && nowMs - sentMs >= PROBE_EVERY_MS;
     if (isIdle || (nowMs >= askAtMs && hasDoubt())) {
       askAtMs = nowMs + FIRST_RESEND_MS;
@@ -225,7 +235,7 @@ final class SinkWrites {
 
   /** Whether a late batch may be lost or only slow. The answer to an empty request will tell. */
   private boolean hasDoubt() {
-    return Stream.of(arrivals, periodic)
+    return lines.stream()
         .anyMatch(line -> !line.late.isEmpty() && !isOvertaken(line.late.getFirst()));
   }
 
@@ -234,11 +244,11 @@ final class SinkWrites {
   }
 
   private Line lineOf(Run run) {
-    return run.arriving ? arrivals : periodic;
+    return run.notYetWaitMs > 0 ? awaiting : run.arriving ? arrivals : periodic;
   }
 
-  private void sendQueued(Line line, int window, long nowMs, List<Requests> out) {
-    while (!line.queued.isEmpty() && unansweredBytes < window) {
+  private void sendQueued(Line line, long nowMs, List<Requests> out) {
+    while (!line.queued.isEmpty() && line.unansweredBytes < line.windowBytes) {
       var steps = new ArrayList<Unconfirmed>();
       int bytes = 0;
       int writes = 0;
@@ -250,7 +260,7 @@ final class SinkWrites {
           bytes += write.getSerializedSize();
         }
       }
-      send(++lastId, steps, nowMs, FIRST_RESEND_MS, nowMs, out);
+      send(line, ++lastId, steps, nowMs, FIRST_RESEND_MS, nowMs, out);
     }
   }
 
@@ -268,13 +278,14 @@ final class SinkWrites {
     forget(batch);
     List<Unconfirmed> steps = batch.steps().stream().filter(Unconfirmed::wanted).toList();
     if (steps.size() == batch.steps().size()) {
-      send(batch.id(), steps, batch.sentMs(), waitMs, nowMs, out);
+      send(batch.line(), batch.id(), steps, batch.sentMs(), waitMs, nowMs, out);
     } else {
-      send(++lastId, steps, nowMs, waitMs, nowMs, out);
+      send(batch.line(), ++lastId, steps, nowMs, waitMs, nowMs, out);
     }
   }
 
   private void send(
+      Line line,
       long id,
       List<Unconfirmed> steps,
       long firstSentMs,
@@ -284,8 +295,7 @@ final class SinkWrites {
     if (steps.isEmpty()) {
       return;
     }
-    Line line = lineOf(steps.getFirst().run());
-    var writes = WriteRequest.newBuilder().setArrivals(line == arrivals);
+    var writes = WriteRequest.newBuilder().setArrivals(line != periodic);
     steps.forEach(step -> writes.addAllWrites(step.writes()));
     Requests message = message(id, writes);
     long lateMs = nowMs + (isLossless ? BACKSTOP_MS : waitMs);
@@ -299,7 +309,7 @@ final class SinkWrites {
     unanswered.put(batch.id(), batch);
     awaited.add(batch);
     batch.line().copiesBytes += batch.copyBytes();
-    unansweredBytes += batch.bytes();
+    batch.line().unansweredBytes += batch.bytes();
   }
 
   private Requests message(long id, WriteRequest.Builder writes) {
@@ -313,6 +323,6 @@ final class SinkWrites {
     if (awaited.remove(batch)) {
       batch.line().copiesBytes -= batch.copyBytes();
     }
-    unansweredBytes -= batch.bytes();
+    batch.line().unansweredBytes -= batch.bytes();
   }
 }

@@ -90,6 +90,7 @@ public final class WorkerCore {
   private final Alarms alarms = new Alarms();
   private final Stalls stalls = new Stalls();
   private final Lateness lateness = new Lateness();
+  private final FailingKinds failingKinds = new FailingKinds();
   private final ZoneReports zone = new ZoneReports();
   private final Checkpoints checkpoints = new Checkpoints();
   private final Map<WindowKey, StepWindow> windows = new LinkedHashMap<>();
@@ -161,7 +162,7 @@ public final class WorkerCore {
       }
     }
     if (orders.getSendInventory()) {
-      zone.sendCompleteInventory();
+      zone.sendCompleteInventory(orders.getSendPages());
     }
     dismissed |= orders.getDismissed();
   }
@@ -402,6 +403,9 @@ public final class WorkerCore {
     } else {
       lateness.clear(run);
     }
+    if (!run.hasPaid) {
+      failingKinds.onConfirmed(run.kind);
+    }
     if (written.getResult() == Written.Result.PAID) {
       paidSteps++;
       run.hasPaid = true;
@@ -539,6 +543,9 @@ public final class WorkerCore {
     room.resize(run, Footprint.of(run.state.size()));
     lateness.clear(run);
     failedJobs++;
+    if (failingKinds.onFailed(run.kind)) {
+      zone.sendInventory();
+    }
     run.phase = Phase.FAILED;
     run.problem = Ascii.truncate(problem, Limits.REASON_CHARS, "");
     run.publicProblem = Ascii.truncate(publicProblem, Limits.REASON_CHARS, "");
@@ -582,6 +589,7 @@ public final class WorkerCore {
         .setWorker(worker)
         .setProtocol(PROTOCOL)
         .addAllKinds(kinds)
+        .addAllFailingKinds(failingKinds.list(nowMs))
         .addAllMarks(sinks.stream().map(SinkWrites::mark).toList())
         .setTerm(term)
         .setSequence(sequence);

@@ -1,6 +1,7 @@
 package custody.client.worker;
 
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
 import custody.api.HeldJob;
 import custody.api.Inventory;
 import custody.api.JobReport;
@@ -19,18 +20,25 @@ final class ZoneReports {
   /** A bigger report goes alone, so that those before it need not wait for it. */
   private static final int MESSAGE_BYTES = 256 << 10;
 
-  private static final int INVENTORY_BYTES = Limits.MESSAGE_BYTES - (1 << 20);
+  /**
+   * For a leader that takes no pages. It starts the jobs that are left out again, which is safe.
+   */
+  private static final int UNPAGED_BYTES = Limits.MESSAGE_BYTES - (1 << 20);
+
+  private static final int MOST_UNASKED_JOBS = 2000;
   private static final int INVENTORY_PROBLEM_CHARS = 1 << 20;
 
   private final List<JobReport> waiting = new ArrayList<>();
   private boolean connected;
   private boolean introduced;
   private boolean completeWanted;
+  private boolean pagesWanted;
   private long inventoryAtMs;
 
   void onConnected() {
     connected = true;
     introduced = false;
+    completeWanted = false;
     waiting.clear();
   }
 
@@ -39,7 +47,8 @@ final class ZoneReports {
     waiting.clear();
   }
 
-  void sendCompleteInventory() {
+  void sendCompleteInventory(boolean inPages) {
+    pagesWanted = inPages;
     completeWanted = true;
   }
 
@@ -63,16 +72,13 @@ final class ZoneReports {
     if (!connected) {
       return out;
     }
-    pack(out);
-    boolean complete = completeWanted || !introduced;
-    if (complete || nowMs >= inventoryAtMs) {
-      Inventory.Builder inventory = heading.get().setCount(runs.size());
-      if (complete) {
-        list(runs, inventory);
-      }
+    for (List<JobReport> reports : split(waiting, MESSAGE_BYTES)) {
+      out.add(WorkerReport.newBuilder().addAllJobs(reports).build());
+    }
+    waiting.clear();
+    if (completeWanted || !introduced || nowMs >= inventoryAtMs) {
       // A stream opens with an inventory. Later ones follow the reports that explain their count.
-      out.add(
-          introduced ? out.size() : 0, WorkerReport.newBuilder().setInventory(inventory).build());
+      out.addAll(introduced ? out.size() : 0, inventory(heading.get().setCount(runs.size()), runs));
       introduced = true;
       completeWanted = false;
       inventoryAtMs = nowMs + INVENTORY_EVERY_MS;
@@ -80,33 +86,46 @@ final class ZoneReports {
     return out;
   }
 
+  /** A stream's first inventory lists the jobs unasked, if they are few. */
+  private List<WorkerReport> inventory(Inventory.Builder inventory, Collection<Run> runs) {
+    var messages = new ArrayList<WorkerReport>();
+    if (completeWanted || (!introduced && runs.size() <= MOST_UNASKED_JOBS)) {
+      boolean inPages = completeWanted && pagesWanted;
+      List<List<HeldJob>> pages = split(list(runs), inPages ? MESSAGE_BYTES : UNPAGED_BYTES);
+      inventory.setComplete(true).addAllJobs(pages.isEmpty() ? List.of() : pages.removeFirst());
+      if (inPages) {
+        pages.forEach(page -> messages.add(WorkerReport.newBuilder().addAllPage(page).build()));
+      }
+    }
+    messages.add(WorkerReport.newBuilder().setInventory(inventory).build());
+    return messages;
+  }
+
   long nextInventoryMs() {
     return connected ? inventoryAtMs : Long.MAX_VALUE;
   }
 
-  private void pack(List<WorkerReport> out) {
-    int next = 0;
-    while (next < waiting.size()) {
-      var message = WorkerReport.newBuilder();
-      int bytes = 0;
-      do {
-        message.addJobs(waiting.get(next));
-        bytes += waiting.get(next++).getSerializedSize();
-      } while (next < waiting.size()
-          && bytes + waiting.get(next).getSerializedSize() <= MESSAGE_BYTES);
-      out.add(message.build());
+  /** Cuts the items into messages of that size. A bigger item goes alone. */
+  private static <T extends MessageLite> List<List<T>> split(List<T> items, int messageBytes) {
+    var messages = new ArrayList<List<T>>();
+    int bytes = messageBytes;
+    for (T item : items) {
+      int itemBytes = CodedOutputStream.computeMessageSize(WorkerReport.JOBS_FIELD_NUMBER, item);
+      if (bytes + itemBytes > messageBytes) {
+        messages.add(new ArrayList<>());
+        bytes = 0;
+      }
+      messages.getLast().add(item);
+      bytes += itemBytes;
     }
-    waiting.clear();
+    return messages;
   }
 
   /**
-   * Jobs that would not fit in a message are left out. That is safe: the zone starts them again,
-   * and the worker ignores a Start for an epoch that it has. But it would not hear again that one
-   * has failed.
+   * Failed jobs come first, since a zone that starts one again does not hear that it has failed.
    */
-  private static void list(Collection<Run> runs, Inventory.Builder inventory) {
-    inventory.setComplete(true);
-    int bytes = 0;
+  private static List<HeldJob> list(Collection<Run> runs) {
+    var jobs = new ArrayList<HeldJob>(runs.size());
     long problemChars = 0;
     var failedFirst = new ArrayList<>(runs);
     failedFirst.sort(Comparator.comparing(run -> run.phase != Run.Phase.FAILED));
@@ -123,12 +142,8 @@ final class ZoneReports {
         held.setProblem(fits ? run.problem : "one of many failures");
         held.setPublicProblem(fits ? run.publicProblem : "");
       }
-      HeldJob entry = held.build();
-      bytes += CodedOutputStream.computeMessageSize(Inventory.JOBS_FIELD_NUMBER, entry);
-      if (bytes > INVENTORY_BYTES) {
-        return;
-      }
-      inventory.addJobs(entry);
+      jobs.add(held.build());
     }
+    return jobs;
   }
 }

@@ -1,7 +1,9 @@
 package custody.client.worker;
 
+import static java.time.Duration.ofDays;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.Effect;
 import custody.api.Order;
 import custody.api.Refusal;
 import custody.api.Replies;
@@ -9,6 +11,7 @@ import custody.api.Reply;
 import custody.api.Requests;
 import custody.api.Write;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -177,6 +180,29 @@ class SinkWritesTest {
     bench.toSink.addAll(backlog);
     bench.runFor(0);
     assertThat(jobs).allMatch(job -> bench.sink.lastStep(job) >= 2);
+  }
+
+  /** Their epochs have not reached the sink, which holds each request and then says NOT_YET. */
+  @Test
+  void arrivalsThatTheSinkHoldsBackStopNoOtherJob() {
+    bench.create("own");
+    bench.runFor(0);
+    var effect = Effect.newBuilder().setPayer("a").setPayee("b").setCurrency("EUR");
+    var payroll = Collections.nCopies(300, effect.setReference("r".repeat(140)).build());
+    Job counter = bench.job;
+    bench.job =
+        new ScriptedJob(Counter.KIND, (state, _) -> new Step.Continue(payroll, state, ofDays(1)));
+    bench.order(
+        IntStream.range(0, 1000)
+            .mapToObj(i -> Orders.start("p" + i, 1, 0, 0))
+            .toArray(Order[]::new));
+    bench.computeAll();
+    Bench.take(bench.toSink);
+
+    bench.job = counter;
+    bench.skip(1010);
+    bench.computeAll();
+    assertThat(bench.writes()).extracting(Write::getJob).contains("own");
   }
 
   private List<String> startJobs(int count) {

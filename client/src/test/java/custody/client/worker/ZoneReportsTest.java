@@ -77,7 +77,7 @@ class ZoneReportsTest {
   }
 
   @Test
-  void anInventoryOfTheLongestNamesStillFitsInAMessage() {
+  void aLeaderThatTakesNoPagesGetsWhatFitsInAMessage() {
     String prefix = "x".repeat(Limits.NAME_CHARS - 6);
     bench.order(
         IntStream.range(0, 200_000)
@@ -88,6 +88,8 @@ class ZoneReportsTest {
         .subList(0, 20)
         .forEach(task -> bench.core.onComputed(new Computed.Failed(task, "broken"), 0));
     bench.core.onZoneConnected();
+    bench.poll();
+    bench.core.onOrders(Orders.of(1, 2).toBuilder().setSendInventory(true).build(), 0);
     bench.poll();
     assertThat(bench.toZone.getLast().getInventory().getCount()).isEqualTo(200_000);
     assertThat(

@@ -253,12 +253,17 @@ final class Handovers {
     long shard = 1L << shards.indexOf(row.getHead().getJob());
     return switch (cause) {
       case LEAVING -> pool.best(kind, placement.bytes);
-      case CUT_OFF -> pool.best(kind, placement.bytes, to -> paysBetter(to, from, shard));
+      case CUT_OFF ->
+          pool.best(
+              kind,
+              placement.bytes,
+              to -> paysBetter(to, from, shard) && !to.failingKinds.contains(kind));
       case UNEVEN -> {
         WorkerLink to =
             pool.best(kind, placement.bytes, it -> !it.equals(from) && mayEvenOut(from, it));
         boolean gains =
             to != null
+                && !to.failingKinds.contains(kind)
                 && !placement.hasFailed()
                 && to.load.shareWith(placement.bytes)
                     <= from.load.shareWith(-shedBytes - placement.bytes);

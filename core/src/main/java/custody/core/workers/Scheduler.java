@@ -154,6 +154,33 @@ final class Scheduler {
     }
   }
 
+  /**
+   * Gives a failed job to another worker, on which its kind does not fail. False if there is none.
+   */
+  boolean tryElsewhere(Job job, Placement failed) {
+    WorkerLink other =
+        pool.best(
+            job.kind(),
+            failed.bytes,
+            it ->
+                !it.equals(failed.worker) && it.isReady() && !it.failingKinds.contains(job.kind()));
+    if (other == null || !hasRoom(job)) {
+      return false;
+    }
+    other.load.promise(failed.bytes);
+    decide(job, assignment(job.row(), other.id, "failed its step"));
+    return true;
+  }
+
+  /** Call this when a worker's failing kinds may have changed. */
+  void reviewFailed() {
+    for (WorkerLink worker : pool.all()) {
+      if (worker.failed > 0 && !worker.failingKinds.isEmpty()) {
+        placements.jobsOf(worker).forEach(this::review);
+      }
+    }
+  }
+
   Command.Builder assignment(JobRow row, String chosen, String why) {
     return Command.newBuilder()
         .setAssign(
@@ -250,6 +277,9 @@ final class Scheduler {
   private void place(Job job) {
     Placement placement = placements.get(job);
     if (placement != null && placement.started && pool.isLive(placement.worker)) {
+      if (placement.hasFailed() && placement.worker.failingKinds.contains(job.kind())) {
+        var _ = tryElsewhere(job, placement);
+      }
       return;
     }
     WorkerLink worker = pool.get(job.worker());

@@ -1,12 +1,14 @@
 package custody.core.workers;
 
 import com.google.protobuf.ByteString;
+import custody.api.HeldJob;
 import custody.api.Inventory;
 import custody.api.Order;
 import custody.api.Stop;
 import custody.api.WorkerInfo;
 import custody.api.WorkerOrders;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -34,6 +36,9 @@ final class WorkerLink {
   Trials.Docket docket = new Trials.Docket();
   List<String> kinds = List.of();
 
+  /** The kinds that it may be unable to run: they fail there, and none has ever paid there. */
+  Set<String> failingKinds = Set.of();
+
   /** How many jobs it has started, and how many of those have failed. */
   int jobs;
 
@@ -60,6 +65,7 @@ final class WorkerLink {
 
   boolean leaving;
 
+  private final List<HeldJob> pages = new ArrayList<>();
   private final Queue<Order> orders = new ArrayDeque<>();
   private final Queue<Sent> unobeyed = new ArrayDeque<>();
   private @Nullable Consumer<WorkerOrders> stream;
@@ -159,15 +165,14 @@ final class WorkerLink {
     load.setRoom(inventory);
   }
 
-  WorkerInfo describe(WorkerInfo logged) {
+  WorkerInfo.Builder describe(WorkerInfo logged) {
     return logged.toBuilder()
         .setRunning(jobs - failed)
         .setUsedBytes(load.usedBytes())
         .setRoomBytes(load.roomBytes())
         .setUnreachableShards(unreachableShards)
         .setOverdueMs(overdueMs)
-        .setUnobeyedMs(unobeyedMs)
-        .build();
+        .setUnobeyedMs(unobeyedMs);
   }
 
   boolean isOn(Consumer<WorkerOrders> candidate) {
@@ -179,9 +184,22 @@ final class WorkerLink {
     ready = next != null;
     inventoryWanted = false;
     dismissed = false;
+    pages.clear();
     orders.clear();
     unobeyed.clear();
     unobeyedBytes = 0;
+  }
+
+  /** A list that is cut short is safe, so a worker cannot fill this heap with pages. */
+  void onPage(List<HeldJob> page, int mostJobs) {
+    if (pages.size() < mostJobs) {
+      pages.addAll(page);
+    }
+  }
+
+  /** A complete inventory, with the jobs of the pages that came before it. */
+  Inventory withPages(Inventory inventory) {
+    return pages.isEmpty() ? inventory : inventory.toBuilder().addAllJobs(pages).build();
   }
 
   void order(Order.Builder builder) {
@@ -215,11 +233,16 @@ final class WorkerLink {
       unobeyedMs = unobeyed.element().bytes() > 0 ? 0 : unobeyedMs;
       unobeyedBytes -= unobeyed.remove().bytes();
     }
-    boolean upToDate = orders.isEmpty() && unobeyed.isEmpty();
-    if (!ready || (upToDate && inventory.getCount() != jobs)) {
+    if (!orders.isEmpty() || !unobeyed.isEmpty()) {
+      return;
+    }
+    // The worker may have jobs whose Starts are deferred, if its list was cut short.
+    boolean isExplained =
+        inventory.getCount() >= jobs && inventory.getCount() <= jobs + deferred.size();
+    if (!ready || !isExplained) {
       ready = false;
       inventoryWanted = true;
-    } else if (upToDate) {
+    } else if (inventory.getCount() == jobs) {
       unobeyedMs = 0;
       load.setUsed(inventory);
     }
@@ -232,6 +255,7 @@ final class WorkerLink {
               .setTerm(term)
               .setSequence(nextSequence.getAsLong())
               .setSendInventory(inventoryWanted)
+              .setSendPages(inventoryWanted)
               .setDismissed(dismissed);
       clockMs.ifPresent(thenMs -> message.setClockMs(thenMs + nowMs - heardMs));
       if (marksWanted) {

@@ -187,7 +187,10 @@ public final class WorkerPool {
     return false;
   }
 
-  /** Of the workers that have the kind and room: one that can pay, and of those the least full. */
+  /**
+   * Of the workers that have the kind and room: one that can run it and pay, and of those the least
+   * full.
+   */
   @Nullable WorkerLink best(String kind, long bytes) {
     return best(kind, bytes, _ -> true);
   }
@@ -200,17 +203,28 @@ public final class WorkerPool {
           && !worker.leaving
           && eligible.test(worker)
           && worker.load.freeBytes(100) >= bytes
-          && (best == null || isBetter(worker, best, bytes))) {
+          && (best == null || isBetter(worker, best, kind, bytes))) {
         best = worker;
       }
     }
     return best;
   }
 
-  private static boolean isBetter(WorkerLink one, WorkerLink other, long bytes) {
+  private static boolean isBetter(WorkerLink one, WorkerLink other, String kind, long bytes) {
+    if (one.failingKinds.contains(kind) != other.failingKinds.contains(kind)) {
+      return other.failingKinds.contains(kind);
+    }
     return one.handicap() == other.handicap()
         ? one.load.shareWith(bytes) < other.load.shareWith(bytes)
         : one.handicap() < other.handicap();
+  }
+
+  /** The kinds that fail on this worker and not on some other. */
+  List<String> avoidedKinds(WorkerLink worker) {
+    return worker.kinds.stream()
+        .filter(worker.failingKinds::contains)
+        .filter(kind -> best(kind, 0, other -> !other.failingKinds.contains(kind)) != null)
+        .toList();
   }
 
   Collection<WorkerLink> all() {
@@ -239,6 +253,7 @@ public final class WorkerPool {
     String id = inventory.getWorker();
     if (!Limits.isName(id)
         || inventory.getKindsCount() > MAX_KINDS
+        || inventory.getFailingKindsCount() > MAX_KINDS
         || !inventory.getKindsList().stream().allMatch(Limits::isName)
         || (links.size() >= MAX_WORKERS && !links.containsKey(id))) {
       return null;

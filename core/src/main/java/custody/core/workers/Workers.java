@@ -24,6 +24,7 @@ import custody.core.zone.Job;
 import custody.core.zone.Notes;
 import custody.core.zone.ZoneState;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
@@ -31,6 +32,9 @@ import java.util.function.IntFunction;
 public final class Workers {
   /** A worker paces its checkpoints. If it does not, those past this are dropped. */
   private static final int CHECKPOINT_BYTES_IN_FLIGHT = 2 << 20;
+
+  /** A worker may list this many more jobs than the zone has. The rest wait for its next list. */
+  private static final int MOST_STALE_JOBS = 100_000;
 
   private static final String NOT_FINISHED =
       "its worker calls it finished, but the ledger has no final step";
@@ -80,7 +84,7 @@ public final class Workers {
     scheduler.release(run);
   }
 
-  /** Starts a failed job again from its stored state. */
+  /** Starts a failed job again from its stored state, on another worker if one can have it. */
   public void retry(RetryJobRequest request, Answer answer) {
     Job job = state.jobs().find(Inputs.name("the job's id", request.getJob()));
     Placement placement = placements.get(job);
@@ -91,7 +95,7 @@ public final class Workers {
       scheduler.quarantine(job.id(), "", () -> answer.send(reply));
       return;
     }
-    if (failed) {
+    if (placement != null && failed && !scheduler.tryElsewhere(job, placement)) {
       scheduler.takeAway(job, ByteString.EMPTY);
       review(job);
     }
@@ -106,6 +110,7 @@ public final class Workers {
     WorkerLink worker = pool.on(stream);
     if (worker != null) {
       worker.silentMs = 0;
+      worker.onPage(report.getPageList(), state.jobs().activeJobs().size() + MOST_STALE_JOBS);
       report.getJobsList().forEach(job -> onReport(worker, job));
     }
   }
@@ -183,7 +188,10 @@ public final class Workers {
     zone.setFailed(quarantined);
     for (WorkerInfo logged : state.workers().all()) {
       WorkerLink worker = pool.get(logged.getId());
-      WorkerInfo info = worker == null ? logged : worker.describe(logged);
+      WorkerInfo info =
+          worker == null
+              ? logged
+              : worker.describe(logged).addAllAvoidedKinds(pool.avoidedKinds(worker)).build();
       zone.addWorkers(info)
           .setRunning(zone.getRunning() + info.getRunning())
           .setFailed(zone.getFailed() + (worker == null ? 0 : worker.failed));
@@ -211,12 +219,18 @@ public final class Workers {
     if (worker == null) {
       return;
     }
+    Inventory whole = inventory.getComplete() ? worker.withPages(inventory) : inventory;
     if (inventory.getComplete()) {
-      onListed(worker, stream, inventory);
+      onListed(worker, stream, whole);
     } else {
       worker.onCount(stream, inventory, term);
     }
-    scheduler.trials.onInventory(worker, inventory);
+    scheduler.trials.onInventory(worker, whole);
+    Set<String> failingKinds = Set.copyOf(inventory.getFailingKindsList());
+    if (!failingKinds.equals(worker.failingKinds) || inventory.getComplete()) {
+      worker.failingKinds = failingKinds;
+      scheduler.reviewFailed();
+    }
     worker.deferred.forEach(scheduler::review);
     worker.deferred.clear();
   }
@@ -288,6 +302,7 @@ public final class Workers {
           scheduler.quarantine(
               job.id(), "its step ended its worker's process" + QUARANTINED, () -> {});
         }
+        review(job);
       }
       case FINISHED -> finishes.ask(job.id(), placement);
       case STOPPED, TRIED, EVENT_UNSPECIFIED, UNRECOGNIZED -> {}

@@ -2,18 +2,26 @@ package custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import custody.api.DrainPlan;
 import custody.api.DrainPreview;
 import custody.api.Footprint;
+import custody.api.GetZoneRequest;
 import custody.api.Inventory;
 import custody.api.JobInfo;
+import custody.api.Limits;
 import custody.api.MoveReply;
 import custody.api.PreviewDrainRequest;
 import custody.api.RecordType;
 import custody.api.Request;
 import custody.api.RetryJobRequest;
 import custody.api.StartDrainRequest;
+import custody.api.WorkerInfo;
 import custody.api.WorkerReport;
+import custody.api.ZoneInfo;
+import custody.client.worker.Job;
+import custody.client.worker.Step;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -61,6 +69,96 @@ final class WorkerPoolTest extends Script {
     assertThat(reassigned).isLessThan(90);
     seconds(60);
     assertThat(countReassigns()).isEqualTo(reassigned);
+  }
+
+  @Test
+  void aWorkerOnWhichEveryStepFailsKeepsNoJobAndIsNamed() {
+    List<String> jobs = createJobs(z1, "eu", 90, 2000);
+    z1.addWorker();
+    SimulatedWorker broken = worker(z1);
+    broken.setJob(new BrokenJob());
+    seconds(20);
+    assertThat(countReassigns()).as("it was given jobs").isPositive();
+
+    jobs.forEach(this::awaitPayment);
+    createJobs(z1, "us", 10, 2000);
+    assertThat(broken.jobCount()).isZero();
+    assertThat(zoneInfo().getWorkersList())
+        .filteredOn(worker -> worker.getAvoidedKindsCount() > 0)
+        .extracting(WorkerInfo::getId)
+        .containsExactly(broken.id);
+
+    long reassigned = countReassigns();
+    z1.replaceLeader();
+    seconds(120);
+    assertThat(countReassigns()).isEqualTo(reassigned);
+    broken.kill();
+  }
+
+  @Test
+  void aJobThatFailsEverywhereIsNotPassedAround() {
+    worker(z1).kill();
+    for (int i = 0; i < 3; i++) {
+      z1.addWorker();
+      worker(z1).setJob(new BrokenJob());
+    }
+    seconds(60);
+    assertThat(info(z1, JOB).getStatus()).isEqualTo(JobInfo.Status.FAILED);
+    assertThat(countReassigns()).as("once for each worker").isEqualTo(3);
+
+    z1.addWorker();
+    assertPaysIn(z1);
+    z1.workers().stream().filter(it -> it.jobCount() == 0).toList().forEach(SimulatedWorker::kill);
+  }
+
+  @Test
+  void aJobIsRetriedOnAnotherWorker() {
+    SimulatedWorker first = worker(z1);
+    z1.addWorker();
+    first.setJob(new BrokenJob());
+    seconds(20);
+    assertThat(info(z1, JOB).getStatus()).isEqualTo(JobInfo.Status.FAILED);
+
+    assertThat(retry(JOB)).isTrue();
+    assertPaysIn(z1);
+    first.kill();
+  }
+
+  /** As the kind's code is on a worker that lacks one of its libraries. */
+  private static final class BrokenJob implements Job {
+    @Override
+    public String kind() {
+      return PayingJob.KIND;
+    }
+
+    @Override
+    public Step step(ByteString state, long number) {
+      throw new NoClassDefFoundError("Rates");
+    }
+  }
+
+  private ZoneInfo zoneInfo() {
+    var request = Request.newBuilder().setGetZone(GetZoneRequest.getDefaultInstance());
+    return z1.operator.call(request).await().getGetZone();
+  }
+
+  @Test
+  void aLongListOfJobsReachesANewLeaderInPages() {
+    int count = 2 * (256 << 10) / Limits.NAME_CHARS;
+    createJobs(z1, "x".repeat(Limits.NAME_CHARS - 10), count, 600_000);
+    var reports = new ArrayList<WorkerReport>();
+    worker(z1)
+        .setMistake(report -> {
+          reports.add(report);
+          return report;
+        });
+    z1.replaceLeader();
+    seconds(5);
+
+    assertThat(zoneInfo().getRunning()).isEqualTo(count + 1);
+    assertThat(reports.stream().mapToInt(WorkerReport::getSerializedSize).max().orElseThrow())
+        .isLessThan(257 << 10);
+    assertThat(reports).filteredOn(it -> it.getInventory().getComplete()).hasSize(1);
   }
 
   @Test
