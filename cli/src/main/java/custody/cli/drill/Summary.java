@@ -4,6 +4,7 @@ import static custody.cli.Text.count;
 import static custody.cli.Text.number;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Strings;
 import com.google.errorprone.annotations.FormatMethod;
 import custody.cli.Text;
 import custody.cli.output.Table;
@@ -43,6 +44,7 @@ final class Summary {
 
   private static Table figures(Report report) {
     var table = new Table();
+    table.addIfSet("Build", Strings.nullToEmpty(report.otherBuild()));
     table.add("Moves", moves(report.moves()));
     table.addIfSet("Handoff", spread(report.handoffMs()));
     table.addIfSet("Overhead", spread(report.overheadMs()));
@@ -51,7 +53,7 @@ final class Summary {
     table.addIfSet("Its overhead", spread(report.firstPaymentOverheadMs()));
     table.addIfSet("Lateness", spread(report.latenessMs()));
     report.drains().forEach(drain -> addDrain(table, drain));
-    report.cutOffs().forEach(cutOff -> table.add("Cut-off", cutOff(cutOff)));
+    report.cutOffs().forEach(cutOff -> addCutOff(table, cutOff));
     Double written = report.cost().writtenBytesPerStateByte();
     if (written != null && !report.drains().isEmpty()) {
       table.add("Written", format("%,.1f times the moved states' bytes, by all replicas", written));
@@ -113,14 +115,16 @@ final class Summary {
     return ms.count() == 0 ? "" : spread(ms) + " over the floor, for " + count(ms.count(), noun);
   }
 
-  private static String cutOff(Report.CutOff cutOff) {
-    return format(
-        "%s fell due within %,d ms of %.1f s; %s after %,d ms",
-        count(cutOff.jobs(), "job"),
-        cutOff.allDueMs(),
-        cutOff.dueAtMs() / 1e3,
-        cutOff.unpaid() == 0 ? "all had paid" : format("%,d had not paid", cutOff.unpaid()),
-        cutOff.allPaidMs());
+  private static void addCutOff(Table table, Report.CutOff cutOff) {
+    table.add(
+        format("Cut-off at %.1f s", cutOff.dueAtMs() / 1e3),
+        format(
+            "%s: %s after %,d ms, and the latest was %,d ms late",
+            count(cutOff.jobs(), "job"),
+            cutOff.unpaid() == 0 ? "all had paid" : format("%,d had not paid", cutOff.unpaid()),
+            cutOff.allPaidMs(),
+            cutOff.latestMs()));
+    table.add("  Fell due after", spread(cutOff.dueAfterMs()));
   }
 
   private static String moves(Report.Moves moves) {

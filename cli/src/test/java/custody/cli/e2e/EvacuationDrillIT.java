@@ -38,7 +38,7 @@ class EvacuationDrillIT {
     assertThat(whole.blackoutOverFloorMs()).containsOnlyKeys(256, 65_536);
     assertThat(report.cutOffs())
         .singleElement()
-        .matches(it -> it.jobs() == 100 && it.allDueMs() >= 0 && it.allPaidMs() >= it.allDueMs());
+        .matches(it -> it.jobs() == 100 && it.allPaidMs() >= it.latestMs());
     assertThat(report.latenessByPrefix().get("due-").count()).isGreaterThanOrEqualTo(100);
   }
 

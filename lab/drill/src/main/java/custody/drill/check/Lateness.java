@@ -24,9 +24,9 @@ final class Lateness {
 
   /** The second steps of the jobs that have one {@code due_at_ms}. */
   private static final class CutOff {
-    final LongAdder jobs = new LongAdder();
+    final Histogram dueAfter = new Histogram();
     final LongAdder unpaid = new LongAdder();
-    final LongAccumulator lastDueMs = new LongAccumulator(Math::max, Long.MIN_VALUE);
+    final LongAccumulator latestMs = new LongAccumulator(Math::max, Long.MIN_VALUE);
     final LongAccumulator lastPaidMs = new LongAccumulator(Math::max, Long.MIN_VALUE);
   }
 
@@ -64,10 +64,11 @@ final class Lateness {
       long paidMs = isPaid ? payments.get((int) step - 1).getTimeMs() : endMs;
       add(history.creator(), dueMs, paidMs);
       if (step == 2 && history.creator().dueAtMs().isPresent()) {
-        CutOff cutOff = requireNonNull(byDueAtMs.get(history.creator().dueAtMs().getAsInt()));
-        cutOff.jobs.increment();
+        int atMs = history.creator().dueAtMs().getAsInt();
+        CutOff cutOff = requireNonNull(byDueAtMs.get(atMs));
+        cutOff.dueAfter.add(dueMs - unixMs(atMs));
         cutOff.unpaid.add(isPaid ? 0 : 1);
-        cutOff.lastDueMs.accumulate(dueMs);
+        cutOff.latestMs.accumulate(paidMs - dueMs);
         cutOff.lastPaidMs.accumulate(paidMs);
       }
     }
@@ -101,18 +102,23 @@ final class Lateness {
   /** Without those that the run did not reach. */
   List<Report.CutOff> cutOffs() {
     return byDueAtMs.entrySet().stream()
-        .filter(entry -> entry.getValue().jobs.sum() > 0)
+        .filter(entry -> entry.getValue().dueAfter.spread().count() > 0)
         .map(entry -> report(entry.getKey(), entry.getValue()))
         .toList();
   }
 
   private Report.CutOff report(int atMs, CutOff cutOff) {
-    long instantMs = timeline.begun.getTimeUs() / 1000 + atMs;
+    Spread dueAfter = cutOff.dueAfter.spread();
     return new Report.CutOff(
         atMs,
-        cutOff.jobs.sum(),
+        dueAfter.count(),
         cutOff.unpaid.sum(),
-        cutOff.lastPaidMs.get() - instantMs,
-        cutOff.lastDueMs.get() - instantMs);
+        cutOff.lastPaidMs.get() - unixMs(atMs),
+        cutOff.latestMs.get(),
+        dueAfter);
+  }
+
+  private long unixMs(int atMs) {
+    return timeline.begun.getTimeUs() / 1000 + atMs;
   }
 }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What report.json holds, with names in snake case. Requests in the warm-up are not measured.
  *
+ * @param otherBuild with {@code --build}, the version of the replicas and workers; otherwise null
  * @param violations the first thousand of {@code violationCount}
  * @param problems how the run differed from its scenario: a process crashed, a line failed, the
  *     proxies lost packets, or most messages went over gRPC though no link blocks UDP
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Report(
     int format,
+    @Nullable String otherBuild,
     List<Violation> violations,
     long violationCount,
     List<String> problems,
@@ -119,10 +121,13 @@ public record Report(
    * The jobs that fell due together, at one {@code due_at_ms}.
    *
    * @param allPaidMs from that time until the last had paid, or until the run's end if some had not
-   * @param allDueMs from that time until the last was really due. A job is as late for it as its
-   *     creation was slow, and that is part of {@code allPaidMs}
+   * @param latestMs the most that one of them was late, from its own due time. Jobs that fell due
+   *     at one exact instant would have needed between this and {@code allPaidMs}
+   * @param dueAfterMs from that time until each really fell due, which is as long as the sink took
+   *     to hear of its creation
    */
-  public record CutOff(long dueAtMs, long jobs, long unpaid, long allPaidMs, long allDueMs) {}
+  public record CutOff(
+      long dueAtMs, long jobs, long unpaid, long allPaidMs, long latestMs, Spread dueAfterMs) {}
 
   /**
    * How well the proxies kept up with UDP packets.

@@ -1,5 +1,6 @@
 package custody.drill.check;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import custody.api.DrainInfo;
 import custody.drill.check.Findings.Samples;
@@ -32,6 +33,7 @@ record Reporter(Timeline timeline, Findings findings, Lateness lateness) {
             : new Report.Carriers(usage.getQuicMessages(), usage.getGrpcMessages());
     return new Report(
         RecordFiles.FORMAT,
+        Strings.emptyToNull(begun.getOtherVersion()),
         findings.violations(),
         findings.violationCount(),
         problems(carriers),

@@ -16,6 +16,7 @@ final class Evacuations {
   private static final String DRAINED = "z01";
   private static final int UPLINK_MBIT_S = 1000;
   private static final int SICK_UPLINK_MBIT_S = 150;
+  private static final int LEAST_TRADING_MS = 20_000;
   private static final int CUT_OFF_JOBS = 300_000;
 
   private static final Habits DRAINED_HABITS = Habits.mixed(60_000);
@@ -99,7 +100,10 @@ final class Evacuations {
     }
     // A job rests for a second between moves, so a high rate needs jobs enough.
     int traded = Math.max(knobs.jobs() / 10, knobs.perMinute() / 5);
-    double endMs = knobs.seconds() > 0 ? draft.endMs() : WARMUP_MS + usualTradingMs;
+    double endMs =
+        knobs.seconds() > 0
+            ? draft.endMs()
+            : WARMUP_MS + Math.max(usualTradingMs, LEAST_TRADING_MS);
     new Population(
             draft.script(),
             draft.random(),

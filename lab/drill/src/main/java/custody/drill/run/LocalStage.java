@@ -12,7 +12,6 @@ import custody.drill.LocalPostgres;
 import custody.drill.Node;
 import custody.drill.Parallel;
 import custody.drill.job.PortableJob;
-import custody.drill.job.SettlementJob;
 import custody.drill.record.Outage;
 import custody.drill.record.RecordFiles;
 import custody.drill.record.Relayed;
@@ -40,7 +39,7 @@ final class LocalStage implements Stage {
   private final Wiring wiring;
   private final Meter meter;
   private final Harms harms;
-  private final boolean runsOtherBuild;
+  private final Optional<String> otherVersion;
   private final @Nullable LocalPostgres database;
 
   /** Starts no process but the database. */
@@ -48,14 +47,14 @@ final class LocalStage implements Stage {
     this.scenario = scenario;
     this.files = files;
     this.database = scenario.cluster().hasOwnDatabase() ? LocalPostgres.create() : null;
-    this.runsOtherBuild = launcher.otherVersion() != null;
+    this.otherVersion = Optional.ofNullable(launcher.otherVersion());
     var settings = new HashMap<>(scenario.cluster().settings());
     if (database != null) {
       scenario.shards().sites().forEach(database::createDatabase);
       settings.put(Op.Cluster.LEDGER, database.url(ClusterPlan.SITE));
     }
     ClusterPlan plan = Sizing.plan(scenario).withSettings(settings);
-    if (runsOtherBuild) {
+    if (otherVersion.isPresent()) {
       plan = plan.withWorkers(plan.workers(), List.of(jobJar(files).toString()));
     }
     this.cluster = LocalCluster.create(files.cluster(), plan, launcher);
@@ -69,7 +68,7 @@ final class LocalStage implements Stage {
   }
 
   void start() {
-    if (runsOtherBuild) {
+    if (otherVersion.isPresent()) {
       try {
         PortableJob.writeJar(jobJar(files));
       } catch (IOException e) {
@@ -112,8 +111,8 @@ final class LocalStage implements Stage {
   }
 
   @Override
-  public String kind() {
-    return runsOtherBuild ? PortableJob.KIND : SettlementJob.KIND;
+  public Optional<String> otherVersion() {
+    return otherVersion;
   }
 
   @Override

@@ -11,8 +11,11 @@ import java.util.stream.Stream;
  * set-up with such jobs therefore fixes the moment ahead, and creates them at a known pace.
  */
 final class RunStart {
-  /** Well under what a cluster can take, since a job falls due as late as its creation was slow. */
-  private static final int JOBS_PER_SECOND_PER_CORE = 400;
+  /** A job falls due as late as its creation was slow, so the cluster must have time to spare. */
+  private static final double SHARE_OF_FULL_SPEED = 0.5;
+
+  private static final int LEAST_PER_SECOND_PER_CORE = 100;
+  private static final int MOST_PER_SECOND_PER_CORE = 400;
 
   /** A state of this size costs about as much as one more job. */
   private static final int BYTES_PER_JOB = 16 << 10;
@@ -23,19 +26,34 @@ final class RunStart {
   /** 0 until it is fixed. */
   private long timeUs;
 
-  /** How long it takes to create these lines' jobs at the known pace. */
-  static long pacedUs(Stream<Op.Create> lines) {
-    double jobs =
-        lines.mapToDouble(it -> it.count() * (1 + (double) it.stateBytes() / BYTES_PER_JOB)).sum();
-    int cores = Runtime.getRuntime().availableProcessors();
-    return Math.round(jobs * 1e6 / JOBS_PER_SECOND_PER_CORE / cores);
-  }
+  private double jobsPerSecond;
 
-  /** Leaves time to create these lines' jobs, unless the moment is already fixed. */
-  synchronized void fixAfter(Stream<Op.Create> lines) {
+  /**
+   * Leaves time to create the jobs of some lines, unless the moment is already fixed.
+   *
+   * @param created the lines that have just been run at full speed, which took {@code tookUs}
+   */
+  synchronized void fixAfter(Stream<Op.Create> lines, Stream<Op.Create> created, long tookUs) {
     if (timeUs == 0) {
+      int cores = Runtime.getRuntime().availableProcessors();
+      jobsPerSecond =
+          Math.clamp(
+              SHARE_OF_FULL_SPEED * weight(created) * 1e6 / Math.max(1, tookUs),
+              LEAST_PER_SECOND_PER_CORE * cores,
+              MOST_PER_SECOND_PER_CORE * cores);
       timeUs = Clock.nowUs() + pacedUs(lines) + SLACK.toNanos() / 1000;
     }
+  }
+
+  /** How long these lines take at the pace that {@link #fixAfter} chose. */
+  synchronized long pacedUs(Stream<Op.Create> lines) {
+    return Math.round(weight(lines) * 1e6 / jobsPerSecond);
+  }
+
+  private static double weight(Stream<Op.Create> lines) {
+    return lines
+        .mapToDouble(it -> it.count() * (1 + (double) it.stateBytes() / BYTES_PER_JOB))
+        .sum();
   }
 
   /** Waits for the moment, if it was fixed ahead. Returns by how much set-up has overrun it. */

@@ -102,13 +102,16 @@ final class Runner implements AutoCloseable {
   private long createAll(List<Line> lines, List<Line> later, long payments) {
     Map<Boolean, List<Line>> hasDueTime =
         lines.stream().collect(partitioningBy(it -> ((Op.Create) it.op()).dueAtMs().isPresent()));
-    long expected = payments + create(requireNonNull(hasDueTime.get(false)), 0);
+    List<Line> plain = requireNonNull(hasDueTime.get(false));
+    long beganUs = Clock.nowUs();
+    long expected = payments + create(plain, 0);
     List<Line> due = requireNonNull(hasDueTime.get(true));
     if (!due.isEmpty()) {
       awaitPayments(expected);
       awaitQuiet();
-      start.fixAfter(Stream.concat(creates(due), creates(later)));
-      expected += create(due, RunStart.pacedUs(creates(due)));
+      start.fixAfter(
+          Stream.concat(creates(due), creates(later)), creates(plain), Clock.nowUs() - beganUs);
+      expected += create(due, start.pacedUs(creates(due)));
     }
     return expected;
   }
@@ -177,6 +180,7 @@ final class Runner implements AutoCloseable {
     }
     long begunUs = start.timeUs();
     var begun = Begun.newBuilder().setTimeUs(begunUs).setSetUpBeganUs(setUpBeganUs);
+    stage.otherVersion().ifPresent(begun::setOtherVersion);
     recorder.add(Event.newBuilder().setBegun(begun));
     long lastHealUs = begunUs;
     boolean warmingUp = warmupUs > 0;

@@ -3,7 +3,6 @@ package custody.drill.run;
 import custody.api.Federation;
 import custody.api.Site;
 import custody.drill.ClusterLayout;
-import custody.drill.job.SettlementJob;
 import custody.drill.record.Outage;
 import custody.drill.record.Relayed;
 import custody.drill.record.Usage;
@@ -55,8 +54,8 @@ record RunningStage(Federation federation, ClusterLayout layout) implements Stag
   public void setSite(Op.Site site) {}
 
   @Override
-  public String kind() {
-    return SettlementJob.KIND;
+  public Optional<String> otherVersion() {
+    return Optional.empty();
   }
 
   @Override

@@ -25,8 +25,8 @@ interface Stage extends AutoCloseable {
   /** Whether its processes read the drill's clock. */
   boolean sharesClock();
 
-  /** The kind under which its workers run the stand-in job. */
-  String kind();
+  /** The version of its processes, if the drill started them from another build than its own. */
+  Optional<String> otherVersion();
 
   void setLink(Op.Link link);
 

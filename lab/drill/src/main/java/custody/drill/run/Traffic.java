@@ -11,6 +11,8 @@ import custody.api.Request;
 import custody.api.SetPolicyRequest;
 import custody.client.audit.Auditor;
 import custody.client.audit.Lineage;
+import custody.drill.job.PortableJob;
+import custody.drill.job.SettlementJob;
 import custody.drill.record.Audit;
 import custody.drill.record.Event;
 import custody.drill.record.Outage;
@@ -47,7 +49,8 @@ final class Traffic {
     this.stage = stage;
     this.calls = calls;
     this.moves = new Moves(calls, scenario.jobs(), probes);
-    this.creator = new Creator(calls, moves, scenario.zones(), stage.kind(), start);
+    String kind = stage.otherVersion().isPresent() ? PortableJob.KIND : SettlementJob.KIND;
+    this.creator = new Creator(calls, moves, scenario.zones(), kind, start);
     this.auditor = new Auditor(calls.client()::call, stage.federation(), AUDIT_PATIENCE);
     this.drains = new Drains(stage, calls, moves, onProgress);
   }

@@ -71,7 +71,8 @@ class EvacuationFiguresTest {
 
   @Test
   void aCutOffCountsFromTheTimeOnItsLine() throws IOException {
-    assertThat(check().cutOffs()).containsExactly(new Report.CutOff(1990, 1, 0, 110, 10));
+    assertThat(check().cutOffs())
+        .containsExactly(new Report.CutOff(1990, 1, 0, 110, 100, new Spread(1, 10, 10, 10, 10)));
   }
 
   @Test
