@@ -56,7 +56,8 @@ final class WarmUp {
     });
     Path home = Path.of(args[0]);
     try (var cluster =
-        LocalCluster.create(home, ClusterPlan.ofZones(2), Launcher.likeThisProcess())) {
+        LocalCluster.create(
+            home, ClusterPlan.ofZones(2).withoutOffsiteLog(), Launcher.likeThisProcess())) {
       for (Node node : cluster.nodes()) {
         start(node, cluster.layout());
       }

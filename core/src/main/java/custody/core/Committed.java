@@ -117,7 +117,12 @@ public final class Committed {
 
   /** Of its bytes in the log, and so the same at every replica, whichever release it runs. */
   public ByteString hash() {
-    return hash != null ? hash : Hashes.sha256(bytes == null ? entry.toByteString() : bytes);
+    return hash != null ? hash : Hashes.sha256(bytes());
+  }
+
+  /** As the log has them. */
+  public ByteString bytes() {
+    return bytes == null ? entry.toByteString() : bytes;
   }
 
   public int format() {

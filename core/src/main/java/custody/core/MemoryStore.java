@@ -78,6 +78,16 @@ public final class MemoryStore implements Store {
   }
 
   @Override
+  public Copy copy() {
+    var copy = new TreeMap<>(rows());
+    return visitor -> {
+      for (Map.Entry<ByteString, ByteString> row : copy.entrySet()) {
+        visitor.visit(row.getKey(), row.getValue());
+      }
+    };
+  }
+
+  @Override
   public void delete(ByteString key) {
     rows.remove(key);
   }

@@ -21,6 +21,11 @@ public interface ReadOnlyStore extends Store {
   default void writeHeldBack() {}
 
   @Override
+  default Copy copy() {
+    throw new UnsupportedOperationException("these rows are only for a query");
+  }
+
+  @Override
   default Shared share() {
     return query -> query.apply(this);
   }

@@ -33,6 +33,9 @@ public enum Setting {
   /** Not a number: a directory for the sink's old payments, which all its replicas share. */
   public static final String ARCHIVE = "archive";
 
+  /** Not a number: a directory at another site, for the sink's off-site log. */
+  public static final String OFFSITE = "offsite";
+
   private final int byDefault;
   private final int least;
 
@@ -51,6 +54,7 @@ public enum Setting {
     var unknown = new TreeSet<>(overrides.keySet());
     unknown.remove(LEDGER);
     unknown.remove(ARCHIVE);
+    unknown.remove(OFFSITE);
     for (Setting setting : values()) {
       String text = overrides.get(setting.toString());
       values.put(setting, text == null ? setting.byDefault : setting.parse(text));
@@ -58,8 +62,8 @@ public enum Setting {
     }
     if (!unknown.isEmpty()) {
       throw new IllegalArgumentException(
-          "there is no setting %s; use %s, %s or one of %s"
-              .formatted(unknown.first(), LEDGER, ARCHIVE, values.keySet()));
+          "there is no setting %s; use %s, %s, %s or one of %s"
+              .formatted(unknown.first(), LEDGER, ARCHIVE, OFFSITE, values.keySet()));
     }
     return values;
   }

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import custody.api.Reply;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -81,6 +82,22 @@ public interface Store {
   interface Shared {
     /** The rows stand still, between two entries, until the function returns. */
     Reply.Builder read(Function<Store, Reply.Builder> query);
+  }
+
+  /**
+   * Like {@link #share}, for a backup. Reading the copy may take hours, and holds up nothing else.
+   */
+  @Nullable Copy copy();
+
+  /** All the rows as one entry left them, but that a table which only grows may be ahead. */
+  interface Copy {
+    /** Visits them in order, on any thread. */
+    void forEach(RowVisitor visitor) throws IOException;
+  }
+
+  /** Takes a row's bytes. */
+  interface RowVisitor {
+    void visit(ByteString key, ByteString value) throws IOException;
   }
 
   /** Visits the rows with the prefix, from a key on, until the visitor returns false. */

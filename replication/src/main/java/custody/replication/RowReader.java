@@ -3,6 +3,8 @@ package custody.replication;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import java.io.IOException;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,9 @@ public interface RowReader {
   interface Shared {
     /** The rows stand still, between two entries, until the function returns. */
     <T> T read(Function<RowReader, T> reading);
+
+    /** Visits every row of a copy of them, in order. It may take hours, and blocks no reader. */
+    void copyTo(BiConsumer<byte[], byte[]> visitor) throws IOException;
   }
 
   <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser);

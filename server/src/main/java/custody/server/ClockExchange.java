@@ -33,6 +33,7 @@ final class ClockExchange implements Clocks {
 
   private final Siblings siblings;
   private final boolean hasDatabase;
+  private final boolean hasOffsiteLog;
 
   /** For each replica whose clock differs from this one's: since when, or the last warning. */
   private final Map<Integer, Long> apartSinceNanos = new HashMap<>();
@@ -42,7 +43,8 @@ final class ClockExchange implements Clocks {
   private volatile boolean shardWaits;
   private boolean besideOldBuild;
 
-  ClockExchange(Siblings siblings, boolean hasDatabase) {
+  ClockExchange(Siblings siblings, boolean hasDatabase, boolean hasOffsiteLog) {
+    this.hasOffsiteLog = hasOffsiteLog;
     this.hasDatabase = hasDatabase;
     this.siblings = siblings;
   }
@@ -121,6 +123,7 @@ final class ClockExchange implements Clocks {
               .setBoot(BOOT)
               .setBesideOldBuild(besideOldBuild)
               .setHasDatabase(hasDatabase)
+              .setHasOffsiteLog(hasOffsiteLog)
               .setMonotonicMs(Math.floorDiv(System.nanoTime(), 1_000_000))
               .build());
     } else if (leader != null && reading.getTerm() == term) {

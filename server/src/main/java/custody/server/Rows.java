@@ -3,11 +3,15 @@ package custody.server;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import custody.core.ReadOnlyStore;
 import custody.core.Store;
 import custody.replication.Database;
 import custody.replication.RowReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -50,6 +54,22 @@ record Rows(Database database) implements Store {
   public @Nullable Shared share() {
     RowReader.Shared shared = database.share();
     return shared == null ? null : query -> shared.read(stored -> query.apply(readOnly(stored)));
+  }
+
+  @Override
+  public @Nullable Copy copy() {
+    RowReader.Shared shared = database.share();
+    return shared == null ? null : visitor -> shared.copyTo(unchecked(visitor));
+  }
+
+  private static BiConsumer<byte[], byte[]> unchecked(RowVisitor visitor) {
+    return (key, value) -> {
+      try {
+        visitor.visit(UnsafeByteOperations.unsafeWrap(key), UnsafeByteOperations.unsafeWrap(value));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    };
   }
 
   private static Store readOnly(RowReader stored) {

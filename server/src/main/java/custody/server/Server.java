@@ -202,18 +202,12 @@ public final class Server implements AutoCloseable {
       Map<Setting, Integer> settings,
       Siblings siblings) {
     long cacheBytes = (long) Setting.JOB_CACHE_MIB.in(settings) << 20;
-    String archive = given.get(Setting.ARCHIVE);
-    if (archive != null && !Path.of(archive).isAbsolute()) {
-      throw new IllegalArgumentException(
-          "archive is \"%s\"; give a directory's absolute path".formatted(archive));
-    }
     var machine =
         new SinkMachine(
             shard,
             federation,
             Math.min(cacheBytes, Runtime.getRuntime().maxMemory() / 3),
-            given.get(Setting.LEDGER),
-            archive == null ? null : Path.of(archive),
+            SinkSettings.of(given),
             siblings);
     machine.setWriteOffSilenceMs(Setting.WRITE_OFF_SILENCE_MS.in(settings));
     return new MigratingSink(machine);

@@ -18,45 +18,42 @@ import custody.core.sink.Shard;
 import custody.core.sink.SinkLeader;
 import custody.core.sink.SinkState;
 import custody.server.archive.SharedArchive;
+import custody.server.offsite.OffsiteDirectory;
 import custody.server.postgres.Connector;
 import custody.server.postgres.FeedingLeader;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** The sink, with its ledger in its own replicated rows. Its leader may feed a database too. */
+/**
+ * The sink, with its ledger in its own replicated rows. Its leader ships and feeds it elsewhere.
+ */
 public final class SinkMachine implements Machine {
-  /** As the setting ledger, it says that a shard which had a database no longer has one. */
-  private static final String NO_DATABASE = "none";
-
   private final Shard shard;
   private final Federation federation;
   private final long cacheBytes;
   private final ClockExchange clocks;
   private final SharedArchive archive;
   private final @Nullable Connector database;
-  private final boolean forgetsDatabase;
-  private final boolean hasArchive;
+  private final SinkSettings settings;
   private int writeOffSilenceMs = Setting.WRITE_OFF_SILENCE_MS.in(Map.of());
   private @Nullable SinkState state;
   private volatile boolean halted;
   private volatile boolean unnoted;
+  private volatile @Nullable SinkLeader leading;
   private volatile @Nullable FeedingLeader feeding;
 
   public SinkMachine(
       Shard shard,
       Federation federation,
       long cacheBytes,
-      @Nullable String databaseUrl,
-      @Nullable Path archive,
+      SinkSettings settings,
       Siblings siblings) {
-    this.forgetsDatabase = NO_DATABASE.equals(databaseUrl);
-    this.database = databaseUrl == null || forgetsDatabase ? null : new Connector(databaseUrl);
-    this.clocks = new ClockExchange(siblings, database != null);
-    this.archive = new SharedArchive(archive, shard.site(), siblings);
-    this.hasArchive = archive != null;
+    this.settings = settings;
+    this.database = settings.databaseUrl() == null ? null : new Connector(settings.databaseUrl());
+    this.clocks = new ClockExchange(siblings, database != null, settings.offsite() != null);
+    this.archive = new SharedArchive(settings.archive(), shard.site(), siblings);
     this.shard = shard;
     this.cacheBytes = cacheBytes;
     this.federation = federation;
@@ -120,7 +117,13 @@ public final class SinkMachine implements Machine {
             ByteString.copyFrom(secret));
     clocks.onLeading(term, leader);
     leader.setWriteOffSilenceMs(writeOffSilenceMs);
-    if (forgetsDatabase) {
+    leading = leader;
+    if (settings.offsite() != null) {
+      leader.shipTo(new OffsiteDirectory(settings.offsite(), shard.site()).forTerm(loop));
+    } else if (settings.forgetsOffsite()) {
+      leader.forgetOffsiteLog();
+    }
+    if (settings.forgetsDatabase()) {
       leader.forgetDatabase();
     }
     if (database == null) {
@@ -132,15 +135,19 @@ public final class SinkMachine implements Machine {
   }
 
   /**
-   * Without the database, nothing may pay after a cold start. Without the archive, only replays
-   * wait. A feed that fails still counts for more than none, whose replica might give the database
-   * up.
+   * Without the off-site log, no reader gets a payment. Without the database, nothing may pay after
+   * a cold start. Without the archive, only replays wait. A setting that fails still counts for
+   * more than none, whose replica might give the log or the database up.
    */
   @Override
   public int equipment() {
     FeedingLeader leader = feeding;
     int feed = leader != null && leader.keepsFailing() && !halted ? 2 : 4;
-    return (database == null ? 0 : feed) + (hasArchive ? 1 : 0);
+    SinkLeader shipping = leading;
+    int log = shipping != null && shipping.keepsFailingToShip() && !halted ? 8 : 16;
+    return (settings.offsite() == null ? 0 : log)
+        + (database == null ? 0 : feed)
+        + (settings.archive() == null ? 0 : 1);
   }
 
   @Override
@@ -161,6 +168,7 @@ public final class SinkMachine implements Machine {
 
   @Override
   public void onDeposed() {
+    leading = null;
     feeding = null;
     clocks.onDeposed();
   }

@@ -51,6 +51,7 @@ final class OnlyMember {
         new Directory(federation),
         _ -> List.of(),
         loop,
-        siblings -> new SinkMachine(Shard.WHOLE, federation, 1 << 20, null, null, siblings));
+        siblings ->
+            new SinkMachine(Shard.WHOLE, federation, 1 << 20, SinkSettings.of(Map.of()), siblings));
   }
 }

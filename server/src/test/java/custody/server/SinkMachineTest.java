@@ -6,6 +6,7 @@ import custody.api.Federation;
 import custody.core.Committed;
 import custody.core.Key;
 import custody.core.MemoryStore;
+import custody.core.Setting;
 import custody.core.log.ClockReading;
 import custody.core.log.Command;
 import custody.core.log.HistoryRow;
@@ -16,7 +17,10 @@ import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
 import custody.server.migration.MigratingSink;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +30,22 @@ final class SinkMachineTest {
   void aReplicaThatWouldGiveTheDatabaseUpTakesTheLeadFromNoneThatFeedsIt(@TempDir Path archive) {
     assertThat(machine("none", archive).equipment())
         .isLessThan(machine("jdbc:postgresql://localhost/ledger", null).equipment());
+  }
+
+  @Test
+  void aReplicaThatHasTheOffsiteLogLeadsBeforeOneThatHasAllElse() {
+    var allElse = Map.of("ledger", "jdbc:postgresql://localhost/ledger", "archive", "/archive");
+
+    assertThat(machine(Map.of("offsite", "/offsite")).equipment())
+        .isGreaterThan(machine(allElse).equipment());
+  }
+
+  @Test
+  void theArchiveIsInTheOffsiteDirectoryUnlessItHasItsOwn() {
+    assertThat(SinkSettings.of(Map.of("offsite", "/o")).archive()).hasToString("/o");
+    assertThat(SinkSettings.of(Map.of("offsite", "/o", "archive", "/a")).archive())
+        .hasToString("/a");
+    assertThat(SinkSettings.of(Map.of("offsite", "none")).archive()).isNull();
   }
 
   @Test
@@ -51,7 +71,7 @@ final class SinkMachineTest {
 
   @Test
   void aRestartedReplicaIsUnnotedUntilItAppliesANoteThatHasItsProcess() {
-    long own = new ClockExchange(new NoSiblings(), false).process();
+    long own = new ClockExchange(new NoSiblings(), false, false).process();
     var rows = new MemoryStore();
     rows.put(Key.of('w'), noteOf(own + 1));
     Machine machine = new MigratingSink(machine(null, null));
@@ -109,12 +129,18 @@ final class SinkMachineTest {
   }
 
   private static SinkMachine machine(@Nullable String ledger, @Nullable Path archive) {
+    var given = new HashMap<String, String>();
+    given.put(Setting.LEDGER, ledger);
+    given.put(Setting.ARCHIVE, Objects.toString(archive, null));
+    return machine(given);
+  }
+
+  private static SinkMachine machine(Map<String, String> settings) {
     return new SinkMachine(
         Shard.WHOLE,
         Federation.getDefaultInstance(),
         Ledger.TINY_CACHE_BYTES,
-        ledger,
-        archive,
+        SinkSettings.of(settings),
         new NoSiblings());
   }
 }

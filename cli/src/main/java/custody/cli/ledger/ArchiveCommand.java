@@ -29,8 +29,8 @@ import picocli.CommandLine.Option;
     name = "archive",
     description = "Move old payments to the sink's archive, check them, and free their disk.",
     footer =
-        "%nThe archive is the directory in the sink's setting `archive`, which all its replicas"
-            + " share. The sink still reads payments there. It is safe to stop this at any time.")
+        "%nThe archive is the directory in the sink's setting `archive`, or else in `offsite`."
+            + " All its replicas share it. The sink still reads payments there. It is safe to stop this at any time.")
 final class ArchiveCommand implements Runnable {
   /** Longer than the sink waits for a file to be written, and then for it to be checked. */
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -88,7 +88,7 @@ final class ArchiveCommand implements Runnable {
     }
     if (!behind.isEmpty()) {
       throw Failure.failed(
-          "the rest stays at %s until the database has it. See `custody status`",
+          "the rest stays at %s until its database and its off-site log have it. See `custody status`",
           String.join(", ", behind));
     }
   }
@@ -100,12 +100,17 @@ final class ArchiveCommand implements Runnable {
     } while (reply.getNext() == Next.MORE);
     output.say(
         reply,
-        "%s has %s in its archive."
-            .formatted(shard.name(), Text.count(reply.getArchived(), "payment")));
+        "%s has %s in its archive.%s"
+            .formatted(shard.name(), Text.count(reply.getArchived(), "payment"), nextDate(reply)));
     String problem = await(shard.info()).getArchiveProblem();
     if (!problem.isEmpty()) {
       throw Failure.failed("%s cannot read all of them: %s", shard.name(), problem);
     }
     return reply.getNext();
+  }
+
+  private static String nextDate(ArchivePaymentsReply reply) {
+    long timeMs = reply.getNextTimeMs();
+    return timeMs == 0 ? "" : " The next is dated %s.".formatted(Text.time(timeMs));
   }
 }

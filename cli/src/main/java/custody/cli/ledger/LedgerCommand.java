@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 /** {@code custody ledger}. */
 @Command(
     name = "ledger",
-    description = "Move old payments off the sink's disks.",
+    description = "Set up the sink's off-site log, and archive old payments.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = ArchiveCommand.class)
+    subcommands = {InitOffsiteCommand.class, ArchiveCommand.class})
 public final class LedgerCommand {}

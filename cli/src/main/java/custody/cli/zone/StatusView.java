@@ -86,6 +86,7 @@ final class StatusView {
       facts.add("Payments", sink.getPayments());
       facts.add("Stale writes rejected", sink.getStaleRejected());
       facts.add("Forks refused", sink.getForksRefused());
+      facts.add("Off-site log", OffsiteStatus.of(sink));
       if (sink.hasDatabase()) {
         facts.add("Payments in the database", sink.getDatabase().getSequence());
       }

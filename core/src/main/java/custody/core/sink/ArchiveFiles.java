@@ -44,6 +44,6 @@ public interface ArchiveFiles {
 
   static Refused unset() {
     return Refused.notNow(
-        "a replica of the sink has no archive; start each with --set archive=DIRECTORY");
+        "a replica of the sink has no archive; start each with --set archive=DIRECTORY, or with an off-site log");
   }
 }

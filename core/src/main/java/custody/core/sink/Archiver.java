@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Moves one file of the oldest payments to the archive for each call: logs where it ends, writes
  * it, logs it, and then frees its rows. After a crash the next call writes the very same file, so
  * none is left that the log never names. What an earlier call began is no licence: each payment is
- * held to this call's limit, and to the database, before it is written and again as it is freed.
- * And it is freed only if every replica has read its file during this call.
+ * held to this call's limit, and to what has been delivered, before it is written and again as it
+ * is freed. And it is freed only if every replica has read its file during this call.
  */
 final class Archiver {
   /** A file is gathered in memory. */
@@ -32,6 +32,7 @@ final class Archiver {
 
   private static final class Call {
     final long beforeMs;
+    final PaymentDates dates;
     final Answer answer;
     final ArchiveFile.Builder file = ArchiveFile.newBuilder();
     final List<ByteString> blocks = new ArrayList<>();
@@ -43,8 +44,12 @@ final class Archiver {
     /** Null while payments are being gathered. */
     @Nullable Next next;
 
-    Call(long beforeMs, long archived, Answer answer) {
+    /** The date of the payment that was too new, if one was. */
+    long nextTimeMs;
+
+    Call(long beforeMs, PaymentDates dates, long archived, Answer answer) {
       this.beforeMs = beforeMs;
+      this.dates = dates;
       this.answer = answer;
       file.setFirst(archived + 1).setLast(archived);
     }
@@ -74,12 +79,18 @@ final class Archiver {
     delivered = lastDelivered;
   }
 
-  void start(long beforeMs, Answer answer) {
+  /** {@code nowMs} is the present by the sink's calendar, or 0 if that is not known. */
+  void start(long beforeMs, long nowMs, Answer answer) {
     ledger.history().requireRunning();
     if (call != null) {
       throw Refused.unavailable("the sink is archiving for an earlier call; try again shortly");
     }
-    call = new Call(beforeMs, ledger.payments().archived(), answer);
+    call =
+        new Call(
+            beforeMs,
+            new PaymentDates(ledger.payments(), nowMs),
+            ledger.payments().archived(),
+            answer);
     if (ledger.payments().freed() < ledger.payments().archived()) {
       resume(call);
     }
@@ -135,7 +146,8 @@ final class Archiver {
 
   /** Why the payment must stay, or null if it may go. */
   private @Nullable Next obstacle(Call current, Payment payment) {
-    if (payment.getTimeMs() >= current.beforeMs) {
+    if (current.dates.madeByMs(payment) >= current.beforeMs) {
+      current.nextTimeMs = payment.getTimeMs();
       return Next.NOTHING;
     }
     return payment.getSequence() > delivered.getAsLong() ? Next.UNDELIVERED : null;
@@ -183,7 +195,8 @@ final class Archiver {
             var reply =
                 ArchivePaymentsReply.newBuilder()
                     .setArchived(payments.freed())
-                    .setNext(current.next);
+                    .setNext(current.next)
+                    .setNextTimeMs(current.nextTimeMs);
             end(current, Reply.newBuilder().setArchivePayments(reply));
           }
         });

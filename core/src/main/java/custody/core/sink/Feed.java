@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.api.Limits;
 import custody.api.ListPaymentsRequest;
 import custody.api.Mark;
 import custody.api.Payment;
@@ -8,7 +9,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Says which payments a database lacks. It holds a copy of the ledger, and decides nothing. */
+/**
+ * Says which shipped payments a database lacks. It holds a copy of the ledger, and decides nothing.
+ */
 public final class Feed {
   /** A database has every payment up to the sequence, and the mark covers them. */
   public record Cursor(long sequence, Mark mark) {}
@@ -20,10 +23,18 @@ public final class Feed {
   private final MarkDesk marks;
   private final Gate gate;
   private final DatabaseCopy database;
+  private final Shipper shipper;
   private final ArchiveReader archive;
 
-  Feed(Ledger ledger, MarkDesk marks, Gate gate, DatabaseCopy database, ArchiveReader archive) {
+  Feed(
+      Ledger ledger,
+      MarkDesk marks,
+      Gate gate,
+      DatabaseCopy database,
+      Shipper shipper,
+      ArchiveReader archive) {
     this.gate = gate;
+    this.shipper = shipper;
     this.database = database;
     this.archive = archive;
     this.ledger = ledger;
@@ -40,11 +51,11 @@ public final class Feed {
     if (!marks.isKnown("the database", cursor.mark())) {
       throw ofAnotherSink();
     }
-    List<Payment> payments = payments(cursor.sequence(), 0);
+    int shipped = Math.clamp(shipper.lastPayment() - cursor.sequence(), 0, Limits.PAGE_ITEMS);
+    List<Payment> payments = shipped == 0 ? List.of() : payments(cursor.sequence(), shipped);
     boolean unclaimed = cursor.mark().getPosition() == 0;
     return gate.isOpen() && ledger.history().hasBegun() && (unclaimed || !payments.isEmpty())
-        ? new Page(
-            payments, new Cursor(cursor.sequence() + payments.size(), ledger.history().newest()))
+        ? new Page(payments, new Cursor(cursor.sequence() + payments.size(), shipper.mark()))
         : new Page(List.of(), cursor);
   }
 

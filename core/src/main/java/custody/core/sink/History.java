@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * begins at the entry that brings its key, so it is the same whatever a replica had applied before.
  */
 public final class History {
-  private static final ByteString END = Key.of('e');
+  static final ByteString END = Key.of('e');
   private static final char HASHES = 'c';
 
   /** Two histories differ by accident, not by an enemy's choice, and a tag is tried only online. */
@@ -64,11 +64,24 @@ public final class History {
    */
   Mark newest() {
     if (newest == null) {
-      long position = end.getPosition() - end.getIdle();
-      var mark = Mark.newBuilder().setPosition(position).setHash(hashes.get(position - 1));
-      newest = mark.setTag(tag(mark.build())).build();
+      newest = markAt(lastDecided());
     }
     return newest;
+  }
+
+  Mark markAt(long position) {
+    var mark = Mark.newBuilder().setPosition(position).setHash(hashes.get(position - 1));
+    return mark.setTag(tag(mark.build())).build();
+  }
+
+  /** How many entries the chain has. */
+  public long position() {
+    return end.getPosition();
+  }
+
+  /** The position of the last entry that decided something. */
+  long lastDecided() {
+    return end.getPosition() - end.getIdle();
   }
 
   boolean contains(Mark mark) {

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sink's data, in its replicated rows. All that one entry writes is atomic, and durable once
- * answered. It has the tables C, a, c, e, f, i, j, k, l, n, o, q, r, v, w and z. 0.2.0 also had h,
- * m, p and s.
+ * answered. It has the tables C, a, c, e, f, i, j, k, l, n, o, q, r, t, u, v, w and z. 0.2.0 also
+ * had h, m, p and s.
  */
 public class Ledger {
   /** So small that any test makes it forget. */
@@ -32,6 +32,7 @@ public class Ledger {
   private final Payments payments;
   private final History history;
   private final LostZones lostZones;
+  private final Outbox outbox;
   private final HeldRow<SinkInfo> storedTotals;
   private @Nullable ShardNote note;
   private long changes;
@@ -52,6 +53,7 @@ public class Ledger {
     payments = new Payments(store, totals.getPayments());
     history = new History(store);
     lostZones = new LostZones(store);
+    outbox = new Outbox(store, history, payments);
     note = store.get(NOTE, ShardNote.parser());
   }
 
@@ -65,6 +67,10 @@ public class Ledger {
 
   LostZones lostZones() {
     return lostZones;
+  }
+
+  Outbox outbox() {
+    return outbox;
   }
 
   public List<TrustRow> trust() {

@@ -81,7 +81,7 @@ final class Listings {
             reply.addPayments(payment);
             bytes += payment.getSerializedSize();
             heapBytes += Payments.heapBytes(payment);
-            last = request.getJob().isEmpty() ? payment.getSequence() : payment.getStep();
+            last = cursorOf(payment, request);
             return true;
           }
         };
@@ -109,6 +109,11 @@ final class Listings {
                   + " the sink has lost payments: see \"The sink has halted\" in the runbook")
               .formatted(request.getAfter(), id.isEmpty() ? "the ledger" : "the job " + id, last));
     }
+  }
+
+  /** The {@code after} of a request for the payments that follow this one. */
+  static long cursorOf(Payment payment, ListPaymentsRequest request) {
+    return request.getJob().isEmpty() ? payment.getSequence() : payment.getStep();
   }
 
   private static void visit(

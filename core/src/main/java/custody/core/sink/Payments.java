@@ -82,6 +82,16 @@ public final class Payments {
     storedExtent.onChanged();
   }
 
+  /** The newest payment's sequence. */
+  long last() {
+    return extent.getLast();
+  }
+
+  /** Of a payment that has not been freed. */
+  long timeOf(long sequence) {
+    return get(sequence, 0).getTimeMs();
+  }
+
   long archived() {
     return extent.getArchived();
   }

@@ -25,6 +25,7 @@ import custody.core.Proposals;
 import custody.core.Refused;
 import custody.core.log.ClockReading;
 import custody.core.log.Command;
+import custody.core.offsite.Offsite;
 import custody.core.queries.Turns;
 import custody.lineage.Hashes;
 import custody.lineage.Roster;
@@ -47,6 +48,7 @@ public final class SinkLeader implements Leader {
   private final Notebook notebook;
   private final Processes processes;
   private final DatabaseCopy database;
+  private final Shipper shipper;
   private final Gate gate;
   private final Leaps leaps;
   private final Calendar calendar;
@@ -60,6 +62,7 @@ public final class SinkLeader implements Leader {
   private final ArchiveReader archive;
   private final ArchiveWatch watch;
   private final Archiver archiver;
+  private final PaymentReads paymentReads;
 
   /** Calls that came before a majority of the replicas had shown whether the start is cold. */
   private final Queue<Runnable> deferred = new ArrayDeque<>();
@@ -82,19 +85,24 @@ public final class SinkLeader implements Leader {
     this.processes = new Processes(notebook, clocks);
     this.database = new DatabaseCopy(notebook);
     this.marks = new MarkDesk(state.ledger().history(), proposals, host, secret, this::hasResumed);
-    OutsideCopy offsiteLog = () -> OutsideCopy.State.ABSENT;
+    this.shipper = new Shipper(state, proposals, host, marks, this::isOpen);
     this.gate =
-        new Gate(state, federation, notebook, processes, marks, database, offsiteLog, host, secret);
+        new Gate(state, federation, notebook, processes, marks, database, shipper, host, secret);
     this.leaps = new Leaps(notebook, host);
     this.calendar = new Calendar(host, clocks, this::onClocksRead);
-    this.writeOffs = new WriteOffDesk(state, proposals, Runnable::run, host);
+    this.writeOffs = new WriteOffDesk(state, proposals, shipper::afterShipped, host);
     this.archive = new ArchiveReader(state.ledger(), files, host);
     this.watch =
         new ArchiveWatch(
             state.ledger(), files, host, Hashes.sha256(secret).asReadOnlyByteBuffer().getLong());
     this.archiver =
         new Archiver(
-            state.ledger(), files, proposals, host, () -> database.isUnfed() ? 0 : Long.MAX_VALUE);
+            state.ledger(),
+            files,
+            proposals,
+            host,
+            () -> database.isUnfed() ? 0 : shipper.lastPayment());
+    this.paymentReads = new PaymentReads(state.ledger(), turns, archive, shipper, gate, host);
     this.payers = new Payers(state.steps(), calendar, leaps, archive, proposals, barriers, host);
     this.early = new EarlyWrites(state.steps(), host);
     state.trust().newsIn(federation).forEach(site -> proposals.submit(learn(site)));
@@ -108,7 +116,7 @@ public final class SinkLeader implements Leader {
   public Feed feed(LongSupplier delivered) {
     archiver.awaitDelivery(delivered);
     database.onFeeding();
-    return new Feed(state.ledger(), marks, gate, database, archive);
+    return new Feed(state.ledger(), marks, gate, database, shipper, archive);
   }
 
   /** The operator says that the shard no longer has a database. */
@@ -118,6 +126,25 @@ public final class SinkLeader implements Leader {
 
   public void setWriteOffSilenceMs(int ms) {
     writeOffs.setSilenceMs(ms);
+  }
+
+  /** Has the shard ship to this off-site log. Call it before the first flush. */
+  public void shipTo(Offsite offsite) {
+    shipper.shipTo(offsite);
+  }
+
+  /** The operator says that the shard no longer has an off-site log. */
+  public void forgetOffsiteLog() {
+    shipper.giveUp();
+  }
+
+  /** Whether shipping has failed for so long that another replica should try. For any thread. */
+  public boolean keepsFailingToShip() {
+    return shipper.keepsFailing();
+  }
+
+  private boolean isOpen() {
+    return gate.isOpen();
   }
 
   private boolean hasResumed() {
@@ -200,9 +227,9 @@ public final class SinkLeader implements Leader {
     } else if (request.hasWriteOff()) {
       writeOffs.onRequest(caller, request.getWriteOff(), answer);
     } else if (request.hasArchivePayments()) {
-      archiver.start(limitMs(request.getArchivePayments()), answer);
+      archiver.start(limitMs(request.getArchivePayments()), calendar.reachedMs(), answer);
     } else if (request.hasListPayments()) {
-      list(caller, request, answer, /* mayFetch= */ true);
+      paymentReads.list(caller, request, answer);
     } else if (!SinkRequests.changesState(request)) {
       read(caller, request, answer);
     } else if (request.hasWrite()) {
@@ -280,34 +307,6 @@ public final class SinkLeader implements Leader {
     return command;
   }
 
-  private void list(Caller caller, Request request, Answer answer, boolean mayFetch) {
-    turns.work(caller, request, answer, to -> () -> listSome(caller, request, to, mayFetch));
-  }
-
-  /** Returns whether it needs another slice of the loop. */
-  private boolean listSome(Caller caller, Request request, Answer answer, boolean mayFetch) {
-    Ledger ledger = state.ledger();
-    try {
-      var page = ledger.payments().inSlice(() -> Listings.page(ledger, request.getListPayments()));
-      Listings.requireReached(ledger, request.getListPayments());
-      page.setLastSequence(ledger.totals().getPayments());
-      answer.send(Reply.newBuilder().setListPayments(page));
-    } catch (SliceOver _) {
-      return true;
-    } catch (InArchive missing) {
-      if (!mayFetch) {
-        throw Listings.inArchive();
-      }
-      Runnable again = () -> list(caller, request, answer, /* mayFetch= */ false);
-      archive.fetch(
-          missing.wanted(),
-          failure ->
-              failure.ifPresentOrElse(
-                  refused -> answer.send(refused.reply()), () -> answer.attempt(again)));
-    }
-    return false;
-  }
-
   private void read(Caller caller, Request request, Answer answer) {
     answer.attempt(
         () -> turns.read(caller, request, answer, () -> withOwn(request, state.read(request))));
@@ -331,6 +330,7 @@ public final class SinkLeader implements Leader {
           .addAllDeclaredLost(writeOffs.describe())
           .addAllAwaitedZones(gate.awaitedZones())
           .setArchiveProblem(watch.problem().isEmpty() ? archive.problem() : watch.problem());
+      shipper.describe().ifPresent(reply.getGetSinkBuilder()::setOffsite);
       if (database.isUnfed()) {
         reply.getGetSinkBuilder().getDatabaseBuilder().setProblem(NO_SETTING);
       }
@@ -355,6 +355,9 @@ public final class SinkLeader implements Leader {
     if (answer.getHasDatabase()) {
       database.onAnotherReplicasSetting();
     }
+    if (answer.getHasOffsiteLog()) {
+      shipper.onAnotherReplicasSetting();
+    }
     if (gate.hasResumed()) {
       processes.log();
     }
@@ -377,12 +380,20 @@ public final class SinkLeader implements Leader {
     if (gate.isOpen()) {
       writeOffs.tick();
     }
+    shipper.tick();
+  }
+
+  @Override
+  public void close() {
+    shipper.close();
   }
 
   @Override
   public void flush() {
     updateGate();
     notebook.flush();
+    shipper.flush();
+    paymentReads.flush();
     early.flush();
     payers.flush();
     archiver.flush();

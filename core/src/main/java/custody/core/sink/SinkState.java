@@ -90,6 +90,7 @@ public final class SinkState {
     }
     ledger.putTotals(totals.build());
     ledger.history().add(entry, writesOff || ledger.changes() > changes);
+    ledger.outbox().add(entry);
     return replies;
   }
 
@@ -104,7 +105,9 @@ public final class SinkState {
       ledger.lostZones().declare(command.getDeclareLost());
     } else if (command.hasNoteShard()) {
       ledger.putNote(command.getNoteShard());
-    } else if (!command.hasUseFormat() && !ledger.history().apply(command)) {
+    } else if (!command.hasUseFormat()
+        && !ledger.history().apply(command)
+        && !ledger.outbox().apply(command)) {
       return apply(command.getSinkCall(), entry);
     }
     return Reply.newBuilder();

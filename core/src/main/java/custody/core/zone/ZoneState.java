@@ -258,6 +258,8 @@ public final class ZoneState {
           FREE_PAYMENTS,
           NOTE_SHARD,
           DECLARE_LOST,
+          USE_OFFSITE_LOG,
+          NOTE_SHIPPED,
           UNDECIDED_SEAL,
           UNDECIDED_RECEIVE,
           UNDECIDED_SETTLE,

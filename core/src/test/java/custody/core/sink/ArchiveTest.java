@@ -392,6 +392,38 @@ final class ArchiveTest {
     assertThat(payments("j1")).hasSize(700).isEqualTo(payments(""));
   }
 
+  @Test
+  void paymentsThatAreDatedInTheFutureHoldNoOlderOnesBack() {
+    pay(1, 2);
+    for (long step = 3; step <= 3000; step++) {
+      payAt(step, START_MS + 365 * DAY_MS);
+    }
+    payAt(3001, START_MS + 5);
+    payAt(3002, START_MS + 365 * DAY_MS);
+    payAt(3003, START_MS + 20);
+    payAt(3004, START_MS + 365 * DAY_MS);
+    sink.pass(DAY_MS);
+    sink = sink.restarted();
+    long throughTheFirstRun = 2 * JOBS + 2999;
+
+    assertThat(archive(START_MS + 5).getArchived()).isEqualTo(2 * JOBS);
+    assertThat(archive(START_MS + 10).getArchived()).isEqualTo(throughTheFirstRun);
+    ArchivePaymentsReply last = archive(START_MS + 30);
+
+    assertThat(last.getArchived())
+        .as("nothing shows the last one's age")
+        .isEqualTo(throughTheFirstRun + 2);
+    assertThat(last.getNextTimeMs()).isEqualTo(START_MS + 365 * DAY_MS);
+  }
+
+  /** As a leader whose clocks showed that time did. */
+  private void payAt(long step, long timeMs) {
+    var command = SinkRequests.command(PayingSink.ZONE, PayingSink.request(step("j0", step, 0)));
+    command.getSinkCallBuilder().setCalendarMs(timeMs);
+    var entry = new Committed(Committed.entry(timeMs, List.of(command.build())));
+    assertThat(results(sink.state.apply(entry).getFirst().build())).containsOnly(PAID);
+  }
+
   /** Each step is paid a millisecond after the one before. */
   private void pay(int from, int to) {
     for (int step = from; step <= to; step++) {

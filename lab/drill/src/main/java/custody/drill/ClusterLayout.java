@@ -35,6 +35,11 @@ public record ClusterLayout(Path directory) {
     return home(replica).resolve("data");
   }
 
+  /** Stands in for storage at another site. */
+  public Path offsite() {
+    return directory.resolve("offsite");
+  }
+
   public Path logs() {
     return directory.resolve("logs");
   }

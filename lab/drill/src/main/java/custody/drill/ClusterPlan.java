@@ -2,6 +2,7 @@ package custody.drill;
 
 import custody.api.Shards;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -30,6 +31,12 @@ public record ClusterPlan(
 
   /** Lets one setting name a database for each shard. */
   public static final String SITE = "{site}";
+
+  /**
+   * The setting that names the sink's off-site log. A new cluster gets a log in its own directory,
+   * unless this names another or is "none".
+   */
+  public static final String OFFSITE = "offsite";
 
   public ClusterPlan {
     if (zones < 1 || zones > MAX_ZONES) {
@@ -82,6 +89,16 @@ public record ClusterPlan(
   public ClusterPlan withSettings(Map<String, String> settings) {
     return new ClusterPlan(
         zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars, shards);
+  }
+
+  public ClusterPlan withoutOffsiteLog() {
+    var changed = new HashMap<>(settings);
+    changed.put(OFFSITE, "none");
+    return withSettings(changed);
+  }
+
+  boolean wantsOffsiteLog() {
+    return !"none".equals(settings.get(OFFSITE));
   }
 
   public ClusterPlan withShards(int count) {

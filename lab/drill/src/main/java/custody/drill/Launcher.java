@@ -96,6 +96,11 @@ public record Launcher(List<String> java, List<String> jvmFlags, @Nullable Strin
         "-XX:-AOTReplayTraining");
   }
 
+  /** Releases before 0.4.0 have none. */
+  boolean hasOffsiteLog() {
+    return otherVersion == null || !otherVersion.matches("0\\.[0-3]\\..*");
+  }
+
   /** For processes that end before the JVM's optimizing compiler would repay its cost. */
   public Launcher shortLived() {
     var flags = new ArrayList<>(jvmFlags);

@@ -36,7 +36,8 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int LOG_TAIL_LINES = 12;
 
-  private record PlanFile(int format, ClusterPlan plan) {}
+  /** A cluster that an earlier release made has no off-site log, whatever its plan would want. */
+  private record PlanFile(int format, ClusterPlan plan, boolean offsiteLog) {}
 
   private final ClusterLayout layout;
   private final ClusterPlan plan;
@@ -46,14 +47,14 @@ public final class LocalCluster implements AutoCloseable {
   private final Observer observer;
   private volatile Function<Node, Route> routes = _ -> Route.DIRECT;
 
-  private LocalCluster(ClusterLayout layout, ClusterPlan plan, Launcher launcher, Ports ports)
+  private LocalCluster(ClusterLayout layout, PlanFile file, Launcher launcher, Ports ports)
       throws IOException {
     this.layout = layout;
-    this.plan = plan;
+    this.plan = file.plan();
     this.ports = ports;
     this.federation = FederationFile.read(layout.federationFile());
     this.observer = new Observer(layout, new Directory(federation));
-    this.processes = new Processes(layout, plan, launcher);
+    this.processes = new Processes(layout, plan, file.offsiteLog(), launcher);
   }
 
   /** Creates a cluster, starts it and waits until it is ready. */
@@ -69,20 +70,27 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Makes the keys and the federation file in a new or empty directory. Starts nothing. */
+  /**
+   * Makes the keys, the federation file and the off-site log in a new or empty directory. Starts
+   * nothing.
+   */
   public static LocalCluster create(Path directory, ClusterPlan plan, Launcher launcher) {
     Directories.createEmpty(directory);
     var layout = new ClusterLayout(directory);
     var ports = new Ports();
     try {
-      Files.writeString(layout.draftPlanFile(), new Gson().toJson(new PlanFile(FORMAT, plan)));
+      var file = new PlanFile(FORMAT, plan, plan.wantsOffsiteLog() && launcher.hasOffsiteLog());
+      Files.writeString(layout.draftPlanFile(), new Gson().toJson(file));
       List<Site> sites =
           plan.siteNames().parallelStream()
               .map(site -> createSite(layout, site, plan.replicas(), ports))
               .toList();
       FederationFile.write(layout.federationFile(), FederationFile.of(sites));
+      if (file.offsiteLog()) {
+        OffsiteSetUp.run(layout, plan, launcher);
+      }
       Files.move(layout.draftPlanFile(), layout.planFile());
-      return new LocalCluster(layout, plan, launcher, ports);
+      return new LocalCluster(layout, file, launcher, ports);
     } catch (IOException e) {
       ports.close();
       throw new DrillException("Cannot create a cluster in " + directory + ": " + e, e);
@@ -112,7 +120,7 @@ public final class LocalCluster implements AutoCloseable {
       if (file == null || file.format() != FORMAT) {
         throw new JsonParseException("its format is not " + FORMAT);
       }
-      return new LocalCluster(layout, file.plan(), launcher, new Ports());
+      return new LocalCluster(layout, file, launcher, new Ports());
     } catch (IOException | JsonParseException e) {
       throw new DrillException(
           "Cannot read %s (%s). Make a cluster with `custody up`.".formatted(layout.planFile(), e),

@@ -9,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,13 +19,16 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Processes implements AutoCloseable {
   private final ClusterLayout layout;
   private final ClusterPlan plan;
+  private final boolean offsiteLog;
   private final Launcher launcher;
   private final Tether tether;
   private final Map<Node, Process> children = new ConcurrentHashMap<>();
 
-  Processes(ClusterLayout layout, ClusterPlan plan, Launcher launcher) throws IOException {
+  Processes(ClusterLayout layout, ClusterPlan plan, boolean offsiteLog, Launcher launcher)
+      throws IOException {
     this.layout = layout;
     this.plan = plan;
+    this.offsiteLog = offsiteLog;
     this.launcher = launcher;
     this.tether = new Tether();
   }
@@ -55,7 +59,7 @@ final class Processes implements AutoCloseable {
     command.add(Launcher.MAIN_CLASS);
     if (node.isReplica()) {
       command.add(node.isOfSink() ? "sink" : "node");
-      plan.settings()
+      settingsOf(node)
           .forEach((name, value) ->
               command.add("--set=" + name + "=" + value.replace(ClusterPlan.SITE, node.site())));
     } else {
@@ -75,6 +79,16 @@ final class Processes implements AutoCloseable {
       }
     }
     return command;
+  }
+
+  private Map<String, String> settingsOf(Node replica) {
+    var settings = new HashMap<>(plan.settings());
+    if (offsiteLog && replica.isOfSink()) {
+      settings.putIfAbsent(ClusterPlan.OFFSITE, layout.offsite().toString());
+    } else {
+      settings.remove(ClusterPlan.OFFSITE);
+    }
+    return settings;
   }
 
   /**

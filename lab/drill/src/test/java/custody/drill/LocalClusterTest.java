@@ -13,13 +13,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LocalClusterTest {
+  /** Making an off-site log takes the command, which this module lacks. */
+  private static final ClusterPlan PLAN = ClusterPlan.ofZones(1).withoutOffsiteLog();
+
   private final Launcher launcher = Launcher.likeThisProcess();
 
   @TempDir Path directory;
 
   @Test
   void aClusterKeepsTheShardsThatItWasFoundedWith() {
-    LocalCluster.create(directory, ClusterPlan.ofZones(1).withShards(2), launcher).close();
+    LocalCluster.create(directory, PLAN.withShards(2), launcher).close();
 
     try (var cluster = LocalCluster.open(directory, launcher)) {
       assertThat(Shards.of(cluster.federation()).count()).isEqualTo(2);
@@ -31,7 +34,7 @@ class LocalClusterTest {
   @Test
   void nobodyIsGivenTheAddressOfAClusterThatIsDown() {
     String address;
-    try (var cluster = LocalCluster.create(directory, ClusterPlan.ofZones(1), launcher)) {
+    try (var cluster = LocalCluster.create(directory, PLAN, launcher)) {
       cluster.detach();
       // The first of its block, where anybody else would begin.
       address =
@@ -51,7 +54,7 @@ class LocalClusterTest {
 
   @Test
   void aPlanFileThatNamesNoShardsHasOneSink() throws IOException {
-    LocalCluster.create(directory, ClusterPlan.ofZones(1), launcher).close();
+    LocalCluster.create(directory, PLAN, launcher).close();
     Path file = new ClusterLayout(directory).planFile();
     Files.writeString(file, Files.readString(file).replace(",\"shards\":{\"count\":1}", ""));
     assertThat(file).content().doesNotContain("shards");

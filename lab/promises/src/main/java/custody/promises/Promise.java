@@ -17,6 +17,10 @@ public enum Promise {
   NEVER_EARLY,
   /** R14: a payment that anybody has seen stays in the ledger, in its place. */
   LEDGER_ONLY_GROWS,
+  /** A reader gets a payment only once it is in the off-site log, and then without delay. */
+  SHIPPED_BEFORE_SEEN,
+  /** The off-site log's backup and entries give the rows that the shard has. */
+  LOG_REBUILDS_ROWS,
   /** Promise 2: "done" means that the receiver has committed the Admit. */
   DONE_IS_DURABLE,
   /** R6: nobody hears "done", "returned" or "retired" before the sink has ended the epoch. */

@@ -31,6 +31,7 @@ final class Faults {
         this::jumpClocks,
         this::setWrongClock,
         this::stopSinkFollower,
+        this::disturbOffsiteLog,
         this::reconnect,
         this::killWorker,
         this::restartWorker,
@@ -158,6 +159,18 @@ final class Faults {
     if (term != null) {
       term.stopFollower();
       later(duration(), term::startFollower);
+    }
+  }
+
+  private void disturbOffsiteLog() {
+    SimulatedOffsite offsite = dice.pick(world.sinks).offsite;
+    if (offsite != null) {
+      switch (dice.between(0, 2)) {
+        case 0 -> offsite.fail(100);
+        case 1 -> offsite.fail(dice.spread(5, 50));
+        default -> offsite.slowDown(dice.spread(50, 5000));
+      }
+      later(duration(), offsite::heal);
     }
   }
 

@@ -31,10 +31,14 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
   /** The zones that its federation file lacks. */
   final Set<String> unannounced = new HashSet<>();
 
+  /** Null unless {@link #setUpOffsiteLog} was called. It survives a restore. */
+  @Nullable SimulatedOffsite offsite;
+
   private final Shard shard;
   private @Nullable SinkState state;
   private long payments;
   private long coldStarts;
+  private boolean restored;
 
   SimulatedSink(World world, Shard shard) {
     super(world, shard.site());
@@ -84,6 +88,9 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
 
   @Override
   void beforeApply(Committed entry) {
+    if (offsite != null) {
+      offsite.onEntry(entry, ledger().totals().getPayments());
+    }
     entry.commands().stream()
         .filter(Command::hasDeclareLost)
         .forEach(command -> world.writeOffs.onDeclared(this, command.getDeclareLost()));
@@ -92,6 +99,28 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
   @Override
   SinkTerm newTerm(long number) {
     return new SinkTerm(world, this, number, requireNonNull(state), federation());
+  }
+
+  /** Makes an empty off-site log, and gives the setting to every later leader. */
+  SimulatedOffsite setUpOffsiteLog() {
+    offsite = new SimulatedOffsite(world, shard);
+    return offsite;
+  }
+
+  boolean hasBeenRestored() {
+    return restored;
+  }
+
+  Ledger ledger() {
+    return requireNonNull(state).ledger();
+  }
+
+  @Override
+  void checkReplay() {
+    super.checkReplay();
+    if (offsite != null && offsite.hasBackup() && ledger().history().halted().isEmpty()) {
+      offsite.checkRebuild(store(), ledger().history().position(), backUp().log());
+    }
   }
 
   /** The operator ends the shard's wait for these zones after a cold start. */
@@ -113,6 +142,7 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
   @Override
   void restore(Backup backup) {
     restartProcesses();
+    restored = true;
     super.restore(backup);
   }
 
@@ -122,6 +152,9 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
     SinkTerm term = requireNonNull(leader());
     term.setWrongClock(0);
     term.startFollower();
+    if (offsite != null) {
+      offsite.heal();
+    }
   }
 
   private Federation federation() {
@@ -133,6 +166,12 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
 
   @Override
   void onReply(Reply reply) {
+    if (offsite != null) {
+      reply
+          .getListPayments()
+          .getPaymentsList()
+          .forEach(it -> requireNonNull(offsite).onReleased(it.getSequence()));
+    }
     for (Advanced advanced : reply.getAdvance().getJobsList()) {
       world.trace.reachIf(advanced.getResult() == Advanced.Result.BEHIND, Rarity.SINK_BEHIND);
       world.trace.reachIf(advanced.getResult() == Advanced.Result.FORKED, Rarity.SINK_FORKED);

@@ -80,7 +80,12 @@ public final class Simulation {
       world.settings.put(Setting.DRAIN_PATIENCE_MS, dice.spread(2000, 60_000));
       world.settings.put(Setting.MAX_UNSETTLED_PER_LINK, dice.spread(1, 50));
     }
+    if (dice.percent(80)) {
+      world.sinks.forEach(SimulatedSink::setUpOffsiteLog);
+    }
     world.start(dice.between(1, 2));
+    List<LedgerReader> readers =
+        world.sinks.stream().map(it -> new LedgerReader(world, it)).toList();
     var workload = new Workload(world);
     var faults = new Faults(world);
     int crowding = dice.percent(5) ? 6 : 1;
@@ -116,6 +121,7 @@ public final class Simulation {
     workload.stop();
     faults.stop();
     world.settle();
+    readers.forEach(LedgerReader::checkCatchesUp);
     if (dice.percent(25)) {
       world.sites().forEach(SimulatedSite::checkReplay);
     }

@@ -37,6 +37,9 @@ final class SinkTerm extends Term implements Clocks {
             ArchiveFiles.NONE,
             ByteString.copyFromUtf8(site.name + number));
     leader.setWriteOffSilenceMs(Setting.WRITE_OFF_SILENCE_MS.in(world.settings));
+    if (site.offsite != null) {
+      leader.shipTo(site.offsite.reachedFrom(loop()));
+    }
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** The rows' directories: the live database, and one that is about to replace it. */
@@ -64,7 +65,7 @@ public final class RowStore implements AutoCloseable {
 
   /** A view for the loop, good until the next {@link #adopt}. */
   public WriteBehind view(Executor writer) {
-    return new WriteBehind(rocks, writer);
+    return new WriteBehind(this, writer);
   }
 
   /** Begins a copy for another replica, good until the next {@link #adopt}. */
@@ -86,6 +87,24 @@ public final class RowStore implements AutoCloseable {
     Path target = scratchName();
     rocks.checkpoint(target);
     return target;
+  }
+
+  /** Visits the rows from a key on, through hard links so that closing need not wait. Slow. */
+  void scanCopy(byte[] from, BiConsumer<byte[], byte[]> visitor) throws IOException {
+    Path links = checkpoint();
+    try (var copy = new Rocks(links, 1 << 20, _ -> {})) {
+      copy.scan(
+          from,
+          null,
+          (key, value) -> {
+            visitor.accept(key, value);
+            return true;
+          });
+    } catch (CorruptionException e) {
+      throw new IOException(e.getMessage(), e);
+    } finally {
+      Durable.delete(links);
+    }
   }
 
   /** Checks every byte of a copy, and says how far it has got. */

@@ -15,6 +15,7 @@ import custody.replication.Database;
 import custody.replication.RowReader;
 import custody.replication.proto.LogRecord;
 import custody.replication.proto.Snapshot;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -55,6 +57,7 @@ public final class WriteBehind implements Database {
 
   private static final int SHARED_BYTES = 1 << 20;
 
+  private final RowStore store;
   private final Rocks rocks;
   private final Executor writer;
   private final Deque<ByteBuffer> spareChunks = new ArrayDeque<>();
@@ -70,8 +73,9 @@ public final class WriteBehind implements Database {
   private final AtomicLong batchesWritten = new AtomicLong();
   private long batchesForgotten;
 
-  WriteBehind(Rocks rocks, Executor writer) {
-    this.rocks = rocks;
+  WriteBehind(RowStore store, Executor writer) {
+    this.store = store;
+    this.rocks = store.rocks();
     this.writer = writer;
     applied = stored(rocks).toBuilder();
   }
@@ -132,6 +136,12 @@ public final class WriteBehind implements Database {
       public <T> T read(Function<RowReader, T> reading) {
         batch.join();
         return rocks.atSnapshot(view -> reading.apply(new Stored(view)));
+      }
+
+      @Override
+      public void copyTo(BiConsumer<byte[], byte[]> visitor) throws IOException {
+        batch.join();
+        store.scanCopy(FIRST_KEY, visitor);
       }
     };
   }

@@ -225,6 +225,7 @@ public final class Health {
     if (!sink.getArchiveProblem().isEmpty()) {
       problems.add(ARCHIVE_UNREADABLE.saying("%s", sink.getArchiveProblem()));
     }
+    OffsiteProblems.check(sink, problems);
     long lag = sink.getPayments() - sink.getDatabase().getSequence();
     if (!sink.getDatabase().getProblem().isEmpty()) {
       problems.add(

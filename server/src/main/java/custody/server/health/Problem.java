@@ -29,6 +29,7 @@ public record Problem(Kind kind, Severity severity, String text) {
     JOBS_FAILED(Severity.FAILING),
     TRANSFER_STUCK(Severity.FAILING),
     ARCHIVE_UNREADABLE(Severity.FAILING),
+    OFFSITE_BEHIND(Severity.FAILING),
     CLOCKS_DISAGREE(Severity.FAILING),
     REPLICA_DOWN(Severity.WARNING),
     REPLICA_WAITING(Severity.WARNING),
@@ -40,6 +41,7 @@ public record Problem(Kind kind, Severity severity, String text) {
     DISK_LOW(Severity.WARNING),
     CERTIFICATE_EXPIRING(Severity.WARNING),
     DATABASE_BEHIND(Severity.WARNING),
+    BACKUP_FAILING(Severity.WARNING),
     JOBS_OUT_OF_PLACE(Severity.WARNING),
     CHANGE_UNFINISHED(Severity.WARNING);
 

@@ -7,6 +7,7 @@ import custody.api.Caller;
 import custody.api.CarrierInfo;
 import custody.api.DrainInfo;
 import custody.api.LinkInfo;
+import custody.api.OffsiteInfo;
 import custody.api.ReplicaInfo;
 import custody.api.Reply;
 import custody.api.SinkInfo;
@@ -231,6 +232,21 @@ final class Metrics {
         "1 if no majority of the replicas' clocks agrees within a second.",
         sink.getClocksDisagree());
     out.counter("sink_archived_payments", "Steps moved to the archive.", sink.getArchived());
+    if (sink.hasOffsite()) {
+      OffsiteInfo log = sink.getOffsite();
+      out.gauge(
+          "sink_offsite_lag_seconds",
+          "How long the oldest decision that is not in the off-site log has waited.",
+          log.getLagMs() / 1000.0);
+      out.gauge(
+          "sink_offsite_lag_payments",
+          "Steps paid that are not in the off-site log, and so are held back from readers.",
+          Math.max(0, sink.getPayments() - log.getSequence()));
+      out.flag(
+          "sink_offsite_failing",
+          "1 if the off-site log cannot be used.",
+          !log.getProblem().isEmpty());
+    }
     if (sink.hasDatabase()) {
       out.gauge(
           "sink_database_lag_payments",

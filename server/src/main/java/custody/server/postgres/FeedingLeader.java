@@ -67,5 +67,6 @@ public final class FeedingLeader implements Leader {
   @Override
   public void close() {
     feeder.close();
+    leader.close();
   }
 }

@@ -14,17 +14,21 @@ import custody.core.Host;
 import custody.core.Key;
 import custody.core.Leader;
 import custody.core.MemoryStore;
+import custody.core.Setting;
 import custody.core.log.Entry;
 import custody.core.log.ShardNote;
 import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
 import custody.server.NoSiblings;
 import custody.server.SinkMachine;
+import custody.server.SinkSettings;
 import custody.server.migration.MigratingSink;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -82,6 +86,13 @@ final class TestSink implements AutoCloseable {
     loop.close();
   }
 
+  private SinkSettings settings(@Nullable String url) {
+    var given = new HashMap<String, String>();
+    given.put(Setting.LEDGER, url);
+    given.put(Setting.ARCHIVE, Objects.toString(archive, null));
+    return SinkSettings.of(given);
+  }
+
   final class Term implements Host {
     /** What would have stopped the replica. */
     final CompletableFuture<Throwable> failure = new CompletableFuture<>();
@@ -99,8 +110,7 @@ final class TestSink implements AutoCloseable {
                   Shard.WHOLE,
                   federation,
                   Ledger.TINY_CACHE_BYTES,
-                  url,
-                  archive,
+                  settings(url),
                   new NoSiblings()));
       rows.writeHeldBack();
       machine.load(rows);

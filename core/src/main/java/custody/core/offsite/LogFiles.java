@@ -1,0 +1,87 @@
+package custody.core.offsite;
+
+import static custody.core.offsite.NumberedFiles.SUFFIX;
+import static custody.core.offsite.NumberedFiles.digits;
+
+import com.google.protobuf.ByteString;
+import custody.core.log.OffsiteFile;
+import custody.core.log.OffsiteHeader;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An off-site log's header and its numbered files of entries. Every method blocks. */
+public final class LogFiles {
+  private static final int VERSION = 1;
+  private static final String HEADER = "header" + SUFFIX;
+  private static final String ENTRIES = "entries";
+
+  /** Half an hour of a busy shard, so that finding the last file lists few names. */
+  private static final long FILES_IN_FOLDER = 10_000;
+
+  private final Storage storage;
+  private final NumberedFiles files;
+
+  public LogFiles(Storage storage) {
+    this.storage = storage;
+    this.files = new NumberedFiles(storage);
+  }
+
+  /** Makes an empty log for a shard to begin. Returns false if there is a log already. */
+  public boolean initialize(String shard, ByteString randomId) throws IOException {
+    var header = OffsiteHeader.newBuilder().setVersion(VERSION).setShard(shard).setId(randomId);
+    return last() == null && files.create(HEADER, header.build());
+  }
+
+  /** The log's id, if there is a log and it is this shard's. */
+  public ByteString id(String shard) throws IOException {
+    OffsiteHeader header = files.find(HEADER, OffsiteHeader.parser());
+    if (header == null) {
+      throw new IOException(
+          "no log is there. Mount its storage or, for a new log, run `custody ledger init-offsite`");
+    } else if (header.getVersion() != VERSION) {
+      throw new IOException("a newer release made it");
+    } else if (!header.getShard().equals(shard)) {
+      throw new IOException("it is the log of " + header.getShard());
+    }
+    return header.getId();
+  }
+
+  /** The last file that the storage lists, or null. Only an {@link #append} proves it the last. */
+  public @Nullable OffsiteFile last() throws IOException {
+    for (long folder : files.numbersIn(ENTRIES).reversed()) {
+      List<Long> numbers = files.numbersIn(folderOf(folder));
+      if (!numbers.isEmpty()) {
+        return read(numbers.getLast());
+      }
+    }
+    return null;
+  }
+
+  public OffsiteFile read(long number) throws IOException {
+    OffsiteFile file = files.read(nameOf(number), OffsiteFile.parser());
+    if (file.getEnd().getFile() != number) {
+      throw new IOException("its file " + nameOf(number) + " belongs elsewhere");
+    }
+    return file;
+  }
+
+  /** Returns false if the file's number is taken. */
+  public boolean append(OffsiteFile file) throws IOException {
+    long number = file.getEnd().getFile();
+    // The storage may have been emptied or put back since the last file, which would leave a gap.
+    String before = number == 1 ? HEADER : nameOf(number - 1);
+    if (!storage.exists(before)) {
+      throw NumberedFiles.missing(before);
+    }
+    return files.create(nameOf(number), file);
+  }
+
+  private static String folderOf(long number) {
+    return ENTRIES + "/" + digits(number - number % FILES_IN_FOLDER);
+  }
+
+  private static String nameOf(long number) {
+    return folderOf(number) + "/" + digits(number) + SUFFIX;
+  }
+}

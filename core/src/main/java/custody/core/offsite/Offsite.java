@@ -1,0 +1,42 @@
+package custody.core.offsite;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's way to its storage, which may hang, and which the loop therefore never touches.
+ *
+ * @param threads runs work on a thread of its own, and then what that returns on the loop, unless
+ *     the term has ended
+ */
+public record Offsite(Storage storage, Consumer<Supplier<Runnable>> threads) {
+  /** Work on the storage. It may touch nothing that the loop changes. */
+  public interface Work<T extends @Nullable Object> {
+    T run() throws IOException;
+  }
+
+  /** Ends in one of the callbacks, on the loop. The second gets the reason. */
+  public <T extends @Nullable Object> void run(
+      Work<T> work, Consumer<T> done, Consumer<String> failed) {
+    threads.accept(() -> {
+      try {
+        T result = work.run();
+        return () -> done.accept(result);
+      } catch (IOException e) {
+        return () -> failed.accept(reasonOf(e));
+      } catch (UncheckedIOException e) {
+        return () -> failed.accept(reasonOf(requireNonNull(e.getCause())));
+      }
+    });
+  }
+
+  /** The message of a subclass is often only a path. */
+  private static String reasonOf(IOException e) {
+    return e.getClass() == IOException.class ? String.valueOf(e.getMessage()) : e.toString();
+  }
+}

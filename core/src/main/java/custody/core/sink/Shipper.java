@@ -1,0 +1,376 @@
+package custody.core.sink;
+
+import com.google.protobuf.ByteString;
+import custody.api.Mark;
+import custody.api.OffsiteInfo;
+import custody.api.Reply;
+import custody.api.Site;
+import custody.core.Host;
+import custody.core.Proposals;
+import custody.core.Refused;
+import custody.core.log.Command;
+import custody.core.log.OffsiteEnd;
+import custody.core.log.OffsiteFile;
+import custody.core.log.OutboxRow;
+import custody.core.offsite.LogFiles;
+import custody.core.offsite.Offsite;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ships a shard's committed entries to its off-site log, for one term.
+ *
+ * <p>It reads the log's last file, checks that the shard's history has that file's mark, and
+ * creates the next file. After any failure it starts over. Only one writer can create a file, and
+ * each goes on only from a file of its own history, so nobody can fork the log.
+ */
+final class Shipper implements OutsideCopy {
+  /** The least time between two files that are not full. It is most of a busy shard's lag. */
+  private static final int EVERY_MS = 200;
+
+  /** A file is gathered on the loop. */
+  private static final int FILE_BYTES = 4 << 20;
+
+  private static final int FILE_ENTRIES = 2048;
+  private static final int RETRY_MS = 500;
+  private static final int SILENT_MS = 5000;
+  private static final int PATIENCE_MS = 20_000;
+
+  private record Found(ByteString logId, @Nullable OffsiteFile last) {}
+
+  private record Waiter(long position, Runnable action) {}
+
+  private final SinkState shard;
+  private final History history;
+  private final Outbox outbox;
+  private final Proposals<Reply.Builder> proposals;
+  private final Host host;
+  private final MarkDesk marks;
+  private final BooleanSupplier isOpen;
+  private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private @Nullable Offsite offsite;
+  private @Nullable Backups backups;
+  private boolean anotherHasSetting;
+  private boolean givesUp;
+
+  /** The storage has an empty log with this id, which the shard has yet to begin. */
+  private @Nullable ByteString unusedLog;
+
+  /** Where the log seems to end, or null if it must be read again. */
+  private @Nullable OffsiteEnd end;
+
+  /** This leader has created the file at {@link #end}, which proves that the log ended there. */
+  private boolean compared;
+
+  /** The furthest that the log is known to have got. */
+  private OffsiteEnd shipped;
+
+  /** A file is due if the log lacks this position. */
+  private long wanted;
+
+  private int trustRevision;
+  private List<Site> sites;
+  private boolean noting;
+  private boolean switchingLogs;
+  private @Nullable Long workingSinceMs;
+  private @Nullable Long behindSinceMs;
+  private long nextMs;
+  private String failure = "";
+  private long workedMs;
+  private volatile boolean keepsFailing;
+
+  /**
+   * @param isOpen whether the shard serves. Until then it may be a restored copy, whose entries
+   *     would spoil the log for the true data
+   */
+  Shipper(
+      SinkState shard,
+      Proposals<Reply.Builder> proposals,
+      Host host,
+      MarkDesk marks,
+      BooleanSupplier isOpen) {
+    this.shard = shard;
+    this.history = shard.ledger().history();
+    this.outbox = shard.ledger().outbox();
+    this.proposals = proposals;
+    this.host = host;
+    this.marks = marks;
+    this.isOpen = isOpen;
+    shipped = outbox.shipped();
+    trustRevision = shard.trust().revision();
+    sites = List.copyOf(shard.trust().sites());
+    nextMs = host.monotonicMs();
+    workedMs = nextMs;
+  }
+
+  /** Call it before the first flush. */
+  void shipTo(Offsite to) {
+    offsite = to;
+    backups = new Backups(shard, to, host, this::afterShipped);
+  }
+
+  /** The operator says that the shard no longer has a log. */
+  void giveUp() {
+    givesUp = true;
+  }
+
+  /** The shard's rows may be older than its log, and this replica's settings too. */
+  void onAnotherReplicasSetting() {
+    anotherHasSetting = true;
+  }
+
+  private boolean isExpected() {
+    return !givesUp && (offsite != null || anotherHasSetting || outbox.hasLog());
+  }
+
+  @Override
+  public State state() {
+    if (!isExpected() || unusedLog != null) {
+      return State.ABSENT;
+    }
+    return compared ? State.COMPARED : State.UNCOMPARED;
+  }
+
+  /** The last payment that a database or a reader may be given. */
+  long lastPayment() {
+    return outbox.hasLog() ? shipped.getPayments() : shard.ledger().payments().last();
+  }
+
+  /** A mark that covers those payments, and that a sink rebuilt from the log would have. */
+  Mark mark() {
+    return outbox.hasLog() && shipped.getPosition() < history.lastDecided()
+        ? history.markAt(shipped.getPosition())
+        : history.newest();
+  }
+
+  /**
+   * Runs the action once every entry applied so far is in the log, or at once if the shard has no
+   * log. The storage may be away for long, so the caller bounds how many actions wait.
+   */
+  void afterShipped(Runnable action) {
+    if (!outbox.hasLog()) {
+      action.run();
+    } else {
+      wanted = history.position();
+      waiters.add(new Waiter(wanted, action));
+    }
+  }
+
+  /** Why nothing is being shipped, or empty. */
+  String problem() {
+    if (!history.halted().isEmpty()) {
+      return "the shard has halted";
+    } else if (offsite == null) {
+      return isExpected()
+          ? "its leader lacks the setting offsite. Start every replica with it, or with offsite=none to give the log up"
+          : "";
+    }
+    boolean silent = workingSinceMs != null && host.monotonicMs() - workingSinceMs >= SILENT_MS;
+    String why = silent ? "the storage does not answer" : failure;
+    return why.isEmpty() ? "" : offsite.storage() + ": " + why;
+  }
+
+  /** Empty if the shard has no log, and is not set to have one. */
+  Optional<OffsiteInfo> describe() {
+    if (!isExpected()) {
+      return Optional.empty();
+    }
+    var info =
+        OffsiteInfo.newBuilder()
+            .setBegun(outbox.hasLog())
+            .setFiles(shipped.getFile())
+            .setSequence(lastPayment())
+            .setLagMs(behindSinceMs == null ? 0 : host.monotonicMs() - behindSinceMs)
+            .setProblem(problem());
+    if (backups != null) {
+      backups.describe(info);
+    }
+    return Optional.of(info.build());
+  }
+
+  void tick() {
+    if (problem().isEmpty()) {
+      workedMs = host.monotonicMs();
+    }
+    keepsFailing = host.monotonicMs() - workedMs >= PATIENCE_MS;
+  }
+
+  boolean keepsFailing() {
+    return keepsFailing;
+  }
+
+  void flush() {
+    while (!waiters.isEmpty()
+        && (!outbox.hasLog() || waiters.element().position() <= shipped.getPosition())) {
+      waiters.remove().action().run();
+    }
+    watchSites();
+    if (!isBehind(shipped)) {
+      behindSinceMs = null;
+    } else if (behindSinceMs == null) {
+      behindSinceMs = host.monotonicMs();
+    }
+    if (!history.halted().isEmpty() || switchingLogs) {
+      return;
+    }
+    if (workingSinceMs == null
+        && history.hasBegun()
+        && isOpen.getAsBoolean()
+        && shard.format().has(5)) {
+      propose();
+    }
+    if (offsite != null
+        && workingSinceMs == null
+        && !switchingLogs
+        && host.monotonicMs() >= nextMs) {
+      work(offsite);
+    }
+    if (backups != null && compared && isOpen.getAsBoolean()) {
+      backups.flush();
+    }
+  }
+
+  void close() {
+    if (backups != null) {
+      backups.close();
+    }
+  }
+
+  /**
+   * Entries that decided nothing wait for one that does. So an idle shard writes no files, and a
+   * restore that loses only elections is not behind its log.
+   */
+  private boolean isBehind(OffsiteEnd log) {
+    long due = Math.max(wanted, Math.max(history.lastDecided(), history.position() - FILE_ENTRIES));
+    return outbox.hasLog() && due > log.getPosition();
+  }
+
+  /** No mark covers a change of a site's keys or replicas, but a recovery needs it. */
+  private void watchSites() {
+    if (trustRevision != shard.trust().revision()) {
+      trustRevision = shard.trust().revision();
+      List<Site> before = sites;
+      sites = List.copyOf(shard.trust().sites());
+      wanted = sites.equals(before) ? wanted : history.position();
+    }
+  }
+
+  private void propose() {
+    if (givesUp && outbox.hasLog()) {
+      use(ByteString.EMPTY);
+    } else if (unusedLog != null) {
+      use(unusedLog);
+    } else if (!noting && shipped.getFile() > outbox.shipped().getFile()) {
+      noting = true;
+      proposals.submitUnhurried(Command.newBuilder().setNoteShipped(shipped), _ -> noting = false);
+    }
+  }
+
+  private void use(ByteString logId) {
+    switchingLogs = true;
+    proposals.submit(
+        Command.newBuilder().setUseOffsiteLog(logId),
+        _ -> {
+          switchingLogs = false;
+          unusedLog = null;
+          shipped = outbox.shipped();
+          startOver("", 0);
+        });
+  }
+
+  private void work(Offsite to) {
+    var files = new LogFiles(to.storage());
+    if (end == null) {
+      String site = shard.shard().site();
+      run(to, () -> new Found(files.id(site), files.last()), this::onFound);
+    } else if (!compared || (isBehind(end) && isOpen.getAsBoolean())) {
+      ship(to, files, end);
+    }
+  }
+
+  private <T> void run(Offsite to, Offsite.Work<T> work, Consumer<T> done) {
+    workingSinceMs = host.monotonicMs();
+    to.run(
+        work,
+        result -> {
+          workingSinceMs = null;
+          done.accept(result);
+        },
+        reason -> {
+          workingSinceMs = null;
+          unusedLog = null;
+          startOver(reason, RETRY_MS);
+        });
+  }
+
+  private void startOver(String why, int afterMs) {
+    failure = why;
+    end = null;
+    compared = false;
+    nextMs = host.monotonicMs() + afterMs;
+  }
+
+  private void onFound(Found found) {
+    OffsiteFile last = found.last();
+    boolean inUse = found.logId().equals(outbox.logId());
+    unusedLog = last == null && !inUse ? found.logId() : null;
+    try {
+      if (unusedLog != null) {
+        startOver("", RETRY_MS);
+      } else if (last != null && !marks.isKnown("the off-site log", last.getMark())) {
+        throw Refused.notNow(
+            "it is another sink's log, or this sink was restored from before its first payment");
+      } else if (!inUse) {
+        throw Refused.notNow("the shard has given this log up, or has begun another since");
+      } else if ((last == null ? 0 : last.getEnd().getFile()) < shipped.getFile()) {
+        throw Refused.notNow("it has lost files, since it ends before file " + shipped.getFile());
+      } else {
+        end = last == null ? shipped : last.getEnd();
+      }
+    } catch (Refused refused) {
+      startOver(refused.reason(), RETRY_MS);
+    }
+  }
+
+  private void ship(Offsite to, LogFiles files, OffsiteEnd after) {
+    long through =
+        isBehind(after) && isOpen.getAsBoolean() ? history.position() : after.getPosition();
+    OffsiteFile file = gather(after, through);
+    boolean hasAll = file.getEnd().getPosition() == history.position();
+    long gatheredMs = host.monotonicMs();
+    run(
+        to,
+        () -> files.append(file),
+        created -> {
+          if (!created) {
+            startOver(failure, RETRY_MS / 10);
+            return;
+          }
+          failure = "";
+          compared = true;
+          end = shipped = file.getEnd();
+          if (hasAll) {
+            behindSinceMs = gatheredMs;
+            nextMs = gatheredMs + EVERY_MS;
+          }
+        });
+  }
+
+  private OffsiteFile gather(OffsiteEnd after, long through) {
+    var file = OffsiteFile.newBuilder();
+    OffsiteEnd.Builder next = after.toBuilder().setFile(after.getFile() + 1);
+    long last = Math.min(through, after.getPosition() + FILE_ENTRIES);
+    for (int bytes = 0; bytes < FILE_BYTES && next.getPosition() < last; ) {
+      OutboxRow row = outbox.get(next.getPosition() + 1);
+      file.addEntries(row.getEntry());
+      next.setPosition(next.getPosition() + 1).setPayments(row.getPayments());
+      bytes += row.getEntry().size();
+    }
+    return file.setEnd(next).setMark(history.markAt(next.getPosition())).build();
+  }
+}

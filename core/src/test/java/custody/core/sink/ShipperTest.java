@@ -1,0 +1,431 @@
+package custody.core.sink;
+
+import static custody.api.Written.Result.PAID;
+import static custody.core.sink.PayingSink.effect;
+import static custody.core.sink.PayingSink.step;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.google.protobuf.ByteString;
+import custody.api.ArchivePaymentsReply;
+import custody.api.ArchivePaymentsRequest;
+import custody.api.GetSinkRequest;
+import custody.api.ListPaymentsRequest;
+import custody.api.Mark;
+import custody.api.OffsiteInfo;
+import custody.api.Payment;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SinkInfo;
+import custody.core.MemoryStore;
+import custody.core.offsite.LogFiles;
+import custody.core.offsite.MemoryStorage;
+import custody.core.offsite.Offsite;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each test starts with a shard that made ten payments, and then began a log. */
+final class ShipperTest {
+  private static final String JOB = "job";
+
+  private MemoryStorage storage = new MemoryStorage();
+  private Copy shard;
+
+  /** A copy of the shard under one leader. Its storage answers only while time passes. */
+  private final class Copy {
+    final PayingSink sink;
+    final Queue<Supplier<Runnable>> calls = new ArrayDeque<>();
+
+    Copy(PayingSink sink) {
+      this.sink = sink;
+      sink.leader.shipTo(new Offsite(storage, calls::add));
+    }
+
+    Copy next() {
+      return new Copy(sink.restarted());
+    }
+
+    void pass(int ms) {
+      for (int passed = 0; passed < ms; passed += 50) {
+        sink.pass(50);
+        sink.leader.tick();
+        sink.settle();
+        while (!calls.isEmpty()) {
+          calls.remove().get().run();
+          sink.settle();
+        }
+      }
+    }
+
+    void pay(int steps) {
+      pay(steps, "");
+    }
+
+    void pay(int steps, String reference) {
+      for (int i = 0; i < steps; i++) {
+        long step = requireNonNull(sink.ledger.job(JOB)).getLastStep() + 1;
+        var write = step(JOB, step, 0).setEffects(0, effect(step).setReference(reference));
+        assertThat(sink.write(write).getResult()).isEqualTo(PAID);
+      }
+    }
+
+    Reply call(Request.Builder request) {
+      List<Reply> replies = sink.ask(request);
+      sink.settle();
+      while (replies.isEmpty()) {
+        pass(50);
+      }
+      return replies.getFirst();
+    }
+
+    SinkInfo info() {
+      return call(Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()))
+          .getGetSink();
+    }
+
+    OffsiteInfo log() {
+      return info().getOffsite();
+    }
+  }
+
+  @BeforeEach
+  void beginALog() throws IOException {
+    initialize("first");
+    var sink = new PayingSink();
+    sink.open(JOB);
+    shard = new Copy(sink);
+    shard.pay(10);
+    shard.pass(2000);
+  }
+
+  @Test
+  void theBackupAndTheLogRebuildTheRows() throws IOException {
+    shard.pay(70);
+    shard = shard.next();
+    shard.pay(70);
+
+    assertRebuilds();
+    assertThat(shard.log().getSequence()).isEqualTo(151);
+    assertThat(shard.log().getBackupTimeMs()).isPositive();
+  }
+
+  @Test
+  void aNewLeaderShipsWhatALongOutageLeftAndTheReplicasThenDropIt() throws IOException {
+    storage.failWhen(() -> true);
+    shard.pay(300, "x".repeat(60_000));
+    shard.pay(5000);
+    shard.pass(30_000);
+    assertThat(shard.log().getProblem()).contains("away");
+    assertThat(shard.log().getLagMs()).isGreaterThan(29_000);
+    assertThat(shard.log().getSequence()).isEqualTo(10);
+    assertThat(shard.sink.leader.keepsFailingToShip()).isTrue();
+
+    shard = shard.next();
+    storage.failWhen(() -> false);
+
+    assertRebuilds();
+    assertThat(shard.log().getFiles()).as("files of a bounded size").isGreaterThan(7);
+    shard.pass(2000);
+    assertThat(shard.log().getLagMs()).isZero();
+    assertThat(shard.sink.rows.rows().keySet())
+        .filteredOn(key -> key.byteAt(0) == 'u')
+        .hasSizeLessThan(5);
+  }
+
+  @Test
+  void whicheverCallFailsAndWhetherOrNotTheLeaderSurvivesItNothingIsLost() throws IOException {
+    PayingSink before = shard.sink;
+    var calls = new AtomicInteger();
+    int run = 0;
+    for (boolean failed = true; failed; run++) {
+      int failing = run / 2;
+      boolean dies = run % 2 == 1;
+      storage = new MemoryStorage();
+      initialize("second");
+      calls.set(0);
+      storage.failWhen(() -> calls.getAndIncrement() == failing);
+      shard = new Copy(before.restarted());
+      for (int round = 0; round < 10 && !(dies && calls.get() > failing); round++) {
+        shard.pay(1);
+        shard.pass(100);
+      }
+      storage.failWhen(() -> false);
+      failed = calls.get() > failing;
+      shard = dies ? shard.next() : shard;
+      shard.pass(11_000);
+      assertRebuilds();
+    }
+    assertThat(run).isGreaterThan(40);
+  }
+
+  @Test
+  void aDeposedLeaderThatShipsLateChangesNothing() throws IOException {
+    Copy deposed = shard;
+    deposed.pay(5);
+    shard = deposed.next();
+    shard.pay(5);
+    shard.pass(1000);
+    Map<String, ByteString> files = new TreeMap<>(storage.files());
+
+    deposed.calls.remove().get().run();
+
+    assertThat(storage.files()).isEqualTo(files);
+    assertRebuilds();
+  }
+
+  @Test
+  void aNewLeaderGoesOnFromAFileThatItsPredecessorSlippedIn() throws IOException {
+    Copy deposed = shard;
+    deposed.pay(5);
+    shard = deposed.next();
+    shard.pay(5);
+    shard.calls.remove().get().run();
+    shard.sink.settle();
+
+    deposed.calls.remove().get().run();
+
+    assertRebuilds();
+    assertThat(shard.info().getHalted()).isEmpty();
+  }
+
+  @Test
+  void ofTwoCopiesOfTheShardTheSecondToShipHaltsAndListsNothingOfItsOwn() throws IOException {
+    Copy clone = shard.next();
+    clone.pass(1000);
+    shard.pay(3, "true");
+    clone.pay(3, "false");
+    shard.pass(1000);
+
+    clone.pass(1000);
+
+    assertThat(clone.info().getHalted()).contains("the off-site log");
+    var all = ListPaymentsRequest.newBuilder().setAllowIncomplete(true);
+    assertThat(
+            clone
+                .call(Request.newBuilder().setListPayments(all))
+                .getListPayments()
+                .getPaymentsList())
+        .hasSize(10);
+    assertRebuilds();
+  }
+
+  @Test
+  void aLogThatWasEmptiedOrPutBackGetsNoFileAndReleasesNoPayment() throws IOException {
+    Map<String, ByteString> old = new TreeMap<>(storage.files());
+    shard.pay(1);
+    shard.pass(2000);
+    Map<String, ByteString> whole = new TreeMap<>(storage.files());
+
+    for (var wrong :
+        Map.of("no log is there", Map.<String, ByteString>of(), "lost files", old).entrySet()) {
+      storage.files().clear();
+      storage.files().putAll(wrong.getValue());
+      for (int leader = 0; leader < 2; leader++) {
+        shard.pay(1);
+        shard.pass(2000);
+        assertThat(shard.log().getProblem()).contains(wrong.getKey());
+        assertThat(shard.log().getSequence()).isEqualTo(11);
+        assertThat(storage.files()).isEqualTo(wrong.getValue());
+        shard = shard.next();
+      }
+    }
+
+    storage.files().putAll(whole);
+    assertRebuilds();
+  }
+
+  @Test
+  void aSinkThatWasFoundedAnewDoesNotTakeTheLogOver() {
+    Map<String, ByteString> files = new TreeMap<>(storage.files());
+    var other = new Copy(new PayingSink(new MemoryStore(), Map.of(), 5));
+
+    other.pass(2000);
+
+    assertThat(other.log().getProblem()).contains("another sink's log");
+    assertThat(other.info().getHalted()).isEmpty();
+    assertThat(storage.files()).isEqualTo(files);
+  }
+
+  @Test
+  void aLogThatWasGivenUpIsNotResumedButANewOneBegins() throws IOException {
+    PayingSink unset = shard.sink.restarted();
+    unset.write(step(JOB, 11, 0));
+    assertThat(fed(unset)).as("leaving the setting out gives nothing up").hasSize(10);
+    unset.leader.forgetOffsiteLog();
+    unset.settle();
+    unset.write(step(JOB, 12, 0));
+    assertThat(fed(unset)).hasSize(12);
+
+    shard = new Copy(unset.restarted());
+    shard.pass(1000);
+    assertThat(shard.log().getProblem()).contains("given this log up");
+
+    storage.files().clear();
+    initialize("second");
+    shard.pass(1000);
+    shard.pay(3);
+    assertRebuilds();
+  }
+
+  @Test
+  void aRunningLeaderBeginsTheLogThatReplacesALostOne() throws IOException {
+    storage.files().clear();
+    shard.pay(3);
+    shard.pass(1000);
+
+    initialize("second");
+    shard.pass(1000);
+    shard.pay(3);
+
+    assertRebuilds();
+    assertThat(new LogFiles(storage).initialize(Shard.WHOLE.site(), ByteString.EMPTY)).isFalse();
+  }
+
+  @Test
+  void aBusyShardWritesFiveFilesASecondAndAnIdleOneNone() {
+    long before = shard.log().getFiles();
+    for (int i = 0; i < 200; i++) {
+      shard.pay(1);
+      shard.pass(50);
+      assertThat(shard.log().getLagMs()).isLessThanOrEqualTo(250);
+    }
+    shard.pass(500);
+    long busy = shard.log().getFiles();
+    shard.pass(60_000);
+
+    assertThat(busy - before).isBetween(40L, 52L);
+    assertThat(shard.log().getFiles()).isEqualTo(busy);
+  }
+
+  @Test
+  void aCopyThatLacksOnlyElectionsIsNotBehindTheLog() throws IOException {
+    Copy old = shard.next();
+    for (int election = 0; election < 3; election++) {
+      shard = shard.next();
+      shard.pass(2000);
+    }
+
+    shard = old;
+
+    assertRebuilds();
+  }
+
+  @Test
+  void aListWaitsForThePaymentsThatWereMadeBeforeItsCall() {
+    for (String job : List.of("", JOB)) {
+      shard.pay(3);
+      List<Reply> replies = shard.sink.ask(listing(job, 0));
+      shard.sink.settle();
+      assertThat(replies).isEmpty();
+
+      shard.pass(500);
+
+      assertThat(replies.getFirst().getListPayments().getPaymentsCount())
+          .isEqualTo(shard.info().getPayments());
+      assertThat(replies.getFirst().getListPayments().getNext()).isZero();
+    }
+  }
+
+  @Test
+  void aListThatIsBehindNeverLooksComplete() {
+    storage.failWhen(() -> true);
+    shard.pay(3);
+
+    for (String job : List.of("", JOB)) {
+      var page = shard.call(listing(job, 0)).getListPayments();
+      assertThat(page.getPaymentsList()).hasSize(10);
+      assertThat(page.getNext()).isEqualTo(10);
+      assertThat(shard.call(listing(job, 10)).getRefusal().getMessage())
+          .contains("not in the off-site log", "away");
+    }
+  }
+
+  @Test
+  void theDatabaseAndTheArchiveGetOnlyWhatIsShipped() throws IOException {
+    storage.failWhen(() -> true);
+    shard.pay(3);
+    var all = ArchivePaymentsRequest.newBuilder().setBeforeMs(Long.MAX_VALUE);
+
+    Feed.Page page =
+        shard
+            .sink
+            .restarted()
+            .leader
+            .feed(() -> 0)
+            .after(new Feed.Cursor(0, Mark.getDefaultInstance()));
+    ArchivePaymentsReply archived =
+        shard.call(Request.newBuilder().setArchivePayments(all)).getArchivePayments();
+
+    assertThat(page.payments()).hasSize(10);
+    assertThat(archived.getArchived()).isEqualTo(10);
+    assertThat(archived.getNext()).isEqualTo(ArchivePaymentsReply.Next.UNDELIVERED);
+    storage.failWhen(() -> false);
+    History rebuilt = Rebuild.from(storage, Shard.WHOLE, new MemoryStore()).ledger().history();
+    assertThat(rebuilt.contains(page.next().mark()))
+        .as("the database's mark is in the log")
+        .isTrue();
+  }
+
+  @Test
+  void aRebuildNoticesAnyFileThatIsMissingOrDamaged() {
+    for (int file = 0; file < 3; file++) {
+      shard.pay(1);
+      shard.pass(500);
+    }
+    Map<String, ByteString> whole = new TreeMap<>(storage.files());
+    String last = whole.keySet().stream().filter(it -> it.startsWith("entries")).toList().getLast();
+
+    whole.forEach((name, bytes) -> {
+      byte[] flipped = bytes.toByteArray();
+      flipped[flipped.length / 2] ^= 1;
+      storage.files().put(name, ByteString.copyFrom(flipped));
+      assertThatIOException()
+          .as(name)
+          .isThrownBy(() -> Rebuild.from(storage, Shard.WHOLE, new MemoryStore()));
+      if (!name.equals(last)) {
+        storage.files().remove(name);
+        assertThatIOException()
+            .as(name)
+            .isThrownBy(() -> Rebuild.from(storage, Shard.WHOLE, new MemoryStore()));
+      }
+      storage.files().putAll(whole);
+    });
+  }
+
+  private void initialize(String id) throws IOException {
+    assertThat(new LogFiles(storage).initialize(Shard.WHOLE.site(), ByteString.copyFromUtf8(id)))
+        .isTrue();
+  }
+
+  /** Ends with a payment, so that the last entry is one that gets shipped. */
+  private void assertRebuilds() throws IOException {
+    shard.pass(3000);
+    shard.pay(1);
+    Map<ByteString, ByteString> live = new TreeMap<>(shard.sink.rows.rows());
+    shard.pass(50);
+    var rebuilt = new MemoryStore();
+    var _ = Rebuild.from(storage, Shard.WHOLE, rebuilt);
+    assertThat(rebuilt.rows().equals(live)).as("the same rows").isTrue();
+  }
+
+  private static List<Payment> fed(PayingSink sink) {
+    return sink.leader
+        .feed(() -> 0)
+        .after(new Feed.Cursor(0, Mark.getDefaultInstance()))
+        .payments();
+  }
+
+  private static Request.Builder listing(String job, long after) {
+    return Request.newBuilder()
+        .setListPayments(ListPaymentsRequest.newBuilder().setJob(job).setAfter(after));
+  }
+}

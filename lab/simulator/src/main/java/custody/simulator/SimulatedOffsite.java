@@ -1,0 +1,133 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import custody.core.Committed;
+import custody.core.MemoryStore;
+import custody.core.log.Command;
+import custody.core.log.Entry;
+import custody.core.log.OffsiteFile;
+import custody.core.offsite.BackupFiles;
+import custody.core.offsite.LogFiles;
+import custody.core.offsite.MemoryStorage;
+import custody.core.offsite.Offsite;
+import custody.core.sink.Rebuild;
+import custody.core.sink.Shard;
+import custody.core.sink.SinkState;
+import custody.promises.Promise;
+import custody.promises.Violation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/** The storage of one shard's off-site log. It outlasts whatever happens to the shard. */
+final class SimulatedOffsite {
+  private static final int USUAL_DELAY_MS = 10;
+
+  private final World world;
+  private final Shard shard;
+  private final MemoryStorage storage = new MemoryStorage();
+  private int failurePercent;
+  private int delayMs = USUAL_DELAY_MS;
+
+  /** Set while a leader's work runs, so that the checks see the storage as it is. */
+  private boolean serving;
+
+  /** The payments that were made before the shard began the log, which need not be in it. */
+  private long paidBeforeLog = Long.MAX_VALUE;
+
+  SimulatedOffsite(World world, Shard shard) {
+    this.world = world;
+    this.shard = shard;
+    storage.failWhen(() -> serving && world.dice.percent(failurePercent));
+    try {
+      var _ = new LogFiles(storage).initialize(shard.site(), ByteString.copyFromUtf8("log"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Work reaches the storage even if its leader has died since. */
+  Offsite reachedFrom(Loop loop) {
+    return new Offsite(
+        storage,
+        work ->
+            world.time.after(
+                world.dice.between(0, delayMs),
+                () -> {
+                  serving = true;
+                  Runnable then = work.get();
+                  serving = false;
+                  world.time.after(world.dice.between(0, delayMs), () -> loop.run(then));
+                }));
+  }
+
+  /** So many calls fail, some of them after they have had their effect. */
+  void fail(int percent) {
+    world.trace.note("%d%% of the calls to the off-site log of %s fail", percent, shard.site());
+    failurePercent = percent;
+  }
+
+  void slowDown(int toMs) {
+    world.trace.note("the off-site log of %s takes up to %d ms", shard.site(), toMs);
+    delayMs = toMs;
+  }
+
+  void heal() {
+    failurePercent = 0;
+    delayMs = USUAL_DELAY_MS;
+  }
+
+  /** Sees each entry before it is applied. */
+  void onEntry(Committed entry, long payments) {
+    if (entry.commands().stream().anyMatch(Command::hasUseOffsiteLog)) {
+      paidBeforeLog = payments;
+    }
+  }
+
+  OffsiteFile lastFile() {
+    try {
+      OffsiteFile last = new LogFiles(storage).last();
+      return last == null ? OffsiteFile.getDefaultInstance() : last;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Checks a payment that is leaving the shard, for a database or a reader. */
+  void onReleased(long sequence) {
+    Promise.SHIPPED_BEFORE_SEEN.require(
+        sequence <= paidBeforeLog || sequence <= lastFile().getEnd().getPayments(),
+        "%s gave out payment %d, which is not in its off-site log",
+        shard.site(),
+        sequence);
+  }
+
+  boolean hasBackup() {
+    try {
+      return new BackupFiles(storage).newest() != null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * The log must lead to the shard's rows, with those of its entries that are yet to be shipped.
+   */
+  void checkRebuild(MemoryStore live, long position, List<Entry> entries) {
+    var rows = new MemoryStore();
+    SinkState rebuilt;
+    try {
+      rebuilt = Rebuild.from(storage, shard, rows);
+    } catch (IOException e) {
+      throw new Violation(Promise.LOG_REBUILDS_ROWS, requireNonNull(e.getMessage()), e);
+    }
+    int unshipped = (int) (position - rebuilt.ledger().history().position());
+    entries
+        .subList(entries.size() - unshipped, entries.size())
+        .forEach(entry -> rebuilt.apply(new Committed(entry)));
+    Promise.LOG_REBUILDS_ROWS.require(
+        rows.rows().equals(live.rows()), "the off-site log of %s gives other rows", shard.site());
+  }
+}
