@@ -75,5 +75,5 @@ RESULTS
 ## For the next format
 
 1. Raise `Committed.FORMAT`, and guard everything new with `format().has(6)`.
-2. Record a fixture from the released commit, and point `Checkout.LAST_RELEASE` at it.
+2. Record a fixture from the released commit, and point `lab/release/build` at it.
 3. Leave `Mesh.VERSION` alone. Replicas refuse each other unless theirs are equal.

@@ -8,4 +8,4 @@
 
 **Fix.** Each site has one logged format, which its entries state and only `finalize` raises. See [formats](../formats.md).
 
-**Test.** `FormatTest`, and `RollingUpgradeIT`, which runs 0.3.1 beside this build. The planted bug `newest-format-stated` puts the old behaviour back.
+**Test.** `FinalizeTest`, and `RollingUpgradeIT`, which runs 0.3.1 beside this build. The planted bug `newest-format-stated` puts the old behaviour back.

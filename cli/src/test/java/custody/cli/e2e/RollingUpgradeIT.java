@@ -13,10 +13,12 @@ import custody.api.Payment;
 import custody.api.ReplicaInfo;
 import custody.client.CustodyClient;
 import custody.client.ZoneClient;
+import custody.drill.Launcher;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -51,8 +53,8 @@ class RollingUpgradeIT {
 
   @Test
   void aClusterIsUpgradedTakenBackUpgradedAgainAndFinalized() throws IOException {
-    var release = Checkout.ofLastRelease(cluster.custody().directory());
-    Custody oldCommand = release.in(cluster.custody().directory());
+    Path release = lastRelease();
+    var oldCommand = new Custody(release.resolve("custody"), cluster.custody().directory());
     oldCommand.ok("up", "--zones=2", "--shards=2", "--workers=2");
     Stream<String> ids = IntStream.range(0, JOBS).mapToObj(i -> "job-" + i);
     Files.write(cluster.file("jobs.csv"), Stream.concat(Stream.of("job"), ids).toList());
@@ -61,8 +63,8 @@ class RollingUpgradeIT {
 
     try (var clock = new IdleClock(cluster.file("clock"));
         CustodyClient client = cluster.client();
-        var older = LocalCluster.open(cluster.home(), release.launcher());
-        var newer = LocalCluster.open(cluster.home(), Checkout.CURRENT.launcher())) {
+        var older = LocalCluster.open(cluster.home(), Launcher.ofBuild(release).shortLived());
+        var newer = LocalCluster.open(cluster.home(), Launcher.likeThisProcess().shortLived())) {
       builds.addAll(List.of(older, newer));
       awaitPaidThrough(client, System.currentTimeMillis());
       List<Node> processes = newer.nodes();
@@ -84,6 +86,14 @@ class RollingUpgradeIT {
       followers.forEach(replica -> checkTheLastReleaseRefuses(replica, older, newer));
       cluster.ok("audit");
     }
+  }
+
+  /** Builds it from this repository's history, unless CUSTODY_0_3_1 names a built checkout. */
+  private Path lastRelease() {
+    String given = System.getenv("CUSTODY_0_3_1");
+    var script =
+        new Custody(Custody.ROOT.resolve("lab/release/build"), cluster.custody().directory());
+    return Path.of(given != null ? given : script.ok().out().strip());
   }
 
   private void restartEach(CustodyClient client, List<Node> nodes, LocalCluster build, String why) {

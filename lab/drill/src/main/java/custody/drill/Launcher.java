@@ -86,7 +86,7 @@ public record Launcher(List<String> java, List<String> jvmFlags, @Nullable Strin
   }
 
   /** For a process that is to start from this ahead-of-time cache. */
-  public static List<String> flagsForCache(String cache) {
+  private static List<String> flagsForCache(String cache) {
     return List.of(
         "-XX:AOTCache=" + cache,
         "-XX:+UnlockDiagnosticVMOptions",
