@@ -10,15 +10,20 @@ import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.FinalizeRequest;
 import custody.api.Payment;
-import custody.api.ReplicaInfo;
+import custody.api.Site;
+import custody.cli.Sites;
+import custody.cli.zone.SiteReports;
 import custody.client.CustodyClient;
 import custody.client.ZoneClient;
 import custody.drill.Launcher;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
+import custody.server.health.Health;
+import custody.server.health.SiteReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -61,7 +66,7 @@ class RollingUpgradeIT {
     oldCommand.ok("job", "import", "jobs.csv", "--zone=z01", "--every=1s");
     cluster.run("status").says("The release is 0.3.1 or earlier, and the format is 4");
 
-    try (var clock = new IdleClock(cluster.file("clock"));
+    try (var clock = new FairClock(cluster.file("clock"));
         CustodyClient client = cluster.client();
         var older = LocalCluster.open(cluster.home(), Launcher.ofBuild(release).shortLived());
         var newer = LocalCluster.open(cluster.home(), Launcher.likeThisProcess().shortLived())) {
@@ -83,7 +88,7 @@ class RollingUpgradeIT {
       finalizeAll(client);
       checkPayments(client, clock);
 
-      followers.forEach(replica -> checkTheLastReleaseRefuses(replica, older, newer));
+      followers.forEach(replica -> checkTheLastReleaseRefuses(client, replica, older, newer));
       cluster.ok("audit");
     }
   }
@@ -102,7 +107,7 @@ class RollingUpgradeIT {
       story.put(System.currentTimeMillis(), why + " " + node);
       stop(node);
       build.start(node);
-      awaitWell(build);
+      awaitWell(client, build, node.site());
     }
   }
 
@@ -111,19 +116,26 @@ class RollingUpgradeIT {
     builds.forEach(build -> build.stop(node));
   }
 
-  /** What `custody status` waits for, without a process for each try. */
-  private static void awaitWell(LocalCluster build) {
-    assertThat(build.nodes())
-        .as("see the logs of those that have ended")
-        .allMatch(build::isRunning);
-    build.awaitReady();
-    eventually(() ->
-        assertThat(build.nodes().stream().filter(Node::isReplica).map(build::describe))
-            .allMatch(it -> it.filter(RollingUpgradeIT::followsOrIsFollowed).isPresent()));
+  /** Until `custody status SITE` would exit with 0, and a zone has both its workers. */
+  private static void awaitWell(CustodyClient client, LocalCluster build, String name) {
+    Site site = Sites.site(client.directory(), name);
+    eventually(() -> {
+      failOnCrash(build);
+      SiteReport report = SiteReports.ask(client, site, Duration.ofSeconds(10));
+      assertThat(new Health(List.of(report)).of(report)).as(name).isEmpty();
+      if (report.zone() != null) {
+        assertThat(report.zone().getWorkersCount()).isEqualTo(2);
+      }
+    });
   }
 
-  private static boolean followsOrIsFollowed(ReplicaInfo replica) {
-    return !replica.getLeader().isEmpty() && replica.getStragglersCount() == 0;
+  /** This is no assertion, so that a wait ends at once. */
+  private static void failOnCrash(LocalCluster build) {
+    for (Node node : build.nodes()) {
+      if (!build.isRunning(node)) {
+        throw new IllegalStateException(node + " has ended:\n" + build.logTail(node));
+      }
+    }
   }
 
   /** The zones take turns to drain into each other. */
@@ -158,7 +170,7 @@ class RollingUpgradeIT {
     newer.saveDisk(replica);
     checkTheLeaderRefuses(client, replica, "is down");
     older.start(replica);
-    awaitWell(older);
+    awaitWell(client, older, replica.site());
     // An old replica that happened to lead would not know the call.
     if (!older.leader(replica.site()).equals(replica)) {
       checkTheLeaderRefuses(client, replica, "runs 0.3.1 or earlier");
@@ -188,7 +200,7 @@ class RollingUpgradeIT {
             .containsOnly(true));
   }
 
-  private void checkPayments(CustodyClient client, IdleClock clock) {
+  private void checkPayments(CustodyClient client, FairClock clock) {
     long beganMs = story.firstKey();
     long endedMs = System.currentTimeMillis();
     awaitPaidThrough(client, endedMs);
@@ -210,7 +222,7 @@ class RollingUpgradeIT {
       }
     }
     System.out.printf(
-        "In %d s and %d drains, the latest payment was %d ms late. The idle clock ran for %d s, and by it the worst was %s%n",
+        "In %d s and %d drains, the latest payment was %d ms late. The fair clock ran for %d s, and by it the worst was %s%n",
         (endedMs - beganMs) / 1000,
         drains,
         worstWallMs,
@@ -224,13 +236,14 @@ class RollingUpgradeIT {
   }
 
   /** An old disk stands for a replica that went back just before the entry reached it. */
-  private void checkTheLastReleaseRefuses(Node replica, LocalCluster older, LocalCluster newer) {
+  private void checkTheLastReleaseRefuses(
+      CustodyClient client, Node replica, LocalCluster older, LocalCluster newer) {
     stop(replica);
     checkEnds(replica, older, "has format 5 and this release reads up to 4");
     newer.restoreDisk(replica);
     checkEnds(replica, older, "the log has entries of format 5; run a newer release");
     newer.start(replica);
-    awaitWell(newer);
+    awaitWell(client, newer, replica.site());
   }
 
   private void checkEnds(Node replica, LocalCluster build, String message) {

@@ -214,7 +214,8 @@ public final class LocalCluster implements AutoCloseable {
                 .formatted(node, status, layout.log(node), logTail(node)));
   }
 
-  private String logTail(Node node) {
+  /** The last few lines of its log. */
+  public String logTail(Node node) {
     try {
       List<String> lines = new String(Files.readAllBytes(layout.log(node)), UTF_8).lines().toList();
       return String.join(
