@@ -37,6 +37,7 @@ public final class Calls {
           REOPEN,
           CLOSE,
           SET_ROSTER,
+          ACCEPT_CLOCKS,
           SET_SITE,
           EXCUSE_ZONES,
           ARCHIVE_PAYMENTS ->

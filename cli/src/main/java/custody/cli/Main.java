@@ -16,6 +16,7 @@ import custody.cli.local.UpCommand;
 import custody.cli.output.StandardOutput;
 import custody.cli.process.ReplicaProcess;
 import custody.cli.process.WorkerCommand;
+import custody.cli.site.ClocksCommand;
 import custody.cli.site.FederationCommand;
 import custody.cli.site.FinalizeCommand;
 import custody.cli.site.InitCommand;
@@ -69,6 +70,7 @@ public final class Main {
           KeysCommand.class,
           FinalizeCommand.class,
           LedgerCommand.class,
+          ClocksCommand.class,
           ConsoleCommand.class,
           // Evidence
           LineageCommand.class,

@@ -1,5 +1,7 @@
 package custody.client;
 
+import custody.api.AcceptClocksReply;
+import custody.api.AcceptClocksRequest;
 import custody.api.ArchivePaymentsReply;
 import custody.api.ArchivePaymentsRequest;
 import custody.api.ExcuseZonesReply;
@@ -80,6 +82,13 @@ public final class ShardClient {
    */
   public Stream<Payment> paymentsAfter(long sequence) {
     return payments("", sequence);
+  }
+
+  /**
+   * Says that this shard's wall clocks are right. It changes nothing unless the shard doubts them.
+   */
+  public CompletableFuture<AcceptClocksReply> acceptClocks(AcceptClocksRequest request) {
+    return call(Request.newBuilder().setAcceptClocks(request), Reply::getAcceptClocks);
   }
 
   /** Archives one file of the payments made before this time. The reply says if more are left. */

@@ -52,7 +52,8 @@ public final class Access {
               servedIf(sink, site) && (reader || (fromZone && caller.role() == Role.PEER));
           case LIST_HEADS, GET_SINK -> servedIf(sink, site) && reader;
           case LIST_PAYMENTS -> servedIf(sink, site) && own && reader;
-          case ARCHIVE_PAYMENTS, WRITE_OFF, EXCUSE_ZONES -> servedIf(sink, site) && operator;
+          case ACCEPT_CLOCKS, ARCHIVE_PAYMENTS, WRITE_OFF, EXCUSE_ZONES ->
+              servedIf(sink, site) && operator;
           case CALL_NOT_SET -> servedIf(false, site);
         };
     require(allowed, site, caller, call);

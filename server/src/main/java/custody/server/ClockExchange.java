@@ -41,7 +41,6 @@ final class ClockExchange implements Clocks {
   private @Nullable SinkLeader leader;
   private long term;
   private volatile boolean shardWaits;
-  private boolean besideOldBuild;
 
   ClockExchange(Siblings siblings, boolean hasDatabase, boolean hasOffsiteLog) {
     this.hasOffsiteLog = hasOffsiteLog;
@@ -87,11 +86,6 @@ final class ClockExchange implements Clocks {
   }
 
   @Override
-  public boolean hasRunBesideOldBuild() {
-    return besideOldBuild;
-  }
-
-  @Override
   public void ask(long round) {
     var question =
         ClockReading.newBuilder()
@@ -111,8 +105,6 @@ final class ClockExchange implements Clocks {
 
   void onMessage(int from, ClockReading reading) {
     long nowMs = System.currentTimeMillis();
-    besideOldBuild |=
-        reading.hasTimeMs() ? reading.getProcess() == 0 : !reading.getAskedByNewBuild();
     if (!reading.hasTimeMs()) {
       shardWaits = reading.getWaiting();
       tell(
@@ -121,7 +113,6 @@ final class ClockExchange implements Clocks {
               .setTimeMs(nowMs)
               .setProcess(PROCESS)
               .setBoot(BOOT)
-              .setBesideOldBuild(besideOldBuild)
               .setHasDatabase(hasDatabase)
               .setHasOffsiteLog(hasOffsiteLog)
               .setMonotonicMs(Math.floorDiv(System.nanoTime(), 1_000_000))
@@ -144,7 +135,7 @@ final class ClockExchange implements Clocks {
         > WARN_AFTER.toNanos()) {
       apartSinceNanos.put(replica, nowNanos);
       LOG.warn(
-          "The clock of replica {} is {} ms {} this one's; set the wrong one, or steps may be late",
+          "The clock of replica {} is {} ms {} this one's; set the wrong one",
           replica,
           Math.abs(aheadMs),
           aheadMs > 0 ? "ahead of" : "behind");

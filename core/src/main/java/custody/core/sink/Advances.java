@@ -145,7 +145,7 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
       result = judge(job, record);
       if (result == Result.TAKEN && (!job.hasHead() || last.position() > job.position())) {
         if (!job.hasHead() && call.getAnchorMs() != 0) {
-          job.beginSchedule(call.getAnchorMs(), call.getLeaptMs());
+          job.beginSchedule(call.getAnchorMs(), Offset.in(totals, call.getOffsetMs()));
         }
         append(id, job, record, job.headNumber());
       }
@@ -179,7 +179,7 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
               .setHeadPosition(job.position())
               .setEndedEpoch(endedEpoch)
               .setLastStep(job.lastStep())
-              .setDueMs(Steps.nextDueMs(job, ledger.leaptMs())));
+              .setDueMs(Steps.nextDueMs(job, ledger.offset())));
     }
   }
 

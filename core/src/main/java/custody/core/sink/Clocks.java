@@ -18,11 +18,6 @@ public interface Clocks {
     return 0;
   }
 
-  /** Whether the leader's process has heard from a replica of 0.3.0. */
-  default boolean hasRunBesideOldBuild() {
-    return false;
-  }
-
   /** Asks each to read its clock. Answers, which may be lost, go to {@link SinkLeader#onClock}. */
   void ask(long round);
 }

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** One page of a shard's heads. It can be long, since an audit waits a round trip for each. */
-record HeadPage(ListHeadsRequest request, List<String> writtenOff, long leaptMs) {
+record HeadPage(ListHeadsRequest request, List<String> writtenOff, Offset offset) {
   /** Ends a page of stranded jobs, which may be few among millions. */
   private static final int MOST_VISITED = 50_000;
 
@@ -36,7 +36,7 @@ record HeadPage(ListHeadsRequest request, List<String> writtenOff, long leaptMs)
               page.setNext(last);
               return false;
             }
-            SinkJob shown = Listings.shown(job, writtenOff, leaptMs);
+            SinkJob shown = Listings.shown(job, writtenOff, offset);
             if (isWanted(shown)) {
               page.addJobs(shown);
               bytes += job.getSerializedSize();

@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import custody.api.CustodyRecord;
 import custody.api.Head;
+import custody.api.Payment;
 import custody.api.RecordType;
 import custody.api.SinkJob;
 import custody.api.Write;
@@ -56,8 +57,8 @@ public final class Job implements ChainEnd {
 
   private long lastStep;
   private long lastSequence;
-  private long dueMs;
-  private long leaptMs;
+  private long storedDueMs;
+  private long storedOffsetMs;
   private boolean finished;
 
   // These three are the table's.
@@ -84,8 +85,8 @@ public final class Job implements ChainEnd {
     reserveSerial = row.getReserveSerial();
     lastStep = row.getLastStep();
     lastSequence = row.getLastSequence();
-    dueMs = row.getDueMs();
-    leaptMs = row.getLeaptMs();
+    storedDueMs = row.getDueMs();
+    storedOffsetMs = row.getLeaptMs();
     finished = row.getFinished();
   }
 
@@ -116,9 +117,9 @@ public final class Job implements ChainEnd {
         .number(SinkJob.RESERVE_SERIAL_FIELD_NUMBER, reserveSerial)
         .number(SinkJob.RELEASED_FIELD_NUMBER, released ? 1 : 0)
         .number(SinkJob.FINISHED_FIELD_NUMBER, finished ? 1 : 0)
-        .number(SinkJob.DUE_MS_FIELD_NUMBER, dueMs)
+        .number(SinkJob.DUE_MS_FIELD_NUMBER, storedDueMs)
         .number(SinkJob.HEAD_NUMBER_FIELD_NUMBER, type == null ? 0 : headNumber)
-        .number(SinkJob.LEAPT_MS_FIELD_NUMBER, leaptMs);
+        .number(SinkJob.LEAPT_MS_FIELD_NUMBER, storedOffsetMs);
   }
 
   /** Reads from each end of its two objects. The result means nothing. */
@@ -262,12 +263,19 @@ public final class Job implements ChainEnd {
         && zone.equals(writer);
   }
 
-  void setLastPayment(LastPayment payment) {
+  /** Takes a payment that was made under this offset, and returns the row that records it. */
+  LastPayment onPayment(Payment payment, Offset offset) {
     lastStep = payment.getStep();
     lastSequence = payment.getSequence();
-    dueMs = payment.getNextDueMs();
-    leaptMs = payment.getLeaptMs();
     finished = payment.getFinishes();
+    storeDue(payment.getNextDueMs(), offset);
+    return LastPayment.newBuilder()
+        .setStep(lastStep)
+        .setSequence(lastSequence)
+        .setNextDueMs(storedDueMs)
+        .setOffsetMs(storedOffsetMs)
+        .setFinishes(finished)
+        .build();
   }
 
   long lastStep() {
@@ -278,34 +286,23 @@ public final class Job implements ChainEnd {
     return lastSequence;
   }
 
-  /** Takes a time, and how far the calendar that gave it had leapt. */
-  void beginSchedule(long timeMs, long leaptByThenMs) {
-    dueMs = timeMs;
-    leaptMs = leaptByThenMs;
+  void beginSchedule(long dateMs, Offset offset) {
+    storedOffsetMs = offset.ms();
+    storeDue(dateMs, offset);
+  }
+
+  private void storeDue(long dateMs, Offset offset) {
+    storedOffsetMs = offset.isFormat4() ? storedOffsetMs : 0;
+    storedDueMs = dateMs == 0 ? 0 : dateMs - offset.shiftMs(storedOffsetMs);
   }
 
   boolean hasSchedule() {
-    return dueMs != 0;
+    return storedDueMs != 0;
   }
 
-  long leaptMs() {
-    return leaptMs;
-  }
-
-  /**
-   * When the next step falls due by a calendar that has leapt so far, or 0 if that is not known.
-   */
-  long dueMs(long leaptByNowMs) {
-    return hasSchedule() ? dueMs + shiftMs(leaptMs, leaptByNowMs) : 0;
-  }
-
-  /**
-   * R12: a schedule moves by as much as the calendar has been set forward since it began. It never
-   * moves to before where it began, so a calendar that is set back makes steps late, and none
-   * early.
-   */
-  static long shiftMs(long leaptAtFirstMs, long leaptByNowMs) {
-    return Math.max(0, leaptByNowMs - leaptAtFirstMs);
+  /** When the next step falls due, or 0 if that is not known. */
+  long dueMs(Offset offset) {
+    return offset.dateOf(storedDueMs, storedOffsetMs);
   }
 
   boolean isFinished() {

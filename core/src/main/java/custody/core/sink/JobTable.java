@@ -155,19 +155,8 @@ final class JobTable {
     }
   }
 
-  /** The stored due time leaves out the calendar's leaps, so that none has to rewrite it. */
-  void savePayment(Job job, Payment payment, long leaptMs) {
-    long dueMs = payment.getNextDueMs();
-    var paid =
-        LastPayment.newBuilder()
-            .setStep(payment.getStep())
-            .setSequence(payment.getSequence())
-            .setNextDueMs(dueMs == 0 ? 0 : dueMs - Job.shiftMs(job.leaptMs(), leaptMs))
-            .setLeaptMs(job.leaptMs())
-            .setFinishes(payment.getFinishes())
-            .build();
-    job.setLastPayment(paid);
-    store.put(Key.of(LAST_PAYMENTS, payment.getJob()), paid);
+  void savePayment(Job job, Payment payment, Offset offset) {
+    store.put(Key.of(LAST_PAYMENTS, payment.getJob()), job.onPayment(payment, offset));
   }
 
   void save(Job job) {
@@ -230,7 +219,7 @@ final class JobTable {
             .setLastStep(paid.getStep())
             .setLastSequence(paid.getSequence())
             .setDueMs(paid.getNextDueMs())
-            .setLeaptMs(paid.getLeaptMs())
+            .setLeaptMs(paid.getOffsetMs())
             .setFinished(paid.getFinishes())
             .build();
   }

@@ -98,8 +98,9 @@ public class Ledger {
     store.put(NOTE, newNote);
   }
 
-  long leaptMs() {
-    return note == null ? 0 : note.getLeaptMs();
+  /** For showing due times. */
+  Offset offset() {
+    return Offset.exact(note == null ? 0 : note.getOffsetMs());
   }
 
   /** The counters of {@link SinkInfo}. */
@@ -171,8 +172,8 @@ public class Ledger {
     return payments;
   }
 
-  void pay(Job job, Payment payment, long leaptMs) {
-    jobs.savePayment(job, payment, leaptMs);
+  void pay(Job job, Payment payment, Offset offset) {
+    jobs.savePayment(job, payment, offset);
     changes++;
     addPayment(payment);
   }

@@ -31,15 +31,15 @@ final class Listings {
       reply.addJobs(
           job == null
               ? SinkJob.newBuilder().setJob(id).build()
-              : shown(job, writtenOff, ledger.leaptMs()));
+              : shown(job, writtenOff, ledger.offset()));
     }
     return reply;
   }
 
   /** If both ends of its transfer are written off, the first of those stranded it. */
-  static SinkJob shown(SinkJob row, List<String> writtenOff, long leaptMs) {
-    long shiftMs = row.getDueMs() == 0 ? 0 : Job.shiftMs(row.getLeaptMs(), leaptMs);
-    SinkJob job = shiftMs == 0 ? row : row.toBuilder().setDueMs(row.getDueMs() + shiftMs).build();
+  static SinkJob shown(SinkJob row, List<String> writtenOff, Offset offset) {
+    long dueMs = offset.dateOf(row.getDueMs(), row.getLeaptMs());
+    SinkJob job = dueMs == row.getDueMs() ? row : row.toBuilder().setDueMs(dueMs).build();
     for (String lost : writtenOff) {
       if (Succession.involves(job.getHead(), Set.of(lost))) {
         return job.toBuilder().setStrandedBy(lost).build();

@@ -39,7 +39,6 @@ final class Payers {
 
   private final Steps steps;
   private final Calendar calendar;
-  private final Leaps leaps;
   private final ArchiveReader archive;
   private final Proposals<Reply.Builder> proposals;
   private final Barriers barriers;
@@ -58,7 +57,6 @@ final class Payers {
   Payers(
       Steps steps,
       Calendar calendar,
-      Leaps leaps,
       ArchiveReader archive,
       Proposals<Reply.Builder> proposals,
       Barriers barriers,
@@ -66,7 +64,6 @@ final class Payers {
     this.host = host;
     this.steps = steps;
     this.calendar = calendar;
-    this.leaps = leaps;
     this.archive = archive;
     this.proposals = proposals;
     this.barriers = barriers;
@@ -111,8 +108,7 @@ final class Payers {
   private void submit(Waiting next) {
     screen(
         new Screened(
-            next,
-            new Screening(steps, calendar, leaps, archive, next.label().zone(), next.request())));
+            next, new Screening(steps, calendar, archive, next.label().zone(), next.request())));
   }
 
   private void screen(Screened screened) {
@@ -131,15 +127,12 @@ final class Payers {
   }
 
   private boolean isReady(Screened screened) {
-    return screened.screening().isReady();
+    return screened.screening().isReady() || calendar.isUnknown();
   }
 
   private void decide(Screened screened) {
-    if (leaps.awaitsReplica() && screened.screening().mayConfirm()) {
-      answer(
-          screened,
-          Refused.unavailable("the sink has restarted, and awaits a silent replica's clock")
-              .reply());
+    if (calendar.isUnknown()) {
+      answer(screened, Refused.unavailable(Calendar.UNKNOWN).reply());
       return;
     }
     Command.Builder command = screened.screening().decide();

@@ -14,24 +14,33 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One request of writes at the sink's leader, which answers repeats, bad steps and early ones
  * itself. The rest are logged, and judged again when they are applied.
+ *
+ * <p>The request waits for the clocks and then for the log, and the date can be set during either
+ * wait. So it keeps no due time, and reads each from the job's row where it uses it.
  */
 final class Screening {
   /** How soon an early write is sent again while the clocks disagree. */
   private static final long RETRY_IN_DOUBT_MS = 1000;
 
+  /** How soon a step that only format 4 holds back is sent again. See {@link Offset}. */
   private static final long RETRY_WHILE_SET_BACK_MS = 5000;
 
   private static final class Item {
     final Write write;
-    long dueMs;
+
+    /** It is for its job's next step, so it is paid once that is due. */
+    boolean isNext;
+
     boolean needsAnchor;
-    boolean isStale;
+
+    /** If the step before has no hash: when this one is due, as a row would store that. */
+    long afterUnhashedMs;
+
     Written.@Nullable Builder answer;
 
     Item(Write write) {
@@ -41,24 +50,16 @@ final class Screening {
 
   private final Steps steps;
   private final Calendar calendar;
-  private final Leaps leaps;
   private final String zone;
   private final Request request;
   private final List<Item> items = new ArrayList<>();
   private final ArchiveReader archive;
+  private boolean wantsRound;
   private long round;
-  private final Map<Long, Long> dueAfter = new HashMap<>();
 
-  Screening(
-      Steps steps,
-      Calendar calendar,
-      Leaps leaps,
-      ArchiveReader archive,
-      String zone,
-      Request request) {
+  Screening(Steps steps, Calendar calendar, ArchiveReader archive, String zone, Request request) {
     this.steps = steps;
     this.calendar = calendar;
-    this.leaps = leaps;
     this.zone = zone;
     this.request = request;
     this.archive = archive;
@@ -89,8 +90,9 @@ final class Screening {
         item.answer = Steps.notYet(job);
       }
       items.add(item);
+      wantsRound |= item.needsAnchor || (item.isNext && dueMs(item, job) > calendar.reachedMs());
     }
-    return items.stream().anyMatch(item -> item.needsAnchor || item.dueMs > calendar.reachedMs());
+    return wantsRound;
   }
 
   /** Whether it needs no newer reading of the clocks than the calendar has. */
@@ -98,21 +100,21 @@ final class Screening {
     return calendar.reachedMs() > 0 && (round == 0 || calendar.isOver(round));
   }
 
-  /** Whether it could pay a step, or confirm one. An epoch that has ended never opens again. */
-  boolean mayConfirm() {
-    return items.stream()
-        .anyMatch(item ->
-            item.answer == null ? !item.isStale : item.answer.getResult() == Result.REPEATED);
-  }
-
   /** Once it is ready: what to log, or null if every write has its answer. */
   Command.@Nullable Builder decide() {
     long anchorMs = round == 0 ? 0 : calendar.anchorMs(round);
     WriteRequest.Builder logged = request.getWrite().toBuilder().clearWrites();
+    var dueAfter = new HashMap<Long, Long>();
     for (Item item : items) {
-      if (item.dueMs > calendar.reachedMs() || (item.needsAnchor && anchorMs == 0)) {
-        item.answer = Written.newBuilder().setResult(Result.EARLY).setDueMs(item.dueMs);
-        item.answer.setLastStep(item.write.getStep() - 1);
+      if (wantsRound && item.isNext) {
+        Job job = steps.job(item.write.getJob());
+        long dueMs = dueMs(item, job);
+        if (dueMs > calendar.reachedMs() || (item.needsAnchor && anchorMs == 0)) {
+          item.answer = Written.newBuilder().setResult(Result.EARLY);
+          item.answer.setLastStep(item.write.getStep() - 1);
+        } else if (dueMs > 0 && item.afterUnhashedMs > 0) {
+          dueAfter.merge(job.lastSequence(), dueMs, Math::max);
+        }
       }
       if (item.answer == null) {
         logged.addWrites(item.write);
@@ -128,7 +130,7 @@ final class Screening {
         .getSinkCallBuilder()
         .setCalendarMs(calendar.reachedMs())
         .setAnchorMs(anchorMs)
-        .setLeaptMs(leaps.leaptMs())
+        .setOffsetMs(calendar.offsetMs())
         .putAllDueAfter(dueAfter);
     return command;
   }
@@ -139,7 +141,7 @@ final class Screening {
     var reply = WriteReply.newBuilder();
     for (Item item : items) {
       Written.Builder written = item.answer == null ? logged.next().toBuilder() : item.answer;
-      complete(item.write, written);
+      complete(item, written);
       reply.addResults(written);
     }
     return Reply.newBuilder().setWrite(reply);
@@ -149,7 +151,6 @@ final class Screening {
     Write write = item.write;
     Written.Builder verdict = steps.judge(job, zone, write);
     Result result = verdict.getResult();
-    item.isStale = result == Result.STALE;
     if (result == Result.REPEATED || result == Result.CONFLICT || result == Result.INVALID) {
       item.answer = verdict;
     } else if (result == Result.NOT_YET && request.getWrite().getArrivals()) {
@@ -161,10 +162,9 @@ final class Screening {
       if (objection != null) {
         item.answer = verdict.setResult(Result.INVALID).setProblem(objection);
       } else if (write.getStep() == job.lastStep() + 1 && job.hasHead()) {
-        item.dueMs = Steps.nextDueMs(job, leaps.leaptMs());
+        item.isNext = true;
         if (Steps.followsUnhashed(job, write)) {
-          item.dueMs = steps.dueAfterUnhashedMs(job, write) + Job.shiftMs(0, leaps.leaptMs());
-          dueAfter.merge(job.lastSequence(), item.dueMs, Math::max);
+          item.afterUnhashedMs = steps.dueAfterUnhashedMs(job, write);
         }
         item.needsAnchor = Steps.needsAnchor(job, write);
       }
@@ -181,32 +181,44 @@ final class Screening {
         : Effects.objection(write.getEffectsList());
   }
 
-  /** A worker never asks again sooner, so this must hold however the clocks have been set. */
-  private long waitMs(Write write, Written.Builder written) {
-    if (leaps.leaptMs() == 0 && written.getResult() == Result.PAID) {
-      return calendar.waitMs(written.getDueMs());
+  /** When the item's step is due by the present date, or 0 if it waits for nothing. */
+  private long dueMs(Item item, Job job) {
+    Offset offset = steps.offset(calendar.offsetMs());
+    if (item.write.getStep() <= job.lastStep()) {
+      return 0;
     }
-    Job job = steps.job(write.getJob());
-    boolean repeatsLast =
-        written.getResult() == Result.REPEATED && write.getStep() == job.lastStep();
-    long dueMs = repeatsLast && job.hasSchedule() ? job.dueMs(leaps.leaptMs()) : written.getDueMs();
-    long waitMs = calendar.waitMs(dueMs);
-    // Clocks that have been set back since its schedule began may be set right at any moment.
-    long setBackMs = Math.max(0, job.leaptMs() - leaps.leaptMs());
-    return Math.min(waitMs, Math.max(waitMs - setBackMs, RETRY_WHILE_SET_BACK_MS));
+    return item.afterUnhashedMs > 0
+        ? offset.dateOf(item.afterUnhashedMs, 0)
+        : Steps.nextDueMs(job, offset);
   }
 
   /** Adds what only the caller needs, and followers therefore leave out. */
-  private void complete(Write write, Written.Builder written) {
+  private void complete(Item item, Written.Builder written) {
+    Write write = item.write;
     if (written.getResult() == Result.EARLY) {
-      long waitMs = Math.max(1, waitMs(write, written));
-      written.setWaitMs(calendar.isAgreed() ? waitMs : RETRY_IN_DOUBT_MS);
+      Job job = steps.job(write.getJob());
+      written.setDueMs(dueMs(item, job));
+      long waitMs = waitMs(job, written.getDueMs());
+      written.setWaitMs(calendar.isAgreed() ? Math.max(1, waitMs) : RETRY_IN_DOUBT_MS);
     } else if (written.getDueMs() > 0) {
-      long waitMs = waitMs(write, written);
-      written.setWaitMs(calendar.isAgreed() ? waitMs : Math.min(waitMs, Steps.delayMs(write)));
       if (written.getResult() == Result.PAID) {
         written.setReceipt(Steps.receipt(write, written.getDueMs()));
       }
+      Job job = steps.job(write.getJob());
+      if (write.getStep() == job.lastStep()) {
+        Offset offset = steps.offset(calendar.offsetMs());
+        // A step with no hash left no due time in the row, and its repeat has computed one.
+        long dueMs = job.hasSchedule() ? job.dueMs(offset) : offset.dateOf(written.getDueMs(), 0);
+        written.setWaitMs(waitMs(job, dueMs));
+      }
     }
+  }
+
+  /** A worker never asks again sooner, so this must hold even if the date is then set right. */
+  private long waitMs(Job job, long dueMs) {
+    long offsetMs = calendar.offsetMs();
+    long heldBackMs = job.dueMs(steps.offset(offsetMs)) - job.dueMs(Offset.exact(offsetMs));
+    long waitMs = calendar.waitMs(dueMs);
+    return Math.min(waitMs, Math.max(waitMs - heldBackMs, RETRY_WHILE_SET_BACK_MS));
   }
 }

@@ -50,7 +50,6 @@ public final class SinkLeader implements Leader {
   private final DatabaseCopy database;
   private final Shipper shipper;
   private final Gate gate;
-  private final Leaps leaps;
   private final Calendar calendar;
   private final Payers payers;
   private final EarlyWrites early;
@@ -88,8 +87,7 @@ public final class SinkLeader implements Leader {
     this.shipper = new Shipper(state, proposals, host, marks, this::isOpen);
     this.gate =
         new Gate(state, federation, notebook, processes, marks, database, shipper, host, secret);
-    this.leaps = new Leaps(notebook, host);
-    this.calendar = new Calendar(host, clocks, this::onClocksRead);
+    this.calendar = new Calendar(host, clocks, notebook);
     this.writeOffs = new WriteOffDesk(state, proposals, shipper::afterShipped, host);
     this.archive = new ArchiveReader(state.ledger(), files, host);
     this.watch =
@@ -103,7 +101,7 @@ public final class SinkLeader implements Leader {
             host,
             () -> database.isUnfed() ? 0 : shipper.lastPayment());
     this.paymentReads = new PaymentReads(state.ledger(), turns, archive, shipper, gate, host);
-    this.payers = new Payers(state.steps(), calendar, leaps, archive, proposals, barriers, host);
+    this.payers = new Payers(state.steps(), calendar, archive, proposals, barriers, host);
     this.early = new EarlyWrites(state.steps(), host);
     state.trust().newsIn(federation).forEach(site -> proposals.submit(learn(site)));
     // This only marks the start of the term, so it must bring no description that is not news.
@@ -156,16 +154,9 @@ public final class SinkLeader implements Leader {
     return !gate.hasResumed() && processes.haveMostAnswered();
   }
 
-  private void onClocksRead() {
-    if (gate.hasResumed()) {
-      leaps.onReadings(calendar);
-      notebook.flush();
-    }
-  }
-
   private void updateGate() {
-    if (gate.update() && calendar.reachedMs() > 0) {
-      onClocksRead();
+    if (gate.update()) {
+      calendar.refresh();
     }
     while (!deferred.isEmpty() && (gate.hasResumed() || isWaiting())) {
       deferred.remove().run();
@@ -224,6 +215,10 @@ public final class SinkLeader implements Leader {
       answer.send(Reply.newBuilder().setExcuseZones(gate.excuse(request.getExcuseZones())));
     } else if (request.hasFinalize()) {
       new Finalization(state::format, proposals, barriers).onRequest(request.getFinalize(), answer);
+    } else if (request.hasAcceptClocks()) {
+      Reply.Builder reply =
+          Reply.newBuilder().setAcceptClocks(calendar.accept(request.getAcceptClocks()));
+      proposals.submit(Command.newBuilder().setNoteShard(notebook.note), _ -> answer.send(reply));
     } else if (request.hasWriteOff()) {
       writeOffs.onRequest(caller, request.getWriteOff(), answer);
     } else if (request.hasArchivePayments()) {
@@ -254,7 +249,7 @@ public final class SinkLeader implements Leader {
         answer,
         () ->
             new HeadPage(
-                    request.getListHeads(), state.trust().writtenOff(), state.ledger().leaptMs())
+                    request.getListHeads(), state.trust().writtenOff(), state.ledger().offset())
                 ::read);
   }
 
@@ -265,8 +260,7 @@ public final class SinkLeader implements Leader {
     if (ageMs == 0) {
       return request.getBeforeMs();
     } else if (nowMs == 0) {
-      throw Refused.unavailable(
-          "the sink has not heard a majority of its clocks; try again shortly");
+      throw Refused.unavailable(Calendar.UNKNOWN);
     }
     return Long.compareUnsigned(ageMs, nowMs) > 0
         ? 0
@@ -301,8 +295,8 @@ public final class SinkLeader implements Leader {
     if (command.getSinkCall().getRequest().hasAdvance()) {
       command
           .getSinkCallBuilder()
-          .setAnchorMs(leaps.anchorNowMs(calendar))
-          .setLeaptMs(leaps.leaptMs());
+          .setAnchorMs(calendar.anchorNowMs())
+          .setOffsetMs(calendar.offsetMs());
     }
     return command;
   }
@@ -317,15 +311,16 @@ public final class SinkLeader implements Leader {
     long overdueByMs = Integer.toUnsignedLong(request.getGetHeads().getOverdueByMs());
     if (overdueByMs > 0) {
       boolean pays = calendar.isAgreed() && gate.isOpen();
+      // The rows lack a change of the date that is still on its way to the log.
+      long nowMs = calendar.estimateMs() - calendar.offsetMs() + state.ledger().offset().ms();
       reply.setGetHeads(
-          pays
-              ? Overdue.among(reply.getGetHeads(), overdueByMs, calendar.estimateMs())
-              : HeadsReply.newBuilder());
+          pays ? Overdue.among(reply.getGetHeads(), overdueByMs, nowMs) : HeadsReply.newBuilder());
     }
     if (reply.hasGetSink()) {
       reply
           .getGetSinkBuilder()
-          .setClocksDisagree(calendar.isInDispute())
+          .setClocksDisagree(calendar.doClocksDisagree())
+          .setClockProblem(calendar.problem())
           .setAwaiting(gate.describe())
           .addAllDeclaredLost(writeOffs.describe())
           .addAllAwaitedZones(gate.awaitedZones())
@@ -339,12 +334,11 @@ public final class SinkLeader implements Leader {
   }
 
   /**
-   * A calendar in doubt may be hours behind, and the zone would let jobs sleep that much longer. So
-   * it would by due times that it stored before the calendar was set back.
+   * A calendar in doubt may be hours behind, and the zone would let jobs sleep that much longer.
    */
   private Reply.Builder dated(Reply.Builder reply) {
     if (reply.hasAdvance() && calendar.isAgreed()) {
-      reply.getAdvanceBuilder().setTimeMs(calendar.estimateMs() + leaps.setBackMs());
+      reply.getAdvanceBuilder().setTimeMs(calendar.estimateForZonesMs());
     }
     return reply;
   }

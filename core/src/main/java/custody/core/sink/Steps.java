@@ -58,6 +58,11 @@ final class Steps {
     return ledger.payments().inSlice(reads);
   }
 
+  /** An offset of the date, as the shard's format applies it. */
+  Offset offset(long offsetMs) {
+    return Offset.in(totals, offsetMs);
+  }
+
   Job job(String id) {
     return ledger.find(id);
   }
@@ -202,10 +207,11 @@ final class Steps {
 
   /** R12. */
   private void payIfDue(SinkCall call, Job job, Write write, long timeMs, Written.Builder written) {
+    Offset offset = offset(call.getOffsetMs());
     long dueMs =
         followsUnhashed(job, write)
             ? call.getDueAfterOrDefault(job.lastSequence(), 0)
-            : nextDueMs(job, call.getLeaptMs());
+            : nextDueMs(job, offset);
     // The leader supplies these unless the job changed after it looked.
     boolean unprepared =
         (needsAnchor(job, write) && call.getAnchorMs() == 0)
@@ -220,39 +226,37 @@ final class Steps {
     long nextDueMs = 0;
     if (isHashed(write)) {
       if (needsAnchor(job, write)) {
-        job.beginSchedule(Math.max(call.getAnchorMs(), timeMs), call.getLeaptMs());
+        job.beginSchedule(Math.max(call.getAnchorMs(), timeMs), offset);
       }
-      nextDueMs = job.dueMs(call.getLeaptMs()) + delayMs(write);
+      nextDueMs = job.dueMs(offset) + delayMs(write);
       written.setDueMs(nextDueMs);
     }
     written.setLastStep(write.getStep());
-    pay(call, job, write, timeMs, nextDueMs);
+    ledger.pay(job, newPayment(call, job, write, timeMs, nextDueMs), offset);
   }
 
   /** What the next step waits for. A first one waits for nothing, however the clocks differ. */
-  static long nextDueMs(Job job, long leaptMs) {
-    return job.lastStep() == 0 ? 0 : job.dueMs(leaptMs);
+  static long nextDueMs(Job job, Offset offset) {
+    return job.lastStep() == 0 ? 0 : job.dueMs(offset);
   }
 
-  private void pay(SinkCall call, Job job, Write write, long timeMs, long nextDueMs) {
+  private Payment newPayment(SinkCall call, Job job, Write write, long timeMs, long nextDueMs) {
     boolean finishes = isHashed(write) && write.getFinishes();
     totals.setPayments(totals.getPayments() + 1);
-    Payment payment =
-        Payment.newBuilder()
-            .setJob(write.getJob())
-            .setStep(write.getStep())
-            .setEpoch(write.getEpoch())
-            .setZone(call.getSite())
-            .setWorker(call.getRequest().getWrite().getWorker())
-            .setSequence(totals.getPayments())
-            .setPreviousSequence(job.lastSequence())
-            .setTimeMs(timeMs)
-            .addAllEffects(write.getEffectsList())
-            .setStateHash(write.getStateHash())
-            .setFinishes(finishes)
-            .setNextDueMs(nextDueMs)
-            .build();
-    ledger.pay(job, payment, call.getLeaptMs());
+    return Payment.newBuilder()
+        .setJob(write.getJob())
+        .setStep(write.getStep())
+        .setEpoch(write.getEpoch())
+        .setZone(call.getSite())
+        .setWorker(call.getRequest().getWrite().getWorker())
+        .setSequence(totals.getPayments())
+        .setPreviousSequence(job.lastSequence())
+        .setTimeMs(timeMs)
+        .addAllEffects(write.getEffectsList())
+        .setStateHash(write.getStateHash())
+        .setFinishes(finishes)
+        .setNextDueMs(nextDueMs)
+        .build();
   }
 
   private Payment payment(Job job, long step) {

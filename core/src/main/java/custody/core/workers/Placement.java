@@ -9,6 +9,9 @@ final class Placement {
   /** Whether the worker is known to have it. */
   boolean started;
 
+  /** When the wait in its Start ends, by the leader's monotonic clock. */
+  long wakesAtMs = Long.MIN_VALUE;
+
   /** Why it has failed, if it has. This may quote its state. */
   String problem = "";
 

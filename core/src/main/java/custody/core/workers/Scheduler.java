@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 /** Keeps each held job running on the one worker that the log names, and nowhere else (R4, R7). */
 final class Scheduler {
   private static final int STOP_TIMEOUT_MS = 100;
+
+  /** More than two answers of the sink differ about the time, unless its date was set. */
+  private static final int OVERSLEEP_MS = 3000;
+
   private static final int LOOK_FOR_ROOM_MS = 500;
   private static final int LOOK_FOR_ROOM_JOBS = 1024;
 
@@ -258,7 +262,10 @@ final class Scheduler {
     boolean quarantined = quarantineOf(id) != null;
     Placement placement = placements.get(job);
     pool.unplaced.remove(id);
-    if (placement != null && (quarantined || !isRightful(job, placement.worker, placement.epoch))) {
+    if (placement != null
+        && (quarantined
+            || !isRightful(job, placement.worker, placement.epoch)
+            || oversleeps(job, placement))) {
       takeAway(job, ByteString.EMPTY);
     }
     if (job.standing() != JobRow.Standing.HELD) {
@@ -272,6 +279,16 @@ final class Scheduler {
     } else if (!quarantined && !isBusy(job)) {
       place(job);
     }
+  }
+
+  /**
+   * R12: a job that started before the sink confirmed it may have a due time from a newer date than
+   * this zone had heard. The confirmation brings that date, and the job then starts again.
+   */
+  private boolean oversleeps(Job job, Placement placement) {
+    long soonMs = pool.host.monotonicMs() + OVERSLEEP_MS;
+    return placement.wakesAtMs > soonMs
+        && placement.wakesAtMs > soonMs + sink.waitMs(job.id(), job.stay().getDueMs());
   }
 
   private void place(Job job) {
@@ -316,6 +333,7 @@ final class Scheduler {
       worker.deferred.add(id);
     } else if (!trial || trials.begin(id, worker)) {
       placements.start(placement);
+      placement.wakesAtMs = pool.host.monotonicMs() + waitMs;
       unobeyedBytes -= worker.unobeyedBytes();
       worker.order(
           Order.newBuilder()

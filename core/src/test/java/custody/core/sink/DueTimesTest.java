@@ -93,9 +93,24 @@ final class DueTimesTest {
 
   @ParameterizedTest
   @ValueSource(longs = {DAY_MS, -DAY_MS})
-  void withOneReplicaDownAndOneClockWrongAFirstStepWaitsUntilItIsMended(long skewMs) {
+  void withOneReplicaDownAndOneClockWrongStepsKeepTheirTimesAndStatusSaysSo(long skewMs) {
     sink.down.add(2);
     sink.skewMs[1] = skewMs;
+    sink.pass(5000);
+    assertThat(sink.write(step("a", 1, DAY_MS)).getDueMs()).isEqualTo(sink.nowMs() + DAY_MS);
+    assertThat(clocksDisagree()).isTrue();
+    sink.pass(DAY_MS - 1);
+    assertThat(sink.write(step("a", 2, DAY_MS)).getWaitMs()).isOne();
+    sink.pass(1);
+    assertThat(sink.write(step("a", 2, DAY_MS)).getResult()).isEqualTo(PAID);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {DAY_MS, -DAY_MS})
+  void ifBothClocksOfThatMachineAreWrongAFirstStepWaitsUntilOneIsMended(long skewMs) {
+    sink.down.add(2);
+    sink.skewMs[1] = skewMs;
+    sink.monotonicSkewMs[1] = skewMs;
     sink.pass(5000);
     Written refused = sink.write(step("a", 1, DAY_MS));
     assertThat(refused.getResult()).isEqualTo(EARLY);
@@ -129,6 +144,7 @@ final class DueTimesTest {
     sink.write(step("a", 1, 60_000));
     sink.down.add(2);
     sink.skewMs[1] = -DAY_MS;
+    sink.monotonicSkewMs[1] = -DAY_MS;
     sink.pass(20_000);
     long waitMs = sink.write(step("a", 1, 60_000)).getWaitMs();
     assertThat(sink.nowMs() + waitMs).isEqualTo(START_MS + 60_000);

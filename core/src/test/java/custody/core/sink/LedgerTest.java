@@ -56,7 +56,11 @@ final class LedgerTest {
             .setHead(Head.newBuilder().setJob("a").setType(RecordType.SEAL));
     ledger.putJob(sealed.build());
     var listed = ListHeadsRequest.getDefaultInstance();
-    assertThat(new HeadPage(listed, List.of(), 0).read(ledger.store()).getListHeads().getJobsList())
+    assertThat(
+            new HeadPage(listed, List.of(), Offset.exact(0))
+                .read(ledger.store())
+                .getListHeads()
+                .getJobsList())
         .containsExactly(sealed.build());
     ledger.putJob(sealed.setLastStep(1).build());
     assertThat(restart().job("a")).isEqualTo(sealed.build());

@@ -23,7 +23,6 @@ import custody.core.log.Entry;
 import custody.lineage.Hashes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,7 +39,7 @@ final class PayingSink implements Host, Clocks {
   final long[] skewMs;
   final long[] monotonicSkewMs = new long[3];
 
-  /** 0 stands for a process of 0.3.0. Those of one hundred, from 100 on, share a boot. */
+  /** Those of one hundred, from 100 on, share a boot. */
   final long[] processes;
 
   final Set<Integer> down = new HashSet<>();
@@ -61,7 +60,6 @@ final class PayingSink implements Host, Clocks {
   /** Whether time passes whenever the leader looks at it, so that its slices end. */
   boolean readsTakeTime;
 
-  private final boolean besideOld;
   private long elapsedMs;
   private long lastId;
 
@@ -70,7 +68,7 @@ final class PayingSink implements Host, Clocks {
   }
 
   PayingSink(MemoryStore rows, Map<ArchiveFile, List<ByteString>> archived, long elapsedMs) {
-    this(rows, archived, elapsedMs, new long[3], Set.of(), Set.of(), false, 1, 2, 3);
+    this(rows, archived, elapsedMs, new long[3], Set.of(), Set.of(), 1, 2, 3);
   }
 
   PayingSink(
@@ -80,11 +78,9 @@ final class PayingSink implements Host, Clocks {
       long[] skewMs,
       Set<Integer> down,
       Set<Integer> fedBy,
-      boolean besideOld,
       long... processes) {
     this.down.addAll(down);
     this.fedBy.addAll(fedBy);
-    this.besideOld = besideOld || Arrays.stream(processes).anyMatch(process -> process == 0);
     this.skewMs = skewMs;
     this.processes = processes;
     this.rows = rows;
@@ -114,7 +110,7 @@ final class PayingSink implements Host, Clocks {
     var copy = new MemoryStore();
     copy.rows().putAll(rows.rows());
     return new PayingSink(
-        copy, archived, elapsedMs, skewMs.clone(), down, fedBy, besideOld, newProcesses.clone());
+        copy, archived, elapsedMs, skewMs.clone(), down, fedBy, newProcesses.clone());
   }
 
   static Effect.Builder effect(long amount) {
@@ -223,11 +219,6 @@ final class PayingSink implements Host, Clocks {
   @Override
   public Set<Integer> replicas() {
     return Set.of(1, 2);
-  }
-
-  @Override
-  public boolean hasRunBesideOldBuild() {
-    return besideOld;
   }
 
   @Override

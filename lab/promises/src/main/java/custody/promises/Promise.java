@@ -15,6 +15,10 @@ public enum Promise {
   PAID_ONCE,
   /** R12: no step is paid before the job's first payment plus the delays since. */
   NEVER_EARLY,
+  /** R12: once the faults have ended, every job is back on its schedule, by the true time. */
+  ON_TIME_AGAIN,
+  /** R12: once the sink's clocks agree and are accepted, they date its payments. */
+  TRUE_DATES,
   /** R14: a payment that anybody has seen stays in the ledger, in its place. */
   LEDGER_ONLY_GROWS,
   /** A reader gets a payment only once it is in the off-site log, and then without delay. */

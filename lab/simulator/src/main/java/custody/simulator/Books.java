@@ -31,7 +31,6 @@ final class Books {
     ByteString state = ByteString.EMPTY;
     ByteString previousState = ByteString.EMPTY;
     long steps;
-    long dueMs;
 
     /** Of the state after each step. */
     final List<ByteString> stateHashes = new ArrayList<>();
@@ -125,20 +124,13 @@ final class Books {
         "step %d of %s was computed from a wrong state",
         payment.getStep(),
         job);
-    account.dueMs = Math.max(payment.getNextDueMs(), payment.getTimeMs());
-    timetable.onPayment(
-        job, payment.getStep(), step instanceof Step.Continue next ? next.delay() : Duration.ZERO);
+    timetable.onPayment(payment, step instanceof Step.Continue next ? next.delay() : Duration.ZERO);
     account.stateHashes.add(payment.getStateHash());
     account.previousState = account.state;
     account.state = ByteString.EMPTY;
     if (step instanceof Step.Continue next) {
       account.state = next.state();
     }
-  }
-
-  /** When the job's next step falls due or, if the job is behind, when it last paid. */
-  long dueMs(String job) {
-    return account(job).dueMs;
   }
 
   /** Whether some job's last paid step was computed from this state. */

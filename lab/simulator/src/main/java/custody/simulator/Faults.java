@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The things that go wrong in a seeded run. Each undoes itself, or is undone by the heal. */
 final class Faults {
@@ -11,6 +12,9 @@ final class Faults {
   private final Dice dice;
   private final List<Runnable> atHeal = new ArrayList<>();
   private boolean healed;
+
+  /** Null while at most one of a shard's clocks is ever wrong, so that no step is excused. */
+  private @Nullable ClockFaults clocks;
 
   Faults(World world) {
     this.world = world;
@@ -42,6 +46,13 @@ final class Faults {
         this::changeCode,
         () -> withWorker(worker -> worker.jumpClock(dice.spread(100, 100_000))),
         () -> withWorker(SimulatedWorker::redial));
+  }
+
+  /** From now on the sink's clocks are set only by the faults that this returns. */
+  List<Runnable> ofManyClocks() {
+    clocks = new ClockFaults(world);
+    atHeal.add(clocks::stop);
+    return clocks.kinds();
   }
 
   void stop() {
@@ -139,7 +150,7 @@ final class Faults {
 
   private void jumpClocks() {
     Term leader = anySite().leader();
-    if (leader != null) {
+    if (leader != null && (clocks == null || !(leader instanceof SinkTerm))) {
       world.trace.note("a leader's clocks jump");
       leader.jumpClocks(dice.spread(100, 600_000), dice.between(-86_400_000, 86_400_000));
     }
@@ -148,15 +159,17 @@ final class Faults {
   /** Often by so little that the other clocks still agree with it. */
   private void setWrongClock() {
     SinkTerm term = dice.pick(world.sinks).leader();
-    if (term != null) {
+    if (term != null && clocks == null) {
       term.setWrongClock(dice.pick(List.of(-1L, 1L)) * dice.spread(100, 1_000_000));
       later(duration(), () -> term.setWrongClock(0));
     }
   }
 
   private void stopSinkFollower() {
-    SinkTerm term = dice.pick(world.sinks).leader();
-    if (term != null) {
+    SimulatedSink sink = dice.pick(world.sinks);
+    SinkTerm term = sink.leader();
+    // A machine that is down while the others reboot counts as rebooted too.
+    if (term != null && !sink.isRebooting) {
       term.stopFollower();
       later(duration(), term::startFollower);
     }

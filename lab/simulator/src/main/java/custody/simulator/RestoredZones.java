@@ -185,7 +185,7 @@ final class RestoredZones {
     return holder.holds(job)
         && head.equals(world.lineages.withHash(holder.head(job).getHash()))
         && world.runners.wasReady(job, head.getEpoch())
-        && world.books.dueMs(job) + LATE_MS >= World.START_OF_TIME_MS + world.time.nowMs();
+        && world.timetable.promisedMs(job) + LATE_MS >= world.time.nowMs();
   }
 
   private boolean mayStayStopped(String job) {

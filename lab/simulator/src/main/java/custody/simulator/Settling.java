@@ -62,6 +62,7 @@ final class Settling {
         Promise.SETTLES,
         PROMISED_MS,
         () -> Stream.concat(sealedBefore(healedMs), notPayingSince(steps)));
+    await(Promise.ON_TIME_AGAIN, REST_MS, this::behindSchedule);
     await(Promise.DRAINS_END, REST_MS, this::runningDrains);
     await(
         Promise.SETTLES,
@@ -107,8 +108,16 @@ final class Settling {
     boolean resting =
         Succession.opensEpoch(head.getType())
             && world.runners.wasReady(job, head.getEpoch())
-            && world.books.dueMs(job) - World.START_OF_TIME_MS > world.time.nowMs() + PROMISED_MS;
+            && world.timetable.promisedMs(job) > world.time.nowMs() + PROMISED_MS;
     return head.getType() != RecordType.RETIRE && !resting;
+  }
+
+  private Stream<String> behindSchedule() {
+    return world.lineages.chains().stream()
+        .filter(chain -> chain.head().getType() != RecordType.RETIRE)
+        .map(Chain::job)
+        .filter(job -> world.timetable.behindMs(job) > 0)
+        .map(job -> "%s is %d ms behind".formatted(job, world.timetable.behindMs(job)));
   }
 
   private Stream<String> runningDrains() {
@@ -170,7 +179,7 @@ final class Settling {
   }
 
   private boolean isOverdue(String job) {
-    return world.books.dueMs(job) + PROMISED_MS < World.START_OF_TIME_MS + world.time.nowMs();
+    return world.timetable.promisedMs(job) + PROMISED_MS < world.time.nowMs();
   }
 
   private void checkAtRest(SimulatedZone zone) {

@@ -15,6 +15,7 @@ import custody.api.Written;
 import custody.core.Committed;
 import custody.core.MemoryStore;
 import custody.core.log.Command;
+import custody.core.sink.Clocks;
 import custody.core.sink.Job;
 import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
@@ -34,15 +35,21 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
   /** Null unless {@link #setUpOffsiteLog} was called. It survives a restore. */
   @Nullable SimulatedOffsite offsite;
 
+  final List<Machine> machines;
+
+  /** Some have rebooted, and the shard has yet to note their clocks. */
+  boolean isRebooting;
+
   private final Shard shard;
   private @Nullable SinkState state;
   private long payments;
-  private long coldStarts;
   private boolean restored;
+  private boolean expectsRightDates;
 
   SimulatedSink(World world, Shard shard) {
     super(world, shard.site());
     this.shard = shard;
+    this.machines = Machine.ofOneShard(world.time);
   }
 
   @Override
@@ -74,6 +81,7 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
                     !requireNonNull(state).declaredLost().contains(payment.getZone()),
                     "%s paid after it was declared lost",
                     payment.getZone());
+                checkDate(payment);
                 world.books.onPayment(payment);
                 super.addPayment(payment);
               }
@@ -130,13 +138,23 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
     return new Call(world, this, operator, Request.newBuilder().setExcuseZones(excuse).build());
   }
 
-  long process(int replica) {
-    return 1 + replica + 3 * coldStarts;
+  /** From now on its clocks agree, and it has no reason to doubt them. */
+  void expectRightDates() {
+    expectsRightDates = true;
+  }
+
+  private void checkDate(Payment payment) {
+    long aheadMs = payment.getTimeMs() - machines.getFirst().wallMs();
+    Promise.TRUE_DATES.require(
+        !expectsRightDates || Math.abs(aheadMs) <= 2 * Clocks.TOLERANCE_MS,
+        "%s dated a payment %d ms ahead of its clocks",
+        name,
+        aheadMs);
   }
 
   /** The next leader finds that every replica has restarted. */
   void restartProcesses() {
-    coldStarts++;
+    machines.forEach(Machine::restartProcess);
   }
 
   @Override
@@ -150,7 +168,9 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
   void heal() {
     super.heal();
     SinkTerm term = requireNonNull(leader());
-    term.setWrongClock(0);
+    if (machines.stream().map(Machine::wallAheadMs).distinct().count() > 1) {
+      term.setWrongClock(0);
+    }
     term.startFollower();
     if (offsite != null) {
       offsite.heal();

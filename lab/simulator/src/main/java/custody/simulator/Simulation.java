@@ -103,6 +103,9 @@ public final class Simulation {
           List.of(
               faults::restoreFromBackup, faults::restoreFromBackup, faults::restoreAfterAborts));
     }
+    if (dice.percent(35)) {
+      scatter(dice.spread(1, 12), durationMs, someOf(faults.ofManyClocks()));
+    }
     if (forks) {
       world.time.after(
           dice.between(1000, durationMs / 2),

@@ -12,22 +12,31 @@ import custody.core.sink.SinkState;
 import java.util.List;
 import java.util.Set;
 
-/** One leader of a shard, and the clocks of its two followers. One of the three may be wrong. */
+/** One leader of a shard, and how it reaches the clocks of its two followers. */
 final class SinkTerm extends Term implements Clocks {
-  private static final int LEADER = 0;
   private static final int NOBODY = -1;
-  private static final List<Integer> FOLLOWERS = List.of(1, 2);
 
   private final SimulatedSink site;
   private final SinkLeader leader;
-  private final int wrongReplica;
-  private long wrongByMs;
+  private final Machine machine;
+  private final List<Machine> followers;
+
+  /** The one whose clocks {@link #setWrongClock} changes. */
+  private final Machine wrong;
+
+  private final long process;
+  private final long firstSkewMs;
   private int downReplica = NOBODY;
 
   SinkTerm(World world, SimulatedSink site, long number, SinkState state, Federation federation) {
     super(world, site, number);
     this.site = site;
-    this.wrongReplica = world.dice.between(LEADER, FOLLOWERS.size());
+    this.machine = site.machines.get((int) (number % site.machines.size()));
+    this.followers = site.machines.stream().filter(it -> !it.equals(machine)).toList();
+    this.wrong = world.dice.pick(site.machines);
+    this.process = machine.process();
+    this.firstSkewMs = super.monotonicMs() - world.time.nowMs();
+    machine.run(loop());
     this.leader =
         new SinkLeader(
             state,
@@ -47,26 +56,27 @@ final class SinkTerm extends Term implements Clocks {
     return leader;
   }
 
+  /** Sets every other clock of the shard right. */
   void setWrongClock(long byMs) {
-    world.trace.note("clock %d of %s is %d ms ahead", wrongReplica, site.name, byMs);
-    wrongByMs = byMs;
+    world.trace.note("clock %d of %s is %d ms ahead", wrong.number, site.name, byMs);
+    site.machines.forEach(it -> it.setWallAhead(it.equals(wrong) ? byMs : 0));
   }
 
   void shiftEveryClock(long byMs) {
-    super.jumpClocks(0, byMs);
+    site.machines.forEach(it -> it.setWallAhead(it.wallAheadMs() + byMs));
   }
 
   void stopFollower() {
-    stop(world.dice.pick(FOLLOWERS));
+    stop(world.dice.pick(followers));
   }
 
   /** Leaves no majority that agrees, if the wrong clock is far enough out. */
   void stopRightFollower() {
-    stop(wrongReplica == 1 ? 2 : 1);
+    stop(wrong.equals(followers.getFirst()) ? followers.getLast() : followers.getFirst());
   }
 
-  private void stop(int follower) {
-    downReplica = follower;
+  private void stop(Machine follower) {
+    downReplica = follower.number;
     world.trace.note("replica %d of %s is down", downReplica, site.name);
   }
 
@@ -74,52 +84,56 @@ final class SinkTerm extends Term implements Clocks {
     downReplica = NOBODY;
   }
 
+  /** Always of the same machine, so that a majority's monotonic clocks never jump ahead. */
   @Override
   void jumpClocks(long monotonicMs, long wallMs) {
-    super.jumpClocks(monotonicMs, 0);
-    setWrongClock(wallMs);
+    site.machines.getFirst().jumpMonotonic(monotonicMs);
+    site.machines.forEach(it -> it.setWallAhead(it.number == 0 ? wallMs : 0));
+  }
+
+  @Override
+  public long monotonicMs() {
+    long workedMs = super.monotonicMs() - world.time.nowMs() - firstSkewMs;
+    return machine.monotonicMs() + workedMs;
   }
 
   @Override
   public long wallMs() {
-    return read(LEADER);
+    return machine.wallMs();
   }
 
   @Override
   public Set<Integer> replicas() {
-    return Set.copyOf(FOLLOWERS);
+    return Set.of(followers.getFirst().number, followers.getLast().number);
   }
 
   @Override
   public long process() {
-    return site.process(LEADER);
+    return process;
+  }
+
+  @Override
+  public long boot() {
+    return machine.boot();
   }
 
   @Override
   public void ask(long round) {
-    for (int replica : FOLLOWERS) {
-      if (replica != downReplica && !world.dice.percent(1)) {
-        world.time.after(oneWayMs(), () -> answer(replica, round));
+    for (Machine follower : followers) {
+      if (follower.number != downReplica && !world.dice.percent(1)) {
+        world.time.after(oneWayMs(), () -> answer(follower, round));
       }
     }
   }
 
-  private void answer(int replica, long round) {
-    ClockReading answer =
-        ClockReading.newBuilder()
-            .setRound(round)
-            .setTimeMs(read(replica))
-            .setProcess(site.process(replica))
-            .setMonotonicMs(world.time.nowMs())
-            .build();
-    world.time.after(oneWayMs(), () -> loop().run(() -> leader.onClock(replica, answer)));
+  private void answer(Machine follower, long round) {
+    if (!follower.isSuspended()) {
+      ClockReading answer = follower.read().setRound(round).build();
+      world.time.after(oneWayMs(), () -> loop().run(() -> leader.onClock(follower.number, answer)));
+    }
   }
 
   private int oneWayMs() {
     return world.dice.between(0, site.quorumDelayMs() / 2);
-  }
-
-  private long read(int replica) {
-    return super.wallMs() + (replica == wrongReplica ? wrongByMs : 0);
   }
 }

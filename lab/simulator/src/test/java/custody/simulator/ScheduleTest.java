@@ -54,4 +54,20 @@ final class ScheduleTest extends Script {
     seconds(25);
     assertThat(world.books.steps(job)).isGreaterThan(steps);
   }
+
+  @Test
+  void soDoesOneThatStartsInAZoneWhichHasYetToHearThatTheyWereSetForward() {
+    String job = createJobs(z1, "us", 1, 1000).getFirst();
+    Network.Tap news = network.hold(it -> it.from().equals(SINK) && it.to().equals(z2.name));
+    requireNonNull(world.sinks.getFirst().leader()).shiftEveryClock(1_800_000);
+    long before = world.books.steps(job);
+    until(() -> world.books.steps(job) == before + 1);
+    z1.operator.move(job, z2.name);
+    until(() -> z2.workers().getFirst().epochOf(job) == 2);
+    news.deliver();
+
+    long steps = world.books.steps(job);
+    seconds(5);
+    assertThat(world.books.steps(job)).isGreaterThanOrEqualTo(steps + 4);
+  }
 }

@@ -4,6 +4,7 @@ import static custody.server.health.Problem.Kind.ALARM;
 import static custody.server.health.Problem.Kind.ARCHIVE_UNREADABLE;
 import static custody.server.health.Problem.Kind.CHANGE_UNFINISHED;
 import static custody.server.health.Problem.Kind.CLOCKS_DISAGREE;
+import static custody.server.health.Problem.Kind.CLOCKS_JUMPED;
 import static custody.server.health.Problem.Kind.DATABASE_BEHIND;
 import static custody.server.health.Problem.Kind.JOBS_DISPUTED;
 import static custody.server.health.Problem.Kind.JOBS_FAILED;
@@ -221,6 +222,9 @@ public final class Health {
     }
     if (sink.getClocksDisagree()) {
       problems.add(CLOCKS_DISAGREE.saying("no majority of its clocks agrees, so steps may wait"));
+    }
+    if (!sink.getClockProblem().isEmpty()) {
+      problems.add(CLOCKS_JUMPED.saying("it %s", sink.getClockProblem()));
     }
     if (!sink.getArchiveProblem().isEmpty()) {
       problems.add(ARCHIVE_UNREADABLE.saying("%s", sink.getArchiveProblem()));

@@ -31,6 +31,7 @@ public record Problem(Kind kind, Severity severity, String text) {
     ARCHIVE_UNREADABLE(Severity.FAILING),
     OFFSITE_BEHIND(Severity.FAILING),
     CLOCKS_DISAGREE(Severity.FAILING),
+    CLOCKS_JUMPED(Severity.FAILING),
     REPLICA_DOWN(Severity.WARNING),
     REPLICA_WAITING(Severity.WARNING),
     SIGNER_LOST(Severity.WARNING),

@@ -1,0 +1,83 @@
+package custody.cli.site;
+
+import static custody.client.CustodyClient.await;
+
+import custody.api.AcceptClocksReply;
+import custody.api.AcceptClocksRequest;
+import custody.api.AcceptClocksRequest.OverdueSteps;
+import custody.cli.Connection;
+import custody.cli.Sites;
+import custody.cli.Text;
+import custody.cli.output.Output;
+import custody.client.CustodyClient;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code custody clocks}. Needs the certificate of the sink's operator. */
+@Command(
+    name = "clocks",
+    description = "Settle a doubt about the sink's clocks.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = ClocksCommand.Accept.class)
+public final class ClocksCommand {
+  enum Overdue {
+    PAY,
+    POSTPONE
+  }
+
+  @Command(
+      name = "accept",
+      description = "Say that the sink's clocks are right, after they jumped by over an hour.",
+      footer =
+          "%nCheck the time that `custody status` shows first. If it is wrong, set the clocks"
+              + " instead. A shard that does not doubt its clocks is left as it is.")
+  static final class Accept implements Runnable {
+    @Parameters(arity = "0..1", paramLabel = "SHARD", description = "By default, every shard.")
+    @Nullable String shard;
+
+    @Option(
+        names = "--overdue",
+        paramLabel = "pay|postpone",
+        description =
+            "After every machine has rebooted: pay the steps that fell due while the shard was"
+                + " down, or go on with each schedule from where it stopped.")
+    @Nullable Overdue overdue;
+
+    @Mixin Connection connection = new Connection();
+    @Mixin Output output = new Output();
+
+    @Override
+    public void run() {
+      var request = AcceptClocksRequest.newBuilder();
+      if (overdue != null) {
+        request.setOverdue(overdue == Overdue.PAY ? OverdueSteps.PAY : OverdueSteps.POSTPONE);
+      }
+      try (CustodyClient client = connection.open()) {
+        List<String> shards = client.directory().shards().sites();
+        if (shard != null && !shards.contains(shard)) {
+          throw new IllegalArgumentException(
+              "there is no shard \"%s\": the sink has %s"
+                  .formatted(shard, String.join(", ", shards)));
+        }
+        Sites.each(
+            shard == null ? shards : List.of(shard),
+            name -> report(name, await(client.sink().shard(name).acceptClocks(request.build()))));
+      }
+    }
+
+    private void report(String name, AcceptClocksReply reply) {
+      long aheadMs = reply.getAheadMs();
+      output.say(
+          reply,
+          aheadMs == 0
+              ? name + " does not doubt its clocks. Nothing was changed."
+              : "%s now goes by its clocks, which were %s %s its own count."
+                  .formatted(
+                      name, Text.duration(Math.abs(aheadMs)), aheadMs > 0 ? "ahead of" : "behind"));
+    }
+  }
+}

@@ -1,0 +1,381 @@
+package custody.core.sink;
+
+import static custody.api.Written.Result.EARLY;
+import static custody.api.Written.Result.PAID;
+import static custody.core.sink.PayingSink.DAY_MS;
+import static custody.core.sink.PayingSink.step;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.AcceptClocksRequest;
+import custody.api.AcceptClocksRequest.OverdueSteps;
+import custody.api.GetHeadsRequest;
+import custody.api.GetSinkRequest;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SinkInfo;
+import custody.api.SinkJob;
+import custody.api.Written;
+import custody.core.Committed;
+import custody.core.Format;
+import custody.core.MemoryStore;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** R12, when most clocks are set, suspended or rebooted. Each job pays once a minute. */
+final class WrongClocksTest {
+  private static final long MINUTE_MS = 60_000;
+  private static final long BELIEVED_MS = 10 * MINUTE_MS;
+
+  private PayingSink sink = new PayingSink();
+
+  @Test
+  void clocksThatWereBehindFromTheStartAndAreSetRightMakeNoStepEarly() {
+    sink =
+        new PayingSink(
+            new MemoryStore(),
+            sink.archived,
+            0,
+            new long[] {-DAY_MS, -DAY_MS, 0},
+            Set.of(),
+            Set.of(),
+            1,
+            2,
+            3);
+    begin("a");
+
+    setClocks(0);
+
+    assertPaysEachMinute("a", 2);
+    assertThat(accept(OverdueSteps.PAY).getAcceptClocks().getAheadMs()).isEqualTo(DAY_MS);
+    sink = sink.restartedAs(4, 5, 6);
+    assertPaysEachMinute("a", 4);
+  }
+
+  @Test
+  void norIfOneIsSetAsItRestartsAndThenLeads() {
+    setClocks(-DAY_MS);
+    sink.skewMs[1] = 0;
+    begin("a");
+
+    sink.skewMs[0] = 0;
+    sink = sink.restartedAs(4, 2, 3);
+
+    assertPaysEachMinute("a", 2);
+  }
+
+  @Test
+  void norIfTwoAreSetAsTheyRestartAndTheThirdAnswersLate() {
+    sink.ledger.putTotals(SinkInfo.newBuilder().setJobs(1).build());
+    begin("a");
+
+    sink.skewMs[0] = sink.skewMs[1] = DAY_MS;
+    sink.down.add(2);
+    sink = sink.restartedAs(4, 5, 3);
+    sink.pass(1000);
+    sink.settle();
+    assertThat(sink.call(step("a", 2, MINUTE_MS)).hasRefusal()).isTrue();
+    sink.down.clear();
+    sink.pass(1000);
+    sink.settle();
+
+    assertThat(sink.write(step("a", 2, MINUTE_MS)).getWaitMs()).isEqualTo(MINUTE_MS - 2000);
+  }
+
+  @Test
+  void norIfAllAreSetWhileStoppedAndOneMachineHasNotRebooted() {
+    sink = sink.restartedAs(100, 200, 300);
+    begin("a");
+
+    sink.pass(20_000);
+    Arrays.fill(sink.skewMs, DAY_MS);
+    sink = sink.restartedAs(400, 201, 500);
+
+    assertThat(sink.write(step("a", 2, MINUTE_MS)).getWaitMs()).isEqualTo(40_000);
+  }
+
+  @Test
+  void aReplicaThatStaysSilentIsTakenToHaveStopped() {
+    begin("a");
+    sink.pass(10 * MINUTE_MS);
+    sink.down.add(2);
+    sink = sink.restartedAs(4, 5, 3);
+    assertThat(problem()).contains("silent replica");
+    sink.pass(Timekeeper.PATIENCE_MS);
+    sink.settle();
+    assertThat(sink.write(step("a", 2, MINUTE_MS)).getResult()).isEqualTo(PAID);
+  }
+
+  @Test
+  void aScheduleFromBeforeTheClocksFellBehindIsKept() {
+    begin("old");
+    setClocks(-DAY_MS);
+    begin("new");
+    sink.pass(MINUTE_MS - 1);
+    setClocks(0);
+
+    for (String job : new String[] {"old", "new"}) {
+      assertThat(sink.write(step(job, 2, MINUTE_MS)).getWaitMs()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void clocksThatJumpAheadAndBackChangeNoStepsTime() {
+    begin("a");
+    setClocks(DAY_MS);
+    assertPaysEachMinute("a", 2);
+    setClocks(0);
+    assertPaysEachMinute("a", 4);
+  }
+
+  @Test
+  void aReplayAfterClocksAreSetBackWaitsOnlyForItsStep() {
+    begin("a");
+    setClocks(DAY_MS);
+    assertPaysEachMinute("a", 2);
+    sink.pass(20_000);
+    setClocks(0);
+    assertThat(sink.write(step("a", 3, MINUTE_MS)).getWaitMs()).isEqualTo(40_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {BELIEVED_MS, DAY_MS})
+  void whileClocksAreBehindAJobPaysOnTime(long behindMs) {
+    begin("a");
+    setClocks(-behindMs);
+    assertPaysEachMinute("a", 2);
+  }
+
+  @Test
+  void clocksThatStartDecadesBehindPutNoJobToSleep() {
+    begin("a");
+    Arrays.fill(sink.skewMs, -20_000 * DAY_MS);
+    sink = sink.restartedAs(4, 5, 6);
+    assertThat(problem()).contains("pays nothing");
+    Arrays.fill(sink.skewMs, 0);
+    sink.pass(1000);
+    sink.settle();
+    assertThat(sink.write(step("a", 2, MINUTE_MS)).getWaitMs()).isEqualTo(MINUTE_MS - 1000);
+  }
+
+  @Test
+  void aSuspendedLeaderAndAnOutageMoveNoSchedule() {
+    begin("a");
+    sink.pass(DAY_MS);
+    sink.monotonicSkewMs[0] = -DAY_MS;
+    sink = sink.restarted();
+    assertThat(sink.write(step("a", 2, DAY_MS)).getWaitMs()).isEqualTo(MINUTE_MS);
+
+    sink.pass(MINUTE_MS / 2);
+    sink = sink.restartedAs(4, 5, 6);
+    assertThat(sink.write(step("a", 3, DAY_MS)).getWaitMs()).isEqualTo(MINUTE_MS / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {BELIEVED_MS, DAY_MS})
+  void aJobThatIsCreatedUnderFastClocksPaysOnOnceTheyAreRight(long aheadMs) {
+    setClocks(aheadMs);
+    begin("a");
+    setClocks(0);
+
+    sink.pass(MINUTE_MS - 1);
+    assertThat(sink.write(step("a", 2, MINUTE_MS)).getResult()).isEqualTo(EARLY);
+    sink.pass(1 + Clocks.TOLERANCE_MS);
+    assertThat(sink.write(step("a", 2, MINUTE_MS)).getResult()).isEqualTo(PAID);
+    assertThat(problem()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {BELIEVED_MS, DAY_MS})
+  void aWriteThatIsWaitingAsTheClocksAreSetBackGetsItsTrueWait(long aheadMs) {
+    begin("a");
+    setClocks(aheadMs);
+    sink.pass(20_000);
+    Arrays.fill(sink.skewMs, 0);
+
+    // The round that this write asks for is the first to see the change.
+    Written early = sink.write(step("a", 2, MINUTE_MS));
+
+    assertThat(early.getWaitMs()).isEqualTo(40_000);
+    assertThat(early.getDueMs()).isEqualTo(sink.nowMs() + 40_000);
+  }
+
+  @Test
+  void aStepThatIsDueAsTheClocksAreSetBackIsPaid() {
+    begin("a");
+    setClocks(BELIEVED_MS);
+    sink.pass(MINUTE_MS);
+    Arrays.fill(sink.skewMs, 0);
+
+    Written paid = sink.write(step("a", 2, MINUTE_MS));
+
+    assertThat(paid.getResult()).isEqualTo(PAID);
+    assertThat(paid.getWaitMs()).isEqualTo(MINUTE_MS);
+  }
+
+  @Test
+  void aReplayOfAnEarlierStepNeverWaits() {
+    begin("a");
+    setClocks(BELIEVED_MS);
+    assertPaysEachMinute("a", 2);
+    setClocks(0);
+    assertThat(sink.write(step("a", 2, MINUTE_MS)).getWaitMs()).isZero();
+  }
+
+  @Test
+  void afterEveryMachineWasSuspendedPaymentsGoOnWithTheTrueDate() {
+    begin("a");
+    sink.pass(BELIEVED_MS);
+    Arrays.fill(sink.skewMs, 25_000);
+
+    assertThat(sink.write(step("a", 2, MINUTE_MS)).getResult()).isEqualTo(PAID);
+    assertThat(sink.payment("a", 2).getTimeMs()).isEqualTo(sink.nowMs() + 25_000);
+    assertThat(problem()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {365 * DAY_MS, -365 * DAY_MS})
+  void aJumpOfOverAnHourDatesNoPaymentUntilItIsAccepted(long jumpMs) {
+    begin("a");
+    setClocks(jumpMs);
+    assertPaysEachMinute("a", 2);
+    assertThat(sink.payment("a", 3).getTimeMs() - sink.nowMs()).isBetween(0L, 1000L);
+    assertThat(problem()).contains("pays on time", "`custody clocks accept`");
+
+    assertThat(accept(OverdueSteps.PAY).getAcceptClocks().getAheadMs()).isEqualTo(jumpMs);
+    sink = sink.restarted();
+
+    assertThat(problem()).isEmpty();
+    assertPaysEachMinute("a", 4);
+    assertThat(sink.payment("a", 5).getTimeMs()).isEqualTo(sink.nowMs() + jumpMs);
+    assertThat(accept(OverdueSteps.PAY).getAcceptClocks().getAheadMs()).isZero();
+  }
+
+  @Test
+  void aRebootOfEveryMachineWithClocksFarAheadPaysNothingUntilTheyAreSet() {
+    begin("a");
+    Arrays.fill(sink.skewMs, DAY_MS);
+    sink = sink.restartedAs(4, 5, 6);
+
+    assertThat(sink.call(step("a", 2, MINUTE_MS)).hasRefusal()).isTrue();
+    assertThat(problem()).contains("pays nothing", "accept --overdue pay|postpone");
+
+    Arrays.fill(sink.skewMs, 0);
+    sink.pass(1000);
+    sink.settle();
+    assertThat(sink.write(step("a", 2, MINUTE_MS)).getWaitMs()).isEqualTo(MINUTE_MS - 1000);
+    assertThat(problem()).isEmpty();
+  }
+
+  @Test
+  void afterALongOutageOfEveryMachineTheOperatorHasTheOverdueStepsPaid() {
+    rebootAfterADay();
+
+    assertThat(accept(OverdueSteps.OVERDUE_STEPS_UNSPECIFIED).getRefusal().getMessage())
+        .contains("--overdue");
+    assertThat(accept(OverdueSteps.PAY).getAcceptClocks().getAheadMs()).isEqualTo(DAY_MS);
+
+    assertThat(sink.write(step("a", 2, DAY_MS)).getWaitMs()).isEqualTo(MINUTE_MS);
+  }
+
+  @Test
+  void orHasThemPostponed() {
+    rebootAfterADay();
+
+    assertThat(accept(OverdueSteps.POSTPONE).hasAcceptClocks()).isTrue();
+
+    assertPaysEachMinute("a", 2);
+    assertThat(sink.payment("a", 3).getTimeMs()).isEqualTo(sink.nowMs());
+  }
+
+  @Test
+  void monotonicClocksThatAllRunFastMakeNoStepEarly() {
+    sink.open("a");
+    sink.write(step("a", 1, DAY_MS));
+    for (int minute = 1; minute < 24 * 60; minute++) {
+      sink.pass(MINUTE_MS);
+      Arrays.fill(sink.monotonicSkewMs, 6L * minute);
+      sink.settle();
+    }
+    assertThat(sink.write(step("a", 2, 0)).getWaitMs()).isEqualTo(MINUTE_MS);
+  }
+
+  @Test
+  void format4KeepsItsShiftsAndFinalizingEndsTheirHold() {
+    var rows = new MemoryStore();
+    var _ = new SinkState(Shard.WHOLE, new Ledger(rows)).apply(new Committed(Format.V4.entry(0)));
+    rows.writeHeldBack();
+    sink = new PayingSink(rows, new HashMap<>(), 0);
+    long startMs = sink.nowMs();
+    begin("old");
+    setClocks(BELIEVED_MS);
+    begin("new");
+    assertThat(sink.ledger.job("new"))
+        .extracting(SinkJob::getDueMs, SinkJob::getLeaptMs)
+        .containsExactly(startMs + BELIEVED_MS + MINUTE_MS, BELIEVED_MS);
+    setClocks(0);
+
+    assertPaysEachMinute("old", 2);
+    Written heldBack = sink.write(step("new", 2, MINUTE_MS));
+    assertThat(heldBack.getResult()).isEqualTo(EARLY);
+    assertThat(heldBack.getWaitMs()).isEqualTo(5000);
+    var overdue = GetHeadsRequest.newBuilder().addJobs("new").setOverdueByMs(2000);
+    assertThat(ask(Request.newBuilder().setGetHeads(overdue)).getGetHeads().getJobsCount()).isOne();
+
+    var _ = sink.state.apply(new Committed(Format.NEWEST.entry(0)));
+    assertThat(sink.write(step("new", 2, MINUTE_MS)).getResult()).isEqualTo(PAID);
+    assertThat(sink.write(step("new", 3, MINUTE_MS)).getResult()).isEqualTo(PAID);
+    assertPaysEachMinute("new", 4);
+    assertThat(sink.ledger.job("new")).extracting(SinkJob::getLeaptMs).isEqualTo(0L);
+  }
+
+  private void rebootAfterADay() {
+    begin("a");
+    sink.pass(DAY_MS);
+    sink = sink.restartedAs(4, 5, 6);
+    assertThat(sink.call(step("a", 2, MINUTE_MS)).hasRefusal()).isTrue();
+  }
+
+  private Reply accept(OverdueSteps overdue) {
+    return ask(
+        Request.newBuilder().setAcceptClocks(AcceptClocksRequest.newBuilder().setOverdue(overdue)));
+  }
+
+  private String problem() {
+    return ask(Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()))
+        .getGetSink()
+        .getClockProblem();
+  }
+
+  private Reply ask(Request.Builder request) {
+    List<Reply> replies = sink.ask(request);
+    sink.settle();
+    return replies.getFirst();
+  }
+
+  private void begin(String job) {
+    sink.open(job);
+    assertThat(sink.write(step(job, 1, MINUTE_MS)).getResult()).isEqualTo(PAID);
+  }
+
+  /** An early write makes the leader read them. */
+  private void setClocks(long skewMs) {
+    Arrays.fill(sink.skewMs, skewMs);
+    sink.open("probe");
+    sink.write(step("probe", 1, 30_000 * DAY_MS));
+    sink.write(step("probe", 2, 0));
+  }
+
+  private void assertPaysEachMinute(String job, long from) {
+    for (long step = from; step < from + 2; step++) {
+      sink.pass(MINUTE_MS - 1);
+      assertThat(sink.write(step(job, step, MINUTE_MS)).getResult()).isEqualTo(EARLY);
+      sink.pass(1);
+      assertThat(sink.write(step(job, step, MINUTE_MS)).getResult()).isEqualTo(PAID);
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package custody.simulator;
+
+import custody.api.AcceptClocksRequest;
+import custody.api.AcceptClocksRequest.OverdueSteps;
+import custody.api.Caller;
+import custody.api.Request;
+import custody.core.Key;
+import custody.core.log.ShardNote;
+import custody.core.sink.Clocks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * R12: sets, suspends and reboots any number of a shard's machines. It tells the {@link Timetable}
+ * of each exception that the manual makes, and every other step must keep its true time.
+ */
+final class ClockFaults {
+  private static final long HOUR_MS = 3_600_000;
+
+  /** A second, and the longest that the simulator takes to read every clock. */
+  private static final long UNNOTICED_MS = 3500;
+
+  /** How often a shard notes the time. */
+  private static final long NOTE_MS = 60_000;
+
+  private final World world;
+  private final Dice dice;
+  private boolean healed;
+
+  ClockFaults(World world) {
+    this.world = world;
+    this.dice = world.dice;
+    // Several clocks may now be out by as much as clocks that agree may differ.
+    world.timetable.excuseEarly(Clocks.TOLERANCE_MS);
+  }
+
+  List<Runnable> kinds() {
+    return List.of(
+        () -> withShard(this::setClocks),
+        () -> withShard(this::setClocks),
+        () -> withShard(this::suspend),
+        () -> withShard(this::reboot));
+  }
+
+  private void withShard(Consumer<SimulatedSink> fault) {
+    SimulatedSink shard = dice.pick(world.sinks);
+    if (!healed && !shard.isRebooting) {
+      fault.accept(shard);
+    }
+  }
+
+  /** One, two or all three, and not quite at once. Most are set right again. */
+  private void setClocks(SimulatedSink shard) {
+    long aheadMs = anyError();
+    int mendMs = dice.percent(75) ? dice.spread(200, 60_000) : Integer.MAX_VALUE / 2;
+    for (Machine machine : some(shard)) {
+      int lagMs = dice.percent(50) ? 0 : dice.spread(1, 3000);
+      later(lagMs, () -> setUnlessRebooting(shard, machine, aheadMs));
+      later(lagMs + mendMs, () -> setUnlessRebooting(shard, machine, 0));
+    }
+  }
+
+  private void setUnlessRebooting(SimulatedSink shard, Machine machine, long aheadMs) {
+    if (!shard.isRebooting) {
+      set(shard, machine, aheadMs);
+    }
+  }
+
+  private void set(SimulatedSink shard, Machine machine, long aheadMs) {
+    world.trace.note("clock %d of %s is %d ms ahead", machine.number, shard.name, aheadMs);
+    long stepMs = Math.abs(aheadMs - machine.wallAheadMs());
+    if (stepMs <= UNNOTICED_MS) {
+      world.timetable.excuseEarly(stepMs);
+      world.timetable.excuseLate(stepMs);
+    }
+    machine.setWallAhead(aheadMs);
+  }
+
+  private void suspend(SimulatedSink shard) {
+    int durationMs = dice.spread(100, 30_000);
+    world.timetable.excuseLate(durationMs);
+    if (durationMs <= UNNOTICED_MS) {
+      world.timetable.excuseEarly(durationMs);
+    }
+    for (Machine machine : some(shard)) {
+      world.trace.note("machine %d of %s is suspended", machine.number, shard.name);
+      machine.suspend();
+      later(durationMs, machine::resume);
+    }
+  }
+
+  /** Only once the shard has noted every clock, so that it is known what it can tell afterwards. */
+  private void reboot(SimulatedSink shard) {
+    if (shard.leader() == null || !hasNotedEveryClock(shard)) {
+      return;
+    }
+    List<Machine> rebooted = some(shard);
+    long byMs = dice.percent(30) ? 0 : anyError();
+    int outageMs = dice.spread(100, 20_000);
+    world.trace.note("%d machines of %s reboot", rebooted.size(), shard.name);
+    shard.isRebooting = true;
+    shard.depose().loop().kill();
+    for (Machine machine : rebooted) {
+      machine.reboot();
+      set(shard, machine, machine.wallAheadMs() + byMs);
+    }
+    if (rebooted.size() == shard.machines.size()) {
+      world.trace.reachIf(Math.abs(byMs) > HOUR_MS, Rarity.REBOOTED_WITH_WRONG_CLOCKS);
+      world.timetable.excuseEarly(byMs > 0 && byMs <= HOUR_MS ? byMs : 0);
+      world.timetable.excuseLate(byMs == 0 ? 0 : NOTE_MS + 70_000);
+    }
+    later(outageMs, shard::elect);
+    if (dice.percent(75)) {
+      long boots = bootsOf(shard);
+      later(outageMs + dice.spread(200, 30_000), () -> mend(shard, rebooted, byMs, boots));
+    }
+    awaitEveryClock(shard);
+  }
+
+  /** Not during a later reboot, after which the shard could not tell the two apart. */
+  private void mend(SimulatedSink shard, List<Machine> rebooted, long byMs, long boots) {
+    if (boots == bootsOf(shard)) {
+      rebooted.forEach(machine -> set(shard, machine, machine.wallAheadMs() - byMs));
+    }
+  }
+
+  private static long bootsOf(SimulatedSink shard) {
+    return shard.machines.stream().mapToLong(Machine::boot).sum();
+  }
+
+  private void awaitEveryClock(SimulatedSink shard) {
+    later(
+        500,
+        () -> {
+          shard.isRebooting = !shard.machines.stream().allMatch(it -> countedMs(shard, it) != 0);
+          if (shard.isRebooting) {
+            awaitEveryClock(shard);
+          }
+        });
+  }
+
+  private static boolean hasNotedEveryClock(SimulatedSink shard) {
+    return shard.machines.stream()
+        .allMatch(it -> !it.isSuspended() && Math.abs(countedMs(shard, it) - it.wallMs()) < 100);
+  }
+
+  /** The date by the machine's monotonic clock and the shard's log, or 0. */
+  private static long countedMs(SimulatedSink shard, Machine machine) {
+    ShardNote note = shard.store().get(Key.of('w'), ShardNote.parser());
+    return note == null
+        ? 0
+        : note.getProcessesList().stream()
+            .filter(it -> it.getId() == machine.process() && it.hasOriginMs())
+            .mapToLong(it -> machine.monotonicMs() + it.getOriginMs() + note.getOffsetMs())
+            .findFirst()
+            .orElse(0);
+  }
+
+  /**
+   * The clocks end up right, or else all wrong alike. A little later the operator accepts them,
+   * which changes nothing unless the shard doubts them.
+   */
+  void stop() {
+    healed = true;
+    for (SimulatedSink shard : world.sinks) {
+      List<Long> errors = shard.machines.stream().map(Machine::wallAheadMs).sorted().toList();
+      long agreedMs = shard.isRebooting || dice.percent(30) ? errors.get(1) : 0;
+      for (Machine machine : shard.machines) {
+        machine.resume();
+        set(shard, machine, agreedMs);
+      }
+      shard.isRebooting = false;
+      world.time.after(2000, () -> accept(shard));
+    }
+  }
+
+  private void accept(SimulatedSink shard) {
+    var request = AcceptClocksRequest.newBuilder().setOverdue(OverdueSteps.POSTPONE);
+    var operator = new Caller(shard.name, Caller.Role.OPERATOR, "ada");
+    new Call(world, shard, operator, Request.newBuilder().setAcceptClocks(request).build())
+        .then(reply -> {
+          if (reply.hasRefusal()) {
+            world.time.after(500, () -> accept(shard));
+          } else {
+            world.trace.reachIf(reply.getAcceptClocks().getAheadMs() != 0, Rarity.CLOCKS_ACCEPTED);
+            world.time.after(2000, shard::expectRightDates);
+          }
+        });
+  }
+
+  private long anyError() {
+    long sizeMs = dice.spread(100, 10_000_000) * (dice.percent(30) ? 3000L : 1);
+    return dice.percent(50) ? sizeMs : -sizeMs;
+  }
+
+  private List<Machine> some(SimulatedSink shard) {
+    var machines = new ArrayList<>(shard.machines);
+    for (int spared = dice.between(0, 2); spared > 0; spared--) {
+      machines.remove(dice.pick(machines));
+    }
+    return machines;
+  }
+
+  private void later(int delayMs, Runnable action) {
+    world.time.after(
+        delayMs,
+        () -> {
+          if (!healed) {
+            action.run();
+          }
+        });
+  }
+}
