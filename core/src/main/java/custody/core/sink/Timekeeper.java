@@ -10,7 +10,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,16 +103,20 @@ final class Timekeeper {
   private long count(List<Reading> readings, long wallMs, long slackMs) {
     List<Long> counts = readings.stream().map(this::countedMs).filter(it -> it > 0).toList();
     Agreement most = Agreement.among(counts, it -> it, rounds.majority(), slackMs);
-    if (most.exists() || wallMs == 0) {
+    if (most.exists() || wallMs == 0 || awaitsReplica(readings)) {
       return most.lowestMs();
     }
-    // Some machines were suspended or rebooted. The wall clocks pick among the counts.
-    Optional<Long> confirmed =
-        counts.stream().filter(it -> Math.abs(it - wallMs) <= slackMs).findFirst();
-    if (confirmed.isPresent() || awaitsReplica(readings)) {
-      return confirmed.orElse(0L);
-    }
-    return counts.isEmpty() ? afterOutage(wallMs) : Collections.min(counts);
+    // Machines were suspended or rebooted. The wall clocks pick among the counts that are left.
+    List<Long> left = counts.stream().filter(it -> it >= notedMs() - slackMs).toList();
+    return left.stream()
+        .filter(it -> Math.abs(it - wallMs) <= slackMs)
+        .findFirst()
+        .orElseGet(() -> left.isEmpty() ? afterOutage(wallMs) : Collections.min(left));
+  }
+
+  /** A date that the shard is known to have reached. */
+  private long notedMs() {
+    return notebook.note.getElapsedMs() + offsetMs();
   }
 
   private boolean awaitsReplica(List<Reading> readings) {
@@ -129,12 +132,12 @@ final class Timekeeper {
 
   /** Every machine has rebooted, so only the wall clocks can say how long that took. */
   private long afterOutage(long wallMs) {
-    long lastMs = notebook.note.getElapsedMs() + offsetMs();
-    long outageMs = wallMs - lastMs;
     if (notebook.note.getElapsedMs() == 0) {
-      return wallMs;
-    } else if (Math.abs(outageMs) > BELIEVED_MS) {
-      doubt = new Doubt(wallMs, lastMs, /* isOutage= */ true);
+      return wallMs; // The shard is new.
+    }
+    long outageMs = wallMs - notedMs();
+    if (Math.abs(outageMs) > BELIEVED_MS) {
+      doubt = new Doubt(wallMs, notedMs(), /* isOutage= */ true);
       return 0;
     }
     moveDate(Math.min(0, outageMs));
@@ -151,7 +154,7 @@ final class Timekeeper {
 
   /** Gives an origin to each clock that is new or is out. Once a minute it also takes out drift. */
   private void noteOrigins(List<Reading> readings, long nowMs, long tookMs) {
-    boolean isTime = nowMs - offsetMs() >= notebook.note.getElapsedMs() + NOTE_EVERY_MS;
+    boolean isTime = notebook.note.getElapsedMs() == 0 || nowMs >= notedMs() + NOTE_EVERY_MS;
     if (isTime) {
       notebook.edit().setElapsedMs(nowMs - offsetMs());
     }

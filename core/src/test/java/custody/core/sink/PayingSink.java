@@ -37,7 +37,7 @@ final class PayingSink implements Host, Clocks {
   static final String ZONE = "z01";
 
   final long[] skewMs;
-  final long[] monotonicSkewMs = new long[3];
+  final long[] monotonicSkewMs;
 
   /** Those of one hundred, from 100 on, share a boot. */
   final long[] processes;
@@ -68,7 +68,7 @@ final class PayingSink implements Host, Clocks {
   }
 
   PayingSink(MemoryStore rows, Map<ArchiveFile, List<ByteString>> archived, long elapsedMs) {
-    this(rows, archived, elapsedMs, new long[3], Set.of(), Set.of(), 1, 2, 3);
+    this(rows, archived, elapsedMs, new long[3], new long[3], Set.of(), Set.of(), 1, 2, 3);
   }
 
   PayingSink(
@@ -76,12 +76,14 @@ final class PayingSink implements Host, Clocks {
       Map<ArchiveFile, List<ByteString>> archived,
       long elapsedMs,
       long[] skewMs,
+      long[] monotonicSkewMs,
       Set<Integer> down,
       Set<Integer> fedBy,
       long... processes) {
     this.down.addAll(down);
     this.fedBy.addAll(fedBy);
     this.skewMs = skewMs;
+    this.monotonicSkewMs = monotonicSkewMs;
     this.processes = processes;
     this.rows = rows;
     this.archived = archived;
@@ -110,7 +112,14 @@ final class PayingSink implements Host, Clocks {
     var copy = new MemoryStore();
     copy.rows().putAll(rows.rows());
     return new PayingSink(
-        copy, archived, elapsedMs, skewMs.clone(), down, fedBy, newProcesses.clone());
+        copy,
+        archived,
+        elapsedMs,
+        skewMs.clone(),
+        monotonicSkewMs.clone(),
+        down,
+        fedBy,
+        newProcesses.clone());
   }
 
   static Effect.Builder effect(long amount) {

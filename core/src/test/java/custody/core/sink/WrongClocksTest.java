@@ -41,6 +41,7 @@ final class WrongClocksTest {
             sink.archived,
             0,
             new long[] {-DAY_MS, -DAY_MS, 0},
+            new long[3],
             Set.of(),
             Set.of(),
             1,
@@ -290,6 +291,21 @@ final class WrongClocksTest {
 
     assertPaysEachMinute("a", 2);
     assertThat(sink.payment("a", 3).getTimeMs()).isEqualTo(sink.nowMs());
+  }
+
+  @Test
+  void aMachineThatWasSuspendedForLongSetsNoScheduleBackWhenTheOthersReboot() {
+    sink.open("a");
+    sink.write(step("a", 1, DAY_MS + MINUTE_MS));
+    sink.down.add(2);
+    sink.pass(DAY_MS);
+    sink.settle();
+
+    sink.down.clear();
+    sink.monotonicSkewMs[2] = -DAY_MS;
+    sink = sink.restartedAs(4, 5, 3);
+
+    assertThat(sink.write(step("a", 2, 0)).getWaitMs()).isEqualTo(MINUTE_MS);
   }
 
   @Test

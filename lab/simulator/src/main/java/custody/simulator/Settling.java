@@ -113,7 +113,7 @@ final class Settling {
   }
 
   private Stream<String> behindSchedule() {
-    return world.lineages.chains().stream()
+    return chains().stream()
         .filter(chain -> chain.head().getType() != RecordType.RETIRE)
         .map(Chain::job)
         .filter(job -> world.timetable.behindMs(job) > 0)
