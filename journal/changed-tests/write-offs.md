@@ -8,7 +8,7 @@
 | `WriteOffIT` | With a zone paused, a forced write-off prints a list that may be short, and exits with 3 | It exits with 3, names that zone and prints no list. It is no longer forced |
 | `RunbookIT.twoZonesAreLostForGood` | A write-off is refused if the command cannot reach another zone that the sink hears | Dropped: the sink asks that zone itself. The first of two write-offs names the other lost zone and prints no list. The silence is 3 s, and the default is still checked in `WriteOffTest` |
 | `ShardsIT.aWriteOffSucceedsOnly…` | The failure says "Make none of them again" | It says "Create none of its jobs again" |
-| `ConsoleAlarmsIT.showsADispute…` | A restored zone takes creates, and the overview shows an alarm and a dispute | A restored zone takes none, and the overview blames it for both |
+| `ConsoleAlarmsIT.showsADispute…` | A restored zone takes creates, and the overview shows an alarm and a dispute | A restored zone takes none. The overview shows the restore and the dispute, and the alarm once that zone is down |
 | `ConsoleIT.aDrainNamesWhatItLeft…` | Two jobs that were left for one reason are shown | Sixty for one reason do not hide one for another |
 | The simulator's `Settling` | Every job and zone settles | The same, but for lost zones and their jobs, of which `WriteOffs` requires an exact list. A job need not be evicted to a zone that is written off |
 | The script `write-off-at-halted-sink-says-run-again --control` | At a sink that has restarted on its own data, a write-off ends the wait for the lost zone, and lists the true step | It no longer applies. The sink cannot tell that from a restore, where the same list pays steps twice. `WriteOffIT.aSinkThatWaitsForTheLostZone…` requires a refusal, and the true step after `federation excuse` |

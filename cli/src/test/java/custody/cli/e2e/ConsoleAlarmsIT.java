@@ -38,12 +38,18 @@ class ConsoleAlarmsIT {
       cluster.ok("up");
 
       browser.driver.get(Browser.linkOf(console));
-      browser.awaitText(".attention .bad", "restored", "1 job in dispute", "ALARM about z01");
-      browser.awaitText(".sites .badge.bad", "zone restored", "alarm");
+      browser.awaitText(".attention .bad", "restored from a backup", "1 job in dispute");
+      browser.awaitText(".sites .badge.bad", "zone restored");
       browser.screenshot("alarms");
       browser.trace("forgotten");
       browser.awaitText(".verdict.bad", "Broken", "z01");
       browser.screenshot("broken-lineage");
+
+      // Its peer's alarm is shown once the zone no longer takes the blame itself.
+      replicas.forEach(processes::kill);
+      browser.click("Custody");
+      browser.awaitText(".attention .bad", "ALARM about z01");
+      browser.awaitText(".sites .badge.bad", "alarm");
       assertThat(browser.errors()).isEmpty();
     }
   }
