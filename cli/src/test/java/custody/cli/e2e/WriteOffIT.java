@@ -114,7 +114,8 @@ class WriteOffIT {
 
   @Test
   void aSinkThatWaitsForTheLostZoneTakesNoWriteOffUntilThatIsExcused() throws Exception {
-    try (var cluster = Cluster.up("--zones=1", "--set=write_off_silence_ms=2000" /*OFFSITE*/);
+    try (var cluster =
+            Cluster.up("--zones=1", "--set=write_off_silence_ms=2000", "--set=offsite=none");
         var processes = cluster.processes();
         var client = cluster.client()) {
       cluster.ok("job", "create", "held", "--zone=z01", "--every=100ms");

@@ -193,7 +193,7 @@ final class RestoredZones {
     if (world.writeOffs.isGone(job)) {
       return true;
     } else if (head == null) {
-      return world.zones().stream()
+      return world.remainingZones().stream()
           .noneMatch(zone ->
               zone.view().holds(job)
                   && !restored.contains(zone.name)

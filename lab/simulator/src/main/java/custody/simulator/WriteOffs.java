@@ -220,9 +220,14 @@ final class WriteOffs {
 
   private boolean repeatUnfinished() {
     List<Part> unfinished =
-        parts.stream().filter(it -> isLost(it.zone()) && !lists.containsKey(it)).toList();
+        parts.stream().filter(it -> hasBegun(it.zone()) && !lists.containsKey(it)).toList();
     unfinished.forEach(part -> writeOff(part, WriteOffRequest.newBuilder().setForce(true)));
     return unfinished.isEmpty();
+  }
+
+  /** A call that a shard has accepted may have yet to be logged. */
+  private boolean hasBegun(String zone) {
+    return isLost(zone) || accepted.stream().anyMatch(part -> part.zone().equals(zone));
   }
 
   /** Call it once everything else has settled. */
@@ -274,8 +279,13 @@ final class WriteOffs {
   /** Sends it once. The reply is seen as it leaves, so that no check depends on the network. */
   private void send(Part part, Request.Builder call, Runnable onArrival, Consumer<Reply> onReply) {
     Request request = call.build();
+    boolean wasHealed = healed;
     Consumer<SinkTerm> serve =
         term -> {
+          if (healed != wasHealed) {
+            // A straggler would begin a write-off that nobody finishes.
+            return;
+          }
           onArrival.run();
           world.answers.onRequest(request);
           term.leader().onRequest(OPERATOR, request, onReply);

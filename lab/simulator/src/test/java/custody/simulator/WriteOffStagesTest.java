@@ -239,6 +239,26 @@ class WriteOffStagesTest extends Script {
   }
 
   @Test
+  void neitherStageIsAcknowledgedOrListedUntilItIsInTheOffsiteLog() {
+    SimulatedOffsite offsite = sink.setUpOffsiteLog();
+    sink.replaceLeader();
+    seconds(3);
+    offsite.fail(100);
+
+    Call declared = call(request("z1").setForce(true).setNoWait(true));
+    Call madeFinal = call(request("z1").setForce(true));
+    seconds(5);
+    assertThat(stage("z1")).isEqualTo(FINAL);
+    var stranded = ListHeadsRequest.newBuilder().setStrandedBy("z1");
+    Call list = call(Request.newBuilder().setListHeads(stranded));
+    seconds(5);
+    assertThat(List.of(declared, madeFinal, list)).noneMatch(Call::isAnswered);
+
+    offsite.heal();
+    assertThat(List.of(declared, madeFinal, list)).noneMatch(call -> call.await().hasRefusal());
+  }
+
+  @Test
   @StartsWithFormat(sites = SINK)
   void aShardRefusesUntilItsUpgradeIsFinalized() {
     assertThat(call(request("z1").setForce(true)).await().getRefusal().getMessage())
