@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import custody.api.GetZoneRequest;
 import custody.api.Request;
 import custody.api.SinkInfo;
@@ -16,21 +17,23 @@ import custody.api.WriteOffRequest;
 import custody.api.ZoneInfo;
 import io.grpc.Status;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Gives up a lost zone at every shard of the sink. Each shard decides for itself, so this only asks
- * them all in turn. Its methods block, and throw {@link CustodyException}.
+ * them all in turn. Its methods block, and throw {@link CustodyException}. It is not thread-safe.
  */
 public final class WriteOff {
   /** How long a zone gets to show this client that it runs. */
@@ -39,6 +42,9 @@ public final class WriteOff {
   private final CustodyClient client;
   private final String zone;
   private final Consumer<String> progress;
+
+  /** The shards that are known to have declared the zone lost. */
+  private final Set<String> declared = new TreeSet<>();
 
   WriteOff(CustodyClient client, String zone, Consumer<String> progress) {
     this.client = client;
@@ -59,7 +65,7 @@ public final class WriteOff {
 
   /** What each shard says of itself, by its name. It changes nothing. */
   public Map<String, SinkInfo> shards() {
-    return ask(client.directory().shards().sites(), ShardClient::info);
+    return sayingWhatIsDone(this::readShards);
   }
 
   /**
@@ -70,33 +76,47 @@ public final class WriteOff {
    * @param force skips the checks that the zone has stopped, as a hostile zone needs
    */
   public List<SinkJob> complete(boolean force) {
-    var declared = new ArrayList<String>();
-    try {
-      declareLost(force, declared);
+    return sayingWhatIsDone(() -> {
+      declareLost(force);
       awaitFinal();
       return client.sink().stranded(zone).toList();
+    });
+  }
+
+  private <T> T sayingWhatIsDone(Supplier<T> steps) {
+    try {
+      return steps.get();
     } catch (CustodyException e) {
-      throw declared.isEmpty() && e.isRefusal()
-          ? CustodyException.refused(e.code(), e.getMessage() + ". Nothing was changed")
-          : CustodyException.unanswered(e.code(), e.getMessage() + ". " + unfinished(declared));
+      if (declared.isEmpty() && e.isRefusal()) {
+        throw CustodyException.refused(e.code(), e.getMessage() + ". Nothing was changed");
+      }
+      String done =
+          declared.isEmpty()
+              ? "No shard is known to have declared " + zone + " lost"
+              : zone + " is declared lost at " + String.join(", ", declared);
+      throw CustodyException.unanswered(
+          e.code(),
+          "%s. %s. Create none of its jobs again until a repeat of this has listed them"
+              .formatted(e.getMessage(), done));
     }
   }
 
-  private String unfinished(List<String> declared) {
-    String done =
-        declared.isEmpty()
-            ? "No shard is known to have declared " + zone + " lost"
-            : zone + " is declared lost at " + String.join(", ", declared);
-    return done + ". Create none of its jobs again until you have repeated this, and have its list";
-  }
-
-  /** Adds each shard to {@code declared} as soon as it is known to have declared the zone lost. */
-  private void declareLost(boolean force, List<String> declared) {
-    var lacking = new ArrayList<String>();
+  private Map<String, SinkInfo> readShards() {
+    var infos = new LinkedHashMap<String, SinkInfo>();
     ask(
         client.directory().shards().sites(),
         ShardClient::info,
-        (name, info) -> (stageIn(info, zone) == Stage.IN_SERVICE ? lacking : declared).add(name));
+        (name, info) -> {
+          infos.put(name, info);
+          if (stageIn(info, zone) != Stage.IN_SERVICE) {
+            declared.add(name);
+          }
+        });
+    return infos;
+  }
+
+  private void declareLost(boolean force) {
+    List<String> lacking = List.copyOf(Sets.difference(readShards().keySet(), declared));
     if (lacking.isEmpty()) {
       return;
     }
@@ -115,7 +135,8 @@ public final class WriteOff {
   /** A dry run, so that no shard begins what another would refuse. Returns the longest wait. */
   private WriteOffReply tryAt(List<String> shards) {
     var dryRun = WriteOffRequest.newBuilder().setZone(zone).setDryRun(true).build();
-    Map<String, WriteOffReply> replies = ask(shards, shard -> shard.writeOff(dryRun));
+    var replies = new LinkedHashMap<String, WriteOffReply>();
+    ask(shards, shard -> shard.writeOff(dryRun), replies::put);
     replies.forEach((shard, reply) -> {
       if (reply.getStage() == Stage.STAGE_UNSPECIFIED) {
         throw refusal(shard + " runs an older release. Upgrade and finalize it first");
@@ -188,7 +209,7 @@ public final class WriteOff {
   }
 
   private Map<String, SinkInfo> notFinal() {
-    return Maps.filterValues(shards(), shard -> stageIn(shard, zone) != Stage.FINAL);
+    return Maps.filterValues(readShards(), shard -> stageIn(shard, zone) != Stage.FINAL);
   }
 
   private static String whyNotFinal(SinkInfo shard) {
@@ -206,13 +227,6 @@ public final class WriteOff {
         ? "has yet to log it"
         : "waits for the records of %s. Bring each back, or write it off too"
             .formatted(String.join(", ", behind));
-  }
-
-  private <T> Map<String, T> ask(
-      Collection<String> shards, Function<ShardClient, CompletableFuture<T>> call) {
-    var answers = new LinkedHashMap<String, T>();
-    ask(shards, call, answers::put);
-    return answers;
   }
 
   /** Calls the shards side by side. Once all are done, it fails for those that did, by name. */

@@ -148,6 +148,12 @@ class ShardsIT {
           .exits(1)
           .says(SECOND + ": it has not taken the write-off of z02");
       cluster.run("federation", "write-off", "z02").exits(2).says("--accept-risk");
+      processes.nodes(SECOND).forEach(processes::pause);
+      cluster
+          .run("federation", "write-off", "z02", "--accept-risk", "--timeout=10s")
+          .exits(3)
+          .says(SECOND + " is left out", "z02 is declared lost at " + FIRST + ".");
+      processes.nodes(SECOND).forEach(processes::resume);
 
       List<JsonObject> stranded =
           cluster

@@ -199,7 +199,7 @@ public final class SinkLeader implements Leader {
       // It takes no record. A zone of 0.3.1 answers the inquiry only if that is not a refusal.
       answer.send(Reply.newBuilder().setAdvance(probe(caller, request.getAdvance())));
     } else if (gate.awaitedZones().contains(request.getWriteOff().getZone())) {
-      throw WriteOffDesk.mustExcuseFirst(request.getWriteOff().getZone());
+      throw WriteOffDesk.mustExcuseFirst(request.getWriteOff().getZone(), gate.describe());
     } else {
       throw gate.refusal();
     }

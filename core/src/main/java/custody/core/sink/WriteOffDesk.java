@@ -125,15 +125,15 @@ final class WriteOffDesk {
   }
 
   /** The refusal of a shard that waits, after a cold start, for the very zone that is lost. */
-  static Refused mustExcuseFirst(String zone) {
+  static Refused mustExcuseFirst(String zone, String awaiting) {
     return Refused.unavailable(
         """
-        the sink has restarted, and waits to hear from %1$s that it lost nothing. To stop waiting, \
+        the sink %2$s. To stop waiting for %1$s, \
         run `custody federation excuse %1$s --accept-risk`. If the sink was restored from a backup, \
         the list will then lack payments that only %1$s knew of, and you would pay those again. \
         A sink with an off-site log needs no excuse\
         """
-            .formatted(zone));
+            .formatted(zone, awaiting));
   }
 
   private void requireFinalized() {
