@@ -44,7 +44,7 @@ class RestoredSinkIT {
 
   @Test
   void itPaysOnOnceAMajorityOfItsTrueDataIsBack() throws IOException {
-    try (Cluster cluster = Cluster.up("--zones=2");
+    try (Cluster cluster = Cluster.up("--zones=2", "--set=offsite=none");
         CustodyClient client = cluster.client();
         LocalCluster processes = cluster.processes()) {
       List<Node> sink = processes.nodes("sink");

@@ -6,12 +6,14 @@ import java.util.Set;
 
 /**
  * R14: a zone's answer to a shard that has started cold. The zone first hears again from each of
- * its workers, whose marks may be newer than its own.
+ * its workers, whose marks may be newer than its own. Its leader also confirms that it still leads,
+ * since a later one would have newer marks.
  */
 final class Testimony {
   private final Term term;
   private final Set<String> unheardWorkers = new HashSet<>();
   private long inquiry;
+  private long ledThrough;
   private long given;
 
   Testimony(Term term) {
@@ -28,6 +30,7 @@ final class Testimony {
       inquiry = asked;
       unheardWorkers.clear();
       term.state().workers().all().forEach(worker -> unheardWorkers.add(worker.getId()));
+      term.barriers().after(() -> ledThrough = asked);
     }
   }
 
@@ -41,7 +44,7 @@ final class Testimony {
       return false;
     }
     unheardWorkers.removeIf(worker -> !term.state().workers().isLive(worker));
-    given = unheardWorkers.isEmpty() ? inquiry : given;
+    given = unheardWorkers.isEmpty() && ledThrough == inquiry ? inquiry : given;
     return given == inquiry;
   }
 }

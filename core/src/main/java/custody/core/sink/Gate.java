@@ -50,7 +50,7 @@ final class Gate {
   /** Differs in each term, so that no answer to an earlier check counts for this one. */
   private final long inquiry;
 
-  /** A shard that has never served has told no zone anything. */
+  /** A shard that has no job, and has never given a mark, can have told no zone anything. */
   private final boolean isNew;
 
   private final Set<String> answeredOrExcused = new HashSet<>();
@@ -77,7 +77,7 @@ final class Gate {
     this.host = host;
     this.ledSinceMs = host.monotonicMs();
     this.inquiry = Hashes.sha256(secret).asReadOnlyByteBuffer().getLong() | 1;
-    this.isNew = notebook.note.getProcessesCount() == 0 && state.ledger().totals().getJobs() == 0;
+    this.isNew = !history.hasBegun() && state.ledger().totals().getJobs() == 0;
   }
 
   /** Whether the shard may decide, confirm, list or release anything. */
@@ -113,6 +113,7 @@ final class Gate {
         if (notebook.note.hasAwaited()) {
           notebook.edit().clearAwaited();
         }
+        marks.begin();
         processes.log();
         return true;
       }

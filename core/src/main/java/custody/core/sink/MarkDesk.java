@@ -25,6 +25,7 @@ final class MarkDesk {
   private final History history;
   private final Proposals<Reply.Builder> proposals;
   private final Host host;
+  private final ByteString secret;
   private final BooleanSupplier hasResumed;
   private final Map<String, Long> strangersSeenMs = new TreeMap<>();
   private boolean judging;
@@ -40,6 +41,11 @@ final class MarkDesk {
     this.history = history;
     this.proposals = proposals;
     this.host = host;
+    this.secret = secret;
+  }
+
+  /** Call it as the shard resumes. So a shard that has no key has never given a mark. */
+  void begin() {
     if (!history.hasBegun()) {
       proposals.submit(Command.newBuilder().setStartMarks(secret));
     }

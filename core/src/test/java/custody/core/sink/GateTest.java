@@ -120,6 +120,7 @@ final class GateTest {
   void noZoneIsWrittenOffWhileTheDatabaseMayKnowOfLaterSteps() {
     sink.fedBy.add(2);
     coldStart();
+    answerAsZone();
     var forced = WriteOffRequest.newBuilder().setZone(ZONE).setForce(true);
     var replies = sink.ask(Request.newBuilder().setWriteOff(forced));
     sink.settle();
@@ -137,7 +138,7 @@ final class GateTest {
       sink.settle();
       sink.pass(10);
     }
-    assertThat(replies.getFirst().getRefusal().getMessage()).contains("its database");
+    assertThat(replies.getFirst().getRefusal().getMessage()).contains("has restarted");
   }
 
   @Test
@@ -315,6 +316,14 @@ final class GateTest {
   void dataFromBeforeProcessesWereLoggedStartsCold() {
     sink.rows.rows().remove(Key.of('w'));
     sink.down.add(2);
+    sink = sink.restarted();
+    assertAwaits(ZONE);
+  }
+
+  @Test
+  void evenIfItHasNoJob() {
+    sink.rows.rows().remove(Key.of('w'));
+    sink.ledger.putTotals(SinkInfo.getDefaultInstance());
     sink = sink.restarted();
     assertAwaits(ZONE);
   }

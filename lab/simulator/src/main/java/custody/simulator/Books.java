@@ -44,10 +44,20 @@ final class Books {
   private final Map<String, Account> accounts = new HashMap<>();
   private final Set<ByteString> requested = new HashSet<>();
   private final Map<ByteString, ByteString> firstStates = new HashMap<>();
+  private boolean isBackupServing;
 
   Books(Lineages lineages, Timetable timetable) {
     this.timetable = timetable;
     this.lineages = lineages;
+  }
+
+  /** A restored shard has begun to serve. The books do not see what it takes. */
+  void onBackupServing() {
+    isBackupServing = true;
+  }
+
+  boolean isBackupServing() {
+    return isBackupServing;
   }
 
   void expectCreate(ByteString state) {

@@ -45,6 +45,12 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
   private long payments;
   private boolean restored;
   private boolean expectsRightDates;
+  private @Nullable SimulatedDatabase database;
+
+  /** Whether it runs on a backup, which the books are ahead of. */
+  private boolean hasLostData;
+
+  private boolean mayHalt;
 
   SimulatedSink(World world, Shard shard) {
     super(world, shard.site());
@@ -66,27 +72,42 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
                     "%s has a second home in %s",
                     job.getJob(),
                     name);
-                world.books.onJob(job);
+                if (!hasLostData) {
+                  world.books.onJob(job);
+                }
                 super.save(changed);
               }
 
               @Override
               public void addPayment(Payment payment) {
-                Promise.LEDGER_ONLY_GROWS.require(
-                    payment.getSequence() == ++payments,
-                    "%s gave out sequence %d again",
-                    name,
-                    payment.getSequence());
-                Promise.EXACT_WRITE_OFF.require(
-                    !requireNonNull(state).declaredLost().contains(payment.getZone()),
-                    "%s paid after it was declared lost",
-                    payment.getZone());
-                checkDate(payment);
-                world.books.onPayment(payment);
+                onPayment(payment);
                 super.addPayment(payment);
               }
             });
     return state::apply;
+  }
+
+  private void onPayment(Payment payment) {
+    if (hasLostData) {
+      Promise.PAID_ONCE.require(
+          payment.getStep() > world.books.steps(payment.getJob()),
+          "the restored %s paid step %d of %s again",
+          name,
+          payment.getStep(),
+          payment.getJob());
+      return;
+    }
+    Promise.LEDGER_ONLY_GROWS.require(
+        payment.getSequence() == ++payments,
+        "%s gave out sequence %d again",
+        name,
+        payment.getSequence());
+    Promise.EXACT_WRITE_OFF.require(
+        !requireNonNull(state).declaredLost().contains(payment.getZone()),
+        "%s paid after it was declared lost",
+        payment.getZone());
+    checkDate(payment);
+    world.books.onPayment(payment);
   }
 
   @Override
@@ -106,7 +127,35 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
 
   @Override
   SinkTerm newTerm(long number) {
-    return new SinkTerm(world, this, number, requireNonNull(state), federation());
+    var term = new SinkTerm(world, this, number, requireNonNull(state), federation());
+    if (database != null) {
+      database.feedFrom(term.leader(), term.loop());
+    }
+    return term;
+  }
+
+  /** Call it before the first leader is elected. */
+  void addDatabase() {
+    database = new SimulatedDatabase(world.time, this::onReleased);
+  }
+
+  private void onReleased(long sequence) {
+    if (offsite != null) {
+      offsite.onReleased(sequence);
+    }
+  }
+
+  @Nullable SimulatedDatabase database() {
+    return database;
+  }
+
+  boolean hasHalted() {
+    return !requireNonNull(state).ledger().history().halted().isEmpty();
+  }
+
+  @Override
+  void showWrites() {
+    Promise.NO_FALSE_ALARM.require(mayHalt || !hasHalted(), "%s has halted on its true data", name);
   }
 
   /** Makes an empty off-site log, and gives the setting to every later leader. */
@@ -162,7 +211,20 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
     restartProcesses();
     restored = true;
     super.restore(backup);
+    mayHalt = true;
   }
+
+  /** The same, for a caller that knows whether the backup lacks anything. */
+  void restore(Backup backup, boolean isTrueData) {
+    Promise.LEDGER_ONLY_GROWS.require(
+        !world.books.isBackupServing(), "the restored %s gave a mark", name);
+    restore(backup);
+    hasLostData = mayHalt = !isTrueData;
+  }
+
+  /** A restored shard must confirm nothing, so no zone has cause to fork. */
+  @Override
+  void expectForks() {}
 
   @Override
   void heal() {
@@ -175,6 +237,9 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
     if (offsite != null) {
       offsite.heal();
     }
+    if (database != null) {
+      database.setDown(false);
+    }
   }
 
   private Federation federation() {
@@ -186,11 +251,11 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
 
   @Override
   void onReply(Reply reply) {
-    if (offsite != null) {
-      reply
-          .getListPayments()
-          .getPaymentsList()
-          .forEach(it -> requireNonNull(offsite).onReleased(it.getSequence()));
+    reply.getListPayments().getPaymentsList().forEach(it -> onReleased(it.getSequence()));
+    if (hasLostData && reply.hasMark() && !hasDeposedLeader()) {
+      // The run has failed. It goes on through the forks that follow, to show any double payment.
+      world.books.onBackupServing();
+      world.expectForks();
     }
     for (Advanced advanced : reply.getAdvance().getJobsList()) {
       world.trace.reachIf(advanced.getResult() == Advanced.Result.BEHIND, Rarity.SINK_BEHIND);

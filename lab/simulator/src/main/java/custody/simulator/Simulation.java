@@ -32,6 +32,8 @@ public final class Simulation {
   private final boolean forks;
 
   private final boolean losesZones;
+  private final boolean restoresZones;
+  private final boolean restoresSink;
 
   private Simulation(long seed, @Nullable Consumer<String> printer) {
     var shape = new Dice(~seed);
@@ -39,7 +41,12 @@ public final class Simulation {
     int tickMs = shape.between(Leader.TICK_MS, 100);
     var shards = shape.percent(30) ? new Shards(shape.between(2, 3)) : Shards.ONE;
     forks = shape.percent(10);
+    restoresZones = shape.percent(20);
+    restoresSink = shape.percent(30);
     world = new World(seed, zones, shards, tickMs, printer);
+    if (shape.percent(30)) {
+      world.sinks.forEach(SimulatedSink::addDatabase);
+    }
     dice = world.dice;
     losesZones = shape.percent(20);
     world.settings.put(Setting.WRITE_OFF_SILENCE_MS, shape.spread(2000, 10_000));
@@ -80,7 +87,7 @@ public final class Simulation {
       world.settings.put(Setting.DRAIN_PATIENCE_MS, dice.spread(2000, 60_000));
       world.settings.put(Setting.MAX_UNSETTLED_PER_LINK, dice.spread(1, 50));
     }
-    if (dice.percent(80)) {
+    if (dice.percent(restoresSink ? 40 : 80)) {
       world.sinks.forEach(SimulatedSink::setUpOffsiteLog);
     }
     world.start(dice.between(1, 2));
@@ -96,7 +103,7 @@ public final class Simulation {
     scatter(crowding * dice.spread(5, 60), durationMs, List.of(workload::move));
     scatter(crowding * dice.spread(3, 40), durationMs, someOf(workload.kinds()));
     scatter(crowding * dice.spread(2, 30), durationMs, someOf(faults.kinds()));
-    if (dice.percent(20)) {
+    if (restoresZones) {
       scatter(
           dice.between(1, 2),
           durationMs,
@@ -120,7 +127,13 @@ public final class Simulation {
     if (losesZones) {
       scatter(dice.percent(25) ? 2 : 1, durationMs, List.of(world.writeOffs::loseAZone));
     }
+    var sinkRestores =
+        new SinkRestores(world, /* zonesKeepTheirData= */ !restoresZones && !forks && !losesZones);
+    if (restoresSink) {
+      world.time.after(dice.between(0, durationMs / 3), sinkRestores::begin);
+    }
     world.time.runFor(durationMs);
+    sinkRestores.stop();
     workload.stop();
     faults.stop();
     world.settle();

@@ -2,7 +2,6 @@ package custody.simulator;
 
 import com.google.protobuf.ByteString;
 import custody.api.Federation;
-import custody.core.Leader;
 import custody.core.Setting;
 import custody.core.log.ClockReading;
 import custody.core.sink.ArchiveFiles;
@@ -52,7 +51,7 @@ final class SinkTerm extends Term implements Clocks {
   }
 
   @Override
-  Leader leader() {
+  SinkLeader leader() {
     return leader;
   }
 

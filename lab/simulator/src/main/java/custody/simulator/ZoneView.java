@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,14 @@ final class ZoneView {
 
   ZoneView(ZoneState state) {
     this.state = state;
+  }
+
+  /** The position of the newest mark that it has logged of the shard, by whatever way it came. */
+  long newestMark(int shard) {
+    return IntStream.of(shard, 64 + shard, 128 + shard)
+        .mapToLong(slot -> state.sinkMarks().of(slot).getPosition())
+        .max()
+        .orElseThrow();
   }
 
   ByteString salt(String job) {

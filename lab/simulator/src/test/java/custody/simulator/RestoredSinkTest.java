@@ -442,6 +442,66 @@ final class RestoredSinkTest extends Script {
   }
 
   @Test
+  void aDeposedLeaderCannotAnswerForItsZone() {
+    z1.workers().getFirst().kill();
+    until(() -> !z1.view().hasWorkers());
+    ZoneTerm deposed = z1.depose();
+    deposed.loop().pause();
+    z1.elect();
+    requireNonNull(z1.leader()).loop().pause();
+
+    sink.restore(sink.backUp());
+    deposed.loop().resume();
+    seconds(10);
+
+    assertThat(info().getAwaitedZonesList()).containsExactly("z1");
+  }
+
+  @Test
+  void aBackupWithNoNoteOfItsProcessesWaitsThoughAReplicaIsDown() {
+    SimulatedSite.Backup old = backUpAndPayWithOnlyZ1Hearing();
+    old.rows().remove(Key.of('w'));
+    z1.workers().getFirst().kill();
+    network.cut("z1", SINK);
+    var _ = z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    List.of(z2, z3).forEach(zone -> network.cut("z1", zone.name));
+    SimulatedSite.Backup whole = sink.backUp();
+
+    sink.restore(old);
+    requireNonNull(sink.leader()).stopFollower();
+    List.of(z2, z3).forEach(zone -> network.heal(zone.name, SINK));
+
+    assertPaysNothingFor(30);
+    assertThat(info().getAwaitedZonesList()).containsExactly("z1");
+    sink.restore(whole);
+  }
+
+  @Test
+  void withAnOffsiteLogAThirdZoneThatIsDownStallsNoMove() {
+    var _ = sink.setUpOffsiteLog();
+    sink.replaceLeader();
+    moveAndWait(z1, z3);
+    assertPaysIn(z3);
+    Network.Tap advances =
+        network.hold(packet -> packet.isAdvance() && !packet.from().equals("z3"));
+    moveAndWait(z3, z1);
+    z3.workers().getFirst().pause();
+    requireNonNull(z3.leader()).loop().pause();
+
+    sink.restore(sink.backUp());
+    advances.remove();
+    assertPaysNothingFor(9);
+    assertThat(info().getAwaitedZonesList()).containsExactly("z3");
+
+    Call onward = z1.operator.move(JOB, "z2");
+    within(5000, onward::isAnswered);
+    assertPaysIn(z2);
+    assertThat(z2.operator.create("new", "eu").await().getCreateJob().getCreated()).isTrue();
+    z3.workers().getFirst().resume();
+  }
+
+  @Test
   void anElectionWaitsForNoZone() {
     List.of(z1, z2, z3).forEach(zone -> requireNonNull(zone.leader()).loop().pause());
     sink.replaceLeader();

@@ -28,8 +28,10 @@ final class ArchivedFeedTest {
       @TempDir Path archive) {
     sink.archive = archive;
     String url = DATABASES.create("");
+    var founder = new Calls(sink.elect(null));
+    HashedRecord job = founder.open(sink.z1, "a");
+    founder.term().depose();
     var unfed = new Calls(sink.elect(url.replace("?", "_absent?")));
-    HashedRecord job = unfed.open(sink.z1, "a");
     unfed.write(
         sink.z1,
         LongStream.rangeClosed(1, 2500)

@@ -81,6 +81,14 @@ record Calls(TestSink.Term term) {
     return call(peer(zone), Request.newBuilder().setAdvance(request)).getAdvance();
   }
 
+  /** Answers a shard that has started cold, as a zone with no mark and no worker does. */
+  void answerInquiry(String zone) {
+    var caller = new Caller(zone, Caller.Role.PEER, "replica-1");
+    var probe = AdvanceRequest.newBuilder().setZone(zone);
+    long inquiry = call(caller, Request.newBuilder().setAdvance(probe)).getAdvance().getInquiry();
+    call(caller, Request.newBuilder().setAdvance(probe.setTestimony(inquiry)));
+  }
+
   /** Reserves and creates a job, and returns the record that opens its first epoch. */
   HashedRecord open(Notary zone, String job) {
     reserve(zone, job);

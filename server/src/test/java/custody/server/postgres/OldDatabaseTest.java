@@ -5,8 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
-import custody.api.AdvanceRequest;
-import custody.api.Caller;
 import custody.api.GetHeadsRequest;
 import custody.api.GetSinkRequest;
 import custody.api.Head;
@@ -19,7 +17,6 @@ import custody.core.Committed;
 import custody.core.Key;
 import custody.core.Store;
 import custody.core.migration.LedgerCopy;
-import custody.core.rows.TrustRow;
 import custody.core.sink.Ledger;
 import custody.server.RevivedSite;
 import custody.transport.FederationFile;
@@ -91,7 +88,7 @@ final class OldDatabaseTest {
     try (Sql sql = new Connector(url).connect()) {
       old = new Tables(sql).paymentsAfter(0, Integer.MAX_VALUE);
     }
-    var calls = new Calls(sink.elect(url));
+    Calls calls = startCold(url);
 
     assertThat(calls.payments()).hasSizeGreaterThan(100).isEqualTo(old);
     assertThat(calls.info().getJobs()).isEqualTo(3);
@@ -102,7 +99,6 @@ final class OldDatabaseTest {
     assertThat(own).isEqualTo(old.stream().filter(it -> it.getJob().equals("still")).toList());
     var heads = Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addJobs("still"));
     Head head = calls.ask(heads).getGetHeads().getJobs(0).getHead();
-    probeAsEachZone(calls);
     var write =
         Write.newBuilder()
             .setJob("still")
@@ -145,7 +141,7 @@ final class OldDatabaseTest {
     String sound = restoreDump();
     // As a recovery to the end of the write-ahead log would find it.
     Databases.run(sound, "UPDATE custody.ledger SET term = " + Long.MAX_VALUE);
-    Databases.assertCatchesUp(sound, new Calls(sink.elect(sound)));
+    Databases.assertCatchesUp(sound, startCold(sound));
   }
 
   @Test
@@ -156,7 +152,7 @@ final class OldDatabaseTest {
         var statement = dead.createStatement()) {
       statement.execute("BEGIN; UPDATE custody.ledger SET commits = commits + 1");
 
-      Databases.assertCatchesUp(url, new Calls(sink.elect(url)));
+      Databases.assertCatchesUp(url, startCold(url));
     }
   }
 
@@ -181,16 +177,10 @@ final class OldDatabaseTest {
   }
 
   /** An upgrade is a cold start. */
-  private void probeAsEachZone(Calls calls) {
-    try (Sql sql = new Connector(url).connect()) {
-      for (TrustRow zone :
-          sql.query(
-              "SELECT trust FROM custody.sites", row -> TrustRow.parseFrom(row.getBytes(1)))) {
-        String name = zone.getSite().getName();
-        var probe = AdvanceRequest.newBuilder().setZone(name).setRoster(zone.getRoster());
-        calls.call(new Caller(name, Caller.Role.PEER, "1"), Request.newBuilder().setAdvance(probe));
-      }
-    }
+  private Calls startCold(String database) {
+    var calls = new Calls(sink.elect(database));
+    List.of("z01", "z02").forEach(calls::answerInquiry);
+    return calls;
   }
 
   private long number(String query) {

@@ -450,7 +450,7 @@ final class PostgresFaultTest {
   }
 
   @Test
-  void anotherSinksDatabaseIsLeftAloneAndStopsNoPayment() {
+  void anotherSinksDatabaseIsLeftAloneAndKeepsTheGateShut() {
     payAndCatchUp(1);
     assertAnotherSinkDoesNotFeed(url);
     payAndCatchUp(1);
@@ -466,10 +466,8 @@ final class PostgresFaultTest {
   private void assertAnotherSinkDoesNotFeed(String database) {
     try (var other = new TestSink()) {
       var stranger = new Calls(other.elect(database));
-      HashedRecord own = stranger.open(other.z1, "b");
-      assertThat(stranger.write(other.z1, step(own, 1), step(own, 2), step(own, 3)))
-          .containsOnly(PAID);
       awaitProblem(stranger, "another ledger");
+      assertThat(stranger.info().getAwaiting()).endsWith("from its database");
     }
     assertThat(Databases.run(database, "SELECT DISTINCT job FROM custody.steps"))
         .containsExactly("a");
@@ -549,11 +547,7 @@ final class PostgresFaultTest {
     calls.term().depose();
     sink.forgetProcesses();
     elect(database);
-    for (Notary zone : List.of(z1, sink.z2)) {
-      // The first may only bring its roster.
-      calls.advance(zone, zone.advance());
-      calls.advance(zone, zone.advance());
-    }
+    List.of(z1, sink.z2).forEach(zone -> calls.answerInquiry(zone.zone));
   }
 
   private void pay(int count) {

@@ -1,0 +1,72 @@
+package custody.simulator;
+
+import custody.api.Mark;
+import custody.api.Payment;
+import custody.core.Refused;
+import custody.core.sink.Feed;
+import custody.core.sink.SinkLeader;
+import custody.promises.Promise;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongConsumer;
+
+/** The database that a shard feeds. It outlasts any restore of the shard. */
+final class SimulatedDatabase {
+  private static final int FEED_EVERY_MS = 100;
+
+  private final Timeline time;
+  private final LongConsumer onReleased;
+  private final Map<String, Long> lastSteps = new HashMap<>();
+  private Feed.Cursor cursor = new Feed.Cursor(0, Mark.getDefaultInstance());
+  private boolean isDown;
+
+  /** The listener hears the sequence of each payment that the database gets. */
+  SimulatedDatabase(Timeline time, LongConsumer onReleased) {
+    this.onReleased = onReleased;
+    this.time = time;
+  }
+
+  Mark mark() {
+    return cursor.mark();
+  }
+
+  void setDown(boolean down) {
+    isDown = down;
+  }
+
+  /** The leader feeds it until its loop is killed, even once it has been deposed. */
+  void feedFrom(SinkLeader leader, Loop loop) {
+    poll(leader.feed(() -> cursor.sequence()), loop);
+  }
+
+  private void poll(Feed feed, Loop loop) {
+    time.after(
+        FEED_EVERY_MS,
+        () ->
+            loop.run(() -> {
+              if (!isDown) {
+                takePage(feed);
+              }
+              poll(feed, loop);
+            }));
+  }
+
+  private void takePage(Feed feed) {
+    Feed.Page page;
+    try {
+      page = feed.after(cursor);
+    } catch (Refused _) {
+      return;
+    }
+    feed.onCompared();
+    for (Payment payment : page.payments()) {
+      onReleased.accept(payment.getSequence());
+      Promise.PAID_ONCE.require(
+          payment.getStep() == lastSteps.merge(payment.getJob(), 1L, Long::sum),
+          "the database got step %d of %s out of turn",
+          payment.getStep(),
+          payment.getJob());
+    }
+    cursor = page.next();
+  }
+}
