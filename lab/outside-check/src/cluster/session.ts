@@ -23,7 +23,17 @@ export class Session {
     void this.followLeader();
   }
 
-  exchange(request: Request, onSend: () => void): Promise<Reply> {
+  /** A shard that is waiting after a cold start asks for a repeat, so that is no answer yet. */
+  async exchange(request: Request, onSend: () => void): Promise<Reply> {
+    for (;;) {
+      const reply = await this.send(request, onSend);
+      const isPutOff = this.site.startsWith('sink') && reply.refusal?.code === 'RESOURCE_EXHAUSTED';
+      if (!isPutOff) return reply;
+      await sleep(100);
+    }
+  }
+
+  private send(request: Request, onSend: () => void): Promise<Reply> {
     return new Promise((onReply) => {
       const waiting = { request: { ...request, id: ++this.lastId }, onSend, onReply };
       this.waiting.set(this.lastId, waiting);
