@@ -57,6 +57,7 @@ public final class FinalizeCommand implements Runnable {
               .map(name -> SiteReports.ask(client, Sites.site(directory, name), client.timeout()))
               .toList();
       requireUpgraded(reports);
+      reports.forEach(FinalizeCommand::warnIfNoOffsiteLog);
       Sites.each(names, name -> finalizeSite(client, name));
     }
   }
@@ -76,6 +77,16 @@ public final class FinalizeCommand implements Runnable {
     }
     if (!refusals.isEmpty()) {
       throw Failure.failed("%s%nNothing was changed.", String.join("\n", refusals));
+    }
+  }
+
+  private static void warnIfNoOffsiteLog(SiteReport site) {
+    if (site.sink() != null && !site.sink().hasOffsite()) {
+      System.err.printf(
+          "custody: %s has no off-site log. After most of its replicas restart together, it serves"
+              + " nothing until every zone has answered or is excused. So one zone that is down"
+              + " then stops all its payments. See `custody ledger init-offsite --help`.%n",
+          site.name());
     }
   }
 

@@ -37,7 +37,9 @@ class RolesIT {
               ".*/(operator|auditor)"),
           entry("Sink/GetHeads", ".*/(operator|auditor)|z0./peer"),
           entry("Sink/ListPayments", "sink/(operator|auditor)"),
-          entry("Sink/(SetSite|Finalize|ArchivePayments|WriteOff)", "sink/operator"),
+          entry(
+              "Sink/(SetSite|AcceptClocks|ExcuseZones|Finalize|ArchivePayments|WriteOff)",
+              "sink/operator"),
           entry("Sink/(Reserve|Advance)", "z0./peer"),
           entry("Sink/Write", "z0./worker"),
           entry("Workers/Attach", "z01/worker"),

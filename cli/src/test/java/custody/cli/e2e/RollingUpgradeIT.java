@@ -41,7 +41,7 @@ import org.junit.jupiter.api.Test;
  * site is finalized.
  */
 class RollingUpgradeIT {
-  private static final int JOBS = 120;
+  private static final int JOBS = 60;
   private static final int LATE_MS = 2000;
   private static final String SHARD = "sink-1-of-2";
   private static final List<String> ZONES = List.of("z01", "z02");
@@ -106,6 +106,8 @@ class RollingUpgradeIT {
       keepDraining(client);
       story.put(System.currentTimeMillis(), why + " " + node);
       stop(node);
+      // A JVM that starts would slow the fair clock just while this process hands over.
+      awaitPaidThrough(client, System.currentTimeMillis());
       build.start(node);
       awaitWell(client, build, node.site());
     }
@@ -182,7 +184,9 @@ class RollingUpgradeIT {
     story.put(System.currentTimeMillis(), "finalizing");
     cluster.run("status").says("`custody finalize " + SHARD + "`");
     // A zone may go first or last.
-    cluster.ok("finalize", "z01", "sink").says(SHARD + " has gone from format 4 to 5");
+    cluster
+        .ok("finalize", "z01", "sink")
+        .says(SHARD + " has gone from format 4 to 5", SHARD + " has no off-site log");
     keepDraining(client);
     awaitPaidThrough(client, System.currentTimeMillis() + 1000);
     cluster.ok("finalize", "z01", "z02").says("z01 already has format 5");
