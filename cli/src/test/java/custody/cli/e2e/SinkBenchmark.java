@@ -13,6 +13,7 @@ import custody.drill.LocalPostgres;
 import custody.drill.Node;
 import custody.drill.check.Spread;
 import custody.keys.SiteKeys;
+import custody.server.offsite.OffsiteDirectory;
 import custody.transport.FederationFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Loads a sink of three processes a shard, with the launcher's flags, from stand-ins for the zones.
@@ -33,6 +35,7 @@ import java.util.stream.IntStream;
  * archives them all, and each "drain", after those, moves the jobs of one more zone to the next.
  * "due" is a drain in which each also pays its first step. "outage" and "rebuild" recover a
  * follower beside 33,000 payments a second. With "database" among them, the sink feeds PostgreSQL.
+ * With "offsite", it ships to an off-site log, and that word reports on the log so far.
  */
 final class SinkBenchmark {
   private static final int SECONDS = 20;
@@ -67,6 +70,13 @@ final class SinkBenchmark {
       if (database != null) {
         options.add("--set=ledger=" + database.url("postgres"));
       }
+      if (loads.contains("offsite")) {
+        options.add("--set=offsite=" + layout.offsite());
+        Files.createDirectories(layout.offsite());
+        for (String shard : plan.shards().sites()) {
+          var _ = new OffsiteDirectory(layout.offsite(), shard).initialize();
+        }
+      }
       new SinkBenchmark(plan, layout, replicas).run(Integer.parseInt(args[4]), loads);
     }
   }
@@ -77,6 +87,7 @@ final class SinkBenchmark {
       for (String load : loads) {
         switch (load) {
           case "database" -> printLag();
+          case "offsite" -> printShipping();
           case "drain", "due" -> drain(jobs / plan.zones(), load.equals("due"));
           case "archive" -> archive();
           case "outage", "rebuild" -> recover(load.equals("rebuild"));
@@ -105,6 +116,28 @@ final class SinkBenchmark {
       System.out.printf(
           "The database lacks %,d of %,d payments%n",
           info.getPayments() - info.getDatabase().getSequence(), info.getPayments());
+    }
+  }
+
+  /** Samples the lag beside the design's rate of payments. */
+  private void printShipping() throws IOException {
+    try (var client = operator()) {
+      ShardClient shard = client.sink().shard(plan.shards().site(0));
+      SinkInfo before = CustodyClient.await(shard.info());
+      long mibBefore = mibIn(layout.offsite());
+      var load = CompletableFuture.runAsync(() -> offer(DESIGN_RATE, false));
+      var lagsUs = LongStream.builder();
+      while (!load.isDone()) {
+        lagsUs.add(1000 * CustodyClient.await(shard.info()).getOffsite().getLagMs());
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(37));
+      }
+      SinkInfo after = CustodyClient.await(shard.info());
+      System.out.printf(
+          "  shipped %,d payments in %d files of %d MiB; lag, ms: %s%n",
+          after.getOffsite().getSequence() - before.getOffsite().getSequence(),
+          after.getOffsite().getFiles() - before.getOffsite().getFiles(),
+          mibIn(layout.offsite()) - mibBefore,
+          Spread.ofMicros(lagsUs.build()));
     }
   }
 
