@@ -125,8 +125,8 @@ public final class DirectoryStorage implements Storage {
   /** A crash leaves its draft. */
   private static void deleteOld(Path drafts) throws IOException {
     long beforeMs = Instant.now().minus(DRAFT_LIFE).toEpochMilli();
-    try (var left = Files.newDirectoryStream(drafts, it -> it.toFile().lastModified() < beforeMs)) {
-      for (Path draft : left) {
+    try (Stream<Path> left = Files.list(drafts)) {
+      for (Path draft : left.filter(it -> it.toFile().lastModified() < beforeMs).toList()) {
         Files.deleteIfExists(draft);
       }
     }
