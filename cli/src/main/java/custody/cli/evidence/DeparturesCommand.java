@@ -13,12 +13,10 @@ import custody.client.audit.Auditor;
 import custody.client.audit.Departure;
 import custody.client.audit.IncompleteException;
 import custody.lineage.LineageException;
-import java.time.Instant;
 import java.util.Set;
 import java.util.TreeSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -28,20 +26,7 @@ final class DeparturesCommand implements Runnable {
   @Parameters(paramLabel = "ZONE", description = "The zone that they left.")
   String zone = "";
 
-  @Option(
-      names = "--from",
-      paramLabel = "TIME",
-      converter = Times.AsMoment.class,
-      description = "Like 2027-03-01T14:30Z, 2027-03-01, or 90m for that long ago. Default: any.")
-  Instant from = Instant.MIN;
-
-  @Option(
-      names = "--until",
-      paramLabel = "TIME",
-      converter = Times.AsMoment.class,
-      description = "The first moment after the period. Default: any.")
-  Instant until = Instant.MAX;
-
+  @Mixin PeriodOptions period = new PeriodOptions();
   @Mixin Connection connection = new Connection();
   @Mixin Listing listing = new Listing();
 
@@ -49,11 +34,14 @@ final class DeparturesCommand implements Runnable {
 
   @Override
   public void run() {
+    Times.Span span = period.get();
     try (CustodyClient client = connection.open()) {
       listing.print(
           "time job epoch to outcome requested_by reason verdict_reason",
           "Nothing left " + zone + " in that period.",
-          rows -> new Auditor(client).departures(zone, from, until, one -> add(one, rows)));
+          rows ->
+              new Auditor(client)
+                  .departures(zone, span.start(), span.end(), one -> add(one, rows)));
     } catch (IncompleteException e) {
       throw new Failure(Exit.NO_ANSWER, Errors.messageOf(e));
     } catch (LineageException e) {

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       ShowCommand.class,
       ExportCommand.class,
       WhereCommand.class,
+      VisitsCommand.class,
       DeparturesCommand.class
     })
 public final class LineageCommand {}

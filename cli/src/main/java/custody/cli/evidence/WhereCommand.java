@@ -5,6 +5,7 @@ import custody.cli.Connection;
 import custody.cli.Failure;
 import custody.cli.Text;
 import custody.cli.input.Times;
+import custody.cli.input.Times.Span;
 import custody.cli.output.Listing;
 import custody.client.CustodyClient;
 import custody.client.audit.Auditor;
@@ -25,10 +26,12 @@ final class WhereCommand implements Runnable {
   private static final Duration CLOCK_SKEW = Duration.ofMinutes(5);
 
   /** Every record was written before now, though its zone's clock may have dated it later. */
-  static final class AsMomentOrEnd implements ITypeConverter<Instant> {
+  static final class AsSpanOrEnd implements ITypeConverter<Span> {
     @Override
-    public Instant convert(String text) {
-      return text.equals("now") ? Instant.MAX : new Times.AsMoment().convert(text);
+    public Span convert(String text) {
+      return text.equals("now")
+          ? new Span(Instant.MAX, Instant.MAX)
+          : new Times.AsSpan().convert(text);
     }
   }
 
@@ -39,15 +42,17 @@ final class WhereCommand implements Runnable {
       names = "--at",
       paramLabel = "TIME",
       required = true,
-      converter = AsMomentOrEnd.class,
-      description = "Like 2027-03-01T14:30Z, 2027-03-01, now, or 90m for that long ago.")
-  Instant time = Instant.EPOCH;
+      converter = AsSpanOrEnd.class,
+      description =
+          "Like 2027-03-01T14:30Z, now, or 90m for that long ago. A date, like 2027-03-01, lists every place on that day in UTC.")
+  Span span = new Span(Instant.EPOCH, Instant.EPOCH);
 
   @Mixin Connection connection = new Connection();
   @Mixin Listing listing = new Listing();
 
   @Override
   public void run() {
+    Instant time = span.start();
     if (!time.equals(Instant.MAX) && time.isAfter(Instant.now().plus(CLOCK_SKEW))) {
       throw Failure.badInput("%s is in the future, which no lineage shows. Use --at now", time);
     }
@@ -61,7 +66,10 @@ final class WhereCommand implements Runnable {
 
   private void add(Lineage lineage, Listing.Rows rows) {
     Evidence.requireVerified(lineage);
-    Whereabouts at = lineage.at(time);
+    lineage.during(span.start(), span.end()).forEach(at -> add(lineage, at, rows));
+  }
+
+  private static void add(Lineage lineage, Whereabouts at, Listing.Rows rows) {
     var since = Objects.requireNonNullElse(at.since(), CustodyRecord.getDefaultInstance());
     rows.add(
         lineage.job(),

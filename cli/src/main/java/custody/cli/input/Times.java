@@ -6,6 +6,7 @@ import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine.ITypeConverter;
@@ -14,6 +15,7 @@ import picocli.CommandLine.TypeConversionException;
 /** Durations and moments as they are typed in options. */
 public final class Times {
   private static final Pattern DURATION = Pattern.compile("([1-9]\\d{0,5})(ms|s|m|h|d)");
+  private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
 
   private Times() {}
 
@@ -30,6 +32,23 @@ public final class Times {
     @Override
     public Instant convert(String text) {
       return moment(text);
+    }
+  }
+
+  /** From {@code start} until just before {@code end}. */
+  public record Span(Instant start, Instant end) {}
+
+  /**
+   * For an option's {@code converter}. A date is the whole day in UTC, and any other time is a
+   * millisecond.
+   */
+  public static final class AsSpan implements ITypeConverter<Span> {
+    @Override
+    public Span convert(String text) {
+      Instant start = moment(text).truncatedTo(ChronoUnit.MILLIS);
+      return new Span(
+          start,
+          start.plus(DATE.matcher(text).matches() ? Duration.ofDays(1) : Duration.ofMillis(1)));
     }
   }
 

@@ -1,5 +1,6 @@
 package custody.cli.e2e;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonArray;
@@ -10,7 +11,10 @@ import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVRecord;
 import org.junit.jupiter.api.BeforeAll;
@@ -45,6 +49,47 @@ class LineageIT {
     assertThat(where(cluster, timeOf(cluster, 1))).isEqualTo("IN_TRANSIT z01 z02");
     assertThat(where(cluster, timeOf(cluster, 2))).isEqualTo("HELD z02 ");
     assertThat(where(cluster, "now")).isEqualTo("HELD z03 ");
+  }
+
+  @Test
+  void aDateIsTheWholeDay(Cluster cluster) {
+    assertThat(cluster.ok("lineage", "where", JOB, "--at", dayOf(cluster, 2), "--json").jsonLines())
+        .map(row -> row.get("state").getAsString() + " " + row.get("zone").getAsString())
+        .containsSubsequence("IN_TRANSIT z01", "HELD z02");
+    assertThat(visits(cluster, JOB, "--zone", "z02", "--on", dayOf(cluster, 2)))
+        .containsExactly("traced z02 MOVED");
+    assertThat(visits(cluster, JOB, "--through", dayOf(cluster, 0))).contains("traced z01 MOVED");
+    assertThat(visits(cluster, JOB, "--until", dayOf(cluster, 0))).isEmpty();
+  }
+
+  @Test
+  void saysWhichJobsWereEverInSomeZonesThoughTheyHaveEnded(Cluster cluster) {
+    cluster.ok("job", "create", "ended", "--zone", "z01", "-l", "customer=acme");
+    cluster.ok("move", "ended", "--to", "z02");
+    cluster.ok("job", "retire", "ended");
+
+    assertThat(visits(cluster, "-l", "customer=acme", "--zone", "z02,z03"))
+        .containsExactly("ended z02 RETIRED");
+    cluster
+        .ok("lineage", "visits", "-l", "customer=acme", "--zone", "z03")
+        .says("No such job was there", "Verified 1 lineage");
+    cluster.run("lineage", "visits", JOB, "nobody").exits(2).says("leaves out 1 job", "nobody");
+    cluster.run("lineage", "visits", "--zone", "z09").exits(2).says("no zone");
+  }
+
+  private static List<String> visits(Cluster cluster, Object... options) {
+    Object[] command =
+        Stream.concat(Stream.of("lineage", "visits", "--json"), Stream.of(options)).toArray();
+    return cluster.ok(command).jsonLines().stream()
+        .map(row ->
+            Stream.of("job", "zone", "outcome")
+                .map(it -> row.get(it).getAsString())
+                .collect(joining(" ")))
+        .toList();
+  }
+
+  private static LocalDate dayOf(Cluster cluster, int position) {
+    return LocalDate.ofInstant(timeOf(cluster, position), ZoneOffset.UTC);
   }
 
   @Test

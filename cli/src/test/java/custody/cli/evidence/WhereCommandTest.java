@@ -15,6 +15,6 @@ class WhereCommandTest {
   }
 
   private static Instant timeOf(String at) {
-    return CommandLine.populateCommand(new WhereCommand(), "job", "--at", at).time;
+    return CommandLine.populateCommand(new WhereCommand(), "job", "--at", at).span.start();
   }
 }

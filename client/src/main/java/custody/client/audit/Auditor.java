@@ -1,5 +1,6 @@
 package custody.client.audit;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import custody.api.Federation;
 import custody.api.Limits;
@@ -7,11 +8,13 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkJob;
 import custody.client.CustodyClient;
+import custody.lineage.Labels;
 import custody.lineage.Rosters;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
@@ -70,6 +73,36 @@ public final class Auditor {
             .gather(Gatherers.mapConcurrent(HeadPages.IN_FLIGHT, fetcher::heads))
             .flatMap(List::stream)
             .iterator();
+    fetchAll(fetcher, heads, each);
+  }
+
+  /**
+   * Passes on the lineage of every job that has all these labels, ended jobs included, in order of
+   * id, on the calling thread.
+   *
+   * @throws IncompleteException after the rest, if a shard of the sink did not list its jobs
+   */
+  public void lineagesWith(Map<String, String> labels, Consumer<Lineage> each) {
+    Inquiry inquiry = newInquiry();
+    Iterator<SinkJob> heads =
+        Iterators.filter(
+            Census.everyHead(inquiry),
+            job ->
+                job.hasHead()
+                    && Labels.decode(job.getHead().getLabels())
+                        .entrySet()
+                        .containsAll(labels.entrySet()));
+    fetchAll(new LineageFetcher(inquiry), heads, each);
+    for (String shard : inquiry.shards().sites()) {
+      String why = inquiry.whyUnreachable(shard);
+      if (why != null) {
+        throw new IncompleteException(why);
+      }
+    }
+  }
+
+  private static void fetchAll(
+      LineageFetcher fetcher, Iterator<SinkJob> heads, Consumer<Lineage> each) {
     Streams.stream(new HeadPages(heads))
         .gather(Gatherers.mapConcurrent(HeadPages.IN_FLIGHT, fetcher::fetch))
         .forEach(page -> page.forEach(each));

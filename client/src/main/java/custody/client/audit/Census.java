@@ -42,8 +42,13 @@ final class Census {
   Census(Inquiry inquiry) {
     this.inquiry = inquiry;
     zones = inquiry.zones().stream().map(this::holdings).toList();
-    var shards = inquiry.shards().sites().stream().map(this::heads).toList();
-    heads = new HeadPages(Iterators.mergeSorted(shards, SinkClient.BY_ID));
+    heads = new HeadPages(everyHead(inquiry));
+  }
+
+  /** In order of id. A shard's part ends early if the inquiry gives that shard up. */
+  static Iterator<SinkJob> everyHead(Inquiry inquiry) {
+    var shards = inquiry.shards().sites().stream().map(shard -> heads(inquiry, shard)).toList();
+    return Iterators.mergeSorted(shards, SinkClient.BY_ID);
   }
 
   /** The next range, or null at the end or once no shard is reachable. */
@@ -75,8 +80,9 @@ final class Census {
     return claims;
   }
 
-  private Iterator<SinkJob> heads(String shard) {
+  private static Iterator<SinkJob> heads(Inquiry inquiry, String shard) {
     return new Listing<>(
+        inquiry,
         shard,
         after ->
             Request.newBuilder()
@@ -88,6 +94,7 @@ final class Census {
   private PeekingIterator<JobInfo> holdings(String zone) {
     var jobs =
         new Listing<>(
+            inquiry,
             zone,
             after -> Request.newBuilder().setListJobs(ListJobsRequest.newBuilder().setAfter(after)),
             reply -> new Part<>(reply.getListJobs().getJobsList(), reply.getListJobs().getNext()));
@@ -99,7 +106,8 @@ final class Census {
    * One site's list, read a page ahead so that the sites' round trips overlap. It ends early if the
    * inquiry gives the site up.
    */
-  private final class Listing<T> extends AbstractIterator<T> {
+  private static final class Listing<T> extends AbstractIterator<T> {
+    private final Inquiry inquiry;
     private final String site;
     private final Function<String, Request.Builder> requestAfter;
     private final Function<Reply, Part<T>> partOf;
@@ -107,9 +115,11 @@ final class Census {
     private @Nullable CompletableFuture<@Nullable Reply> coming;
 
     Listing(
+        Inquiry inquiry,
         String site,
         Function<String, Request.Builder> requestAfter,
         Function<Reply, Part<T>> partOf) {
+      this.inquiry = inquiry;
       this.site = site;
       this.requestAfter = requestAfter;
       this.partOf = partOf;

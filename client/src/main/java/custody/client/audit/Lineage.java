@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,6 +102,30 @@ public record Lineage(
         .reduce((_, later) -> later)
         .map(Whereabouts::after)
         .orElse(Whereabouts.NOT_CREATED);
+  }
+
+  /**
+   * Each place where a verified lineage puts the job, from {@code start} until before {@code end}.
+   */
+  public List<Whereabouts> during(Instant start, Instant end) {
+    Whereabouts first = at(start);
+    int known = first.since() == null ? 0 : (int) first.since().getPosition() + 1;
+    List<Whereabouts> later =
+        records.stream()
+            .skip(known)
+            .map(CertifiedRecord::record)
+            .takeWhile(record -> Instant.ofEpochMilli(record.getTimeMs()).isBefore(end))
+            .map(Whereabouts::after)
+            .toList();
+    return known == 0 && !later.isEmpty()
+        ? later
+        : Stream.concat(Stream.of(first), later.stream()).toList();
+  }
+
+  /** The zones that a verified lineage puts the job in, oldest first. */
+  public List<Visit> visits() {
+    var _ = verifiedHead();
+    return Visit.along(records.stream().map(CertifiedRecord::record).toList());
   }
 
   private Head verifiedHead() {

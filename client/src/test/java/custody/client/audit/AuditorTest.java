@@ -3,6 +3,7 @@ package custody.client.audit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import custody.api.Bundle;
@@ -29,6 +30,7 @@ import custody.lineage.Rosters;
 import java.security.KeyPair;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -76,6 +78,18 @@ class AuditorTest {
     assertThat(auditor.audit(null, (_, _) -> {}).jobs()).isEqualTo(3);
     auditor.lineages(List.of("a", "b", "c"), _ -> {});
     assertThat(jobsAskedFor).containsOnly(1);
+  }
+
+  @Test
+  void aSearchByLabelIsIncompleteWithoutTheSink() {
+    var auditor =
+        new Auditor(
+            (_, _) -> failedFuture(new IllegalStateException("down")),
+            FEDERATION,
+            Duration.ofMinutes(1));
+    assertThatThrownBy(() -> auditor.lineagesWith(Map.of(), _ -> {}))
+        .isInstanceOf(IncompleteException.class)
+        .hasMessageContaining("sink cannot be reached");
   }
 
   /** The true record was only in a zone that is lost, so the sink's head must stand for it. */

@@ -1,0 +1,114 @@
+package custody.cli.evidence;
+
+import custody.cli.Connection;
+import custody.cli.Errors;
+import custody.cli.Exit;
+import custody.cli.Failure;
+import custody.cli.Sites;
+import custody.cli.Text;
+import custody.cli.input.LabelOptions;
+import custody.cli.input.Times.Span;
+import custody.cli.output.Listing;
+import custody.client.CustodyClient;
+import custody.client.audit.Auditor;
+import custody.client.audit.IncompleteException;
+import custody.client.audit.Lineage;
+import custody.client.audit.Visit;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "visits",
+    description = "List which jobs were in which zones, and when, by their verified lineages.",
+    footer = {
+      "%nJobs that have ended are included. So is a job that was only sent to a zone, whose outcome"
+          + " is REFUSED or OFFERED. Without ids it reads as much as an audit does."
+    })
+final class VisitsCommand implements Runnable {
+  @Parameters(
+      paramLabel = "JOB",
+      description = "The jobs' ids. Default: every job with the labels.")
+  List<String> jobs = List.of();
+
+  @Option(names = "--zone", split = ",", paramLabel = "ZONE", description = "Only these zones.")
+  List<String> zones = new ArrayList<>();
+
+  @Mixin LabelOptions labels = new LabelOptions();
+  @Mixin PeriodOptions period = new PeriodOptions();
+  @Mixin Connection connection = new Connection();
+  @Mixin Listing listing = new Listing();
+
+  private long verified;
+  private long unverified;
+  private @Nullable Lineage worst;
+
+  @Override
+  public void run() {
+    Span span = period.get();
+    Map<String, String> wanted = labels.get();
+    if (!jobs.isEmpty() && !wanted.isEmpty()) {
+      throw Failure.badInput("give jobs' ids or --label, not both");
+    }
+    try (CustodyClient client = connection.open()) {
+      zones.forEach(zone -> Sites.zone(client.directory(), zone));
+      listing.print(
+          "job zone from until outcome came_from went_to",
+          "No such job was there.",
+          rows -> {
+            Consumer<Lineage> each = lineage -> add(lineage, span, rows);
+            if (jobs.isEmpty()) {
+              new Auditor(client).lineagesWith(wanted, each);
+            } else {
+              new Auditor(client).lineages(jobs, each);
+            }
+            requireAllVerified();
+          });
+    } catch (IncompleteException e) {
+      throw new Failure(Exit.NO_ANSWER, Errors.messageOf(e));
+    }
+    // An answer of "none" means little if a misspelt label matched no job at all.
+    System.err.println("Verified " + Text.count(verified, "lineage") + ".");
+  }
+
+  private void add(Lineage lineage, Span span, Listing.Rows rows) {
+    if (!lineage.isVerified()) {
+      unverified++;
+      worst = worst == null || lineage.status() == Lineage.Status.BROKEN ? lineage : worst;
+      return;
+    }
+    verified++;
+    for (Visit visit : lineage.visits()) {
+      if ((zones.isEmpty() || zones.contains(visit.zone()))
+          && visit.overlaps(span.start(), span.end())) {
+        rows.add(
+            visit.job(),
+            visit.zone(),
+            text(visit.from()),
+            text(visit.until()),
+            visit.outcome(),
+            visit.cameFrom(),
+            visit.wentTo());
+      }
+    }
+  }
+
+  private void requireAllVerified() {
+    if (worst != null) {
+      System.err.println(
+          "The list leaves out " + Text.count(unverified, "job") + " that could not be verified.");
+      Evidence.requireVerified(worst);
+    }
+  }
+
+  private static String text(@Nullable Instant time) {
+    return time == null ? "" : Text.time(time.toEpochMilli());
+  }
+}
