@@ -7,6 +7,89 @@ of them weeks early. Nor was a replay compared with the ledger, so a loan of 2,0
 The sink is the one party that sees every step of a job, so it keeps the due time and the state's hash. That
 makes it need the time, from machines of which one may be wrong.
 
+## One rule for wrong clocks
+
+0.3.1 shifted every schedule when the clocks leapt. It had gained an exception for each of five bugs, and testers then found three more:
+[a stale wait](bugs/mended-clocks-strand-running-jobs.md), [jobs of fast clocks](bugs/jobs-of-fast-clocks-stop.md) and [wild dates](bugs/wrong-clocks-date-payments.md).
+
+Two things cannot be observed. A jump of the wall clocks looks the same whether they were set wrong, were set right, or made up for a suspension.
+And after every machine has rebooted, nothing but the wall clocks says how long that took. Each candidate is a choice of what to do about those two.
+
+| Candidate | After a jump |
+| --- | --- |
+| A. Stop | Nothing is paid until the clocks come back or an operator accepts them. [The patch](patches/clocks-jump-stops-payments.patch) |
+| B. Count | Delays and dates both run on the monotonic clocks. The date changes only when an operator accepts. [The patch](patches/clocks-date-never-follows.patch) |
+| **C. Count, and believe within an hour** | As B, but the date follows a jump of up to an hour by itself |
+
+Both patches apply to the commit "Model the rule for wrong clocks". All three were run against the 27 cases of `WrongClocksTest`, which hold the earlier bugs of a wrong majority, against seeds 1 to 1,000, and in `lab/models/clocks.cc`.
+
+| | A | B | C |
+| --- | --- | --- | --- |
+| Cases that fail | 19 | 2 | 0 |
+| Why | It refuses steps that the cases expect on time | The date stays behind after a suspension. The other case needs a date that moves | |
+| Seeds with an early step | 0 | 0 | 0 |
+| Seeds that end in need of the operator | 110 | 78 | 18 |
+| The model, with one suspension and no operator | Never pays again | Never has the true date | Holds |
+
+The cases were written for rules that pay on, so A's count shows how often it stops, and not that it is unsafe. About 350 of the seeds move several clocks, by up to a year.
+
+A is the simplest, but a suspension or a step by NTP stops the money until a person comes. B keeps paying, but dates every payment wrongly until then.
+C rests on one guess, which touches only dates: a small jump is usually a correction, and a large one is usually a mistake. A wrong guess misdates payments by an hour at most.
+
+**Why an hour.** It is more than a reboot takes. A hardware clock in the wrong time zone is at least an hour out, nearly everywhere, so with the outage added it is caught.
+The same limit judges an outage. That case does stop payments, as A would, since a step that is paid early cannot be taken back. It bounds [K13](bugs/K13.md), which had no bound.
+
+| Also turned down | Why |
+| --- | --- |
+| Accept a large jump once it has lasted an hour | Clocks that are a year ahead overnight would still date payments next year, and for another hour after they are mended |
+| Let the operator say that a jump was time that passed | Jobs that were created since the jump would be early by all of it. Only a stopped shard begins no schedule, so only it has `--overdue pay` |
+| Pay on after a long reboot, and leave the gap uncounted | For the same reason the gap could never be made up, so a day's outage would move every monthly payment for good |
+| Take the lowest count whenever no majority agrees | With one replica down, one suspended machine would make every job late for good |
+| Ask the zones' clocks | One zone that lies, or is suspended, would then move every other zone's payments |
+
+### How it works
+
+The shard's note gives each monotonic clock an origin, and has one offset. Reading, origin and offset add up to the date. Jobs store their due times without the offset.
+
+Each replica's date comes from its own two clocks, which are read together. So the delay of the network plays no part in it, and replicas may be in different cities.
+Replicas are compared only to give an origin to a new or suspended clock, and to notice a jump. Those comparisons allow for the whole round's length.
+
+Every minute, the origins are taken from the wall clocks again. Otherwise monotonic clocks that run 100 parts in a million fast would pay 9 s earlier each day.
+
+All of this uses the note's fields of format 4 with their old meanings. So a replica of 0.3.1 applies the same entries, and can lead again.
+One thing differs in format 5: a due time moves back with the date without limit. `Offset` holds both forms, and a row drops its stored offset at its next payment.
+
+### Instants
+
+No job names an instant yet. The model checks the rule that one should follow. When a step names an instant, store the time that is left, as for a delay. Pay when that has been counted *and* the date has reached the instant.
+Without the first, ten minutes of fast clocks pay a cut-off early. Without the second, so does naming it under fast clocks. A suspension can then make that one step late, and the lateness does not carry over.
+While a large jump is in doubt, a job sees the shard's own date, and `status` fails.
+
+### Before and after
+
+| | 0.3.1 | Now |
+| --- | --- | --- |
+| Rules | 14 | 11, and one that only format 4 needs |
+| Files that name `leaptMs` | 10 | 3, which only read or write the stored field |
+| Lines that keep the time | 420, in `Calendar`, `Leaps` and `Clocks` | 632, in `Calendar`, `ClockRounds`, `Timekeeper`, `Agreement`, `Offset` and `Clocks` |
+
+So there are fewer rules, and more lines. The review had guessed 250 fewer lines, for candidate A. The operator's command, its messages and the limit on an outage are new, and three more files each have their own imports and comments.
+
+The rules of 0.3.1 were these: a leap forward, with a margin; a leap back, with another threshold; a leap back after a reboot; the wait for a silent replica; noting origins, and again after drift; each job's shift;
+a schedule's start in a dispute; retries while set back; the wait of a last step's repeat; the time for zones; waits by the fastest clock; their cap; refusing only what could confirm; and noticing 0.3.0.
+
+The rules now are these: the count; the wait for a silent replica; an outage; a jump; accepting; noting origins; dropping readings of unknown age; waits from the job's row; the time for zones; waits by the fastest clock; and restarting a job that would oversleep.
+
+### What the checks found
+
+- **Seeds: a zone hears of a jump later than its job does.** See [the bug](bugs/arrival-oversleeps-a-newer-date.md).
+- **Seeds: "never early" cannot be exact with several wrong clocks.** A rebooted machine with a wrong wall clock gets its origin across the network, and one seed paid 103 ms early. Seeds that move several clocks now allow one second. Seeds with one wrong clock allow nothing.
+- **The model: a count that was left behind can come back.** Two machines are suspended while the third is down, a job is created, and the wall clocks later confirm the third's higher count. The leader now waits for every replica before it lets wall clocks pick a count. If one stays silent, the step is early, and the manual says so.
+- **A wrong guess.** The first draft let the wall clocks confirm any one count, even against a majority of counts. That would have opened the same hole with no replica down.
+
+Seeds judge by the true time. They excuse a step only by the sizes of the events that the manual lists as limits, and these excuses add up within a seed. `lab/planted` has a sink that counts a jump as time, and one that never moves a schedule back.
+No test reboots a real machine, and no seed has an outage of over an hour. Unit tests and the model cover those.
+
 ## Which clock
 
 The model in `lab/models` (`calendar.cc`) settled this before any code. Each rule was taken out in turn.
@@ -31,7 +114,7 @@ These were weighed by reasoning, and only the last was built.
 
 A request needs a round if a step in it is not due by the last readings, or is a first step. One round is out at a time, so
 a busy leader shares it among all that arrived meanwhile. It touches no disk. The leader logs the calendar with the
-request, and applying it compares two numbers. Nothing about clocks outlives a term.
+request, and applying it compares two numbers. No reading outlives a term.
 
 A reading is dropped after two seconds. Otherwise a fast clock that died would go on voting, and a second wrong clock,
 months later, would make a majority with it.
@@ -94,7 +177,7 @@ The zone now asks the sink before each such Start, and the sink answers from the
 
 Eight, since a worker with 50,000 jobs asks for all of them at once. What remains cannot be known: a job with one payment has no gap, and a delay longer than any before leaves no trace.
 
-## Cost
+## Cost of due times
 
 `SinkBenchmark`, with 100,000 jobs and 33,000 payments a second, once each, on a 32-core machine at a load of about 100.
 So these are CPU times, and its latencies meant nothing. The difference includes the marks' running hash.
@@ -107,7 +190,7 @@ So these are CPU times, and its latencies meant nothing. The difference includes
 The leader reads each job's row twice now. Only it computes receipts. The benchmark's delays are zero, so after the
 first steps it does not measure rounds on demand.
 
-## Checks
+## Checks of due times
 
 The simulator judges by the true time and by the job's own delays, never by the sink's. Honest workers seldom write early
 and never replay wrongly, so seeds also jump their clocks and change their code. The changed code keeps the effects and alters only the

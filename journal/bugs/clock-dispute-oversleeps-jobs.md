@@ -11,3 +11,5 @@ The simulator broke the first draft: when only the wrong clock had been heard la
 **Test.** `DueTimesTest.aRepeatThatMeetsADisputeDoesNotOversleep`.
 
 **Cost.** More early writes during a dispute in which a clock is ahead.
+
+**Since 0.4.0,** [one rule for wrong clocks](../calendar.md#one-rule-for-wrong-clocks) has replaced the handling of leaps that is described here.

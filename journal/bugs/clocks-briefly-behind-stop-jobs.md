@@ -6,6 +6,8 @@
 
 **Fix.** While the calendar stands set back from where a job's schedule began, the job waits only until its step is due by elapsed time, and then asks every 5 s.
 
-**Test.** `LeapsTest.whileClocksAreBehindAJobAsksAgainSoon`.
+**Test.** `WrongClocksTest.whileClocksAreBehindAJobPaysOnTime`.
 
 **Cost.** Those early writes. A step can be up to 5 s late after the mend.
+
+**Since 0.4.0,** [one rule for wrong clocks](../calendar.md#one-rule-for-wrong-clocks) has replaced the handling of leaps that is described here.

@@ -8,6 +8,8 @@
 
 Moving the schedules whenever the old clock turns up was turned down. The early steps are paid by then, and a machine that had only been suspended would put every job to sleep.
 
-**Tests.** `LeapsTest.norIfTwoAreSetAsTheyRestartAndTheThirdAnswersLate`, which failed before, and `aReplicaThatStaysSilentIsTakenToHaveStopped`.
+**Tests.** `WrongClocksTest.norIfTwoAreSetAsTheyRestartAndTheThirdAnswersLate`, which failed before, and `aReplicaThatStaysSilentIsTakenToHaveStopped`.
 
 **Cost.** Such a start with a dead replica pays 10 s later, and a job that is created in that time begins its schedule at its first payment.
+
+**Since 0.4.0,** [one rule for wrong clocks](../calendar.md#one-rule-for-wrong-clocks) has replaced the handling of leaps that is described here.

@@ -17,7 +17,7 @@ When all processes are new and the calendar is before the last time that the sha
 
 **What remains.** Clocks that move forward while every replica's machine [reboots](K13.md) cannot be told from an outage, after which overdue steps must be paid.
 
-**Tests.** `LeapsTest`.
+**Tests.** `WrongClocksTest`.
 
 **Cost.** Up to ten bytes in the row of a job that began after a leap, and one entry a minute. If every replica is suspended, or all start with clocks behind and are then mended, schedules move later by the time that was lost, where they used to catch up.
 
@@ -26,3 +26,5 @@ A job takes 8 bytes more of the sink's cache, so `JobTableTest` keeps 46 where i
 **The tester of the fix** (a model) found two ways to oversleep: [clocks briefly behind](clocks-briefly-behind-stop-jobs.md), and [clocks set back](set-back-clocks-oversleep-a-replay.md).
 
 Its lead, [a replica that answers late](late-replica-hides-a-leap.md), was real too.
+
+**Since 0.4.0,** [one rule for wrong clocks](../calendar.md#one-rule-for-wrong-clocks) has replaced the handling of leaps that is described here.

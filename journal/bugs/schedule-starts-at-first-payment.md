@@ -13,3 +13,5 @@ A new leader holds advances until it has read the clocks. In a dispute it goes b
 **Cost.** Jobs that are imported long before their worker starts pay what fell due meanwhile, at once.
 
 **The tester of the fix** (a model) checked 55,280 payments through 56 faults, and found none early or doubled. Its checker had no lower bound on where a schedule begins.
+
+**Since 0.4.0,** [one rule for wrong clocks](../calendar.md#one-rule-for-wrong-clocks) has replaced the handling of leaps that is described here.

@@ -40,6 +40,12 @@ class JobsIT {
   }
 
   @Test
+  void acceptingClocksThatAreNotInDoubtChangesNothing() {
+    cluster.ok("clocks", "accept", "--overdue", "pay").says("Nothing was changed");
+    cluster.run("clocks", "accept", "z01").exits(2).says("there is no shard");
+  }
+
+  @Test
   void aJobIsCreatedFoundMovedAndRetired() {
     cluster
         .ok("job", "create", "life", "--zone", "z01", "-l", "test=life")

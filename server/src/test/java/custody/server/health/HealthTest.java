@@ -224,6 +224,14 @@ class HealthTest {
   }
 
   @Test
+  void clocksThatHaveJumpedPageWithWhatTheShardSays() {
+    var sink = SinkInfo.newBuilder().setClockProblem("pays nothing");
+    assertThat(judge(new SiteReport(site, replicas(), null, sink.build(), "")))
+        .containsExactly(
+            new Problem(Kind.CLOCKS_JUMPED, Problem.Severity.FAILING, "it pays nothing"));
+  }
+
+  @Test
   void theRunbookHasEveryKind() throws IOException {
     String runbook = Files.readString(Path.of("../docs/runbook.md"));
     assertThat(Kind.values())

@@ -1,0 +1,16 @@
+# Tests changed with the rule for wrong clocks
+
+`LeapsTest` is now `WrongClocksTest`. Its tests that are not listed here are unchanged.
+
+| Test | Old claim | New claim |
+| --- | --- | --- |
+| `whileClocksAreBehindAJobAsksAgainSoon` | While the clocks are a day behind, a due step waits, and asks again every 5 s | `whileClocksAreBehindAJobPaysOnTime`: it is paid, to the millisecond. The 5 s are still checked for format 4 |
+| `clocksThatWereBehindFromTheStart…` | Steps keep their times through a jump of a day, and a reboot of every machine | The same, but the operator accepts the jump before the reboot |
+| `aReplicaThatStaysSilentIsTakenToHaveStopped` | After a day's outage and 10 s, a step is paid | The outage is ten minutes, and `status` names the wait. A day now needs the operator: `afterALongOutageOfEveryMachine…` |
+| `aSuspendedLeaderAndAnOutageMoveNoSchedule` | A day's outage with a reboot of every machine moves no schedule | The outage is 30 s. `afterALongOutageOfEveryMachine…` makes the old assertion for a day, after `--overdue pay` |
+| `clocksThatStartDecadesBehindPutNoJobToSleep` | Once they are set right, the job pays each minute | Until then `status` says that nothing pays. Then the wait is exactly what is left of the delay |
+| `DueTimesTest.withOneReplicaDownAndOneClockWrongAFirstStepWaitsUntilItIsMended` | A first step waits until the wall clock is mended | It is paid, and the next is due at exactly its true time. The old assertions are kept for a machine whose monotonic clock is wrong too, where the mend takes 10 s more |
+| `DueTimesTest.aRepeatThatMeetsADisputeDoesNotOversleep` | The same assertion | The monotonic clock is wrong too, since a wrong wall clock alone no longer makes a dispute |
+| The simulator's fault `jumpClocks`, at the sink | The leader's monotonic clock jumps ahead, and each new leader has another | Three machines keep their clocks across terms. Only the first machine's monotonic clock jumps ahead, whether or not it leads, since the rule trusts a majority of them |
+| The simulator's `NEVER_EARLY` | No step is early at all, with one wrong clock | The same in those seeds. The 35% that move several clocks allow a second, and the limits in the manual |
+| The simulator's `SETTLES` | A job is overdue by the sink's due time | By the same time, converted to the true time, plus any time that the shard could not count. `ON_TIME_AGAIN` and `TRUE_DATES` are new |
