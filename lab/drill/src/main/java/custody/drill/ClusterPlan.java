@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
  * @param stateMibPerZone the size of those jobs' states together; it only sizes heaps
  * @param settings passed to every replica, with {@link #SITE} in a value replaced by its site
  * @param jobJars the paths of jars that every worker loads
+ * @param sinkReplicas how many each shard has, or 0 for as many as a zone
  */
 public record ClusterPlan(
     int zones,
@@ -26,7 +27,8 @@ public record ClusterPlan(
     long stateMibPerZone,
     Map<String, String> settings,
     List<String> jobJars,
-    Shards shards) {
+    Shards shards,
+    int sinkReplicas) {
   public static final int MAX_ZONES = 999;
 
   /** Lets one setting name a database for each shard. */
@@ -44,6 +46,9 @@ public record ClusterPlan(
     }
     if (replicas != 3 && replicas != 5) {
       throw new DrillException("A zone has 3 or 5 replicas, not " + replicas + ".");
+    }
+    if (sinkReplicas != 0 && sinkReplicas != 3 && sinkReplicas != 5) {
+      throw new DrillException("The sink has 3 or 5 replicas, not " + sinkReplicas + ".");
     }
     if (workers < 0) {
       throw new DrillException("A zone has 0 or more workers, not " + workers + ".");
@@ -63,7 +68,7 @@ public record ClusterPlan(
       long stateMibPerZone,
       Map<String, String> settings,
       List<String> jobJars) {
-    this(zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars, Shards.ONE);
+    this(zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars, Shards.ONE, 0);
   }
 
   /** Zones of three replicas and one worker, with room for 50,000 small jobs each. */
@@ -73,22 +78,67 @@ public record ClusterPlan(
 
   public ClusterPlan withReplicas(int replicas) {
     return new ClusterPlan(
-        zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars, shards);
+        zones,
+        replicas,
+        workers,
+        jobsPerZone,
+        stateMibPerZone,
+        settings,
+        jobJars,
+        shards,
+        sinkReplicas);
+  }
+
+  public ClusterPlan withSinkReplicas(int sinkReplicas) {
+    return new ClusterPlan(
+        zones,
+        replicas,
+        workers,
+        jobsPerZone,
+        stateMibPerZone,
+        settings,
+        jobJars,
+        shards,
+        sinkReplicas);
   }
 
   public ClusterPlan withWorkers(int workers, List<String> jobJars) {
     return new ClusterPlan(
-        zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars, shards);
+        zones,
+        replicas,
+        workers,
+        jobsPerZone,
+        stateMibPerZone,
+        settings,
+        jobJars,
+        shards,
+        sinkReplicas);
   }
 
   public ClusterPlan withJobs(long jobsPerZone, long stateMibPerZone) {
     return new ClusterPlan(
-        zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars, shards);
+        zones,
+        replicas,
+        workers,
+        jobsPerZone,
+        stateMibPerZone,
+        settings,
+        jobJars,
+        shards,
+        sinkReplicas);
   }
 
   public ClusterPlan withSettings(Map<String, String> settings) {
     return new ClusterPlan(
-        zones, replicas, workers, jobsPerZone, stateMibPerZone, settings, jobJars, shards);
+        zones,
+        replicas,
+        workers,
+        jobsPerZone,
+        stateMibPerZone,
+        settings,
+        jobJars,
+        shards,
+        sinkReplicas);
   }
 
   public ClusterPlan withoutOffsiteLog() {
@@ -110,7 +160,8 @@ public record ClusterPlan(
         stateMibPerZone,
         settings,
         jobJars,
-        new Shards(count));
+        new Shards(count),
+        sinkReplicas);
   }
 
   /** "z01" for 1. */
@@ -129,10 +180,15 @@ public record ClusterPlan(
     return List.copyOf(sites);
   }
 
+  public int replicasOf(String site) {
+    return Shards.isSink(site) && sinkReplicas > 0 ? sinkReplicas : replicas;
+  }
+
   /** A site's replicas, then its workers. */
   public List<Node> nodes(String site) {
     var nodes = new ArrayList<Node>();
-    IntStream.rangeClosed(1, replicas).forEach(number -> nodes.add(Node.replica(site, number)));
+    IntStream.rangeClosed(1, replicasOf(site))
+        .forEach(number -> nodes.add(Node.replica(site, number)));
     if (!Shards.isSink(site)) {
       IntStream.rangeClosed(1, workers).forEach(number -> nodes.add(Node.worker(site, number)));
     }

@@ -83,7 +83,7 @@ public final class LocalCluster implements AutoCloseable {
       Files.writeString(layout.draftPlanFile(), new Gson().toJson(file));
       List<Site> sites =
           plan.siteNames().parallelStream()
-              .map(site -> createSite(layout, site, plan.replicas(), ports))
+              .map(site -> createSite(layout, site, plan.replicasOf(site), ports))
               .toList();
       FederationFile.write(layout.federationFile(), FederationFile.of(sites));
       if (file.offsiteLog()) {

@@ -34,7 +34,7 @@ public final class Readiness {
       ReplicaInfo info = observer.replica(replica).orElse(null);
       if (info == null) {
         // One that was added later is started by hand.
-        if (replica.number() <= plan.replicas()) {
+        if (replica.number() <= plan.replicasOf(site)) {
           return Optional.of(replica + " does not answer");
         }
       } else if (info.getRole() == ReplicaInfo.Role.WAITING) {

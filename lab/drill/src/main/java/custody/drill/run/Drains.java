@@ -2,11 +2,14 @@ package custody.drill.run;
 
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
+import custody.api.GetDrainRequest;
 import custody.api.Request;
 import custody.api.StartDrainRequest;
 import custody.api.UpdateDrainRequest;
 import custody.api.WatchDrainReply;
 import custody.api.WatchDrainRequest;
+import custody.drill.DrillException;
+import custody.drill.record.Call;
 import custody.drill.record.Event;
 import custody.drill.record.Sent;
 import custody.drill.scenario.Op;
@@ -70,11 +73,23 @@ final class Drains {
   }
 
   private void cancelIf(boolean began, Cue cue, Issued drain) {
-    if (began) {
-      var update =
-          UpdateDrainRequest.newBuilder().setId(drain.id()).setState(DrainInfo.State.CANCELLED);
-      var _ = calls.require(cue, drain.op().zone(), Request.newBuilder().setUpdateDrain(update));
+    if (!began) {
+      return;
     }
+    var update =
+        UpdateDrainRequest.newBuilder().setId(drain.id()).setState(DrainInfo.State.CANCELLED);
+    Request request = Request.newBuilder().setUpdateDrain(update).build();
+    Call call = calls.insist(cue, drain.op().zone(), request).join();
+    // A zone refuses to cancel a drain that has finished, which the drill may not have heard yet.
+    if (call.hasError() && !hasFinished(cue, drain)) {
+      throw new DrillException("Scenario line " + cue.line() + ": " + call.getError());
+    }
+  }
+
+  private boolean hasFinished(Cue cue, Issued drain) {
+    var get = Request.newBuilder().setGetDrain(GetDrainRequest.newBuilder().setId(drain.id()));
+    return calls.require(cue, drain.op().zone(), get).getGetDrain().getDrain().getState()
+        == DrainInfo.State.FINISHED;
   }
 
   private void run(Cue cue, Op.Drain drain, CompletableFuture<Boolean> started) {

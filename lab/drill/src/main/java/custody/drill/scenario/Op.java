@@ -15,6 +15,7 @@ public sealed interface Op {
   record Cluster(
       int zones,
       int replicas,
+      int sinkReplicas,
       int workers,
       Shards shards,
       long warmupMs,
@@ -25,12 +26,13 @@ public sealed interface Op {
     public ClusterPlan plan() {
       return ClusterPlan.ofZones(zones)
           .withReplicas(replicas)
+          .withSinkReplicas(sinkReplicas)
           .withWorkers(workers, List.of())
           .withShards(shards.count());
     }
 
     Cluster withShards(Shards others) {
-      return new Cluster(zones, replicas, workers, others, warmupMs, settings);
+      return new Cluster(zones, replicas, sinkReplicas, workers, others, warmupMs, settings);
     }
 
     /** Whether the drill starts a database server for the sink. */

@@ -45,17 +45,23 @@ final class OpReader {
           "the first line must describe the cluster. Begin with {\"op\":\"cluster\",\"zones\":3}.");
     }
     int zones = fields.whole("zones", 1, ClusterPlan.MAX_ZONES);
-    int replicas = fields.whole("replicas", 3, 5, 3);
-    if (replicas == 4) {
-      throw new BadLine("\"replicas\" is 4. Make it 3 or 5.");
-    }
+    int replicas = replicas(fields, "replicas", 3);
     return new Op.Cluster(
         zones,
         replicas,
+        replicas(fields, "sink_replicas", replicas),
         fields.whole("workers", 1, MAX_WORKERS, 1),
         new Shards(fields.whole("shards", 1, Shards.MOST, 1)),
         fields.whole("warmup_ms", 0, MAX_VALUE, 0),
         fields.settings("settings"));
+  }
+
+  private static int replicas(Fields fields, String name, int otherwise) {
+    int replicas = fields.whole(name, 3, 5, otherwise);
+    if (replicas == 4) {
+      throw new BadLine("\"" + name + "\" is 4. Make it 3 or 5.");
+    }
+    return replicas;
   }
 
   Op read(Fields fields, double atMs) {
@@ -209,6 +215,7 @@ final class OpReader {
             until(fields, fields.textOrNumber("who").equals(Harm.LEADER)),
             slow ? fields.whole("stop_ms", 1, MAX_VALUE) : 0,
             slow ? fields.whole("run_ms", 1, MAX_VALUE) : 0);
+    int replicas = cluster.plan().replicasOf(harm.sites().getFirst());
     if (harm.who().equals(Harm.DATABASE)) {
       if (kind != Harm.Kind.KILL
           || !harm.sites().equals(sites(Caller.SINK))
@@ -216,10 +223,10 @@ final class OpReader {
         throw new BadLine(
             "a database can only be killed, at the whole sink, with the setting \"ledger\":\"postgresql\".");
       }
-    } else if (!harm.who().matches("leader|follower|worker|[1-" + cluster.replicas() + "]")) {
+    } else if (!harm.who().matches("leader|follower|worker|[1-" + replicas + "]")) {
       throw new BadLine(
           "\"who\" is %s. Make it leader, follower, worker or a number from 1 to %d."
-              .formatted(Fields.quote(harm.who()), cluster.replicas()));
+              .formatted(Fields.quote(harm.who()), replicas));
     }
     if (harm.who().equals(Harm.WORKER) && Shards.isSink(harm.sites().getFirst())) {
       throw new BadLine("the sink has no workers. Choose a replica, or a zone.");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import custody.api.Shards;
+import custody.drill.Node;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -41,7 +42,7 @@ class ScenarioReaderTest {
   void readsOpsWithTheirDefaults() {
     Scenario scenario = ScenarioReader.parse(SCENARIO);
 
-    assertThat(scenario.cluster()).isEqualTo(new Op.Cluster(3, 3, 1, Shards.ONE, 0, Map.of()));
+    assertThat(scenario.cluster()).isEqualTo(new Op.Cluster(3, 3, 3, 1, Shards.ONE, 0, Map.of()));
     assertThat(scenario.op(2))
         .isEqualTo(
             new Op.Create(
@@ -67,15 +68,19 @@ class ScenarioReaderTest {
     Scenario scenario =
         ScenarioReader.parse(
             """
-            {"op":"cluster","zones":2,"shards":2,"workers":3}
+            {"op":"cluster","zones":2,"shards":2,"workers":3,"sink_replicas":5}
             {"op":"site","zone":"sink"}
             {"op":"create","zone":"z01","prefix":"j","count":1,"due_at_ms":0,"churn":0.25}
             {"at_ms":0,"op":"site","zone":"z01","uplink_mbit_s":150,"loss":0.03,"burst":5,"spread_ms":2}
             {"at_ms":0,"op":"drain","zone":"z01"}
             {"at_ms":9,"op":"cancel","zone":"z01"}
+            {"at_ms":9,"op":"kill","zone":"sink","who":5,"for_ms":1}
             """);
 
-    assertThat(scenario.cluster().plan().workers()).isEqualTo(3);
+    assertThat(scenario.cluster().plan().nodes("z01"))
+        .map(Node::isReplica)
+        .containsExactly(true, true, true, false, false, false);
+    assertThat(scenario.cluster().plan().nodes("sink-2-of-2")).hasSize(5);
     assertThat(scenario.ops(Op.Site.class))
         .containsExactly(
             new Op.Site(List.of("sink-1-of-2", "sink-2-of-2"), 0, 0, 1, 0),
