@@ -1,0 +1,102 @@
+# Measuring evacuations
+
+The next target is to empty a big zone at its link's speed, with payments on time. The drill of 0.3.1 could not express that.
+It had no uplink that a site's links share, no lateness, and no way to make jobs fall due together. A script beside it read lateness from the ledger, and its proxy sometimes lost packets.
+[docs/drills.md](../docs/drills.md) says what the drill does now. This file says why.
+
+Every figure here comes from four cores of a machine whose load was 35 to 200. They show that the instrument works. None is a baseline of the product.
+
+## The uplink
+
+A packet meets up to three caps: its site's uplink, its link, and the receiver's uplink. The simple way is to book a place in all three when the packet is sent.
+But a far sender would then book the receiver's cap 170 ms ahead, and a near one would queue behind that booking while the line stood idle. So a packet joins each queue only when it gets there (`Flights`).
+
+- Loss comes after the sender's uplink, so a lost packet has used its share. With 1% loss and 28 bytes of headers on 1,200, states can fill 96.7% at most, before the product's own framing.
+- A queue is served by the packet's own time, and judged full by the real time. A proxy that is late therefore wastes no capacity, and drops nothing that the cap had room for.
+- A site's loss is one chain of bursts over all of its links.
+
+### Is the proxy the bottleneck?
+
+`UplinkBenchmark` sends single datagrams of 1,200 bytes from one process to four, with a delay of 340 ms one way. Rates are in Mbit/s with headers, over 10 s. In these runs the proxy's thread had a core to itself (`taskset` on the thread).
+
+| Cap / offered | 0.3.1 delivered | Now delivered | Now: lost, and the longest lag |
+| --- | --- | --- | --- |
+| 150 / 300 | 150.0 | 150.0 | 0; 24 ms |
+| 1,000 / 990 | 987.5, with its thread saturated | 990.1 | 0; 7 ms |
+| 1,000 / 1,200 | 924.7 | 1,000.0 | 0; 7 ms |
+| None / 1,500 | 699, and 173,431 packets lost | 1,499.6 | 0; 61 ms |
+
+The old proxy was at its limit at 1 Gbit/s, and got slower past it. Worse, it fell behind silently until its socket overflowed: in the third row it lost nothing and reported nothing. The report now counts late packets too.
+
+| Change | Most that one gate delivered, of 1,500 offered, with no core of its own |
+| --- | --- |
+| None: 0.3.1 | 851 and 1,003 |
+| Due packets are sorted by recipient, so that the kernel takes them in rows; three legs in one heap | 1,215 |
+| Slots of 0.1 ms replace the heap, and ways are cached; without the sort | 1,306 and 1,212 |
+| Both | 1,419 to 1,523, in five runs |
+
+A profile showed half of the thread's Java time in the heap's comparator. It was missing the cache on 34,000 packets in flight. I had guessed that system calls were the cost. They are half of what is left.
+The thread still looks 90% busy at 1 Gbit/s, since it batches more as it falls behind. So judge it by its lag, and not by its CPU.
+
+Two limits remain:
+
+- **It needs most of a core.** Without one of its own, on this busy machine, it lost up to 9,000 packets in a million at 990 Mbit/s in four runs of five, and lagged by up to 0.5 s. `/proc/PID/task/TID/schedstat` showed that it waited for a core 30 to 45% of the time. The old proxy lost none at that rate in three runs. I do not know why; it never slept, and so may have kept its core. A socket holds only some 35 ms at that rate when `net.core.rmem_max` is 4 MiB. Such a drill fails, and says why.
+- **It is slow until it is compiled.** Hit with 500 Mbit/s in its first second, it lost thousands of packets, as the old one did. The scenarios' warm-up comes first.
+
+If a quiet machine shows losses, the next step is to send on other threads than the one that reads.
+
+### What the TCP relay hides
+
+The drain's pace will be compared with a reliable stream under a library's congestion control. That is fair only if the stream runs over UDP, as QUIC does, and so meets the same queues and losses. The relay of gRPC is no model of TCP:
+
+- Each side's TCP talks to the proxy over loopback. So there is no slow start, no congestion window and no delay from a resend. A fixed window of 6 MiB is the only limit, which is 296 Mbit/s for a connection with 170 ms each way.
+- Caps never drop its bytes. They make it wait, which is perfect congestion control for nothing. Its headers are not counted.
+- `loss` takes whole gRPC messages, which real TCP never does. That is harsher for a small message, and far milder for a big one.
+- A connection stops reading while its last bytes wait in a queue. Behind a full queue of packets it gets about one batch of reads every 50 ms, so it does not compete as TCP would.
+
+Over UDP, three things still differ from a real path. The queue holds 50 ms, which is less than the longest round trip, and that costs a controller that waits for loss more than one that paces. It drops from the tail, with no ECN. Packets leave in bunches 0.2 ms apart, which blurs a bandwidth estimate that is taken from the gaps between them.
+
+## Lateness
+
+A step's due time is worked out from the job's own delays, from the start of its schedule. Reading the sink's `next_due_ms` was simpler, but a sink that put off due times would then look punctual.
+It also makes the older script, which does read `next_due_ms`, an independent check. On that script's scenario with 10,000 jobs, on 0.3.1:
+
+| | Steps | p50 | p99 | p99.9 | Max, ms |
+| --- | --- | --- | --- | --- | --- |
+| The drill's `lateness_ms` | 373,087 | 97 | 289 | 627 | 2,160 |
+| The script, over the same time | 373,087 | 97 | 289 | 627 | 2,160 |
+| The script, over its own 75 s | 326,205 | 96 | 280 | 593 | 2,160 |
+
+The run ends at the drill's last count of payments, since copying the evidence then loads the sink. Durations go in a histogram of milliseconds, because jobs that cannot keep up may owe billions of steps.
+A worker holds the step of a slow job for up to 250 ms, to share messages. That is real lateness, and it takes half of a target of 0.5 s.
+
+## Falling due together
+
+A job has no clock, and its schedule begins when the sink takes its Create. So its first delay must be in its first state, before the run's start is known and before the Create's latency is.
+
+| Option | Verdict |
+| --- | --- |
+| The job reads a clock or a file | Not built. A replay must give the same delay, and the checks rest on that. |
+| Create at full speed, and guess when set-up will end | Not built. A full window of requests is a second or more of latency, and all of that becomes error. |
+| A fixed pace of 400 jobs a second for each core | It overloaded four busy cores. Jobs fell due up to 4.6 s after the instant, which was nearly all of the 4.9 s that the cut-off seemed to take. |
+| Half of the speed that set-up has just reached | Kept. The error was 257 ms at the median and 2.2 s at most, mostly while the JVMs were still compiling. |
+
+The error cannot be removed, so the report gives it. `all_paid_ms` includes it and `latest_ms` does not, and the truth lies between them. Distrust a run in which they are far apart.
+
+## Other builds
+
+An older build's stand-in job refuses states with a due time or churn. Putting the new class first on its class path would void its start-up cache, and so change its speed. Its workers load the drill's job from a jar instead, under another kind. All jobs of such a run have that kind, so that each build sees one kind.
+A job without the new terms has the same state and payments as before, so old records can still be checked.
+
+## The scenarios
+
+- "Meanwhile" is computed for each drain. A scenario cannot know how long its drain will take, and the quiet time after a fast drain would otherwise dilute the p99 of other moves.
+- The drained zone's jobs pay once a minute. With the other zones' that is about 5,000 payments a second at a fifth, a little over a fifth of the estate's 20,000.
+- The other zones hold few jobs, which keeps set-up short. So the receivers are emptier than in the estate.
+- A cut-off has its 300,000 jobs at a fifth too. A quarter are the drained zone's, in the mix of sizes, and the rest are small.
+- Bytes written come from `/proc/PID/io`, until every move has settled. Compaction and erasure after that are missed, so check a design that puts off its writes in another way too. `big-states` with 200 jobs gave 14.8 times on 0.3.1, where 1,000 jobs and another script had given 18.
+- A replica's heap was sized for three times its zone's states once the zone passed 200,000 jobs. That would have been 11 GB each in `cut-off`. States are on disk, so that term is now capped at 1 GiB.
+
+## A million jobs
+
+I checked a made-up record of a million drained jobs in the mix, with 17 GB of states, 3 million records and 6.5 million payments. It took 60 s on six threads, in a heap of 2 GiB, and 323 s of CPU. No real cluster of that size has been drilled.
