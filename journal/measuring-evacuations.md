@@ -40,7 +40,7 @@ The thread still looks 90% busy at 1 Gbit/s, since it batches more as it falls b
 
 Two limits remain:
 
-- **It needs most of a core.** Without one of its own, on this busy machine, it lost up to 9,000 packets in a million at 990 Mbit/s in four runs of five, and lagged by up to 0.5 s. `/proc/PID/task/TID/schedstat` showed that it waited for a core 30 to 45% of the time. The old proxy lost none at that rate in three runs. I do not know why; it never slept, and so may have kept its core. A socket holds only some 35 ms at that rate when `net.core.rmem_max` is 4 MiB. Such a drill fails, and says why.
+- **It needs most of a core.** Without one of its own, on this busy machine, it lost up to 9,000 packets in a million at 990 Mbit/s in four runs of five, and lagged by up to 0.5 s. At 1,200 it once lost 108,000. `/proc/PID/task/TID/schedstat` showed that it waited for a core 30 to 45% of the time. The old proxy lost none at that rate in two such runs. I do not know why; it never slept, and so may have kept its core. A socket holds only some 35 ms at that rate when `net.core.rmem_max` is 4 MiB. Such a drill fails, and says why.
 - **It is slow until it is compiled.** Hit with 500 Mbit/s in its first second, it lost thousands of packets, as the old one did. The scenarios' warm-up comes first.
 
 If a quiet machine shows losses, the next step is to send on other threads than the one that reads.
