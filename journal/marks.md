@@ -32,6 +32,8 @@ These were settled by reasoning and by the model of R14. Only the chosen ones we
 
 ## Narrowing the window
 
+This is how 0.3.0 did it. [One gate](cold-start-gate.md) has since replaced it.
+
 Nobody inside a restored shard can know, so the question is who may write before a witness gets through. A worker that paid a lost step shows its own mark. That left new workers, which raced their zone's probe.
 
 | Option | Verdict |

@@ -64,7 +64,7 @@ Each rule is taken out in turn. The ones that looked needless:
 | A mark that hashes the log, and covers records too | A restored sink that has caught up in count is served | 55,707 and 32,991 |
 | Asking learners in way 1 | A term is won twice, with one disk lost during a promotion | 3.3 million |
 
-**Two that came after their code** found more than those that came before. `witnesses.cc` had held while it knew a mark only as newer or not, and asked only about the zone that pays. With positions, and the zone that had paid, it showed [a relay's mark that hides another](bugs/restored-sinks-mark-hides-a-workers.md) and [a move that escapes the wait](bugs/restored-sink-repays-a-drained-job.md). `halt.cc` found [two ways for a halt to spread](bugs/K12.md).
+**Two that came after their code** found more than those that came before. `witnesses.cc` had held while it knew a mark only as newer or not, and asked only about the zone that pays. With positions, and the zone that had paid, it showed [a relay's mark that hides another](bugs/restored-sinks-mark-hides-a-workers.md) and [a move that escapes the wait](bugs/restored-sink-repays-a-drained-job.md). `coldsink.cc` replaced it along with [its rules](cold-start-gate.md). `halt.cc` found [two ways for a halt to spread](bugs/K12.md).
 
 **Fitting two cores.** The widest searches have 6 to 27 million states each, and need up to 5 GiB. They are
 in `long-cases`. Every rule's counterexample is within the bounds that remain, and the 98 cases take 174 s, or 333 s of CPU,

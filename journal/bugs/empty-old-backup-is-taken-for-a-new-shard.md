@@ -1,0 +1,11 @@
+# empty-old-backup-is-taken-for-a-new-shard
+
+**Found by** a random seed, number 1,646 of the first that restored the sink. 0.3.1 has the same rule.
+
+**How it showed.** A shard was restored from a backup that had no job and, like those of 0.3.0, no note. It took itself for new, asked no zone, and let a second zone create a job that had already paid.
+
+**Fix.** A shard is new only if it also has no key for marks, and so has never given one. It now logs that key when it first resumes, and not when its first leader takes office.
+
+**Test.** `GateTest.evenIfItHasNoJob`.
+
+**Left.** A copy of the disks from before the very first start is a new shard. Zones that hold its marks are refused, and an off-site log or a database keeps it shut.
