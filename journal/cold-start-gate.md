@@ -52,6 +52,13 @@ A seed restores the backup only if someone whom the gate must hear has a later m
 
 The seeds found [an empty backup that was taken for a new shard](bugs/empty-old-backup-is-taken-for-a-new-shard.md). Writing their rule showed [a deposed leader's answer](bugs/deposed-leader-answers-for-its-zone.md).
 
-PLANTED
+Both double payments of 0.3.1 are planted, as near as the new code allows. A seed goes on after a restored shard has given a mark, to see what follows.
+
+| Patch | Of the first 500 seeds, failed | Of those, paid a step twice |
+| --- | --- | --- |
+| `dry-run-ends-the-wait` | 12 | 10 |
+| `old-backup-skips-the-gate` | 12 | 6 |
+
+The first patch failed only 3 seeds while the operator tried a write-off of half the zones, within 15 s. Most of them must be tried, and soon, since any one zone that knows better keeps the gate shut.
 
 `coldsink.cc` holds in 0.3 to 5.4 million states, with and without a log and a database. It breaks without each of its eight rules.

@@ -10,4 +10,4 @@
 
 **Tests.** `RestoredSinkTest.aBackupWithNoNoteOfItsProcessesWaitsThoughAReplicaIsDown` and `GateTest.dataFromBeforeProcessesWereLoggedStartsCold`. The random seeds catch `lab/planted/old-backup-skips-the-gate.patch`.
 
-**The tester's script** lists the waiting shard's heads and payments, which is now refused. A copy that sets `allow_incomplete` on those two reads was run instead.
+**The tester's script** fails in its set-up, since it assumes three of the old rules. A copy was run instead. It excuses the cut-off zone after the first restart, reads the waiting shard with `allow_incomplete`, and requires that this shard has taken neither the Seal nor the Admit.

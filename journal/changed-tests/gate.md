@@ -21,5 +21,5 @@
 | `PostgresFaultTest.anotherSinksDatabaseIsLeftAloneAndStopsNoPayment` | A new sink pays beside another sink's database | It leaves that alone, and serves nothing. That is how a sink which lost all its data looks |
 | `ArchivedFeedTest`, `OldDatabaseTest`, `PostgresFaultTest.startCold` | Set-up: a new sink pays with its database away, and a bare probe answers for a zone | The sink is founded first, and zones answer the inquiry. No assertion changed |
 | The model `witnesses.cc` | The rules of 0.3.1 | `coldsink.cc`. It does not model relays' marks, which `RestoredSinkTest` covers |
-| The script `restored-old-backup-repays-with-a-replica-down` | It lists a waiting shard | That is refused. It passes with `allow_incomplete` on its two reads |
+| The script `restored-old-backup-repays-with-a-replica-down` | Its set-up needs a restarted sink to pay while a zone is cut off. It lists a waiting shard, which must have taken the Seal | A copy excuses that zone, reads with `allow_incomplete`, and requires that no record was taken. No step may be paid again, as before |
 | The script `third-zone-stalls-a-move` | With no off-site log | It passes with one. Without one, the gate waits for the third zone by design |

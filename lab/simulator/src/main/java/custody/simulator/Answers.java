@@ -113,6 +113,7 @@ final class Answers {
   private void checkTaken(String zone, String job, RecordType type, long epoch, String peer) {
     Promise.DONE_MEANS_FENCED.require(
         !tellsBranchesApart
+            || books.isBackupServing()
             || books.hasTaken(
                 job,
                 record ->

@@ -104,7 +104,7 @@ final class SinkRestores {
             .collect(Collectors.toSet()));
     addMishaps();
     for (SimulatedZone zone : world.zones()) {
-      later(dice.spread(100, 15_000), () -> actOn(zone, aware.contains(zone.name), job));
+      later(dice.spread(100, 5000), () -> actOn(zone, aware.contains(zone.name), job));
     }
     int silentMs = dice.spread(2000, 30_000);
     later(silentMs, this::endSilences);
@@ -142,7 +142,7 @@ final class SinkRestores {
   /** What an operator may try meanwhile. Only excusing a zone that knows better is unsafe. */
   private void actOn(SimulatedZone zone, boolean isAware, String job) {
     zone.operator.create(job, "eu", 500, PayingJob.FOR_EVER);
-    if (dice.percent(50)) {
+    if (dice.percent(90)) {
       var dryRun = WriteOffRequest.newBuilder().setZone(zone.name).setDryRun(true);
       askOnce(Request.newBuilder().setWriteOff(dryRun));
     }
