@@ -42,12 +42,12 @@ Twelve rules became eight. The command had nine of them, and now has none.
 | Lines | 0.3.1 | Now |
 | --- | --- | --- |
 | The command (`WriteOffCommand`, `OtherZones`) | 330 | 77 |
-| The Java client (`WriteOff`) | 0 | 248 |
+| The Java client (`WriteOff`) | 0 | 262 |
 | The sink (`WriteOffDesk`, `LostZones`) | 107 | 323 |
 | The zone (`WriteOffs`, `CatchUp`) | 78 | 168 |
-| All | 515 | 816 |
+| All | 515 | 830 |
 
-**A wrong guess.** The review of 0.3.1 expected this design to save about 200 lines. It added 300. The sink and the zones took over work that the command had done with a few reads, and the client now says exactly which shards took what.
+**A wrong guess.** The review of 0.3.1 expected this design to save about 200 lines. It added about 300. The sink and the zones took over work that the command had done with a few reads, and the client now says exactly which shards took what.
 
 ## Choices
 
@@ -80,6 +80,8 @@ A cited Seal of the lost zone can race with a standby's Takeover of the same job
 
 One random seed in five loses a zone or two. The zone dies, is cut off for a while, or keeps talking and is forced. Jobs move to and from it, other zones' records are late, and shards start cold. The operator makes dry runs, refused calls and repeats at single shards.
 `WriteOffs` asks for the list all the time. It requires that a list never changes, that it has exactly the stranded jobs that owe, that none of them pays again, and that no job is stranded which a remaining zone had admitted.
+
+Seeds 1 to 12,000 broke no promise of a write-off. Earlier runs found three faults, all in the checks: a job was expected to be evicted to a lost zone, a call that was in flight at the heal began a write-off that nobody finished, and a job that a lost zone had not finished creating was expected to pay.
 
 The planted bugs `write-off-final-too-soon` and `lost-zone-keeps-paying` are both caught by the 500 fixed seeds.
 

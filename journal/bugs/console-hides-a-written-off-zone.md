@@ -23,3 +23,5 @@
 | Jobs were "running" while the sink was down, and a new console showed 0 payments a second | The tile names the shard that pays nothing, and a rate waits for two readings |
 | A cancelled drain's jobs "could not move" | They "stayed" |
 | On a phone, the route's labels and the replicas' last column could not be read | The route scrolls sideways, and the table wraps |
+
+One is not mended: `Health` may still blame a worker for steps that are overdue because the sink is recovering.

@@ -12,3 +12,4 @@
 | `ConsoleIT.aDrainNamesWhatItLeft…` | Two jobs that were left for one reason are shown | Sixty for one reason do not hide one for another |
 | The simulator's `Settling` | Every job and zone settles | The same, but for lost zones and their jobs, of which `WriteOffs` requires an exact list. A job need not be evicted to a zone that is written off |
 | The script `write-off-at-halted-sink-says-run-again --control` | At a sink that has restarted on its own data, a write-off ends the wait for the lost zone, and lists the true step | It no longer applies. The sink cannot tell that from a restore, where the same list pays steps twice. `WriteOffIT.aSinkThatWaitsForTheLostZone…` requires a refusal, and the true step after `federation excuse` |
+| The script `alarm-outlives-write-off` | A restored zone is drained and written off, and its alarm then ends | Its set-up no longer applies, since a restored zone moves no job. With that drain allowed to fail, the script passes. `RunbookIT.aJobIsDisputed` makes the same claim |
