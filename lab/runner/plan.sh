@@ -12,9 +12,10 @@ timeless='^(api|core|job|lineage|lab/promises|lab/simulator|planted):|Simulation
 # ./test quick leaves these out.
 slow='IT$|SimulationTest$'
 
-# Lists the classes whose names match an extended regular expression.
+# Lists the classes whose names match an extended regular expression. The benchmarks have a build
+# of their own, which check:java-lint runs with its tests.
 classes() {
-  find {.,lab}/*/src/test/java -name '*.java' |
+  find {.,lab}/*/src/test/java -name '*.java' -not -path 'lab/benchmarks/*' |
     sed -E 's#^(\./)?(.*)/src/test/java/.*/(.*)\.java#\2:\3#' | grep -E ":($1)\$" | sort
 }
 

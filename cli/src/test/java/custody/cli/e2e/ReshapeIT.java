@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import custody.api.Site;
 import custody.client.CustodyClient;
+import custody.core.Format;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
 import custody.keys.SiteKeys;
@@ -197,7 +198,8 @@ class ReshapeIT {
           ManagedChannel channel = dialer.dialSibling("replica-" + callee, address);
           try {
             var copy = ReplicationGrpc.newBlockingV2Stub(channel).copy();
-            var _ = copy.write(Spans.newBuilder().addSpans(Span.getDefaultInstance()).build());
+            var spans = Spans.newBuilder().setNewestFormat(Format.NEWEST.number());
+            var _ = copy.write(spans.addSpans(Span.getDefaultInstance()).build());
             return copy.read();
           } finally {
             channel.shutdownNow();
