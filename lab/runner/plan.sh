@@ -10,7 +10,7 @@ split='DrillIT|KeysIT|ReshapeIT|RestoredSinkIT|RunbookIT|ArchiveIT'
 timeless='^(api|core|job|lineage|lab/promises|lab/simulator|planted):|SimulationTest$|^check:(models|.*-lint|short-simulation)$'
 
 # ./test quick leaves these out.
-slow='IT$|SimulationTest$'
+slow='IT$|SimulationTest$|:CopyTest$'
 
 # Lists the classes whose names match an extended regular expression. The benchmarks have a build
 # of their own, which check:java-lint runs with its tests.
