@@ -19,6 +19,7 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkInfo;
 import custody.core.MemoryStore;
+import custody.core.log.ClockReading;
 import custody.core.offsite.LogFiles;
 import custody.core.offsite.MemoryStorage;
 import custody.core.offsite.Offsite;
@@ -274,6 +275,19 @@ final class ShipperTest {
     shard.pass(1000);
     shard.pay(3);
     assertRebuilds();
+  }
+
+  @Test
+  void aLeaderWhoseRowsAndSettingsPredateTheLogLearnsOfItFromAFollower() {
+    var old = new PayingSink();
+
+    old.leader.onClock(1, ClockReading.newBuilder().setProcess(2).setHasOffsiteLog(true).build());
+
+    List<Reply> replies =
+        old.ask(Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()));
+    old.settle();
+    assertThat(replies.getFirst().getGetSink().getOffsite().getProblem())
+        .contains("lacks the setting offsite");
   }
 
   @Test
