@@ -29,7 +29,7 @@ At first a waiting shard refused every write, and the outside check failed it fo
 
 A step is paid again if no evidence of it survives with its zone, that zone's workers or the database, and no other zone with a newer mark answers in 10 s. In the first part the survivors are in the very state that they would be in had the step never been paid, so no rule can pay in one case and not in the other. The second is the price of paying at all while a zone is dead.
 The first includes a payment whose worker and zone's leader die before the zone [has stored its mark](zone-loses-a-mark-with-its-leader.md), which takes up to a second or so.
-If a zone is restored along with the sink, its own evidence is gone too. By a tester's reading, a job that it had sent to a zone which is now silent would pay again after the 10 s. Only waiting for every zone without limit would stop that.
+If a zone is restored along with the sink, its own evidence is gone too. By a tester's reading, a job that it had sent to a zone which is now silent would pay again after the 10 s. Only waiting for every zone without limit would stop that. Since 0.4.0 a shard does so, or else compares itself with its off-site log, and `RestoredZoneTest.aZoneThatIsRestoredAlongWithTheSinkPaysNoStepAgain` plays that story both ways.
 A snapshot of running machines brings back the processes too, and so is taken for no restart. It halts at the first newer mark, as before.
 
 **Tests.** `RestoredSinkTest.aNewWorkerWaitsForItsZoneWhichHasTheMarkOfTheDeadOne`, `aPausedWorkerCannotPayInAnEpochThatEndedThroughARelay` and `afterAColdStartADeadZone…`, and `WitnessesTest`. The simulator's random runs now make every other killed leader of the sink a cold start.

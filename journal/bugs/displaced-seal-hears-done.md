@@ -33,7 +33,7 @@ Each test failed before the fix, and all but the last are in `ContainmentTest`.
 
 Found by reading: a holder that heard of a later head dropped records that the sink had yet to see, as did one that heard that its job was stranded. And `drain jobs` could list a refused Seal for a drain that 0.2.0 began.
 A second reader (a model) wrote `FalseSealsTest` for those three. Each test fails with its change taken out, the first two by a wrong "done".
-One way is [open](restored-receiver-admits-what-it-aborted.md). The fix caused [departed-job-reads-as-sealed-again](departed-job-reads-as-sealed-again.md).
+One more way was [closed later](restored-receiver-admits-what-it-aborted.md). The fix caused [departed-job-reads-as-sealed-again](departed-job-reads-as-sealed-again.md).
 
 ## The simulator
 

@@ -1,6 +1,6 @@
 # restored-receiver-admits-what-it-aborted
 
-**Found by** the fixer of [displaced-seal-hears-done](displaced-seal-hears-done.md) (a model), in the simulator. **It is open.**
+**Found by** the fixer of [displaced-seal-hears-done](displaced-seal-hears-done.md) (a model), in the simulator. **It was fixed in 0.4.0,** as the end of this note says.
 
 **How it shows.** A receiver aborts a Seal. The Abort reaches the sink, but not the sender. The whole receiver is restored from an older backup, gets the Seal again, and admits it. The sender says "done", and the receiver then has the job as disputed. It pays nowhere, and nothing is paid twice.
 
@@ -31,4 +31,8 @@ It could be finished with a message by which the sender says that it has logged 
 | The same, only for a Seal that was sent twice | A new leader cannot tell which those were unless they stay unsettled. So after any fault, sound zones would keep departed jobs' states for as long as the sink is away |
 | Only the sender takes an Abort to the sink | Its copy is void once the receiver's keys are revoked, and only the receiver can sign again. A sound job would then never return |
 
-**Test.** `ContainmentTest.norDoneFromOneThatHasForgottenItsAbort`, marked as a known bug, hears `DONE`. It waits for the sink to have the Abort, so a fix of this kind must change that wait too.
+**A variant,** which a tester (a model) found on real processes: the restored receiver aborts again. The sender's Return then cites another Abort than the sink has, so the job is disputed, and `status` calls the sound sender failing and the restored zone well.
+
+**Fix.** None of the ways above. The receiver withholds nothing, and the sink treats an Abort as final only once it has the Return. Until then another verdict on the same Seal replaces it. [The design note](../restored-zones.md) has the details.
+
+**Tests.** `ContainmentTest.aJobPaysWhereItWasAdmittedByAZoneThatHasForgottenItsAbort` was the known bug's test. `RestoredZoneTest.aJobReturnsFromAZoneThatHasForgottenItsAbort` is the variant. The planted bug `abort-is-final` takes the fix out, and the fixed seeds catch it.

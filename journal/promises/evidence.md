@@ -21,4 +21,4 @@ Where the manual promised less than the brief, or two pages disagreed.
 | A stranded job's state is kept, and the job is made again from a later one; or no call returns a state | Both. The new state is the operator's to compute, and the runbook now says so | The kept state may be many steps old, and a call that returned it would break the promise of its secrecy. `RunbookIT` makes each loan again from the list alone |
 | The page of formats is enough to check an export; or `custody verify` refuses more than it says | The first, by a fix. The page now has every rule for a record and a line's fields, and `verifier-go` applies them | `ExportIT.judgeSignedTextAndHashesByTheSameLimits`, `rejectMalformedLabels` and `rejectAFieldThatNoLineHas` |
 
-A restored receiver can still [admit what it had aborted](../bugs/restored-receiver-admits-what-it-aborted.md), and its sender then says "done". That is open.
+A restored receiver can still [admit what it had aborted](../bugs/restored-receiver-admits-what-it-aborted.md). Its sender then says "done", and since 0.4.0 the job pays there.

@@ -143,7 +143,10 @@ final class RestoredZones {
 
   /** Call it once every fault has ended. */
   void settle() {
-    if (world.lineages.hasOnlyRestoredZones()) {
+    // Until a shard is finalized, it keeps the first Abort that it gets.
+    boolean areFinalized =
+        world.sinks.stream().noneMatch(sink -> world.startingFormats.containsKey(sink.name));
+    if (world.lineages.hasOnlyRestoredZones() && areFinalized) {
       checkSettles();
     }
     for (SimulatedZone zone : world.zones()) {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class SimulatedSite<T extends Term> {
   /** The rows and the log at some moment. */
-  record Backup(Map<ByteString, ByteString> rows, List<Entry> log) {}
+  record Backup(Map<ByteString, ByteString> rows, List<Entry> log, long term) {}
 
   private static final int ENTRIES_IN_BATCH = 7;
 
@@ -198,7 +198,7 @@ abstract class SimulatedSite<T extends Term> {
   }
 
   Backup backUp() {
-    return new Backup(new HashMap<>(store.rows()), List.copyOf(log));
+    return new Backup(new HashMap<>(store.rows()), List.copyOf(log), terms);
   }
 
   /** Puts every replica back to an earlier time, which is outside the promises. */
@@ -213,6 +213,11 @@ abstract class SimulatedSite<T extends Term> {
     var _ = restart(backup.rows());
     expectForks();
     elect();
+  }
+
+  /** Its next leader has a term that has been used, so workers that outlive it may not obey. */
+  void forgetTermsSince(Backup backup) {
+    terms = backup.term();
   }
 
   /** Tells the checks that the site has been restored. */

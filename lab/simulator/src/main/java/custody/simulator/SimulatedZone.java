@@ -85,6 +85,7 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   @Override
   void restore(Backup backup) {
     restartProcesses();
+    forgetTermsSince(backup);
     putBack(backup, /* mustNotice= */ true);
   }
 

@@ -166,7 +166,10 @@ final class ZoneTerm extends Term implements ZoneHost {
   }
 
   private Reply shown(Reply reply) {
-    return zone.isShownNothing() && reply.hasAdvance()
+    String about = reply.getAdvance().getLastSeen().getCheckpoint().getZone();
+    // It still relays what the sink shows other zones.
+    boolean isAboutItself = about.isEmpty() || about.equals(zone.name);
+    return zone.isShownNothing() && reply.hasAdvance() && isAboutItself
         ? reply.toBuilder().setAdvance(reply.getAdvance().toBuilder().clearLastSeen()).build()
         : reply;
   }

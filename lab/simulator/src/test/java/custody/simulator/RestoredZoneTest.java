@@ -59,7 +59,7 @@ class RestoredZoneTest extends Script {
     return backup;
   }
 
-  /** Returns the move, which z2 has aborted. The sink has the Abort, and z1 has not heard. */
+  /** Returns the move, which z2 has aborted. The tap holds that verdict back from z1. */
   private Call abortUnheard(Network.Tap verdicts) {
     Network.Tap envelopes = network.hold(Packet::isEnvelope);
     Call move = z1.operator.move(JOB, "z2");
@@ -370,6 +370,7 @@ class RestoredZoneTest extends Script {
 
   @Test
   void norSaysCreatedIfItsFirstCreateReachesTheSinkLate() {
+    seconds(2);
     SimulatedSite.Backup backup = z1.backUp();
     Network.Tap first = network.hold(Packet::isAdvance);
     Call create = z1.operator.create("later", "eu");
@@ -377,7 +378,7 @@ class RestoredZoneTest extends Script {
     first.remove();
     z1.restoreUnnoticed(backup);
     Network.Tap second = network.hold(Packet::isAdvance);
-    awaitPacket(second);
+    until(() -> z1.view().holds("later"));
 
     first.deliver();
     seconds(1);
@@ -387,9 +388,15 @@ class RestoredZoneTest extends Script {
   }
 
   /** Only z2 knows that the job left z1 and paid, and it is silent. */
-  @Test
-  void aZoneThatIsRestoredAlongWithTheSinkPaysNoStepAgain() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aZoneThatIsRestoredAlongWithTheSinkPaysNoStepAgain(boolean hasOffsiteLog) {
     SimulatedSink sink = world.sinks.getFirst();
+    if (hasOffsiteLog) {
+      sink.setUpOffsiteLog();
+      sink.replaceLeader();
+      seconds(5);
+    }
     List.of(SINK, "z1", "z2").forEach(site -> network.cut("z3", site));
     SimulatedSite.Backup oldSink = sink.backUp();
     SimulatedSite.Backup oldZone = z1.backUp();

@@ -115,8 +115,12 @@ public final class Health {
       problems.add(JOBS_FAILED.saying("%s failed. See `custody job list`", jobs(zone.getFailed())));
     }
     if (zone.getDisputed() > 0) {
+      List<String> forkers = peers(zone, link -> link.getDisputed() > 0);
       problems.add(
-          JOBS_DISPUTED.saying("%s in dispute. See the runbook", jobs(zone.getDisputed())));
+          JOBS_DISPUTED.saying(
+              "%s in dispute%s. See the runbook",
+              jobs(zone.getDisputed()),
+              forkers.isEmpty() ? "" : ", after a false record of " + String.join(", ", forkers)));
     }
     if (zone.getFull()) {
       problems.add(

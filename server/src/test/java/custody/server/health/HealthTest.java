@@ -137,6 +137,7 @@ class HealthTest {
         .satisfies(
             it -> assertThat(it.text()).contains("it lacks X", "1 job in dispute", "write it off"));
     assertKinds(Kind.ALARM, Kind.JOBS_DISPUTED);
+    assertThat(problems().getLast().text()).contains("a false record of z09");
   }
 
   @Test
