@@ -1,5 +1,6 @@
 package custody.simulator;
 
+import custody.api.Head;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -271,7 +272,14 @@ final class Faults {
     for (int zones = dice.between(1, 2); zones > 0; zones--) {
       SimulatedZone zone = anyZone();
       SimulatedSite.Backup backup = zone.backUp();
-      later(ageMs + dice.spread(1, 1000), () -> restore(zone, backup));
+      // So that it has a job to forget, and is asked for it again.
+      Call create = zone.operator.create("forgotten-" + zone.operator.nextRequestId(), "eu");
+      later(
+          ageMs + dice.spread(1, 1000),
+          () -> {
+            restore(zone, backup);
+            world.calls.add(create.again());
+          });
     }
   }
 
@@ -284,6 +292,7 @@ final class Faults {
             packet -> packet.isEnvelope() && !packet.isReclaim() && packet.to().equals(zone.name));
     Network.Tap verdicts =
         world.network.hold(packet -> packet.isVerdict() && packet.from().equals(zone.name));
+    moveJobsToAndFrom(zone);
     int ageMs = dice.spread(1000, 10_000);
     later(
         ageMs / 2,
@@ -303,7 +312,7 @@ final class Faults {
 
   /** Its workers may run on, its keys may be rotated at once, and its callers may ask again. */
   private void restore(SimulatedZone zone, SimulatedSite.Backup backup) {
-    switch (dice.between(0, 5)) {
+    switch (dice.between(0, 3)) {
       case 0 -> zone.restoreRunning(backup);
       case 1 -> zone.restoreUnnoticed(backup);
       default -> zone.restore(backup);
@@ -315,10 +324,34 @@ final class Faults {
     if (dice.percent(30)) {
       later(dice.spread(1, 5000), zone.operator::rotateKeys);
     }
+    if (dice.percent(80)) {
+      raceTheComparison(zone);
+    }
     world.calls.reversed().stream()
         .limit(dice.spread(1, 20))
         .toList()
         .forEach(call -> world.calls.add(call.again()));
+  }
+
+  /**
+   * Jobs are created in the zone and moved to and from it, while the sink's answers to it are late.
+   */
+  private void raceTheComparison(SimulatedZone restored) {
+    Network.Tap late =
+        world.network.hold(packet -> packet.showsLastSeen() && packet.to().equals(restored.name));
+    later(dice.spread(200, 3000), late::deliver);
+    moveJobsToAndFrom(restored);
+    restored.operator.create("raced-" + restored.operator.nextRequestId(), "eu");
+  }
+
+  private void moveJobsToAndFrom(SimulatedZone zone) {
+    for (SimulatedZone holder : world.zones()) {
+      for (Head job : holder.view().heads()) {
+        if (holder.view().holds(job.getJob()) && dice.percent(70)) {
+          holder.operator.move(job.getJob(), (holder.equals(zone) ? anyZone() : zone).name);
+        }
+      }
+    }
   }
 
   /** Restores a zone to before the sink fell silent, so that no branch is judged yet. */

@@ -107,8 +107,7 @@ public final class Simulation {
       scatter(
           dice.between(1, 2),
           durationMs,
-          List.of(
-              faults::restoreFromBackup, faults::restoreFromBackup, faults::restoreAfterAborts));
+          List.of(faults::restoreFromBackup, faults::restoreAfterAborts));
     }
     if (dice.percent(35)) {
       scatter(dice.spread(1, 12), durationMs, someOf(faults.ofManyClocks()));
