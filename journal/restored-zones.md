@@ -101,6 +101,7 @@ One run of seeds 1 to 15,000 broke no promise. These many of them reached each s
 | A zone forgot an Abort | 359 |
 
 The 500 fixed seeds catch the planted bugs `abort-is-final` (Z1), `restore-not-compared` (Z2) and `forgotten-id-created-again` (Z3). A script catches `older-roster-refused` (Z5).
+At first only a few of them did, and a change of dice lost Z2 and Z3 altogether. So after that run a restore was made to bring its own work: a job to forget, a repeat of its create, and moves while the sink's answers are late. Then 18, 10 and 18 of the 500 seeds caught the three bugs.
 One failure was the simulator's own: a zone that was shown nothing also dropped the proof from the answers that it relayed. A real relay could do that only by lying.
 
 The seeds do not check that drains end, or that every call is answered, after a restore.
