@@ -56,12 +56,28 @@ Workers and clients store nothing and state their own protocol, so they are not 
 | Huge timeouts, and a loose bound | Catches a missing handover, but says nothing about 2 s |
 | Subtract the lateness of jobs that the restart does not touch | A handover costs far more CPU than a payment, so starvation stretches the two unequally |
 | Subtract the time that threads waited for a core | Summed over threads it exceeds the run's length, so the check could never fail |
-| **A clock that runs only while a core is idle** | Chosen |
+| A clock that runs only while a core is idle | Built first, as `IdleClock`. On two cores it ran for 8 s of 269, so the bound was nearly empty |
+| A clock that runs at a thread's share of a core | Built next. It ran for 64 s of 247. Killing the workers stalls jobs for 3 s, and it read that as 1,995 and 1,691 ms, so the test passed |
+| **The same, but at full speed down to a third of a core** | Chosen. It read that stall as 3,023 ms, and the test failed |
 
-`IdleClock` syncs a small file every 50 ms, and counts as much of each tick as the test's cores were idle. A wait for a timeout leaves cores idle, so it counts in full. A wait for CPU or for the disk does not count.
-On a machine with no idle time at all the bound is empty, though every other check still holds. So the test prints the wall clock's worst lateness too, and how long the idle clock ran.
+The wrong guess behind the first two was that load stretches every delay. It stretches only the computing, and a wait for a timeout is as long on any machine.
 
-RESULTS
+`FairClock` sleeps for 90 ms, computes for 10 ms and syncs a file. It keeps the wall clock's time until the computing takes 30 ms, and slows in proportion beyond that. It stands still during the sync. So a busy machine makes the bound looser, and the test prints the wall clock's worst lateness too.
+The test also waits for every job to pay while each process is down. That judges the handover without the load of a starting JVM.
+
+Each of these runs had two cores, of a machine that other work shared. The first three rows are of the earlier clocks.
+
+| Jobs | Length | Drains | Latest payment by the wall clock | By the test's clock | That clock ran for |
+| --- | --- | --- | --- | --- | --- |
+| 120 | 269 s | 13 | 642 ms | 90 ms | 8 s |
+| 120 | 261 s | 12 | 985 ms | 226 ms | 52 s |
+| 60 | 247 s | 12 | 602 ms | 312 ms | 64 s |
+| 60, with a busy loop on each core for the first 200 s of the test | 260 s | 12 | 415 ms | 341 ms | 176 s |
+
+The test takes about 320 s and 510 s of CPU. It restarts a process 50 times.
+
+It catches an entry that 0.3.1 cannot apply, and a zone's replicas that sign different roots. It does not compare the replicas' rows, so it would miss a row that the two builds write differently and that nothing reads during the run.
+It has no database, write-off, restore or wrong clock. The simulator's random seeds start every site finalized.
 
 ## What was kept for old releases
 

@@ -22,13 +22,14 @@ import java.util.concurrent.ScheduledExecutorService;
  * A clock that slows down as much as the machine does, so that a test can bound a delay which a
  * busy machine would stretch.
  *
- * <p>Each tick sleeps, computes and syncs a file. If the computing took three times as long as it
- * would alone, the tick counts for a third. On a quiet machine this is nearly the wall clock.
+ * <p>Each tick sleeps, computes and syncs a file. This is the wall clock while the computing takes
+ * up to three times as long as it would alone. If that takes six times as long, the clock runs at
+ * half speed. It stands still during the sync.
  */
 final class FairClock implements AutoCloseable {
   private static final long SLEEP_NANOS = MILLISECONDS.toNanos(90);
   private static final long WORK_NANOS = MILLISECONDS.toNanos(10);
-  private static final double TICK_MS = 100;
+  private static final double TOLERATED_SLOWDOWN = 3;
 
   private final Path scratch;
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
@@ -61,14 +62,14 @@ final class FairClock implements AutoCloseable {
     while (threads.getCurrentThreadCpuTime() < untilCpuNanos) {
       Thread.onSpinWait();
     }
-    double shareOfCore = Math.min(1, (double) WORK_NANOS / (System.nanoTime() - wakeNanos));
+    long tookNanos = System.nanoTime() - wakeNanos;
+    double speed = Math.min(1, TOLERATED_SLOWDOWN * WORK_NANOS / tookNanos);
     try {
-      // However long the disk takes, the tick counts for no more.
       Files.write(scratch, new byte[1], WRITE, SYNC);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    ticks.put(System.currentTimeMillis(), TICK_MS * shareOfCore);
+    ticks.put(System.currentTimeMillis(), speed * (SLEEP_NANOS + tookNanos) / 1e6);
   }
 
   @Override
