@@ -39,6 +39,9 @@ public final class WriteOff {
   /** How long a zone gets to show this client that it runs. */
   private static final Duration LOOK = Duration.ofSeconds(3);
 
+  private static final String WARNING =
+      "Create none of its jobs again until a write-off has listed them";
+
   private final CustodyClient client;
   private final String zone;
   private final Consumer<String> progress;
@@ -88,16 +91,14 @@ public final class WriteOff {
       return steps.get();
     } catch (CustodyException e) {
       if (declared.isEmpty() && e.isRefusal()) {
-        throw CustodyException.refused(e.code(), e.getMessage() + ". Nothing was changed");
+        throw CustodyException.refused(
+            e.code(), e.getMessage() + ". Nothing was changed. " + WARNING);
       }
       String done =
           declared.isEmpty()
               ? "No shard is known to have declared " + zone + " lost"
               : zone + " is declared lost at " + String.join(", ", declared);
-      throw CustodyException.unanswered(
-          e.code(),
-          "%s. %s. Create none of its jobs again until a repeat of this has listed them"
-              .formatted(e.getMessage(), done));
+      throw CustodyException.unanswered(e.code(), String.join(". ", e.getMessage(), done, WARNING));
     }
   }
 
