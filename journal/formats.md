@@ -56,8 +56,8 @@ Workers and clients store nothing and state their own protocol, so they are not 
 | Huge timeouts, and a loose bound | Catches a missing handover, but says nothing about 2 s |
 | Subtract the lateness of jobs that the restart does not touch | A handover costs far more CPU than a payment, so starvation stretches the two unequally |
 | Subtract the time that threads waited for a core | Summed over threads it exceeds the run's length, so the check could never fail |
-| A clock that runs only while a core is idle | Built first, as `IdleClock`. On two cores it ran for 8 s of 269, so the bound was nearly empty |
-| A clock that runs at a thread's share of a core | Built next. It ran for 64 s of 247. Killing the workers stalls jobs for 3 s, and it read that as 1,995 and 1,691 ms, so the test passed |
+| A clock that runs only while a core is idle | Built first, as `IdleClock` in 85d33ffc. On two cores it ran for 8 s of 269, so the bound was nearly empty |
+| A clock that runs at a thread's share of a core | Built next, in 5dbf5dc9. It ran for 64 s of 247. Killing the workers stalls jobs for 3 s, and it read that as 1,995 and 1,691 ms, so the test passed |
 | **The same, but at full speed down to a third of a core** | Chosen. It read that stall as 3,023 ms, and the test failed |
 
 The wrong guess behind the first two was that load stretches every delay. It stretches only the computing, and a wait for a timeout is as long on any machine.
