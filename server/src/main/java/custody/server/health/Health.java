@@ -94,7 +94,12 @@ public final class Health {
               jobs(zone.getWithoutWorker())));
     }
     for (WorkerInfo worker : zone.getWorkersList()) {
-      if (worker.getOverdueMs() >= OVERDUE_MS && zone.getSinkReachable()) {
+      if (worker.getAvoidedKindsCount() > 0) {
+        problems.add(
+            WORKER_NOT_PAYING.saying(
+                "worker %s has failed every step of the kind %s, so other workers get those jobs. Check its jars and its log, and restart it",
+                worker.getId(), String.join(", ", worker.getAvoidedKindsList())));
+      } else if (worker.getOverdueMs() >= OVERDUE_MS && zone.getSinkReachable()) {
         problems.add(
             WORKER_NOT_PAYING.saying(
                 "worker %s has had a step%s unpaid for %d s. %s",

@@ -248,6 +248,13 @@ class HealthTest {
   }
 
   @Test
+  void aWorkerThatCannotRunAKindIsNamed() {
+    zone.addWorkersBuilder().setId("w3").addAvoidedKinds("fee");
+    assertKinds(Kind.WORKER_NOT_PAYING);
+    assertThat(problems().getFirst().text()).contains("w3", "kind fee");
+  }
+
+  @Test
   void aWorkerThatObeysNoOrderFails() {
     zone.addWorkersBuilder().setUnobeyedMs(10_000);
     assertKinds(Kind.WORKER_NOT_PAYING);
