@@ -7,3 +7,5 @@
 | `RunbookIT.aJobIsDisputed` | The same, on real processes | The same assertions. The zone gets a new roster before it hears from anyone, and so does not notice |
 | The simulator's `Books` | The sink's head only ever grows | An Abort with no Return may be replaced by another verdict on its Seal. Nothing else may |
 | Random seeds with a restored zone | 10% of seeds. Jobs may stall for ever, and answers are barely checked | 20% of seeds, with up to four restores. `RestoredZones` lists the only things that may go wrong. The seeds that race two branches use `restoreUnnoticed` |
+| `LedgerConformance.aChainHasNoGapsAndNoForks` | An Admit is refused once the sink has an Abort | It is refused once the sink has that Abort's Return. Two lines changed places |
+| `BigStateTest`, the huge advert | It has version 99, and is not learned | It has the next version, since versions are now times |

@@ -78,12 +78,13 @@ class BigStateTest extends Script {
                 .getMessage())
         .contains("at most " + Limits.REQUEST_BYTES);
 
-    var advert = z2.view().advert().toBuilder().setVersion(99);
+    long version = z2.view().advert().getVersion() + 1;
+    var advert = z2.view().advert().toBuilder().setVersion(version);
     advert.getPolicyBuilder().setEnter(huge);
     z1.hearAnswer(
         "z2", PeerAnswer.newBuilder().setPong(Pong.newBuilder().setAdvert(advert)).build());
     seconds(1);
-    assertThat(z1.view().advertOf("z2").getVersion()).isLessThan(99);
+    assertThat(z1.view().advertOf("z2").getVersion()).isLessThan(version);
   }
 
   @Test

@@ -163,8 +163,8 @@ abstract class LedgerConformance {
     assertThat(advance(z2, abort)).isEqualTo(BEHIND);
     assertThat(advance(z1, seal)).isEqualTo(TAKEN);
     assertThat(advance(z2, abort)).isEqualTo(TAKEN);
-    assertThat(advance(z2, z2.after(seal, ADMIT, "z01"))).isEqualTo(FORKED);
     assertThat(advance(z1, again, back, back, create, seal)).isEqualTo(TAKEN);
+    assertThat(advance(z2, z2.after(seal, ADMIT, "z01"))).isEqualTo(FORKED);
     assertThat(advance(z1, z1.after(create, REASSIGN, ""))).isEqualTo(FORKED);
     assertThat(calls.advance(z1, seal))
         .extracting(Advanced::getResult, Advanced::getHeadPosition)
