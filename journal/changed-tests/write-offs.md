@@ -3,7 +3,7 @@
 | Test | Old claim | New claim |
 | --- | --- | --- |
 | `OtherZonesTest` | The command waits for the other zones' records, before and after a write-off | Removed with that class. `WriteOffStagesTest` and the random seeds require the same of the sink |
-| Ten tests of `WriteOffTest` that hold records back or cut a zone from the sink | A write-off strands jobs whose records are late, and the zones then answer truthfully | The same, for the one-stage entry that 0.3.1 logged, which they now log directly. A new write-off waits for those records, as `WriteOffStagesTest` requires |
+| `FalseSealsTest.soDoesAZoneThatHears…`, and ten tests of `WriteOffTest` that hold records back or cut a zone from the sink | A write-off strands jobs whose records are late, and the zones then answer truthfully | The same, for the one-stage entry that 0.3.1 logged, which they now log directly. A new write-off waits for those records, as `WriteOffStagesTest` requires |
 | `WriteOffTest.aJobThatIsStillStopping…` | No Seal follows the news of a write-off | No Seal follows the news of its first stage |
 | `WriteOffIT` | With a zone paused, a forced write-off prints a list that may be short, and exits with 3 | It exits with 3, names that zone and prints no list. It is no longer forced |
 | `RunbookIT.twoZonesAreLostForGood` | A write-off is refused if the command cannot reach another zone that the sink hears | Dropped: the sink asks that zone itself. The first of two write-offs names the other lost zone and prints no list. The silence is 3 s, and the default is still checked in `WriteOffTest` |

@@ -4,12 +4,10 @@ import static custody.api.MoveReply.Outcome.DISPUTED;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import custody.api.Caller;
 import custody.api.DrainPlan;
 import custody.api.GetDrainRequest;
 import custody.api.MoveReply;
 import custody.api.Request;
-import custody.api.WriteOffRequest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -84,11 +82,7 @@ class FalseSealsTest extends Script {
     Network.Tap later = network.hold(Packet::isAdvance);
     Call second = z1.operator.move(TWICE, "z3");
     until(() -> z3.view().holds(TWICE));
-    var writeOff = WriteOffRequest.newBuilder().setZone("z2").setForce(true);
-    var operator = new Caller(SINK, Caller.Role.OPERATOR, "ada");
-    Request request = Request.newBuilder().setWriteOff(writeOff).build();
-    assertThat(new Call(world, world.sinks.getFirst(), operator, request).await().hasWriteOff())
-        .isTrue();
+    writeOffInOneStage("z2");
 
     old.deliver();
     seconds(1);

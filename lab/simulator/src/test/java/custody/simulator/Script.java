@@ -12,10 +12,13 @@ import custody.api.MoveReply;
 import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.SetSiteRequest;
 import custody.api.Shards;
+import custody.api.Site;
 import custody.core.Format;
 import custody.core.Leader;
 import custody.core.zone.Drains;
+import custody.lineage.Descriptions;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -161,6 +164,15 @@ abstract class Script {
             .await();
     assertThat(reply.hasAdvance()).isTrue();
     return reply.getAdvance();
+  }
+
+  /** Logs the write-off of 0.3.1, which does not wait for the other zones' records. */
+  void writeOffInOneStage(String zone) {
+    Site lost = Descriptions.writtenOff(world.zone(zone).keys.site());
+    var request = Request.newBuilder().setSetSite(SetSiteRequest.newBuilder().setSite(lost));
+    var operator = new Caller(SINK, Caller.Role.OPERATOR, "ada");
+    Reply reply = new Call(world, world.sinks.getFirst(), operator, request.build()).await();
+    assertThat(reply.hasSetSite()).isTrue();
   }
 
   GetDrainReply awaitEnd(SimulatedZone zone, String id) {

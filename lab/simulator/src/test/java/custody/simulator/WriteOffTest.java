@@ -19,10 +19,8 @@ import custody.api.LinkInfo;
 import custody.api.Policy;
 import custody.api.Reply;
 import custody.api.Request;
-import custody.api.SetSiteRequest;
 import custody.api.WriteOffRequest;
 import custody.api.ZoneInfo;
-import custody.lineage.Descriptions;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -52,15 +50,6 @@ class WriteOffTest extends Script {
     seconds(91);
     writeOffInOneStage("z2");
     seconds(3);
-  }
-
-  /**
-   * Logs what 0.3.1 did, which strands the jobs whose records the other zones have yet to bring.
-   */
-  private void writeOffInOneStage(String zone) {
-    var site =
-        SetSiteRequest.newBuilder().setSite(Descriptions.writtenOff(world.zone(zone).keys.site()));
-    assertThat(atSink(Request.newBuilder().setSetSite(site)).hasSetSite()).isTrue();
   }
 
   private void isolate(String zone) {
