@@ -70,6 +70,8 @@ An envelope can hold several shards' jobs. Refusing it whole would let a dead sh
 It aborts every Seal, so that sound senders get their jobs back. It settles its old transfers, and reassigns and retires the jobs that it holds, so those that it holds rightly go on paying.
 A move is refused with an error and not with an outcome, since the zone may have forgotten the true one.
 
+Peers hear "restored" in each answer to a ping, and do not log it. It was first part of the advert, which [stopped the zone for good](bugs/true-disks-count-as-restored.md) even on its true disks.
+
 Peers take only an advert with a higher version than they have, and a restored zone counted through versions that it had used. Its peers then never learned its new keys, and a sound sender's job stayed sealed.
 My first fix raised the version only when the zone noticed. Seed 898 then had a zone that rotated first. So from format 5 every version is at least the time. With a clock that was a day behind that failed too, so a peer also takes any advert that has a newer roster.
 

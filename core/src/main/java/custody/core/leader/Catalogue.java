@@ -190,7 +190,7 @@ record Catalogue(
                     && !neighbour.isSilent()
                     && sink().all().stream()
                         .anyMatch(shard -> shard.lacks(zone) && !shard.accepts(zone)))
-            .setClosed(peer.getAdvert().getClosed())
+            .setClosed(peer.getAdvert().getClosed() || neighbour.room().isRestored())
             .setRoundTripMs(neighbour.pulse().roundTripMs())
             .setUnsettled(term.state().transfers().countTo(zone))
             .setAdmitted(peer.getAdmitted())

@@ -32,6 +32,7 @@ final class Reception {
   private final Map<String, Listener> listeners = new TreeMap<>();
   private long advertised;
   private long workerChanges;
+  private boolean saidRestored;
 
   Reception(Term term, SinkLinks sink, RestoreCheck restores, Queries queries) {
     this.restores = restores;
@@ -85,9 +86,13 @@ final class Reception {
         () -> queries.onRequest(new Caller(zone, Caller.Role.PEER, ""), request, answer));
   }
 
-  /** Tells peers of a new policy, roster or worker without waiting for them to ask. */
+  /** Tells peers of a new policy, roster or worker, or of a restore, before they ask. */
   void flush() {
-    if (advertised != term.state().advertVersion() || workerChanges != term.pool().changes()) {
+    boolean isRestored = term.state().restoration().isRestored();
+    if (advertised != term.state().advertVersion()
+        || workerChanges != term.pool().changes()
+        || saidRestored != isRestored) {
+      saidRestored = isRestored;
       workerChanges = term.pool().changes();
       advertised = term.state().advertVersion();
       listeners.values().forEach(this::pong);
@@ -102,6 +107,7 @@ final class Reception {
             .setShardsReachable(sink.reachable())
             .addAllRooms(vacancies.offer())
             .setRoomInDoubt(vacancies.areInDoubt() || vacancies.areWithheld())
+            .setRestored(term.state().restoration().isRestored())
             .setCannotSign(term.certifier().isStuck())
             .putAllKindsUnpayable(term.pool().unpayableKinds())
             .setShardsUnpayable(term.pool().unpayableShards());

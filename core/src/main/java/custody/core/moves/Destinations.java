@@ -15,6 +15,7 @@ import custody.core.term.Term;
 import custody.core.workers.WorkerPool;
 import custody.core.zone.Job;
 import custody.core.zone.Obstacle;
+import custody.core.zone.Restoration;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -156,6 +157,8 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
     Obstacle byPolicy = term.state().routing().obstacle(job, to, own);
     if (byPolicy != null) {
       return byPolicy;
+    } else if (neighbours.get(to).room().isRestored()) {
+      return new Obstacle(Outcome.DESTINATION_CLOSED, Restoration.objection(to), true);
     }
     String unfit = whyItCouldNotRun(job, to, aheadBytes);
     return unfit == null ? null : new Obstacle(Outcome.DESTINATION_CLOSED, unfit, true);

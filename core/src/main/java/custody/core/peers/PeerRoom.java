@@ -15,6 +15,7 @@ public final class PeerRoom {
   private @Nullable List<Room> rooms;
   private boolean inDoubt = true;
   private boolean cannotSign;
+  private boolean restored;
   private long unpayableShards;
   private Map<String, Long> unpayableKinds = Map.of();
   private long onTheWayBytes;
@@ -25,6 +26,7 @@ public final class PeerRoom {
     rooms = pong.getRoomsList();
     inDoubt = pong.getRoomInDoubt();
     cannotSign = pong.getCannotSign();
+    restored = pong.getRestored();
     unpayableShards = pong.getShardsUnpayable();
     unpayableKinds = pong.getKindsUnpayableMap();
     spentBytes = onTheWayBytes;
@@ -70,6 +72,11 @@ public final class PeerRoom {
 
   public boolean cannotSign() {
     return cannotSign;
+  }
+
+  /** Whether it says that it was restored from a backup, and so admits nothing. */
+  public boolean isRestored() {
+    return restored;
   }
 
   public boolean hasNoWorker() {

@@ -43,7 +43,11 @@ public final class Restoration {
 
   /** Why a restored zone does not create, send or admit a job. */
   public String objection() {
-    return zone.name() + " was restored from a backup";
+    return objection(zone.name());
+  }
+
+  public static String objection(String zone) {
+    return zone + " was restored from a backup";
   }
 
   public Refused refusal() {

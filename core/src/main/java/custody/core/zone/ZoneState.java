@@ -245,7 +245,7 @@ public final class ZoneState {
         }
       }
       case REFUSE_MOVE -> refusedMoves.add(command.getRefuseMove(), archive.tree().size());
-      case NOTE_RESTORED -> readvertise().setRestored(command.getNoteRestored());
+      case NOTE_RESTORED -> row.setRestored(command.getNoteRestored());
       case START_ADVERT_TAGS -> restoration.startTags(command.getStartAdvertTags());
       case KEEP_MARK -> sinkMarks().keep(command.getKeepMark());
       case SINK_CALL,
@@ -321,7 +321,7 @@ public final class ZoneState {
         .setSite(Objects.requireNonNull(trust.site(name)))
         .setRoster(roster().note())
         .setPolicy(policy())
-        .setClosed(isClosed() || restoration.isLogged())
+        .setClosed(isClosed())
         .setTag(restoration.tag(advertVersion()))
         .setFormat(format().has(5) ? format().number() : 0)
         .build();

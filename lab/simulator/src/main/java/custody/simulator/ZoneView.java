@@ -170,6 +170,10 @@ final class ZoneView {
     return state.usesFormat4();
   }
 
+  boolean hasLoggedRestore() {
+    return state.restoration().isLogged();
+  }
+
   boolean isRestored() {
     return state.restoration().isRestored();
   }

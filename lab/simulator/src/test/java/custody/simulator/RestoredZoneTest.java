@@ -150,6 +150,23 @@ class RestoredZoneTest extends Script {
   }
 
   @Test
+  void aZoneIsSoundAgainOnItsTrueDisks() {
+    seconds(2);
+    SimulatedSite.Backup backup = backUpAndCreate();
+    SimulatedSite.Backup trueDisks = z1.backUp();
+    z1.restore(backup);
+    until(() -> z1.view().isRestored());
+    seconds(3);
+
+    z1.restore(trueDisks);
+    seconds(3);
+
+    assertThat(info(z1).getRestored()).isEmpty();
+    moveAndWait(z1, z2);
+    moveAndWait(z2, z1);
+  }
+
+  @Test
   void itStaysRestoredThoughNobodyShowsItTheProofAgain() {
     z1.restore(backUpAndCreate());
     until(() -> z1.view().isRestored());
@@ -166,9 +183,11 @@ class RestoredZoneTest extends Script {
     z1.restore(backUpAndCreate());
 
     assertRefused(z1.operator.create("new", "eu"), "restored");
-    assertThat(z1.view().advert().getClosed()).isFalse();
+    assertThat(z1.view().hasLoggedRestore()).isFalse();
+    z2.operator.create("other", "eu").await();
+    assertThat(z2.operator.move("other", "z1").outcome()).isEqualTo(Outcome.DESTINATION_CLOSED);
     z1.finalizeFormat();
-    until(() -> z1.view().advert().getClosed());
+    until(() -> z1.view().hasLoggedRestore());
   }
 
   @Test
