@@ -104,14 +104,16 @@ export const secretException: Scene = {
     await stage.awaitStatus('z01', job, 'FAILED');
     for (const site of ['z01', 'z02']) {
       const as = `${site}/auditor`;
-      const shown = await stage.client.read('z01', 'getJob', { job }, as);
-      const listed = await stage.client.read(
-        'z01',
-        'listJobs',
-        { labels: { colour: 'failing' } },
-        as,
-      );
-      const told = [shown, listed].map((answer) => JSON.stringify(answer).includes(EXCEPTION));
+      // The job runs again for a moment if the zone tries it on another worker.
+      const answers = await until(`${as} to see ${job} failed`, async () => {
+        const listing = { labels: { colour: 'failing' } };
+        const texts = [
+          await stage.client.read('z01', 'getJob', { job }, as),
+          await stage.client.read('z01', 'listJobs', listing, as),
+        ].map((answer) => JSON.stringify(answer));
+        return texts.every((text) => text.includes('"FAILED"')) && texts;
+      });
+      const told = answers.map((answer) => answer.includes(EXCEPTION));
       expect(`${as} is shown the text, and has it listed`, [site === 'z01', site === 'z01'], told);
     }
     await stage.client.call('z01', 'retireJob', { job });
