@@ -53,7 +53,8 @@ public final class SinkMachine implements Machine {
     this.settings = settings;
     this.database = settings.databaseUrl() == null ? null : new Connector(settings.databaseUrl());
     this.clocks = new ClockExchange(siblings, database != null, settings.offsite() != null);
-    this.archive = new SharedArchive(settings.archive(), shard.site(), siblings);
+    this.archive =
+        new SharedArchive(settings.archive(), settings.offsite(), shard.site(), siblings);
     this.shard = shard;
     this.cacheBytes = cacheBytes;
     this.federation = federation;

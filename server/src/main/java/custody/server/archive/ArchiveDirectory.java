@@ -24,8 +24,10 @@ import java.util.zip.ZipOutputStream;
  * One shard's archive: zip files with an entry for each block. A file's name comes from its
  * contents, so neither a deposed leader nor another sink can put other payments in its place. Every
  * method blocks.
+ *
+ * @param holdsLog whether the root also has the off-site log, and so must have the shard's folder
  */
-record ArchiveDirectory(Path root, String shard) {
+record ArchiveDirectory(Path root, String shard, boolean holdsLog) {
   /** A few hundred full files. */
   private static final long FOLDER_PAYMENTS = 100_000_000;
 
@@ -47,9 +49,10 @@ record ArchiveDirectory(Path root, String shard) {
   }
 
   void write(ArchiveFile file, List<ByteString> blocks) throws IOException {
-    // Making it could fill the disk under a mount point.
-    if (!Files.isDirectory(root)) {
-      throw new IOException(root + " is not a directory");
+    // A file that is written under a mount point is hidden once the storage is back.
+    Path mounted = holdsLog ? root.resolve(shard) : root;
+    if (!Files.isDirectory(mounted)) {
+      throw new IOException(mounted + " is not a directory. Mount its storage");
     }
     Path path = pathOf(file);
     Path folder = requireNonNull(path.getParent());

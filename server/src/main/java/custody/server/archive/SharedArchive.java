@@ -55,8 +55,10 @@ public final class SharedArchive {
   private final Map<Asked, CompletableFuture<String>> asked = new ConcurrentHashMap<>();
   private final Set<ArchiveFile> checking = ConcurrentHashMap.newKeySet();
 
-  public SharedArchive(@Nullable Path root, String shard, Siblings siblings) {
-    this.directory = root == null ? null : new ArchiveDirectory(root, shard);
+  /** {@code offsite} is the directory of the off-site log, which may be the same. */
+  public SharedArchive(
+      @Nullable Path root, @Nullable Path offsite, String shard, Siblings siblings) {
+    this.directory = root == null ? null : new ArchiveDirectory(root, shard, root.equals(offsite));
     this.siblings = siblings;
     threads.allowCoreThreadTimeOut(true);
   }

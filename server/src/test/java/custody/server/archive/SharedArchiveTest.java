@@ -12,6 +12,7 @@ import custody.core.log.SinkMessage;
 import custody.core.sink.ArchiveFiles;
 import custody.lineage.Hashes;
 import custody.server.Siblings;
+import custody.server.offsite.OffsiteDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +31,7 @@ final class SharedArchiveTest {
 
   private final Path shared;
   private final List<SharedArchive> replicas = new ArrayList<>();
+  private @Nullable Path offsite;
 
   SharedArchiveTest(@TempDir Path shared) {
     this.shared = shared;
@@ -56,7 +58,7 @@ final class SharedArchiveTest {
     check(start(shared, shared));
 
     assertThatThrownBy(() -> check(start(shared, other))).hasMessageContaining("replica 2 has not");
-    var directory = new ArchiveDirectory(shared, "sink");
+    var directory = new ArchiveDirectory(shared, "sink", /* holdsLog= */ false);
     directory.write(describe(PAYMENTS), List.of(block(PAYMENTS.getFirst()), ByteString.EMPTY));
     assertThatThrownBy(() -> check(start(shared, shared))).hasMessageContaining("is damaged");
   }
@@ -95,6 +97,17 @@ final class SharedArchiveTest {
   }
 
   @Test
+  void nothingIsWrittenUnderTheMountPointOfTheOffsiteLog() throws IOException {
+    offsite = shared;
+    assertThatThrownBy(() -> write(start(shared, shared), PAYMENTS))
+        .hasMessageContaining("Mount its storage");
+    assertThat(shared).isEmptyDirectory();
+
+    assertThat(new OffsiteDirectory(shared, "sink").initialize()).isTrue();
+    write(start(shared, shared), PAYMENTS);
+  }
+
+  @Test
   void otherPaymentsUnderTheSameSequencesReplaceNothing() {
     ArchiveFiles files = start(shared, shared);
     write(files, PAYMENTS);
@@ -106,7 +119,8 @@ final class SharedArchiveTest {
   void noDamageGivesAWrongPayment() throws IOException {
     ArchiveFiles files = start(shared, shared);
     write(files, PAYMENTS);
-    Path path = new ArchiveDirectory(shared, "sink").pathOf(describe(PAYMENTS));
+    Path path =
+        new ArchiveDirectory(shared, "sink", /* holdsLog= */ false).pathOf(describe(PAYMENTS));
     byte[] whole = Files.readAllBytes(path);
     int refused = 0;
     for (int at = 0; at < whole.length; at++) {
@@ -128,9 +142,9 @@ final class SharedArchiveTest {
   /** Returns the leader's view. */
   private ArchiveFiles start(Path ofTwo, @Nullable Path ofThird) {
     replicas.clear();
-    replicas.add(new SharedArchive(ofTwo, "sink", siblingsOf(0)));
-    replicas.add(new SharedArchive(ofTwo, "sink", siblingsOf(1)));
-    replicas.add(new SharedArchive(ofThird, "sink", siblingsOf(2)));
+    replicas.add(new SharedArchive(ofTwo, offsite, "sink", siblingsOf(0)));
+    replicas.add(new SharedArchive(ofTwo, offsite, "sink", siblingsOf(1)));
+    replicas.add(new SharedArchive(ofThird, offsite, "sink", siblingsOf(2)));
     return replicas.getFirst().filesFor(Runnable::run);
   }
 
