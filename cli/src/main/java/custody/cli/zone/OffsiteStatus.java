@@ -20,7 +20,7 @@ final class OffsiteStatus {
             Text.count(log.getSequence(), "payment"),
             log.getLagMs(),
             log.getBackupTimeMs() == 0
-                ? "no backup yet"
+                ? "no backup found yet"
                 : "backup of " + Text.time(log.getBackupTimeMs()));
   }
 }

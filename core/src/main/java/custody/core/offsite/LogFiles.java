@@ -66,6 +66,10 @@ public final class LogFiles {
     return file;
   }
 
+  public boolean has(long number) throws IOException {
+    return storage.exists(nameOf(number));
+  }
+
   /** Returns false if the file's number is taken. */
   public boolean append(OffsiteFile file) throws IOException {
     long number = file.getEnd().getFile();

@@ -38,6 +38,10 @@ final class Shipper implements OutsideCopy {
 
   private static final int FILE_ENTRIES = 2048;
   private static final int RETRY_MS = 500;
+
+  /** A shard that has nothing to ship looks this often whether its log is still there. */
+  private static final int IDLE_CHECK_MS = 2000;
+
   private static final int SILENT_MS = 5000;
   private static final int PATIENCE_MS = 20_000;
 
@@ -80,6 +84,7 @@ final class Shipper implements OutsideCopy {
   private @Nullable Long workingSinceMs;
   private @Nullable Long behindSinceMs;
   private long nextMs;
+  private long nextCheckMs;
   private String failure = "";
   private long workedMs;
   private volatile boolean keepsFailing;
@@ -241,13 +246,19 @@ final class Shipper implements OutsideCopy {
     }
   }
 
-  /**
-   * Entries that decided nothing wait for one that does. So an idle shard writes no files, and a
-   * restore that loses only elections is not behind its log.
-   */
   private boolean isBehind(OffsiteEnd log) {
-    long due = Math.max(wanted, Math.max(history.lastDecided(), history.position() - FILE_ENTRIES));
-    return outbox.hasLog() && due > log.getPosition();
+    return outbox.hasLog() && dueAfter(log) > log.getPosition();
+  }
+
+  /**
+   * The position that the log should reach. Entries that decided nothing wait for one that does, or
+   * until they fill a file. So an idle shard writes no files, and a restore that loses only
+   * elections is not behind its log. Nor do a restored copy's elections put the log ahead of the
+   * true data.
+   */
+  private long dueAfter(OffsiteEnd log) {
+    long due = Math.max(log.getPosition(), Math.max(wanted, history.lastDecided()));
+    return history.position() - due > FILE_ENTRIES ? history.position() : due;
   }
 
   /** No mark covers a change of a site's keys or replicas, but a recovery needs it. */
@@ -290,11 +301,22 @@ final class Shipper implements OutsideCopy {
       run(to, () -> new Found(files.id(site), files.last()), this::onFound);
     } else if (!compared || (isBehind(end) && isOpen.getAsBoolean())) {
       ship(to, files, end);
+    } else if (host.monotonicMs() >= nextCheckMs) {
+      long last = end.getFile();
+      run(
+          to,
+          () -> files.has(last),
+          isThere -> {
+            if (!isThere) {
+              startOver("", 0);
+            }
+          });
     }
   }
 
   private <T> void run(Offsite to, Offsite.Work<T> work, Consumer<T> done) {
     workingSinceMs = host.monotonicMs();
+    nextCheckMs = workingSinceMs + IDLE_CHECK_MS;
     to.run(
         work,
         result -> {
@@ -338,10 +360,9 @@ final class Shipper implements OutsideCopy {
   }
 
   private void ship(Offsite to, LogFiles files, OffsiteEnd after) {
-    long through =
-        isBehind(after) && isOpen.getAsBoolean() ? history.position() : after.getPosition();
+    long through = isOpen.getAsBoolean() ? dueAfter(after) : after.getPosition();
     OffsiteFile file = gather(after, through);
-    boolean hasAll = file.getEnd().getPosition() == history.position();
+    boolean hasAll = !isBehind(file.getEnd());
     long gatheredMs = host.monotonicMs();
     run(
         to,

@@ -334,6 +334,49 @@ final class ShipperTest {
   }
 
   @Test
+  void aRestoredCopyThatDecidesNothingLeavesTheLogToTheTrueData() throws IOException {
+    storage.failWhen(() -> true);
+    shard.pay(3);
+    var restored = new Copy(shard.sink.restartedAs(11, 12, 13));
+    shard.pay(3);
+    storage.failWhen(() -> false);
+    restored.pass(2000);
+    assertThat(restored.log().getSequence()).isEqualTo(13);
+
+    shard = shard.next();
+    shard.pass(2000);
+
+    assertThat(shard.info().getHalted()).isEmpty();
+    assertRebuilds();
+  }
+
+  @Test
+  void manyEntriesThatDecideNothingAreShippedInFewFiles() {
+    long before = shard.log().getFiles();
+
+    for (int i = 0; i < 3000; i++) {
+      shard.sink.write(step(JOB, 100, 0));
+      shard.pass(50);
+    }
+
+    assertThat(shard.log().getFiles() - before).isBetween(1L, 2L);
+  }
+
+  @Test
+  void anIdleShardNoticesThatItsLogIsGoneAndBeginsTheNext() throws IOException {
+    long oldBackupMs = shard.log().getBackupTimeMs();
+
+    storage.files().clear();
+    shard.pass(10_000);
+    assertThat(shard.log().getProblem()).contains("no log is there");
+
+    initialize("second");
+    shard.pass(2000);
+    assertThat(shard.log().getBackupTimeMs()).isGreaterThan(oldBackupMs);
+    assertRebuilds();
+  }
+
+  @Test
   void aListWaitsForThePaymentsThatWereMadeBeforeItsCall() {
     for (String job : List.of("", JOB)) {
       shard.pay(3);
