@@ -1,24 +1,22 @@
 package custody.core.sink;
 
+import custody.core.log.ClockReading;
+
 /** Knows whether the shard has a database, and whether this leader has compared itself with it. */
 final class DatabaseCopy implements OutsideCopy {
   private final Notebook notebook;
+  private final Processes processes;
   private boolean feeds;
-  private boolean isInAnotherReplicasSettings;
   private boolean compared;
   private boolean givenUp;
 
-  DatabaseCopy(Notebook notebook) {
+  DatabaseCopy(Notebook notebook, Processes processes) {
+    this.processes = processes;
     this.notebook = notebook;
   }
 
   void onFeeding() {
     feeds = true;
-  }
-
-  /** A backup may be older than the database, so the settings count as well as the data. */
-  void onAnotherReplicasSetting() {
-    isInAnotherReplicasSettings = true;
   }
 
   void onCompared() {
@@ -41,8 +39,9 @@ final class DatabaseCopy implements OutsideCopy {
     if (compared) {
       return State.COMPARED;
     }
-    boolean exists = feeds || isInAnotherReplicasSettings || isRemembered();
-    return exists && !givenUp ? State.UNCOMPARED : State.ABSENT;
+    // A backup may be older than the database, so the settings count as well as the data.
+    boolean exists = feeds || processes.anyOther(ClockReading::getHasDatabase) || isUnfed();
+    return exists ? State.UNCOMPARED : State.ABSENT;
   }
 
   private boolean isRemembered() {

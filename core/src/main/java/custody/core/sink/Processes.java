@@ -3,6 +3,7 @@ package custody.core.sink;
 import custody.core.log.ClockReading;
 import custody.core.log.ShardNote;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -32,6 +33,11 @@ final class Processes {
 
   boolean haveMostAnswered() {
     return holdsForMost(_ -> true);
+  }
+
+  /** Whether the newest answer of any other replica passes the test. */
+  boolean anyOther(Predicate<ClockReading> test) {
+    return clocks.replicas().stream().map(answers::get).filter(Objects::nonNull).anyMatch(test);
   }
 
   boolean areMostLogged() {

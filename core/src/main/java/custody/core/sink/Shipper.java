@@ -8,6 +8,7 @@ import custody.api.Site;
 import custody.core.Host;
 import custody.core.Proposals;
 import custody.core.Refused;
+import custody.core.log.ClockReading;
 import custody.core.log.Command;
 import custody.core.log.OffsiteEnd;
 import custody.core.log.OffsiteFile;
@@ -55,12 +56,12 @@ final class Shipper implements OutsideCopy {
   private final Proposals<Reply.Builder> proposals;
   private final Host host;
   private final MarkDesk marks;
+  private final Processes processes;
   private final BooleanSupplier isOpen;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private @Nullable Offsite offsite;
   private @Nullable Backups backups;
-  private boolean anotherHasSetting;
-  private boolean givesUp;
+  private boolean toldToGiveUp;
 
   /** The storage has an empty log with this id, which the shard has yet to begin. */
   private @Nullable ByteString unusedLog;
@@ -98,6 +99,7 @@ final class Shipper implements OutsideCopy {
       Proposals<Reply.Builder> proposals,
       Host host,
       MarkDesk marks,
+      Processes processes,
       BooleanSupplier isOpen) {
     this.shard = shard;
     this.history = shard.ledger().history();
@@ -105,6 +107,7 @@ final class Shipper implements OutsideCopy {
     this.proposals = proposals;
     this.host = host;
     this.marks = marks;
+    this.processes = processes;
     this.isOpen = isOpen;
     shipped = outbox.shipped();
     trustRevision = shard.trust().revision();
@@ -119,18 +122,16 @@ final class Shipper implements OutsideCopy {
     backups = new Backups(shard, to, host, this::afterShipped);
   }
 
-  /** The operator says that the shard no longer has a log. */
+  /** This replica is set to have no log. That counts once no other is set to have one. */
   void giveUp() {
-    givesUp = true;
+    toldToGiveUp = true;
   }
 
   /** The shard's rows may be older than its log, and this replica's settings too. */
-  void onAnotherReplicasSetting() {
-    anotherHasSetting = true;
-  }
-
   private boolean isExpected() {
-    return !givesUp && (offsite != null || anotherHasSetting || outbox.hasLog());
+    return offsite != null
+        || (outbox.hasLog() && !toldToGiveUp)
+        || processes.anyOther(ClockReading::getHasOffsiteLog);
   }
 
   @Override
@@ -272,7 +273,7 @@ final class Shipper implements OutsideCopy {
   }
 
   private void propose() {
-    if (givesUp && outbox.hasLog()) {
+    if (outbox.hasLog() && !isExpected()) {
       use(ByteString.EMPTY);
     } else if (unusedLog != null) {
       use(unusedLog);

@@ -82,9 +82,9 @@ public final class SinkLeader implements Leader {
     this.turns = new Turns(host, barriers, state.ledger().store());
     this.notebook = new Notebook(state.ledger().note(), proposals);
     this.processes = new Processes(notebook, clocks);
-    this.database = new DatabaseCopy(notebook);
+    this.database = new DatabaseCopy(notebook, processes);
     this.marks = new MarkDesk(state.ledger().history(), proposals, host, secret, this::hasResumed);
-    this.shipper = new Shipper(state, proposals, host, marks, this::isOpen);
+    this.shipper = new Shipper(state, proposals, host, marks, processes, this::isOpen);
     this.gate =
         new Gate(state, federation, notebook, processes, marks, database, shipper, host, secret);
     this.calendar = new Calendar(host, clocks, notebook);
@@ -346,12 +346,6 @@ public final class SinkLeader implements Leader {
   /** Takes another replica's answer to {@link Clocks#ask}. */
   public void onClock(int replica, ClockReading answer) {
     processes.onAnswer(replica, answer);
-    if (answer.getHasDatabase()) {
-      database.onAnotherReplicasSetting();
-    }
-    if (answer.getHasOffsiteLog()) {
-      shipper.onAnotherReplicasSetting();
-    }
     if (gate.hasResumed()) {
       processes.log();
     }

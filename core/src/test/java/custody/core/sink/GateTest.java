@@ -170,6 +170,20 @@ final class GateTest {
   }
 
   @Test
+  void theDatabaseIsAwaitedUntilNoOtherReplicaHasTheSetting() {
+    sink.fedBy.add(2);
+    coldStart();
+    sink.leader.forgetDatabase();
+    excuse(ZONE);
+    assertAwaits("its database");
+
+    sink.fedBy.clear();
+    sink.pass(1000);
+    sink.settle();
+    assertPays();
+  }
+
+  @Test
   void anExcuseCountsForOneColdStartOnly() {
     assertThat(excuse(ZONE).getExcuseZones().getExcusedList()).isEmpty();
     coldStart();

@@ -47,6 +47,9 @@ final class PayingSink implements Host, Clocks {
   /** The followers that have the setting ledger. */
   final Set<Integer> fedBy = new HashSet<>();
 
+  /** The followers that have the setting offsite. A new leader's have none. */
+  final Set<Integer> shippedBy = new HashSet<>();
+
   final List<Entry> log = new ArrayList<>();
   final MemoryStore rows;
   final Map<ArchiveFile, List<ByteString>> archived;
@@ -250,6 +253,7 @@ final class PayingSink implements Host, Clocks {
               .setProcess(processes[replica])
               .setBoot(processes[replica] / 100)
               .setHasDatabase(fedBy.contains(replica))
+              .setHasOffsiteLog(shippedBy.contains(replica))
               .setMonotonicMs(elapsedMs + monotonicSkewMs[replica])
               .build();
       if (!down.contains(replica)) {

@@ -19,7 +19,6 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkInfo;
 import custody.core.MemoryStore;
-import custody.core.log.ClockReading;
 import custody.core.offsite.LogFiles;
 import custody.core.offsite.MemoryStorage;
 import custody.core.offsite.Offsite;
@@ -281,13 +280,36 @@ final class ShipperTest {
   void aLeaderWhoseRowsAndSettingsPredateTheLogLearnsOfItFromAFollower() {
     var old = new PayingSink();
 
-    old.leader.onClock(1, ClockReading.newBuilder().setProcess(2).setHasOffsiteLog(true).build());
+    old.shippedBy.add(1);
+    old.pass(1000);
+    old.settle();
 
     List<Reply> replies =
         old.ask(Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()));
     old.settle();
     assertThat(replies.getFirst().getGetSink().getOffsite().getProblem())
         .contains("lacks the setting offsite");
+  }
+
+  @Test
+  void aLeaderGivesTheLogUpOnlyOnceNoOtherReplicaHasTheSetting() {
+    for (PayingSink sink : List.of(shard.sink.restarted(), shard.sink.restartedAs(7, 8, 9))) {
+      boolean isCold = sink.leader.isWaiting();
+      sink.shippedBy.add(2);
+      sink.pass(1000);
+      sink.settle();
+
+      sink.leader.forgetOffsiteLog();
+      sink.settle();
+      assertThat(sink.ledger.outbox().hasLog()).isTrue();
+      assertThat(sink.leader.isWaiting()).isEqualTo(isCold);
+
+      sink.shippedBy.clear();
+      sink.pass(1000);
+      sink.settle();
+      assertThat(sink.ledger.outbox().hasLog()).isFalse();
+      assertThat(sink.write(step(JOB, 11, 0)).getResult()).isEqualTo(PAID);
+    }
   }
 
   @Test
