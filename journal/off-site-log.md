@@ -34,6 +34,8 @@ The directory makes a file by a hard link, since a rename replaces its target. T
 - **Nothing while the gate is shut.** A restored copy would put its own elections in the log, and the true data could then never come back.
 - **Entries that decided nothing wait for one that does.** The note that says "shipped" is itself an entry, and would otherwise cause a file for ever. A restore that loses only elections also does not halt.
 
+A file also ends at the last entry that decided something. At first it took every entry, and [a restored copy's elections halted the true data](bugs/restored-copy-ships-its-elections.md).
+
 Wrong guess: a change of `Trust.revision()` was taken for a change of a site, which should be shipped at once. But every new leader logs its own site again. So an idle second copy shipped its election, and halted the original. `ShipperTest` found that. The sites themselves are now compared.
 
 ## Starting a log

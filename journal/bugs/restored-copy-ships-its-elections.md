@@ -1,0 +1,13 @@
+# A restored copy ships its elections, and the true data then halts
+
+**Found by** the tester of the sink (a model), by reading, and then on real processes. The storage was away when the backup was made, so the backup had entries that the log lacked.
+The restored sink resumed after 10 s, since its zone was late, and shipped them. The zone then halted it, before it had paid anything. The operator put the true data back, and that halted too, for good.
+
+**Cause.** A file was due only for an entry that decided something, but it took every entry up to the newest. So it ended with the copy's own election, and carried a mark that the true data lacks.
+A second copy that ran beside the original could have halted it in the same way.
+
+**Fix.** A file ends at the position that made it due (`Shipper.dueAfter`). Marks for zones already followed that rule.
+
+**Tests.** `ShipperTest.aRestoredCopyThatDecidesNothingLeavesTheLogToTheTrueData`, which failed before. `manyEntriesThatDecideNothingAreShippedInFewFiles` guards the other half of the rule.
+
+**What remains.** A copy that decides something has really forked, and the first to ship keeps the log. So does one that ships for another reason: a new description of a site, the log's first backup, or 2,048 entries in a row that decide nothing.
