@@ -22,6 +22,7 @@ import custody.api.SinkJob;
 import custody.api.Site;
 import custody.api.WriteOffReply;
 import custody.api.WriteOffRequest;
+import io.grpc.Status;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -35,6 +36,9 @@ import java.util.stream.Stream;
  * SinkClient} describes.
  */
 public final class ShardClient {
+  /** Stands for the last sequence of a shard that does not say, as in earlier releases. */
+  private static final long NO_END = Long.MAX_VALUE;
+
   private final CustodyClient client;
   private final String name;
   private final boolean allowIncomplete;
@@ -132,7 +136,14 @@ public final class ShardClient {
     Function<Reply, ListPaymentsReply> read =
         reply -> {
           ListPaymentsReply page = reply.getListPayments();
-          lastAtStart.complete(page.hasLastSequence() ? page.getLastSequence() : Long.MAX_VALUE);
+          long last = page.hasLastSequence() ? page.getLastSequence() : NO_END;
+          lastAtStart.complete(last);
+          if (!allowIncomplete && lastAtStart.join() != NO_END && last < lastAtStart.join()) {
+            throw CustodyException.refused(
+                Status.Code.DATA_LOSS,
+                "%s had %d payments when this list began, and now has %d, as after a restore from a backup"
+                    .formatted(name, lastAtStart.join(), last));
+          }
           return page;
         };
     return Pages.of(

@@ -18,6 +18,7 @@ import custody.api.SinkJob;
 import custody.client.audit.AuditReport;
 import custody.client.audit.Auditor;
 import custody.client.audit.Finding;
+import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -87,6 +88,24 @@ class ShardedSinkTest {
     ShardClient first = client.sink().shards().getFirst();
     assertThat(first.paymentsAfter(1).map(Payment::getSequence)).containsExactly(2L, 3L);
     assertThat(first.paymentsAfter(3)).isEmpty();
+  }
+
+  @Test
+  void aListingFailsIfTheLedgerShrinksBetweenItsPages() {
+    var before = ListPaymentsReply.newBuilder().setNext(1).setLastSequence(5);
+    before.addPaymentsBuilder().setSequence(1);
+    var restored = ListPaymentsReply.newBuilder().setLastSequence(2);
+    restored.addPaymentsBuilder().setSequence(2);
+    sites.serve(
+        FIRST,
+        request ->
+            Reply.newBuilder()
+                .setListPayments(request.getListPayments().getAfter() == 0 ? before : restored));
+
+    assertThatThrownBy(() -> client.sink().shards().getFirst().paymentsAfter(0).toList())
+        .isInstanceOfSatisfying(
+            CustodyException.class, e -> assertThat(e.code()).isEqualTo(Status.Code.DATA_LOSS));
+    assertThat(client.sink().allowingIncomplete().shards().getFirst().paymentsAfter(0)).hasSize(2);
   }
 
   @Test
