@@ -1,7 +1,8 @@
 # One replica with `offsite=none` lets a restored sink pay again
 
 **Found by** the tester of the sink (a model). One replica still had `offsite=none`, and the other two named the log. Every site was restored, and that replica won the election.
-It asked only the zones, which knew nothing, and paid old steps again. After a plain election it gave the log up for good.
+It asked only the zones, which knew nothing, and paid old steps again. It made 389 payments before another replica took over and the log halted it. With the fix it made none.
+After a plain election, such a leader also gave the log up for good.
 
 **Cause.** The leader's own `none` overrode what the other replicas said. `ledger=none` did the same for the wait for the database.
 

@@ -23,3 +23,7 @@
 | The model `witnesses.cc` | The rules of 0.3.1 | `coldsink.cc`. It does not model relays' marks, which `RestoredSinkTest` covers |
 | The script `restored-old-backup-repays-with-a-replica-down` | Its set-up needs a restarted sink to pay while a zone is cut off. It lists a waiting shard, which must have taken the Seal | A copy excuses that zone, reads with `allow_incomplete`, and requires that no record was taken. No step may be paid again, as before |
 | The script `third-zone-stalls-a-move` | With no off-site log | It passes with one. Without one, the gate waits for the third zone by design |
+
+A second reader (a model) checked this list against the tests' diff from b6e5f822, except the outside check, the model and the two scripts. It found no changed test missing from the list, and one claim that had become weaker.
+`PaymentsCommandTest` required a listing to fail if the ledger shrank between its pages. A restored shard that has resumed, after an excuse for example, does serve such a page. The Java client now fails that listing, and `ShardedSinkTest.aListingFailsIfTheLedgerShrinksBetweenItsPages` failed before.
+The off-site log changed only the set-up of existing tests.
