@@ -9,3 +9,6 @@
 | Random seeds with a restored zone | 10% of seeds. Jobs may stall for ever, and answers are barely checked | 20% of seeds, with up to four restores. `RestoredZones` lists the only things that may go wrong. The seeds that race two branches use `restoreUnnoticed` |
 | `LedgerConformance.aChainHasNoGapsAndNoForks` | An Admit is refused once the sink has an Abort | It is refused once the sink has that Abort's Return. Two lines changed places |
 | `BigStateTest`, the huge advert | It has version 99, and is not learned | It has the next version, since versions are now times |
+| `RestoredZoneTest.aZoneThatIsNotFinalizedNoticesToo…` | The zone's advert says "closed" once it has logged its restore | It logs the restore once it is finalized, and a peer refuses a move to it even before. [The advert no longer changes](../bugs/true-disks-count-as-restored.md) |
+
+A second reader (a model) compared this list with the changes since 0.3.1 to `ContainmentTest`, `RunsTest`, `WriteOffTest`, `RunbookIT` and `Books`. Each replacement is as strict, and none is missing. The rules of `RestoredZones` were read only in part.

@@ -13,3 +13,6 @@
 | The simulator's `Settling` | Every job and zone settles | The same, but for lost zones and their jobs, of which `WriteOffs` requires an exact list. A job need not be evicted to a zone that is written off |
 | The script `write-off-at-halted-sink-says-run-again --control` | At a sink that has restarted on its own data, a write-off ends the wait for the lost zone, and lists the true step | It no longer applies. The sink cannot tell that from a restore, where the same list pays steps twice. `WriteOffIT.aSinkThatWaitsForTheLostZone…` requires a refusal, and the true step after `federation excuse` |
 | The script `alarm-outlives-write-off` | A restored zone is drained and written off, and its alarm then ends | Its set-up no longer applies, since a restored zone moves no job. With that drain allowed to fail, the script passes. `RunbookIT.aJobIsDisputed` makes the same claim |
+
+A second reader (a model) compared this list with the changes since 0.3.1 to `WriteOffTest`, `WriteOffIT`, `RunbookIT` and `ConsoleAlarmsIT`. Each replacement is as strict for the new rule.
+The list leaves out two changes to the set-up of `RunbookIT.twoZonesAreLostForGood`, which weaken no claim: its finishing loan is smaller, and z03 is restarted. `ShardsIT`, `ConsoleIT` and `Settling` were not compared.

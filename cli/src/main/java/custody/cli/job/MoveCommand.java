@@ -131,7 +131,7 @@ public final class MoveCommand implements Callable<Integer> {
               "It runs again in %s, at epoch %d.".formatted(reply.getZone(), reply.getEpoch());
           case FORBIDDEN -> "Choose another zone, or see `custody policy show`.";
           case DESTINATION_CLOSED ->
-              "Choose another zone, or make room in that one: run `custody zone open`, or start a worker.";
+              "Choose another zone. If that one is only closed or full, run `custody zone open` or start a worker.";
           case IN_ANOTHER_MOVE, EPOCH_NOT_HELD -> "Try again once its other move has settled.";
           case GAVE_UP -> "It stays in %s. See `custody status`.".formatted(reply.getZone());
           case RETIRED -> "A retired job moves no more.";
