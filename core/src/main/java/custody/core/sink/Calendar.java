@@ -4,12 +4,14 @@ import static custody.core.sink.Clocks.TOLERANCE_MS;
 
 import custody.api.AcceptClocksReply;
 import custody.api.AcceptClocksRequest;
+import custody.core.Format;
 import custody.core.Host;
 import custody.core.Refused;
 import custody.core.log.ClockReading;
 import custody.core.sink.ClockRounds.Reading;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /**
@@ -38,11 +40,11 @@ final class Calendar {
   private long reachedAtMs;
   private boolean agreed;
 
-  Calendar(Host host, Clocks clocks, Notebook notebook) {
+  Calendar(Host host, Clocks clocks, Notebook notebook, Supplier<Format> format) {
     this.host = host;
     this.notebook = notebook;
     this.rounds = new ClockRounds(host, clocks);
-    this.timekeeper = new Timekeeper(notebook, rounds);
+    this.timekeeper = new Timekeeper(notebook, rounds, format);
   }
 
   /** A date that a majority of the clocks has reached, or 0 if none is known. */

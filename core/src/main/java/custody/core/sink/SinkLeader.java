@@ -87,7 +87,7 @@ public final class SinkLeader implements Leader {
     this.shipper = new Shipper(state, proposals, host, marks, processes, this::isOpen);
     this.gate =
         new Gate(state, federation, notebook, processes, marks, database, shipper, host, secret);
-    this.calendar = new Calendar(host, clocks, notebook);
+    this.calendar = new Calendar(host, clocks, notebook, state::format);
     this.writeOffs = new WriteOffDesk(state, proposals, shipper::afterShipped, host);
     this.archive = new ArchiveReader(state.ledger(), files, host);
     this.watch =

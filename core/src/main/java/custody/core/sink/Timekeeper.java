@@ -3,6 +3,7 @@ package custody.core.sink;
 import static custody.core.sink.Clocks.TOLERANCE_MS;
 
 import custody.api.AcceptClocksRequest.OverdueSteps;
+import custody.core.Format;
 import custody.core.Refused;
 import custody.core.log.ShardNote;
 import custody.core.sink.ClockRounds.Reading;
@@ -10,6 +11,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,14 +40,16 @@ final class Timekeeper {
 
   private final Notebook notebook;
   private final ClockRounds rounds;
+  private final Supplier<Format> format;
   private @Nullable Doubt doubt;
 
   /** Since when a silent replica has been awaited, by the leader's monotonic clock. */
   private @Nullable Long awaitedSinceMs;
 
-  Timekeeper(Notebook notebook, ClockRounds rounds) {
+  Timekeeper(Notebook notebook, ClockRounds rounds, Supplier<Format> format) {
     this.notebook = notebook;
     this.rounds = rounds;
+    this.format = format;
   }
 
   long offsetMs() {
@@ -194,6 +198,9 @@ final class Timekeeper {
     if (doubt == null) {
       return 0;
     }
+    if (needsFinalizing(doubt)) {
+      throw Refused.notNow("the shard " + problem());
+    }
     long aheadMs = doubt.aheadMs();
     boolean mayHavePassed = doubt.isOutage() && aheadMs > 0;
     if (mayHavePassed && overdue == OverdueSteps.PAY) {
@@ -207,6 +214,11 @@ final class Timekeeper {
     return aheadMs;
   }
 
+  /** Format 4 would delay every step by as much as the date is set back. See {@link Offset}. */
+  private boolean needsFinalizing(Doubt jump) {
+    return jump.aheadMs() < 0 && !format.get().has(5);
+  }
+
   /** What waits and what ends the wait, worded to follow "the shard". Empty if nothing does. */
   String problem() {
     if (doubt == null) {
@@ -216,13 +228,14 @@ final class Timekeeper {
     }
     Instant wall = Instant.ofEpochMilli(doubt.wallMs()).truncatedTo(ChronoUnit.SECONDS);
     Instant counted = Instant.ofEpochMilli(doubt.countedMs()).truncatedTo(ChronoUnit.SECONDS);
+    String first = needsFinalizing(doubt) ? "`custody finalize sink` and then " : "";
     if (!doubt.isOutage()) {
       return ("pays on time, but dates payments %s while its clocks say %s. Set the clocks, or"
-              + " run `custody clocks accept` if they are right")
-          .formatted(counted, wall);
+              + " run %s`custody clocks accept` if they are right")
+          .formatted(counted, wall, first);
     }
     return ("pays nothing, since it last ran at %s and after a reboot its clocks say %s. Set the"
-            + " clocks, or run `custody clocks accept%s` if they are right")
-        .formatted(counted, wall, doubt.aheadMs() > 0 ? " --overdue pay|postpone" : "");
+            + " clocks, or run %s`custody clocks accept%s` if they are right")
+        .formatted(counted, wall, first, doubt.aheadMs() > 0 ? " --overdue pay|postpone" : "");
   }
 }

@@ -322,10 +322,7 @@ final class WrongClocksTest {
 
   @Test
   void format4KeepsItsShiftsAndFinalizingEndsTheirHold() {
-    var rows = new MemoryStore();
-    var _ = new SinkState(Shard.WHOLE, new Ledger(rows)).apply(new Committed(Format.V4.entry(0)));
-    rows.writeHeldBack();
-    sink = new PayingSink(rows, new HashMap<>(), 0);
+    startWithFormat4();
     long startMs = sink.nowMs();
     begin("old");
     setClocks(BELIEVED_MS);
@@ -347,6 +344,43 @@ final class WrongClocksTest {
     assertThat(sink.write(step("new", 3, MINUTE_MS)).getResult()).isEqualTo(PAID);
     assertPaysEachMinute("new", 4);
     assertThat(sink.ledger.job("new")).extracting(SinkJob::getLeaptMs).isEqualTo(0L);
+  }
+
+  @Test
+  void format4AcceptsNoJumpBackSinceThatWouldStopEveryJob() {
+    startWithFormat4();
+    begin("a");
+    setClocks(-DAY_MS);
+
+    Reply refused = accept(OverdueSteps.OVERDUE_STEPS_UNSPECIFIED);
+
+    assertPaysEachMinute("a", 2);
+    assertThat(refused.getRefusal().getMessage()).contains("`custody finalize sink`");
+    assertThat(problem()).contains("`custody finalize sink`", "`custody clocks accept`");
+
+    var _ = sink.state.apply(new Committed(Format.NEWEST.entry(0)));
+    assertThat(problem()).doesNotContain("finalize");
+    assertThat(accept(OverdueSteps.OVERDUE_STEPS_UNSPECIFIED).getAcceptClocks().getAheadMs())
+        .isEqualTo(-DAY_MS);
+    assertPaysEachMinute("a", 4);
+  }
+
+  @Test
+  void format4AcceptsAJumpAhead() {
+    startWithFormat4();
+    begin("a");
+    setClocks(DAY_MS);
+
+    assertThat(accept(OverdueSteps.OVERDUE_STEPS_UNSPECIFIED).getAcceptClocks().getAheadMs())
+        .isEqualTo(DAY_MS);
+    assertPaysEachMinute("a", 2);
+  }
+
+  private void startWithFormat4() {
+    var rows = new MemoryStore();
+    var _ = new SinkState(Shard.WHOLE, new Ledger(rows)).apply(new Committed(Format.V4.entry(0)));
+    rows.writeHeldBack();
+    sink = new PayingSink(rows, new HashMap<>(), 0);
   }
 
   private void rebootAfterADay() {
