@@ -138,7 +138,7 @@ public final class CustodyClient implements AutoCloseable {
   }
 
   public CompletableFuture<Reply> call(String site, Request request, Duration timeout) {
-    return attempt(() -> session(site).submit(request, timeout, true))
+    return submit(site, request, timeout, true)
         .thenApply(reply -> {
           if (reply.hasRefusal()) {
             throw CustodyException.refused(reply.getRefusal());
@@ -149,7 +149,13 @@ public final class CustodyClient implements AutoCloseable {
 
   /** Like {@link #call}, but a refusal, even for overload, is returned as the reply. */
   public CompletableFuture<Reply> exchange(String site, Request request, Duration timeout) {
-    return attempt(() -> session(site).submit(request, timeout, false));
+    return submit(site, request, timeout, false);
+  }
+
+  private CompletableFuture<Reply> submit(
+      String site, Request request, Duration timeout, boolean waitOutOverload) {
+    return OldShardReads.send(
+        request, it -> attempt(() -> session(site).submit(it, timeout, waitOutOverload)));
   }
 
   /** Ends the upgrade of a zone or of one shard. It needs that site's own operator. */

@@ -36,9 +36,6 @@ import java.util.stream.Stream;
  * SinkClient} describes.
  */
 public final class ShardClient {
-  /** Stands for the last sequence of a shard that does not say, as in earlier releases. */
-  private static final long NO_END = Long.MAX_VALUE;
-
   private final CustodyClient client;
   private final String name;
   private final boolean allowIncomplete;
@@ -136,9 +133,9 @@ public final class ShardClient {
     Function<Reply, ListPaymentsReply> read =
         reply -> {
           ListPaymentsReply page = reply.getListPayments();
-          long last = page.hasLastSequence() ? page.getLastSequence() : NO_END;
+          long last = page.getLastSequence();
           lastAtStart.complete(last);
-          if (!allowIncomplete && lastAtStart.join() != NO_END && last < lastAtStart.join()) {
+          if (!allowIncomplete && last < lastAtStart.join()) {
             throw CustodyException.refused(
                 Status.Code.DATA_LOSS,
                 "%s had %d payments when this list began, and now has %d, as after a restore from a backup"

@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -106,6 +107,44 @@ class ShardedSinkTest {
         .isInstanceOfSatisfying(
             CustodyException.class, e -> assertThat(e.code()).isEqualTo(Status.Code.DATA_LOSS));
     assertThat(client.sink().allowingIncomplete().shards().getFirst().paymentsAfter(0)).hasSize(2);
+  }
+
+  @Test
+  void aHaltedShardOf031IsNotReadAsWhole() {
+    serveAs031(SinkInfo.newBuilder().setHalted("it was restored"));
+
+    assertFails(Status.Code.DATA_LOSS, () -> client.sink().payments("d").toList());
+    assertFails(Status.Code.DATA_LOSS, () -> await(client.sink().heads(List.of("d"))));
+    assertThat(new Auditor(client).lineage("d").problem()).contains("has halted");
+    assertThat(client.sink().allowingIncomplete().payments("d")).hasSize(1);
+    assertThat(await(client.sink().allowingIncomplete().heads(List.of("d")))).hasSize(1);
+  }
+
+  @Test
+  void norIsTheLedgerOfOneThatIsWaiting() {
+    serveAs031(SinkInfo.newBuilder().setAwaiting("has restarted"));
+
+    assertFails(Status.Code.RESOURCE_EXHAUSTED, () -> client.sink().payments("d").toList());
+  }
+
+  /** It has one payment, and answers every read whatever its state. */
+  private void serveAs031(SinkInfo.Builder info) {
+    sites.serve(
+        FIRST,
+        request -> {
+          Reply.Builder reply = answer(request, List.of("d"), 10);
+          if (reply.hasGetSink()) {
+            reply.getGetSinkBuilder().mergeFrom(info.build());
+          } else if (reply.hasGetHeads()) {
+            reply.getGetHeadsBuilder().setHalted(!info.getHalted().isEmpty());
+          }
+          return reply;
+        });
+  }
+
+  private static void assertFails(Status.Code code, ThrowingCallable read) {
+    assertThatThrownBy(read)
+        .isInstanceOfSatisfying(CustodyException.class, e -> assertThat(e.code()).isEqualTo(code));
   }
 
   @Test
