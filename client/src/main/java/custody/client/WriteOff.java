@@ -226,7 +226,7 @@ public final class WriteOff {
             .toList();
     return behind.isEmpty()
         ? "has yet to log it"
-        : "waits for the records of %s. Bring each back, or write it off too"
+        : "waits for the records of %s. Bring each back, upgrade it if it runs 0.3.1, or write it off too"
             .formatted(String.join(", ", behind));
   }
 
