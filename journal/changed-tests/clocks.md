@@ -14,3 +14,5 @@
 | The simulator's fault `jumpClocks`, at the sink | The leader's monotonic clock jumps ahead, and each new leader has another | Three machines keep their clocks across terms. Only the first machine's monotonic clock jumps ahead, whether or not it leads, since the rule trusts a majority of them |
 | The simulator's `NEVER_EARLY` | No step is early at all, with one wrong clock | The same in those seeds. The 35% that move several clocks allow a second, and the limits in the manual |
 | The simulator's `SETTLES` | A job is overdue by the sink's due time | By the same time, converted to the true time, plus any time that the shard could not count. `ON_TIME_AGAIN` and `TRUE_DATES` are new |
+
+A second reader (a model) compared the rows for `LeapsTest` and `DueTimesTest` with the changes since b6e5f822. Each replacement is as strict, except where the rule itself changed, as the row says. The two other tests that left `LeapsTest` are listed in [formats.md](formats.md) and [gate.md](gate.md). The reader did not check the simulator's rows.

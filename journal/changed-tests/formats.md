@@ -12,3 +12,5 @@
 | `KilledChangesTest`, three tests with an old leader | Keys are chosen safely under a leader of 0.3.0, which lists no rosters | Two are removed with the code. The third replaces a replica in the same story, under a present leader |
 | `OldDataTest`, fixture `0.3.1.zip` | It was recorded before that release's final data format | Recorded again from b6e5f822, with the same script and the same assertions |
 | `UpgradeIT` | A killed cluster of 0.2.0 opens whole | The same, and it is finalized half way through the checks |
+
+A second reader (a model) compared this list with the names and assertions that changed in these tests since b6e5f822, and found none weaker or missing. The reader did not check the fixture.
