@@ -1,6 +1,6 @@
 # Promises about restored zones and write-offs
 
-A tester (a model) who did not write this code tried to break it before 0.4.0, on real processes. Every site had three replicas. Each scene ran once, unless it says otherwise.
+A tester (a model) who did not write this code tried to break it before 0.4.0, on real processes. Every site had three replicas. Each scene ran once or twice.
 
 ## A sound zone is never called restored
 
@@ -11,6 +11,7 @@ Two clients kept moving jobs throughout. After each fault `status` had to pass, 
 | `kill -9` of a whole zone. The same just after a rotation of keys, with one replica rolled back, and with one wiped | Held |
 | A leader is frozen until another is elected, five times. In four of those, zones were being closed and opened all the time | Held |
 | A replica is replaced | Held |
+| All of a zone's signing keys are rotated and revoked | Held |
 | Every site is killed, and the zones start 8 s before the sink | Held |
 | A zone is cut from both shards, is killed, starts again and is drained through a peer | Held. The drain took 0.6 s |
 | One of two shards is down while a zone restarts | Held. The other shard's jobs moved, and creates succeeded |
@@ -44,4 +45,4 @@ In the first two scenes, each job had to be either paying or on one list, with t
 
 ## Not tried
 
-Revoking keys under traffic, a list of more than 50,000 jobs, a hostile zone, and sites of 0.3.1 beside a restore.
+A list of more than 50,000 jobs, a hostile zone, and sites of 0.3.1 beside a restore.
