@@ -345,6 +345,16 @@ public final class SinkLeader implements Leader {
 
   /** Takes another replica's answer to {@link Clocks#ask}. */
   public void onClock(int replica, ClockReading answer) {
+    if (gate.hasResumed() && notebook.process(answer.getProcess()) == null) {
+      // A leader that was deposed unawares may hear from a restored replica. It must not log that
+      // process, since a later election could commit the entry, and the start would then look warm.
+      barriers.after(() -> takeClock(replica, answer));
+    } else {
+      takeClock(replica, answer);
+    }
+  }
+
+  private void takeClock(int replica, ClockReading answer) {
     processes.onAnswer(replica, answer);
     if (gate.hasResumed()) {
       processes.log();

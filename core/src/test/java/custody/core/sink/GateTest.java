@@ -24,6 +24,7 @@ import custody.api.WriteOffRequest;
 import custody.core.Key;
 import custody.core.MemoryStore;
 import custody.core.log.Awaited;
+import custody.core.log.ClockReading;
 import custody.core.rows.TrustRow;
 import custody.lineage.Ed25519;
 import custody.lineage.NoteSigner;
@@ -305,6 +306,18 @@ final class GateTest {
     sink.pass(1000);
     sink.settle();
     assertPays();
+  }
+
+  /** A leader that has been deposed passes no barrier, but its entries may yet be committed. */
+  @Test
+  void aNewProcessIsLoggedOnlyOnceAMajorityHasConfirmedTheLeader() {
+    sink.leader.onClock(
+        1, ClockReading.newBuilder().setRound(Integer.MAX_VALUE).setProcess(5).build());
+    sink.leader.flush();
+    assertThat(sink.log).isEmpty();
+
+    sink.settle();
+    assertThat(sink.ledger.lacksProcess(5)).isFalse();
   }
 
   @Test

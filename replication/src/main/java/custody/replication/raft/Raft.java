@@ -302,6 +302,7 @@ public final class Raft {
 
   private void sendStanding(Member to, long round) {
     var standing = node.standing().toBuilder().setRound(round);
+    standing.setRestarting(!gate.hasFloor()).setLeading(leadership() != null);
     standing.setDismissed(leadership() != null && !counts(to) && node.host.isRetired(to));
     node.host.reply(to, node.message().setStanding(standing).build());
   }

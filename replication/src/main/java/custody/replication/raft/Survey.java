@@ -113,10 +113,23 @@ final class Survey {
             .map(Standing::getLast)
             .reduce(own.getLast(), BinaryOperator.maxBy(Node.POSITIONS));
     return Floor.newBuilder()
-        .setTerm(highestTerm)
+        .setTerm(mustEndTerm() ? highestTerm + 1 : highestTerm)
         .setPosition(highest)
         .setFounders(longest.getFounders())
         .build();
+  }
+
+  /**
+   * Whether most voters have restarted while a leader may have run on. They may have replaced that
+   * leader, and then lost all memory of it in a restore. A new term forces an election, and a new
+   * leader checks for a restore. Whoever is awaited in vain may be either restarting or leading.
+   */
+  private boolean mustEndTerm() {
+    List<Member> voters = longest.getVotersList();
+    long silent = missing().stream().filter(voters::contains).count();
+    long restarting = ofVoters(answers).filter(Standing::getRestarting).count();
+    boolean mayBeLed = silent > 0 || ofVoters(answers).anyMatch(Standing::getLeading);
+    return mayBeLed && 2 * (silent + restarting + (voters.contains(self) ? 1 : 0)) > voters.size();
   }
 
   /** Data that was given up is no loss while a voter's log goes further, as the floor then will. */
