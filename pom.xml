@@ -20,6 +20,7 @@
     <module>client</module>
     <module>lab/promises</module>
     <module>lab/simulator</module>
+    <module>lab/joined</module>
     <module>lab/drill</module>
     <module>cli</module>
   </modules>

@@ -7,7 +7,7 @@ split='DrillIT|KeysIT|ReshapeIT|RestoredSinkIT|RunbookIT|ArchiveIT|OffsiteLogIT'
 
 # These never wait for the real clock, so they can run on whatever CPU the others leave.
 # shellcheck disable=SC2034 # It is for ./test.
-timeless='^(api|core|job|lineage|lab/promises|lab/simulator|planted):|SimulationTest$|^check:(models|.*-lint|short-simulation)$'
+timeless='^(api|core|job|lineage|lab/promises|lab/simulator|lab/joined|planted):|SimulationTest$|^check:(models|.*-lint|short-simulation)$'
 
 # ./test quick leaves these out.
 slow='IT$|SimulationTest$|:CopyTest$'

@@ -21,6 +21,10 @@ public enum Promise {
   TRUE_DATES,
   /** R14: a payment that anybody has seen stays in the ledger, in its place. */
   LEDGER_ONLY_GROWS,
+  /** R14, Z2: after a cold start or a restore, a site decides nothing before its check. */
+  CHECKS_BEFORE_SERVING,
+  /** R14, Z2: an election, a rolling restart or a minority's old disk is no cold start. */
+  WARM_START_SERVES,
   /** A reader gets a payment only once it is in the off-site log, and then without delay. */
   SHIPPED_BEFORE_SEEN,
   /** The off-site log's backup and entries give the rows that the shard has. */

@@ -127,7 +127,11 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
 
   @Override
   SinkTerm newTerm(long number) {
-    var term = new SinkTerm(world, this, number, requireNonNull(state), federation());
+    Machine machine = machines.get((int) (number % machines.size()));
+    return feedDatabaseFrom(new SinkTerm(world, this, number, requireNonNull(state), machine));
+  }
+
+  SinkTerm feedDatabaseFrom(SinkTerm term) {
     if (database != null) {
       database.feedFrom(term.leader(), term.loop());
     }
@@ -242,7 +246,7 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
     }
   }
 
-  private Federation federation() {
+  Federation federation() {
     return Shards.federationOf(
         Shards.sitesIn(world.federation()).stream()
             .filter(site -> !unannounced.contains(site.getName()))

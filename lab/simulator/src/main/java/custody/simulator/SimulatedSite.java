@@ -157,6 +157,13 @@ abstract class SimulatedSite<T extends Term> {
   /** Sees each reply as it leaves. */
   void onReply(Reply reply) {}
 
+  /** In place of {@link #elect}, where a real Raft says who leads. The newest comes last. */
+  void setLeaders(List<T> leaders) {
+    deposed.clear();
+    deposed.addAll(leaders);
+    leader = deposed.isEmpty() ? null : deposed.removeLast();
+  }
+
   void elect() {
     if (leader == null) {
       world.trace.note("%s elects the leader of term %d", name, ++terms);

@@ -1,7 +1,6 @@
 package custody.simulator;
 
 import com.google.protobuf.ByteString;
-import custody.api.Federation;
 import custody.core.Setting;
 import custody.core.log.ClockReading;
 import custody.core.sink.ArchiveFiles;
@@ -12,7 +11,7 @@ import java.util.List;
 import java.util.Set;
 
 /** One leader of a shard, and how it reaches the clocks of its two followers. */
-final class SinkTerm extends Term implements Clocks {
+class SinkTerm extends Term implements Clocks {
   private static final int NOBODY = -1;
 
   private final SimulatedSink site;
@@ -27,10 +26,10 @@ final class SinkTerm extends Term implements Clocks {
   private final long firstSkewMs;
   private int downReplica = NOBODY;
 
-  SinkTerm(World world, SimulatedSink site, long number, SinkState state, Federation federation) {
+  SinkTerm(World world, SimulatedSink site, long number, SinkState state, Machine machine) {
     super(world, site, number);
     this.site = site;
-    this.machine = site.machines.get((int) (number % site.machines.size()));
+    this.machine = machine;
     this.followers = site.machines.stream().filter(it -> !it.equals(machine)).toList();
     this.wrong = world.dice.pick(site.machines);
     this.process = machine.process();
@@ -39,7 +38,7 @@ final class SinkTerm extends Term implements Clocks {
     this.leader =
         new SinkLeader(
             state,
-            federation,
+            site.federation(),
             this,
             this,
             ArchiveFiles.NONE,

@@ -20,7 +20,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /** A zone's real leader, and its links to its replicas, peers, workers and the sink. */
-final class ZoneTerm extends Term implements ZoneHost {
+class ZoneTerm extends Term implements ZoneHost {
   /** So many replicas also sign roots that they were not asked about. */
   private static final int VOLUNTEERS = 2;
 

@@ -2,12 +2,14 @@ package custody.replication.raft;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.protobuf.ByteString;
 import custody.replication.proto.HardState;
 import custody.replication.proto.LogRecord;
 import custody.replication.proto.Membership;
 import custody.replication.proto.Position;
 import custody.replication.proto.Snapshot;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 /** A simulated disk. */
 final class MemoryStore implements Store, Log {
   Snapshot rows = Snapshot.getDefaultInstance();
+
+  /** What the {@link Application} had in its rows at that snapshot. */
+  Map<ByteString, ByteString> contents = Map.of();
+
   Runnable beforeSync = () -> {};
   Runnable beforeAppend = () -> {};
   private final NavigableMap<Long, LogRecord> records = new TreeMap<>();
@@ -32,6 +38,7 @@ final class MemoryStore implements Store, Log {
     var copy = new MemoryStore(founding);
     copy.records.putAll(records.headMap(synced, true));
     copy.rows = rows;
+    copy.contents = contents;
     copy.state = state;
     copy.base = base;
     copy.synced = synced;

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,7 @@ final class World {
   private final List<Packet> awaitingStalled = new ArrayList<>();
   private final Set<Member> founders;
   private final int suspendTicks;
+  private final IntFunction<Application> applications;
   private int proposals;
   private long starts;
 
@@ -81,6 +83,12 @@ final class World {
   }
 
   World(long seed, int size, int suspendTicks) {
+    this(seed, size, suspendTicks, _ -> new Application() {});
+  }
+
+  /** Each start of a replica gets a new application, by the replica's number. */
+  World(long seed, int size, int suspendTicks, IntFunction<Application> applications) {
+    this.applications = applications;
     this.suspendTicks = suspendTicks;
     random = new Random(seed);
     founders = members(IntStream.rangeClosed(1, size));
@@ -326,6 +334,7 @@ final class World {
     final Member self;
     final Raft raft;
     final MemoryStore disk;
+    final Application application;
     boolean knowsItIsRemoved;
 
     /** Whether the last message that it took found it lacking what its leader has compacted. */
@@ -354,6 +363,8 @@ final class World {
       self = members(IntStream.of(number)).iterator().next();
       disk = disk(number);
       applied = disk.rows;
+      application = applications.apply(number);
+      application.load(disk.contents);
       var configured = new LinkedHashSet<>(founders);
       configured.add(self);
       raft = new Raft(self, configured, disk, this, ELECTION_TICKS, suspendTicks, random);
@@ -370,6 +381,10 @@ final class World {
     void propose() {
       raft.propose(leadingTerm, ByteString.copyFromUtf8("entry " + ++proposals));
       syncSoon();
+    }
+
+    boolean needsSync() {
+      return unsynced;
     }
 
     void sync() {
@@ -425,6 +440,7 @@ final class World {
 
     void compact() {
       disk.rows = applied;
+      disk.contents = application.rows();
       disk.discardThrough(appliedIndex());
     }
 
@@ -433,6 +449,8 @@ final class World {
       copySource = 0;
       if (copiesFinish && source != null && source.appliedIndex() > appliedIndex() && !leads()) {
         seen.add("copy");
+        disk.contents = source.application.rows();
+        application.load(disk.contents);
         adopt(source.applied);
       }
     }
@@ -483,7 +501,7 @@ final class World {
 
     @Override
     public boolean condemns(ByteString command) {
-      return command.equals(HALT);
+      return command.equals(HALT) || application.condemns(command);
     }
 
     @Override
@@ -508,6 +526,7 @@ final class World {
         var next = applied.toBuilder().setPosition(disk.positionAt(record.getIndex()));
         applied =
             (record.hasMembership() ? next.setMembership(record.getMembership()) : next).build();
+        application.apply(record);
       }
     }
 
@@ -526,11 +545,13 @@ final class World {
       leadingTerm = term;
       assertThat(applied.getPosition().getTerm()).as("earlier terms are applied").isEqualTo(term);
       assertThat(leaders.put(term, this)).as("a term has one leader").isNull();
+      application.onLeading(term);
     }
 
     @Override
     public void onDeposed() {
       leadingTerm = 0;
+      application.onDeposed();
     }
 
     @Override
