@@ -14,6 +14,6 @@ A row that is numbered like another is spared, or `loan-3` would be refused when
 
 **The same kind.** `#REF!`, `1.25E+12` and `="00123"` were taken as typed. They are now refused. Unwrapping `="00123"` would be friendlier, but 0.3.1 made a job with those marks in its id, and importing the file again would make a second.
 
-**The missing line break.** A file with no line break after its last row was refused as cut off ([K3](K3.md)). Google Sheets saves every file so, and RFC 4180 allows it, so it is now read. A cut inside an unquoted last cell can no longer be seen. The manual says so.
+**The missing line break.** A file with no line break after its last row was refused as cut off ([K3](K3.md)). Google Sheets saves every file so, and RFC 4180 allows it, so it is now read. A cut inside the last cell can no longer be seen, unless it leaves a quote open. The manual says so.
 
 **Test.** Sixteen rows of `RowFileTest.refusesWhatItCannotBeSureOf`, `aTotalIsFoundInAnIgnoredColumn` and one row of `readsAFileAsItWasSaved`. All failed before the fix.

@@ -17,3 +17,6 @@
 | Process tests | Every command is a new process | A class launches each command once for each set of options. Repeats of commands that only call sites run in the test's JVM. What such a repeat logs is not part of its result |
 
 `JobTableTest`'s floor stays at 45 rows. The table keeps 46, since a job's object grew from 136 to 144 bytes, so only a smaller object can bring back 50.
+
+A second reader (a model) checked this list against the diff from 0.3.1, by reading. Each row describes its change truly, and no weakened test is missing.
+The two rows of `DrillIT` and the row of `CarriersTest` give up something, as they say. No process test now notices a move that takes a minute to get round a fault.

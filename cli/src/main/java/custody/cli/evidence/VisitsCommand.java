@@ -1,5 +1,6 @@
 package custody.cli.evidence;
 
+import com.google.common.base.Joiner;
 import custody.cli.Connection;
 import custody.cli.Errors;
 import custody.cli.Exit;
@@ -67,14 +68,14 @@ final class VisitsCommand implements Runnable {
             if (jobs.isEmpty()) {
               new Auditor(client).lineagesWith(wanted, each);
             } else {
-              new Auditor(client).lineages(jobs, each);
+              new Auditor(client).lineages(jobs.stream().distinct().toList(), each);
             }
             requireAllVerified();
+            requireAMatch(wanted);
           });
     } catch (IncompleteException e) {
       throw new Failure(Exit.NO_ANSWER, Errors.messageOf(e));
     }
-    // An answer of "none" means little if a misspelt label matched no job at all.
     System.err.println("Verified " + Text.count(verified, "lineage") + ".");
   }
 
@@ -105,6 +106,15 @@ final class VisitsCommand implements Runnable {
       System.err.println(
           "The list leaves out " + Text.count(unverified, "job") + " that could not be verified.");
       Evidence.requireVerified(worst);
+    }
+  }
+
+  /** A misspelt label matches no job, and the empty list would then be read as "never". */
+  private void requireAMatch(Map<String, String> wanted) {
+    if (verified == 0 && !wanted.isEmpty()) {
+      throw Failure.badInput(
+          "the sink has no record of a job with %s; check the spelling",
+          Joiner.on(',').withKeyValueSeparator('=').join(wanted));
     }
   }
 

@@ -57,6 +57,7 @@ final class Totals {
   private final Map<Reading, Sum> ofAllRows = new HashMap<>();
   private final Map<Reading, Sum> sinceLastTotal = new HashMap<>();
   private Shape shapeAbove = Shape.WORDS;
+  private int wordsInARow;
 
   Totals(Notes notes, int keyColumn, Stream<List<String>> rows) {
     this.notes = notes;
@@ -77,6 +78,7 @@ final class Totals {
     // Equal amounts are common, so one row makes a sum only where words follow a numbered id.
     int leastRows = shape == Shape.WORDS && shapeAbove != Shape.WORDS ? 1 : 2;
     shapeAbove = shape;
+    wordsInARow = shape == Shape.WORDS ? wordsInARow + 1 : 0;
     if (numberingOf(id).map(numberings::count).orElse(0) < 2) {
       for (Amount amount : amounts) {
         if (isSum(amount, leastRows)) {
@@ -93,13 +95,19 @@ final class Totals {
         : Optional.empty();
   }
 
-  /** The only id without digits, such as "EOF", or a count of the rows, perhaps with the header. */
+  /**
+   * Whether the last row is a trailer. Ids without digits, such as "Average" and "EOF", are
+   * trailers if they all follow a table of at least as many rows. So is a count of the rows, which
+   * may include the header.
+   */
   private boolean isTrailer(String id, Shape shape) {
-    int others = shapes.size() - 1;
+    int alike = shapes.count(shape);
+    int others = shapes.size() - alike;
+    if (shape == Shape.WORDS) {
+      return alike == wordsInARow && alike <= others;
+    }
     Integer count = Ints.tryParse(id);
-    return others > 0
-        && shapes.count(shape) == 1
-        && (shape == Shape.WORDS || (count != null && count >= others && count <= others + 2));
+    return alike == 1 && others > 0 && count != null && count >= others && count <= others + 2;
   }
 
   /** Whether it is the sum of the rows above it, or of all the other rows. */

@@ -75,6 +75,12 @@ class LineageIT {
         .says("No such job was there", "Verified 1 lineage");
     cluster.run("lineage", "visits", JOB, "nobody").exits(2).says("leaves out 1 job", "nobody");
     cluster.run("lineage", "visits", "--zone", "z09").exits(2).says("no zone");
+    cluster.run("lineage", "visits", "-l", "customer=acmee").exits(2).says("customer=acmee");
+  }
+
+  @Test
+  void aJobThatIsNamedTwiceHasEachVisitListedOnce(Cluster cluster) {
+    assertThat(visits(cluster, JOB, JOB, "--zone", "z02")).containsExactly("traced z02 MOVED");
   }
 
   private static List<String> visits(Cluster cluster, Object... options) {

@@ -108,6 +108,7 @@ class RowFileTest {
         "'job;state\na-1;3\na-2;4\nNord;7\nb-1;5\nb-2;6\nSüd;11\nc-1;1' | line 7: its 11 is the sum",
         "'job;state\na-1;3\nNord;3\nb-1;5' | line 3: its 3 is the sum",
         "'job;state\nloan-1;x\nloan-2;y\nAnzahl;2' | line 4: it ends the file",
+        "'job;state\nloan-1;3\nloan-2;5\nMittelwert;4\nAnzahl;2' | line 5: it ends the file",
         "'job\nloan-1\nloan-2\nEOF' | line 4: it ends the file",
         "'job\nann\nbo\n2' | line 4: it ends the file",
         "'job\n=\"00123\"' | line 2: =\"00123\" is a spreadsheet",
@@ -185,6 +186,8 @@ class RowFileTest {
     assertThat(read("job,state\nann,300\nbo,300\ncy,300\n")).hasSize(3);
     assertThat(read("job,state\nann,0\nbo,0\ncy,0\n")).hasSize(3);
     assertThat(read("job\npayroll\nloan-1\nloan-2\n")).hasSize(3);
+    assertThat(read("job\n3m\nacme\nbeta\n")).hasSize(3);
+    assertThat(read("job\npayroll\nloan-1\nloan-2\nrent\n")).hasSize(4);
     assertThat(read("job\n1001\n1002\n2003\n")).hasSize(3);
   }
 
@@ -195,15 +198,20 @@ class RowFileTest {
         .hasMessageContaining("line 3: it may be another file");
   }
 
-  /**
-   * A cut inside an unquoted last cell leaves a valid file, which nothing can tell from a whole
-   * one.
-   */
-  @ParameterizedTest
-  @ValueSource(strings = {"b", "b,", "b,z01", "b,z01,\"", "b,z01,\"{\"\"owed\"\":12"})
-  void aFileThatIsCutInsideARowIsRefused(String last) {
-    assertThatThrownBy(() -> read("job,zone,state\na,z01,7\n" + last))
-        .hasMessageContaining("line 3");
+  /** A cut in the last cell and outside quotes leaves a valid file, which looks whole. */
+  @Test
+  void aFileThatIsCutInsideARowIsRefused() throws IOException {
+    String row = "b,z01,\"{\"\"owed\"\":1250}\"";
+    for (int length = 1; length <= row.length(); length++) {
+      String last = row.substring(0, length);
+      String cut = "job,zone,state\na,z01,7\n" + last;
+      boolean isInsideQuotes = last.chars().filter(it -> it == '"').count() % 2 == 1;
+      if (isInsideQuotes || !last.startsWith("b,z01,")) {
+        assertThatThrownBy(() -> read(cut), cut).hasMessageContaining("line 3");
+      } else {
+        assertThat(read(cut)).hasSize(2);
+      }
+    }
   }
 
   @Test

@@ -86,8 +86,10 @@ class DrainAnswersTest extends Script {
     moveWithTicket(jobs.getLast(), 1, "z2", "drain");
     awaitEnd(z1, "ticket");
 
-    assertThat(listedForTicket(1)).hasSize(3).allMatch(DrainedJob::getUncertain);
-    assertThat(listedForTicket(0)).hasSize(2).noneMatch(DrainedJob::getUncertain);
+    assertThat(movedByTicket(1)).containsExactlyInAnyOrderElementsOf(jobs);
+    assertThat(listedForTicket(1)).allMatch(DrainedJob::getUncertain);
+    assertThat(movedByTicket(0)).containsExactlyInAnyOrderElementsOf(jobs.subList(0, 2));
+    assertThat(listedForTicket(0)).noneMatch(DrainedJob::getUncertain);
   }
 
   private static DrainPlan.Builder ticket() {
