@@ -113,7 +113,7 @@ final class Survey {
             .map(Standing::getLast)
             .reduce(own.getLast(), BinaryOperator.maxBy(Node.POSITIONS));
     return Floor.newBuilder()
-        .setTerm(mustEndTerm() ? highestTerm + 1 : highestTerm)
+        .setTerm(mustEndTerm() ? Math.max(highestTerm, own.getTerm()) + 1 : highestTerm)
         .setPosition(highest)
         .setFounders(longest.getFounders())
         .build();
