@@ -51,6 +51,8 @@ The 40 fixed seeds and the replay test take 27 s of CPU with only the quick comp
 | A lost mark is judged without a barrier | 0 |
 | Raft does not shun a halted replica, or its gate takes a floor from one | 0 each |
 
+The code had the first of these until now, and neither `SimulationTest` nor `RaftSimulationTest` caught it. The script that came with its fix does.
+
 ## What it leaves out
 
 - The server's own wiring, `RaftReplica`, RocksDB and the links. Their parts are played, so a bug in them does not show.
