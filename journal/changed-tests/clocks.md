@@ -16,3 +16,10 @@
 | The simulator's `SETTLES` | A job is overdue by the sink's due time | By the same time, converted to the true time, plus any time that the shard could not count. `ON_TIME_AGAIN` and `TRUE_DATES` are new |
 
 A second reader (a model) compared the rows for `LeapsTest` and `DueTimesTest` with the changes since b6e5f822. Each replacement is as strict, except where the rule itself changed, as the row says. The two other tests that left `LeapsTest` are listed in [formats.md](formats.md) and [gate.md](gate.md). The reader did not check the simulator's rows.
+
+## The model's exception for reboots
+
+`clocks.cc` failed two of its own cases from its first commit, which the first whole run of the tests showed. In the trace one machine is suspended and stays silent. The other two then reboot, and most wall clocks are a unit ahead. A step is paid a unit early.
+
+No machine then has a count that can be used, so the shard is as blind as after three reboots, and the same bound of an hour holds. The manual already said that a machine which stays silent while the others reboot counts as rebooted too. The model made that exception only for three real reboots.
+It now makes it whenever no machine's count has reached the note. That is wider than before. Each of the model's nine mutants is still caught.

@@ -117,7 +117,9 @@ void tick(State& s, unsigned suspended) {
 void reboot(State& s, unsigned who) {
   for (int r = 0; r < 3; r++)
     if (who >> r & 1) s.count[r] = kNone;
-  if (s.count[0] || s.count[1] || s.count[2]) return;
+  // A machine whose count is behind the note was suspended and has been silent since. The manual
+  // counts it as rebooted too.
+  if (std::ranges::max(s.count) >= s.noted) return;
   s.allRebooted = 1;
   s.mayBeEarly += BELIEVED;
   s.mayBeLate = 2 * END + 2 * ERROR;
