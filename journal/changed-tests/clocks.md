@@ -23,3 +23,11 @@ A second reader (a model) compared the rows for `LeapsTest` and `DueTimesTest` w
 
 No machine then has a count that can be used, so the shard is as blind as after three reboots, and the same bound of an hour holds. The manual already said that a machine which stays silent while the others reboot counts as rebooted too. The model made that exception only for three real reboots.
 It now makes it whenever no machine's count has reached the note. That is wider than before. Each of the model's nine mutants is still caught.
+
+A second reader (a model) checked this section, and accepts the change.
+
+- **The manual admits it, though not in the sentence that is cited.** In the trace the suspended machine is silent only until the reboot, and it answers the last comparison. The limit in `docs/sink.md` is about a replica that stays silent for 10 s after the reboot, which the model leaves out. The first promise in `docs/promises.md` does cover the trace: every machine "was rebooted, suspended or down at the same time". `docs/sink.md` could also say that a machine counts as rebooted if a suspension has left its count behind the note.
+- **The Java does the same, by reading.** `Timekeeper.count` drops a count that is behind the note, and calls `afterOutage` if none is left. The Java moves its note only once a minute. After a shorter suspension it may therefore keep the count, and the step is then late and not early.
+- **The hour holds.** `afterOutage` believes at most an hour past the note. That bound is for each such restart, as it was before. With three faults, the model also holds if it allows the hour only once.
+
+The reader ran the case `FAULTS=3` before and after the change, and did not run the mutants.
