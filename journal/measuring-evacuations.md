@@ -4,7 +4,7 @@ The next target is to empty a big zone at its link's speed, with payments on tim
 It had no uplink that a site's links share, no lateness, and no way to make jobs fall due together. A script beside it read lateness from the ledger, and its proxy sometimes lost packets.
 [docs/drills.md](../docs/drills.md) says what the drill does now. This file says why.
 
-Every figure here comes from four cores of a machine whose load was 35 to 200. They show that the instrument works. None is a baseline of the product.
+But for [the baseline](#the-baseline), every figure here comes from four cores of a machine whose load was 35 to 200. They show that the instrument works.
 
 ## The uplink
 
@@ -100,3 +100,29 @@ A job without the new terms has the same state and payments as before, so old re
 ## A million jobs
 
 I checked a made-up record of a million drained jobs in the mix, with 17 GB of states, 3 million records and 6.5 million payments. It took 60 s on six threads, in a heap of 2 GiB, and 323 s of CPU. No real cluster of that size has been drilled.
+
+## The baseline
+
+Each scenario ran once on 0.3.1 and once on 10f90e59, which has the new rules for restores and an off-site log, and no speed work. They ran in turn, at a fifth, on a quiet virtual machine with 32 AMD EPYC cores:
+
+```sh
+./custody scenario NAME --seed 8101 | ./custody drill - [--build ../custody-0.3.1]
+```
+
+Each cell has 0.3.1 first. Every run kept its promises, and the proxies lost no packet. Times of moves and stops are over their floors.
+
+| | `evacuation` | `cut-off` | `sick-zone` | Floor |
+| --- | --- | --- | --- | --- |
+| 200,000 jobs with 3,430 MB, drained in, s | 71.8; 89.5 | 85.6; 84.5 | 259.1; 259.9 | |
+| Share of the uplink, % | 38.2; 30.7 | 32.1; 32.5 | 70.6; 70.4 | 70, or 60 when sick |
+| Stop, p99 at 256 B, ms | 697; 807 | 1,595; 874 | 3,393; 3,224 | 300 |
+| Stop, p99 at 64 KiB, ms | 1,662; 1,438 | 1,209; 1,548 | 2,795; 3,053 | 300 |
+| Stop, p99 at 4 MiB, ms | 1,424; 1,478 | 2,237; 1,714 | 10,562; 8,893 | 300 |
+| Latest payment in the drain, s | 2.3; 2.3 | 13.9; 11.9 | 7.8; 7.8 | 1.5 |
+| Other moves' p99, ms | 421; 678 | 898; 480 | 384; 443 | 150 |
+| 300,000 due at once, all paid after, s | | 12.9; 10.6 | | 10 |
+| Bytes written, over the moved states' | 30.7; 28.7 | 26.8; 27.1 | 42.9; 42.8 | 12, for states of 1 MiB |
+
+These are single runs. The same drain took 71.8 s and 85.6 s on 0.3.1 in the first two scenarios, so they show no difference between the builds. The bytes include the other moves and the payments. `big-states` has not run at full size.
+
+The machine was about 30% busy over each whole run. The sick zone, whose link is the limit, already meets its floor for the share. So the healthy drain is probably held back by its windows and its pace, and not by CPU.
