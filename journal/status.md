@@ -14,7 +14,9 @@ These false or unsafe answers are known too, and have no test:
 
 - After a restored zone's true disks are put back, its peer's alarm stays, so `status` and `audit` fail ([record](promises/restored-zones-and-write-offs.md)).
 - By reading, a vouch for two restored replicas beside a frozen leader can skip the cold start's check ([account](bugs/frozen-leader-serves-a-restored-majority.md)).
+- Without an off-site log, a restored sink paid steps again in one run, in which the zone was killed just after the first lost payments. That fits the manual's limit on marks, but nobody inspected the mark ([record](promises/last-fixes.md)).
 - A file that is missing from the middle of the off-site log goes unnoticed ([record](promises/gate-and-off-site-log.md)).
+- A zone that has just been restored signs records by itself, and its true disks may then count as restored too.
 - By reading, the write-off command does nothing while any shard is down, so the lost zone's workers pay on at the others.
 - This release's client cannot see a halted shard of 0.3.1 through `ListHeads`.
 - `custody up` can return before the sink's check has ended, and an immediate `status` then fails.

@@ -1,6 +1,6 @@
 # frozen-leader-serves-a-restored-majority
 
-**Found by** the [joined simulation](../joined-simulation.md), in its first 40 seeds. It was not reproduced on real processes. In the one run that was tried, with SIGSTOP, the shard started cold as it should. Our guess is that the later term's messages were waiting in the stopped leader's sockets. The simulation loses them, as a suspended machine would.
+**Found by** the [joined simulation](../joined-simulation.md), in its first 40 seeds. With SIGSTOP alone, real processes started cold as they should, probably because the later term's messages were waiting in the stopped leader's sockets. Once the leader was cut off too, [they showed it](../promises/last-fixes.md): it served 110 lists with 14 of 148 payments.
 
 **How it shows.** A shard's leader is frozen, as on a suspended machine. The other two replicas elect a leader and pay. They are then restored from a backup that is older than that election. The frozen leader wakes, and the two follow it. It commits payments and lists them with no cold start's check, so lost steps can be paid again until a caller shows a lost mark. A leader that is only cut off does the same, but it steps down within seconds, which is too soon for a real restore.
 
