@@ -4,6 +4,8 @@
 
 All figures here come from 8 cores of a 32-core virtual machine whose load average was 45 to 170. So they are single, noisy runs, and CPU seconds say more than wall time. The same cluster's start took 26 to 34 s of CPU, depending on that load.
 
+On all 32 cores, with a warm Maven repository, a whole run in a fresh clone then took 543 s, and 618 s beside other load. The prediction below was 10 minutes.
+
 ## Where the time goes
 
 One whole run, in a fresh clone with an empty Maven repository, before the last two changes in the next table:

@@ -42,7 +42,7 @@ All seven parts have landed. It stays open for the list above.
 | 20,000 seeds | **Missed.** Seeds 900001 to 920000 at 9aca68e5 found the three bugs above, and no step paid twice. The seeds catch both double payments when they are planted |
 | Rolling upgrade | `RollingUpgradeIT`. The latest payment was 415 to 985 ms late. Its clock slows on a starved machine, which loosens the 2 s there |
 | Fewer rules | See the table above. Not for restored zones |
-| The main job | `demo` passes, and so does `drain-storm` at 9aca68e5 |
+| The main job | `demo` passes, and so does `drain-storm` at 9aca68e5: 150,818 jobs in 302 s, with a p99 of 392 ms and every promise kept |
 
 Many of the gate's and the write-off's new tests were never run against the old code. Planted bugs stand in for that.
 
@@ -50,7 +50,7 @@ Many of the gate's and the write-off's new tests were never run against the old 
 
 All six parts have landed: [fast-tests.md](fast-tests.md), [measuring-evacuations.md](measuring-evacuations.md), [joined-simulation.md](joined-simulation.md).
 
-- A whole run in a fresh clone takes about 10 minutes on 32 cores, where it took 47. It uses about 13,800 s of CPU. **Five passes in a row have not been run.**
+- A whole run in a fresh clone passed 2,655 tests in 543 s on 32 cores, where it took 47 minutes. It used 13,622 s of CPU. The run before it took 618 s beside other load, and failed only the model of clocks, which was [wrong](changed-tests/clocks.md). **Five passes in a row have not been run.**
 - **It has not run on 2 cores. By its CPU it would take two hours there, which is over CI's limit.** Two thirds of that is clusters, so share more of them.
 - `./test quick` took 292 s on 8 busy cores, and has not been timed on 32.
 - `DrillIT` no longer notices a move that takes a minute to get round a fault.
