@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +50,11 @@ public final class WriteOff {
   /** The shards that are known to have declared the zone lost. */
   private final Set<String> declared = new TreeSet<>();
 
+  /**
+   * The shards that are down, or serve nothing. They are not asked again until the next attempt.
+   */
+  private final SequencedMap<String, CustodyException> down = new LinkedHashMap<>();
+
   WriteOff(CustodyClient client, String zone, Consumer<String> progress) {
     this.client = client;
     this.zone = zone;
@@ -66,7 +72,7 @@ public final class WriteOff {
         : Stage.IN_SERVICE;
   }
 
-  /** What each shard says of itself, by its name. It changes nothing. */
+  /** What each shard that is up says of itself, by its name. It changes nothing. */
   public Map<String, SinkInfo> shards() {
     return sayingWhatIsDone(this::readShards);
   }
@@ -75,12 +81,14 @@ public final class WriteOff {
    * Has every shard declare the zone lost, waits until the write-off is final at all of them, and
    * returns the stranded jobs that still owe. This cannot be undone. If it fails with a refusal, it
    * has changed nothing. After any other failure, call it again: it goes on from where it stopped.
+   * While some shards are down, the others declare the zone lost, and then the call fails.
    *
    * @param force skips the checks that the zone has stopped, as a hostile zone needs
    */
   public List<SinkJob> complete(boolean force) {
     return sayingWhatIsDone(() -> {
       declareLost(force);
+      failFor(down);
       awaitFinal();
       return client.sink().stranded(zone).toList();
     });
@@ -90,6 +98,7 @@ public final class WriteOff {
     try {
       return steps.get();
     } catch (CustodyException e) {
+      down.clear();
       if (declared.isEmpty() && e.isRefusal()) {
         throw CustodyException.refused(
             e.code(), e.getMessage() + ". Nothing was changed. " + WARNING);
@@ -210,7 +219,9 @@ public final class WriteOff {
   }
 
   private Map<String, SinkInfo> notFinal() {
-    return Maps.filterValues(readShards(), shard -> stageIn(shard, zone) != Stage.FINAL);
+    Map<String, SinkInfo> shards = readShards();
+    failFor(down);
+    return Maps.filterValues(shards, shard -> stageIn(shard, zone) != Stage.FINAL);
   }
 
   private static String whyNotFinal(SinkInfo shard) {
@@ -230,20 +241,31 @@ public final class WriteOff {
             .formatted(String.join(", ", behind));
   }
 
-  /** Calls the shards side by side. Once all are done, it fails for those that did, by name. */
+  /** Calls the shards that are up, side by side. It fails if any refuses, or if none answers. */
   private <T> void ask(
       Collection<String> shards,
       Function<ShardClient, CompletableFuture<T>> call,
       BiConsumer<String, T> onAnswer) {
     var failures = new LinkedHashMap<String, CustodyException>();
-    Maps.toMap(shards, name -> call.apply(client.sink().shard(name)))
+    Maps.toMap(
+            shards.stream().filter(name -> !down.containsKey(name)).toList(),
+            name -> call.apply(client.sink().shard(name)))
         .forEach((name, answer) -> {
           try {
             onAnswer.accept(name, await(answer));
           } catch (CustodyException e) {
-            failures.put(name, e);
+            boolean isDown = !e.isRefusal() || e.code() == Status.Code.UNAVAILABLE;
+            (isDown ? down : failures).put(name, e);
           }
         });
+    if (!failures.isEmpty() || down.keySet().containsAll(shards)) {
+      failures.putAll(down);
+      failFor(failures);
+    }
+  }
+
+  /** Throws unless there are no failures. The message names each shard. */
+  private static void failFor(SequencedMap<String, CustodyException> failures) {
     if (failures.isEmpty()) {
       return;
     }

@@ -40,6 +40,13 @@ class DrillIT {
   }
 
   @Test
+  void anUndoBringsBackOnlyTheJobsThatTheDrainMoved() {
+    assertThat(drill("there-and-back").drains())
+        .map(Report.Drain::moved)
+        .containsExactly(200L, 200L);
+  }
+
+  @Test
   void aJobRefusedOnArrivalReturnsAndPaysAtHome() {
     assertThat(drill("refused-on-arrival").moves().returned()).isEqualTo(1);
   }
@@ -104,18 +111,18 @@ class DrillIT {
     assertThat(drained("lost-disks")).isEqualTo(400);
   }
 
-  /** Each fault lasts until its move is answered, and the drill reports one that waits in vain. */
+  /**
+   * Each cut lasts until its move is answered, and the slow leader stays slow until another replica
+   * leads. The drill fails if a fault waits in vain.
+   */
   @Test
-  void movesDoNotWaitForAnIllLeaderToRecover() throws IOException {
-    Report report = drill("lasting-illness");
+  void movesDoNotWaitForAnIllLeaderToRecover() {
+    assertThat(drill("lasting-illness").moves().done()).isEqualTo(2);
+  }
 
-    assertThat(report.moves().done()).isEqualTo(2);
-    var handovers = new StringBuilder();
-    for (int replica = 1; replica <= 3; replica++) {
-      handovers.append(
-          Files.readString(directory.resolve("out/logs/z03-replica-" + replica + ".log")));
-    }
-    assertThat(handovers).contains("since this replica is stalled");
+  @Test
+  void instructionsFollowAJobThroughAMoveAndATakeover() {
+    assertThat(drill("instructions-follow").instructions()).extracting("paid").isEqualTo(28L);
   }
 
   /** Here too, the faults last until the moves that they must not hold up are answered. */

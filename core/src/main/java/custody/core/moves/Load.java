@@ -15,13 +15,8 @@ final class Load {
     bytes[move.run().traffic.ordinal()] -= move.bytes;
   }
 
-  /** Whether that kind has less than its share of a limit. */
-  boolean isBelow(long limit, Traffic traffic) {
-    return bytes[traffic.ordinal()] < limit * traffic.share();
-  }
-
-  boolean has(Traffic traffic) {
-    return bytes[traffic.ordinal()] > 0;
+  long of(Traffic traffic) {
+    return bytes[traffic.ordinal()];
   }
 
   long total() {

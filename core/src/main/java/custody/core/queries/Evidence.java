@@ -50,8 +50,10 @@ record Evidence(ZoneState state) {
             .setOldSize(oldSize)
             .setCertificate(certificate)
             .setRoster(requireNonNull(state.rosterOf(certificate)));
-    if (oldSize > 0 && oldSize < certificate.getSize()) {
-      reply.addAllProof(state.archive().tree().proveConsistency(oldSize, certificate.getSize()));
+    long asked = request.getNewSize();
+    long size = asked > 0 ? Math.min(asked, certificate.getSize()) : certificate.getSize();
+    if (oldSize > 0 && oldSize < size) {
+      reply.addAllProof(state.archive().tree().proveConsistency(oldSize, size));
     }
     return Reply.newBuilder().setGetConsistency(reply);
   }

@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import com.google.protobuf.Empty;
 import custody.core.Host;
 import custody.core.log.ArchiveFile;
 
@@ -11,7 +12,7 @@ import custody.core.log.ArchiveFile;
 final class ArchiveWatch {
   private static final int EVERY_MS = 1000;
 
-  private final Payments payments;
+  private final ArchivedList list;
   private final ArchiveFiles files;
   private final Host host;
   private long checkedThrough;
@@ -19,12 +20,12 @@ final class ArchiveWatch {
   private long nextMs;
   private String problem = "";
 
-  ArchiveWatch(Ledger ledger, ArchiveFiles files, Host host, long random) {
-    this.payments = ledger.payments();
+  ArchiveWatch(ArchivedList list, ArchiveFiles files, Host host, long random) {
+    this.list = list;
     this.files = files;
     this.host = host;
     nextMs = host.monotonicMs();
-    checkedThrough = Math.floorMod(random, Math.max(1, payments.archived()));
+    checkedThrough = Math.floorMod(random, Math.max(1, list.archived()));
     pass = random >>> Integer.SIZE;
   }
 
@@ -33,18 +34,19 @@ final class ArchiveWatch {
   }
 
   void tick() {
-    if (payments.archived() == 0 || host.monotonicMs() < nextMs) {
+    if (list.archived() == 0 || host.monotonicMs() < nextMs) {
       return;
     }
-    if (checkedThrough == payments.archived()) {
+    if (checkedThrough == list.archived()) {
       checkedThrough = 0;
       pass++;
     }
     nextMs = Long.MAX_VALUE;
-    ArchiveFile file = payments.fileOf(checkedThrough + 1);
+    ArchiveFile file = list.fileOf(checkedThrough + 1);
     files.read(
         file,
         (int) (pass % file.getBlocksCount()),
+        Empty.parser(),
         _ -> {
           checkedThrough = file.getLast();
           onChecked("");

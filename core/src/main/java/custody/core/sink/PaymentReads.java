@@ -34,14 +34,19 @@ final class PaymentReads {
   private final Turns turns;
   private final ArchiveReader archive;
   private final Shipper shipper;
-  private final Gate gate;
+  private final ColdStartGate gate;
   private final Host host;
 
   /** Each still counts against its caller's allowance in {@link Turns}. */
   private final Queue<Waiting> waiting = new ArrayDeque<>();
 
   PaymentReads(
-      Ledger ledger, Turns turns, ArchiveReader archive, Shipper shipper, Gate gate, Host host) {
+      Ledger ledger,
+      Turns turns,
+      ArchiveReader archive,
+      Shipper shipper,
+      ColdStartGate gate,
+      Host host) {
     this.ledger = ledger;
     this.turns = turns;
     this.archive = archive;

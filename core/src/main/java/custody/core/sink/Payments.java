@@ -1,6 +1,7 @@
 package custody.core.sink;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import custody.api.Payment;
 import custody.api.SinkJob;
 import custody.core.Key;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * many there are. Each links to its job's one before. The oldest may be only in the archive, and a
  * read that needs one of those throws {@link InArchive} unless it is at hand.
  */
-public final class Payments {
+public final class Payments implements ArchivedList {
   private static final ByteString EXTENT = Key.of('o');
   private static final char PAGES = 'q';
   private static final char MILESTONES = 'i';
@@ -75,11 +76,14 @@ public final class Payments {
     }
   }
 
-  void add(Payment payment) {
-    pages.append(payment.toByteString());
+  /** Returns the payment's {@linkplain Fingerprints fingerprint}. */
+  long add(Payment payment) {
+    byte[] encoded = payment.toByteArray();
+    pages.append(UnsafeByteOperations.unsafeWrap(encoded));
     milestones.add(payment.getJob(), payment.getStep(), payment.getSequence());
     extent.setLast(extent.getLast() + 1);
     storedExtent.onChanged();
+    return Fingerprints.of(encoded);
   }
 
   /** The newest payment's sequence. */
@@ -92,7 +96,8 @@ public final class Payments {
     return get(sequence, 0).getTimeMs();
   }
 
-  long archived() {
+  @Override
+  public long archived() {
     return extent.getArchived();
   }
 
@@ -144,18 +149,9 @@ public final class Payments {
         PAGES, Key.of(PAGES, Math.max(0, freed() - extent.getUnpaged()) / IN_PAGE));
   }
 
-  /** Of a payment that is in the archive. */
-  ArchiveFile fileOf(long sequence) {
-    var found = new ArrayList<ArchiveFile>();
-    store.scan(
-        Key.of(FILES),
-        Key.of(FILES, sequence),
-        ArchiveFile.parser(),
-        (_, file) -> {
-          found.add(file);
-          return false;
-        });
-    return found.getFirst();
+  @Override
+  public ArchiveFile fileOf(long sequence) {
+    return ArchivedList.fileIn(store, FILES, sequence);
   }
 
   /** What it takes of the room for payments at hand. */
@@ -251,7 +247,8 @@ public final class Payments {
     }
   }
 
-  private Payment readInSlice(long sequence, long downToStep) {
+  /** If it is in the archive, its job's earlier payments down to that step are fetched too. */
+  Payment readInSlice(long sequence, long downToStep) {
     if (bytesRead() >= sliceEndsAt) {
       throw new SliceOver();
     }

@@ -1,15 +1,12 @@
 package custody.core.workers;
 
 import com.google.protobuf.ByteString;
-import custody.api.HeldJob;
 import custody.api.Inventory;
 import custody.api.Order;
 import custody.api.Stop;
 import custody.api.WorkerInfo;
 import custody.api.WorkerOrders;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -29,12 +26,15 @@ final class WorkerLink {
 
   final String id;
 
-  /** Jobs whose Start waits until the worker has taken in earlier ones. */
-  final Set<String> deferred = new LinkedHashSet<>();
+  /** Jobs that a move has stopped. They go first, since a takeover's jobs can wait for a minute. */
+  final DeferredStarts deferredMoves = new DeferredStarts();
+
+  final DeferredStarts deferredOthers = new DeferredStarts();
 
   final Load load = new Load();
   Trials.Docket docket = new Trials.Docket();
   List<String> kinds = List.of();
+  private List<String> refusedKinds = List.of();
 
   /** The kinds that it may be unable to run: they fail there, and none has ever paid there. */
   Set<String> failingKinds = Set.of();
@@ -48,6 +48,9 @@ final class WorkerLink {
   int placed;
 
   long silentMs;
+
+  /** For how long it has had no stream, since one that it had with this leader ended. */
+  long detachedMs;
 
   /** When its first inventory came, unless the log had it before this term, and its last. */
   long metMs = Long.MIN_VALUE;
@@ -64,17 +67,23 @@ final class WorkerLink {
   boolean changing;
 
   boolean leaving;
+  boolean answersQueries;
 
-  private final List<HeldJob> pages = new ArrayList<>();
+  /** How many lists of its jobs it has begun, and how many jobs the latest has had. */
+  int lists;
+
+  int listedJobs;
+
   private final Queue<Order> orders = new ArrayDeque<>();
   private final Queue<Sent> unobeyed = new ArrayDeque<>();
   private @Nullable Consumer<WorkerOrders> stream;
   private long unobeyedBytes;
   private boolean ready;
+  private boolean listing;
   private boolean heard;
   private boolean inventoryWanted;
   private boolean dismissed;
-  private boolean dismissalWanted;
+  private boolean hasNews;
 
   /** R14: a new worker has seen nothing, and would pay a restored sink's lost steps again. */
   private boolean marksWanted;
@@ -112,10 +121,6 @@ final class WorkerLink {
     return !heard && metMs == Long.MIN_VALUE;
   }
 
-  void onListed() {
-    heard = true;
-  }
-
   /** Whether its jobs may soon need another worker. */
   boolean isInDoubt() {
     return leaving || !heard || !isAttached() || silentMs > DOUBT_AFTER_MS;
@@ -146,15 +151,17 @@ final class WorkerLink {
 
   void onTimePassed(long ms) {
     silentMs += ms;
+    detachedMs = heard && stream == null ? detachedMs + ms : 0;
     boolean isBetweenStreams = stream == null && unobeyedMs > 0;
     unobeyedMs += isBetweenStreams || !unobeyed.isEmpty() ? ms : 0;
   }
 
   void hear(Inventory inventory) {
     silentMs = 0;
+    detachedMs = 0;
     marksWanted = true;
-    kinds = inventory.getKindsList();
     protocol = inventory.getProtocol();
+    answersQueries = inventory.getAnswersQueries();
     leaving |= inventory.getLeaving();
     unreachableShards = Math.max(0, inventory.getUnreachableShards());
     long bits = inventory.getUnreachableShardBits();
@@ -163,6 +170,15 @@ final class WorkerLink {
     clockMs =
         inventory.hasClockMs() ? OptionalLong.of(inventory.getClockMs()) : OptionalLong.empty();
     load.setRoom(inventory);
+  }
+
+  /** Says whether they have changed. */
+  boolean setKinds(WorkerInfo logged) {
+    boolean differ = !kinds.equals(logged.getKindsList());
+    kinds = logged.getKindsList();
+    hasNews |= !refusedKinds.equals(logged.getRefusedKindsList());
+    refusedKinds = logged.getRefusedKindsList();
+    return differ;
   }
 
   WorkerInfo.Builder describe(WorkerInfo logged) {
@@ -184,22 +200,35 @@ final class WorkerLink {
     ready = next != null;
     inventoryWanted = false;
     dismissed = false;
-    pages.clear();
+    listing = false;
     orders.clear();
     unobeyed.clear();
     unobeyedBytes = 0;
   }
 
-  /** A list that is cut short is safe, so a worker cannot fill this heap with pages. */
-  void onPage(List<HeldJob> page, int mostJobs) {
-    if (pages.size() < mostJobs) {
-      pages.addAll(page);
-    }
+  void beginList(Consumer<WorkerOrders> from) {
+    attach(from);
+    listing = true;
+    lists++;
+    listedJobs = 0;
+    jobs = 0;
+    failed = 0;
+    load.onListBegun();
   }
 
-  /** A complete inventory, with the jobs of the pages that came before it. */
-  Inventory withPages(Inventory inventory) {
-    return pages.isEmpty() ? inventory : inventory.toBuilder().addAllJobs(pages).build();
+  boolean isListingOn(Consumer<WorkerOrders> candidate) {
+    return listing && isOn(candidate);
+  }
+
+  void endList() {
+    listing = false;
+    ready = true;
+    heard = true;
+  }
+
+  /** Whether it must be told to stop a job that it has. Otherwise its next list will show that. */
+  boolean takesStops() {
+    return ready || listing;
   }
 
   void order(Order.Builder builder) {
@@ -209,12 +238,15 @@ final class WorkerLink {
   }
 
   void stop(String job, long epoch, ByteString token) {
-    order(
-        Order.newBuilder().setStop(Stop.newBuilder().setJob(job).setEpoch(epoch).setToken(token)));
+    stop(job, epoch, token, Stop.newBuilder());
+  }
+
+  void stop(String job, long epoch, ByteString token, Stop.Builder options) {
+    order(Order.newBuilder().setStop(options.setJob(job).setEpoch(epoch).setToken(token)));
   }
 
   void dismiss() {
-    dismissalWanted |= !dismissed;
+    hasNews |= !dismissed;
     dismissed = true;
   }
 
@@ -233,12 +265,12 @@ final class WorkerLink {
       unobeyedMs = unobeyed.element().bytes() > 0 ? 0 : unobeyedMs;
       unobeyedBytes -= unobeyed.remove().bytes();
     }
-    if (!orders.isEmpty() || !unobeyed.isEmpty()) {
+    if (listing || !orders.isEmpty() || !unobeyed.isEmpty()) {
       return;
     }
     // The worker may have jobs whose Starts are deferred, if its list was cut short.
-    boolean isExplained =
-        inventory.getCount() >= jobs && inventory.getCount() <= jobs + deferred.size();
+    int deferred = deferredMoves.jobs.size() + deferredOthers.jobs.size();
+    boolean isExplained = inventory.getCount() >= jobs && inventory.getCount() <= jobs + deferred;
     if (!ready || !isExplained) {
       ready = false;
       inventoryWanted = true;
@@ -249,13 +281,14 @@ final class WorkerLink {
   }
 
   void flush(long term, LongSupplier nextSequence, SinkView sink, long nowMs) {
-    while (stream != null && (inventoryWanted || dismissalWanted || !orders.isEmpty())) {
+    while (stream != null && (inventoryWanted || hasNews || !orders.isEmpty())) {
       var message =
           WorkerOrders.newBuilder()
               .setTerm(term)
               .setSequence(nextSequence.getAsLong())
               .setSendInventory(inventoryWanted)
               .setSendPages(inventoryWanted)
+              .addAllRefusedKinds(refusedKinds)
               .setDismissed(dismissed);
       clockMs.ifPresent(thenMs -> message.setClockMs(thenMs + nowMs - heardMs));
       if (marksWanted) {
@@ -270,7 +303,7 @@ final class WorkerLink {
         message.addOrders(orders.remove());
       }
       inventoryWanted = false;
-      dismissalWanted = false;
+      hasNews = false;
       unobeyed.add(new Sent(message.getSequence(), bytes));
       stream.accept(message.build());
     }

@@ -1,6 +1,7 @@
 package custody.replication.raft;
 
 import static java.util.Comparator.comparingDouble;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import custody.replication.proto.Condition;
@@ -14,6 +15,7 @@ import io.microraft.QueryPolicy;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,9 @@ final class Leadership {
 
   private static final int OVERDUE_TICKS = 20;
 
+  /** For so many election timeouts a leader waits for the confirmation that it must have. */
+  private static final int CONFIRMATION_PATIENCE = 5;
+
   private record Barrier(long index, Runnable passed) {}
 
   final long term;
@@ -41,15 +46,18 @@ final class Leadership {
 
   final int electionTicks;
 
+  final Reserve reserve;
   private final Node node;
   private final RaftNodeImpl library;
   private final Timers timers;
   private final Map<Member, Feed> feeds = new HashMap<>();
   private final Suspensions suspensions;
   private final Queue<Barrier> confirmed = new ArrayDeque<>();
-  private final Heirs heirs;
+  private final List<Runnable> unasked = new ArrayList<>();
+  private final LeaderTransferPolicy transferPolicy;
   private @Nullable Member chosen;
   private @Nullable MemberChange change;
+  private boolean isConfirming;
   private boolean reconfiguring;
   private boolean established;
   private boolean leaving;
@@ -58,6 +66,7 @@ final class Leadership {
   private long spareThrough;
   private long committedLately;
   private long ticks;
+  private long confirmByTick = Long.MAX_VALUE;
   private long overdue;
   private long overdueNext;
 
@@ -67,8 +76,9 @@ final class Leadership {
     this.timers = timers;
     this.electionTicks = electionTicks;
     suspensions = new Suspensions(node, suspendTicks);
-    heirs = new Heirs(node.fitness);
-    node.fitness.onLeading();
+    reserve = new Reserve(node, electionTicks, this::sendAgain);
+    transferPolicy = new LeaderTransferPolicy(node.replicaHealth);
+    node.replicaHealth.onLeading();
     term = node.term();
     termStart = node.log.last().getIndex() + 1;
   }
@@ -81,7 +91,8 @@ final class Leadership {
     if (change != null) {
       change.abandon();
     }
-    node.fitness.onDeposed();
+    reserve.end();
+    node.replicaHealth.onDeposed();
     node.host.onDeposed();
   }
 
@@ -133,17 +144,49 @@ final class Leadership {
 
   void propose(ByteString command) {
     if (!leaving) {
+      reserve.onProposing(command.size());
       orStepDown(library.replicate(new Payload(command)), () -> {});
     }
   }
 
   void afterBarrier(Runnable passed) {
-    var read = new Payload(null);
     // A follower may know of a commit before its leader does.
     var barrier = new Barrier(node.log.last().getIndex(), passed);
+    afterConfirmation(() -> confirmed.add(barrier));
+  }
+
+  void afterConfirmation(Runnable passed) {
+    unasked.add(passed);
+    askForConfirmation();
+  }
+
+  /** The same, but it steps down if none comes. It does nothing while an earlier call waits. */
+  void requireConfirmation(Runnable passed) {
+    if (confirmByTick == Long.MAX_VALUE && !invited) {
+      confirmByTick = ticks + (long) CONFIRMATION_PATIENCE * electionTicks;
+      afterConfirmation(() -> {
+        confirmByTick = Long.MAX_VALUE;
+        passed.run();
+      });
+    }
+  }
+
+  /** One round at a time, or the library would let a newcomer join a round that began before it. */
+  private void askForConfirmation() {
+    if (isConfirming || unasked.isEmpty()) {
+      return;
+    }
+    List<Runnable> round = List.copyOf(unasked);
+    unasked.clear();
+    isConfirming = true;
+    var read = new Payload(null);
     orStepDown(
         library.query(read, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()),
-        () -> confirmed.add(barrier));
+        () -> {
+          isConfirming = false;
+          round.forEach(Runnable::run);
+          askForConfirmation();
+        });
   }
 
   /** Counts this replica's own disk, and tells the followers. */
@@ -194,6 +237,7 @@ final class Leadership {
    */
   void reconfigure(Membership.Builder next) {
     reconfiguring = true;
+    reserve.release();
     List<Member> suspended = node.membership().getSuspendedList();
     orStepDown(
         library.replicate(new Change(next.build())),
@@ -211,25 +255,55 @@ final class Leadership {
     }
   }
 
+  /** Of two followers, the one that stores an entry first is relied on for the next. */
+  void onStored(Member member) {
+    Feed feed = isCurrent() ? feed(member) : null;
+    if (feed == null) {
+      return;
+    }
+    // The library skips this after an answer that brings a follower forward and commits nothing.
+    library.tryRunQueries();
+    reserve.onAnswer(feed);
+    if (reserve.isVacant() && mayReconfigure() && !feed.behind && committedIfStoredBy(member) > 0) {
+      for (Member other : otherVoters().toList()) {
+        Feed slower = requireNonNull(feed(other));
+        if (slower.stored() < feed.stored()) {
+          reserve.hold(other, slower, feed);
+        }
+      }
+    }
+  }
+
+  /** Has the library offer the member a request now. */
+  void sendAgain(Member to) {
+    Feed feed = isCurrent() ? feed(to) : null;
+    if (feed != null) {
+      feed.stopBackingOff();
+      library.sendAppendEntriesRequest(new Peer(to));
+    }
+  }
+
   void onReport(Member member, Condition condition) {
-    heirs.onReport(member, condition);
+    transferPolicy.onReport(member, condition);
   }
 
   /** Takes no more proposals, and hands over once those taken are committed. */
   void leave() {
     leaving = true;
+    reserve.release();
   }
 
   void tick() {
     feeds.values().forEach(Feed::tick);
     spareThrough = Entries.all(node.membership()).stream().mapToLong(this::stored).min().orElse(0);
-    if (!hearsAMajority() || (leaving && ++leavingTicks > electionTicks)) {
+    if (!hearsAMajority() || ticks > confirmByTick || (leaving && ++leavingTicks > electionTicks)) {
       library.toFollower(library.state().term());
       return;
     }
-    heirs.tick();
+    transferPolicy.tick();
+    reserve.tick(transferPolicy.anyHearsMore());
     if (established && !leaving) {
-      heirs
+      transferPolicy
           .choose(otherVoters().filter(it -> isInTouch(it) && isReady(it)).toList())
           .ifPresent(this::handOver);
     }
@@ -254,6 +328,7 @@ final class Leadership {
       feed.forget();
       library.sendAppendEntriesRequest(new Peer(member));
     }
+    reserve.release();
   }
 
   /** R11, way 2. */
@@ -299,9 +374,9 @@ final class Leadership {
     return 2 * voters.stream().filter(this::isInTouch).count() > voters.size();
   }
 
-  private void handOver(Heirs.Choice choice) {
+  private void handOver(LeaderTransferPolicy.Choice choice) {
     node.host.onHandingOver(choice.heir(), choice.reason());
-    node.fitness.onLeaving(choice.slowdown(), choice.unheard(), choice.isTrade());
+    node.replicaHealth.onLeaving(choice.slowdown(), choice.unheard(), choice.isTrade());
     chosen = choice.heir();
     leave();
   }
@@ -312,7 +387,7 @@ final class Leadership {
       (chosen == null ? otherVoters() : Stream.of(chosen))
           .filter(voter -> stored(voter) == last)
           .filter(voter -> !isBehind(voter) || leavingTicks >= CHOOSY_TICKS)
-          .min(comparingDouble(heirs::speed).reversed().thenComparingLong(this::silence))
+          .min(comparingDouble(transferPolicy::speed).reversed().thenComparingLong(this::silence))
           .ifPresent(heir -> {
             invited = true;
             var _ = library.transferLeadership(new Peer(heir));

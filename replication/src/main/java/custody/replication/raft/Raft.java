@@ -1,5 +1,6 @@
 package custody.replication.raft;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import custody.replication.proto.Append;
 import custody.replication.proto.Member;
@@ -7,7 +8,9 @@ import custody.replication.proto.Membership;
 import custody.replication.proto.Message;
 import custody.replication.proto.Position;
 import custody.replication.proto.Snapshot;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -15,16 +18,21 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One start of one replica: a {@link Gate}, and behind it an {@link Engine} that exists only once
- * there is a floor. Not thread-safe. A call returns when all that follows from it is done.
+ * One start of one replica: a {@link RestartCheck}, and behind it an {@link Engine} that exists
+ * only once there is a floor. Not thread-safe. A call returns when all that follows from it is
+ * done.
  */
 public final class Raft {
   private final Node node;
-  private final Gate gate;
+  private final RestartCheck restartCheck;
   private final MemberWatch watch;
   private final ElectionTimeout timeout;
   private final int suspendTicks;
   private final Random random;
+
+  /** By each member's number, the start of it whose acknowledgements count. */
+  private final Map<Integer, Long> starts = new HashMap<>();
+
   private @Nullable Engine engine;
   private long spareThrough;
   private boolean retired;
@@ -48,9 +56,9 @@ public final class Raft {
       int suspendTicks,
       Random random) {
     node = new Node(self, configured, store, host);
-    gate = new Gate(node, this::restartEngine);
+    restartCheck = new RestartCheck(node, this::restartEngine);
     watch = new MemberWatch(node);
-    timeout = new ElectionTimeout(electionTicks, node.fitness, node.term());
+    timeout = new ElectionTimeout(electionTicks, node.replicaHealth, node.term());
     this.suspendTicks = suspendTicks;
     this.random = random;
   }
@@ -58,7 +66,7 @@ public final class Raft {
   /** Begins with rows that hold the snapshot. Call before anything else that changes state. */
   public void start(Snapshot snapshot) {
     node.restore(snapshot);
-    gate.start();
+    restartCheck.start();
   }
 
   /**
@@ -66,7 +74,7 @@ public final class Raft {
    * It kept the hard state, and knows that its disk is no old copy, so it needs no survey.
    */
   public void resume(Position promised) {
-    gate.resume(promised);
+    restartCheck.resume(promised);
   }
 
   /**
@@ -75,7 +83,7 @@ public final class Raft {
    */
   public Position prepareToDrop() {
     node.prepareToDrop();
-    return gate.promised();
+    return restartCheck.promised();
   }
 
   public long term() {
@@ -109,14 +117,14 @@ public final class Raft {
 
   /** All to whom it may send requests. */
   public Set<Member> contacts() {
-    Set<Member> contacts = node.everyone();
-    contacts.addAll(watch.strangers());
-    contacts.addAll(gate.surveyed());
+    Set<Member> contacts =
+        union(union(node.everyone(), watch.strangers()), restartCheck.surveyed());
     Leadership leadership = leadership();
-    if (leadership != null) {
-      contacts.addAll(leadership.target());
-    }
-    return contacts;
+    return leadership == null ? contacts : union(contacts, leadership.target());
+  }
+
+  private static Set<Member> union(Set<Member> usual, Set<Member> rare) {
+    return rare.isEmpty() ? usual : Sets.union(usual, rare).immutableCopy();
   }
 
   /** What keeps it from voting, signing and serving, in words for an operator; or empty. */
@@ -124,8 +132,8 @@ public final class Raft {
     if (disowned && leader() == null) {
       return "an empty data directory, since it has kept a halt that its leader's data does not have";
     }
-    if (!gate.isOpen()) {
-      return gate.waitingFor();
+    if (!restartCheck.isOpen()) {
+      return restartCheck.waitingFor();
     }
     return voters().contains(node.self)
         ? ""
@@ -145,9 +153,9 @@ public final class Raft {
   }
 
   public void tick() {
-    node.fitness.tick();
+    node.replicaHealth.tick();
     timeout.tick(term());
-    gate.tick(leader() == null);
+    restartCheck.tick(leader() == null);
     watch.tick(leader() == null);
     node.recall.tick(leader());
     drive(Engine::tick);
@@ -155,37 +163,47 @@ public final class Raft {
 
   /** Since the last tick, this replica's thread has been kept from running for that many. */
   public void onDelay(double ticks) {
-    node.fitness.onDelay(ticks);
+    node.replicaHealth.onDelay(ticks);
   }
 
   /** As {@link #onDelay}, but for a cause that another replica would be spared. */
   public void onStall(double ticks) {
-    node.fitness.onStall(ticks);
+    node.replicaHealth.onStall(ticks);
   }
 
   /** A replica of another site has got through to this one. */
   public void onHeardFrom(String site) {
-    node.fitness.onHeard(site);
+    node.replicaHealth.onHeard(site);
   }
 
   /** As {@link #onHeardFrom}, but it shows only that there is no cut, and not who is wanted. */
   public void onReachedBy(String site) {
-    node.fitness.onReached(site);
+    node.replicaHealth.onReached(site);
   }
 
   /** Since the last tick, its thread has spent these shares running, and waiting for a core. */
   public void onCpu(double working, double waiting) {
-    node.fitness.onCpu(working, waiting);
+    node.replicaHealth.onCpu(working, waiting);
   }
 
   /** A leader hands over to a follower that has more of it, and is well. */
   public void setEquipment(int equipment) {
-    node.fitness.setEquipment(equipment);
+    node.replicaHealth.setEquipment(equipment);
   }
 
   /** Has the leader hand over to this replica, once, when both are settled. */
   public void askForTurn() {
-    node.fitness.askForTurn();
+    node.replicaHealth.askForTurn();
+  }
+
+  /** The time that {@link Host#setAlarm} was given has passed. */
+  public void onAlarm() {
+    feedAll();
+  }
+
+  /** If it leads, sends each follower whatever was being kept for its next heartbeat. */
+  public void feedAll() {
+    ifLeading(term(), leadership -> leadership.reserve.release());
   }
 
   /** The log has been synced, as {@link Host#onUnsynced} asked. */
@@ -199,6 +217,11 @@ public final class Raft {
   }
 
   /** Runs the action once a quorum has confirmed, after this call, that it leads in that term. */
+  public void afterConfirmation(long term, Runnable passed) {
+    ifLeading(term, leadership -> leadership.afterConfirmation(passed));
+  }
+
+  /** As {@link #afterConfirmation}, and not before its present log is committed. */
   public void afterBarrier(long term, Runnable passed) {
     ifLeading(term, leadership -> leadership.afterBarrier(passed));
   }
@@ -218,7 +241,7 @@ public final class Raft {
   /** R11, way 3. */
   public void vouch() {
     node.recall.vouch();
-    gate.vouch();
+    restartCheck.vouch();
   }
 
   /** Hands over if it leads, and never campaigns again. */
@@ -238,7 +261,7 @@ public final class Raft {
 
   /** Requests now reach a new start of the member, and no earlier start's reply will arrive. */
   public void onStarted(Member member) {
-    gate.ask();
+    restartCheck.ask();
     ifLeading(term(), leadership -> leadership.onStarted(member));
   }
 
@@ -268,31 +291,59 @@ public final class Raft {
     if (leading != null && Messages.isAnswer(message)) {
       leading.onAnswer(from);
     }
+    noteStart(from, startId);
     switch (message.getKindCase()) {
       case SURVEY -> sendStanding(from, message.getSurvey());
       case INQUIRY -> ifLeading(term(), it -> onInquiry(it, from, message.getInquiry()));
       case STANDING -> {
         watch.onStanding(message.getStanding());
         node.recall.onStanding(from, message.getStanding());
-        gate.onStanding(from, startId, message.getStanding());
+        restartCheck.onStanding(from, startId, message.getStanding());
       }
       case WAITING -> ifLeading(message.getTerm(), leadership -> leadership.onWaiting(from));
       case COPYING -> onHeard(from);
       case APPEND -> onAppend(from, message);
-      case CANVASS -> passIf(gate.mayVoteFor(message.getCanvass().getLast()), from, message);
+      case CANVASS ->
+          passIf(restartCheck.mayVoteFor(message.getCanvass().getLast()), from, message);
       case TAKE_OVER -> {
-        node.fitness.onInvited();
+        node.replicaHealth.onInvited();
         passIf(mayCampaign(), from, message);
       }
-      case APPENDED -> passIf(gate.hasFloor(), from, message);
+      case APPENDED ->
+          passIf(
+              restartCheck.hasFloor() && (isKnown(from, startId) || message.getTerm() > term()),
+              from,
+              message);
       case VOTE -> onVote(from, message);
       case KIND_NOT_SET -> {}
     }
   }
 
+  /**
+   * A leader counts on a member that has restarted only once a majority that has not confirms its
+   * lead. It may have been frozen while the others were restored from a backup. It then commits
+   * nothing more, and the next leader checks for a restore.
+   */
+  private void noteStart(Member member, long startId) {
+    if (isKnown(member, startId) || !isMember(member)) {
+      return;
+    }
+    Leadership leading = leadership();
+    if (leading == null || node.committed() < leading.termStart) {
+      starts.put(member.getNumber(), startId);
+    } else {
+      drive(_ -> leading.requireConfirmation(() -> starts.put(member.getNumber(), startId)));
+    }
+  }
+
+  private boolean isKnown(Member member, long startId) {
+    Long known = starts.get(member.getNumber());
+    return known != null && known == startId;
+  }
+
   /** After a stall, the heartbeat that makes a trial needless may be waiting on another socket. */
   private void onVote(Member from, Message message) {
-    Runnable count = () -> passIf(gate.hasFloor(), from, message);
+    Runnable count = () -> passIf(restartCheck.hasFloor(), from, message);
     if (message.getVote().getTrial()) {
       node.host.afterInput(count);
     } else {
@@ -302,7 +353,7 @@ public final class Raft {
 
   private void sendStanding(Member to, long round) {
     var standing = node.standing().toBuilder().setRound(round);
-    standing.setRestarting(!gate.hasFloor()).setLeading(leadership() != null);
+    standing.setRestarting(!restartCheck.hasFloor()).setLeading(leadership() != null);
     standing.setDismissed(leadership() != null && !counts(to) && node.host.isRetired(to));
     node.host.reply(to, node.message().setStanding(standing).build());
   }
@@ -346,9 +397,9 @@ public final class Raft {
     }
     spareThrough = message.getAppend().getSpareThrough();
     if (message.getAppend().hasFresh()) {
-      gate.onFreshEntry(message.getAppend().getFresh());
+      restartCheck.onFreshEntry(message.getAppend().getFresh());
     }
-    if (gate.hasFloor()) {
+    if (restartCheck.hasFloor()) {
       drive(running -> running.receive(leader, paced(message)));
     } else {
       node.host.reply(
@@ -377,7 +428,7 @@ public final class Raft {
   /** The library counts a candidate's own vote even if it is no longer a voter. */
   private boolean mayCampaign() {
     Membership newest = node.membership();
-    return gate.isOpen()
+    return restartCheck.isOpen()
         && !retired
         && newest.getVotersList().contains(node.self)
         && (!newest.getSuspendedList().contains(node.self) || node.recall.covers(node.self));
@@ -401,7 +452,7 @@ public final class Raft {
     if (running != null) {
       input.accept(running);
       running.run();
-      gate.openIfCaughtUp();
+      restartCheck.openIfCaughtUp();
     }
   }
 

@@ -61,10 +61,8 @@ final class MadeCall<O, I> extends ClientCall<O, I> {
     if (now == null) {
       return Attributes.EMPTY;
     }
-    Wire wire = now.connection.wire;
     return Attributes.newBuilder()
-        .set(QuicPeer.HEALTH, wire.health())
-        .set(QuicPeer.AFTER_DELIVERY, wire::afterDelivery)
+        .set(QuicCall.KEY, new QuicCall(now.connection.wire, now.number))
         .build();
   }
 

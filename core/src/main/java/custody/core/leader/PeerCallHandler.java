@@ -1,0 +1,153 @@
+package custody.core.leader;
+
+import custody.api.Caller;
+import custody.api.GetConsistencyRequest;
+import custody.api.PeerAnswer;
+import custody.api.PeerCall;
+import custody.api.Ping;
+import custody.api.Pong;
+import custody.api.Request;
+import custody.core.Answer;
+import custody.core.Refused;
+import custody.core.moves.Arrivals;
+import custody.core.peers.SinkLink;
+import custody.core.peers.SinkLinks;
+import custody.core.queries.Queries;
+import custody.core.standby.Standbys;
+import custody.core.term.RestoreCheck;
+import custody.core.term.Term;
+import custody.core.workers.FreeCapacity;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Answers what other zones' leaders send. */
+final class PeerCallHandler {
+  private record Listener(Ping ping, Consumer<PeerAnswer> reply) {}
+
+  private final Term term;
+  private final SinkLinks sink;
+  private final RestoreCheck restores;
+  private final Queries queries;
+  private final Arrivals arrivals;
+  private final Standbys standbys;
+  private final Map<String, Listener> listeners = new TreeMap<>();
+  private long advertised;
+  private long workerChanges;
+  private boolean saidRestored;
+
+  PeerCallHandler(
+      Term term,
+      SinkLinks sink,
+      RestoreCheck restores,
+      Queries queries,
+      Arrivals arrivals,
+      Standbys standbys) {
+    this.restores = restores;
+    this.term = term;
+    this.sink = sink;
+    this.queries = queries;
+    this.arrivals = arrivals;
+    this.standbys = standbys;
+  }
+
+  void onCall(String zone, PeerCall call, Consumer<PeerAnswer> reply) {
+    switch (call.getCallCase()) {
+      case PING -> {
+        restores.onShownByPeer(zone, call.getPing().getLastSeen());
+        var listener = new Listener(call.getPing(), reply);
+        listeners.put(zone, listener);
+        pong(listener);
+      }
+      case ENVELOPES -> arrivals.receive(zone, call.getEnvelopes(), answerer(call, reply));
+      case FENCE ->
+          (call.getFence().getAfterCopies() ? standbys.fences() : arrivals.fences())
+              .add(answerer(call, reply));
+      case COPIES -> standbys.onPeerCall(zone, call.getCopies(), answerer(call, reply));
+      case RELAY -> {
+        if (sink.has(call.getShard())) {
+          relay(zone, call.getRelay(), sink.get(call.getShard()), reply);
+        }
+      }
+      case WITNESS -> witness(zone, call.getWitness(), reply);
+      case REVIEW_MOVES, CALL_NOT_SET -> {}
+    }
+  }
+
+  static Arrivals.Answerer answerer(PeerCall call, Consumer<PeerAnswer> reply) {
+    long id = call.getId();
+    return answer -> reply.accept(answer.setId(id).build());
+  }
+
+  private void witness(String zone, GetConsistencyRequest asked, Consumer<PeerAnswer> reply) {
+    var answer =
+        new Answer(
+            0,
+            result -> {
+              if (result.hasGetConsistency()) {
+                reply.accept(
+                    PeerAnswer.newBuilder().setWitness(result.getGetConsistency()).build());
+              }
+            });
+    Request request = Request.newBuilder().setGetConsistency(asked).build();
+    answer.attempt(
+        () -> queries.onRequest(new Caller(zone, Caller.Role.PEER, ""), request, answer));
+  }
+
+  /** Tells peers of a new policy, roster or worker, or of a restore, before they ask. */
+  void flush() {
+    boolean isRestored = term.state().restoration().isRestored();
+    if (advertised != term.state().advertVersion()
+        || workerChanges != term.pool().changes()
+        || saidRestored != isRestored) {
+      saidRestored = isRestored;
+      workerChanges = term.pool().changes();
+      advertised = term.state().advertVersion();
+      listeners.values().forEach(this::pong);
+    }
+  }
+
+  private void pong(Listener listener) {
+    FreeCapacity freeCapacity = term.pool().freeCapacity();
+    var pong =
+        Pong.newBuilder()
+            .setSentMs(listener.ping().getSentMs())
+            .setShardsReachable(sink.reachable())
+            .addAllRooms(freeCapacity.offer())
+            .setRoomInDoubt(freeCapacity.areInDoubt() || freeCapacity.areWithheld())
+            .setRestored(term.state().restoration().isRestored())
+            .setCannotSign(term.certifier().isStuck())
+            .addAllCode(term.state().workers().code().all())
+            .putAllKindsUnpayable(term.pool().unpayableKinds())
+            .setShardsUnpayable(term.pool().unpayableShards());
+    if (lacksAdvert(listener.ping())) {
+      pong.setAdvert(term.state().advert());
+    }
+    listener.reply().accept(PeerAnswer.newBuilder().setPong(pong).build());
+  }
+
+  private boolean lacksAdvert(Ping ping) {
+    return ping.getAdvertVersion() != term.state().advertVersion()
+        || (ping.getRosterVersion() > 0
+            && ping.getRosterVersion() < term.state().roster().version())
+        || (ping.getLacksStandbyNote() && !term.state().standbyNote().isEmpty());
+  }
+
+  /** Only an advance is passed on: it carries its own proof, whoever brings it. */
+  private static void relay(String zone, Request request, SinkLink to, Consumer<PeerAnswer> reply) {
+    var answer =
+        new Answer(
+            request.getId(),
+            said ->
+                reply.accept(
+                    PeerAnswer.newBuilder().setRelayed(said).setShard(to.shard()).build()));
+    if (request.hasAdvance()) {
+      // A late reply that named leaves would be taken to mean this zone's own.
+      to.passOn(
+          zone,
+          request.toBuilder().setAdvance(request.getAdvance().toBuilder().clearByLeaf()).build(),
+          said -> answer.send(said.toBuilder()),
+          () -> answer.send(Refused.unavailable("the relay cannot reach the sink").reply()));
+    }
+  }
+}

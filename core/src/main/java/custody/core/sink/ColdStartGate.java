@@ -1,0 +1,236 @@
+package custody.core.sink;
+
+import com.google.protobuf.ByteString;
+import custody.api.AdvanceRequest;
+import custody.api.ExcuseZonesReply;
+import custody.api.ExcuseZonesRequest;
+import custody.api.Federation;
+import custody.api.Limits;
+import custody.api.Shards;
+import custody.api.Site;
+import custody.core.Host;
+import custody.core.Inputs;
+import custody.core.Refused;
+import custody.core.Trust;
+import custody.core.log.Awaited;
+import custody.core.sink.OutsideCopy.State;
+import custody.lineage.Hashes;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * R14: after a cold start, a shard serves nothing until it has checked that it lost nothing. From
+ * inside, a restore from a backup looks like any other cold start.
+ *
+ * <p>The check asks the database, the off-site log and every zone for their newest marks. With an
+ * off-site log, zones get {@link #ZONES_WAIT_MS}. The shard then resumes, by logging its running
+ * {@link Processes}. Nothing else about the check is logged, so a new leader starts it again.
+ *
+ * <p>A recovered shard also stays shut until its {@link Recovery} has ended, which asks the zones
+ * more.
+ *
+ * <p>{@code lab/models/coldsink.cc} models the rule.
+ */
+final class ColdStartGate {
+  static final long ZONES_WAIT_MS = 10_000;
+
+  private static final int MOST_NAMED = 8;
+
+  private final Trust trust;
+  private final History history;
+  private final Federation federation;
+  private final ShardMetadata metadata;
+  private final Processes processes;
+  private final MarkHandler marks;
+  private final OutsideCopy database;
+  private final OutsideCopy offsiteLog;
+  private final RecoveryHandler recovery;
+  private final Host host;
+  private final long ledSinceMs;
+
+  /** Differs in each term, so that no answer to an earlier check counts for this one. */
+  private final long inquiry;
+
+  /** A shard that has no job, and has never given a mark, can have told no zone anything. */
+  private final boolean isNew;
+
+  private final Set<String> answeredOrExcused = new HashSet<>();
+  private boolean resumed;
+
+  ColdStartGate(
+      SinkState state,
+      Federation federation,
+      ShardMetadata metadata,
+      Processes processes,
+      MarkHandler marks,
+      OutsideCopy database,
+      OutsideCopy offsiteLog,
+      RecoveryHandler recovery,
+      Host host,
+      ByteString secret) {
+    this.trust = state.trust();
+    this.history = state.ledger().history();
+    this.federation = federation;
+    this.metadata = metadata;
+    this.processes = processes;
+    this.marks = marks;
+    this.database = database;
+    this.offsiteLog = offsiteLog;
+    this.recovery = recovery;
+    this.host = host;
+    this.ledSinceMs = host.monotonicMs();
+    this.inquiry = Hashes.sha256(secret).asReadOnlyByteBuffer().getLong() | 1;
+    this.isNew = !history.hasBegun() && state.ledger().totals().getJobs() == 0;
+  }
+
+  /** Whether the shard may decide, confirm, list or release anything. */
+  boolean isOpen() {
+    return hasPassedCheck() && !recovery.isUnderWay();
+  }
+
+  /** Whether its entries are known to continue the true history, and so may be shipped. */
+  boolean hasPassedCheck() {
+    return resumed && !isHalted() && !marks.isJudging();
+  }
+
+  /** Whether this leader has seen that the start was not cold, or has finished the check. */
+  boolean hasResumed() {
+    return resumed;
+  }
+
+  /** Why it is not open. A caller should try again, unless the shard has halted. */
+  Refused refusal() {
+    if (isHalted()) {
+      return Refused.dataLoss("the sink has halted: " + history.halted());
+    }
+    String awaiting = describe();
+    if (awaiting.isEmpty()) {
+      return Refused.unavailable("the sink is checking that it lost nothing");
+    }
+    String wayOut = ". If a zone cannot come back, see `custody federation excuse --help`";
+    return Refused.unavailable("the sink " + awaiting + (awaitedZones().isEmpty() ? "" : wayOut));
+  }
+
+  /** Resumes if it can. Returns whether it has just done so. */
+  boolean update() {
+    if (hasPassedCheck()) {
+      recovery.endIfComplete();
+    }
+    if (isChecking() && !marks.isJudging() && processes.haveMostAnswered()) {
+      // 0.3.1 logs its processes at once, beside those whom it awaits.
+      boolean isWarm = processes.areMostLogged() && !awaitsAnyone(metadata.note.getAwaited());
+      if (isWarm || (recovery.isUnderWay() ? awaitedCopies() : awaited()).isEmpty()) {
+        resumed = true;
+        if (metadata.note.hasAwaited()) {
+          metadata.edit().clearAwaited();
+        }
+        marks.begin();
+        processes.log();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean awaitsAnyone(Awaited logged) {
+    return logged.getDatabase() || logged.getZonesCount() > 0;
+  }
+
+  /**
+   * Takes a call that a zone made itself, once all of its marks have passed. Returns the inquiry
+   * that the zone has yet to answer, or 0.
+   */
+  long onCall(AdvanceRequest call) {
+    if (call.getTestimony() == inquiry && !recovery.isUnderWay()) {
+      answeredOrExcused.add(call.getZone());
+    }
+    return resumed || answeredOrExcused.contains(call.getZone()) ? 0 : inquiry;
+  }
+
+  /** The operator gives up whatever only these zones know, for this check alone. */
+  ExcuseZonesReply.Builder excuse(ExcuseZonesRequest request) {
+    if (isHalted()) {
+      throw refusal();
+    }
+    Inputs.atMost("the request", request.getZonesCount(), Limits.PAGE_ITEMS, "zones");
+    if (request.getZonesCount() == 0) {
+      throw Refused.invalid("name the zones to excuse");
+    }
+    List<String> known = zones().toList();
+    for (String zone : request.getZonesList()) {
+      if (!known.contains(Inputs.name("a zone's name", zone))) {
+        throw Refused.notFound("zone " + zone + " is unknown here; check its name");
+      }
+    }
+    List<String> excused =
+        awaitedZones().stream().filter(request.getZonesList()::contains).toList();
+    answeredOrExcused.addAll(excused);
+    if (recovery.isUnderWay()) {
+      excused.forEach(recovery::excuse);
+    }
+    return ExcuseZonesReply.newBuilder().addAllExcused(excused).setAwaiting(describe());
+  }
+
+  /** For the operator, worded to follow "the sink". Empty if it waits for nobody. */
+  String describe() {
+    List<String> who = awaited();
+    if (who.isEmpty()) {
+      return "";
+    }
+    return (recovery.isUnderWay()
+            ? "is being recovered, and serves nothing until it has heard from "
+            : "has restarted, and serves nothing until it has heard that it lost nothing from ")
+        + String.join(", ", who.subList(0, Math.min(who.size(), MOST_NAMED)))
+        + (who.size() > MOST_NAMED ? " and " + (who.size() - MOST_NAMED) + " more" : "");
+  }
+
+  List<String> awaitedZones() {
+    if (recovery.isUnderWay() && !isHalted()) {
+      return recovery.awaitedZones().stream()
+          .filter(it -> !answeredOrExcused.contains(it))
+          .toList();
+    }
+    boolean isTimeUp =
+        offsiteLog.state() == State.COMPARED && host.monotonicMs() - ledSinceMs >= ZONES_WAIT_MS;
+    return !isChecking() || isNew || isTimeUp
+        ? List.of()
+        : zones()
+            .filter(zone -> !answeredOrExcused.contains(zone) && !trust.isWrittenOff(zone))
+            .toList();
+  }
+
+  private List<String> awaited() {
+    return Stream.concat(awaitedCopies().stream(), awaitedZones().stream()).toList();
+  }
+
+  private List<String> awaitedCopies() {
+    var who = new ArrayList<String>();
+    if (isChecking() && offsiteLog.state() == State.UNCOMPARED) {
+      who.add("its off-site log");
+    }
+    if (isChecking() && (database.state() == State.UNCOMPARED || recovery.isImporting())) {
+      who.add("its database");
+    }
+    return who;
+  }
+
+  /** A zone may have joined after the backup, so the federation file counts too. */
+  private Stream<String> zones() {
+    return Stream.concat(trust.sites().stream(), federation.getZonesList().stream())
+        .map(Site::getName)
+        .filter(name -> !Shards.isSink(name))
+        .distinct()
+        .sorted();
+  }
+
+  private boolean isChecking() {
+    return !resumed && !isHalted();
+  }
+
+  private boolean isHalted() {
+    return !history.halted().isEmpty();
+  }
+}
