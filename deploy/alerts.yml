@@ -4,10 +4,7 @@ groups:
   - name: custody-health
     rules:
       - alert: CustodySiteDown
-        # A zone that was emptied may be stopped on purpose.
-        expr: >
-          count by (site) (up{job="custody"}) unless max by (site) (custody_replica_leading) == 1
-          unless on (site) label_replace(min by (peer) (custody_link_emptied) == 1, "site", "$1", "peer", "(.*)")
+        expr: count by (site) (up{job="custody"}) unless max by (site) (custody_replica_leading) == 1
         for: 30s
         labels: {severity: page}
         annotations:
@@ -32,9 +29,7 @@ groups:
   - name: custody-trends
     rules:
       - alert: CustodyScrapeFailing
-        expr: >
-          up{job="custody"} == 0
-          unless on (site) label_replace(min by (peer) (custody_link_emptied) == 1, "site", "$1", "peer", "(.*)")
+        expr: up{job="custody"} == 0
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -34,7 +34,7 @@ The model holds in 115,411 states, with three restores of the receiver, two of t
 
 ## Z2: what counts as proof
 
-A zone that takes itself for restored stops until it is recovered, so nobody else's word may be enough.
+A zone that takes itself for restored stops for good, so nobody else's word may be enough.
 
 | Proof | Shown by | Why it cannot be made up |
 | --- | --- | --- |
@@ -46,7 +46,7 @@ The plan had a peer show "a newer policy". Policies are not signed, so any peer 
 
 Peers show checkpoints as well as shards do. Otherwise a zone that forgot an Admit before it reached the sink would look well, though its sender had said "done".
 
-**Retired keys are not believed.** A thief of old keys could otherwise stop a zone, though a rotation promises that old keys certify nothing new. So a zone that rotates, and then changes its leader, before it hears from anyone can miss its restore. `RunbookIT` uses that to make a fork on purpose.
+**Retired keys are not believed.** A thief of old keys could otherwise stop a zone, though a rotation promises that old keys certify nothing new. So a zone that rotates before it hears from anyone can miss its restore. `RunbookIT` uses that to make a fork on purpose.
 
 **A deposed leader** lacks its successor's checkpoints. So a leader that finds something missing waits for a barrier and looks again. A restored sink only shows older checkpoints, which the zone has.
 
@@ -60,14 +60,14 @@ Peers show checkpoints as well as shards do. Otherwise a zone that forgot an Adm
 
 A follower hears within two seconds. If it is elected sooner, it compares again. A replica that outlived the restore would skip the wait, as would a snapshot of running machines. They still compare at every probe, and no payment depends on the wait.
 
-The wait covers writing any record, and sending records to the shard. Sending matters because a restored zone's new checkpoint could grow past the one that gives it away.
-At first Reassigns, Retires and Returns did not wait, which [forked lineages](bugs/restored-zone-forks-lineages.md). Seals from before the backup are sent to their receivers again, which is no different from a late message.
+The wait covers Creates, Seals, verdicts, and sending records to the shard. Sending matters because a restored zone's new checkpoint could grow past the one that gives it away.
+Two things do not wait, though the plan said "signs and sends nothing". A checkpoint covers all shards' jobs, so a Reassign that is written meanwhile is signed, but it is not sent. And Seals from before the backup are sent to their receivers again, which is no different from a late message.
 
 An envelope can hold several shards' jobs. Refusing it whole would let a dead shard hold up the others, so the receiver judges the part that it can.
 
 ## What a restored zone still does
 
-It aborts every Seal, so that sound senders get their jobs back. It signs nothing else, so a job that it holds rightly pays only for as long as its worker runs.
+It aborts every Seal, so that sound senders get their jobs back. It settles its old transfers, and reassigns and retires the jobs that it holds, so those that it holds rightly go on paying.
 A move is refused with an error and not with an outcome, since the zone may have forgotten the true one.
 
 Peers hear "restored" in each answer to a ping, and do not log it. It was first part of the advert, which [stopped the zone for good](bugs/true-disks-count-as-restored.md) even on its true disks.
@@ -108,6 +108,7 @@ One failure was the simulator's own: a zone that was shown nothing also dropped 
 
 The seeds do not check that drains end, or that every call is answered, after a restore.
 
-## Ending it
+## Left for later
 
-[recovering-a-zone.md](recovering-a-zone.md) has the way out of the state "restored".
+- Nothing ends the state "restored". A command for that must clear `ZoneRow.restored`, and must get past the checkpoints that shards and peers keep. Rotating the keys does so, since a newer roster's checkpoint replaces a larger one, and an older roster's is not believed.
+- A restored zone cannot be drained, so the jobs that still pay there must be created again after its write-off.

@@ -1,119 +1,88 @@
 # Status of 0.4.0
 
 This file says, for each open piece of work, what has landed, what was measured, what was missed and what comes next.
-[The manual](../docs/performance.md) has the figures and their methods, and [release-figures.md](release-figures.md) the raw results. All testers and second readers are models.
-
-**No issue is resolved.** Each section says what its issue still lacks.
 
 ## Do first
 
-No known bug pays a step twice. These are open, worst first:
+Three seeds show open bugs. Each has a `@KnownBug` test in `OpenSeedsTest`, which any change to the simulator's random choices will upset. So fix them before other work on the protocol, and before any speed work is merged.
 
-1. **Two wrong answers.** [An undo can miss jobs that were reassigned](bugs/undo-misses-a-reassigned-job.md): 4 of 380 in one run, with no test. And [a drain omits a job that was taken over](bugs/drain-omits-a-job-that-was-taken-over.md). It has no test. From reading, the job comes back as a new arrival, so `Drain.takes` passes over it in the drain's last look.
-2. **Losses where two disasters meet.** After a recovery from an older copy of the off-site log, [a forgotten Reassign stops its job for good](bugs/forgotten-record-is-lost-with-the-sink.md). A sink's recovery can also skip records of a zone that was recovered twice. Neither has a test.
-3. **A possible regression:** the script `payments-never-recover-from-a-cut` [failed](promises/scripts.md) at 88c25d7e. Its link of 2 Mbit/s was full, and the latest step went from 51 to 101 s overdue. That does not look like a lack of CPU. `status-counts-replica-that-is-far-behind` gave no verdict.
-4. **Another:** `bad-day` stalled for 21.5 and 23.7 s, where an earlier build's one run had 10.5.
-5. **Clusters failed to start in two runs of CI beside other work,** in four tests. Other clusters were pinned to some of the same cores, which is the likely cause. The tests kept no logs, so a hang is not ruled out. Make them keep their logs.
-6. [The release check](promises/release-0.4.0.md) broke three checks on the final code. Nobody else has read its author's judgement of them, or the changes to its checks.
-7. [A refused Create stays disputed](bugs/refused-create-stays-disputed.md).
-8. A halted sink listed 9,672 rows with `--allow-incomplete`, while `status` counted 9,693. Nobody has looked for the cause.
-9. A replica that is killed during a handshake blocks its caller for 8 to 10 s.
+1. [unlisted-job-of-a-lost-zone](bugs/unlisted-job-of-a-lost-zone.md): a write-off's list lacks a job. This is a wrong answer.
+2. [forgotten-hop-under-old-keys](bugs/forgotten-hop-under-old-keys.md): a job stops in a sound zone. One rule about rosters may close both.
+3. [arrival-oversleeps-a-newer-date](bugs/arrival-oversleeps-a-newer-date.md): a payment is up to ten minutes late.
 
-The fix of [the slow copy](bugs/slow-copy-begins-again.md) has no test in the project. Some unit tests [wait longer than they did](changed-tests/unit-flakes.md), and one is skipped on a single core.
+These false or unsafe answers are known too, and have no test:
 
-**Speed work was merged three times while a known loss or wrong answer was open:** up to b5865424, a7b86de3 and 40cea425. Those bugs are fixed. Some speed work also predates the last case of [import-converts-a-state-twice](bugs/import-converts-a-state-twice.md). Two tunings of the store, 86e80c50 and f9dbd631, landed while a forgotten Reassign was known to stop a job. The fix of a stall, ac5e47ea, landed while another loss was open.
+- After a restored zone's true disks are put back, its peer's alarm stays, so `status` and `audit` fail ([record](promises/restored-zones-and-write-offs.md)).
+- By reading, a vouch for two restored replicas beside a frozen leader can skip the cold start's check ([account](bugs/frozen-leader-serves-a-restored-majority.md)).
+- Without an off-site log, a restored sink paid steps again in one run, in which the zone was killed just after the first lost payments. That fits the manual's limit on marks, but nobody inspected the mark ([record](promises/last-fixes.md)).
+- A file that is missing from the middle of the off-site log goes unnoticed ([record](promises/gate-and-off-site-log.md)).
+- A zone that has just been restored signs records by itself, and its true disks may then count as restored too.
+- By reading, the write-off command does nothing while any shard is down, so the lost zone's workers pay on at the others.
+- This release's client cannot see a halted shard of 0.3.1 through `ListHeads`.
+- `custody up` can return before the sink's check has ended, and an immediate `status` then fails.
 
 ## No wrong answer after a restore, a write-off or a wrong clock (37)
 
-All seven parts have landed. It lacks the two scripts above, and a run of `drain-storm` on the present code.
+All seven parts have landed. It stays open for the list above.
 
 | Part | Decision | Rules, before and after | Misses |
 | --- | --- | --- | --- |
 | Formats and `finalize` | [formats.md](formats.md) | | `SimulationTest`'s seeds all start finalized. Only the joined simulation starts some unfinalized |
-| Off-site log | [off-site-log.md](off-site-log.md) | | It shares the archive's storage, and not its files |
+| Off-site log | [off-site-log.md](off-site-log.md) | | It shares the archive's directory, and not its files. Nothing trims it |
 | Gate, and safeguards in replies | [cold-start-gate.md](cold-start-gate.md) | 20, 7 | Only 45 lines fewer. An election forgets excuses |
-| Restored zones | [restored-zones.md](restored-zones.md) | No fewer | |
+| Restored zones | [restored-zones.md](restored-zones.md) | No fewer | A restored zone cannot be drained until `zone recover` exists |
 | Write-offs | [deciding-a-write-off.md](deciding-a-write-off.md) | 12, 8 | 515 lines became about 830. Three checks are in the Java client, and not in the bare API |
 | Clocks | [calendar.md](calendar.md) | 14, 12 | 420 lines became 632. A step can be an hour early if every machine reboots with its clock ahead |
 | Imports, drains' lists, certificates, libraries | `bugs/` | | A total with a numeric id among numeric ids is still read as a job |
 
 | Must show | Result |
 | --- | --- |
-| The scripts | Of [124 runs](promises/scripts.md), 105 passed at once, 4 when repeated, 12 as changed copies, and 1 after a fix. **Two have not passed** |
+| The scripts | [All 124 runs](promises/scripts.md) were made at 15d365b2, before the testers' fixes. Seven scripts assume a replaced rule, and pass as changed copies. Two failed on starved cores, and passed on quieter ones. The 15 scripts of wrong answers ran again at 786fd480 |
 | Every site restored | `OffsiteLogIT` |
-| 20,000 seeds | Seeds 1 to 20,000 pass at 39bdcc34. But fresh ranges have [kept finding bugs](promises/seeds.md) |
-| Rolling upgrade | `RollingUpgradeIT`. Its clock slows on a starved machine, which loosens the 2 s there |
+| 20,000 seeds | **Missed.** Seeds 900001 to 920000 at 9aca68e5 found the three bugs above, and no step paid twice. The seeds catch both double payments when they are planted |
+| Rolling upgrade | `RollingUpgradeIT`. The latest payment was 415 to 985 ms late. Its clock slows on a starved machine, which loosens the 2 s there |
 | Fewer rules | See the table above. Not for restored zones |
-| The main job | `demo` passes. `drain-storm` passed at 9aca68e5: 150,818 jobs in 302 s, with a p99 of 392 ms |
+| The main job | `demo` passes, and so does `drain-storm` at 9aca68e5: 150,818 jobs in 302 s, with a p99 of 392 ms and every promise kept |
 
 Many of the gate's and the write-off's new tests were never run against the old code. Planted bugs stand in for that.
 
 ## Fast tests and the drill (38)
 
-All six parts have landed: [fast-tests.md](fast-tests.md), [measuring-evacuations.md](measuring-evacuations.md), [joined-simulation.md](joined-simulation.md). **It lacks five passes in a row.**
+All six parts have landed: [fast-tests.md](fast-tests.md), [measuring-evacuations.md](measuring-evacuations.md), [joined-simulation.md](joined-simulation.md).
 
-| Commit | Beside | Result |
-| --- | --- | --- |
-| f26b1029 | Nothing | One test failed, on a real stall in the transport that b3720304 fixes |
-| 51b54d77 | Drills and scripts | `S3IT` failed, and one cluster did not start |
-| 88c25d7e | Scripts | 3,129 tests passed in 720 s |
-| 39bdcc34 | Seeds, scripts and the release check | Three clusters did not start |
-
-`S3IT` now waits until its server can store an object. That is a guess at the cause, which the test did not print.
-Every process test and the outside check [have passed on two cores](two-cores.md), one job at a time. `./test` has not run whole there, and 121 unit classes were left out. `./test quick` has not been timed on 32 cores.
+- A whole run in a fresh clone passed 2,655 tests in 543 s on 32 cores, where it took 47 minutes. It used 13,622 s of CPU. The run before it took 618 s beside other load, and failed only the model of clocks, which was [wrong](changed-tests/clocks.md). **Five passes in a row have not been run.**
+- **It has not run on 2 cores. By its CPU it would take two hours there, which is over CI's limit.** Two thirds of that is clusters, so share more of them.
+- `./test quick` took 292 s on 8 busy cores, and has not been timed on 32.
+- `DrillIT` no longer notices a move that takes a minute to get round a fault.
+- The drill's lateness equals the independent script's, and a cap of 1 Gbit/s delivers 1,000.0 Mbit/s. The proxy needs a core of its own for that.
 
 ## Evacuation (39)
 
-Parts 1 to 5 and 7 have landed, and part 6 partly: [filling-the-link.md](filling-the-link.md), [pacing.md](pacing.md), [state-store.md](state-store.md), [groups-of-jobs.md](groups-of-jobs.md), [fair-sink.md](fair-sink.md), [undoing-a-drain.md](undoing-a-drain.md). K26 is open.
+Part 1, the workers that stop paying, has landed. Nothing else has begun. [The baseline](measuring-evacuations.md#the-baseline) fills 31 to 38% of the uplink, against a floor of 70%. It misses every other floor too, but for the sick zone's share.
 
-- A fifth drains in 41 to 46 s. 0.3.1 took about 100 s beside it, and 71 s on other machines.
-- **Three of its four floors are missed:** the share is 60 to 68% (70), stops are up to 714 ms over (300), and other moves 354 to 482 (150). The latest payment meets its floor.
-- [A million jobs](a-million-jobs.md) drained in 174 and 191 s, with half the bytes and half the uplink. Sick, they filled 77% of the uplink, with payments up to 46.5 s late. After a fix, a partial repeat had 1.04 s.
-- A dead worker's 500,000 jobs pay again in 14 to 19 s (12). Forty zones held 400,000 moves a minute in one run of two.
-- An erasure now takes at most 240 s plus its work.
-- Next: [the disk's syncs](slow-disk.md), and the UDP thread, which is 90% busy.
+Next: one design for the job table, the store of states and assigning jobs in groups. It should replace the paged list of a worker's jobs, which a new leader still visits in one turn.
 
 ## The cost of a move (40)
 
-Parts 1 to 3 have [partly landed](move-cost.md). Part 4 [stopped at an index in arrays](columns.md). Part 5 was built, did worse, and is a patch. K20, K21 and "Forgotten cut" are open.
-
-| | Now | Floor |
-| --- | --- | --- |
-| CPU for a move, ms | **35 to 40** | 25 |
-| p99, ms | **434, 1,551, 538** | 400 |
-| Memory, GiB | 67 to 73 | 80 |
-| Stall in `bad-day`, s | **21.5, 23.7** | 10 |
-| Cold drain beside etcd, on 32 cores and on 6 | **1.4 to 1.7 times; 0.8** | 2; 1 |
-
-Nothing shows that a move is cheaper than in 0.3.0, whose runs beside these collapsed. The comparison with etcd does not give both sides the same time to start. Next: the third commit, and the checks of signatures.
+Not begun. The off-site log raised the sink's CPU for a payment from 13.3 to 15.8 µs, in one run. Full size has not been measured since these changes.
 
 ## Takeovers (41)
 
-All five parts have landed: [standby-copies.md](standby-copies.md), [takeovers.md](takeovers.md). It lacks the fix of the drain above, and the floors at a fifth.
+Not begun. What it must know:
 
-- A million jobs were taken over in 73, 85 and 83 s (120). A sick million drained to its standbys in 49.5 s (180). Other moves took seconds meanwhile.
-- A zone was cut off, and one destroyed, with over 11,000 transfers in flight each way. [Every payment was exact](promises/release-0.4.0.md).
+- An Abort is still the sink's head until its Return, but another verdict may replace it (`Advances.replacesAbort`). So such a head is not final.
+- A write-off goes from declared to final by itself. A takeover's condition belongs in `WriteOffDesk.tick`.
+- `Shipper.afterShipped` acknowledges only what is off-site. Anything new needs `format().has(5)`.
 
 ## Losing the sink (42)
 
-All five parts have landed: [recovering-the-sink.md](recovering-the-sink.md), [recovering-a-zone.md](recovering-a-zone.md). All that it must show has run. It stays open for the second item above.
-
-- Losing the leader's city at peak made a payment 1.06 s late.
-- A sink of 2 million jobs, with a young ledger, was recovered in 42 s at 0a8f5ed1. That has not been repeated.
-- Raft's timers do not follow the round trip, and the sink's highest rate at 30 ms is not measured.
+Not begun, but for the drill's `spread_ms` and `sink_replicas`. `Rebuild.from` rebuilds a shard's rows from a backup and the log, and `Backups.backUp` needs only a schedule. S3 storage would implement `Storage`.
+For `zone recover`: noticing a restore must create nothing that peers or shards keep as proof.
 
 ## Live jobs (43)
 
-Parts 1 to 4 and 6 have landed: [live-jobs.md](live-jobs.md), [versions.md](versions.md).
-
-- Part 5 is not built, so K17 is open. [A child process is cheap enough](steps-that-hang.md).
-- Of 1,057,287 instructions with a takeover, none was lost, doubled or reordered. **That drill failed all the same,** since its cores were overloaded and moves stalled for minutes. Repeat it on a quiet machine.
-- **The floor of 100 ms over is missed.** The p99 was 452 and 461 ms, where the links take up to 262.
+Not begun. [calendar.md](calendar.md) has the rule for instants, which is modelled and not built.
 
 ## The manual and the regulator's questions (44)
 
-- Part 1: [the manual is rewritten](the-manual.md). [A new operator](promises/manual-alone.md) took ten wrong turns and found three bugs, all now fixed. Nobody has repeated that trial. CI runs the printed commands of only some procedures.
-- Part 2: thirty classes and 22 messages have ordinary names. The transport's are left.
-- Parts 3 and 4 have landed, but `docs/console.png` shows the old layout.
-- Part 5: [the release check](promises/release-0.4.0.md) has run, and found the two wrong answers above.
-- Each earlier release's data opens whole, and its exports verify. The package runs the demo with the checkout gone.
+Part 3 has landed as `custody lineage visits`. It has not been timed on a large federation. The console's nine faults are mended, but for blaming workers while the sink recovers. The manual's new structure has not begun, and `docs/performance.md` still has older releases' figures.

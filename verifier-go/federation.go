@@ -3,11 +3,10 @@ package main
 import (
 	"encoding/json"
 	"fmt"
-	"hash/crc32"
 	"os"
 )
 
-// A site is all that the verifier takes on trust about one zone, or one shard of the sink.
+// A site is all that the verifier takes on trust about one zone.
 type site struct {
 	Name           string
 	RootKey        string
@@ -16,52 +15,31 @@ type site struct {
 		Version uint64 `json:",string"`
 		TimeMs  uint64 `json:",string"`
 	}
-	TLSAuthority string
-	Replicas     []struct {
-		Number                uint32
-		Address, FirstAddress string
-	}
-	Version, WrittenOff, HighestNumber json.RawMessage
+	TLSAuthority, Replicas, Version, WrittenOff, HighestNumber json.RawMessage
 }
 
-type federation struct {
-	zones  map[string]site
-	sink   site
-	shards []site
-}
-
-func (f federation) shardOf(job string) site {
-	for _, shard := range f.shards {
-		count := uint32(len(f.shards))
-		if shard.Name == fmt.Sprintf("sink-%d-of-%d", 1+crc32.ChecksumIEEE([]byte(job))%count, count) {
-			return shard
-		}
-	}
-	return f.sink
-}
-
-func readFederation(path string) (federation, error) {
+func readFederation(path string) (map[string]site, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return federation{}, err
+		return nil, err
 	}
 	defer file.Close()
-	var parsed struct {
-		Format            int
-		Zones, SinkShards []site
-		Sink              site
+	var federation struct {
+		Format           int
+		Zones            []site
+		Sink, SinkShards json.RawMessage
 	}
 	decoder := json.NewDecoder(file)
 	decoder.DisallowUnknownFields() // A misspelt list of revoked keys must not pass for none.
-	if err := decoder.Decode(&parsed); err != nil {
-		return federation{}, fmt.Errorf("%s is not a federation file: %w", path, err)
+	if err := decoder.Decode(&federation); err != nil {
+		return nil, fmt.Errorf("%s is not a federation file: %w", path, err)
 	}
-	if parsed.Format != 1 {
-		return federation{}, fmt.Errorf("%s has format %d, not 1", path, parsed.Format)
+	if federation.Format != 1 {
+		return nil, fmt.Errorf("%s has format %d, not 1", path, federation.Format)
 	}
 	zones := map[string]site{}
-	for _, zone := range parsed.Zones {
+	for _, zone := range federation.Zones {
 		zones[zone.Name] = zone
 	}
-	return federation{zones, parsed.Sink, parsed.SinkShards}, nil
+	return zones, nil
 }

@@ -28,31 +28,22 @@ type roster struct {
 	quorum int
 }
 
-// openRootNote checks a note that a zone's root key signs. The pattern's first group is the zone.
-func openRootNote(what string, pattern *regexp.Regexp, signed string, zones map[string]site) ([]string, site, error) {
-	fields := pattern.FindStringSubmatch(signed)
+func openRoster(signed string, zones map[string]site) (*roster, error) {
+	fields := rosterText.FindStringSubmatch(signed)
 	if fields == nil {
-		return nil, site{}, fmt.Errorf("the %s is malformed", what)
+		return nil, errors.New("the roster is malformed")
 	}
 	zone, known := zones[fields[1]]
 	if !known {
-		return nil, zone, fmt.Errorf("the %s is of %s, %w", what, fields[1], errUnknownZone)
+		return nil, fmt.Errorf("the roster is of %s, %w", fields[1], errUnknownZone)
 	}
 	root, err := note.NewVerifier(zone.RootKey)
 	if err != nil {
-		return nil, zone, err
+		return nil, err
 	}
 	opened, err := openNote(signed, []note.Verifier{root}, 1)
 	if err != nil || opened.Text+"\n" != fields[0] {
-		return nil, zone, fmt.Errorf("the %s is not signed by the root key of %s alone", what, zone.Name)
-	}
-	return fields, zone, nil
-}
-
-func openRoster(signed string, zones map[string]site) (*roster, error) {
-	fields, zone, err := openRootNote("roster", rosterText, signed, zones)
-	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("the roster is not signed by the root key of %s alone", zone.Name)
 	}
 	version, _ := strconv.ParseUint(fields[2], 10, 64)
 	r := &roster{rosterID: rosterID{zone.Name, version}, site: zone}

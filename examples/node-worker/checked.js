@@ -1,4 +1,4 @@
-/** @import { Step } from './types.js' */
+/** @import { Effect } from './types.js' */
 
 const STATE_BYTES = 4 << 20;
 const EFFECTS = 1000;
@@ -7,10 +7,11 @@ const EFFECT_BYTES = 64 << 10;
 /**
  * Throws if the step would be encoded as something else, or in a message that ends its stream. The
  * encoder checks nothing. The sink judges the rest.
+ * @template {{ effects: Effect[], state?: Buffer, delayMs?: number }} Step
  * @param {Step} step
  */
 export function checked(step) {
-  const { effects, state, delayMs = 0, untilMs = 1 } = step;
+  const { effects, state, delayMs = 0 } = step;
   const texts = effects.flatMap((it) => [it.payer, it.payee, it.currency, it.reference ?? '']);
   if (!effects.every((it) => isWhole(it.amount))) {
     throw new TypeError('an amount must be a whole number, in the minor unit');
@@ -26,9 +27,6 @@ export function checked(step) {
   }
   if (!(typeof delayMs === 'number' && delayMs >= 0 && delayMs <= Number.MAX_SAFE_INTEGER)) {
     throw new RangeError('a delay must be a number that is not negative');
-  }
-  if (!(Number.isSafeInteger(untilMs) && untilMs > 0)) {
-    throw new RangeError('an instant must be a whole number of milliseconds since 1970');
   }
   return step;
 }

@@ -6,10 +6,8 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { loadSync } from '@grpc/proto-loader';
 import crc32 from 'crc-32';
 import { checked, wellFormed } from './checked.js';
-import { decrypt } from './inputs.js';
 import * as job from './job.js';
 import { LeaderStream } from './leader-stream.js';
-import * as netting from './netting.js';
 import { Writes } from './writes.js';
 
 /** @import * as T from './types.js' */
@@ -18,8 +16,6 @@ const INVENTORY_MS = 500;
 const REPEAT_MS = 1000;
 const CHECKPOINT_STEPS = 100;
 const LONGEST_SLEEP_MS = 600_000;
-// A Start's wait is too long if the zone has yet to hear that the sink's date has jumped.
-const LONGEST_FIRST_SLEEP_MS = 3000;
 const SHORTEST_DELAY_MS = 100;
 
 if (process.argv.length !== 5) {
@@ -28,7 +24,6 @@ if (process.argv.length !== 5) {
 }
 const [protoDirectory, directory, federationFile] = process.argv.slice(2);
 
-const kinds = [job.kind, netting.kind];
 const worker = randomBytes(8).toString('hex');
 /** @type {LeaderStream<T.WorkerReport, T.WorkerOrders>} */
 const zone = new LeaderStream();
@@ -61,7 +56,6 @@ function obey({ term, sequence, orders, sendInventory, marks: ofZone }) {
   for (const order of orders) {
     if (order.start) start(order.start);
     if (order.stop) stop(order.stop);
-    if (order.wake) runs.get(order.wake.job)?.alarm?.abort();
   }
   if (sendInventory) reportInventory(true);
 }
@@ -71,7 +65,7 @@ function start(run) {
   if ((runs.get(run.job)?.epoch ?? 0) >= run.epoch) return;
   runs.set(run.job, run);
   execute(run).catch((error) => {
-    if (!isHeld(run)) return;
+    if (!isLive(run)) return;
     // An error's text may quote the state, so other sites hear only its name.
     const failed = `step ${run.computing} failed: `;
     run.failure = {
@@ -95,11 +89,7 @@ function stop(order) {
  * @param {T.Run} run
  */
 async function execute(run) {
-  let { state, step } = run;
-  const takesInput = run.kind === netting.kind;
-  /** @type {T.StepInput | undefined} */
-  let input;
-  let waitMs = takesInput ? 0 : Math.min(run.waitMs, LONGEST_FIRST_SLEEP_MS);
+  let { state, step, waitMs } = run;
   /** @type {number | undefined} */
   let previousDelayMs;
   let notYetMs = 0;
@@ -107,34 +97,31 @@ async function execute(run) {
   for (;;) {
     if (waitMs > 0) run.dueAtMs = performance.now() + waitMs;
     // If a sleep is cut short, the sink says how long is left.
-    const isWoken = waitMs > 0 && (await rest(run, Math.min(waitMs, LONGEST_SLEEP_MS)));
-    if (!isHeld(run)) return;
-    if (isWoken) input = undefined;
-    if (isWoken || !run.alarm) run.alarm = new AbortController();
+    if (waitMs > 0) await sleep(Math.min(waitMs, LONGEST_SLEEP_MS));
+    if (!isLive(run)) return;
     run.computing = step + 1;
-    const next = takesInput
-      ? input && checked(netting.step(state, decrypt(input, run.salt)))
-      : checked(job.step(state, step + 1));
-    // With no step in it, the write asks for the input.
+    const next = checked(job.step(state, step + 1));
     const written = await write(run, {
       step: step + 1,
-      input: takesInput ? { ...input, instructions: [] } : undefined,
+      effects: next.effects,
+      stateHash: createHash('sha256')
+        .update(run.salt)
+        .update(next.state ?? '')
+        .digest(),
+      finishes: !next.state,
+      delayMs: Math.ceil(next.delayMs ?? 0),
       previousDelayMs,
-      dueMs: previousDelayMs === undefined ? run.dueMs : 0,
-      ...(next && fieldsOf(next, run.salt)),
     });
     if (!written) return;
     const { result, dueMs, receipt } = written;
     waitMs = written.waitMs;
-    if (takesInput) [input] = written.inputs;
     notYetMs = result === 'NOT_YET' ? Math.min(2 * notYetMs + 10, REPEAT_MS) : 0;
-    if (result === 'OTHER_INPUT') continue;
     if (result === 'EARLY' || result === 'NOT_YET') {
       waitMs = Math.max(waitMs, notYetMs, 10);
     } else if (result === 'STALE') {
       report(run, 'FENCED');
       runs.delete(run.job);
-    } else if (!next || (result !== 'PAID' && result !== 'REPEATED')) {
+    } else if (result !== 'PAID' && result !== 'REPEATED') {
       throw new Refused(`the sink answered ${result} ${written.problem}`.trim());
     } else if (!next.state) {
       if (written.lastStep > step + 1) throw new Refused('it ends the job, but later steps paid');
@@ -154,28 +141,6 @@ async function execute(run) {
 }
 
 /**
- * Sleeps, and returns whether an instruction woke the job.
- * @param {T.Run} run
- * @param {number} ms
- */
-function rest(run, ms) {
-  return sleep(ms, false, { signal: run.alarm?.signal }).catch(() => true);
-}
-
-/**
- * @param {T.Step} step
- * @param {Buffer} salt
- * @returns {T.Write}
- */
-function fieldsOf({ effects, state, delayMs = 0, untilMs, wakes }, salt) {
-  const stateHash = createHash('sha256')
-    .update(salt)
-    .update(state ?? '')
-    .digest();
-  return { effects, stateHash, finishes: !state, delayMs: Math.ceil(delayMs), untilMs, wakes };
-}
-
-/**
  * Returns the sink's answer, or nothing if the run ends first.
  * @param {T.Run} run
  * @param {T.Write} step
@@ -187,7 +152,7 @@ function write(run, step) {
   const write = { worker, arrivals, writes };
   return unanswered[shard].write(
     (id) => shards[shard].send({ requests: [{ id, mark: marks[shard], write }] }),
-    () => isHeld(run),
+    () => isLive(run),
   );
 }
 
@@ -206,7 +171,7 @@ function takeReplies(shard, { replies }) {
 /** @param {T.Run} run */
 async function finish(run) {
   run.dueAtMs = undefined;
-  while (isHeld(run)) {
+  while (isLive(run)) {
     report(run, 'FINISHED');
     await sleep(REPEAT_MS);
   }
@@ -216,12 +181,12 @@ async function finish(run) {
  * By identity, since the same epoch may be stopped and started again.
  * @param {T.Run} run
  */
-function isHeld(run) {
+function isLive(run) {
   return runs.get(run.job) === run;
 }
 
 /**
- * @param {Pick<T.Stop, 'job' | 'epoch'>} subject
+ * @param {Omit<T.Stop, 'token'>} subject
  * @param {T.JobReport['event']} event
  * @param {T.JobReport} details
  */
@@ -244,7 +209,7 @@ function reportInventory(complete) {
     unreachableShards: silent.length,
     unreachableShardBits: String(silent.reduce((bits, bit) => bits | bit, 0n)),
   };
-  const self = { worker, protocol: 1, kinds, overdueMs, ...unreachable };
+  const self = { worker, protocol: 1, kinds: [job.kind], overdueMs, ...unreachable };
   const held = { count: runs.size, complete, jobs, marks: Array.from(marks, (mark) => mark ?? {}) };
   zone.send({ inventory: { ...self, ...newest, ...held } });
 }
@@ -275,7 +240,7 @@ if (!home) {
   process.exit(2);
 }
 
-console.log(`worker ${worker} of ${home.name} runs ${kinds.join(' and ')}`);
+console.log(`worker ${worker} of ${home.name} runs ${job.kind}`);
 zone.onConnected = () => reportInventory(true);
 zone.onMessage = obey;
 zone.keepOpen(directory, () => describe(home.name), api['custody.v1.Workers'].Attach);

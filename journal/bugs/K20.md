@@ -68,5 +68,3 @@ We traced the first of the two runs on 20 cores, by each thread's CPU time every
 
 So a fifth to a quarter went to warming up, which moves no job, and most of the rest to threads that do. The trace cannot tell how much of what the links carried was copies.
 The simulator has no cores to run short of, so what remains has no test but the drill.
-
-Shortly before 0.4.0, [two runs on 32 cores](../release-figures.md#faults-and-instructions) had longest stalls of 21.5 and 23.7 s. None ran on 20.

@@ -6,4 +6,4 @@
 
 **What remains** is, by [the records](../full-size.md#what-stays-missed), a machine that is full: in a burst the busiest zone's loop waited twice as long for a core as it ran. We tuned nothing, and did not trace the drain or the seconds after a heal.
 
-No test shows it, since tests judge no speed, and in simulated time work takes none. `custody scenario uneven` and `drain-storm --per-minute 0` do, and the figures are in [performance.md](../../docs/performance.md) and [figures-of-0.3.md](../figures-of-0.3.md).
+No test shows it, since tests judge no speed, and in simulated time work takes none. `custody scenario uneven` and `drain-storm --per-minute 0` do, and [performance.md](../../docs/performance.md) has the figures.

@@ -4,21 +4,17 @@
 
 **Cause.** The date jumped forward, and the job paid and got a due time in the new date. It then moved, and started before the sink had confirmed its Admit. The receiver still had the old date, so the wait seemed longer by the whole jump.
 
-**Fix.** The worker is the one that sleeps, so it corrects the wait. A Start carries the job's due time, and every reply of the sink carries the date. An idle worker asks every 2 s.
-If the date is over 3 s ahead of what some Start assumed, the worker cuts every first wait to fit (`FirstWaits`). The zone remembers nothing, so neither a new stream nor an election can lose anything. A date that comes only after a dispute among the clocks works too.
+**Fix.** The sink's confirmation brings the date. The zone then computes the wait again, and starts the job again if it would sleep over 3 s too long.
 
-**Tests.** Three in `ScheduleTest`: the plain case, `andSoDoesOneWhoseWorkerThenDialsAgain` and `andOneWhoseZoneThenElectsAnotherLeader`. The last two failed with the first fix, below.
+**Test.** `ScheduleTest.soDoesOneThatStartsInAZoneWhichHasYetToHearThatTheyWereSetForward`, which failed before.
 
-**Cost.** Seven bytes in a Start and in a batch's reply, and one pass over a worker's jobs after a jump.
+**Cost.** One number for each placed job.
 
-**The first fix was half of one.** The leader kept the time at which each job would wake, and started the job again if the sink's confirmation showed that to be too late.
-Seed 915994, 1 of 20,000, had the worker dial again between the Start and the confirmation. The leader then rebuilt the placement from the worker's list, and forgot the time.
-Our first guess about that seed was that a relayed confirmation brings no date. A script of that guess passed without any change.
+**Turned down.** A limit of 10 s on such a first wait would add an early write to most moves. Holding the Start until the confirmation would give up the early start.
 
-**Turned down.**
+**What remains.** A confirmation has no date while the sink's clocks are in dispute. The job may then sleep for up to ten minutes, and shows as overdue.
 
-- A limit of 10 s on every first wait would add an early write to most moves. The example worker in Node does take this way, since it is one line.
-- Holding the Start until the confirmation would give up the early start.
-- Starting a job again when the sink calls it overdue and its worker does not. The zone asks about 256 jobs a second, which is an hour for a million. And a job in a long replay would be started again for ever.
+**Open: a second way,** in 1 of 20,000 seeds (`OpenSeedsTest`, seed 915994). The worker dials again between the Start and the confirmation. By reading, the leader then rebuilds the placement from the worker's list, and forgets when the job wakes. An election would do the same.
 
-**What remains.** A worker of 0.3.1 ignores the due time, so it can still oversleep, and its job then shows as overdue.
+Our first guess was that a relayed confirmation brings no date. We had the zone compute the wait again for each job that the sink calls overdue. The seed still failed, and a script of that guess passed without the change, so we took it out.
+A rule that needs no memory would be better: start a job again when the sink calls it overdue and its worker does not.

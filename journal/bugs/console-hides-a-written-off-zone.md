@@ -24,4 +24,4 @@
 | A cancelled drain's jobs "could not move" | They "stayed" |
 | On a phone, the route's labels and the replicas' last column could not be read | The route scrolls sideways, and the table wraps |
 
-The last one was mended later: [workers were blamed while the sink paid nothing](workers-blamed-for-a-waiting-sink.md).
+One is not mended: `Health` may still blame a worker for steps that are overdue because the sink is recovering.

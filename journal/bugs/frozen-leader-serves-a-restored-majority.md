@@ -12,12 +12,6 @@
 
 **What failed.** Delaying only the note, and giving the reading to the calendar at once. The calendar ignores a process that is not logged, so it lost the round, and five tests of the gate and the clocks failed. Delaying the whole answer looks like a slow network, which the calendar already handles.
 
-**Fix, third part.** An operator may vouch for the restored replicas while the leader is still silent. They then know only the backup's term. If the frozen leader was elected after the backup, its term may be higher than any that they reach, and they followed it when it woke. This was found by reading, and five cases of `RestartedMajorityTest` then failed. A replica now skips 10,000 terms when a vouch stands in for one that may lead. The terms that it forgot are then never used again, so two logs cannot hold different entries under one term and index.
-A term taken from the wall clock would need no such number, but one wrong clock could use up the library's 31 bits.
-
-**Fix, fourth part.** The skip is too short if there was another vouch since the backup. At first the vouched replica therefore remembered the silent ones, and ended the term of any that called it as a leader. That memory was lost in a restart, and a restored replica that nobody had vouched for did not have it. `aFrozenLeaderCommitsNothingWithARestoredReplicaThatWasNotVouchedFor` failed on that.
-
-The rule is now the leader's, since its memory is the one that survives. A leader counts no acknowledgement from a member that has restarted until a majority that has not restarted confirms its lead. It steps down if that takes five election timeouts. The followers' list is deleted.
-The cost is one round of heartbeats when a member restarts. If the third replica cannot answer then, the cost is an election.
+**What is left, by reading.** An operator may vouch for the restored replicas while the leader is still silent. They then know only the backup's term. If the frozen leader was elected after the backup, its term may be higher than any that they reach, and they would follow it when it wakes.
 
 **Tests.** `RestartedMajorityTest` and `GateTest.aNewProcessIsLoggedOnlyOnceAMajorityHasConfirmedTheLeader`. Without the first part, 7 of the 40 seeds of `JoinedSimulationTest` fail. Those 40 do not reach the second race.

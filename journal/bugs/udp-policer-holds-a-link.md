@@ -31,7 +31,7 @@ At 250 ms and 3% loss, the p99 of small moves rose from 448 to 860 ms in one run
 
 **Cause.** The race was unfair. TCP began afresh on the healed link, while `Pace` held QUIC's low rate for up to 10 s and `Lag` kept its verdict for up to 5 s.
 
-**It was open in 0.3.1.** `CarriersTest.aLinkThatHealsDuringATrialStaysOnUdp` heals the link as the trial dials, and is marked as a known bug. It failed as expected in 36 runs of 36: on two cores, on a loaded machine, and eight at once on one core. It would pass if the trial timed out after its dial. The tester's script shows it in 5 runs of 7.
+**It is open.** `CarriersTest.aLinkThatHealsDuringATrialStaysOnUdp` heals the link as the trial dials, and is marked as a known bug. It failed as expected in 36 runs of 36: on two cores, on a loaded machine, and eight at once on one core. It would pass if the trial timed out after its dial. The tester's script shows it in 5 runs of 7.
 That test needed the race to go one way in real time, so `RecoveryTest.aLinkThatHealsAsATrialBeginsHasStoppedLaggingByItsEnd` has replaced it, in simulated time.
 
 **What failed.** A first win only replaced the QUIC connection, so that both directions started again at full pace, and a detour took a second win within a minute. That made the bug rarer: the next tester (a model) met it at the sixth heal of a run.
@@ -39,11 +39,5 @@ But `CarriersTest.itReturnsToThatTrickleIfTcpThenFails` then failed in 3 runs of
 Traces of two such failures show why. The change made a stream dial while the repeats of its dials to two dead replicas kept the policer full, and [such a dial can starve](lost-handshake.md). So it must wait for that bug's fix.
 
 **Turned down.** Two wins against the same connection: its pace may still be low at the second, 10 s later.
-
-**Fix, in 0.4.0.** The [new congestion rule](../filling-the-link.md) holds no rate, so a healed link stops lagging within a known number of round trips. A stream now waits that long after gRPC has won, which is 2.4 to 7.8 s, and takes its detour only if the link still lags.
-`RecoveryTest.aLinkThatHealsAsATrialBeginsStopsLaggingBeforeItsDetour` checks the bound in simulated time. Without the wait its first case fails. The tester's script on real processes was not run again.
-The 0.3.1 form of `CarriersTest.aLinkThatHealsDuringATrialStaysOnUdp` passed six runs of six over real sockets. It is back, in a form that a busy machine cannot fail.
-
-**Its cost.** A link that really is policed reaches gRPC that much later. The 16 s above would be about 24.
 
 **Leads not tried.** A win is not checked again if the stream was replaced during the trial. At a round trip of 340 ms a trial is allowed 8 s, so where only one direction is narrow gRPC need hardly be faster to win.

@@ -1,11 +1,11 @@
 # unlisted-job-of-a-lost-zone
 
-**Found by** the simulator, in 1 of 20,000 seeds (914349 at 9aca68e5).
+**Open.** Found by the simulator, in 1 of 20,000 seeds.
 
 **How it shows.** A zone is cut off from the sink. It creates a job, changes its keys, and sends the job to another zone. It is then written off. The job has never paid, and never does. It is missing from the write-off's list, and the second zone shows it as waiting for the sink for ever. `job retire` gets no answer.
 
-**Cause.** The second zone brought the Create and the Seal, signed under a roster that the sink never got. So the sink dropped them. The job had no head, and only a job with a head could be stranded or listed. The answer was always `BEHIND`.
+**Cause, from the trace.** The second zone brings the Create and the Seal, signed under a roster that the sink never got. So the sink drops them. The job has no head, and only a job with a head can be stranded or listed. The answer is always `BEHIND`.
 
-**Fix.** The rule in [forgotten-hop-under-old-keys](forgotten-hop-under-old-keys.md) covers newer rosters too, so the job pays on. If the sink still cannot take the Create, as when those keys are revoked, it answers `STRANDED` for an id that a written-off zone reserved. Such a job is on no list, since no caller heard that it was created.
+**Likely fix, not tried.** Let a zone bring a lost zone's newer roster with its records, since the root key signs it. The job then pays on. Separately, a reserved id of a written-off zone should be answered `STRANDED`, so that nothing can wait on it.
 
-**Tests.** `WriteOffStagesTest.aJobGoesOnThoughItLeftUnderKeysThatTheSinkNeverHeardOf` and `aJobWhoseCreateTheSinkCanNeverTakeIsStranded`. Both failed before the fix. The seed failed just before it, and passed just after.
+**Test.** `OpenSeedsTest`, seed 914349.

@@ -29,16 +29,6 @@ function mayBeRefused(view: View, call: Call): boolean {
           view.when(call.site, drain.endedMs).from <= to,
       );
   }
-  if (call.name === 'archivePayments') {
-    // Every replica of the shard must check the file.
-    const { from, to } = periodOf(call);
-    return (
-      call.refusal.message.endsWith('it does not answer') &&
-      view.history.faults.some(
-        (fault) => fault.sites.join() === call.site && fault.from < to && fault.to > from,
-      )
-    );
-  }
   if (call.name !== 'createJob') return false;
   const hasRival = view.history.calls.some(
     ({ name, site, asked }) =>
@@ -144,7 +134,6 @@ export const operating: Check[] = [
   byTrials('LOST_REPLICA_IS_REPLACED'),
   byTrials('NO_REPLICA_IS_LOCKED_OUT'),
   byTrials('WRITTEN_OFF_JOB_NEVER_PAYS'),
-  byTrials('STANDBY_TAKES_OVER'),
   byTrials('FAILING_JOB_IS_CONTAINED'),
   {
     name: 'LOGS_NAME_THE_CALLER',

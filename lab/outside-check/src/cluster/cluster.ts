@@ -10,7 +10,7 @@ import { homeOf, shardNames } from '../shards.js';
 import { must, range, until } from '../util.js';
 import type { Clocks } from './clocks.js';
 import { Network } from './network.js';
-import { NICENESS, Process } from './process.js';
+import { Process } from './process.js';
 
 export const ZONES = ['z01', 'z02', 'z03'];
 
@@ -93,13 +93,7 @@ export class Cluster {
 
   /** Starts more replicas, which wait for `custody replica apply`. */
   async addReplicas(site: string, count: number): Promise<void> {
-    const addresses = this.spareAddresses.splice(0, count);
-    // Amid faults the site may not answer, and the command then makes nothing.
-    const { code, errors } = await until(`${site} to answer`, async () => {
-      const result = await this.command('replica', 'add', site, ...addresses);
-      return result.code !== 3 && result;
-    });
-    if (code !== 0) throw new Error(`custody replica add ${site}: ${errors}`);
+    await this.succeed('replica', 'add', site, ...this.spareAddresses.splice(0, count));
     await this.startReplicas(site);
   }
 
@@ -184,8 +178,8 @@ export class Cluster {
     const env = { ...process.env, CUSTODY_HOME: this.home };
     return new Promise((resolve) =>
       execFile(
-        'nice',
-        [NICENESS, this.program, ...args],
+        this.program,
+        args,
         { env, maxBuffer: 1 << 28, timeout: 300_000 },
         (error, out, errors) =>
           resolve({ code: error ? Number(error.code ?? -1) : 0, out, errors }),

@@ -4,9 +4,6 @@ import { count, panel, prose, siteLink } from "./parts.js";
 
 export const HANDOFF_PROMISE_MS = 500;
 
-/** @type {(site: Reading) => boolean} */
-export const isShard = ({ name }) => /^sink(-\d+-of-\d+)?$/.test(name);
-
 const TONES = { FAILING: "bad", WARNING: "warn" };
 const MAX_SITES_NAMED = 6;
 
@@ -14,10 +11,8 @@ const MAX_SITES_NAMED = 6;
  * Its worst problem, or else what it is doing.
  * @type {(site: Reading) => [tone: string, text: string]}
  */
-export function condition({ zone, drains, write_off, stopped, absences, problems: [worst] }) {
+export function condition({ zone, drains, write_off, problems: [worst] }) {
   if (write_off) return write_off.is_final ? ["warn", "written off"] : ["bad", "declared lost"];
-  if (stopped) return ["idle", "stopped"];
-  if (Object.keys(absences).length > 0) return ["bad", "absent"];
   if (worst) return [TONES[worst.severity], worst.kind.toLowerCase().replaceAll("_", " ")];
   if (drains.some((drain) => drain.info.state === "RUNNING")) return ["busy", "draining"];
   if (zone?.workers.length === 0) return ["idle", "no worker"];
@@ -51,11 +46,8 @@ export function attention(sites) {
  * Why no job can go over it, or nothing if one can.
  * @type {(link: Link) => string}
  */
-export function linkState({ written_off, silent, emptied, closed }) {
-  if (written_off) return "written off";
-  if (silent) return emptied ? "stopped" : "silent";
-  return closed ? "closed" : "";
-}
+export const linkState = ({ written_off, silent, closed }) =>
+  written_off ? "written off" : silent ? "silent" : closed ? "closed" : "";
 
 /** @type {(site: Reading) => ReplicaInfo | undefined} */
 export const leaderOf = (site) => site.replicas.find((it) => role(it) === "leader")?.info;

@@ -105,11 +105,11 @@ public final class Sites {
     leftOut.throwIfAny();
   }
 
-  public static final class LeftOut {
+  private static final class LeftOut {
     private final List<String> messages = new ArrayList<>();
     private int exitCode = Exit.OK;
 
-    public void add(String site, CustodyException failure) {
+    void add(String site, CustodyException failure) {
       messages.add(site + " is left out: " + failure.getMessage());
       exitCode = Math.max(exitCode, Errors.explain(failure).exitCode());
     }
@@ -128,7 +128,7 @@ public final class Sites {
       };
     }
 
-    public void throwIfAny() {
+    void throwIfAny() {
       if (!messages.isEmpty()) {
         throw new Failure(exitCode, String.join("\n", messages));
       }

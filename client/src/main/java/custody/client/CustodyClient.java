@@ -66,7 +66,6 @@ public final class CustodyClient implements AutoCloseable {
   private final Replicas replicas = new Replicas();
   private final Locator locator = new Locator(this);
   private final Mover mover = new Mover(this, locator);
-  private final Holders holders = new Holders(this);
   private volatile @Nullable Thread watch;
   private boolean closed;
 
@@ -167,10 +166,6 @@ public final class CustodyClient implements AutoCloseable {
 
   public ZoneClient zone(String name) {
     return new ZoneClient(this, name);
-  }
-
-  public JobClient job(String id) {
-    return new JobClient(this, holders, id);
   }
 
   public SinkClient sink() {
@@ -335,7 +330,7 @@ public final class CustodyClient implements AutoCloseable {
     }
   }
 
-  static <T> CompletableFuture<T> inBackground(Supplier<T> steps) {
+  private static <T> CompletableFuture<T> inBackground(Supplier<T> steps) {
     return CompletableFuture.supplyAsync(steps, Thread::startVirtualThread);
   }
 }

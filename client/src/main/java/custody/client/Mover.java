@@ -5,11 +5,9 @@ import static custody.client.CustodyClient.await;
 import custody.api.JobInfo;
 import custody.api.MoveReply;
 import custody.api.MoveRequest;
-import custody.api.RecordType;
 import custody.api.Request;
 import custody.api.RetireJobReply;
 import custody.api.RetireJobRequest;
-import custody.api.SinkJob;
 import custody.lineage.Succession;
 import io.grpc.Status;
 import java.util.concurrent.atomic.AtomicReference;
@@ -190,7 +188,7 @@ final class Mover {
         Polling.until(
             () -> {
               JobInfo at = locator.locate(job);
-              boolean hasEnded = at.getStatus() == JobInfo.Status.RETIRED && hasShippedRetire(job);
+              boolean hasEnded = at.getStatus() == JobInfo.Status.RETIRED;
               return hasEnded || client.isWrittenOff(at.getZone())
                   ? RetireJobReply.newBuilder()
                       .setJob(at)
@@ -202,24 +200,11 @@ final class Mover {
             Mover::isSettled,
             client.timeout());
     if (isSettled(reply)) {
-      // Instructions may have come until the sink took the Retire.
-      SinkJob atSink =
-          reply.getRetired() && reply.getJob().getStatus() == JobInfo.Status.RETIRED
-              ? locator.askSink(job)
-              : null;
-      return atSink == null
-          ? reply
-          : reply.toBuilder().setJob(Locator.withSinksPart(reply.getJob(), atSink)).build();
+      return reply;
     }
     throw CustodyException.refused(
         Status.Code.FAILED_PRECONDITION,
         "the job \"" + job + "\" is in a move that has not settled: retire it afterwards");
-  }
-
-  /** J3: an earlier request may have timed out before its Retire was safe. */
-  private boolean hasShippedRetire(String job) {
-    ShardClient shard = client.sink().shard(client.directory().shards().siteOf(job));
-    return await(shard.shippedHead(job)).getHead().getType() == RecordType.RETIRE;
   }
 
   private static boolean isSettled(RetireJobReply reply) {

@@ -148,9 +148,7 @@ record PastMoves(CustodyClient client) {
           if (wanted.test(record)) {
             return new Walk(record, read, lost);
           }
-          boolean hasArrived =
-              record.getType() == RecordType.ADMIT || record.getType() == RecordType.TAKEOVER;
-          if (hasArrived && !zones.contains(record.getPeer())) {
+          if (record.getType() == RecordType.ADMIT && !zones.contains(record.getPeer())) {
             zones.add(record.getPeer());
           }
         }

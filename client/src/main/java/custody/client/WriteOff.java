@@ -23,7 +23,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -50,11 +49,6 @@ public final class WriteOff {
   /** The shards that are known to have declared the zone lost. */
   private final Set<String> declared = new TreeSet<>();
 
-  /**
-   * The shards that are down, or serve nothing. They are not asked again until the next attempt.
-   */
-  private final SequencedMap<String, CustodyException> down = new LinkedHashMap<>();
-
   WriteOff(CustodyClient client, String zone, Consumer<String> progress) {
     this.client = client;
     this.zone = zone;
@@ -72,7 +66,7 @@ public final class WriteOff {
         : Stage.IN_SERVICE;
   }
 
-  /** What each shard that is up says of itself, by its name. It changes nothing. */
+  /** What each shard says of itself, by its name. It changes nothing. */
   public Map<String, SinkInfo> shards() {
     return sayingWhatIsDone(this::readShards);
   }
@@ -81,14 +75,12 @@ public final class WriteOff {
    * Has every shard declare the zone lost, waits until the write-off is final at all of them, and
    * returns the stranded jobs that still owe. This cannot be undone. If it fails with a refusal, it
    * has changed nothing. After any other failure, call it again: it goes on from where it stopped.
-   * While some shards are down, the others declare the zone lost, and then the call fails.
    *
    * @param force skips the checks that the zone has stopped, as a hostile zone needs
    */
   public List<SinkJob> complete(boolean force) {
     return sayingWhatIsDone(() -> {
       declareLost(force);
-      failFor(down);
       awaitFinal();
       return client.sink().stranded(zone).toList();
     });
@@ -98,7 +90,6 @@ public final class WriteOff {
     try {
       return steps.get();
     } catch (CustodyException e) {
-      down.clear();
       if (declared.isEmpty() && e.isRefusal()) {
         throw CustodyException.refused(
             e.code(), e.getMessage() + ". Nothing was changed. " + WARNING);
@@ -219,9 +210,7 @@ public final class WriteOff {
   }
 
   private Map<String, SinkInfo> notFinal() {
-    Map<String, SinkInfo> shards = readShards();
-    failFor(down);
-    return Maps.filterValues(shards, shard -> stageIn(shard, zone) != Stage.FINAL);
+    return Maps.filterValues(readShards(), shard -> stageIn(shard, zone) != Stage.FINAL);
   }
 
   private static String whyNotFinal(SinkInfo shard) {
@@ -241,31 +230,20 @@ public final class WriteOff {
             .formatted(String.join(", ", behind));
   }
 
-  /** Calls the shards that are up, side by side. It fails if any refuses, or if none answers. */
+  /** Calls the shards side by side. Once all are done, it fails for those that did, by name. */
   private <T> void ask(
       Collection<String> shards,
       Function<ShardClient, CompletableFuture<T>> call,
       BiConsumer<String, T> onAnswer) {
     var failures = new LinkedHashMap<String, CustodyException>();
-    Maps.toMap(
-            shards.stream().filter(name -> !down.containsKey(name)).toList(),
-            name -> call.apply(client.sink().shard(name)))
+    Maps.toMap(shards, name -> call.apply(client.sink().shard(name)))
         .forEach((name, answer) -> {
           try {
             onAnswer.accept(name, await(answer));
           } catch (CustodyException e) {
-            boolean isDown = !e.isRefusal() || e.code() == Status.Code.UNAVAILABLE;
-            (isDown ? down : failures).put(name, e);
+            failures.put(name, e);
           }
         });
-    if (!failures.isEmpty() || down.keySet().containsAll(shards)) {
-      failures.putAll(down);
-      failFor(failures);
-    }
-  }
-
-  /** Throws unless there are no failures. The message names each shard. */
-  private static void failFor(SequencedMap<String, CustodyException> failures) {
     if (failures.isEmpty()) {
       return;
     }

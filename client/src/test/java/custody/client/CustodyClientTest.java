@@ -84,7 +84,8 @@ class CustodyClientTest {
   @Test
   void aJobThatItsZoneHasForgottenIsReferredToTheAudit() {
     var atSink = SinkJob.newBuilder().setHead(Head.newBuilder().setJob("j").setZone("z01"));
-    serveSink(_ -> Reply.newBuilder().setGetHeads(HeadsReply.newBuilder().addJobs(atSink)));
+    sites.serve(
+        "sink", _ -> Reply.newBuilder().setGetHeads(HeadsReply.newBuilder().addJobs(atSink)));
     for (String zone : List.of("z01", "z02")) {
       sites.serve(zone, _ -> job("j", zone, JobInfo.Status.DEPARTED, 0));
     }
@@ -120,7 +121,7 @@ class CustodyClientTest {
   }
 
   private void assertTheFirstGiveWayOnceWrittenOff() {
-    serveSink(_ -> Reply.newBuilder());
+    sites.serve("sink", _ -> Reply.newBuilder());
     await(client.sink().info());
 
     sites.directory.learn(Descriptions.writtenOff(requireNonNull(sites.directory.site("z01"))));
@@ -442,7 +443,7 @@ class CustodyClientTest {
     var asked = new AtomicInteger();
     var moves = new CopyOnWriteArrayList<MoveRequest>();
     var heads = List.of(head("z01", 1), head("z01", 3), head("z02", 4));
-    serveSink(_ -> heads.get(asked.getAndIncrement()));
+    sites.serve("sink", _ -> heads.get(asked.getAndIncrement()));
     ScriptedSites.Script zone =
         request -> {
           var move = request.getMove();
@@ -489,7 +490,7 @@ class CustodyClientTest {
                     .setEpoch(2)
                     .setPeer("z01")
                     .build());
-    serveSink(_ -> head("z02", 2));
+    sites.serve("sink", _ -> head("z02", 2));
     records.forEach((zone, own) ->
         sites.serve(
             zone,
@@ -523,9 +524,11 @@ class CustodyClientTest {
 
   @Test
   void aJobThatTheSinkNeverHeardOfIsNotFound() {
-    serveSink(_ ->
-        Reply.newBuilder()
-            .setGetHeads(HeadsReply.newBuilder().addJobs(SinkJob.newBuilder().setJob("j"))));
+    sites.serve(
+        "sink",
+        _ ->
+            Reply.newBuilder()
+                .setGetHeads(HeadsReply.newBuilder().addJobs(SinkJob.newBuilder().setJob("j"))));
     assertThat(failure(client.move("j", "z02", ""))).hasMessageContaining("no job \"j\"");
   }
 
@@ -545,12 +548,6 @@ class CustodyClientTest {
     assertThat(client.zone("z01").jobs(Map.of()).map(JobInfo::getJob)).containsExactly("a", "z");
   }
 
-  /** The client gives the sink only 3 s, which a first handshake can take on a busy machine. */
-  private void serveSink(ScriptedSites.Script script) {
-    sites.serve("sink", script);
-    await(client.connect("sink"));
-  }
-
   private static CustodyException failure(CompletableFuture<?> call) {
     var failure = catchThrowableOfType(CustodyException.class, () -> await(call));
     assertThat(failure).isNotNull();
@@ -566,8 +563,7 @@ class CustodyClientTest {
   private static Reply.Builder head(String zone, long epoch) {
     var head = Head.newBuilder().setType(RecordType.ADMIT).setZone(zone).setEpoch(epoch);
     return Reply.newBuilder()
-        .setGetHeads(
-            HeadsReply.newBuilder().setGuarded(true).addJobs(SinkJob.newBuilder().setHead(head)));
+        .setGetHeads(HeadsReply.newBuilder().addJobs(SinkJob.newBuilder().setHead(head)));
   }
 
   private static Reply.Builder doubt() {

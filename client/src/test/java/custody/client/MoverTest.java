@@ -64,8 +64,6 @@ class MoverTest {
   private void serveSink() {
     sites.serve(
         "sink", _ -> Reply.newBuilder().setGetHeads(HeadsReply.newBuilder().addJobs(atSink)));
-    // The client gives the sink only 3 s, which a first handshake can take on a busy machine.
-    await(client.connect("sink"));
   }
 
   /** z01 refused "night" at epoch 1. */
@@ -285,7 +283,6 @@ class MoverTest {
 
     CustodyClient hasty = sites.client(Duration.ofSeconds(2), "z01/operator", "z02/operator");
 
-    List.of("sink", "z02").forEach(site -> await(hasty.connect(site)));
     assertThat(failure(hasty.move("j", "z01", "")).isRefusal()).isFalse();
   }
 

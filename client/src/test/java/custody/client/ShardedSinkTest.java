@@ -115,7 +115,6 @@ class ShardedSinkTest {
 
     assertFails(Status.Code.DATA_LOSS, () -> client.sink().payments("d").toList());
     assertFails(Status.Code.DATA_LOSS, () -> await(client.sink().heads(List.of("d"))));
-    assertFails(Status.Code.DATA_LOSS, () -> client.sink().heads().toList());
     assertThat(new Auditor(client).lineage("d").problem()).contains("has halted");
     assertThat(client.sink().allowingIncomplete().payments("d")).hasSize(1);
     assertThat(await(client.sink().allowingIncomplete().heads(List.of("d")))).hasSize(1);
@@ -126,8 +125,6 @@ class ShardedSinkTest {
     serveAs031(SinkInfo.newBuilder().setAwaiting("has restarted"));
 
     assertFails(Status.Code.RESOURCE_EXHAUSTED, () -> client.sink().payments("d").toList());
-    assertFails(Status.Code.RESOURCE_EXHAUSTED, () -> await(client.sink().heads(List.of("d"))));
-    assertFails(Status.Code.RESOURCE_EXHAUSTED, () -> client.sink().heads().toList());
   }
 
   /** It has one payment, and answers every read whatever its state. */

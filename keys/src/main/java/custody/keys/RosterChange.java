@@ -34,7 +34,7 @@ public record RosterChange(SiteChange change) {
     var keys = new ArrayList<String>();
     var unasked = new ArrayList<String>();
     // Asks the replicas themselves: a roster of keys that they lack would stop the zone signing.
-    for (Replica replica : askSigners(zone)) {
+    for (Replica replica : change.sites().askReplicas(zone)) {
       ReplicaInfo info = replica.info();
       if (info != null
           && info.getSigningKeysCount() > 0
@@ -61,14 +61,6 @@ public record RosterChange(SiteChange change) {
     List<String> told = change.tellOthers(List.of());
     told.forEach(site -> awaitAt(site, roster));
     return new Outcome(before, roster, told, unasked);
-  }
-
-  /** A replica answers without waiting long for its token, which may take seconds to open. */
-  private List<Replica> askSigners(Site zone) {
-    RunningSites sites = change.sites();
-    return sites.poll(
-        () -> sites.askReplicas(zone),
-        all -> all.stream().map(Replica::info).noneMatch(it -> it != null && it.getAwaitsToken()));
   }
 
   /** Their files stay on the replicas' disks. Revoked ones are left out, to be refused outright. */

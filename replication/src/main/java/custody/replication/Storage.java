@@ -108,7 +108,6 @@ record Storage(DataDirectory directory, Disk disk, RowStore rows) implements Aut
         disk.close();
         throw e;
       }
-      rows.shareFilesWith(disk.log());
       return new Storage(directory, disk, rows);
     } catch (IOException | RuntimeException e) {
       rows.close();

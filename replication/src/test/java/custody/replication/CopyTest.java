@@ -493,8 +493,6 @@ class CopyTest {
 
   private static Stream<File> tables(Path data, String database) {
     File directory = data.resolve(database).toFile();
-    return Stream.of(
-        requireNonNull(
-            directory.listFiles((_, name) -> name.endsWith(".sst") || name.endsWith(".values"))));
+    return Stream.of(requireNonNull(directory.listFiles((_, name) -> name.endsWith(".sst"))));
   }
 }

@@ -18,19 +18,15 @@ import org.jspecify.annotations.Nullable;
 final class Notebook implements StateMachine<ByteString> {
   static final String STRUCK = "struck";
 
+  private static final ByteString PREFIX = ByteString.copyFromUtf8("n");
+
   final List<String> notes = new CopyOnWriteArrayList<>();
   final List<String> messages = new CopyOnWriteArrayList<>();
   volatile long leadingTerm;
   volatile int loads;
   volatile int applies;
   int newestFormat = 5;
-  private final char table;
   private @Nullable Database database;
-
-  /** Each note is a row of this table. */
-  Notebook(char table) {
-    this.table = table;
-  }
 
   @Override
   public ByteString decode(ByteString entry) {
@@ -50,10 +46,9 @@ final class Notebook implements StateMachine<ByteString> {
   @Override
   public void load(Database rows) {
     database = rows;
-    rows.purgeDeletedFrom(table);
+    rows.purgeDeletedFrom('n');
     List<String> stored = new ArrayList<>();
-    ByteString prefix = key(0).substring(0, 1);
-    rows.scan(prefix, prefix, BytesValue.parser(), (_, row) -> stored.add(note(row.getValue())));
+    rows.scan(PREFIX, PREFIX, BytesValue.parser(), (_, row) -> stored.add(note(row.getValue())));
     notes.clear();
     notes.addAll(stored);
     loads = loads + 1;
@@ -70,12 +65,7 @@ final class Notebook implements StateMachine<ByteString> {
       notes.set(number, STRUCK);
       return;
     }
-    ByteString row = BytesValue.of(entry).toByteString();
-    if (table == Database.LARGE_VALUES) {
-      rows.putLarge(key(notes.size()), row.substring(0, row.size() - entry.size()).concat(entry));
-    } else {
-      rows.put(key(notes.size()), row.toByteArray());
-    }
+    rows.put(key(notes.size()), BytesValue.of(entry).toByteArray());
     if (note.equals("poison")) {
       throw new IllegalStateException("poisoned");
     }
@@ -104,8 +94,8 @@ final class Notebook implements StateMachine<ByteString> {
     messages.add(from + ":" + message.toStringUtf8());
   }
 
-  private ByteString key(int number) {
-    return ByteString.copyFromUtf8("%c%09d".formatted(table, number));
+  private static ByteString key(int number) {
+    return ByteString.copyFromUtf8("n%09d".formatted(number));
   }
 
   private static String note(ByteString entry) {

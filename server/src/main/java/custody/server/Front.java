@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** The replica as callers see it: its calls, and its account of itself. Any thread may use it. */
@@ -32,42 +31,21 @@ final class Front implements Backend {
   private final int number;
   private final Path directory;
   private final KeyCheck keyCheck = new KeyCheck();
-  private final SiteStateMachine stateMachine;
+  private final Seat seat;
   private final Notary notary;
   private final Dialer dialer;
   private final Caller self;
-  private final Cities cities;
   private final DiskUse disk;
   private volatile @Nullable Listener listener;
-  private volatile Future<?> warm = CompletableFuture.completedFuture(null);
 
-  Front(
-      int number,
-      Path directory,
-      SiteStateMachine stateMachine,
-      Notary notary,
-      Dialer dialer,
-      Cities cities) {
-    this.cities = cities;
+  Front(int number, Path directory, Seat seat, Notary notary, Dialer dialer) {
     this.number = number;
     this.directory = directory;
-    this.stateMachine = stateMachine;
+    this.seat = seat;
     this.notary = notary;
     this.dialer = dialer;
     this.self = dialer.credentials().caller();
     this.disk = new DiskUse(directory.resolve("data"));
-  }
-
-  void reportWarmingUntil(Future<?> then) {
-    warm = then;
-  }
-
-  boolean exercise() {
-    stateMachine
-        .loop()
-        .execute(() ->
-            Optional.ofNullable(stateMachine.leaderTerm()).ifPresent(it -> it.leader().exercise()));
-    return stateMachine.replica().status().leading();
   }
 
   void onListening(Listener started) {
@@ -76,12 +54,12 @@ final class Front implements Backend {
 
   @Override
   public List<CompletableFuture<Reply>> call(Caller caller, Origin origin, List<Request> requests) {
-    return stateMachine.call(caller, origin, requests);
+    return seat.call(caller, origin, requests);
   }
 
   @Override
   public ReplicaInfo replica() {
-    Replica.Status status = stateMachine.replica().status();
+    Replica.Status status = seat.replica().status();
     ReplicaInfo.Role role = status.leading() ? ReplicaInfo.Role.LEADER : ReplicaInfo.Role.FOLLOWER;
     var info = ReplicaInfo.newBuilder();
     dialer.carriers().describe(info);
@@ -89,18 +67,15 @@ final class Front implements Backend {
         .setNumber(number)
         .setRole(status.waitingFor().isEmpty() ? role : ReplicaInfo.Role.WAITING)
         .setWaitingFor(status.waitingFor())
-        .setLeader(stateMachine.leaderAddress(status))
+        .setLeader(seat.leaderAddress(status))
         .setTerm(status.term())
         .setAppliedIndex(status.appliedIndex())
         .addAllSuspended(status.suspended())
         .addAllStragglers(status.stragglers())
-        .setUnnoted(stateMachine.machine().isUnnoted())
-        .setWarming(!warm.isDone())
+        .setUnnoted(seat.machine().isUnnoted())
         .setTimeMs(System.currentTimeMillis())
         .setProtocol(Protocol.VERSION)
         .setRelease(RELEASE)
-        .setCity(cities.own())
-        .setLeaderCity(cities.ofLeader())
         .setNewestFormat(Format.NEWEST.number())
         .setSignatures(notary.signatures())
         .build();
@@ -108,7 +83,7 @@ final class Front implements Backend {
 
   @Override
   public boolean isHung() {
-    return stateMachine.loop().isHung();
+    return seat.loop().isHung();
   }
 
   @Override
@@ -124,7 +99,7 @@ final class Front implements Backend {
   @Override
   public ReplicaInfo replicaInFull() {
     var info = replica().toBuilder();
-    stateMachine.describeKnowledge(info);
+    seat.describeKnowledge(info);
     disk.describe(info);
     Optional.ofNullable(listener)
         .map(Listener::outdatedWorkers)

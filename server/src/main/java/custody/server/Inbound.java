@@ -6,7 +6,6 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -45,11 +44,7 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
     default void onClosed() {}
   }
 
-  private final SiteStateMachine stateMachine;
-
-  /** Runs what the caller causes on the loop, in order. */
-  private final Executor events;
-
+  private final Seat seat;
   private final ServerCall<I, O> call;
   private final O heartbeat;
   private final Predicate<I> isUnparsed;
@@ -57,43 +52,41 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
   private final Consumer<Throwable> fail = this::close;
   private final ReadAhead.Share ahead;
   private final Encoder encoder;
-  private @Nullable LeaderTerm leaderTerm;
+  private @Nullable Reign reign;
   private @Nullable Handler<I> handler;
   private long unreadBytes;
 
   Inbound(
-      SiteStateMachine stateMachine,
-      Executor events,
+      Seat seat,
       ServerCall<I, O> call,
       boolean isStandby,
       O heartbeat,
       Predicate<I> isUnparsed,
-      BiFunction<LeaderTerm, Consumer<O>, Handler<I>> newHandler) {
-    this.stateMachine = stateMachine;
-    this.events = events;
+      BiFunction<Reign, Consumer<O>, Handler<I>> newHandler) {
+    this.seat = seat;
     this.call = call;
     this.heartbeat = heartbeat;
     this.isUnparsed = isUnparsed;
-    encoder = new Encoder(stateMachine.loop());
-    ahead = stateMachine.readAhead().new Share(() -> call.request(1));
+    encoder = new Encoder(seat.loop());
+    ahead = seat.readAhead().new Share(() -> call.request(1));
     open = () -> open(isStandby, newHandler);
-    events.execute(open);
+    seat.loop().execute(open);
   }
 
-  private void open(boolean isStandby, BiFunction<LeaderTerm, Consumer<O>, Handler<I>> newHandler) {
-    leaderTerm = stateMachine.leaderTerm();
-    if (leaderTerm == null) {
+  private void open(boolean isStandby, BiFunction<Reign, Consumer<O>, Handler<I>> newHandler) {
+    reign = seat.reign();
+    if (reign == null) {
       // A caller that was turned away now might not ask again for seconds.
-      boolean waits = isStandby || stateMachine.isTakingOffice();
-      if (!waits || !stateMachine.addStandby(open)) {
-        end(call, stateMachine.notLeader());
+      boolean waits = isStandby || seat.isTakingOffice();
+      if (!waits || !seat.addStandby(open)) {
+        end(call, seat.notLeader());
       }
       return;
     }
-    leaderTerm.track(fail);
-    handler = newHandler.apply(leaderTerm, this);
+    reign.track(fail);
+    handler = newHandler.apply(reign, this);
     var headers = new Metadata();
-    headers.put(Listener.TERM, Long.toString(leaderTerm.term()));
+    headers.put(Listener.TERM, Long.toString(reign.term()));
     call.sendHeaders(headers);
     call.request(1);
     accept(heartbeat);
@@ -116,8 +109,7 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
       encoder.run(message.getSerializedSize(), () -> call.sendMessage(message));
     } else {
       // Later, since the leader that is sending must not be called back.
-      stateMachine
-          .loop()
+      seat.loop()
           .execute(() ->
               close(
                   Status.RESOURCE_EXHAUSTED
@@ -131,39 +123,41 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
     boolean isHeartbeat = message.equals(message.getDefaultInstanceForType());
     int bytes = message.getSerializedSize() + MESSAGE_OVERHEAD_BYTES;
     if (!ahead.onRead(bytes)) {
-      events.execute(() -> close(TOO_MUCH.asException()));
+      seat.loop().execute(() -> close(TOO_MUCH.asException()));
       return;
     }
-    events.execute(() -> {
-      ahead.onTaken(bytes);
-      if (handler == null) {
-        return;
-      }
-      Status objection = isUnparsed.test(message) ? UNPARSED : handler.objection(message);
-      if (objection != null) {
-        close(objection.asException());
-      } else if (isHeartbeat) {
-        accept(heartbeat);
-      } else {
-        handler.onMessage(message);
-      }
-    });
+    seat.loop()
+        .execute(() -> {
+          ahead.onTaken(bytes);
+          if (handler == null) {
+            return;
+          }
+          Status objection = isUnparsed.test(message) ? UNPARSED : handler.objection(message);
+          if (objection != null) {
+            close(objection.asException());
+          } else if (isHeartbeat) {
+            accept(heartbeat);
+          } else {
+            handler.onMessage(message);
+          }
+        });
   }
 
   @Override
   public void onHalfClose() {
-    events.execute(() -> {
-      if (handler != null) {
-        handler.onLastMessage(() -> close(Status.OK.asException()));
-      } else if (stateMachine.removeStandby(open)) {
-        end(call, stateMachine.notLeader());
-      }
-    });
+    seat.loop()
+        .execute(() -> {
+          if (handler != null) {
+            handler.onLastMessage(() -> close(Status.OK.asException()));
+          } else if (seat.removeStandby(open)) {
+            end(call, seat.notLeader());
+          }
+        });
   }
 
   @Override
   public void onCancel() {
-    events.execute(this::detach);
+    seat.loop().execute(this::detach);
   }
 
   /** This may be all that is said of a stream that the transport has ended. */
@@ -180,11 +174,11 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
   }
 
   private void detach() {
-    stateMachine.removeStandby(open);
+    seat.removeStandby(open);
     Handler<I> last = handler;
     handler = null;
-    if (last != null && leaderTerm != null && !leaderTerm.isOver()) {
-      leaderTerm.forget(fail);
+    if (last != null && reign != null && !reign.isOver()) {
+      reign.forget(fail);
       last.onClosed();
     }
   }

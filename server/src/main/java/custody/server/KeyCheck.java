@@ -23,7 +23,6 @@ final class KeyCheck {
     List<CompletableFuture<String>> problems = keys.stream().map(this::trial).toList();
     if (!keys.isEmpty() && !problems.getLast().join().isEmpty()) {
       info.setSigningProblem(problems.getLast().join());
-      info.setAwaitsToken(info.getSigningProblem().equals(silence(keys.getLast())));
       return;
     }
     for (int i = 0; i < keys.size(); i++) {
@@ -47,11 +46,8 @@ final class KeyCheck {
           trials.remove(key.verifierKey());
           trial.complete(problem);
         });
-    return trial.completeOnTimeout(silence(key), PATIENCE_SECONDS, SECONDS);
-  }
-
-  private static String silence(NoteSigner key) {
-    return "the token of the key " + key.verifierKey() + " does not answer";
+    String silent = "the token of the key " + key.verifierKey() + " does not answer";
+    return trial.completeOnTimeout(silent, PATIENCE_SECONDS, SECONDS);
   }
 
   private static String problemOf(NoteSigner key) {

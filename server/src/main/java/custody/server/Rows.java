@@ -46,16 +46,6 @@ record Rows(Database database) implements Store {
   }
 
   @Override
-  public @Nullable ByteString getLarge(ByteString key) {
-    return database.getLarge(key);
-  }
-
-  @Override
-  public void putLarge(ByteString key, ByteString value) {
-    database.putLarge(key, value);
-  }
-
-  @Override
   public void onlyGrows(char table) {
     database.onlyGrows(table);
   }
@@ -84,11 +74,6 @@ record Rows(Database database) implements Store {
 
   private static Store readOnly(RowReader stored) {
     return new ReadOnlyStore() {
-      @Override
-      public @Nullable ByteString getLarge(ByteString key) {
-        return stored.getLarge(key);
-      }
-
       @Override
       public <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser) {
         return stored.get(key, parser);
@@ -123,11 +108,6 @@ record Rows(Database database) implements Store {
   @Override
   public void holdBack(Runnable writer) {
     database.holdBack(writer);
-  }
-
-  @Override
-  public void allowUnwritten(int bytes) {
-    database.allowUnwritten(bytes);
   }
 
   @Override

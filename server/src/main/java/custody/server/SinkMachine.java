@@ -18,9 +18,9 @@ import custody.core.sink.Shard;
 import custody.core.sink.SinkLeader;
 import custody.core.sink.SinkState;
 import custody.server.archive.SharedArchive;
+import custody.server.offsite.OffsiteDirectory;
 import custody.server.postgres.Connector;
 import custody.server.postgres.FeedingLeader;
-import custody.transport.Credentials;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -38,7 +38,6 @@ public final class SinkMachine implements Machine {
   private final @Nullable Connector database;
   private final SinkSettings settings;
   private int writeOffSilenceMs = Setting.WRITE_OFF_SILENCE_MS.in(Map.of());
-  private @Nullable Credentials credentials;
   private @Nullable SinkState state;
   private volatile boolean halted;
   private volatile boolean unnoted;
@@ -54,7 +53,8 @@ public final class SinkMachine implements Machine {
     this.settings = settings;
     this.database = settings.databaseUrl() == null ? null : new Connector(settings.databaseUrl());
     this.clocks = new ClockExchange(siblings, database != null, settings.offsite() != null);
-    this.archive = new SharedArchive(settings.archiveOf(shard.site()), siblings);
+    this.archive =
+        new SharedArchive(settings.archive(), settings.offsite(), shard.site(), siblings);
     this.shard = shard;
     this.cacheBytes = cacheBytes;
     this.federation = federation;
@@ -62,10 +62,6 @@ public final class SinkMachine implements Machine {
 
   void setWriteOffSilenceMs(int ms) {
     writeOffSilenceMs = ms;
-  }
-
-  void signWith(Credentials credentials) {
-    this.credentials = credentials;
   }
 
   public long cacheBytes() {
@@ -122,13 +118,9 @@ public final class SinkMachine implements Machine {
             ByteString.copyFrom(secret));
     clocks.onLeading(term, leader);
     leader.setWriteOffSilenceMs(writeOffSilenceMs);
-    Credentials own = credentials;
-    if (own != null) {
-      leader.signWith(heads -> heads.sign(own.keyAndCertificate()));
-    }
     leading = leader;
     if (settings.offsite() != null) {
-      leader.shipTo(settings.offsite().forTerm(shard.site(), loop, settings.backupEveryMs()));
+      leader.shipTo(new OffsiteDirectory(settings.offsite(), shard.site()).forTerm(loop));
     } else if (settings.forgetsOffsite()) {
       leader.forgetOffsiteLog();
     }

@@ -26,17 +26,15 @@ final class UnaryCalls {
 
   private UnaryCalls() {}
 
-  static ServerServiceDefinition of(ServiceDescriptor service, SiteStateMachine stateMachine) {
+  static ServerServiceDefinition of(ServiceDescriptor service, Seat seat) {
     var definition = ServerServiceDefinition.builder(service);
-    service.getMethods().forEach(method -> bind(definition, method, stateMachine));
+    service.getMethods().forEach(method -> bind(definition, method, seat));
     return definition.build();
   }
 
   @SuppressWarnings("unchecked") // A reply's field has the type that the method returns.
   private static <I, O> void bind(
-      ServerServiceDefinition.Builder definition,
-      MethodDescriptor<I, O> method,
-      SiteStateMachine stateMachine) {
+      ServerServiceDefinition.Builder definition, MethodDescriptor<I, O> method, Seat seat) {
     var schema = (ProtoMethodDescriptorSupplier) requireNonNull(method.getSchemaDescriptor());
     FieldDescriptor call = Calls.requestField(schema.getMethodDescriptor());
     FieldDescriptor result = Calls.replyField(call);
@@ -45,7 +43,7 @@ final class UnaryCalls {
         ServerCalls.asyncUnaryCall((request, observer) -> {
           var requests = List.of(Request.newBuilder().setField(call, request).build());
           CompletableFuture<Reply> answer =
-              stateMachine.call(Listener.caller(), Listener.origin(), requests).getFirst();
+              seat.call(Listener.caller(), Listener.origin(), requests).getFirst();
           ((ServerCallStreamObserver<O>) observer).setOnCancelHandler(() -> answer.cancel(false));
           var _ =
               answer.whenComplete((reply, failure) -> {

@@ -21,7 +21,7 @@ final class OnlyMember {
 
   private OnlyMember() {}
 
-  static SiteStateMachine of(Path home, Loop raft, Loop loop) {
+  static Seat of(Path home, Loop raft, Loop loop) {
     Federation federation =
         FederationFile.of(
             List.of(
@@ -45,7 +45,7 @@ final class OnlyMember {
             1 << 20,
             /* purge= */ false,
             Throwable::printStackTrace);
-    return new SiteStateMachine(
+    return new Seat(
         "sink",
         config,
         new Directory(federation),

@@ -1,13 +1,14 @@
 package custody.transport;
 
 import static com.google.common.base.Strings.nullToEmpty;
+import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.MessageLite;
 import custody.api.Limits;
 import custody.transport.coded.CodedLink;
-import custody.transport.quic.QuicCall;
+import custody.transport.quic.QuicPeer;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ClientStreamTracer;
@@ -17,6 +18,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
 import java.io.InputStream;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +47,7 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
   private final Events<O, I> events;
   private final AtomicLong bufferedBytes = new AtomicLong();
   private volatile @Nullable Connection connection;
-  private final AtomicLong writtenBytes = new AtomicLong();
+  private long writtenBytes;
   private volatile @Nullable ClientCall<O, I> call;
   private long askedNanos = dialledNanos;
   private boolean standby;
@@ -153,21 +155,8 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
 
   /** Null unless it is over QUIC, and connected. Any thread may call this. */
   CodedLink.@Nullable Health health() {
-    QuicCall quic = quic();
-    return quic == null ? null : quic.health();
-  }
-
-  /** As {@link #health}. It counts the messages that are on their way to this thread too. */
-  CodedLink.@Nullable Unsent unsent() {
-    long unwritten = Math.max(0, bufferedBytes.get() - writtenBytes.get());
-    QuicCall quic = quic();
-    return quic == null ? null : quic.unsent().plus(unwritten);
-  }
-
-  /** As {@link #health}. */
-  @Nullable QuicCall quic() {
     ClientCall<O, I> open = call;
-    return open == null || isGrpc() ? null : open.getAttributes().get(QuicCall.KEY);
+    return open == null || isGrpc() ? null : open.getAttributes().get(QuicPeer.HEALTH);
   }
 
   /** The term in which the replica accepted the stream, or 0. */
@@ -199,19 +188,16 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
   void write(O message) {
     if (call != null && !closed) {
       call.sendMessage(message);
-      writtenBytes.addAndGet(message.getSerializedSize());
+      writtenBytes += message.getSerializedSize();
       releaseIfFlushed();
     }
   }
 
   /** gRPC keeps order, so there the action need not wait. */
   void afterDelivery(Runnable action) {
-    QuicCall quic = quic();
-    if (quic == null) {
-      action.run();
-    } else {
-      quic.afterDelivery(action);
-    }
+    Executor later =
+        call == null || isGrpc() ? null : call.getAttributes().get(QuicPeer.AFTER_DELIVERY);
+    requireNonNullElse(later, directExecutor()).execute(action);
   }
 
   void close() {
@@ -225,7 +211,8 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
 
   private void releaseIfFlushed() {
     if (call != null && call.isReady()) {
-      bufferedBytes.addAndGet(-writtenBytes.getAndSet(0));
+      bufferedBytes.addAndGet(-writtenBytes);
+      writtenBytes = 0;
     }
   }
 

@@ -1,6 +1,5 @@
 package custody.transport;
 
-import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,7 +36,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -160,29 +158,10 @@ final class Fixture implements AutoCloseable {
     return resource;
   }
 
-  /**
-   * On a busy machine a dial or a trial of gRPC may fail, and the next comes 10 to 40 s later. This
-   * allows for that, but not for QUIC's idle timeout.
-   */
   static <T> T next(BlockingQueue<T> queue) throws InterruptedException {
-    T item = queue.poll(90, SECONDS);
+    T item = queue.poll(30, SECONDS);
     assertThat(item).as("the next event").isNotNull();
     return item;
-  }
-
-  static void await(String what, BooleanSupplier condition) throws InterruptedException {
-    for (int looks = 0; !condition.getAsBoolean(); looks++) {
-      assertThat(looks).as("looks for " + what).isLessThan(6000);
-      Thread.sleep(10);
-    }
-  }
-
-  /**
-   * On a busy machine a stream may begin on gRPC, and change over later. When this returns, its
-   * handler has been told of that.
-   */
-  static void awaitQuic(LeaderStream<?, ?> stream) throws InterruptedException {
-    await("QUIC", () -> supplyAsync(stream::isOverQuic, stream.executor()).join());
   }
 
   @Override

@@ -84,7 +84,9 @@ class HearingTest {
     InetSocketAddress proxy = requireNonNull(zone.keep(new BlackHole()).route().proxy());
     var relay = zone.keep(new UdpRelay(proxy));
     var stream = connect("z02/replica-1", new Route(proxy, false, true));
-    Fixture.awaitQuic(stream);
+    while (!stream.isOverQuic()) {
+      next(connected);
+    }
 
     relay.losesAnswers = true;
     int arrivedUnheard = 0;

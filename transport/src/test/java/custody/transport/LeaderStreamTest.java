@@ -68,15 +68,16 @@ class LeaderStreamTest {
   void findsTheLeaderAndHidesHeartbeats() throws Exception {
     var stream = connect(Route.DIRECT, TRUSTING);
     assertThat(stream.address()).isEqualTo(zone.leader);
-    Fixture.await("a heartbeat", () -> zone.heartbeats.get() > 0);
+    Thread.sleep(200);
     assertThat(stream.send(request(7, Limits.STATE_BYTES))).isTrue();
     assertThat(next(events)).isEqualTo("reply 7");
+    assertThat(zone.heartbeats.get()).isPositive();
   }
 
   @Test
   void keepsAskingForMessages() throws Exception {
     // On a busy machine the burst lags, and a detour by gRPC would drop what is under way.
-    var stream = connect(oneCarrier(), TRUSTING);
+    var stream = connect(holder.endsWith("worker") ? onlyUdp() : Route.DIRECT, TRUSTING);
     for (int id = 1; id <= 5000; id++) {
       assertThat(stream.send(request(id, 1))).isTrue();
     }
@@ -244,11 +245,7 @@ class LeaderStreamTest {
 
   @Test
   void anIdleLaneSendsNothingAndFollowsHints() throws Exception {
-    var stream = connect(oneCarrier(), IDLE);
-    // A search prods a replica that is slow to accept. The reply comes after those heartbeats.
-    stream.send(request(1, 0));
-    assertThat(next(events)).isEqualTo("reply 1");
-    zone.heartbeats.set(0);
+    var stream = connect(Route.DIRECT, IDLE);
     zone.leader = zone.addresses.getFirst();
     Thread.sleep(400);
     stream.hint(zone.leader);
@@ -286,15 +283,7 @@ class LeaderStreamTest {
     assertThat(next(events)).isEqualTo("connected");
   }
 
-  private boolean isWorker() {
-    return holder.endsWith("worker");
-  }
-
-  /** A route on which the holder has only its usual carrier. */
-  private Route oneCarrier() throws IOException {
-    if (!isWorker()) {
-      return Route.DIRECT;
-    }
+  private Route onlyUdp() throws IOException {
     var tcp = zone.keep(new BlackHole());
     tcp.cut();
     var proxy = requireNonNull(tcp.route().proxy());
@@ -305,10 +294,6 @@ class LeaderStreamTest {
   private LeaderStream<Requests, Replies> connect(Route route, Timing timing) throws Exception {
     var stream = open(holder, "z01", route, timing);
     assertThat(next(events)).isEqualTo("connected");
-    if (isWorker() && route.equals(Route.DIRECT)) {
-      Fixture.awaitQuic(stream);
-      events.clear();
-    }
     return stream;
   }
 

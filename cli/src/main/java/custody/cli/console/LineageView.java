@@ -5,7 +5,6 @@ import custody.client.audit.Lineage;
 import custody.lineage.CertifiedRecord;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Set;
 
 /** What the page shows of a lineage. The proofs are checked here, and stay here. */
 record LineageView(
@@ -28,14 +27,11 @@ record LineageView(
       long timeMs,
       String requestedBy,
       String reason,
-      String labels,
-      boolean onFalseBranch,
       String hash,
       int signatures) {}
 
   static LineageView of(Lineage lineage) {
     var head = lineage.head();
-    var falseRecords = Set.copyOf(lineage.falseRecords());
     return new LineageView(
         lineage.job(),
         lineage.status(),
@@ -44,10 +40,10 @@ record LineageView(
         System.currentTimeMillis(),
         head == null ? "" : head.getKind(),
         head == null ? "" : head.getLabels(),
-        lineage.records().stream().map(it -> entry(it, falseRecords.contains(it))).toList());
+        lineage.records().stream().map(LineageView::entry).toList());
   }
 
-  private static Entry entry(CertifiedRecord certified, boolean onFalseBranch) {
+  private static Entry entry(CertifiedRecord certified) {
     var record = certified.record();
     return new Entry(
         record.getPosition(),
@@ -58,8 +54,6 @@ record LineageView(
         record.getTimeMs(),
         record.getRequestedBy(),
         record.getReason(),
-        record.getLabels(),
-        onFalseBranch,
         HexFormat.of().formatHex(certified.hashed().hash().toByteArray(), 0, HASH_PREFIX_BYTES),
         certified.certificate().getSignaturesCount());
   }

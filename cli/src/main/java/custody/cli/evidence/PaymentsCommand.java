@@ -34,8 +34,6 @@ public final class PaymentsCommand implements Runnable {
   @Mixin Connection connection = new Connection();
   @Mixin Listing listing = new Listing();
 
-  private long stepsInDoubt;
-
   @Override
   public void run() {
     try (CustodyClient client = connection.open()) {
@@ -43,11 +41,6 @@ public final class PaymentsCommand implements Runnable {
           "job step epoch zone time payer payee amount currency reference",
           "No payments.",
           rows -> read(client, step -> add(step, rows)));
-    }
-    if (stepsInDoubt > 0) {
-      System.err.printf(
-          "custody: this list leaves out %s in doubt. See `custody ledger in-doubt`.%n",
-          Text.count(stepsInDoubt, "step"));
     }
   }
 
@@ -66,10 +59,7 @@ public final class PaymentsCommand implements Runnable {
     }
   }
 
-  private void add(Payment step, Listing.Rows rows) {
-    if (step.getInDoubt()) {
-      stepsInDoubt++;
-    }
+  private static void add(Payment step, Listing.Rows rows) {
     for (Effect effect : step.getEffectsList()) {
       rows.add(
           step.getJob(),

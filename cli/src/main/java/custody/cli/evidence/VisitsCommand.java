@@ -14,13 +14,11 @@ import custody.client.CustodyClient;
 import custody.client.audit.Auditor;
 import custody.client.audit.IncompleteException;
 import custody.client.audit.Lineage;
-import custody.client.audit.StandbyHistory;
 import custody.client.audit.Visit;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -33,8 +31,7 @@ import picocli.CommandLine.Parameters;
     description = "List which jobs were in which zones, and when, by their verified lineages.",
     footer = {
       "%nJobs that have ended are included. So is a job that was only sent to a zone, whose outcome"
-          + " is REFUSED or OFFERED. A zone that may have had its standby copy has the outcome STANDBY."
-          + " Without ids it reads as much as an audit does."
+          + " is REFUSED or OFFERED. Without ids it reads as much as an audit does."
     })
 final class VisitsCommand implements Runnable {
   @Parameters(
@@ -63,12 +60,11 @@ final class VisitsCommand implements Runnable {
     }
     try (CustodyClient client = connection.open()) {
       zones.forEach(zone -> Sites.zone(client.directory(), zone));
-      var standbys = new StandbyHistory(client);
       listing.print(
           "job zone from until outcome came_from went_to",
           "No such job was there.",
           rows -> {
-            Consumer<Lineage> each = lineage -> add(lineage, standbys, span, rows);
+            Consumer<Lineage> each = lineage -> add(lineage, span, rows);
             if (jobs.isEmpty()) {
               new Auditor(client).lineagesWith(wanted, each);
             } else {
@@ -76,7 +72,6 @@ final class VisitsCommand implements Runnable {
             }
             requireAllVerified();
             requireAMatch(wanted);
-            requireEveryNote(standbys.incompleteZones());
           });
     } catch (IncompleteException e) {
       throw new Failure(Exit.NO_ANSWER, Errors.messageOf(e));
@@ -84,16 +79,14 @@ final class VisitsCommand implements Runnable {
     System.err.println("Verified " + Text.count(verified, "lineage") + ".");
   }
 
-  private void add(Lineage lineage, StandbyHistory standbys, Span span, Listing.Rows rows) {
+  private void add(Lineage lineage, Span span, Listing.Rows rows) {
     if (!lineage.isVerified()) {
       unverified++;
       worst = worst == null || lineage.status() == Lineage.Status.BROKEN ? lineage : worst;
       return;
     }
     verified++;
-    var visits = new ArrayList<>(lineage.visits());
-    lineage.visits().forEach(held -> visits.addAll(standbys.during(held)));
-    for (Visit visit : visits) {
+    for (Visit visit : lineage.visits()) {
       if ((zones.isEmpty() || zones.contains(visit.zone()))
           && visit.overlaps(span.start(), span.end())) {
         rows.add(
@@ -113,15 +106,6 @@ final class VisitsCommand implements Runnable {
       System.err.println(
           "The list leaves out " + Text.count(unverified, "job") + " that could not be verified.");
       Evidence.requireVerified(worst);
-    }
-  }
-
-  private static void requireEveryNote(Set<String> unread) {
-    if (!unread.isEmpty()) {
-      throw new Failure(
-          Exit.NO_ANSWER,
-          "the list may lack standbys of %s, which did not answer or was restored from a backup"
-              .formatted(String.join(", ", unread)));
     }
   }
 

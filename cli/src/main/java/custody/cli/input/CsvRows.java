@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,15 +29,13 @@ final class CsvRows {
   private static final Pattern NO_VALUE =
       Pattern.compile("=\".*\"|#[¡¿]?\\p{Lu}[\\p{Lu}/0_.]*[!?]|#N/?[ADV]|#{3,}|Err:\\d{3}");
 
-  /** The columns whose bytes a job reads, and which must stay as they were written. */
-  private static final Set<String> VERBATIM = Set.of("state", "body");
+  private static final String STATE = "state";
 
   private record Header(long linesBefore, int offset, CSVFormat format) {}
 
   private final List<@Nullable String> names;
   private final int width;
   private final Notes notes;
-  private final int verbatimColumn;
   private final @Nullable Totals totals;
   private final RowSink sink;
   private final Columns columns;
@@ -51,7 +48,6 @@ final class CsvRows {
     this.width = names.size() - (int) names.reversed().stream().takeWhile(""::equals).count();
     int keyColumn = names.indexOf(columns.key());
     this.notes = new Notes(keyColumn, width, Streams.stream(rows));
-    this.verbatimColumn = VERBATIM.stream().mapToInt(names::indexOf).max().orElseThrow();
     this.totals = columns.idsAreNew() ? new Totals(notes, keyColumn, Streams.stream(rows)) : null;
     this.columns = columns;
     this.sink = sink;
@@ -154,11 +150,10 @@ final class CsvRows {
       sink.problem(
           line,
           "it has a backslash, which may be an escape. Export it as CSV or, if it is text, quote the cell");
-    } else if (verbatimColumn >= 0 && lostSpaces(row, verbatimColumn, lines)) {
+    } else if (names.contains(STATE) && lostSpaces(row, names.indexOf(STATE), lines)) {
       sink.problem(
           line,
-          "its %s has spaces around it. Remove them or, if they are part of it, quote the cell or use JSON Lines"
-              .formatted(names.get(verbatimColumn)));
+          "its state has spaces around it. Remove them or, if they are part of it, quote the cell or use JSON Lines");
     } else if (doubt.isPresent()) {
       sink.problem(line, doubt.get() + ". Remove it or, if it is a row, use JSON Lines");
     } else {
@@ -174,7 +169,7 @@ final class CsvRows {
     Map<String, String> row = new HashMap<>();
     for (int i = 0; i < cells.size(); i++) {
       String name = names.get(i);
-      if (name == null || (i == verbatimColumn ? cells.get(i).isEmpty() : isBlank(cells.get(i)))) {
+      if (name == null || (name.equals(STATE) ? cells.get(i).isEmpty() : isBlank(cells.get(i)))) {
         continue;
       } else if (name.isEmpty()) {
         sink.problem(
@@ -189,7 +184,8 @@ final class CsvRows {
         sink.problem(line, cells.get(i) + RowFile.ROUNDED);
         return;
       }
-      row.put(name, i == verbatimColumn ? cells.get(i) : Formulas.unescape(cells.get(i)));
+      // No listing has a state, whose bytes must stay as they were written.
+      row.put(name, name.equals(STATE) ? cells.get(i) : Formulas.unescape(cells.get(i)));
     }
     sink.row(new Row(line, row));
   }

@@ -147,17 +147,13 @@ final class Bulk {
   }
 
   /** Prints what happened, and returns the exit code. */
-  int report(Output output) {
-    return report("job", output);
-  }
-
-  synchronized int report(String noun, Output output) {
+  synchronized int report(Output output) {
     problems.sort(Comparator.comparingLong(Problem::line).thenComparing(Problem::job));
-    output.show(new Summary(total, counts, problems), () -> print(noun));
+    output.show(new Summary(total, counts, problems), this::print);
     return exitCode;
   }
 
-  private void print(String noun) {
+  private void print() {
     for (Problem problem : problems.stream().limit(PROBLEMS_SHOWN).toList()) {
       String place = problem.line() == 0 ? "" : "line " + problem.line() + ": ";
       System.out.println(
@@ -171,7 +167,7 @@ final class Bulk {
         counts.entrySet().stream()
             .map(count -> Text.number(count.getValue()) + " " + count.getKey())
             .collect(joining(", "));
-    System.out.println(Text.count(total, noun) + (total == 0 ? "." : ": " + outcomes + "."));
+    System.out.println(Text.count(total, "job") + (total == 0 ? "." : ": " + outcomes + "."));
     if (exitCode == Exit.NO_ANSWER) {
       System.out.println("See `custody status`, then run this again: nothing is done twice.");
     }

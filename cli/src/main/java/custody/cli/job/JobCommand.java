@@ -3,8 +3,6 @@ package custody.cli.job;
 import static custody.client.CustodyClient.await;
 
 import custody.api.JobInfo;
-import custody.api.LiveState;
-import custody.api.QueryJobReply;
 import custody.api.RetireJobReply;
 import custody.api.RetryJobReply;
 import custody.cli.Connection;
@@ -25,16 +23,9 @@ import picocli.CommandLine.Parameters;
 /** {@code custody job}. */
 @Command(
     name = "job",
-    description = "Create, find, instruct, pause, upgrade and retire jobs.",
+    description = "Create, import, show, list, retry and retire jobs.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {
-      CreateCommand.class,
-      ImportCommand.class,
-      SendCommand.class,
-      PauseCommand.Pause.class,
-      PauseCommand.Resume.class,
-      UpgradeCommand.class
-    })
+    subcommands = {CreateCommand.class, ImportCommand.class})
 public final class JobCommand {
   @Command(name = "show", description = "Find a job, wherever it is.")
   void show(
@@ -60,28 +51,6 @@ public final class JobCommand {
           "job zone status epoch kind labels problem",
           "No jobs.",
           rows -> jobs.forEach(zone, job -> rows.add(cells(job))));
-    }
-  }
-
-  @Command(name = "query", description = "Ask a job's code about its state.")
-  void query(
-      @Parameters(paramLabel = "JOB", description = "The job's id.") String job,
-      @Parameters(
-              paramLabel = "QUESTION",
-              arity = "0..1",
-              defaultValue = "",
-              description = "Any text that the job understands.")
-          String question,
-      @Mixin Connection connection,
-      @Mixin Output output) {
-    try (CustodyClient client = connection.open()) {
-      QueryJobReply reply = await(client.job(job).query(question));
-      output.show(
-          reply,
-          () -> {
-            System.err.printf("After step %d:%n", reply.getStep());
-            reply.getAnswer().lines().map(Text::printable).forEach(System.out::println);
-          });
     }
   }
 
@@ -118,30 +87,15 @@ public final class JobCommand {
             job, Text.words(reply.getJob().getStatus()));
       }
       String said = reply.getAlready() ? "%s had already ended, in %s." : "%s is retired, in %s.";
-      output.say(
-          reply,
-          said.formatted(job, reply.getJob().getZone()) + unconsumed(reply.getJob().getLive()));
+      output.say(reply, said.formatted(job, reply.getJob().getZone()));
     }
-  }
-
-  private static String unconsumed(LiveState live) {
-    return live.getAccepted() == live.getConsumed()
-        ? ""
-        : " It never consumed its instructions %d to %d."
-            .formatted(live.getConsumed() + 1, live.getAccepted());
-  }
-
-  private static Object status(JobInfo job) {
-    return job.getPaused() && job.getStatus() == JobInfo.Status.RUNNING
-        ? "paused"
-        : job.getStatus();
   }
 
   private static Object[] cells(JobInfo job) {
     return new Object[] {
       job.getJob(),
       job.getZone(),
-      status(job),
+      job.getStatus(),
       job.getEpoch(),
       job.getKind(),
       Labels.encode(job.getLabelsMap()),
@@ -153,26 +107,12 @@ public final class JobCommand {
     var table = new Table();
     table.add("Job", job.getJob());
     table.add("Zone", job.getZone());
-    table.add("Status", status(job));
+    table.add("Status", job.getStatus());
     table.add("Epoch", job.getEpoch());
     table.addIfSet("Kind", job.getKind());
-    if (job.getVersion() > 0) {
-      table.add("Version", job.getVersion());
-    }
     table.addIfSet("Labels", Labels.encode(job.getLabelsMap()));
     table.addIfSet("Destination", job.getDestination());
     table.addIfSet("Worker", job.getWorker());
-    if (job.hasLive()) {
-      LiveState live = job.getLive();
-      table.add(
-          "Instructions",
-          "%s consumed, %s in its inbox"
-              .formatted(
-                  Text.number(live.getConsumed()),
-                  Text.number(live.getAccepted() - live.getConsumed())));
-    }
-    table.addIfSet("Standby", job.getStandby());
-    table.addIfSet("Unprotected", job.getUnprotected());
     table.addIfSet("Problem", job.getProblem());
     return table;
   }

@@ -45,7 +45,6 @@ final class JobList {
   private final ArrayDeque<Coming> coming = new ArrayDeque<>();
   private final Map<String, CustodyException> silentZones = new HashMap<>();
   private final Set<String> disputing = new HashSet<>();
-  private final Set<String> paused = new HashSet<>();
   private String last = "";
   private boolean isLastFound;
 
@@ -64,10 +63,8 @@ final class JobList {
           this::sightings,
           ORDER,
           sighting -> {
-            if (!sighting.getJob().equals(last)) {
-              passOn(LOOKUPS_AHEAD, each);
-            }
             add(sighting, zone);
+            passOn(LOOKUPS_AHEAD, each);
           });
     } finally {
       passOn(0, each);
@@ -85,20 +82,14 @@ final class JobList {
         .sink()
         .shard(site)
         .heads()
-        .filter(job -> isWanted(job, labels))
-        .map(job ->
-            JobInfo.newBuilder()
-                .setJob(job.getJob())
-                .setZone(job.getHead().getZone())
-                .setPaused(job.getPaused())
-                .build());
+        .filter(SinkJob::hasHead)
+        .map(SinkJob::getHead)
+        .filter(this::isWanted)
+        .map(head -> JobInfo.newBuilder().setJob(head.getJob()).setZone(head.getZone()).build());
   }
 
-  /** Whether the job is alive, and has all these labels. */
-  static boolean isWanted(SinkJob job, Map<String, String> labels) {
-    Head head = job.getHead();
-    return job.hasHead()
-        && head.getType() != RecordType.RETIRE
+  private boolean isWanted(Head head) {
+    return head.getType() != RecordType.RETIRE
         && (labels.isEmpty()
             || Labels.decode(head.getLabels()).entrySet().containsAll(labels.entrySet()));
   }
@@ -112,9 +103,6 @@ final class JobList {
       last = sighting.getJob();
       isLastFound = false;
       disputing.clear();
-    }
-    if (sighting.getPaused()) {
-      paused.add(last);
     }
     String zone = sighting.getZone();
     if (sighting.getStatus() == Status.DISPUTED) {
@@ -147,7 +135,7 @@ final class JobList {
         boolean isGone =
             job.getStatus() == Status.STRANDED ? !next.listed() : job.getStatus() == Status.RETIRED;
         if (!isGone) {
-          each.accept(paused.remove(job.getJob()) ? job.toBuilder().setPaused(true).build() : job);
+          each.accept(job);
         }
       } catch (CustodyException e) {
         silentZones.putIfAbsent(next.zone(), e);

@@ -5,14 +5,7 @@ import picocli.CommandLine.Command;
 /** {@code custody ledger}. */
 @Command(
     name = "ledger",
-    description = "Back the sink up, recover it, and archive old payments.",
+    description = "Set up the sink's off-site log, and archive old payments.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {
-      InitOffsiteCommand.class,
-      BackupCommand.class,
-      CheckBackupCommand.class,
-      RecoverCommand.class,
-      InDoubtCommand.class,
-      ArchiveCommand.class
-    })
+    subcommands = {InitOffsiteCommand.class, ArchiveCommand.class})
 public final class LedgerCommand {}

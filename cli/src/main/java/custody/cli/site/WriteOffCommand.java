@@ -7,8 +7,8 @@ import custody.api.WriteOffReply.Stage;
 import custody.cli.Connection;
 import custody.cli.Failure;
 import custody.cli.Sites;
+import custody.cli.Text;
 import custody.cli.output.Listing;
-import custody.cli.output.StoppedJobs;
 import custody.client.CustodyClient;
 import custody.client.WriteOff;
 import custody.transport.Directory;
@@ -56,8 +56,22 @@ final class WriteOffCommand implements Runnable {
       }
       List<SinkJob> stranded = writeOff.complete(force);
       Federations.writeOff(file, site);
-      StoppedJobs.print(listing, "No job is stranded.", stranded.stream());
+      print(stranded);
       System.err.println(zone + " is written off.");
     }
+  }
+
+  private void print(List<SinkJob> stranded) {
+    listing.print(
+        "job kind labels last_step next_due",
+        "No job is stranded.",
+        rows ->
+            stranded.forEach(job ->
+                rows.add(
+                    job.getJob(),
+                    job.getHead().getKind(),
+                    job.getHead().getLabels(),
+                    job.getLastStep(),
+                    job.getDueMs() == 0 ? "" : Text.time(job.getDueMs()))));
   }
 }

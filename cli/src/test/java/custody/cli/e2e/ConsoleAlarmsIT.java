@@ -35,18 +35,13 @@ class ConsoleAlarmsIT {
 
       processes.nodes("z01").forEach(processes::kill);
       replicas.forEach(processes::restoreDisk);
-      Disasters.startWithoutNoticingTheRestore(cluster, processes, client, "z01");
       cluster.ok("up");
-      eventually(() -> assertThat(zone(client, "z01").getDisputed()).isOne());
-      cluster.ok("zone", "recover", "z01", "--declare-restored");
 
       browser.driver.get(Browser.linkOf(console));
       browser.awaitText(".attention .bad", "restored from a backup", "1 job in dispute");
       browser.awaitText(".sites .badge.bad", "zone restored");
       browser.screenshot("alarms");
       browser.trace("forgotten");
-      browser.awaitVerdict("Verified");
-      browser.trace("twice");
       browser.awaitText(".verdict.bad", "Broken", "z01");
       browser.screenshot("broken-lineage");
 

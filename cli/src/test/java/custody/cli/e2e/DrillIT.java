@@ -40,13 +40,6 @@ class DrillIT {
   }
 
   @Test
-  void anUndoBringsBackOnlyTheJobsThatTheDrainMoved() {
-    assertThat(drill("there-and-back").drains())
-        .map(Report.Drain::moved)
-        .containsExactly(200L, 200L);
-  }
-
-  @Test
   void aJobRefusedOnArrivalReturnsAndPaysAtHome() {
     assertThat(drill("refused-on-arrival").moves().returned()).isEqualTo(1);
   }
@@ -111,18 +104,18 @@ class DrillIT {
     assertThat(drained("lost-disks")).isEqualTo(400);
   }
 
-  /**
-   * Each cut lasts until its move is answered, and the slow leader stays slow until another replica
-   * leads. The drill fails if a fault waits in vain.
-   */
+  /** Each fault lasts until its move is answered, and the drill reports one that waits in vain. */
   @Test
-  void movesDoNotWaitForAnIllLeaderToRecover() {
-    assertThat(drill("lasting-illness").moves().done()).isEqualTo(2);
-  }
+  void movesDoNotWaitForAnIllLeaderToRecover() throws IOException {
+    Report report = drill("lasting-illness");
 
-  @Test
-  void instructionsFollowAJobThroughAMoveAndATakeover() {
-    assertThat(drill("instructions-follow").instructions()).extracting("paid").isEqualTo(28L);
+    assertThat(report.moves().done()).isEqualTo(2);
+    var handovers = new StringBuilder();
+    for (int replica = 1; replica <= 3; replica++) {
+      handovers.append(
+          Files.readString(directory.resolve("out/logs/z03-replica-" + replica + ".log")));
+    }
+    assertThat(handovers).contains("since this replica is stalled");
   }
 
   /** Here too, the faults last until the moves that they must not hold up are answered. */

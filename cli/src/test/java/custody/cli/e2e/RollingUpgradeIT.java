@@ -190,7 +190,7 @@ class RollingUpgradeIT {
     keepDraining(client);
     awaitPaidThrough(client, System.currentTimeMillis() + 1000);
     cluster.ok("finalize", "z01", "z02").says("z01 already has format 5");
-    eventually(() -> cluster.run("status").says("and the format is 5"));
+    cluster.run("status").says("and the format is 5");
   }
 
   private static Collection<List<Payment>> paymentsByJob(CustodyClient client) {

@@ -1,11 +1,13 @@
 package custody.cli.e2e;
 
 import static custody.cli.e2e.Cluster.eventually;
+import static custody.client.CustodyClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
 import custody.api.Payment;
 import custody.api.Shards;
+import custody.api.WriteOffRequest;
 import custody.client.CustodyClient;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
@@ -49,8 +51,7 @@ class ShardsIT {
   @Test
   void readsCoverEveryShard() {
     eventually(() -> cluster.ok("status").says(FIRST, SECOND, "payments by 2 jobs."));
-    eventually(() ->
-        assertThat(cluster.ok("status", "sink").says(FIRST, SECOND).out()).doesNotContain("z01"));
+    assertThat(cluster.ok("status", "sink").says(FIRST, SECOND).out()).doesNotContain("z01");
     cluster.ok("audit", "--credentials=.custody/z01/auditor").says("passed", "2 jobs");
     cluster.ok("lineage", "export", OF_FIRST, OF_SECOND, "--out=both.jsonl");
     cluster.ok("verify", "both.jsonl").says(OF_FIRST, OF_SECOND);
@@ -104,7 +105,7 @@ class ShardsIT {
       cluster.ok("job", "show", OF_SECOND).says("z02");
 
       cluster.run("lineage", "show", OF_SECOND, "--timeout=2s").exits(3).says("incomplete", SECOND);
-      eventually(() -> cluster.run("status").exits(1).says("by 1 job, not counting " + SECOND));
+      cluster.run("status").exits(1).says("by 1 job, not counting " + SECOND);
       cluster.run("job", "list").exits(3).says(OF_FIRST, OF_SECOND, SECOND);
       cluster.run("payments", "--timeout=10s").exits(3).says(OF_FIRST, SECOND + " is left out");
       cluster
@@ -123,15 +124,10 @@ class ShardsIT {
   void aWriteOffSucceedsOnlyOnceEveryShardHasTakenIt() throws IOException {
     kill("z02");
     kill(SECOND);
-    Result unfinished =
-        cluster.run("federation", "write-off", "z02", "--accept-risk", "--force", "--timeout=10s");
-    unfinished
-        .exits(3)
-        .says(
-            SECOND + " is left out",
-            "z02 is declared lost at " + FIRST + ".",
-            "Create none of its jobs again");
-    assertThat(unfinished.out()).isEmpty();
+    Result refused =
+        cluster.run("federation", "write-off", "z02", "--accept-risk", "--timeout=10s");
+    refused.exits(3).says(SECOND + " is left out", "Create none of its jobs again");
+    assertThat(refused.out()).isEmpty();
 
     try (LocalCluster processes = cluster.processes();
         CustodyClient client = cluster.client()) {
@@ -140,6 +136,12 @@ class ShardsIT {
       processes.nodes("z02").stream().filter(Node::isReplica).forEach(processes::start);
       awaitMorePayments(OF_SECOND);
       kill("z02");
+      // As if the command had been cut off between the two shards.
+      await(
+          client
+              .sink()
+              .shard(FIRST)
+              .writeOff(WriteOffRequest.newBuilder().setZone("z02").setForce(true).build()));
       awaitMorePayments(OF_SECOND);
       cluster
           .run("status", "sink")

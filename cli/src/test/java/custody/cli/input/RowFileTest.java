@@ -275,7 +275,7 @@ class RowFileTest {
     assertThat(read("job,owner name,zone\na,Ann,z01\né,Bo,z02\n")).isEqualTo(CLEAN);
   }
 
-  @Property(seed = "1")
+  @Property
   void anyTextIsReadOrRefusedCleanly(
       @ForAll("headers") String header,
       @ForAll @Chars({'a', ',', ';', '"', '\n', '\r', '{', '}', ':', ' ', '\\'}) String body,

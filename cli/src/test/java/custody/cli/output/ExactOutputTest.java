@@ -13,7 +13,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
 
 class ExactOutputTest {
-  @Property(seed = "1")
+  @Property
   void escapedTextIsNoFormulaAndComesBack(@ForAll @Chars({'\'', '=', '-', ' ', 'a'}) String text) {
     String cell = Formulas.escape(text);
     assertThat(cell.stripLeading()).doesNotStartWith("=").doesNotStartWith("-");

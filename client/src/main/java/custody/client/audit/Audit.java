@@ -1,13 +1,14 @@
 package custody.client.audit;
 
+import custody.api.GetSinkRequest;
+import custody.api.Reply;
+import custody.api.Request;
 import custody.api.SinkJob;
-import custody.api.ZoneInfo;
 import custody.client.audit.AuditReport.Verdict;
 import custody.client.audit.Census.Page;
 import custody.client.audit.Finding.Check;
 import custody.client.audit.ZoneRecords.Scope;
 import custody.lineage.LineageException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -15,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,7 @@ final class Audit {
   private long strandedJobs;
   private long records;
 
-  private record Checked(int passed, List<Lineage> lineages, List<Finding> otherFindings) {}
+  private record Checked(int passed, List<Lineage> lineages, List<Finding> holderFindings) {}
 
   Audit(Inquiry inquiry, @Nullable String onlyZone) {
     this.inquiry = inquiry;
@@ -61,7 +61,7 @@ final class Audit {
     return new AuditReport(
         findingCount > 0
             ? Verdict.FAILED
-            : inquiry.isComplete() && incompleteJobs == 0 ? Verdict.PASSED : Verdict.INCOMPLETE,
+            : unreachable.isEmpty() ? Verdict.PASSED : Verdict.INCOMPLETE,
         jobs,
         incompleteJobs,
         strandedJobs,
@@ -69,34 +69,27 @@ final class Audit {
         trees.checkpoints(),
         findingCount,
         List.copyOf(findings),
-        unreachable,
-        recoveredZones());
-  }
-
-  private SortedMap<String, Instant> recoveredZones() {
-    var recovered = new TreeMap<String, Instant>();
-    for (String zone : inquiry.zones()) {
-      ZoneInfo info = inquiry.infoOfZone(zone);
-      if (info.hasRecovery()) {
-        recovered.put(zone, Instant.ofEpochMilli(info.getRecovery().getTimeMs()));
-      }
-    }
-    return recovered;
+        unreachable);
   }
 
   private long jobsAt(String shard) {
-    return inquiry.infoOf(shard).getJobs();
+    Reply reply =
+        inquiry.ask(shard, Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()));
+    if (reply == null) {
+      return 0;
+    }
+    inquiry.learnWriteOffs(reply.getGetSink().getFederation());
+    return reply.getGetSink().getJobs();
   }
 
   private Checked check(Page whole) {
     Page page = onlyZone == null ? whole : whole.only(jobsKnownTo(onlyZone, whole));
     Map<String, Trail> trails = new LineageFetcher(inquiry).trace(page.heads());
-    var otherFindings = new ArrayList<>(new HolderCheck(inquiry).run(page));
-    trails.values().forEach(trail -> trail.lossByWriter().ifPresent(otherFindings::add));
+    List<Finding> holderFindings = new HolderCheck(inquiry).run(page);
     return new Checked(
         whole.heads().size(),
-        trails.values().stream().map(trail -> trail.judge()).toList(),
-        otherFindings);
+        trails.values().stream().map(trail -> trail.judge(inquiry)).toList(),
+        holderFindings);
   }
 
   /** The page's jobs that the zone has a record of, or should have. */
@@ -136,7 +129,7 @@ final class Audit {
             report(new Finding(Check.CHAIN, lineage.job(), lineage.problem()));
       }
     }
-    checked.otherFindings().forEach(this::report);
+    checked.holderFindings().forEach(this::report);
   }
 
   private void report(Finding finding) {

@@ -1,6 +1,5 @@
 package custody.client.audit;
 
-import java.time.Instant;
 import java.util.List;
 import java.util.SortedMap;
 
@@ -15,8 +14,6 @@ import java.util.SortedMap;
  * @param findingCount how many faults it found
  * @param findings the first 1,000 of them
  * @param unreachable each site that could not be read, with a reason that names it
- * @param recovered each zone that was recovered from a restore, and when. The audit does not hold
- *     it to its earlier tree and records
  */
 public record AuditReport(
     Verdict verdict,
@@ -27,8 +24,7 @@ public record AuditReport(
     long checkpoints,
     long findingCount,
     List<Finding> findings,
-    SortedMap<String, String> unreachable,
-    SortedMap<String, Instant> recovered) {
+    SortedMap<String, String> unreachable) {
 
   /** A fault outweighs a site that could not be read. */
   public enum Verdict {

@@ -1,7 +1,6 @@
 package custody.client.audit;
 
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import custody.api.Federation;
 import custody.api.Limits;
@@ -77,12 +76,6 @@ public final class Auditor {
     fetchAll(fetcher, heads, each);
   }
 
-  /** The same, with the sink's confirmation of each lineage and the standby notes that it needs. */
-  public void exports(List<String> jobs, Consumer<Export> each) {
-    LineageFetcher fetcher = newFetcher();
-    Lists.partition(jobs, Limits.PAGE_ITEMS).forEach(page -> fetcher.exports(page).forEach(each));
-  }
-
   /**
    * Passes on the lineage of every job that has all these labels, ended jobs included, in order of
    * id, on the calling thread.
@@ -100,7 +93,12 @@ public final class Auditor {
                         .entrySet()
                         .containsAll(labels.entrySet()));
     fetchAll(new LineageFetcher(inquiry), heads, each);
-    inquiry.shards().sites().forEach(inquiry::requireReachable);
+    for (String shard : inquiry.shards().sites()) {
+      String why = inquiry.whyUnreachable(shard);
+      if (why != null) {
+        throw new IncompleteException(why);
+      }
+    }
   }
 
   private static void fetchAll(
@@ -124,8 +122,7 @@ public final class Auditor {
 
   /**
    * Passes on each Seal that the zone wrote from {@code from} until just before {@code until}, by
-   * its own clock, in the order of its tree. Those that a restore made it forget come last, and
-   * finding them reads every lineage.
+   * its own clock, in the order of its tree.
    *
    * @throws IncompleteException if the zone stops answering
    * @throws custody.lineage.LineageException if a zone sends false evidence
@@ -136,7 +133,7 @@ public final class Auditor {
     if (until.isBefore(from)) {
       throw new IllegalArgumentException("the period ends before it starts; swap its two times");
     }
-    new Departures(inquiry, zone, from, until).scan(all -> lineagesWith(Map.of(), all), each);
+    new Departures(inquiry, zone).scan(from, until, each);
   }
 
   private LineageFetcher newFetcher() {

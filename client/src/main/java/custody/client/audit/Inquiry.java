@@ -1,26 +1,16 @@
 package custody.client.audit;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.groupingBy;
 
-import com.google.common.base.Suppliers;
-import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
-import custody.api.CustodyRecord;
 import custody.api.Federation;
 import custody.api.GetHeadsRequest;
-import custody.api.GetSinkRequest;
-import custody.api.GetZoneRequest;
-import custody.api.HeadsReply;
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Shards;
-import custody.api.SinkInfo;
 import custody.api.SinkJob;
 import custody.api.Site;
-import custody.api.ZoneInfo;
 import custody.lineage.Rosters;
 import java.time.Duration;
 import java.util.Collection;
@@ -37,7 +27,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -56,9 +45,6 @@ final class Inquiry {
   private final Duration patience;
   private final Set<String> writtenOff = ConcurrentHashMap.newKeySet();
   private final Map<String, String> unreachable = new ConcurrentHashMap<>();
-  private final Set<String> lost = ConcurrentHashMap.newKeySet();
-  private final Map<String, Supplier<SinkInfo>> shardInfos;
-  private final Map<String, Supplier<ZoneInfo>> zoneInfos;
 
   Inquiry(Auditor.Calls calls, Federation federation, Rosters rosters, Duration patience) {
     this.calls = calls;
@@ -66,55 +52,11 @@ final class Inquiry {
     this.shards = Shards.of(federation);
     this.rosters = rosters;
     this.patience = patience;
-    this.shardInfos = Maps.toMap(shards.sites(), shard -> Suppliers.memoize(() -> describe(shard)));
-    this.zoneInfos = Maps.toMap(zones, zone -> Suppliers.memoize(() -> describeZone(zone)));
     learnWriteOffs(federation);
   }
 
-  /**
-   * What the shard says of itself, which is asked once. No zone that it has lost is asked again.
-   */
-  SinkInfo infoOf(String shard) {
-    return requireNonNull(shardInfos.get(shard)).get();
-  }
-
-  private SinkInfo describe(String shard) {
-    Reply reply = ask(shard, Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()));
-    SinkInfo info = reply == null ? SinkInfo.getDefaultInstance() : reply.getGetSink();
-    info.getAbsencesList().forEach(it -> leaveOut(it.getZone(), " is absent"));
-    info.getDeclaredLostList().forEach(it -> leaveOut(it.getZone(), " is declared lost"));
-    learnWriteOffs(info.getFederation());
-    return info;
-  }
-
-  /** What the zone says of itself, which is asked once. It is empty if the zone is unreachable. */
-  ZoneInfo infoOfZone(String zone) {
-    return zoneInfos.getOrDefault(zone, ZoneInfo::getDefaultInstance).get();
-  }
-
-  private ZoneInfo describeZone(String zone) {
-    Reply reply = ask(zone, Request.newBuilder().setGetZone(GetZoneRequest.getDefaultInstance()));
-    return reply == null ? ZoneInfo.getDefaultInstance() : reply.getGetZone();
-  }
-
-  /** Z4: whether the zone has been recovered from a restore since the record was written. */
-  boolean wasRecoveredSince(String zone, CustodyRecord record) {
-    ZoneInfo info = infoOfZone(zone);
-    return info.hasRecovery() && record.getTimeMs() <= info.getRecovery().getTimeMs();
-  }
-
-  private void leaveOut(String zone, String why) {
-    lost.add(zone);
-    unreachable.put(zone, zone + why);
-  }
-
-  /** Whether it has read every site that it needed, apart from zones that are known to be lost. */
-  boolean isComplete() {
-    return lost.containsAll(unreachable.keySet());
-  }
-
   /** The sink may know of write-offs that the federation file does not. */
-  private void learnWriteOffs(Federation known) {
+  void learnWriteOffs(Federation known) {
     known.getZonesList().stream()
         .filter(Site::getWrittenOff)
         .forEach(zone -> writeOff(zone.getName()));
@@ -122,7 +64,7 @@ final class Inquiry {
 
   private void writeOff(String zone) {
     writtenOff.add(zone);
-    leaveOut(zone, " is written off");
+    unreachable.put(zone, zone + " is written off");
   }
 
   boolean isWrittenOff(String zone) {
@@ -181,31 +123,22 @@ final class Inquiry {
 
   /** What the sink has for each job, leaving out those whose shard is unreachable. */
   List<SinkJob> heads(Collection<String> jobs) {
-    return jobsIn(headsByShard(jobs, /* confirm= */ false));
-  }
-
-  static List<SinkJob> jobsIn(Map<String, HeadsReply> replies) {
-    return replies.values().stream().flatMap(reply -> reply.getJobsList().stream()).toList();
-  }
-
-  /** The reply of each of these jobs' shards. It is empty if the shard is unreachable. */
-  Map<String, HeadsReply> headsByShard(Collection<String> jobs, boolean confirm) {
     Map<String, List<String>> byShard = jobs.stream().collect(groupingBy(shards::siteOf));
-    return ImmutableMap.copyOf(
-        concurrently(
-            byShard.entrySet(),
-            part -> Map.entry(part.getKey(), headsAt(part.getKey(), part.getValue(), confirm))));
+    return concurrently(byShard.entrySet(), part -> headsAt(part.getKey(), part.getValue()))
+        .stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
-  private HeadsReply headsAt(String shard, List<String> jobs, boolean confirm) {
-    var request = GetHeadsRequest.newBuilder().addAllJobs(jobs).setConfirm(confirm);
+  private List<SinkJob> headsAt(String shard, List<String> jobs) {
+    var request = GetHeadsRequest.newBuilder().addAllJobs(jobs);
     Reply reply = ask(shard, Request.newBuilder().setGetHeads(request));
     if (reply == null) {
-      return HeadsReply.getDefaultInstance();
+      return List.of();
     }
     List<SinkJob> heads = reply.getGetHeads().getJobsList();
     heads.stream().map(SinkJob::getStrandedBy).filter(not(String::isEmpty)).forEach(this::writeOff);
-    return reply.getGetHeads();
+    return heads;
   }
 
   /** Repeats an attempt until it succeeds or the patience runs out, and says which. */
@@ -222,13 +155,6 @@ final class Inquiry {
   /** Why the site was given up on, naming it, or null if it was not. */
   @Nullable String whyUnreachable(String site) {
     return unreachable.get(site);
-  }
-
-  void requireReachable(String site) {
-    String why = whyUnreachable(site);
-    if (why != null) {
-      throw new IncompleteException(why);
-    }
   }
 
   SortedMap<String, String> unreachable() {

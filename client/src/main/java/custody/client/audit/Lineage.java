@@ -85,10 +85,7 @@ public record Lineage(
     return refused;
   }
 
-  /**
-   * Writes a verified lineage as an unconfirmed export. {@link Auditor#exports} gives confirmed
-   * ones.
-   */
+  /** Writes a verified lineage in the form that {@code ExportVerifier} checks offline. */
   public void export(Writer out) throws IOException {
     ExportWriter.write(verifiedHead(), records, out);
   }
@@ -131,7 +128,7 @@ public record Lineage(
     return Visit.along(records.stream().map(CertifiedRecord::record).toList());
   }
 
-  Head verifiedHead() {
+  private Head verifiedHead() {
     if (head == null || !isVerified()) {
       throw new IllegalStateException("the lineage of " + job + " is not verified: " + problem);
     }

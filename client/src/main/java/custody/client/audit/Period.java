@@ -112,7 +112,7 @@ record Period(Inquiry inquiry, String zone, Instant from, Instant until) {
       Rosters.find(ZoneRecords.rosters(inquiry, page), zone, certificate.getRosterVersion())
           .check(certificate);
       Proofs.checkInclusion(
-          Roster.leafHash(signedText(leaf)),
+          Roster.leafHash(inquiry.rosters().open(leaf.getRoster()).note()),
           leaf.getIndex(),
           certificate.getSize(),
           certificate.getRoot(),
@@ -126,15 +126,9 @@ record Period(Inquiry inquiry, String zone, Instant from, Instant until) {
     }
   }
 
-  private String signedText(RosterLeaf leaf) {
-    return leaf.getStandbyNote().isEmpty()
-        ? inquiry.rosters().open(leaf.getRoster()).note()
-        : inquiry.rosters().openStandbyNote(leaf.getStandbyNote()).note();
-  }
-
   private void requireWholeTree(Certificate certificate, RecordsReply page) {
     if (!certificate.getZone().equals(zone) || certificate.getSize() != page.getSize()) {
-      throw new LineageException(zone + " lists its records under another tree's checkpoint");
+      throw new LineageException(zone + " lists its records under another tree's certificate");
     }
   }
 }

@@ -3,9 +3,7 @@ package custody.client.audit;
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Head;
-import custody.api.RecordType;
 import custody.api.SinkJob;
-import custody.api.WantedRecord;
 import custody.client.audit.Lineage.Status;
 import custody.lineage.CertifiedRecord;
 import custody.lineage.Chain;
@@ -16,18 +14,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What has been found of one job's chain, traced back from the sink's head by its hashes. */
 final class Trail {
-  private final Inquiry inquiry;
   private final Head head;
   private final String strandedBy;
   private final Map<ByteString, CertifiedRecord> found = new HashMap<>();
@@ -39,7 +33,6 @@ final class Trail {
   private final List<String> leads = new ArrayList<>();
   private @Nullable String falseEvidence;
   private boolean hasSoughtCopies;
-  private boolean hasAskedSink;
 
   /** The newest record that is not yet traced, or null once the trail has reached its start. */
   private @Nullable Wanted wanted;
@@ -55,8 +48,7 @@ final class Trail {
     }
   }
 
-  Trail(Inquiry inquiry, SinkJob job) {
-    this.inquiry = inquiry;
+  Trail(SinkJob job) {
     head = job.getHead();
     strandedBy = job.getStrandedBy();
     wanted = new Wanted(head.getHash(), head.getPosition(), head.getZone());
@@ -97,18 +89,6 @@ final class Trail {
     falseEvidence = problem;
   }
 
-  /** The records to ask the sink for, if the zones have left a gap. It gives them once. */
-  List<WantedRecord> takeNeedsOfSink() {
-    if (wanted == null || falseEvidence != null || hasAskedSink) {
-      return List.of();
-    }
-    hasAskedSink = true;
-    // A record that was found before the gap may be of another branch, so all are asked for.
-    return LongStream.rangeClosed(0, wanted.position())
-        .mapToObj(position -> WantedRecord.newBuilder().setJob(job()).setPosition(position).build())
-        .toList();
-  }
-
   /** Whether there is a gap that copies might fill. It says so once. */
   boolean takeNeedOfCopies() {
     boolean needed = wanted != null && falseEvidence == null && !hasSoughtCopies;
@@ -116,11 +96,11 @@ final class Trail {
     return needed;
   }
 
-  /** For each zone that answers, the position of a record that it should have and has not given. */
-  SortedMap<String, Long> withheld() {
+  /** For each zone that answers, the position of a record that it wrote and has not given. */
+  SortedMap<String, Long> withheld(Inquiry inquiry) {
     var byWriter = new TreeMap<String, Long>();
-    onlyCopied.values().stream()
-        .filter(copy -> !inquiry.wasRecoveredSince(copy.getZone(), copy))
+    onlyCopied
+        .values()
         .forEach(copy -> byWriter.merge(copy.getZone(), copy.getPosition(), Math::max));
     if (wanted != null) {
       byWriter.put(wanted.writer(), wanted.position());
@@ -129,19 +109,15 @@ final class Trail {
     return byWriter;
   }
 
-  boolean hasGap() {
-    return wanted != null;
-  }
-
   /** Whether no further record could mend it. */
   boolean isBroken() {
     return falseEvidence != null || forkIn(records()) != null;
   }
 
-  Lineage judge() {
+  Lineage judge(Inquiry inquiry) {
     List<CertifiedRecord> records = records();
     Fork fork = forkIn(records);
-    SortedMap<String, Long> withheld = withheld();
+    SortedMap<String, Long> withheld = withheld(inquiry);
     if (falseEvidence != null) {
       return lineage(Status.BROKEN, falseEvidence, records);
     } else if (fork != null) {
@@ -150,8 +126,11 @@ final class Trail {
           ? lineage(
               Status.INCOMPLETE, culprit + " gave it a second branch, and is written off", records)
           : lineage(Status.BROKEN, fork.toString(), records);
-    } else if (wanted != null && !withheld.isEmpty()) {
-      return lineage(Status.BROKEN, describeLoss(withheld), records);
+    } else if (!withheld.isEmpty()) {
+      String problem =
+          "record %d is missing: %s wrote it and no longer has it"
+              .formatted(withheld.firstEntry().getValue(), withheld.firstKey());
+      return lineage(Status.BROKEN, problem, records);
     } else if (wanted != null) {
       String why = inquiry.whyUnreachable(wanted.writer());
       return lineage(
@@ -161,19 +140,6 @@ final class Trail {
     return fault == null
         ? lineage(Status.VERIFIED, "", records)
         : lineage(Status.BROKEN, fault, records);
-  }
-
-  /** A zone that has lost a record is at fault, even if copies make the chain whole. */
-  Optional<Finding> lossByWriter() {
-    SortedMap<String, Long> withheld = withheld();
-    return wanted != null || withheld.isEmpty() || isBroken()
-        ? Optional.empty()
-        : Optional.of(new Finding(Finding.Check.CHAIN, job(), describeLoss(withheld)));
-  }
-
-  private static String describeLoss(SortedMap<String, Long> withheld) {
-    return "record %d is missing: %s wrote it and no longer has it"
-        .formatted(withheld.firstEntry().getValue(), withheld.firstKey());
   }
 
   /** The zone that signed two records for one place, which may be before all that were found. */
@@ -201,55 +167,10 @@ final class Trail {
     return new Lineage(job(), status, problem, head, records, strandedBy);
   }
 
-  /**
-   * Leaves out what honest zones may have signed in vain: a Takeover that the sink refused, and any
-   * record that a Takeover in the sink's chain took the place of. It also leaves out the false
-   * branches of a zone that has since been recovered.
-   */
   private List<CertifiedRecord> records() {
-    var takeovers = new ArrayList<CustodyRecord>();
-    var taken = new HashMap<Long, CustodyRecord>();
-    for (CertifiedRecord at = found.get(head.getHash());
-        at != null;
-        at = found.get(at.record().getPrevious())) {
-      taken.put(at.record().getPosition(), at.record());
-      if (at.record().getType() == RecordType.TAKEOVER) {
-        takeovers.add(at.record());
-      }
-    }
-    Predicate<CustodyRecord> isVoid =
-        record ->
-            (record.getType() == RecordType.TAKEOVER && !takeovers.contains(record))
-                || takeovers.stream()
-                    .anyMatch(it ->
-                        it.getPosition() <= record.getPosition()
-                            && it.getEpoch() > record.getEpoch());
     return found.values().stream()
-        .filter(it -> !isVoid.test(it.record()) && !isOfRecoveredFork(it.record(), taken))
         .sorted(Comparator.comparingLong(r -> r.record().getPosition()))
         .toList();
-  }
-
-  /**
-   * Z4: whether the record's branch left the sink's where a zone wrote two records, one of them
-   * before its recovery.
-   */
-  private boolean isOfRecoveredFork(CustodyRecord record, Map<Long, CustodyRecord> taken) {
-    if (wanted != null) {
-      return false;
-    }
-    CustodyRecord first = null;
-    for (CustodyRecord at = record; at != null && !at.equals(taken.get(at.getPosition())); ) {
-      first = at;
-      CertifiedRecord previous = found.get(at.getPrevious());
-      at = previous == null ? null : previous.record();
-    }
-    CustodyRecord rival = first == null ? null : taken.get(first.getPosition());
-    if (first == null || rival == null) {
-      return false;
-    }
-    String culprit = culpritOf(new Fork(first, rival));
-    return inquiry.wasRecoveredSince(culprit, first) || inquiry.wasRecoveredSince(culprit, rival);
   }
 
   private static @Nullable Fork forkIn(List<CertifiedRecord> sorted) {
@@ -281,7 +202,7 @@ final class Trail {
     }
     String writer =
         switch (record.getType()) {
-          case ADMIT, ABORT, RETURN, TAKEOVER -> record.getPeer();
+          case ADMIT, ABORT, RETURN -> record.getPeer();
           case CREATE, SEAL, REASSIGN, RETIRE, RECORD_TYPE_UNSPECIFIED, UNRECOGNIZED ->
               record.getZone();
         };

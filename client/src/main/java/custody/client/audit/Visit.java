@@ -28,20 +28,15 @@ public record Visit(
     String cameFrom,
     String wentTo) {
 
-  /**
-   * How a visit ended. In the last three the job never ran there, but its state may have arrived.
-   */
+  /** How a visit ended. In the last two the job never ran there, but its state may have arrived. */
   public enum Outcome {
     STILL_THERE,
     MOVED,
-    TAKEN_OVER,
     RETIRED,
     /** It was sent to the zone, which has given no verdict. */
     OFFERED,
     /** It was sent to the zone, which refused it. */
-    REFUSED,
-    /** The zone was a standby of the holder in {@code cameFrom}, so it may have had a copy. */
-    STANDBY
+    REFUSED
   }
 
   /** Whether any of it lies between {@code start} and just before {@code end}. */
@@ -73,16 +68,6 @@ public record Visit(
           offered = null;
         }
         case RETIRE -> held = requireNonNull(held).ended(time, Outcome.RETIRED, "");
-        case TAKEOVER -> {
-          if (offered != null) {
-            visits.add(offered.ended(time, Outcome.OFFERED, ""));
-            offered = null;
-          }
-          if (!record.getZone().equals(record.getPeer())) {
-            visits.add(requireNonNull(held).ended(time, Outcome.TAKEN_OVER, record.getZone()));
-            held = begun(record, record.getZone(), time, Outcome.STILL_THERE, record.getPeer());
-          }
-        }
         case RETURN, REASSIGN -> {}
         case RECORD_TYPE_UNSPECIFIED, UNRECOGNIZED ->
             throw new AssertionError("parsing refuses these");

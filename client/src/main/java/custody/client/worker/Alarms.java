@@ -40,18 +40,6 @@ final class Alarms {
     slot.runs.add(run);
   }
 
-  /** Has a sleeping run wake after at most this long. */
-  void shorten(Run run, long nowMs, long waitMs) {
-    if (run.alarm != null && run.alarm.dueMs > nowMs + waitMs) {
-      cancel(run);
-      set(run, nowMs, waitMs);
-    }
-  }
-
-  static boolean ringsBy(Run run, long timeMs) {
-    return run.alarm != null && run.alarm.dueMs <= timeMs;
-  }
-
   void cancel(Run run) {
     Slot slot = run.alarm;
     if (slot == null) {

@@ -32,19 +32,11 @@ final class JarClasses {
   }
 
   static JarClasses ofCode() {
-    return new JarClasses(JarClasses::isCode);
+    return new JarClasses(name -> name.endsWith(".class") && !name.endsWith("-info.class"));
   }
 
   static JarClasses ofCodeAndResources() {
-    return new JarClasses(JarClasses::isCodeOrResource);
-  }
-
-  static boolean isCode(String name) {
-    return name.endsWith(".class") && !name.endsWith("-info.class");
-  }
-
-  static boolean isCodeOrResource(String name) {
-    return !ABOUT_THE_JAR.matcher(name).matches();
+    return new JarClasses(ABOUT_THE_JAR.asMatchPredicate().negate());
   }
 
   /** Throws if an earlier jar has other bytes under one of these names. */

@@ -28,11 +28,8 @@ final class JobLoader extends URLClassLoader {
     registerAsParallelCapable();
   }
 
-  final String fingerprint;
-
-  JobLoader(List<Path> jars, String fingerprint) {
+  JobLoader(List<Path> jars) {
     super("jobs", classPath(jars), getPlatformClassLoader());
-    this.fingerprint = fingerprint;
   }
 
   private static URL[] classPath(List<Path> jars) {

@@ -36,6 +36,9 @@ final class SinkWrites {
 
   static final int BATCH_BYTES = 256 << 10;
 
+  /** No new batch of arrivals leaves while this much is unanswered. Other lines get a quarter. */
+  static final int WINDOW_BYTES = 4 << 20;
+
   /**
    * No late batch is sent again while this much of copies is out: a slow sink must not get more.
    */
@@ -86,27 +89,34 @@ final class SinkWrites {
   private static final Comparator<Batch> BY_DUE =
       Comparator.comparingLong(Batch::resendAtMs).thenComparingLong(Batch::id);
 
-  /** The writes of one {@link StepLine}. */
+  /**
+   * One kind of step. The sink may refuse or hold back one kind, so each has limits of its own, and
+   * holds up no other.
+   */
   private static final class Line {
+    final int windowBytes;
     final SequencedMap<Run, Unconfirmed> queued = new LinkedHashMap<>();
     final SequencedSet<Batch> late = new TreeSet<>(BY_DUE);
-    final WriteWindow window = new WriteWindow();
+    int unansweredBytes;
     int copiesBytes;
+
+    Line(int windowBytes) {
+      this.windowBytes = windowBytes;
+    }
   }
 
   private final String worker;
   private final NewestMark mark = new NewestMark();
-  private final Line arrivals = new Line();
-  private final Line periodic = new Line();
+  private final Line arrivals = new Line(WINDOW_BYTES);
+  private final Line periodic = new Line(WINDOW_BYTES / 4);
 
   /** Steps that have heard NOT_YET, which may go on for as long as a zone is cut off. */
-  private final Line awaiting = new Line();
+  private final Line awaiting = new Line(WINDOW_BYTES / 4);
 
   private final List<Line> lines = List.of(arrivals, periodic, awaiting);
   private final SequencedMap<Long, Batch> unanswered = new LinkedHashMap<>();
   private final TreeSet<Batch> awaited = new TreeSet<>(BY_DUE);
   private final ReplyAges ages = new ReplyAges();
-
   private long lastId;
   private long answeredId;
   private boolean isLossless;
@@ -123,7 +133,7 @@ final class SinkWrites {
   }
 
   void add(Run run, Computed.Stepped stepped) {
-    line(StepLine.of(run)).queued.put(run, new Unconfirmed(run, stepped));
+    lineOf(run).queued.put(run, new Unconfirmed(run, stepped));
   }
 
   void cancel(Run run) {
@@ -136,15 +146,14 @@ final class SinkWrites {
     return mark.get();
   }
 
-  void hear(Mark heard) {
-    mark.hear(heard);
+  void hear(Mark ofZone) {
+    mark.hear(ofZone);
   }
 
   void onConnected(boolean losesNothing) {
     isLossless = losesNothing;
     connected = true;
     reconnected = true;
-    lines.forEach(line -> line.window.onNewStream());
     unheardSinceMs = Long.MAX_VALUE;
   }
 
@@ -170,10 +179,6 @@ final class SinkWrites {
       await(batch.refused(nowMs));
       return;
     }
-    batch
-        .line()
-        .window
-        .onAnswered(batch.bytes(), nowMs - batch.sentMs(), !batch.line().queued.isEmpty(), nowMs);
     List<Written> results =
         ages.corrected(reply.getWrite().getResultsList(), batch.sentMs(), nowMs);
     int from = 0;
@@ -238,21 +243,12 @@ final class SinkWrites {
     return answeredId > batch.latestId();
   }
 
-  /** Whether a whole batch of that line already waits for room in its window. */
-  boolean isBackedUp(StepLine line) {
-    return !line(line).window.hasRoom() && line(line).queued.size() >= BATCH_WRITES;
-  }
-
-  private Line line(StepLine line) {
-    return switch (line) {
-      case ARRIVALS -> arrivals;
-      case PERIODIC -> periodic;
-      case AWAITING -> awaiting;
-    };
+  private Line lineOf(Run run) {
+    return run.notYetWaitMs > 0 ? awaiting : run.arriving ? arrivals : periodic;
   }
 
   private void sendQueued(Line line, long nowMs, List<Requests> out) {
-    while (!line.queued.isEmpty() && line.window.hasRoom()) {
+    while (!line.queued.isEmpty() && line.unansweredBytes < line.windowBytes) {
       var steps = new ArrayList<Unconfirmed>();
       int bytes = 0;
       int writes = 0;
@@ -313,7 +309,7 @@ final class SinkWrites {
     unanswered.put(batch.id(), batch);
     awaited.add(batch);
     batch.line().copiesBytes += batch.copyBytes();
-    batch.line().window.take(batch.bytes());
+    batch.line().unansweredBytes += batch.bytes();
   }
 
   private Requests message(long id, WriteRequest.Builder writes) {
@@ -327,6 +323,6 @@ final class SinkWrites {
     if (awaited.remove(batch)) {
       batch.line().copiesBytes -= batch.copyBytes();
     }
-    batch.line().window.release(batch.bytes());
+    batch.line().unansweredBytes -= batch.bytes();
   }
 }

@@ -7,15 +7,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's turn at a backlog. It stands in for the job, to see each call begin. */
-final class StepThread implements LiveJob {
+final class StepThread implements Job {
   private static final int RESULTS_PER_WAKE = 512;
 
-  /** A query has the number 0, and an upgrade -1. */
-  record Call(Task task, long number, long thread) {
-    String name() {
-      return number > 0 ? "step " + number : number == 0 ? "the query" : "the upgrade";
-    }
-  }
+  record Call(Task task, long number, long thread) {}
 
   private final Job job;
   private final Backlog tasks;
@@ -176,30 +171,8 @@ final class StepThread implements LiveJob {
 
   @Override
   public Step step(ByteString state, long number) throws Exception {
-    onCall(number);
-    return job.step(state, number);
-  }
-
-  @Override
-  public Step step(ByteString state, StepContext context) throws Exception {
-    onCall(context.number());
-    return ((LiveJob) job).step(state, context);
-  }
-
-  @Override
-  public ByteString upgrade(ByteString state, int fromVersion) throws Exception {
-    onCall(-1);
-    return job.upgrade(state, fromVersion);
-  }
-
-  @Override
-  public String query(ByteString state, String question) throws Exception {
-    onCall(0);
-    return job.query(state, question);
-  }
-
-  private void onCall(long number) {
     call =
         computing == null ? null : new Call(computing, number, Thread.currentThread().threadId());
+    return job.step(state, number);
   }
 }

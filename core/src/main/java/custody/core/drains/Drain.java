@@ -1,31 +1,41 @@
 package custody.core.drains;
 
+import static java.util.Objects.requireNonNull;
+
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
-import custody.api.DrainProgress.Limit;
 import custody.api.Head;
 import custody.api.LeftJob;
+import custody.api.Limits;
 import custody.api.MoveReply;
 import custody.core.Setting;
+import custody.core.log.Command;
+import custody.core.log.LeaveBehind;
 import custody.core.moves.Cause;
+import custody.core.moves.Destinations;
+import custody.core.moves.Loading;
 import custody.core.moves.Move;
 import custody.core.moves.Moves;
 import custody.core.moves.Outcomes;
-import custody.core.moves.Traffic;
+import custody.core.moves.Route;
 import custody.core.peers.Outbox;
+import custody.core.queries.Previews;
 import custody.core.rows.DrainRow;
 import custody.core.rows.JobRow;
 import custody.core.term.JobView;
 import custody.core.term.Term;
+import custody.core.workers.WorkerPool;
 import custody.core.zone.Drains;
 import custody.core.zone.Job;
-import custody.core.zone.Restoration;
+import custody.core.zone.Routing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -43,6 +53,9 @@ final class Drain implements Move.Listener {
 
   private static final int JOBS_BETWEEN_CLOCK_READS = 16;
 
+  /** Of names, while it winds up. The zone's other commands wait behind no more than these. */
+  private static final int PAGES_IN_FLIGHT = 2;
+
   private static final String CANCELLED = "the drain was cancelled";
 
   private enum Stage {
@@ -55,10 +68,14 @@ final class Drain implements Move.Listener {
     FINISHED
   }
 
+  /**
+   * A destination's Abort. It holds while that zone's advert is the one that the job was sent by.
+   */
+  private record Abort(String reason, long advertVersion) {}
+
   private final Term term;
   private final Moves moves;
-  private final DrainDestinations destinations;
-  private final LeftJobs left;
+  private final Destinations zones;
   private final DrainFeed feed;
   private final String id;
   private final long horizon;
@@ -66,33 +83,35 @@ final class Drain implements Move.Listener {
   private final Predicate<Job> hasEndedDispute;
   private final Function<Head, @Nullable LeftJob> failures;
   private final Cause cause;
-  private final DrainQueue todo = new DrainQueue(job -> Traffic.of(job.stateBytes()));
-  private final DueSoon dueSoon = new DueSoon();
-  private final DrainMeter meter = new DrainMeter();
+  private final Spread spread = new Spread();
+  private final Deque<Job> todo = new ArrayDeque<>();
   private final List<Job> later = new ArrayList<>();
+  private final Map<String, String> blocked = new LinkedHashMap<>();
+  private final Map<String, LeftJob> ruleFailed = new LinkedHashMap<>();
+  private final Map<String, Map<String, Abort>> aborts = new HashMap<>();
   private final Deque<Runnable> awaitingNames = new ArrayDeque<>();
   private Stage stage = Stage.MOVING;
+  private int sitesRevision = -1;
   private int underWay;
+  private int pagesInFlight;
   private double slotMs;
   private long retriedMs;
   private long progressMs;
   private boolean hasProgressed;
+  private int refreshing;
   private boolean lookedAgain;
   private boolean isNew = true;
-
-  /** Selected jobs that the zone had begun to take over, until the sink has judged that. */
-  private final Set<String> beingTakenOver = new LinkedHashSet<>();
 
   Drain(Term term, Moves moves, DrainFeed feed, DrainRow drain, Predicate<Job> hasEndedDispute) {
     DrainPlan plan = drain.getInfo().getPlan();
     this.term = term;
     this.moves = moves;
+    this.zones = moves.destinations();
     this.feed = feed;
     this.id = plan.getId();
     this.horizon = drain.getHorizon();
     this.cause = new Cause(drain.getInfo().getRequestedBy(), Drains.reasonOf(plan), id);
-    this.destinations = new DrainDestinations(term, moves, cause);
-    this.left = new LeftJobs(term, id, this::hasGone);
+    addNewDestinations();
     this.slotMs = (double) term.nowMs();
     this.retriedMs = term.nowMs();
     this.progressMs = term.nowMs();
@@ -101,11 +120,18 @@ final class Drain implements Move.Listener {
     this.hasEndedDispute = hasEndedDispute;
     this.failures = term.state().routing().failures(plan);
     todo.addAll(term.state().jobs().activeJobs());
-    term.state().takeovers().batches().stream()
-        .flatMap(batch -> batch.getJobsList().stream())
-        .filter(takeover -> takeover.getLeaf() < horizon && selects.test(takeover.getHead()))
-        .map(takeover -> takeover.getHead().getJob())
-        .forEach(beingTakenOver::add);
+  }
+
+  /** A zone may join the federation while a drain runs. */
+  private void addNewDestinations() {
+    if (sitesRevision != term.state().trust().revision()) {
+      sitesRevision = term.state().trust().revision();
+      for (String to : term.state().routing().destinations(info().getPlan())) {
+        if (routes().noneMatch(route -> route.zone().equals(to))) {
+          spread.add(new Loading(term, moves, to, cause));
+        }
+      }
+    }
   }
 
   /** An eviction that has been restarted needs a new one of these. */
@@ -145,7 +171,7 @@ final class Drain implements Move.Listener {
         takeTurn(term.nowMs(), this::name);
       }
       stage = Stage.FINISHING;
-      left.logAll(/* endsDrain= */ false, () -> stage = Stage.FINISHED);
+      submitLeftJobs(false);
     }
   }
 
@@ -164,27 +190,15 @@ final class Drain implements Move.Listener {
     return term.state().drains().get(id).getInfo();
   }
 
-  void tick() {
-    meter.observe(info(), limits(), term.nowMs());
-  }
-
-  private List<Limit> limits() {
-    return isPacing() && slotMs > term.nowMs() - CATCH_UP_MS / 2.0
-        ? List.of(Limit.PACE)
-        : destinations.answering().flatMap(to -> Stream.ofNullable(to.drainLimit())).toList();
-  }
-
-  DrainInfo withProgress() {
-    return meter.describe(info(), term.nowMs());
-  }
-
   void flush() {
     DrainInfo drain = info();
     long nowMs = term.nowMs();
     if (!awaitingNames.isEmpty()) {
       takeTurn(nowMs, this::name);
-      if (stage == Stage.WINDING_UP) {
-        left.logSomePages();
+      while (hasPagesToLog() && pagesInFlight < PAGES_IN_FLIGHT) {
+        pagesInFlight++;
+        term.proposals()
+            .submit(Command.newBuilder().setLeaveBehind(takePage()), _ -> pagesInFlight--);
       }
       while (todo.isEmpty() && !hasPagesToLog() && !awaitingNames.isEmpty()) {
         awaitingNames.remove().run();
@@ -203,57 +217,37 @@ final class Drain implements Move.Listener {
   }
 
   private boolean hasPagesToLog() {
-    return stage == Stage.WINDING_UP && left.fillMoreThanAPage();
+    return stage == Stage.WINDING_UP && hasMoreThanAPage();
+  }
+
+  private boolean hasMoreThanAPage() {
+    return ruleFailed.size() + blocked.size() > Limits.PAGE_ITEMS;
   }
 
   private void beginNaming(Stage why) {
     stage = why;
     todo.clear();
-    beingTakenOver.stream()
-        .filter(term.state().takeovers()::isPending)
-        .forEach(
-            job -> left.add(job, "the sink has yet to say whether this zone has taken it over"));
     term.state().jobs().activeJobs().stream()
-        .filter(job -> !left.isBlocked(job.id()))
+        .filter(job -> !blocked.containsKey(job.id()))
         .forEach(todo::add);
-  }
-
-  /** It waits for the moves under way, since one may be of such a job's earlier stay. */
-  private void addJudgedTakeovers() {
-    if (underWay == 0) {
-      List<String> judged =
-          beingTakenOver.stream().filter(job -> !term.state().takeovers().isPending(job)).toList();
-      judged.forEach(beingTakenOver::remove);
-      judged.stream()
-          .map(term.state().jobs()::find)
-          .filter(job -> job.standing() == JobRow.Standing.HELD)
-          .forEach(todo::add);
-    }
   }
 
   private void move(int perMinute, long nowMs) {
     double gapMs = perMinute == 0 ? 0 : 60_000.0 / Integer.toUnsignedLong(perMinute);
     slotMs = Math.clamp(slotMs, (double) nowMs - (perMinute == 0 ? 0 : CATCH_UP_MS), nowMs + gapMs);
-    destinations.addNew();
+    addNewDestinations();
     if (nowMs - retriedMs >= RETRY_MS && todo.isEmpty()) {
       retriedMs = nowMs;
       todo.addAll(later);
       later.clear();
-      addJudgedTakeovers();
     }
-    dueSoon.takeDue(nowMs, todo::addFirst);
-    takeTurn(nowMs, job -> (slotMs <= nowMs || dueSoon.wasPutOff(job)) && dealWith(job, gapMs));
-    destinations.dispatch();
+    takeTurn(nowMs, job -> slotMs <= nowMs && dealWith(job, gapMs));
+    spread.all().forEach(Loading::dispatch);
     if (hasProgressed || (slotMs > nowMs && !todo.isEmpty())) {
       hasProgressed = false;
       progressMs = nowMs;
     }
-    if (todo.isEmpty()
-        && later.isEmpty()
-        && dueSoon.isEmpty()
-        && beingTakenOver.isEmpty()
-        && underWay == 0
-        && !destinations.isRefreshing()) {
+    if (todo.isEmpty() && later.isEmpty() && underWay == 0 && refreshing == 0) {
       conclude();
     } else if (nowMs - progressMs > term.setting(Setting.DRAIN_PATIENCE_MS)) {
       beginNaming(Stage.NAMING);
@@ -284,11 +278,7 @@ final class Drain implements Move.Listener {
 
   private boolean takes(Job job) {
     boolean inTime =
-        job.hasStay()
-            ? job.arrival() < horizon
-            : job.standing() == JobRow.Standing.RETIRED
-                || job.standing() == JobRow.Standing.LOST
-                || job.standing() == JobRow.Standing.SEALED;
+        job.hasStay() ? job.arrival() < horizon : job.standing() == JobRow.Standing.RETIRED;
     return inTime && (job.isOwedTo(id) || !hasEndedDispute.test(job)) && selector.test(job);
   }
 
@@ -299,10 +289,11 @@ final class Drain implements Move.Listener {
       if (stage == Stage.MOVING) {
         later.add(job);
       } else {
-        left.add(job.id(), "it has come back, and the drain's move of it has not settled");
+        blocked.put(job.id(), "it has come back, and the drain's move of it has not settled");
       }
     } else if (job.standing() == JobRow.Standing.HELD && job.arrival() < horizon) {
-      Stream.ofNullable(failures.apply(job.head())).forEach(left::addForFailedRule);
+      Stream.ofNullable(failures.apply(job.head()))
+          .forEach(left -> ruleFailed.put(left.getJob(), left));
     }
   }
 
@@ -324,38 +315,68 @@ final class Drain implements Move.Listener {
           later.add(job);
         }
       }
-      case DISPUTED -> left.add(job.id(), Outcomes.disputed().getDetail());
-      case STRANDED -> left.add(job.id(), Outcomes.stranded().getDetail());
-      case LOST -> left.add(job.id(), Restoration.STATE_LOST);
-      case STRANGER, TAKEN_OVER, UNRECOGNIZED -> {}
+      case DISPUTED -> blocked.put(job.id(), Outcomes.disputed().getDetail());
+      case STRANDED -> blocked.put(job.id(), Outcomes.stranded().getDetail());
+      case STRANGER, UNRECOGNIZED -> {}
     }
     return true;
   }
 
   private boolean dispatch(Job job, double gapMs) {
-    boolean hasHadSlot = dueSoon.wasPutOff(job);
-    var move = new Move(job, id, hasHadSlot ? term.nowMs() : (long) slotMs, Long.MAX_VALUE, this);
-    if (dueSoon.mayBePutOff(job)) {
-      move.allowDecline();
-    }
-    if (destinations.offer(move, todo.size())) {
+    var move = new Move(job, id, (long) slotMs, Long.MAX_VALUE, this);
+    if (spread.offer(move, todo.size(), to -> mayGo(job, to))) {
       underWay++;
-      slotMs += hasHadSlot ? 0 : gapMs;
+      slotMs += gapMs;
       return true;
     }
-    if (destinations.isOnlyFull(job)) {
+    if (isOnlyFull(job)) {
       return false;
     }
-    String objections = destinations.objectionsOfAll(job);
-    if (objections != null) {
-      left.add(job.id(), objections);
+    if (routes().allMatch(to -> objection(job, to.zone()) != null)) {
+      blocked.put(
+          job.id(),
+          Previews.summarize(routes().map(to -> requireNonNull(objection(job, to.zone())))));
       return true;
     }
-    if (destinations.answering().findAny().isEmpty()) {
+    if (routes().allMatch(Drain::isSilent)) {
       return false;
     }
     later.add(job);
     return true;
+  }
+
+  /** Whether it waits only for room, as the first job of most turns does. */
+  private boolean isOnlyFull(Job job) {
+    for (Loading to : spread.all()) {
+      if (!isSilent(to.route()) && mayGo(job, to)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean mayGo(Job job, Loading to) {
+    return to.mayTake(job) && aborted(job, to.route().zone()) == null;
+  }
+
+  private Stream<Route> routes() {
+    return spread.all().stream().map(Loading::route);
+  }
+
+  private static boolean isSilent(Route route) {
+    return route.neighbour().isSilent();
+  }
+
+  private @Nullable String objection(Job job, String to) {
+    String objection = zones.objectionToDrain(job.head(), to);
+    return objection != null ? objection : aborted(job, to);
+  }
+
+  private @Nullable String aborted(Job job, String to) {
+    Abort abort = aborts.getOrDefault(job.id(), Map.of()).get(to);
+    return abort != null && abort.advertVersion() == moves.route(to).neighbour().advertVersion()
+        ? abort.reason()
+        : null;
   }
 
   @Override
@@ -363,7 +384,6 @@ final class Drain implements Move.Listener {
     underWay--;
     hasProgressed = true;
     lookedAgain = false;
-    dueSoon.forget(move.job());
     feed.onDone(move);
   }
 
@@ -374,33 +394,50 @@ final class Drain implements Move.Listener {
       return;
     }
     underWay--;
-    if (move.wasDeclined()) {
-      dueSoon.add(move.job(), term.nowMs());
-    } else if (outcome == null) {
+    if (outcome == null) {
       later.add(move.job());
     } else if (outcome.getOutcome() != MoveReply.Outcome.RETURNED) {
-      left.add(move.job().id(), outcome.getDetail());
+      blocked.put(move.job().id(), outcome.getDetail());
     } else {
-      destinations.onReturned(move, outcome.getDetail());
+      if (!outcome.getDetail().equals(Routing.reclaimedMessage(term.state().name()))) {
+        aborts
+            .computeIfAbsent(move.job().id(), _ -> new HashMap<>())
+            .put(move.run().to(), new Abort(outcome.getDetail(), move.run().advertVersion()));
+      }
       later.add(move.job());
     }
   }
 
   /** Before a job is left behind, it gets one more look under the destinations' newest adverts. */
   private void conclude() {
-    if (!left.hasBlocked() || lookedAgain) {
+    if (blocked.isEmpty() || lookedAgain) {
       finish();
       return;
     }
     lookedAgain = true;
-    destinations.refresh(
-        () -> left.takeBlocked().stream().map(term.state().jobs()::find).forEach(todo::add));
+    refreshing = spread.all().size();
+    routes().forEach(route -> route.neighbour().afterRefresh(this::onRefreshed));
+  }
+
+  private void onRefreshed() {
+    if (--refreshing == 0) {
+      blocked.keySet().stream().map(term.state().jobs()::find).forEach(todo::add);
+      blocked.clear();
+      // Room is not in an advert, and the destinations have just said how much they have.
+      aborts
+          .values()
+          .forEach(byZone ->
+              byZone
+                  .entrySet()
+                  .removeIf(
+                      it -> it.getValue().reason().equals(WorkerPool.fullMessage(it.getKey()))));
+    }
   }
 
   private boolean name(Job job) {
     String reason = whyUnfinished(job);
     if (reason != null) {
-      left.add(job.id(), reason);
+      blocked.put(job.id(), reason);
     }
     return true;
   }
@@ -417,8 +454,7 @@ final class Drain implements Move.Listener {
       case DEPARTED, RETIRED -> unfenced;
       case DISPUTED -> Outcomes.disputed().getDetail();
       case STRANDED -> Outcomes.stranded().getDetail();
-      case LOST -> Restoration.STATE_LOST;
-      case STRANGER, TAKEN_OVER, UNRECOGNIZED -> null;
+      case STRANGER, UNRECOGNIZED -> null;
     };
   }
 
@@ -431,12 +467,16 @@ final class Drain implements Move.Listener {
   private String whyHeld(Job job) {
     if (stage == Stage.WINDING_UP) {
       return CANCELLED;
-    } else if (!moves.destinations().sink().of(job.id()).isReachable()) {
+    } else if (!zones.sink().of(job.id()).isReachable()) {
       return "the sink is not answering";
     } else if (moves.isLeaving(job)) {
       return "another move of it is waiting; abort that, or see its transfer";
     }
-    return destinations.whyNoneTakes(job);
+    return routes()
+        .filter(to -> !isSilent(to) && objection(job, to.zone()) == null)
+        .flatMap(to -> Stream.ofNullable(zones.whyNotYetInDrain(job.head(), to.zone())))
+        .findFirst()
+        .orElse("no destination that may admit it is answering");
   }
 
   /** Whether something else has moved or retired the job since it was noted. */
@@ -446,6 +486,35 @@ final class Drain implements Move.Listener {
 
   private void finish() {
     stage = Stage.FINISHING;
-    left.logAll(/* endsDrain= */ true, () -> stage = Stage.FINISHED);
+    submitLeftJobs(true);
+  }
+
+  private void submitLeftJobs(boolean finishes) {
+    while (hasMoreThanAPage()) {
+      term.proposals().submit(Command.newBuilder().setLeaveBehind(takePage()));
+    }
+    term.proposals()
+        .submit(
+            Command.newBuilder().setLeaveBehind(takePage().setLast(finishes)),
+            _ -> stage = Stage.FINISHED);
+  }
+
+  /** Forgets the names that it returns. */
+  private LeaveBehind.Builder takePage() {
+    var left = new ArrayList<LeftJob>();
+    fill(left, ruleFailed.values().iterator(), job -> job);
+    fill(
+        left,
+        blocked.entrySet().iterator(),
+        job -> LeftJob.newBuilder().setJob(job.getKey()).setReason(job.getValue()).build());
+    left.removeIf(job -> hasGone(term.state().jobs().find(job.getJob())));
+    return LeaveBehind.newBuilder().setDrain(id).addAllJobs(left);
+  }
+
+  private static <T> void fill(List<LeftJob> page, Iterator<T> from, Function<T, LeftJob> asLeft) {
+    while (page.size() < Limits.PAGE_ITEMS && from.hasNext()) {
+      page.add(asLeft.apply(from.next()));
+      from.remove();
+    }
   }
 }

@@ -51,16 +51,6 @@ final class WorkersSink implements SinkView {
   }
 
   @Override
-  public boolean maySign(Job job) {
-    return sink.maySign(job.id());
-  }
-
-  @Override
-  public long shardsItMaySignFor() {
-    return sink.all().stream().filter(SinkLink::maySign).mapToLong(it -> 1L << it.shard()).sum();
-  }
-
-  @Override
   public long lastStep(Job job) {
     return jobs.lastStep(job);
   }

@@ -9,7 +9,6 @@ import custody.core.log.Command;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
 import custody.core.rows.JobRow.Standing;
-import custody.core.takeover.Takeovers;
 import custody.core.term.Term;
 import custody.core.zone.Job;
 import custody.core.zone.Jobs;
@@ -28,13 +27,11 @@ import java.util.Set;
 final class WriteOffs {
   private final Term term;
   private final SinkLinks sink;
-  private final Takeovers takeovers;
   private final Set<String> known;
   private final Set<String> inForce;
   private final Map<Integer, CatchUp> catchUpByShard = new HashMap<>();
 
-  WriteOffs(Term term, SinkLinks sink, Takeovers takeovers) {
-    this.takeovers = takeovers;
+  WriteOffs(Term term, SinkLinks sink) {
     this.term = term;
     this.sink = sink;
     this.known = new HashSet<>(term.state().trust().writtenOff());
@@ -105,8 +102,9 @@ final class WriteOffs {
       catchUp = new CatchUp(term, lost, job -> sink.shards().indexOf(job.id()) == shard.shard());
       catchUpByShard.put(shard.shard(), catchUp);
     }
-    shard.reportCaughtUpWith(
-        catchUp.isDone() && takeovers.haveFinished(shard.shard()) ? lost : List.of());
+    if (catchUp.isDone()) {
+      shard.reportCaughtUpWith(lost);
+    }
   }
 
   private boolean isBeingLogged(String zone) {

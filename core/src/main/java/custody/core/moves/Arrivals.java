@@ -1,7 +1,5 @@
 package custody.core.moves;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import custody.api.Bundle;
 import custody.api.Envelopes;
 import custody.api.Limits;
@@ -15,19 +13,20 @@ import custody.core.term.Logged;
 import custody.core.term.Rulings;
 import custody.core.term.Term;
 import custody.core.zone.Applied;
-import custody.core.zone.Restoration;
 import custody.lineage.OpenBundle;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Takes peers' runs into the log, and answers each with its verdicts or with a refusal. */
 public final class Arrivals {
-  private static final int URGENT_BYTES = 96 << 10;
-  private static final int LONE_URGENT_BYTES = 320 << 10;
+  /** Bigger commands let others overtake them on the way to the log. */
+  static final int URGENT_BYTES = 96 << 10;
 
   private static final int MAX_AWAITING_CERTIFICATE = 10_000;
 
@@ -47,6 +46,8 @@ public final class Arrivals {
     }
   }
 
+  private record Fenced(long number, Answerer answerer) {}
+
   /** The way back to a peer. */
   public interface Answerer {
     void send(PeerAnswer.Builder answer);
@@ -56,17 +57,12 @@ public final class Arrivals {
     }
   }
 
-  /** It learns a verdict only if it comes back and asks. */
-  private record AbsentSender() implements Answerer {
-    @Override
-    public void send(PeerAnswer.Builder answer) {}
-  }
-
   private final Term term;
   private final SinkLinks sink;
-  private final Fences fences = new Fences();
+  private final SequencedSet<Long> unanswered = new LinkedHashSet<>();
+  private final Queue<Fenced> fences = new ArrayDeque<>();
+  private long calls;
   private final Queue<Held> held = new ArrayDeque<>();
-  private final Multiset<String> bigProposalsByZone = HashMultiset.create();
   private long heldBytes;
   private boolean holding;
   private long putOffBytes;
@@ -74,21 +70,6 @@ public final class Arrivals {
   public Arrivals(Term term, SinkLinks sink) {
     this.sink = sink;
     this.term = term;
-  }
-
-  /**
-   * Whether a command may overtake backlogs on its way to the log. One with a medium state may, if
-   * it is the only one from its source, and so is no part of a backlog itself.
-   */
-  static boolean isUrgent(int bytes, boolean isAlone) {
-    return bytes <= (isAlone ? LONE_URGENT_BYTES : URGENT_BYTES);
-  }
-
-  /**
-   * T7: takes the sink's copies of an absent zone's Seals as a reclaim, even if that zone is lost.
-   */
-  public void reclaimFor(String absentZone, Envelopes envelopes) {
-    receive(absentZone, envelopes, new AbsentSender());
   }
 
   public void receive(String zone, Envelopes envelopes, Answerer answerer) {
@@ -115,7 +96,7 @@ public final class Arrivals {
             .filter(i -> sink.of(seals.records().get(i).record().getJob()).hasCompared())
             .toArray();
     if (offsets.length == 0) {
-      answerer.refuse(Refused.unavailable(Restoration.notCompared(term.state().name())));
+      answerer.refuse(Refused.unavailable(Destinations.notCompared(term.state().name())));
       return;
     }
     Envelopes.Builder part = envelopes.toBuilder().setSeals(seals.select(offsets)).clearParcels();
@@ -124,10 +105,10 @@ public final class Arrivals {
   }
 
   private void accept(String zone, Envelopes envelopes, Answerer answerer) {
-    var call =
-        new Call(fences.onCall(), zone, envelopes, new Rulings(term.state(), envelopes), answerer);
+    unanswered.add(++calls);
+    var call = new Call(calls, zone, envelopes, new Rulings(term.state(), envelopes), answerer);
     // A deposed leader would write the states to its disk by a policy that may have been replaced.
-    putOff(call, term.barriers()::afterConfirmation);
+    putOff(call, term.barriers()::after);
   }
 
   /** Takes the call when the occasion comes, if there is room for it to wait. */
@@ -149,8 +130,21 @@ public final class Arrivals {
     }
   }
 
-  public Fences fences() {
-    return fences;
+  /** Answers once every call that came before has been answered. */
+  public void fence(Answerer answerer) {
+    if (fences.size() < MAX_AWAITING_CERTIFICATE) {
+      fences.add(new Fenced(calls, answerer));
+      answerFences();
+    } else {
+      answerer.refuse(busy());
+    }
+  }
+
+  private void answerFences() {
+    while (!fences.isEmpty()
+        && (unanswered.isEmpty() || unanswered.getFirst() > fences.element().number())) {
+      fences.remove().answerer().send(PeerAnswer.newBuilder());
+    }
   }
 
   /**
@@ -207,8 +201,7 @@ public final class Arrivals {
   }
 
   private void propose(Call call) {
-    if (term.state().trust().isWrittenOff(call.zone())
-        && !(call.answerer() instanceof AbsentSender)) {
+    if (term.state().trust().isWrittenOff(call.zone())) {
       // The sink may have been told that this zone has no more jobs from there.
       refuse(call, Refused.denied(call.zone() + " is written off"));
       return;
@@ -218,8 +211,7 @@ public final class Arrivals {
       return;
     }
     Proposals<Applied> proposals = term.proposals();
-    int bytes = call.envelopes().getSerializedSize();
-    boolean urgent = isUrgent(bytes, !bigProposalsByZone.contains(call.zone()));
+    boolean urgent = call.envelopes().getSerializedSize() <= URGENT_BYTES;
     if (term.certifier().waiting() > MAX_AWAITING_CERTIFICATE
         || (urgent ? proposals.isBacklogged() : proposals.isBulkBacklogged())) {
       refuse(call, busy());
@@ -234,19 +226,10 @@ public final class Arrivals {
     }
     if (command == null) {
       refuse(call, malformed());
-      return;
-    }
-    int big = bytes > URGENT_BYTES ? 1 : 0;
-    bigProposalsByZone.add(call.zone(), big);
-    Consumer<Applied> then =
-        applied -> {
-          bigProposalsByZone.remove(call.zone(), big);
-          onApplied(call, applied);
-        };
-    if (urgent) {
-      proposals.submit(command, then);
+    } else if (urgent) {
+      proposals.submit(command, applied -> onApplied(call, applied));
     } else {
-      proposals.submitBulk(command, then);
+      proposals.submitBulk(command, applied -> onApplied(call, applied));
     }
   }
 
@@ -273,7 +256,8 @@ public final class Arrivals {
   }
 
   private void end(Call call) {
-    fences.onAnswered(call.number());
+    unanswered.remove(call.number());
+    answerFences();
   }
 
   private static Refused busy() {

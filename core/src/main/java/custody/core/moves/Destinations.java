@@ -48,13 +48,12 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
     return isUnfit ? lacksKind(to, job.getKind()) : null;
   }
 
-  private String lacksKind(String zone, String kind) {
-    return neighbours
-        .get(zone)
-        .room()
-        .lackOfCode(kind)
-        .map(lack -> zone + " " + lack + "; see `custody code list`")
-        .orElse("no worker in " + zone + " has the kind " + kind);
+  static String notCompared(String zone) {
+    return zone + " has not heard from the sink since it restarted";
+  }
+
+  private static String lacksKind(String zone, String kind) {
+    return "no worker in " + zone + " has the kind " + kind;
   }
 
   /**
@@ -107,7 +106,7 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
 
   private @Nullable String whyNotYet(Head job, String zone, long aheadBytes) {
     if (!sink.of(job.getJob()).hasCompared()) {
-      return Restoration.notCompared(term.state().name());
+      return notCompared(term.state().name());
     }
     if (!sink.of(job.getJob()).accepts(zone)) {
       return "the sink has not said that it knows " + zone;

@@ -3,14 +3,12 @@ package custody.core.moves;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import com.google.protobuf.ByteString;
 import custody.api.Certificate;
 import custody.api.Envelopes;
 import custody.api.Footprint;
 import custody.api.Parcel;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
-import custody.api.Refusal;
 import custody.core.peers.Outbox;
 import custody.core.term.Term;
 import custody.core.zone.Archive;
@@ -54,18 +52,7 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
     return new Outbox.Letter<>(
         PeerCall.newBuilder().setEnvelopes(envelopes).build(),
         moves,
-        answer -> onAnswer(moves, answer));
-  }
-
-  private static boolean onAnswer(List<Move> moves, PeerAnswer answer) {
-    if (answer.getRefusal().getCode() == Refusal.Code.FAILED_PRECONDITION) {
-      moves.forEach(move -> move.needsState = true);
-    }
-    return moves.stream().noneMatch(Move::awaitsVerdict);
-  }
-
-  private static boolean isFromCopy(Move move) {
-    return !move.needsState && transfer(move).isCopiedThere();
+        _ -> moves.stream().noneMatch(Move::awaitsVerdict));
   }
 
   /** Rules see only a job's kind and labels. */
@@ -77,7 +64,6 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
     move.shipment = shipment;
     shipment.seals().add(transfer(move));
     move.run().onSent();
-    move.run().route.pace().onSent(move);
     return parcel(move, isRefused);
   }
 
@@ -144,10 +130,6 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
     if (move.reclaiming || isRefused) {
       return Parcel.getDefaultInstance();
     }
-    if (isFromCopy(move)) {
-      Parcel.Builder bare = transfer.parcel(ByteString.EMPTY).toBuilder().clearState().clearSalt();
-      return bare.setFromCopy(true).setFootprintBytes(move.footprint).build();
-    }
     Parcel parcel = ready != null ? ready : transfer.parcel(term.state().jobs().state(transfer));
     return move.footprint > Footprint.of(transfer.stateBytes())
         ? parcel.toBuilder().setFootprintBytes(move.footprint).build()
@@ -159,7 +141,7 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
   }
 
   private static int stateBytes(Move move) {
-    return move.reclaiming || isFromCopy(move) ? 0 : transfer(move).stateBytes();
+    return move.reclaiming ? 0 : transfer(move).stateBytes();
   }
 
   private static Transfer transfer(Move move) {

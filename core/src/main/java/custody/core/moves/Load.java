@@ -15,8 +15,13 @@ final class Load {
     bytes[move.run().traffic.ordinal()] -= move.bytes;
   }
 
-  long of(Traffic traffic) {
-    return bytes[traffic.ordinal()];
+  /** Whether that kind has less than its share of a limit. */
+  boolean isBelow(long limit, Traffic traffic) {
+    return bytes[traffic.ordinal()] < limit * traffic.share();
+  }
+
+  boolean has(Traffic traffic) {
+    return bytes[traffic.ordinal()] > 0;
   }
 
   long total() {

@@ -16,7 +16,7 @@ public final class Loading {
   private final List<Run> filling = new ArrayList<>(2);
 
   // What this turn has found: how many more jobs may go, and how many bytes of jobs like this one.
-  private int freeCapacity;
+  private int vacancies;
   private long spareBytes;
   private Head cleared = Head.getDefaultInstance();
 
@@ -65,15 +65,15 @@ public final class Loading {
    * window, or runs would shrink to the gaps that others leave.
    */
   public boolean offer(Move move) {
-    if (freeCapacity <= 0 && route.isOpen()) {
-      freeCapacity = route.freeCapacity();
+    if (vacancies <= 0 && route.isOpen()) {
+      vacancies = route.vacancies();
     }
     move.measure(term.pool().footprints());
-    Run run = freeCapacity > 0 ? runFor(move) : null;
+    Run run = vacancies > 0 ? runFor(move) : null;
     if (run == null) {
       return false;
     }
-    freeCapacity--;
+    vacancies--;
     spareBytes -= move.footprint;
     route.admit(run, move);
     all.remember(move);
@@ -91,7 +91,7 @@ public final class Loading {
         break;
       }
     }
-    if (route.pace().bottleneck(Traffic.BACKLOG) != null) {
+    if (!route.hasRoom(Traffic.BACKLOG)) {
       return null;
     }
     filling.add(new Run(term, route, cause, Traffic.BACKLOG, Traffic.isSmall(move.stateBytes)));
@@ -101,7 +101,7 @@ public final class Loading {
   public void dispatch() {
     filling.forEach(all::start);
     filling.clear();
-    freeCapacity = 0;
+    vacancies = 0;
     spareBytes = 0;
   }
 }

@@ -1,6 +1,5 @@
 package custody.core.moves;
 
-import custody.api.DrainProgress.Limit;
 import custody.api.LinkInfo;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
@@ -12,19 +11,23 @@ import custody.core.term.Lane;
 import custody.core.term.Term;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
-import org.jspecify.annotations.Nullable;
 
 /** The runs to one destination: it starts them as there is room, and sends them until answered. */
 public final class Route {
+  /** Of backlogs, to all destinations, between their Stop and their Seal. */
+  private static final int STOPPED_BYTES = 3 << 20;
+
   private final Term term;
   private final Moves all;
   private final Neighbour neighbour;
-  private final Pace pace;
+  private final Window window = new Window();
   private final Waiting waiting;
-  private final Admission admission;
   private final Durations handoffs = Handoffs.histogram();
   private final Outbox<Move, PeerCall, PeerAnswer> express;
   private final Outbox<Move, PeerCall, PeerAnswer> bulk;
+
+  /** The moves that have been stopped and have no verdict. */
+  private final Load load = new Load();
 
   /** The runs that have unsettled transfers, oldest first, and those of them that are in time. */
   private final SequencedSet<Run> unsettled = new LinkedHashSet<>();
@@ -32,7 +35,7 @@ public final class Route {
   private final SequencedSet<Run> inTime = new LinkedHashSet<>();
   private int stoppedJobs;
 
-  /** When the last verdict came, or the wait for one began. */
+  /** When the load last shrank, or began. */
   private long progressMs;
 
   /** The same of its backlog, which can be stuck while requests overtake it. */
@@ -42,9 +45,7 @@ public final class Route {
     this.term = term;
     this.all = all;
     this.neighbour = neighbour;
-    this.pace = new Pace(all.sealing, neighbour, all.destinations().sink());
     this.waiting = new Waiting(term, all, this);
-    this.admission = new Admission(term, neighbour, all.destinations().sink());
     var packer = new EnvelopePacker(term, neighbour.zone());
     this.express = new Outbox<>(term.host(), () -> neighbour.channel(Lane.EXPRESS), packer);
     this.bulk = new Outbox<>(term.host(), () -> neighbour.channel(Lane.BULK), packer);
@@ -62,57 +63,69 @@ public final class Route {
     return waiting;
   }
 
-  Admission admission() {
-    return admission;
-  }
-
   /** Whether another job may be sealed to it. */
   public boolean isOpen() {
     return !neighbour.isSilent()
         && neighbour.room().isHeard()
         && !neighbour.hasUnheardPolicy()
-        && freeCapacity() > 0;
+        && vacancies() > 0;
   }
 
-  int freeCapacity() {
+  int vacancies() {
     return term.setting(Setting.MAX_UNSETTLED_PER_LINK)
         - term.state().transfers().countTo(zone())
         - stoppedJobs;
   }
 
-  Pace pace() {
-    return pace;
+  /** Whether another run may start. A flood towards one zone leaves the rest a run's worth each. */
+  boolean hasRoom(Traffic traffic) {
+    boolean isModest = traffic == Traffic.SMALL && stoppedJobs < Run.MAX_JOBS;
+    return !all.destinations().sink().isBehind()
+        && (isModest || all.stopped.isBelow(STOPPED_BYTES, traffic))
+        && (load.isBelow(window.bytes(), traffic) || isTrusted(traffic));
   }
 
-  /** What a drain's next run waits for, or null if it may start. */
-  public @Nullable Limit drainLimit() {
-    return isOpen() ? pace.bottleneck(Traffic.BACKLOG) : Limit.DESTINATION;
+  /**
+   * Until the destination shows itself to be behind, no request waits for a window that has yet to
+   * open, or that a fault has shrunk.
+   */
+  private boolean isTrusted(Traffic traffic) {
+    boolean isLate = neighbour.channel(traffic.lane()).isBehindWithNew(neighbour.pulse().heardMs());
+    return switch (traffic) {
+      case SMALL -> !isLate;
+      case MEDIUM, HUGE -> !isLate && load.isBelow(Window.FIRST_BYTES, traffic);
+      case BACKLOG -> false;
+    };
   }
 
   /** Whether a drain can send no more until a verdict comes, and none has for long. */
   boolean isStalled() {
     long longAgoMs = term.nowMs() - term.setting(Setting.SILENT_AFTER_MS);
-    return (progressMs < longAgoMs && pace.undecided().total() > 0 && freeCapacity() <= 0)
-        || (backlogProgressMs < longAgoMs && !pace.destinationHasRoom(Traffic.BACKLOG));
+    return (progressMs < longAgoMs && load.total() > 0 && vacancies() <= 0)
+        || (backlogProgressMs < longAgoMs && !load.isBelow(window.bytes(), Traffic.BACKLOG));
+  }
+
+  boolean isWindowInUse() {
+    return 2 * load.total() >= window.bytes();
   }
 
   /** Takes a move into a run that is about to start. */
   void admit(Run run, Move move) {
     run.add(move);
     stoppedJobs++;
-    pace.onStopped(move);
+    all.stopped.add(move);
     weigh(move);
   }
 
   private void weigh(Move move) {
-    if (pace.undecided().total() == 0) {
+    if (load.total() == 0) {
       progressMs = term.nowMs();
     }
-    if (pace.undecided().of(Traffic.BACKLOG) == 0) {
+    if (!load.has(Traffic.BACKLOG)) {
       backlogProgressMs = term.nowMs();
     }
     move.weighs = true;
-    pace.undecided().add(move);
+    load.add(move);
     neighbour.room().onSent(move.footprint);
   }
 
@@ -120,21 +133,20 @@ public final class Route {
   void release(Move move) {
     if (move.weighs) {
       move.weighs = false;
-      pace.onSent(move);
       progressMs = term.nowMs();
       if (move.run().traffic == Traffic.BACKLOG) {
         backlogProgressMs = progressMs;
       }
-      pace.undecided().remove(move);
+      load.remove(move);
       neighbour.room().onDecided(move.footprint);
     }
   }
 
   void onSealed(Run run) {
     stoppedJobs -= run.moves.size();
-    pace.onSealed(run);
     boolean cancelled = all.isCancelled(run.cause);
     for (Move move : run.moves) {
+      all.stopped.remove(move);
       move.reclaiming |= cancelled;
       outbox(move).add(move);
     }
@@ -155,6 +167,12 @@ public final class Route {
       unsettled.add(run);
       inTime.add(run);
     }
+  }
+
+  /** A handoff waits for the destination and the sink at once. */
+  void onDone(int bytes, long tookMs) {
+    window.onDone(
+        bytes, tookMs, Math.max(neighbour.pulse().leastRoundTripMs(), all.sinkRoundTripMs()));
   }
 
   void onSettled(Run run) {
@@ -219,11 +237,10 @@ public final class Route {
   }
 
   boolean isIdle() {
-    return unsettled.isEmpty() && stoppedJobs == 0 && waiting.count() == 0 && admission.isIdle();
+    return unsettled.isEmpty() && stoppedJobs == 0 && waiting.count() == 0;
   }
 
   void tick() {
-    admission.tick();
     waiting.tick();
     long reclaimBeforeMs = term.nowMs() - term.setting(Setting.RECLAIM_AFTER_MS);
     while (!inTime.isEmpty() && sealedMs(inTime.getFirst()) < reclaimBeforeMs) {

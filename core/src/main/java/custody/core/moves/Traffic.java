@@ -4,7 +4,7 @@ import custody.core.peers.Channel;
 import custody.core.term.Lane;
 
 /** Kinds of run. Each has its own share of every limit, so that none waits for another. */
-public enum Traffic {
+enum Traffic {
   /** Requests, by the size of the state. */
   SMALL,
   MEDIUM,
@@ -19,7 +19,7 @@ public enum Traffic {
    */
   private static final int REQUESTS_SHARE = 4;
 
-  public static Traffic of(int stateBytes) {
+  static Traffic of(int stateBytes) {
     return isSmall(stateBytes) ? SMALL : stateBytes <= MEDIUM_BYTES ? MEDIUM : HUGE;
   }
 

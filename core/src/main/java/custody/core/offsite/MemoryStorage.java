@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryStorage implements Storage {
   private final NavigableMap<String, ByteString> files = new TreeMap<>();
   private BooleanSupplier fails = () -> false;
-  private @Nullable String refusedPrefix;
 
   /** Changing the map changes the storage. */
   public NavigableMap<String, ByteString> files() {
@@ -25,17 +24,9 @@ public final class MemoryStorage implements Storage {
     fails = condition;
   }
 
-  /** No file whose name begins so can be created. Null allows all again. */
-  public void refuseNew(@Nullable String prefix) {
-    refusedPrefix = prefix;
-  }
-
   @Override
   public boolean create(String name, ByteString contents) throws IOException {
     mayFail();
-    if (refusedPrefix != null && name.startsWith(refusedPrefix)) {
-      throw new IOException("the storage is full");
-    }
     boolean created = files.putIfAbsent(name, contents) == null;
     mayFail();
     return created;

@@ -62,7 +62,6 @@ public final class Channel<M extends MessageLite, A> {
 
   private record Call<A>(long id, long sentMs, int bytes, Outcome<A> outcome) {}
 
-  private final int maxBytes;
   private final LongSupplier clockMs;
   private final Wire<M> wire;
   private final SequencedMap<Long, Call<A>> calls = new LinkedHashMap<>();
@@ -102,23 +101,18 @@ public final class Channel<M extends MessageLite, A> {
 
   /** Channels whose answers come mixed need different numbers, from 0 to 3. */
   Channel(int number, LongSupplier clockMs, Wire<M> wire) {
-    this(number, MAX_BYTES, clockMs, wire);
-  }
-
-  Channel(int number, int maxBytes, LongSupplier clockMs, Wire<M> wire) {
-    this.maxBytes = maxBytes;
     this.lastId = 2L * number;
     this.clockMs = clockMs;
     this.wire = wire;
   }
 
   boolean isFull() {
-    return bytes >= maxBytes;
+    return bytes >= MAX_BYTES;
   }
 
   /** Whether what room it has should be left to new calls. */
   boolean isNearlyFull() {
-    return bytes >= maxBytes - maxBytes / 16;
+    return bytes >= MAX_BYTES - MAX_BYTES / 16;
   }
 
   /** Whether calls that it gave up are still on their way, so that copies would only queue. */

@@ -15,9 +15,7 @@ import custody.core.Setting;
 import custody.core.log.Command;
 import custody.core.rows.PeerRow;
 import custody.core.term.Lane;
-import custody.core.term.SendQueue;
 import custody.core.term.Term;
-import custody.lineage.Roster;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
@@ -32,18 +30,12 @@ public final class Neighbour {
   /** A site, a roster and three rules at their limits take about half of this. */
   private static final int MAX_ADVERT_BYTES = 384 << 10;
 
-  /** All that QUIC lets one route have in flight, and what the receiver is logging meanwhile. */
-  private static final int MAX_BULK_BYTES = 32 << 20;
-
-  /** Enough for 180 Mbit/s on the longest route. */
-  private static final int MAX_BACKGROUND_BYTES = 8 << 20;
-
   private record Refresh(long askedMs, Runnable action) {}
 
   private final Term term;
   private final String zone;
-  private final Liveness liveness;
-  private final PeerRoom room;
+  private final Pulse pulse;
+  private final PeerRoom room = new PeerRoom();
   private final Map<Lane, Channel<PeerCall, PeerAnswer>> channels = new EnumMap<>(Lane.class);
   private final Queue<Refresh> refreshes = new ArrayDeque<>();
   private final long metMs;
@@ -59,17 +51,10 @@ public final class Neighbour {
   Neighbour(Term term, String zone) {
     this.term = term;
     this.zone = zone;
-    this.liveness = new Liveness(term::nowMs, () -> term.setting(Setting.SILENT_AFTER_MS));
-    this.room = new PeerRoom(term.state().workers().code());
+    this.pulse = new Pulse(term::nowMs, () -> term.setting(Setting.SILENT_AFTER_MS));
     this.metMs = term.nowMs();
     for (Lane lane : Lane.values()) {
-      int maxBytes =
-          switch (lane) {
-            case EXPRESS -> Channel.MAX_BYTES;
-            case BULK -> MAX_BULK_BYTES;
-            case BACKGROUND -> MAX_BACKGROUND_BYTES;
-          };
-      channels.put(lane, new Channel<>(channels.size(), maxBytes, term::nowMs, wire(lane)));
+      channels.put(lane, new Channel<>(channels.size(), term::nowMs, wire(lane)));
     }
     // Spread out, so that the zones do not all ask at once.
     int spread = (term.state().name() + zone).hashCode() * 7919;
@@ -80,17 +65,13 @@ public final class Neighbour {
     return new Channel.Wire<>() {
       @Override
       public boolean send(long id, PeerCall call) {
-        liveness.onAsked();
+        pulse.onAsked();
         return term.host().toPeer(zone, lane, call.toBuilder().setId(id).build());
       }
 
       @Override
       public boolean fence(long id) {
-        return send(
-            id,
-            PeerCall.newBuilder()
-                .setFence(Fence.newBuilder().setAfterCopies(lane == Lane.BACKGROUND))
-                .build());
+        return send(id, PeerCall.newBuilder().setFence(Fence.getDefaultInstance()).build());
       }
 
       @Override
@@ -108,21 +89,17 @@ public final class Neighbour {
     return room;
   }
 
-  public Liveness liveness() {
-    return liveness;
+  public Pulse pulse() {
+    return pulse;
   }
 
   public Channel<PeerCall, PeerAnswer> channel(Lane lane) {
     return requireNonNull(channels.get(lane));
   }
 
-  public SendQueue sendQueue() {
-    return term.host().sendQueue(zone);
-  }
-
   public boolean isSilent() {
     hasAdvert = hasAdvert || advertVersion() > 0;
-    return liveness.isSilent() || !hasAdvert;
+    return pulse.isSilent() || !hasAdvert;
   }
 
   /** Whether it is too early for its silence to mean anything. */
@@ -141,7 +118,7 @@ public final class Neighbour {
 
   /** Whether it has just been heard, and said that it reaches this shard of the sink. */
   boolean canRelay(int shard) {
-    return (shardsReached & (1L << shard)) != 0 && !liveness.isUnheardFor(2L * IDLE_PING_MS);
+    return (shardsReached & (1L << shard)) != 0 && !pulse.isUnheardFor(2L * IDLE_PING_MS);
   }
 
   /** Runs the action once a ping sent from now on has brought the advert up to date, or is late. */
@@ -152,7 +129,7 @@ public final class Neighbour {
 
   /** Whether the logged advert is the one that it gave a ping sent at that time or later. */
   public boolean isFreshSince(long timeMs) {
-    return liveness.echoedMs() >= timeMs && !learning;
+    return pulse.echoedMs() >= timeMs && !learning;
   }
 
   /** It has used a roster that this zone does not know. */
@@ -192,19 +169,19 @@ public final class Neighbour {
   }
 
   private void onHeard() {
-    if (liveness.isSilent()) {
+    if (pulse.isSilent()) {
       shardsReached = 0;
     }
-    liveness.onHeard();
+    pulse.onHeard();
   }
 
   private void onPong(Pong pong) {
-    if (pong.getSentMs() >= liveness.echoedMs()) {
+    if (pong.getSentMs() >= pulse.echoedMs()) {
       room.onHeard(pong);
     }
-    liveness.onEcho(pong.getSentMs());
+    pulse.onEcho(pong.getSentMs());
     shardsReached = pong.getShardsReachable();
-    Advert advert = loggable(pong.getAdvert());
+    Advert advert = pong.getAdvert();
     if (!learning
         && isNews(advert)
         && advert.getSerializedSize() <= MAX_ADVERT_BYTES
@@ -222,29 +199,16 @@ public final class Neighbour {
     endRefreshes();
   }
 
-  /** A zone that is not finalized may log no standby note. It asks again once it is. */
-  private Advert loggable(Advert advert) {
-    return advert.getStandbyNote().isEmpty() || term.state().format().has(5)
-        ? advert
-        : advert.toBuilder().clearStandbyNote().build();
-  }
-
   /** A zone that was restored may give its new keys under an old version. */
   private boolean isNews(Advert advert) {
     return advert.getVersion() > advertVersion()
-        || (advert.getVersion() == advertVersion()
-            && !advert.getStandbyNote().isEmpty()
-            && term.state().trust().standbyNote(zone) == null)
         || term.state().trust().isNewer(zone, advert.getRoster());
   }
 
   private void onConsistency(ConsistencyReply reply) {
     Certificate certificate = reply.getCertificate();
-    boolean isNews =
-        row().hasAlarm()
-            ? term.state().peers().endsAlarm(reply)
-            : !certificate.getRoot().equals(row().getWitnessed().getRoot());
-    if (certificate.getZone().equals(zone) && isNews) {
+    if (certificate.getZone().equals(zone)
+        && !certificate.getRoot().equals(row().getWitnessed().getRoot())) {
       term.proposals().submitUnhurried(Command.newBuilder().setWitness(reply), _ -> {});
     }
   }
@@ -253,7 +217,7 @@ public final class Neighbour {
   void tick(long nowMs, int beatsPerPing) {
     endRefreshes();
     for (Channel<PeerCall, PeerAnswer> channel : channels.values()) {
-      channel.tick(liveness.roundTripMs());
+      channel.tick(pulse.roundTripMs());
     }
     // All neighbours keep the same beat, so that their pings leave together.
     long beat = Math.floorDiv(nowMs, IDLE_PING_MS);
@@ -261,15 +225,15 @@ public final class Neighbour {
       boolean isDue = beat % beatsPerPing == 0 || lastBeat == Long.MIN_VALUE;
       lastBeat = beat;
       // A second ping would only add to a load that has made the first late.
-      if (isDue || (isInDoubt() && liveness.echoedMs() >= pingedMs)) {
+      if (isDue || (isInDoubt() && pulse.echoedMs() >= pingedMs)) {
         ping(0);
       }
     } else if (hasUnheardPolicy()) {
       ping(NEWS_PING_MS);
     }
-    if (nowMs >= witnessAtMs && !isSilent()) {
+    if (nowMs >= witnessAtMs && !isSilent() && !row().hasAlarm()) {
       witnessAtMs = nowMs + term.setting(Setting.WITNESS_EVERY_MS);
-      GetConsistencyRequest ask = term.state().peers().question(zone);
+      var ask = GetConsistencyRequest.newBuilder().setOldSize(row().getWitnessed().getSize());
       term.host().toPeer(zone, Lane.EXPRESS, PeerCall.newBuilder().setWitness(ask).build());
     }
   }
@@ -277,27 +241,17 @@ public final class Neighbour {
   private boolean isInDoubt() {
     long askedMs =
         Math.min(channel(Lane.EXPRESS).oldestSentMs(), channel(Lane.BULK).oldestSentMs());
-    return room.isStale() || askedMs <= term.nowMs() - Liveness.ANSWER_MS || liveness.isSilent();
-  }
-
-  void pingIfAnswering() {
-    if (!isSilent()) {
-      ping(1);
-    }
+    return room.isStale() || askedMs <= term.nowMs() - Pulse.ANSWER_MS || pulse.isSilent();
   }
 
   private void ping(int unlessWithinMs) {
     if (term.nowMs() - pingedMs >= unlessWithinMs) {
       pingedMs = term.nowMs();
-      liveness.onAsked();
-      Roster roster = term.state().trust().roster(zone);
+      pulse.onAsked();
       var ping =
           Ping.newBuilder()
               .setSentMs(pingedMs)
               .setAdvertVersion(advertVersion())
-              .setRosterVersion(roster == null ? 0 : roster.version())
-              .setLacksStandbyNote(
-                  term.state().format().has(5) && term.state().trust().standbyNote(zone) == null)
               .setLastSeen(term.state().peers().lastSeen(zone));
       term.host().toPeer(zone, Lane.EXPRESS, PeerCall.newBuilder().setPing(ping).build());
     }

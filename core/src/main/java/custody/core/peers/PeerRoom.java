@@ -1,12 +1,9 @@
 package custody.core.peers;
 
-import custody.api.Code;
 import custody.api.Pong;
 import custody.api.Room;
-import custody.core.zone.AcceptedCode;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What another zone's workers can still take: what it last said, less what has been sent since. */
@@ -15,8 +12,6 @@ public final class PeerRoom {
 
   private static final long STALE_BYTES = 1 << 20;
 
-  private final AcceptedCode ownCode;
-  private List<Code> code = List.of();
   private @Nullable List<Room> rooms;
   private boolean inDoubt = true;
   private boolean cannotSign;
@@ -26,14 +21,9 @@ public final class PeerRoom {
   private long onTheWayBytes;
   private long spentBytes;
 
-  PeerRoom(AcceptedCode ownCode) {
-    this.ownCode = ownCode;
-  }
-
   /** Jobs that still have no verdict may be counted twice, which errs on the safe side. */
   void onHeard(Pong pong) {
     rooms = pong.getRoomsList();
-    code = pong.getCodeList();
     inDoubt = pong.getRoomInDoubt();
     cannotSign = pong.getCannotSign();
     restored = pong.getRestored();
@@ -131,12 +121,7 @@ public final class PeerRoom {
     return Math.max(0, bytes - spentBytes);
   }
 
-  /** J4: the code that this zone accepts and that one does not, worded to follow its name. */
-  public Optional<String> lackOfCode(String kind) {
-    return ownCode.lackOf(kind, code);
-  }
-
-  private boolean takes(Room room, String kind) {
-    return room.getKindsList().contains(kind) && lackOfCode(kind).isEmpty();
+  private static boolean takes(Room room, String kind) {
+    return room.getKindsList().contains(kind);
   }
 }

@@ -1,23 +1,18 @@
 package custody.core.peers;
 
 import com.google.common.collect.Iterables;
-import custody.api.Absence;
 import custody.api.AdvanceRequest;
 import custody.api.Inventory;
 import custody.api.Mark;
-import custody.api.Marks;
 import custody.api.PeerCall;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.ShardView;
-import custody.api.Shards;
 import custody.core.Format;
 import custody.core.Lru;
-import custody.core.Refused;
 import custody.core.term.Lane;
 import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
-import custody.core.zone.Restoration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +20,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Keeps up with one shard of the sink, and calls it directly or through a peer. */
 public final class SinkLink {
@@ -44,12 +38,10 @@ public final class SinkLink {
   private final Term term;
   private final Neighbours neighbours;
   private final RestoreCheck restores;
-  private final Shards shards;
   private final int shard;
-  private final ColdStartReply coldStartReply;
+  private final Testimony testimony;
   private final MarkKeeper marks;
-  private final Liveness liveness;
-  private final ShippingWatch shipping = new ShippingWatch();
+  private final Pulse pulse;
   private final Channel<Request, Said> direct;
 
   /** One for each peer, since a fence through another says nothing of the calls before it. */
@@ -71,29 +63,24 @@ public final class SinkLink {
 
   private long rumouredMs = Long.MIN_VALUE;
   private List<String> caughtUpWith = List.of();
-  private @Nullable RecoveryReport recovery;
-  private long confirmedBelow;
   private String relay = NO_RELAY;
   private Consumer<Said> late = _ -> {};
   private long probedMs = Long.MIN_VALUE / 2;
   private long calendarMs;
   private long calendarHeardMs;
-  private long standbyNoteVersion = -1;
-  private boolean withholdsMarks;
 
-  SinkLink(Term term, Neighbours neighbours, RestoreCheck restores, Shards shards, int shard) {
-    this.shards = shards;
+  SinkLink(Term term, Neighbours neighbours, RestoreCheck restores, int shard) {
     this.restores = restores;
-    this.coldStartReply = new ColdStartReply(term);
+    this.testimony = new Testimony(term);
     this.shard = shard;
     this.term = term;
     this.neighbours = neighbours;
     this.marks = new MarkKeeper(term, shard);
-    this.liveness = new Liveness(term::nowMs, () -> UNREACHABLE_AFTER_MS);
+    this.pulse = new Pulse(term::nowMs, () -> UNREACHABLE_AFTER_MS);
     this.direct =
         new Channel<>(0, term::nowMs, wire(this::send, it -> term.host().afterDelivery(shard, it)));
     // A new leader tries the sink itself before it troubles a peer.
-    liveness.onHeard();
+    pulse.onHeard();
   }
 
   private Channel.Wire<Request> wire(
@@ -130,56 +117,18 @@ public final class SinkLink {
     return restores.hasCompared(shard);
   }
 
-  /** Z2: whether the zone may end an epoch of one of the shard's jobs, or write a Return. */
-  public boolean maySign() {
-    return restores.maySign(shard);
-  }
-
-  /** Throws {@link Refused} unless it {@linkplain #maySign may}. */
-  public void checkMaySign() {
-    if (term.state().restoration().isRestored()) {
-      throw term.state().restoration().refusal();
-    } else if (!hasCompared()) {
-      throw Refused.unavailable(Restoration.notCompared(term.state().name()));
-    }
-  }
-
   private void compare(Reply toProbe) {
     if (toProbe.hasAdvance()) {
       restores.onShownByShard(shard, toProbe.getAdvance().getLastSeen());
-      standbyNoteVersion = toProbe.getAdvance().getLastSeen().getStandbyNoteVersion();
-    }
-    if (toProbe.getAdvance().hasShipping()) {
-      shipping.onAnswer(toProbe.getId(), toProbe.getAdvance().getShipping());
     }
   }
 
-  /** Runs the action once all that the shard has confirmed so far would survive its loss. */
-  public void afterShipped(Runnable action) {
-    // Only a finalized shard ships, and one of 0.3.1 would never answer.
-    if ((hasSaidItsFormat() ? format() : term.state().format()).has(5)) {
-      shipping.add(lastProbeId, action);
-    } else {
-      action.run();
-    }
-  }
-
-  /** The same for one entry of the shard's log. It counts as lost if a recovery comes first. */
-  public void afterShipped(int recovery, long position, Runnable onShipped, Runnable onLost) {
-    shipping.add(recovery, position, onShipped, onLost);
-  }
-
-  public Liveness liveness() {
-    return liveness;
+  public Pulse pulse() {
+    return pulse;
   }
 
   public boolean isReachable() {
-    return !liveness.isSilent();
-  }
-
-  /** Whether it answers, but takes no payment from this zone. Only then does it give no mark. */
-  boolean refusesPayments() {
-    return isReachable() && withholdsMarks;
+    return !pulse.isSilent();
   }
 
   /** Whether an advance has a way there, directly or through a peer. */
@@ -188,7 +137,7 @@ public final class SinkLink {
   }
 
   boolean isBehind() {
-    return isReachable() && direct.isBehind(liveness.heardMs() - 2 * Channel.BEHIND_MS);
+    return isReachable() && direct.isBehind(pulse.heardMs() - 2 * Channel.BEHIND_MS);
   }
 
   /** Has the listener hear the replies that come after their calls have been given up. */
@@ -213,31 +162,6 @@ public final class SinkLink {
     return Format.orV4(view.getFormat());
   }
 
-  /** The version of the zone's standby note that the shard has, or -1 until it has said. */
-  public long standbyNoteVersion() {
-    return standbyNoteVersion;
-  }
-
-  private boolean lacksStandbyNote() {
-    return standbyNoteVersion >= 0
-        && format().has(5)
-        && standbyNoteVersion < term.state().trust().standbyNoteVersion(term.state().name());
-  }
-
-  /** Throws {@link Refused} unless the zone and the shard both have format 5. */
-  public void requireFinalized(String feature) {
-    if (!hasSaidItsFormat()) {
-      throw Refused.unavailable("the zone has not heard from the sink; see `custody status`");
-    } else if (!term.state().format().has(5) || !format().has(5)) {
-      throw Refused.notNow(
-          feature + " needs the zone and the sink to be finalized; see `custody finalize --help`");
-    }
-  }
-
-  public boolean hasSaidItsFormat() {
-    return view.getVersion() > 0;
-  }
-
   public List<String> writtenOff() {
     return view.getWrittenOffList();
   }
@@ -245,21 +169,6 @@ public final class SinkLink {
   /** The zones whose write-off it has begun, and has not made final. */
   public List<String> declaredLost() {
     return view.getDeclaredLostList();
-  }
-
-  /** Each zone's latest absence, which may have ended. */
-  public List<Absence> absences() {
-    return view.getAbsencesList();
-  }
-
-  /** Null unless the zone is absent. */
-  public @Nullable Absence absenceOf(String zone) {
-    for (Absence absence : absences()) {
-      if (absence.getZone().equals(zone) && !absence.getEnded()) {
-        return absence;
-      }
-    }
-    return null;
   }
 
   /** Whether the zone is at either stage of a write-off. */
@@ -291,7 +200,7 @@ public final class SinkLink {
     Neighbour neighbour = neighbours.get(zone);
     return neighbour.canRelay(shard)
         ? !hasGivenUp(zone)
-        : (viewedMs >= neighbour.liveness().heardSinceMs() && !lacks(zone))
+        : (viewedMs >= neighbour.pulse().heardSinceMs() && !lacks(zone))
             || isRumouredToPay(neighbour);
   }
 
@@ -302,7 +211,7 @@ public final class SinkLink {
   private boolean isRumouredToPay(Neighbour neighbour) {
     PeerRoom room = neighbour.room();
     return !isReachable()
-        && rumouredMs >= neighbour.liveness().heardSinceMs()
+        && rumouredMs >= neighbour.pulse().heardSinceMs()
         && rumoured.contains(neighbour.zone())
         && !hasGivenUp(neighbour.zone())
         && room.isHeard()
@@ -314,8 +223,6 @@ public final class SinkLink {
     return AdvanceRequest.newBuilder()
         .setZone(term.state().name())
         .setRoster(term.state().roster().note())
-        .setRestored(term.state().restoration().isRestoredOrSearching() && format().has(5))
-        .setConfirmedBelow(confirmedBelow)
         .setViewVersion(view.getVersion());
   }
 
@@ -385,7 +292,7 @@ public final class SinkLink {
 
   /** R14: what was asked before may have been answered by a sink that has since been restored. */
   public void onConnected() {
-    liveness.onHeard();
+    pulse.onHeard();
     probedMs = Long.MIN_VALUE / 2;
     fencing.clear();
     direct.onReplaced();
@@ -401,33 +308,22 @@ public final class SinkLink {
   }
 
   public void onReply(Reply reply) {
-    if (Marks.isSuperseded(reply, mark())) {
-      return;
-    }
-    liveness.onHeard();
+    pulse.onHeard();
     marks.onReply(reply);
-    if (Marks.recovery(mark()) > (recovery == null ? 0 : recovery.number())) {
-      recovery =
-          new RecoveryReport(
-              term, this, Marks.recovery(mark()), job -> shards.indexOf(job) == shard);
-      // The recovered shard may count its views from an earlier one.
-      view = view.toBuilder().clearVersion().build();
-    }
     hearCalendar(reply);
     Probe probe = probes.get(reply.getId());
     if (probe == null) {
       answer(direct, new Said(reply, false));
       return;
     }
-    liveness.onEcho(probe.sentMs());
-    withholdsMarks = !reply.hasMark();
+    pulse.onEcho(probe.sentMs());
     compare(reply);
     if (reply.hasAdvance()) {
       // A shard that is waiting gives no mark, so for the marks that is no answer.
       if (reply.hasMark()) {
         marks.onShown(probe.hearsay());
       }
-      coldStartReply.onInquiry(reply.getAdvance().getInquiry());
+      testimony.onInquiry(reply.getAdvance().getInquiry());
     }
     if (reply.getAdvance().getView().getVersion() > view.getVersion()) {
       view = reply.getAdvance().getView();
@@ -441,14 +337,11 @@ public final class SinkLink {
     if (shard < inventory.getMarksCount()) {
       marks.onWorkersMark(inventory.getMarks(shard));
     }
-    coldStartReply.onHeard(inventory.getWorker());
-    if (recovery != null) {
-      recovery.onInventory(inventory);
-    }
+    testimony.onHeard(inventory.getWorker());
   }
 
   public void onRelayed(String peer, Reply reply) {
-    if (isReachable() || Marks.isSuperseded(reply, mark())) {
+    if (isReachable()) {
       return;
     }
     hearCalendar(reply);
@@ -488,26 +381,15 @@ public final class SinkLink {
         channel.abandon();
       }
     }
-    used.tick(liveness.roundTripMs());
-    if (recovery != null) {
-      recovery.tick();
-    }
-    if (coldStartReply.tick() || shipping.isWaiting() || term.nowMs() - probedMs >= IDLE_PROBE_MS) {
+    used.tick(pulse.roundTripMs());
+    if (testimony.tick() || term.nowMs() - probedMs >= IDLE_PROBE_MS) {
       probedMs = term.nowMs();
-      liveness.onAsked();
+      pulse.onAsked();
       marks.onProbing();
-      if (format().has(5)) {
-        confirmedBelow =
-            Math.min(
-                term.state().jobs().firstUnconfirmedLeaf(), term.state().archive().tree().size());
-      }
       lastProbeId += Channel.ID_STEP;
       List<Mark> hearsay = marks.hearsay();
       probes.put(lastProbeId, new Probe(probedMs, hearsay));
       var probe = emptyAdvance().addAllHearsay(hearsay);
-      if (lacksStandbyNote()) {
-        probe.setStandbyNote(term.state().standbyNote());
-      }
       probe.addAllHeard(neighbours.heardSince(term.nowMs() - 2 * IDLE_PROBE_MS));
       if (!isReachable()) {
         // A relay shows its own mark with the request.
@@ -518,7 +400,7 @@ public final class SinkLink {
                     .setId(lastProbeId)
                     .setAdvance(probe.clone().addHearsay(mark())));
       }
-      probe.setTestimony(coldStartReply.given());
+      probe.setTestimony(testimony.given());
       probe.addAllCaughtUpWith(caughtUpWith);
       send(Request.newBuilder().setId(lastProbeId).setAdvance(probe));
     }

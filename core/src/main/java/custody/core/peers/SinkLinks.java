@@ -13,7 +13,7 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
     this(
         shards,
         IntStream.range(0, shards.count())
-            .mapToObj(i -> new SinkLink(term, neighbours, restores, shards, i))
+            .mapToObj(i -> new SinkLink(term, neighbours, restores, i))
             .toList());
   }
 
@@ -39,16 +39,6 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
     return all.stream().allMatch(SinkLink::hasCompared);
   }
 
-  /** As {@link SinkLink#maySign}. In the usual case it need not find the job's shard. */
-  public boolean maySign(String job) {
-    for (SinkLink link : all) {
-      if (!link.maySign()) {
-        return of(job).maySign();
-      }
-    }
-    return true;
-  }
-
   /** A peer may name any number. */
   public boolean has(int shard) {
     return shard >= 0 && shard < all.size();
@@ -57,14 +47,6 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
   /** Whether every shard is. */
   public boolean isReachable() {
     return all.stream().allMatch(SinkLink::isReachable);
-  }
-
-  /** The names of the shards that answer, but take no payment from this zone. */
-  public List<String> notPaying() {
-    return all.stream()
-        .filter(SinkLink::refusesPayments)
-        .map(link -> shards.sites().get(link.shard()))
-        .toList();
   }
 
   /**
@@ -88,7 +70,7 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
   public int leastRoundTripMs() {
     int longest = 0;
     for (SinkLink link : all) {
-      longest = Math.max(longest, link.liveness().leastRoundTripMs());
+      longest = Math.max(longest, link.pulse().leastRoundTripMs());
     }
     return longest;
   }

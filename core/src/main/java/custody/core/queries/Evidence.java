@@ -50,10 +50,8 @@ record Evidence(ZoneState state) {
             .setOldSize(oldSize)
             .setCertificate(certificate)
             .setRoster(requireNonNull(state.rosterOf(certificate)));
-    long asked = request.getNewSize();
-    long size = asked > 0 ? Math.min(asked, certificate.getSize()) : certificate.getSize();
-    if (oldSize > 0 && oldSize < size) {
-      reply.addAllProof(state.archive().tree().proveConsistency(oldSize, size));
+    if (oldSize > 0 && oldSize < certificate.getSize()) {
+      reply.addAllProof(state.archive().tree().proveConsistency(oldSize, certificate.getSize()));
     }
     return Reply.newBuilder().setGetConsistency(reply);
   }

@@ -2,7 +2,6 @@ package custody.core.queries;
 
 import custody.api.Caller;
 import custody.api.Certificate;
-import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.DrainPreview;
 import custody.api.GetDrainRequest;
@@ -82,12 +81,7 @@ public final class Queries {
               caller,
               request,
               answer,
-              () ->
-                  reply.setGetDrain(
-                      state
-                          .drains()
-                          .describe(id, asked.getAfter())
-                          .setDrain(leader.withProgress(state.drains().get(id).getInfo()))));
+              () -> reply.setGetDrain(state.drains().describe(id, asked.getAfter())));
         }
       }
       case LIST_JOBS ->
@@ -148,14 +142,9 @@ public final class Queries {
   }
 
   private ZoneInfo.Builder zone(GetZoneRequest asked) {
-    ZoneInfo.Builder info = leader.zone();
-    if (asked.getWithAllRosters()) {
-      info.addAllAllRosters(state.archive().rostersOf(state.name()));
-    }
-    if (asked.getWithStandbyNotes()) {
-      info.addAllStandbyNotes(state.archive().standbyNotes());
-    }
-    return info;
+    return asked.getWithAllRosters()
+        ? leader.zone().addAllAllRosters(state.archive().rostersOf(state.name()))
+        : leader.zone();
   }
 
   private JobInfo describe(GetJobRequest asked, boolean ownSite) {
@@ -185,10 +174,9 @@ public final class Queries {
    * Counts the jobs that a plan selects, and then goes on with the request, which owes the answer
    * that it is given. A drain of the whole zone gets 0 at once: it is counted as it is applied.
    */
-  public void count(
-      Caller caller, DrainPlan plan, Answer answer, BiConsumer<DrainInfo, Answer> next) {
+  public void count(Caller caller, DrainPlan plan, Answer answer, BiConsumer<Long, Answer> next) {
     if (Drains.takesEverything(plan)) {
-      barriers.after(answer, () -> next.accept(DrainInfo.getDefaultInstance(), answer));
+      barriers.after(answer, () -> next.accept(0L, answer));
     } else {
       turns.work(
           new Line(caller, CallCase.START_DRAIN),
@@ -196,11 +184,6 @@ public final class Queries {
           answer,
           to -> previews.count(plan, total -> next.accept(total, to)));
     }
-  }
-
-  /** Serves a query that another package answers, as {@link Turns#work} does. */
-  public void work(Caller caller, Request request, Answer answer, Function<Answer, Work> work) {
-    turns.work(caller, request, answer, work);
   }
 
   /** Gives turns to work that has waited for its barrier, and whose caller bounds it. */

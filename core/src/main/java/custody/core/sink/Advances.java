@@ -1,11 +1,11 @@
 package custody.core.sink;
 
-import custody.api.Absence;
 import custody.api.AdvanceReply;
 import custody.api.AdvanceRequest;
 import custody.api.Advanced;
 import custody.api.Advanced.Result;
 import custody.api.Bundle;
+import custody.api.Certificate;
 import custody.api.CustodyRecord;
 import custody.api.Head;
 import custody.api.LastSeen;
@@ -17,24 +17,32 @@ import custody.api.SinkJob;
 import custody.api.Site;
 import custody.core.Committed;
 import custody.core.Format;
-import custody.core.TakeoverRule;
 import custody.core.Trust;
 import custody.core.log.ShardNote;
 import custody.core.log.SinkCall;
-import custody.core.sink.OfferedRecords.Offered;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
-import custody.lineage.Pauses;
 import custody.lineage.Roster;
 import custody.lineage.Succession;
-import custody.lineage.Upgrades;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** The rules of `advance`: which records extend their jobs' chains. */
-record Advances(
-    Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals, StepsInDoubt inDoubt) {
+record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals) {
+  private static final Comparator<Sent> BY_POSITION = Comparator.comparingLong(Sent::position);
+  private static final long NO_LEAF = -1;
+
+  /** A certified record. It has a leaf if its caller may be answered by that. */
+  private record Sent(HashedRecord record, long leaf) {
+    long position() {
+      return record.record().getPosition();
+    }
+  }
+
   /** The reply to an advance with no records, which tells the zone of the others. */
   AdvanceReply.Builder emptyReply(AdvanceRequest request) {
     var view = ShardView.newBuilder();
@@ -47,21 +55,17 @@ record Advances(
         view.addZones(site.getName());
       }
     }
-    ledger.absences().latest().stream()
-        .filter(absence -> !trust.isWrittenOff(absence.getZone()))
-        .forEach(view::addAbsences);
     view.setFormat(totals.getFormat());
     // A zone is never forgotten, a write-off is never undone, and a format never falls.
     int zones = view.getZonesCount() + view.getDeclaredLostCount() + view.getWrittenOffCount();
     int stages = ledger.lostZones().all().size() + view.getWrittenOffCount();
-    view.setVersion(1 + zones + stages + ledger.absences().changes() + view.getFormat());
+    view.setVersion(1 + zones + stages + view.getFormat());
     var reply = AdvanceReply.newBuilder().setLastSeen(lastSeen(request));
     return view.getVersion() == request.getViewVersion() ? reply : reply.setView(view);
   }
 
   private LastSeen.Builder lastSeen(AdvanceRequest request) {
     var seen = LastSeen.newBuilder().setCheckpoint(ledger.checkpoints().of(request.getZone()));
-    seen.setStandbyNoteVersion(trust.standbyNoteVersion(request.getZone()));
     Roster roster = trust.roster(request.getZone());
     return roster == null || roster.note().equals(request.getRoster())
         ? seen
@@ -75,67 +79,94 @@ record Advances(
   AdvanceReply.Builder apply(SinkCall call, Committed entry) {
     AdvanceRequest request = call.getRequest().getAdvance();
     trust.learn(request.getZone(), request.getRoster());
-    if (hasFormat5() && !request.getStandbyNote().isEmpty()) {
-      trust.learn(trust.openStandbyNote(request.getZone(), request.getStandbyNote()));
-    }
     if (request.getBundlesCount() == 0) {
       return emptyReply(request);
     }
-    var offered = new OfferedRecords(shard, ledger, trust, call, hasFormat5());
+    LinkedHashMap<String, List<Sent>> byJob =
+        LinkedHashMap.newLinkedHashMap(request.getBundles(0).getRecordsCount());
     for (Bundle bundle : request.getBundlesList()) {
       OpenBundle open = entry.opened(bundle);
-      if (open != null) {
-        offered.add(open);
+      if (open == null) {
+        continue;
+      }
+      Predicate<CustodyRecord> counts = certified(bundle.getCertificate(), call);
+      boolean byLeaf =
+          request.getByLeaf() && bundle.getCertificate().getZone().equals(request.getZone());
+      for (int i = 0; i < open.records().size(); i++) {
+        if (counts.test(open.records().get(i).record())) {
+          sort(new Sent(open.records().get(i), byLeaf ? bundle.getIndexes(i) : NO_LEAF), byJob);
+        }
       }
     }
-    Map<String, List<Offered>> byJob = offered.believedByJob();
     ledger.expect(new ArrayList<>(byJob.keySet()));
     var reply = AdvanceReply.newBuilder();
     byJob.forEach((id, records) -> extend(id, records, call, reply));
     return reply;
   }
 
-  private void extend(String id, List<Offered> records, SinkCall call, AdvanceReply.Builder reply) {
+  /** Says which of a bundle's records count, and keeps its checkpoint if they all do. */
+  private Predicate<CustodyRecord> certified(Certificate certificate, SinkCall call) {
+    if (!trust.certifies(certificate)) {
+      return hasFormat5() ? new OlderRosters(trust, call).vouchingFor(certificate) : _ -> false;
+    }
+    if (hasFormat5()) {
+      ledger.checkpoints().keep(certificate);
+    }
+    return _ -> true;
+  }
+
+  private void sort(Sent sent, Map<String, List<Sent>> byJob) {
+    String job = sent.record().record().getJob();
+    // A relay may bring them to the wrong shard, which must then say nothing of them.
+    if (shard.owns(job)) {
+      byJob.computeIfAbsent(job, _ -> new ArrayList<>(2)).add(sent);
+    }
+  }
+
+  private void extend(String id, List<Sent> records, SinkCall call, AdvanceReply.Builder reply) {
+    if (records.size() > 1) {
+      records.sort(BY_POSITION);
+    }
+    String bringer = call.getRequest().getAdvance().getZone();
+    ledger.lostZones().dropUncited(records, Sent::record, bringer);
+    if (records.isEmpty()) {
+      return;
+    }
     Job job = ledger.find(id);
     long headNumber = job.headNumber();
     Result result = Result.TAKEN;
-    Offered last = records.getFirst();
+    Sent last = records.getFirst();
     for (int i = 0; i < records.size() && result == Result.TAKEN; i++) {
       last = records.get(i);
       HashedRecord record = last.record();
       if (replacesAbort(job, record)) {
-        append(id, job, last, ledger.previousRecordNumber(job.headNumber()));
-      }
-      if (!job.hasHead() && ledger.history().wasRecovered()) {
-        new Reservations(ledger, totals).restore(job, record, call.getRequest().getAdvance());
+        append(id, job, record, ledger.previousRecordNumber(job.headNumber()));
       }
       result = judge(job, record);
       if (result == Result.TAKEN && (!job.hasHead() || last.position() > job.position())) {
-        if (!job.hasHead() && job.lastStep() == 0 && call.getAnchorMs() != 0) {
+        if (!job.hasHead() && call.getAnchorMs() != 0) {
           job.beginSchedule(call.getAnchorMs(), Offset.in(totals, call.getOffsetMs()));
         }
-        append(id, job, last, job.headNumber());
-        inDoubt.onRecord(job);
-        new DatabaseImport(ledger, totals).onRecord(job);
+        append(id, job, record, job.headNumber());
       }
     }
     if (job.headNumber() != headNumber) {
       ledger.save(job);
     }
     if (result == Result.FORKED) {
-      totals.setForksRefused(totals.getForksRefused() + (isVoid(job, last.record()) ? 0 : 1));
-    } else if (isStranded(job)) {
+      totals.setForksRefused(totals.getForksRefused() + 1);
+    } else if (job.isStranded(trust)) {
       result = Result.STRANDED;
     } else if (result == Result.TAKEN && lacksReturn(job, last, call)) {
       result = Result.BEHIND;
     }
     long endedEpoch = job.hasHead() ? Succession.endedEpoch(job) : 0;
-    if (result == Result.TAKEN && answersByLeaf(last, call) && last.position() == job.position()) {
+    if (result == Result.TAKEN && last.leaf() != NO_LEAF && last.position() == job.position()) {
       reply
           .getHeadsBuilder()
           .addLeaves(last.leaf())
           .addEndedEpochs(endedEpoch)
-          .addLastSteps(job.lastStepToTell());
+          .addLastSteps(job.lastStep());
     } else {
       reply.addJobs(
           Advanced.newBuilder()
@@ -147,25 +178,14 @@ record Advances(
               .setHash(last.record().hash())
               .setHeadPosition(job.position())
               .setEndedEpoch(endedEpoch)
-              .setLastStep(job.lastStepToTell())
+              .setLastStep(job.lastStep())
               .setDueMs(Steps.nextDueMs(job, ledger.offset())));
     }
   }
 
-  private static boolean answersByLeaf(Offered record, SinkCall call) {
-    AdvanceRequest request = call.getRequest().getAdvance();
-    return request.getByLeaf() && record.source().roster().zone().equals(request.getZone());
-  }
-
-  private void append(String id, Job job, Offered offered, long previousNumber) {
-    HashedRecord record = offered.record();
-    long bundle = hasFormat5() ? offered.storeIn(ledger) : 0;
+  private void append(String id, Job job, HashedRecord record, long previousNumber) {
     long position = record.record().getPosition();
-    job.extend(record, ledger.addRecordHash(id, position, record.hash(), previousNumber, bundle));
-    job.setPaused(Pauses.isPausedAfter(record.record(), job.isPaused()) && hasFormat5());
-    if (hasFormat5()) {
-      job.setVersions(Upgrades.after(record.record(), job.versions()));
-    }
+    job.extend(record, ledger.addRecordHash(id, position, record.hash(), previousNumber));
   }
 
   /**
@@ -173,10 +193,6 @@ record Advances(
    * its place, since the sender may have heard only that one. A sound zone never writes two.
    */
   private boolean replacesAbort(Job job, HashedRecord record) {
-    return followsAbortedSeal(job, record) && permission(job, record) == Result.TAKEN;
-  }
-
-  private boolean followsAbortedSeal(Job job, HashedRecord record) {
     if (!endsInOpenAbort(job)
         || record.record().getPosition() != job.position()
         || job.hasHash(record.hash())
@@ -189,62 +205,20 @@ record Advances(
   }
 
   /** Z1: only its writer may forget such an Abort. The others must bring it with its Return. */
-  private boolean lacksReturn(Job job, Offered last, SinkCall call) {
+  private boolean lacksReturn(Job job, Sent last, SinkCall call) {
     return endsInOpenAbort(job)
         && last.position() == job.position()
         && !job.zone().equals(call.getRequest().getAdvance().getZone());
-  }
-
-  /**
-   * An id that a written-off zone only reserved counts too, so that no zone waits for its Create.
-   */
-  private boolean isStranded(Job job) {
-    return job.hasHead()
-        ? job.isStranded(trust)
-        : trust.isWrittenOff(job.reservedBy()) && hasFormat5();
   }
 
   private boolean endsInOpenAbort(Job job) {
     return job.hasHead() && job.type() == RecordType.ABORT && hasFormat5();
   }
 
-  /** Whether an honest zone may have written this refused record, because of a takeover. */
-  private static boolean isVoid(Job job, HashedRecord refused) {
-    return refused.record().getType() == RecordType.TAKEOVER || isBeforeTakeover(job, refused);
-  }
-
-  private static boolean isBeforeTakeover(Job job, HashedRecord record) {
-    return record.record().getEpoch() < Succession.lastTakeoverEpoch(job.epoch());
-  }
-
-  /** T7: a Takeover needs its absence. It is refused for good only if that can never permit it. */
-  private Result permission(Job job, HashedRecord hashed) {
-    CustodyRecord record = hashed.record();
-    if (record.getType() != RecordType.TAKEOVER) {
-      return Result.TAKEN;
-    }
-    Absence permit =
-        new TakeoverRule(ledger.absences()::of, ledger.lostZones()::contains)
-            .permitting(record.getZone(), job);
-    if (permit != null) {
-      return permit.getNumber() == record.getAbsence() ? Result.TAKEN : Result.FORKED;
-    }
-    boolean lasts =
-        ledger.absences().latest().stream()
-            .anyMatch(it -> it.getNumber() == record.getAbsence() && !it.getEnded());
-    return lasts ? Result.BEHIND : Result.FORKED;
-  }
-
   private Result judge(Job job, HashedRecord record) {
     long position = record.record().getPosition();
     long next = job.hasHead() ? job.position() + 1 : 0;
-    if (position >= next && isBeforeTakeover(job, record)) {
-      return Result.FORKED;
-    } else if (record.record().getType() == RecordType.TAKEOVER
-        && followsAbortedSeal(job, record)) {
-      return permission(job, record);
-    }
-    if (Long.compareUnsigned(position, next) > 0 || (position == next && isStranded(job))) {
+    if (Long.compareUnsigned(position, next) > 0 || (position == next && job.isStranded(trust))) {
       return Result.BEHIND;
     }
     boolean fits;
@@ -264,10 +238,7 @@ record Advances(
       // Z1: it may follow a verdict that has yet to replace this Abort.
       return position == next && endsInOpenAbort(job) ? Result.BEHIND : Result.FORKED;
     }
-    if (position != next) {
-      return Result.TAKEN;
-    }
-    return leavesAwaitedZone(job, record) ? Result.BEHIND : permission(job, record);
+    return position == next && leavesAwaitedZone(job, record) ? Result.BEHIND : Result.TAKEN;
   }
 
   /** Only 0.3.1 logs whom it awaits, and its entries must apply as they did. */

@@ -1,6 +1,5 @@
 package custody.core.sink;
 
-import com.google.protobuf.Empty;
 import custody.core.Host;
 import custody.core.log.ArchiveFile;
 
@@ -12,7 +11,7 @@ import custody.core.log.ArchiveFile;
 final class ArchiveWatch {
   private static final int EVERY_MS = 1000;
 
-  private final ArchivedList list;
+  private final Payments payments;
   private final ArchiveFiles files;
   private final Host host;
   private long checkedThrough;
@@ -20,12 +19,12 @@ final class ArchiveWatch {
   private long nextMs;
   private String problem = "";
 
-  ArchiveWatch(ArchivedList list, ArchiveFiles files, Host host, long random) {
-    this.list = list;
+  ArchiveWatch(Ledger ledger, ArchiveFiles files, Host host, long random) {
+    this.payments = ledger.payments();
     this.files = files;
     this.host = host;
     nextMs = host.monotonicMs();
-    checkedThrough = Math.floorMod(random, Math.max(1, list.archived()));
+    checkedThrough = Math.floorMod(random, Math.max(1, payments.archived()));
     pass = random >>> Integer.SIZE;
   }
 
@@ -34,19 +33,18 @@ final class ArchiveWatch {
   }
 
   void tick() {
-    if (list.archived() == 0 || host.monotonicMs() < nextMs) {
+    if (payments.archived() == 0 || host.monotonicMs() < nextMs) {
       return;
     }
-    if (checkedThrough == list.archived()) {
+    if (checkedThrough == payments.archived()) {
       checkedThrough = 0;
       pass++;
     }
     nextMs = Long.MAX_VALUE;
-    ArchiveFile file = list.fileOf(checkedThrough + 1);
+    ArchiveFile file = payments.fileOf(checkedThrough + 1);
     files.read(
         file,
         (int) (pass % file.getBlocksCount()),
-        Empty.parser(),
         _ -> {
           checkedThrough = file.getLast();
           onChecked("");

@@ -59,7 +59,6 @@ final class Archiver {
   private final ArchiveFiles files;
   private final Proposals<Reply.Builder> proposals;
   private final Host host;
-  private final BundleArchiver bundles;
   private LongSupplier delivered;
   private @Nullable Call call;
 
@@ -74,7 +73,6 @@ final class Archiver {
     this.files = files;
     this.proposals = proposals;
     this.host = host;
-    this.bundles = new BundleArchiver(ledger, files, proposals, host);
   }
 
   void awaitDelivery(LongSupplier lastDelivered) {
@@ -84,12 +82,8 @@ final class Archiver {
   /** {@code nowMs} is the present by the sink's calendar, or 0 if that is not known. */
   void start(long beforeMs, long nowMs, Answer answer) {
     ledger.history().requireRunning();
-    if (call != null || bundles.isBusy()) {
+    if (call != null) {
       throw Refused.unavailable("the sink is archiving for an earlier call; try again shortly");
-    }
-    if (bundles.hasWork()) {
-      bundles.start(answer);
-      return;
     }
     call =
         new Call(
@@ -115,7 +109,6 @@ final class Archiver {
 
   /** Gathers one block a turn, so that other calls wait for little. */
   void flush() {
-    bundles.flush();
     if (call != null && call.next == null) {
       gatherBlock(call);
       if (call.next != null) {
@@ -202,7 +195,7 @@ final class Archiver {
             var reply =
                 ArchivePaymentsReply.newBuilder()
                     .setArchived(payments.freed())
-                    .setNext(bundles.hasWork() ? Next.MORE : current.next)
+                    .setNext(current.next)
                     .setNextTimeMs(current.nextTimeMs);
             end(current, Reply.newBuilder().setArchivePayments(reply));
           }

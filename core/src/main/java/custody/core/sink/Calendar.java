@@ -31,7 +31,7 @@ final class Calendar {
   private static final long IDLE_MS = 200;
 
   private final Host host;
-  private final ShardMetadata metadata;
+  private final Notebook notebook;
   private final ClockRounds rounds;
   private final Timekeeper timekeeper;
   private boolean wanted;
@@ -40,11 +40,11 @@ final class Calendar {
   private long reachedAtMs;
   private boolean agreed;
 
-  Calendar(Host host, Clocks clocks, ShardMetadata metadata, Supplier<Format> format) {
+  Calendar(Host host, Clocks clocks, Notebook notebook, Supplier<Format> format) {
     this.host = host;
-    this.metadata = metadata;
+    this.notebook = notebook;
     this.rounds = new ClockRounds(host, clocks);
-    this.timekeeper = new Timekeeper(metadata, rounds, format);
+    this.timekeeper = new Timekeeper(notebook, rounds, format);
   }
 
   /** A date that a majority of the clocks has reached, or 0 if none is known. */
@@ -73,11 +73,6 @@ final class Calendar {
     return rounds.round() + 1;
   }
 
-  /** See {@link ClockRounds#roundTripMs}. */
-  long roundTripMs() {
-    return rounds.roundTripMs();
-  }
-
   /** Whether waiting any longer for this round's readings would be in vain. */
   boolean isOver(long round) {
     return rounds.since(round).size() == rounds.replicas()
@@ -101,13 +96,6 @@ final class Calendar {
     return agreement(
             dated(rounds.ofKnownAge()), it -> timekeeper.dateMs(it) + rounds.ageMs(it.round()))
         .highestMs();
-  }
-
-  /** The same, but by the wall clocks alone while the shard doubts the length of an outage. */
-  long notBehindMs() {
-    return isUnknown()
-        ? agreement(rounds.ofKnownAge(), it -> it.wallMs() + rounds.ageMs(it.round())).highestMs()
-        : anchorNowMs();
   }
 
   /** The date now. It is only for advice, so the leader's own pace will do. */
@@ -187,7 +175,7 @@ final class Calendar {
 
   private void update() {
     // Whatever is decided by the new date must follow its note in the log.
-    metadata.flush();
+    notebook.flush();
     List<Reading> readings = dated(rounds.since(0));
     reachedMs = 0;
     reachedAtMs = host.monotonicMs();

@@ -4,15 +4,15 @@ import custody.core.log.ClockReading;
 
 /** Knows whether the shard has a database, and whether this leader has compared itself with it. */
 final class DatabaseCopy implements OutsideCopy {
-  private final ShardMetadata metadata;
+  private final Notebook notebook;
   private final Processes processes;
   private boolean feeds;
   private boolean compared;
   private boolean givenUp;
 
-  DatabaseCopy(ShardMetadata metadata, Processes processes) {
+  DatabaseCopy(Notebook notebook, Processes processes) {
     this.processes = processes;
-    this.metadata = metadata;
+    this.notebook = notebook;
   }
 
   void onFeeding() {
@@ -45,12 +45,12 @@ final class DatabaseCopy implements OutsideCopy {
   }
 
   private boolean isRemembered() {
-    return metadata.note.getHasDatabase() || metadata.note.getAwaited().getDatabase();
+    return notebook.note.getHasDatabase() || notebook.note.getAwaited().getDatabase();
   }
 
   private void remember(boolean hasDatabase) {
-    if (metadata.note.getHasDatabase() != hasDatabase) {
-      metadata.edit().setHasDatabase(hasDatabase);
+    if (notebook.note.getHasDatabase() != hasDatabase) {
+      notebook.edit().setHasDatabase(hasDatabase);
     }
   }
 }

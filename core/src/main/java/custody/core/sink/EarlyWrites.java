@@ -1,7 +1,5 @@
 package custody.core.sink;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import custody.api.Write;
 import custody.api.WriteRequest;
 import custody.core.Host;
@@ -16,16 +14,10 @@ final class EarlyWrites {
   /** The Admit left at about the same time, so one that is later than this has been lost. */
   static final int HOLD_MS = 250;
 
-  /** For a zone that is alone. It may take as much of the room as is still free. */
   static final int MAX_REQUESTS = 1024;
-
-  private static final int ROOM_BYTES = 32 << 20;
-
-  /** A smaller request counts as this much, since each is looked at after every advance. */
-  private static final int LEAST_BYTES = ROOM_BYTES / 2 / MAX_REQUESTS;
+  private static final int MAX_BYTES = 16 << 20;
 
   private final class Held {
-    final String zone;
     final WriteRequest request;
     final Runnable release;
     final long untilMs = host.monotonicMs() + HOLD_MS;
@@ -33,14 +25,9 @@ final class EarlyWrites {
     /** The writes before this one are no longer early. */
     int next;
 
-    Held(String zone, WriteRequest request, Runnable release) {
-      this.zone = zone;
+    Held(WriteRequest request, Runnable release) {
       this.request = request;
       this.release = release;
-    }
-
-    int bytes() {
-      return Math.max(LEAST_BYTES, request.getSerializedSize());
     }
 
     boolean isEarly() {
@@ -54,7 +41,7 @@ final class EarlyWrites {
   private final Steps steps;
   private final Host host;
   private final List<Held> held = new ArrayList<>();
-  private final Multiset<String> bytesByZone = HashMultiset.create();
+  private long bytes;
   private boolean advanced;
 
   EarlyWrites(Steps steps, Host host) {
@@ -63,13 +50,14 @@ final class EarlyWrites {
   }
 
   /** Runs {@code release} once no write is early or time is up, and at once if there is no room. */
-  void hold(String zone, WriteRequest request, Runnable release) {
-    var next = new Held(zone, request, release);
+  void hold(WriteRequest request, Runnable release) {
+    var next = new Held(request, release);
     if (request.getArrivals()
-        && bytesByZone.count(zone) < ROOM_BYTES - bytesByZone.size()
+        && held.size() < MAX_REQUESTS
+        && bytes < MAX_BYTES
         && next.isEarly()) {
       held.add(next);
-      bytesByZone.add(zone, next.bytes());
+      bytes += request.getSerializedSize();
     } else {
       release.run();
     }
@@ -86,7 +74,7 @@ final class EarlyWrites {
         if (each.untilMs > nowMs && each.isEarly()) {
           return false;
         }
-        bytesByZone.remove(each.zone, each.bytes());
+        bytes -= each.request.getSerializedSize();
         each.release.run();
         return true;
       });

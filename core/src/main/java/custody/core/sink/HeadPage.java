@@ -7,9 +7,7 @@ import custody.api.Reply;
 import custody.api.SinkJob;
 import custody.core.Store;
 import custody.core.queries.Work;
-import custody.lineage.Succession;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /** One page of a shard's heads. It can be long, since an audit waits a round trip for each. */
@@ -23,7 +21,7 @@ record HeadPage(ListHeadsRequest request, List<String> writtenOff, Offset offset
         request.getLimit() <= 0
             ? Limits.PAGE_ITEMS
             : Math.min(request.getLimit(), Limits.PAGE_HEADS);
-    var page = HeadsReply.newBuilder().setGuarded(true);
+    var page = HeadsReply.newBuilder();
     var visitor =
         new Predicate<SinkJob>() {
           int bytes;
@@ -39,9 +37,7 @@ record HeadPage(ListHeadsRequest request, List<String> writtenOff, Offset offset
               return false;
             }
             SinkJob shown = Listings.shown(job, writtenOff, offset);
-            if (request.getCountOnly()) {
-              page.setCount(page.getCount() + (isWanted(shown) ? 1 : 0));
-            } else if (isWanted(shown)) {
+            if (isWanted(shown)) {
               page.addJobs(shown);
               bytes += job.getSerializedSize();
             }
@@ -56,10 +52,6 @@ record HeadPage(ListHeadsRequest request, List<String> writtenOff, Offset offset
 
   /** A stranded job that has paid its final step owes nothing, and must not be created again. */
   private boolean isWanted(SinkJob job) {
-    if (!request.getWaitingFor().isEmpty()
-        && !Succession.involves(job.getHead(), Set.of(request.getWaitingFor()))) {
-      return false;
-    }
     String zone = request.getStrandedBy();
     return zone.isEmpty() || (job.getStrandedBy().equals(zone) && !job.getFinished());
   }

@@ -5,7 +5,6 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import custody.api.Mark;
-import custody.api.Marks;
 import custody.core.Committed;
 import custody.core.Key;
 import custody.core.Pages;
@@ -71,39 +70,8 @@ public final class History {
   }
 
   Mark markAt(long position) {
-    return mark(tagger(), end.getRecoveries(), position, hashes.get(position - 1));
-  }
-
-  /** The mark of the entry that begins the next recovery, for one who has only the key. */
-  static Mark markOfClaim(ByteString key, Mark last, Committed entry) {
-    return mark(
-        Hashing.hmacSha256(key.toByteArray()),
-        Marks.recovery(last) + 1,
-        Marks.entries(last) + 1,
-        hashAfter(last.getHash(), entry));
-  }
-
-  private static Mark mark(HashFunction tagger, int recovery, long entries, ByteString hash) {
-    var mark = Mark.newBuilder().setPosition(Marks.position(recovery, entries)).setHash(hash);
-    return mark.setTag(tag(tagger, mark.build())).build();
-  }
-
-  private static ByteString hashAfter(ByteString before, Committed entry) {
-    return Hashes.sha256(before.concat(entry.hash())).substring(0, BYTES);
-  }
-
-  /** Call it while applying the entry that begins this recovery. */
-  void onRecovery(int number) {
-    end.setRecoveries(number);
-  }
-
-  boolean wasRecovered() {
-    return end.getRecoveries() > 0;
-  }
-
-  /** Whether the mark was given before the latest recovery, which may have lost its entry. */
-  boolean predatesRecovery(Mark mark) {
-    return Marks.recovery(mark) < end.getRecoveries();
+    var mark = Mark.newBuilder().setPosition(position).setHash(hashes.get(position - 1));
+    return mark.setTag(tag(mark.build())).build();
   }
 
   /** How many entries the chain has. */
@@ -117,13 +85,13 @@ public final class History {
   }
 
   boolean contains(Mark mark) {
-    long index = Marks.entries(mark) - 1;
+    long index = mark.getPosition() - 1;
     return index >= 0 && index < end.getPosition() && hashes.get(index).equals(mark.getHash());
   }
 
   boolean gave(Mark mark) {
     return hasBegun()
-        && MessageDigest.isEqual(tag(tagger(), mark).toByteArray(), mark.getTag().toByteArray());
+        && MessageDigest.isEqual(tag(mark).toByteArray(), mark.getTag().toByteArray());
   }
 
   /** Applies the command if it is one of its own, and says whether it was. */
@@ -141,7 +109,7 @@ public final class History {
     if (hasBegun()) {
       end.setIdle(decided || end.getPosition() == 0 ? 0 : end.getIdle() + 1)
           .setPosition(end.getPosition() + 1)
-          .setHash(hashAfter(end.getHash(), entry));
+          .setHash(Hashes.sha256(end.getHash().concat(entry.hash())).substring(0, BYTES));
       hashes.append(end.getHash());
       storedEnd.onChanged();
       newest = null;
@@ -150,29 +118,18 @@ public final class History {
 
   private void judge(JudgeMark shown) {
     Mark mark = shown.getMark();
-    if (!halted().isEmpty() || !gave(mark) || contains(mark)) {
-      return;
-    }
-    if (Marks.recovery(mark) > end.getRecoveries()) {
-      end.setHalted(
-          "it has been recovered on other replicas, as %s shows. Stop these for good"
-              .formatted(shown.getShownBy()));
-    } else {
+    if (halted().isEmpty() && gave(mark) && !contains(mark)) {
       end.setHalted(
           ("it has lost decisions that it confirmed, as after a restore from a backup: %s has seen"
-                  + " an entry %d that is not among its %d. See \"The sink has halted\" in the manual")
-              .formatted(shown.getShownBy(), Marks.entries(mark), end.getPosition()));
+                  + " an entry %d that is not among its %d. See \"The sink has halted\" in the runbook")
+              .formatted(shown.getShownBy(), mark.getPosition(), end.getPosition()));
     }
   }
 
-  private HashFunction tagger() {
+  private ByteString tag(Mark mark) {
     if (tagger == null) {
       tagger = Hashing.hmacSha256(end.getKey().toByteArray());
     }
-    return tagger;
-  }
-
-  private static ByteString tag(HashFunction tagger, Mark mark) {
     byte[] tag =
         tagger
             .newHasher()

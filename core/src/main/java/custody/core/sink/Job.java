@@ -10,12 +10,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import custody.api.CustodyRecord;
 import custody.api.Head;
-import custody.api.JobVersions;
-import custody.api.LiveState;
 import custody.api.Payment;
 import custody.api.RecordType;
 import custody.api.SinkJob;
-import custody.api.Versions;
 import custody.api.Write;
 import custody.core.Fields;
 import custody.core.Store;
@@ -35,10 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Job implements ChainEnd {
   private static final Interner<String> NAMES = Interners.newWeakInterner();
-  private static final int OBJECT_BYTES = 152;
-  private static final int LIVE_BYTES = 88;
+  private static final int OBJECT_BYTES = 144;
 
-  private static final int VERSION_BYTES = 56;
   private static final int ID = Hashes.BYTES;
 
   /** The head's hash, and then the id. */
@@ -65,12 +60,6 @@ public final class Job implements ChainEnd {
   private long storedDueMs;
   private long storedOffsetMs;
   private boolean finished;
-  private boolean paused;
-  private @Nullable LiveState live;
-  private JobVersions versions = JobVersions.getDefaultInstance();
-
-  /** See {@link Fingerprints}. It is not stored, so it is 0 until the job next pays. */
-  long lastFingerprint;
 
   // These three are the table's.
   @Nullable Job next;
@@ -96,13 +85,9 @@ public final class Job implements ChainEnd {
     reserveSerial = row.getReserveSerial();
     lastStep = row.getLastStep();
     lastSequence = row.getLastSequence();
-    lastFingerprint = 0;
     storedDueMs = row.getDueMs();
     storedOffsetMs = row.getLeaptMs();
     finished = row.getFinished();
-    paused = row.getPaused();
-    live = row.hasLive() ? row.getLive() : null;
-    versions = row.getVersions();
   }
 
   public SinkJob row() {
@@ -123,7 +108,7 @@ public final class Job implements ChainEnd {
           .text(Head.KIND_FIELD_NUMBER, kind)
           .text(Head.LABELS_FIELD_NUMBER, labels);
     }
-    row.clear()
+    return row.clear()
         .bytes(SinkJob.JOB_FIELD_NUMBER, bytes, ID, bytes.length - ID)
         .text(SinkJob.RESERVED_BY_FIELD_NUMBER, reservedBy)
         .message(SinkJob.HEAD_FIELD_NUMBER, head)
@@ -134,12 +119,7 @@ public final class Job implements ChainEnd {
         .number(SinkJob.FINISHED_FIELD_NUMBER, finished ? 1 : 0)
         .number(SinkJob.DUE_MS_FIELD_NUMBER, storedDueMs)
         .number(SinkJob.HEAD_NUMBER_FIELD_NUMBER, type == null ? 0 : headNumber)
-        .number(SinkJob.LEAPT_MS_FIELD_NUMBER, storedOffsetMs)
-        .number(SinkJob.PAUSED_FIELD_NUMBER, paused ? 1 : 0);
-    if (versions.getVersion() > 0) {
-      row.message(SinkJob.VERSIONS_FIELD_NUMBER, versions);
-    }
-    return live == null ? row : row.message(SinkJob.LIVE_FIELD_NUMBER, live);
+        .number(SinkJob.LEAPT_MS_FIELD_NUMBER, storedOffsetMs);
   }
 
   /** Reads from each end of its two objects. The result means nothing. */
@@ -157,12 +137,7 @@ public final class Job implements ChainEnd {
 
   /** At most what it takes of the heap. */
   int footprint() {
-    return OBJECT_BYTES
-        + bytes.length
-        + kind.length()
-        + labels.length()
-        + (live == null ? 0 : LIVE_BYTES)
-        + (versions.getVersion() == 0 ? 0 : VERSION_BYTES * (2 + versions.getStartsCount()));
+    return OBJECT_BYTES + bytes.length + kind.length() + labels.length();
   }
 
   /** Whether it has a row. */
@@ -281,60 +256,11 @@ public final class Job implements ChainEnd {
 
   /** Whether its head is the record that the write names, and lets that zone write. */
   boolean isOpenTo(String writer, Write write) {
-    return epoch == write.getEpoch() && isOpenTo(writer, write.getOpening());
-  }
-
-  boolean isOpenTo(String writer, ByteString opening) {
-    return type != null && Succession.opensEpoch(type) && hasHash(opening) && zone.equals(writer);
-  }
-
-  boolean isPaused() {
-    return paused;
-  }
-
-  void setPaused(boolean isPaused) {
-    paused = isPaused;
-  }
-
-  JobVersions versions() {
-    return versions;
-  }
-
-  void setVersions(JobVersions next) {
-    versions = next;
-  }
-
-  /** Fixes its version's first step, by the entry at this position of the log. */
-  void startVersion(long firstStep, long logPosition) {
-    JobVersions.Builder next = versions.toBuilder().clearStarts().setPosition(logPosition);
-    versions.getStartsList().stream()
-        .filter(start -> start.getFirstStep() < firstStep)
-        .forEach(next::addStarts);
-    next.addStartsBuilder().setVersion(next.getVersion()).setFirstStep(firstStep);
-    versions = next.build();
-  }
-
-  /** Whether it was upgraded, and no step has been fixed as the new version's first. */
-  boolean awaitsVersion() {
-    return Versions.at(versions, Long.MAX_VALUE) < versions.getVersion();
-  }
-
-  /** Whether its steps have read the time and its instructions. */
-  boolean isLive() {
-    return live != null;
-  }
-
-  LiveState live() {
-    return live == null ? LiveState.getDefaultInstance() : live;
-  }
-
-  void setLive(LiveState next) {
-    live = next;
-  }
-
-  /** Whether an instruction has made its next step due. */
-  boolean isWoken() {
-    return live().getWakes() && live().getOldestMs() > 0 && !paused && !isRetired();
+    return type != null
+        && Succession.opensEpoch(type)
+        && epoch == write.getEpoch()
+        && hasHash(write.getOpening())
+        && zone.equals(writer);
   }
 
   /** Takes a payment that was made under this offset, and returns the row that records it. */
@@ -354,14 +280,6 @@ public final class Job implements ChainEnd {
 
   long lastStep() {
     return lastStep;
-  }
-
-  /**
-   * S9: a step that the job has certainly reached, which its zone may report to a recovery. A live
-   * job's last step may be unshipped, but the one before it never is.
-   */
-  long lastStepToTell() {
-    return isLive() ? lastStep - 1 : lastStep;
   }
 
   long lastSequence() {

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sink's data, in its replicated rows. All that one entry writes is atomic, and durable once
- * answered. It has the tables A, B, C, D, E, G, I, K, R, W, a, c, d, e, f, g, i, j, k, l, n, o, q,
- * r, t, u, v, w and z. 0.2.0 also had h, m, p and s.
+ * answered. It has the tables C, a, c, e, f, i, j, k, l, n, o, q, r, t, u, v, w and z. 0.2.0 also
+ * had h, m, p and s.
  */
 public class Ledger {
   /** So small that any test makes it forget. */
@@ -28,14 +28,11 @@ public class Ledger {
   private final Store store;
   private final JobTable jobs;
   private final RecordHashes hashes;
-  private final Bundles bundles;
-  private final Absences absences;
   private final ZoneCheckpoints checkpoints;
   private final Payments payments;
   private final History history;
   private final LostZones lostZones;
   private final Outbox outbox;
-  private final Inboxes inboxes;
   private final HeldRow<SinkInfo> storedTotals;
   private @Nullable ShardNote note;
   private long changes;
@@ -52,14 +49,11 @@ public class Ledger {
     totals = storedTotals.read(totals);
     jobs = new JobTable(store, cacheBytes);
     hashes = new RecordHashes(store);
-    bundles = new Bundles(store);
-    absences = new Absences(store);
     checkpoints = new ZoneCheckpoints(store);
     payments = new Payments(store, totals.getPayments());
     history = new History(store);
     lostZones = new LostZones(store);
-    inboxes = new Inboxes(store);
-    outbox = new Outbox(store, history, payments, hashes);
+    outbox = new Outbox(store, history, payments);
     note = store.get(NOTE, ShardNote.parser());
   }
 
@@ -73,10 +67,6 @@ public class Ledger {
 
   LostZones lostZones() {
     return lostZones;
-  }
-
-  Inboxes inboxes() {
-    return inboxes;
   }
 
   Outbox outbox() {
@@ -151,24 +141,7 @@ public class Ledger {
 
   public void save(Job job) {
     jobs.save(job);
-    if (job.isLive()) {
-      inboxes.onChanged(job);
-    }
     changes++;
-  }
-
-  /** Counts as a change, so that the entry is shipped and gets a mark. */
-  void onDecided() {
-    changes++;
-  }
-
-  long countRecords() {
-    return hashes.count();
-  }
-
-  /** The number of the job's first record, or 0 if that is from before records had numbers. */
-  long createNumber(SinkJob job) {
-    return hashes.numberOf(job, 0);
   }
 
   /** Rises whenever a job changes. */
@@ -183,20 +156,7 @@ public class Ledger {
 
   /** Takes the job's {@code head_number}, and returns its next. */
   public long addRecordHash(String job, long position, ByteString hash, long previous) {
-    return addRecordHash(job, position, hash, previous, 0);
-  }
-
-  /** The same for a record that is kept in this bundle. */
-  long addRecordHash(String job, long position, ByteString hash, long previous, long bundle) {
-    return hashes.add(job, position, hash, previous, bundle);
-  }
-
-  Absences absences() {
-    return absences;
-  }
-
-  Bundles bundles() {
-    return bundles;
+    return hashes.add(job, position, hash, previous);
   }
 
   /** Takes a job's {@code head_number}, and returns the one that it had before. */
@@ -215,7 +175,7 @@ public class Ledger {
   void pay(Job job, Payment payment, Offset offset) {
     jobs.savePayment(job, payment, offset);
     changes++;
-    job.lastFingerprint = addPayment(payment);
+    addPayment(payment);
   }
 
   /** Reads some more jobs into memory, if there are any. It changes no decision. */
@@ -223,12 +183,7 @@ public class Ledger {
     jobs.warmUp();
   }
 
-  boolean isWarm() {
-    return jobs.isWarm();
-  }
-
-  /** Returns the payment's {@linkplain Fingerprints fingerprint}. */
-  public long addPayment(Payment payment) {
-    return payments.add(payment);
+  public void addPayment(Payment payment) {
+    payments.add(payment);
   }
 }

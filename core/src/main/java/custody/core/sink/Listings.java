@@ -24,7 +24,7 @@ final class Listings {
   private Listings() {}
 
   static HeadsReply.Builder heads(Ledger ledger, Trust trust, GetHeadsRequest request) {
-    var reply = HeadsReply.newBuilder().setGuarded(true);
+    var reply = HeadsReply.newBuilder();
     List<String> writtenOff = trust.writtenOff();
     for (String id : request.getJobsList()) {
       SinkJob job = ledger.job(id);
@@ -106,7 +106,7 @@ final class Listings {
     if (request.getAfter() > last) {
       throw Refused.outOfRange(
           ("after is %d, but %s ends at %d. If you did read that far, this is another shard, or"
-                  + " the sink has lost payments: see \"The sink has halted\" in the manual")
+                  + " the sink has lost payments: see \"The sink has halted\" in the runbook")
               .formatted(request.getAfter(), id.isEmpty() ? "the ledger" : "the job " + id, last));
     }
   }

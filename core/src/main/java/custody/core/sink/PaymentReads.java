@@ -34,19 +34,14 @@ final class PaymentReads {
   private final Turns turns;
   private final ArchiveReader archive;
   private final Shipper shipper;
-  private final ColdStartGate gate;
+  private final Gate gate;
   private final Host host;
 
   /** Each still counts against its caller's allowance in {@link Turns}. */
   private final Queue<Waiting> waiting = new ArrayDeque<>();
 
   PaymentReads(
-      Ledger ledger,
-      Turns turns,
-      ArchiveReader archive,
-      Shipper shipper,
-      ColdStartGate gate,
-      Host host) {
+      Ledger ledger, Turns turns, ArchiveReader archive, Shipper shipper, Gate gate, Host host) {
     this.ledger = ledger;
     this.turns = turns;
     this.archive = archive;

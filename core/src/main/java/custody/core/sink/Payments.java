@@ -1,7 +1,6 @@
 package custody.core.sink;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import custody.api.Payment;
 import custody.api.SinkJob;
 import custody.core.Key;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * many there are. Each links to its job's one before. The oldest may be only in the archive, and a
  * read that needs one of those throws {@link InArchive} unless it is at hand.
  */
-public final class Payments implements ArchivedList {
+public final class Payments {
   private static final ByteString EXTENT = Key.of('o');
   private static final char PAGES = 'q';
   private static final char MILESTONES = 'i';
@@ -76,14 +75,11 @@ public final class Payments implements ArchivedList {
     }
   }
 
-  /** Returns the payment's {@linkplain Fingerprints fingerprint}. */
-  long add(Payment payment) {
-    byte[] encoded = payment.toByteArray();
-    pages.append(UnsafeByteOperations.unsafeWrap(encoded));
+  void add(Payment payment) {
+    pages.append(payment.toByteString());
     milestones.add(payment.getJob(), payment.getStep(), payment.getSequence());
     extent.setLast(extent.getLast() + 1);
     storedExtent.onChanged();
-    return Fingerprints.of(encoded);
   }
 
   /** The newest payment's sequence. */
@@ -96,8 +92,7 @@ public final class Payments implements ArchivedList {
     return get(sequence, 0).getTimeMs();
   }
 
-  @Override
-  public long archived() {
+  long archived() {
     return extent.getArchived();
   }
 
@@ -149,9 +144,18 @@ public final class Payments implements ArchivedList {
         PAGES, Key.of(PAGES, Math.max(0, freed() - extent.getUnpaged()) / IN_PAGE));
   }
 
-  @Override
-  public ArchiveFile fileOf(long sequence) {
-    return ArchivedList.fileIn(store, FILES, sequence);
+  /** Of a payment that is in the archive. */
+  ArchiveFile fileOf(long sequence) {
+    var found = new ArrayList<ArchiveFile>();
+    store.scan(
+        Key.of(FILES),
+        Key.of(FILES, sequence),
+        ArchiveFile.parser(),
+        (_, file) -> {
+          found.add(file);
+          return false;
+        });
+    return found.getFirst();
   }
 
   /** What it takes of the room for payments at hand. */
@@ -247,8 +251,7 @@ public final class Payments implements ArchivedList {
     }
   }
 
-  /** If it is in the archive, its job's earlier payments down to that step are fetched too. */
-  Payment readInSlice(long sequence, long downToStep) {
+  private Payment readInSlice(long sequence, long downToStep) {
     if (bytesRead() >= sliceEndsAt) {
       throw new SliceOver();
     }

@@ -16,14 +16,14 @@ final class Processes {
   /** Far more than a shard has replicas. */
   private static final int MOST_LOGGED = 32;
 
-  private final ShardMetadata metadata;
+  private final Notebook notebook;
   private final Clocks clocks;
 
   /** The other replicas' newest answers to this leader. */
   private final Map<Integer, ClockReading> answers = new TreeMap<>();
 
-  Processes(ShardMetadata metadata, Clocks clocks) {
-    this.metadata = metadata;
+  Processes(Notebook notebook, Clocks clocks) {
+    this.notebook = notebook;
     this.clocks = clocks;
   }
 
@@ -41,7 +41,7 @@ final class Processes {
   }
 
   boolean areMostLogged() {
-    return holdsForMost(process -> metadata.process(process) != null);
+    return holdsForMost(process -> notebook.process(process) != null);
   }
 
   private boolean holdsForMost(Predicate<Long> test) {
@@ -57,22 +57,22 @@ final class Processes {
   void log() {
     log(clocks.process(), clocks.boot());
     answers.values().forEach(answer -> log(answer.getProcess(), answer.getBoot()));
-    metadata.flush();
+    notebook.flush();
   }
 
   private void log(long id, long boot) {
-    if (metadata.process(id) != null) {
+    if (notebook.process(id) != null) {
       return;
     }
     // A monotonic clock outlasts its processes, and so shows a leap while all were stopped.
     ShardNote.Process ofSameBoot =
-        metadata.note.getProcessesList().reversed().stream()
+        notebook.note.getProcessesList().reversed().stream()
             .filter(it -> boot != 0 && it.getBoot() == boot)
             .findFirst()
             .orElse(ShardNote.Process.getDefaultInstance());
-    metadata.edit().addProcesses(ofSameBoot.toBuilder().setId(id).setBoot(boot));
-    if (metadata.note.getProcessesCount() > MOST_LOGGED) {
-      metadata.edit().removeProcesses(0);
+    notebook.edit().addProcesses(ofSameBoot.toBuilder().setId(id).setBoot(boot));
+    if (notebook.note.getProcessesCount() > MOST_LOGGED) {
+      notebook.edit().removeProcesses(0);
     }
   }
 }

@@ -30,9 +30,6 @@ final class Screening {
   /** How soon a step that only format 4 holds back is sent again. See {@link Offset}. */
   private static final long RETRY_WHILE_SET_BACK_MS = 5000;
 
-  /** A paused job need not ask again, since resuming it opens a new epoch. */
-  private static final long WAIT_WHILE_PAUSED_MS = 86_400_000;
-
   private static final class Item {
     final Write write;
 
@@ -57,26 +54,15 @@ final class Screening {
   private final Request request;
   private final List<Item> items = new ArrayList<>();
   private final ArchiveReader archive;
-  private final LiveScreening live;
-  private final Shipper shipper;
   private boolean wantsRound;
-  private boolean hasLiveJobs;
   private long round;
 
-  Screening(
-      Steps steps,
-      Calendar calendar,
-      ArchiveReader archive,
-      Shipper shipper,
-      String zone,
-      Request request) {
+  Screening(Steps steps, Calendar calendar, ArchiveReader archive, String zone, Request request) {
     this.steps = steps;
     this.calendar = calendar;
     this.zone = zone;
     this.request = request;
     this.archive = archive;
-    this.shipper = shipper;
-    this.live = new LiveScreening(steps, calendar, shipper);
     steps.expect(request.getWrite());
   }
 
@@ -104,14 +90,9 @@ final class Screening {
         item.answer = Steps.notYet(job);
       }
       items.add(item);
-      hasLiveJobs |= item.write.hasInput();
       wantsRound |= item.needsAnchor || (item.isNext && dueMs(item, job) > calendar.reachedMs());
     }
     return wantsRound;
-  }
-
-  boolean hasLiveJobs() {
-    return hasLiveJobs;
   }
 
   /** Whether it needs no newer reading of the clocks than the calendar has. */
@@ -160,51 +141,24 @@ final class Screening {
     var reply = WriteReply.newBuilder();
     for (Item item : items) {
       Written.Builder written = item.answer == null ? logged.next().toBuilder() : item.answer;
-      if (item.write.hasInput()) {
-        written = live.onceShipped(item.write, written);
-      }
       complete(item, written);
-      if (item.write.hasInput()) {
-        live.addNextInput(item.write, written);
-      }
-      if (awaitsResuming(item.write, written)) {
-        written.setWaitMs(WAIT_WHILE_PAUSED_MS);
-      }
       reply.addResults(written);
-    }
-    if (calendar.isAgreed()) {
-      reply.setTimeMs(calendar.estimateForZonesMs());
     }
     return Reply.newBuilder().setWrite(reply);
   }
 
-  private boolean awaitsResuming(Write write, Written.Builder written) {
-    if (written.getResult() != Result.EARLY && written.getResult() != Result.OTHER_INPUT) {
-      return false;
-    }
-    Job job = steps.job(write.getJob());
-    return job.isPaused() && write.getStep() > job.lastStep();
-  }
-
   private void screen(Item item, Job job) {
     Write write = item.write;
-    if (write.getAsksVersions()) {
-      item.answer = versionsFor(job, write);
-      return;
-    } else if (LiveScreening.onlyAsks(write)) {
-      item.answer = live.answer(job, zone, write);
-      return;
-    }
     Written.Builder verdict = steps.judge(job, zone, write);
     Result result = verdict.getResult();
     if (result == Result.REPEATED || result == Result.CONFLICT || result == Result.INVALID) {
-      item.answer = result == Result.REPEATED && steps.showsLostEffects(write) ? null : verdict;
+      item.answer = verdict;
     } else if (result == Result.NOT_YET && request.getWrite().getArrivals()) {
       // It has been held in vain, and a zone that is cut off may have thousands more.
       item.answer = verdict;
     } else if (result != Result.STALE && write.getStep() > job.lastStep()) {
       // Entries in flight may yet open its epoch, or pay the step before it.
-      String objection = objection(job, write);
+      String objection = objection(write);
       if (objection != null) {
         item.answer = verdict.setResult(Result.INVALID).setProblem(objection);
       } else if (write.getStep() == job.lastStep() + 1 && job.hasHead()) {
@@ -217,39 +171,10 @@ final class Screening {
     }
   }
 
-  /**
-   * J4: null if the question must be logged, to fix a version's first step. A worker hears of that
-   * step only once it is shipped, so no recovery can fix another.
-   */
-  private Written.@Nullable Builder versionsFor(Job job, Write question) {
-    Written.Builder refusal = steps.refusalOfEpoch(job, zone, question);
-    if (refusal == null && steps.mayHaveLostVersionStart(job, question)) {
-      return Written.newBuilder()
-          .setResult(Result.INVALID)
-          .setProblem(
-              "is of a job whose upgrade was lost with the off-site log's end: retire the job, and create it again");
-    } else if (refusal != null || job.awaitsVersion()) {
-      return refusal;
-    } else if (job.versions().getPosition() > shipper.progress().getShipped()) {
-      return Steps.notYet(job).setWaitMs(shipper.hurry());
-    }
-    long dueMs = Steps.nextDueMs(job, steps.offset(calendar.offsetMs()));
-    return Written.newBuilder()
-        .setResult(Result.OTHER_INPUT)
-        .setLastStep(job.lastStepToTell())
-        .setWaitMs(dueMs == 0 || job.isLive() || !calendar.isAgreed() ? 0 : waitMs(job, dueMs))
-        .setVersions(job.versions());
-  }
-
-  private @Nullable String objection(Job job, Write write) {
-    String ofLiveJob = live.objection(job, write);
-    if (ofLiveJob != null) {
-      return ofLiveJob;
-    } else if (!Steps.isHashed(write)) {
+  private static @Nullable String objection(Write write) {
+    if (!Steps.isHashed(write)) {
       // Nothing would say when the step after it is due, or whether there is one.
       return "has no state hash: upgrade its worker, as the changelog says";
-    } else if (steps.lacksDueTime(job, write)) {
-      return "follows a step in doubt, and does not say when it is due: upgrade its worker";
     }
     return write.getStateHash().size() != Hashes.BYTES
         ? "has a state hash of " + write.getStateHash().size() + " bytes: use SHA-256"
@@ -261,8 +186,6 @@ final class Screening {
     Offset offset = steps.offset(calendar.offsetMs());
     if (item.write.getStep() <= job.lastStep()) {
       return 0;
-    } else if (item.write.hasInput() && item.afterUnhashedMs == 0) {
-      return live.dueMs(job, item.write);
     }
     return item.afterUnhashedMs > 0
         ? offset.dateOf(item.afterUnhashedMs, 0)

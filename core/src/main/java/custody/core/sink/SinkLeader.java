@@ -7,7 +7,6 @@ import custody.api.AdvanceRequest;
 import custody.api.ArchivePaymentsRequest;
 import custody.api.Caller;
 import custody.api.Federation;
-import custody.api.HeadsConfirmation;
 import custody.api.HeadsReply;
 import custody.api.Mark;
 import custody.api.Reply;
@@ -29,16 +28,11 @@ import custody.core.log.Command;
 import custody.core.offsite.Offsite;
 import custody.core.queries.Turns;
 import custody.lineage.Hashes;
-import custody.lineage.HeadTree;
 import custody.lineage.Roster;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,31 +45,23 @@ public final class SinkLeader implements Leader {
 
   private final SinkState state;
   private final Proposals<Reply.Builder> proposals;
-  private final ShardMetadata metadata;
+  private final Notebook notebook;
   private final Processes processes;
   private final DatabaseCopy database;
   private final Shipper shipper;
-  private final RecoveryHandler recovery;
-  private final ColdStartGate gate;
+  private final Gate gate;
   private final Calendar calendar;
-  private final WriteQueues writeQueues;
-  private final WaitingCalls calls;
+  private final Payers payers;
   private final EarlyWrites early;
-  private final Set<String> restoredZones = new TreeSet<>();
-  private final InstructionHandler instructions;
   private final Barriers barriers;
   private final Turns turns;
-  private final MarkHandler marks;
-  private final WriteOffHandler writeOffs;
-  private final AbsenceHandler absences;
-  private final UnshippedTakeovers unshipped;
+  private final MarkDesk marks;
+  private final WriteOffDesk writeOffs;
   private final LateReserves lateReserves = new LateReserves();
   private final ArchiveReader archive;
-  private final ArchiveFiles files;
-  private final List<ArchiveWatch> watches;
+  private final ArchiveWatch watch;
   private final Archiver archiver;
   private final PaymentReads paymentReads;
-  private final ConfirmedHeads confirmedHeads;
 
   /** Calls that came before a majority of the replicas had shown whether the start is cold. */
   private final Queue<Runnable> deferred = new ArrayDeque<>();
@@ -94,37 +80,19 @@ public final class SinkLeader implements Leader {
     this.proposals = new Proposals<>(host, state::format);
     this.barriers = new Barriers(host);
     this.turns = new Turns(host, barriers, state.ledger().store());
-    this.metadata = new ShardMetadata(state.ledger().note(), proposals);
-    this.processes = new Processes(metadata, clocks);
-    this.database = new DatabaseCopy(metadata, processes);
-    this.marks =
-        new MarkHandler(state.ledger().history(), proposals, host, secret, this::hasResumed);
-    this.shipper = new Shipper(state, proposals, host, marks, processes, this::hasPassedCheck);
-    this.calendar = new Calendar(host, clocks, metadata, state::format);
-    this.recovery = new RecoveryHandler(state, proposals, calendar, host);
+    this.notebook = new Notebook(state.ledger().note(), proposals);
+    this.processes = new Processes(notebook, clocks);
+    this.database = new DatabaseCopy(notebook, processes);
+    this.marks = new MarkDesk(state.ledger().history(), proposals, host, secret, this::hasResumed);
+    this.shipper = new Shipper(state, proposals, host, marks, processes, this::isOpen);
     this.gate =
-        new ColdStartGate(
-            state,
-            federation,
-            metadata,
-            processes,
-            marks,
-            database,
-            shipper,
-            recovery,
-            host,
-            secret);
-
-    this.writeOffs = new WriteOffHandler(state, proposals, shipper::afterShipped, host);
-    this.absences = new AbsenceHandler(state, proposals, shipper::afterShipped, writeOffs, host);
-    this.unshipped = new UnshippedTakeovers(state.ledger(), shipper, absences);
+        new Gate(state, federation, notebook, processes, marks, database, shipper, host, secret);
+    this.calendar = new Calendar(host, clocks, notebook, state::format);
+    this.writeOffs = new WriteOffDesk(state, proposals, shipper::afterShipped, host);
     this.archive = new ArchiveReader(state.ledger(), files, host);
-    this.files = files;
-    long random = Hashes.sha256(secret).asReadOnlyByteBuffer().getLong();
-    this.watches =
-        List.of(
-            new ArchiveWatch(state.ledger().payments(), files, host, random),
-            new ArchiveWatch(state.ledger().bundles(), files, host, random));
+    this.watch =
+        new ArchiveWatch(
+            state.ledger(), files, host, Hashes.sha256(secret).asReadOnlyByteBuffer().getLong());
     this.archiver =
         new Archiver(
             state.ledger(),
@@ -133,11 +101,7 @@ public final class SinkLeader implements Leader {
             host,
             () -> database.isUnfed() ? 0 : shipper.lastPayment());
     this.paymentReads = new PaymentReads(state.ledger(), turns, archive, shipper, gate, host);
-    this.confirmedHeads = new ConfirmedHeads(state, turns, shipper, host);
-    this.writeQueues =
-        new WriteQueues(state.steps(), calendar, archive, shipper, proposals, barriers, host);
-    this.instructions = new InstructionHandler(state, proposals, calendar, shipper, host);
-    this.calls = new WaitingCalls(proposals);
+    this.payers = new Payers(state.steps(), calendar, archive, proposals, barriers, host);
     this.early = new EarlyWrites(state.steps(), host);
     state.trust().newsIn(federation).forEach(site -> proposals.submit(learn(site)));
     // This only marks the start of the term, so it must bring no description that is not news.
@@ -150,7 +114,7 @@ public final class SinkLeader implements Leader {
   public Feed feed(LongSupplier delivered) {
     archiver.awaitDelivery(delivered);
     database.onFeeding();
-    return new Feed(state.ledger(), marks, gate, database, shipper, archive, recovery);
+    return new Feed(state.ledger(), marks, gate, database, shipper, archive);
   }
 
   /** The operator says that the shard no longer has a database. */
@@ -160,11 +124,6 @@ public final class SinkLeader implements Leader {
 
   public void setWriteOffSilenceMs(int ms) {
     writeOffs.setSilenceMs(ms);
-  }
-
-  /** Gives this leader the means to confirm exports. */
-  public void signWith(Function<HeadTree, HeadsConfirmation> signer) {
-    confirmedHeads.signWith(signer);
   }
 
   /** Has the shard ship to this off-site log. Call it before the first flush. */
@@ -182,8 +141,8 @@ public final class SinkLeader implements Leader {
     return shipper.keepsFailing();
   }
 
-  private boolean hasPassedCheck() {
-    return gate.hasPassedCheck();
+  private boolean isOpen() {
+    return gate.isOpen();
   }
 
   private boolean hasResumed() {
@@ -212,13 +171,10 @@ public final class SinkLeader implements Leader {
 
   @Override
   public void onRequest(Caller caller, Request marked, Consumer<Reply> reply) {
-    Answer answer =
-        unshipped.hideFrom(
-            caller, marked, marks.answer(caller, marked, new Answer(marked.getId(), reply)));
+    Answer answer = marks.answer(caller, marked, new Answer(marked.getId(), reply));
     answer.attempt(() -> {
       SinkRequests.check(state.shard(), caller, marked);
       writeOffs.hear(caller, marked);
-      absences.hear(caller);
       updateGate();
       if (gate.hasResumed() || isWaiting()) {
         admit(caller, marked, answer);
@@ -232,19 +188,18 @@ public final class SinkLeader implements Leader {
   /** R14: every call passes the gate here. */
   private void admit(Caller caller, Request marked, Answer answer) {
     Request request = marks.admit(caller, marked);
-    if (SinkRequests.passesShutGate(request)
-        || (gate.hasPassedCheck() && recovery.wants(caller, request))) {
+    if (SinkRequests.passesShutGate(request)) {
       serve(caller, request, answer);
-    } else if (gate.isOpen() && !recovery.holdsBack(caller, request)) {
+    } else if (gate.isOpen()) {
       if (state.ledger().totals().getJobs() == 0) {
         marks.requireNoStrangers(caller);
       }
       serve(caller, request, answer);
-    } else if (request.hasAdvance() && request.getAdvance().getRecovery() == 0) {
+    } else if (request.hasAdvance()) {
       // It takes no record. A zone of 0.3.1 answers the inquiry only if that is not a refusal.
       answer.send(Reply.newBuilder().setAdvance(probe(caller, request.getAdvance())));
     } else if (gate.awaitedZones().contains(request.getWriteOff().getZone())) {
-      throw WriteOffHandler.mustExcuseFirst(request.getWriteOff().getZone(), gate.describe());
+      throw WriteOffDesk.mustExcuseFirst(request.getWriteOff().getZone(), gate.describe());
     } else {
       throw gate.refusal();
     }
@@ -256,40 +211,20 @@ public final class SinkLeader implements Leader {
       writeOffs.onceListIsFinal(caller, zone, answer, it -> listHeads(caller, request, it));
     } else if (request.hasListHeads()) {
       listHeads(caller, request, answer);
-    } else if (request.hasGetTakenRecords()) {
-      RecordPage.serve(caller, request, answer, state, turns, files);
     } else if (request.hasExcuseZones()) {
       answer.send(Reply.newBuilder().setExcuseZones(gate.excuse(request.getExcuseZones())));
-    } else if (request.hasReportSteps()) {
-      recovery.onReport(caller, request.getReportSteps(), answer);
-    } else if (request.hasBackUp()) {
-      answer.send(
-          Reply.newBuilder().setBackUp(shipper.backUpAfter(request.getBackUp().getAfter())));
     } else if (request.hasFinalize()) {
       new Finalization(state::format, proposals, barriers).onRequest(request.getFinalize(), answer);
     } else if (request.hasAcceptClocks()) {
       Reply.Builder reply =
           Reply.newBuilder().setAcceptClocks(calendar.accept(request.getAcceptClocks()));
-      proposals.submit(Command.newBuilder().setNoteShard(metadata.note), _ -> answer.send(reply));
-    } else if (request.hasOrderTakeover()) {
-      absences.onOrder(caller, request.getOrderTakeover(), answer);
-    } else if (request.getAdvance().getHasTakeovers()) {
-      Answer shipped = absences.onceShipped(caller, request.getSerializedSize(), answer);
-      shipped.attempt(() -> submit(caller, request, shipped));
+      proposals.submit(Command.newBuilder().setNoteShard(notebook.note), _ -> answer.send(reply));
     } else if (request.hasWriteOff()) {
       writeOffs.onRequest(caller, request.getWriteOff(), answer);
-    } else if (request.hasAddInstructions()) {
-      instructions.add(caller.site(), request, answer);
     } else if (request.hasArchivePayments()) {
       archiver.start(limitMs(request.getArchivePayments()), calendar.reachedMs(), answer);
     } else if (request.hasListPayments()) {
       paymentReads.list(caller, request, answer);
-    } else if (request.getGetHeads().getConfirm()) {
-      confirmedHeads.onRequest(caller, request, answer);
-    } else if (request.getGetHeads().getStateStepsCount() > 0) {
-      turns.work(caller, request, answer, to -> new StateHashRead(state, archive, request, to));
-    } else if (request.getGetHeads().getOnceShipped()) {
-      read(caller, request, absences.onceShipped(caller, request.getSerializedSize(), answer));
     } else if (!SinkRequests.changesState(request)) {
       read(caller, request, answer);
     } else if (request.hasWrite()) {
@@ -298,15 +233,12 @@ public final class SinkLeader implements Leader {
         var _ = calendar.nextRound();
       }
       early.hold(
-          caller.site(),
           request.getWrite(),
-          () -> answer.attempt(() -> writeQueues.queue(caller.site(), request, answer)));
+          () -> answer.attempt(() -> payers.queue(caller.site(), request, answer)));
     } else if (SinkRequests.isProbe(request, this::rosterNote)) {
-      var reply = probe(caller, request.getAdvance()).setShipping(shipper.progress());
-      answer.send(dated(Reply.newBuilder().setAdvance(reply)));
+      answer.send(dated(Reply.newBuilder().setAdvance(probe(caller, request.getAdvance()))));
     } else {
-      calls.add(
-          caller.site(), request.getSerializedSize(), answer, it -> submit(caller, request, it));
+      submit(caller, request, answer);
     }
   }
 
@@ -336,6 +268,9 @@ public final class SinkLeader implements Leader {
   }
 
   private void submit(Caller caller, Request request, Answer answer) {
+    if (proposals.isBacklogged()) {
+      throw Refused.overloaded(WAITING);
+    }
     lateReserves.check(caller.site(), request.getReserve());
     proposals.submit(
         anchored(SinkRequests.command(caller.site(), request)),
@@ -352,13 +287,6 @@ public final class SinkLeader implements Leader {
     for (Mark mark : Iterables.limit(probe.getHearsayList(), MAX_HEARSAY)) {
       var _ = marks.isKnown(holder, mark);
     }
-    if (direct) {
-      var _ =
-          probe.getRestored()
-              ? restoredZones.add(probe.getZone())
-              : restoredZones.remove(probe.getZone());
-      reply.addAllWoken(instructions.takeReminders(probe.getZone()));
-    }
     return direct ? reply.setInquiry(gate.onCall(probe)) : reply;
   }
 
@@ -368,8 +296,7 @@ public final class SinkLeader implements Leader {
       command
           .getSinkCallBuilder()
           .setAnchorMs(calendar.anchorNowMs())
-          .setOffsetMs(calendar.offsetMs())
-          .addAllRestoredZones(restoredZones);
+          .setOffsetMs(calendar.offsetMs());
     }
     return command;
   }
@@ -377,14 +304,6 @@ public final class SinkLeader implements Leader {
   private void read(Caller caller, Request request, Answer answer) {
     answer.attempt(
         () -> turns.read(caller, request, answer, () -> withOwn(request, state.read(request))));
-  }
-
-  private String archiveProblem() {
-    return watches.stream()
-        .map(ArchiveWatch::problem)
-        .filter(problem -> !problem.isEmpty())
-        .findFirst()
-        .orElse(archive.problem());
   }
 
   /** Adds what only the leader knows. */
@@ -404,13 +323,9 @@ public final class SinkLeader implements Leader {
           .setClockProblem(calendar.problem())
           .setAwaiting(gate.describe())
           .addAllDeclaredLost(writeOffs.describe())
-          .addAllAbsences(absences.describe())
           .addAllAwaitedZones(gate.awaitedZones())
-          .setArchiveProblem(archiveProblem());
+          .setArchiveProblem(watch.problem().isEmpty() ? archive.problem() : watch.problem());
       shipper.describe().ifPresent(reply.getGetSinkBuilder()::setOffsite);
-      if (state.recovery().number() > 0) {
-        reply.getGetSinkBuilder().setRecovery(recovery.describe());
-      }
       if (database.isUnfed()) {
         reply.getGetSinkBuilder().getDatabaseBuilder().setProblem(NO_SETTING);
       }
@@ -430,7 +345,7 @@ public final class SinkLeader implements Leader {
 
   /** Takes another replica's answer to {@link Clocks#ask}. */
   public void onClock(int replica, ClockReading answer) {
-    if (gate.hasResumed() && metadata.process(answer.getProcess()) == null) {
+    if (gate.hasResumed() && notebook.process(answer.getProcess()) == null) {
       // A leader that was deposed unawares may hear from a restored replica. It must not log that
       // process, since a later election could commit the entry, and the start would then look warm.
       barriers.after(() -> takeClock(replica, answer));
@@ -459,11 +374,9 @@ public final class SinkLeader implements Leader {
 
   @Override
   public void tick() {
-    watches.forEach(ArchiveWatch::tick);
+    watch.tick();
     if (gate.isOpen()) {
       writeOffs.tick();
-      absences.tick();
-      instructions.tick();
     }
     shipper.tick();
   }
@@ -476,17 +389,13 @@ public final class SinkLeader implements Leader {
   @Override
   public void flush() {
     updateGate();
-    metadata.flush();
+    notebook.flush();
     shipper.flush();
-    recovery.flush();
     paymentReads.flush();
-    confirmedHeads.flush();
     early.flush();
-    writeQueues.flush();
+    payers.flush();
     archiver.flush();
-    do {
-      proposals.flush();
-    } while (calls.flush());
+    proposals.flush();
     barriers.flush();
     turns.runSlice();
   }

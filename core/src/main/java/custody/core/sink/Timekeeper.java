@@ -38,7 +38,7 @@ final class Timekeeper {
     }
   }
 
-  private final ShardMetadata metadata;
+  private final Notebook notebook;
   private final ClockRounds rounds;
   private final Supplier<Format> format;
   private @Nullable Doubt doubt;
@@ -46,19 +46,19 @@ final class Timekeeper {
   /** Since when a silent replica has been awaited, by the leader's monotonic clock. */
   private @Nullable Long awaitedSinceMs;
 
-  Timekeeper(ShardMetadata metadata, ClockRounds rounds, Supplier<Format> format) {
-    this.metadata = metadata;
+  Timekeeper(Notebook notebook, ClockRounds rounds, Supplier<Format> format) {
+    this.notebook = notebook;
     this.rounds = rounds;
     this.format = format;
   }
 
   long offsetMs() {
-    return metadata.note.getOffsetMs();
+    return notebook.note.getOffsetMs();
   }
 
   /** The most by which a due time that was once given out can be later than it now is. */
   long setBackMs() {
-    return Math.max(0, metadata.note.getHighestOffsetMs() - offsetMs());
+    return Math.max(0, notebook.note.getHighestOffsetMs() - offsetMs());
   }
 
   /**
@@ -72,7 +72,7 @@ final class Timekeeper {
   }
 
   private long countedMs(Reading reading) {
-    ShardNote.Process.Builder process = metadata.process(reading.process());
+    ShardNote.Process.Builder process = notebook.process(reading.process());
     return process == null || !process.hasOriginMs()
         ? 0
         : reading.monotonicMs() + process.getOriginMs() + offsetMs();
@@ -81,16 +81,13 @@ final class Timekeeper {
   /** Compares the clocks that were read in this round or later. Any change is in the note. */
   void compare(long round) {
     List<Reading> readings =
-        rounds.since(round).stream().filter(it -> metadata.process(it.process()) != null).toList();
+        rounds.since(round).stream().filter(it -> notebook.process(it.process()) != null).toList();
     // Even right clocks differ by the time between their readings.
     long tookMs = rounds.ageMs(round);
     long slackMs = TOLERANCE_MS + tookMs;
-    long wallMs =
-        Agreement.among(readings, Reading::wallMs, rounds.majority(), slackMs).reachedMs();
+    long wallMs = Agreement.among(readings, Reading::wallMs, rounds.majority(), slackMs).lowestMs();
     long nowMs = count(readings, wallMs, slackMs);
-    // An origin that is taken from another machine's clock may be behind by the whole round.
-    if (nowMs == 0
-        || (tookMs > TOLERANCE_MS && readings.stream().anyMatch(it -> isOut(it, nowMs, tookMs)))) {
+    if (nowMs == 0) {
       return;
     }
     awaitedSinceMs = null;
@@ -111,7 +108,7 @@ final class Timekeeper {
     List<Long> counts = readings.stream().map(this::countedMs).filter(it -> it > 0).toList();
     Agreement most = Agreement.among(counts, it -> it, rounds.majority(), slackMs);
     if (most.exists() || wallMs == 0 || awaitsReplica(readings)) {
-      return most.reachedMs();
+      return most.lowestMs();
     }
     // Machines were suspended or rebooted. The wall clocks pick among the counts that are left.
     List<Long> left = counts.stream().filter(it -> it >= notedMs() - slackMs).toList();
@@ -123,11 +120,11 @@ final class Timekeeper {
 
   /** A date that the shard is known to have reached. */
   private long notedMs() {
-    return metadata.note.getElapsedMs() + offsetMs();
+    return notebook.note.getElapsedMs() + offsetMs();
   }
 
   private boolean awaitsReplica(List<Reading> readings) {
-    if (readings.size() == rounds.replicas() || metadata.note.getElapsedMs() == 0) {
+    if (readings.size() == rounds.replicas() || notebook.note.getElapsedMs() == 0) {
       return false;
     }
     long nowMs = readings.stream().mapToLong(Reading::heardMs).max().orElseThrow();
@@ -139,7 +136,7 @@ final class Timekeeper {
 
   /** Every machine has rebooted, so only the wall clocks can say how long that took. */
   private long afterOutage(long wallMs) {
-    if (metadata.note.getElapsedMs() == 0) {
+    if (notebook.note.getElapsedMs() == 0) {
       return wallMs; // The shard is new.
     }
     long outageMs = wallMs - notedMs();
@@ -161,30 +158,24 @@ final class Timekeeper {
 
   /** Gives an origin to each clock that is new or is out. Once a minute it also takes out drift. */
   private void noteOrigins(List<Reading> readings, long nowMs, long tookMs) {
-    boolean isTime = metadata.note.getElapsedMs() == 0 || nowMs >= notedMs() + NOTE_EVERY_MS;
+    boolean isTime = notebook.note.getElapsedMs() == 0 || nowMs >= notedMs() + NOTE_EVERY_MS;
     if (isTime) {
-      metadata.edit().setElapsedMs(nowMs - offsetMs());
+      notebook.edit().setElapsedMs(nowMs - offsetMs());
     }
     for (Reading reading : readings) {
       if (Math.abs(reading.wallMs() - nowMs) <= TOLERANCE_MS) {
         if (isTime || dateMs(reading) != reading.wallMs()) {
           noteOrigin(reading, reading.wallMs());
         }
-      } else if (isOut(reading, nowMs, tookMs)) {
+      } else if (Math.abs(countedMs(reading) - nowMs) > TOLERANCE_MS + tookMs) {
         // It may have been read first, and to err behind pays nothing early.
         noteOrigin(reading, nowMs - tookMs);
       }
     }
   }
 
-  /** Whether neither of the replica's clocks gives the date. */
-  private boolean isOut(Reading reading, long nowMs, long tookMs) {
-    return Math.abs(reading.wallMs() - nowMs) > TOLERANCE_MS
-        && Math.abs(countedMs(reading) - nowMs) > TOLERANCE_MS + tookMs;
-  }
-
   private void noteOrigin(Reading reading, long dateMs) {
-    for (ShardNote.Process.Builder process : metadata.edit().getProcessesBuilderList()) {
+    for (ShardNote.Process.Builder process : notebook.edit().getProcessesBuilderList()) {
       if (process.getId() == reading.process()) {
         process.setOriginMs(dateMs - offsetMs() - reading.monotonicMs());
       }
@@ -195,10 +186,10 @@ final class Timekeeper {
   private void moveDate(long byMs) {
     if (byMs != 0) {
       long offsetMs = offsetMs() + byMs;
-      metadata
+      notebook
           .edit()
           .setOffsetMs(offsetMs)
-          .setHighestOffsetMs(Math.max(offsetMs, metadata.note.getHighestOffsetMs()));
+          .setHighestOffsetMs(Math.max(offsetMs, notebook.note.getHighestOffsetMs()));
     }
   }
 
@@ -213,7 +204,7 @@ final class Timekeeper {
     long aheadMs = doubt.aheadMs();
     boolean mayHavePassed = doubt.isOutage() && aheadMs > 0;
     if (mayHavePassed && overdue == OverdueSteps.PAY) {
-      metadata.edit().setElapsedMs(metadata.note.getElapsedMs() + aheadMs);
+      notebook.edit().setElapsedMs(notebook.note.getElapsedMs() + aheadMs);
     } else if (!mayHavePassed || overdue == OverdueSteps.POSTPONE) {
       moveDate(aheadMs);
     } else {

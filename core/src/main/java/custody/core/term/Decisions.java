@@ -1,7 +1,5 @@
 package custody.core.term;
 
-import static custody.core.zone.Parcels.isReclaim;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.CustodyRecord;
@@ -22,7 +20,7 @@ import custody.core.log.CreateJob;
 import custody.core.log.ReceiveJobs;
 import custody.core.log.SettleJobs;
 import custody.core.workers.Footprints;
-import custody.core.workers.FreeCapacity;
+import custody.core.workers.Vacancies;
 import custody.core.workers.WorkerPool;
 import custody.core.zone.Governance;
 import custody.core.zone.Job;
@@ -54,7 +52,7 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
   /**
    * Null if the envelopes are malformed. Each replica checks that they are certified.
    *
-   * @throws Refused if it is not yet known whether there is room for them, or a state is needed
+   * @throws Refused if it is not yet known whether there is room for them
    */
   public Command.@Nullable Builder receive(Envelopes envelopes, Rulings rulings) {
     if (envelopes.getParcelsCount() != envelopes.getSeals().getRecordsCount()) {
@@ -67,7 +65,6 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
             .setIfOtherBranch("this zone has another branch of the job's chain")
             .setIfWrongState("the state does not match its seal");
     try {
-      requireCopies(envelopes);
       judge(envelopes, rulings, run);
     } catch (LineageException | InvalidProtocolBufferException _) {
       return null;
@@ -75,49 +72,29 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
     return Command.newBuilder().setReceive(run);
   }
 
-  /** T12: a Seal that has its verdict needs no copy, since an Admit has used that up. */
-  private void requireCopies(Envelopes envelopes) throws InvalidProtocolBufferException {
-    for (int offset = 0; offset < envelopes.getParcelsCount(); offset++) {
-      if (envelopes.getParcels(offset).getFromCopy()) {
-        CustodyRecord seal = CustodyRecord.parseFrom(envelopes.getSeals().getRecords(offset));
-        if (!zone.format().has(5)
-            || (zone.copies().sealedBy(seal) == null
-                && zone.jobs().find(seal.getJob()).judgedEpoch() < seal.getEpoch())) {
-          throw Refused.notNow(zone.name() + " lacks a standby copy; send the states");
-        }
-      }
-    }
-  }
-
   /** Rules see only a job's kind, labels and sender, which neighbours in a run mostly share. */
   private void judge(Envelopes envelopes, Rulings rulings, ReceiveJobs.Builder run)
       throws InvalidProtocolBufferException {
     Head like = null;
     String byRule = null;
-    FreeCapacity freeCapacity = workers.freeCapacity();
+    Vacancies vacancies = workers.vacancies();
     for (int offset = 0; offset < envelopes.getParcelsCount(); offset++) {
       ByteString bytes = envelopes.getSeals().getRecords(offset);
       Parcel parcel = envelopes.getParcels(offset);
       if (like == null
-          || isReclaim(parcel) != isReclaim(envelopes.getParcels(offset - 1))
+          || parcel.hasState() != envelopes.getParcels(offset - 1).hasState()
           || !areAlike(like, CustodyRecord.parseFrom(bytes))) {
         like = Succession.headAfter(null, HashedRecord.parse(bytes));
         byRule = rulings.objectionTo(like);
         if (byRule == null) {
-          byRule = zone.routing().objectionToArrival(like.getZone(), isReclaim(parcel));
+          byRule = zone.routing().objectionToArrival(like.getZone(), !parcel.hasState());
         }
       }
-      if (parcel.getState().size() >= Store.LEAST_LARGE_BYTES && hasVerdict(bytes)) {
-        // The Seal keeps that verdict, so its state need not enter the log again.
-        run.addRefusals("this is a repeat").addWorkers("");
-        run.getEnvelopesBuilder().setParcels(offset, Parcel.getDefaultInstance());
-        continue;
-      }
       long footprint = Footprints.toStart(parcel.getState().size(), parcel.getFootprintBytes());
-      String worker = byRule == null ? freeCapacity.choose(like.getKind(), footprint) : "";
+      String worker = byRule == null ? vacancies.choose(like.getKind(), footprint) : "";
       boolean isFull = byRule == null && worker.isEmpty() && workers.has(like.getKind());
-      if (isFull && freeCapacity.areInDoubt()) {
-        freeCapacity.cancel();
+      if (isFull && vacancies.areInDoubt()) {
+        vacancies.cancel();
         throw Refused.unavailable(zone.name() + " has yet to hear how much room its workers have");
       }
       String refusal = isFull ? WorkerPool.fullMessage(zone.name()) : byRule;
@@ -126,12 +103,6 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
         run.getEnvelopesBuilder().setParcels(offset, Parcel.getDefaultInstance());
       }
     }
-  }
-
-  private boolean hasVerdict(ByteString sealBytes) {
-    HashedRecord seal = HashedRecord.parse(sealBytes);
-    Job job = zone.jobs().findActive(seal.record().getJob());
-    return job != null && zone.history().verdictOn(job, seal, zone.archive()) >= 0;
   }
 
   /** Notes how big the jobs that were admitted will be, once they have been replayed. */

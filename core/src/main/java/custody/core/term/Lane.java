@@ -1,10 +1,7 @@
 package custody.core.term;
 
-/** A class of calls to a peer. None waits behind the calls of a class that is listed after it. */
+/** One of the two streams to a peer. A backlog or a big state holds up only the bulk one. */
 public enum Lane {
   EXPRESS,
-  /** Backlogs and big states. */
-  BULK,
-  /** Work that nobody waits for. It gets only what the others leave of a link. */
-  BACKGROUND
+  BULK
 }

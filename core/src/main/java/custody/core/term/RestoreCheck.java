@@ -3,10 +3,6 @@ package custody.core.term;
 import custody.api.LastSeen;
 import custody.core.log.Command;
 import custody.core.zone.Restoration;
-import custody.lineage.Roster;
-import java.util.HashSet;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Z2: compares what shards and peers have seen of the zone with what the zone has. */
 public final class RestoreCheck {
@@ -14,34 +10,17 @@ public final class RestoreCheck {
 
   private final Term term;
   private final Restoration restoration;
-
-  /**
-   * Retired keys may be in other hands, and are not believed. But a zone may rotate its keys before
-   * it has compared, so the roster that this leader began with counts until a site has been heard.
-   */
-  private final @Nullable Roster firstRoster;
-
-  private final Set<String> comparedSites = new HashSet<>();
   private boolean judging;
   private boolean logging;
 
   public RestoreCheck(Term term) {
     this.term = term;
     this.restoration = term.state().restoration();
-    this.firstRoster = term.state().trust().roster(term.state().name());
   }
 
-  /** Whether the zone may give verdicts on that shard's jobs, and send it their records. */
+  /** Whether the zone may write and send records of that shard's jobs. */
   public boolean hasCompared(int shard) {
     return term.host().comparedShards().has(shard) || restoration.isRestored();
-  }
-
-  /**
-   * Whether the zone may write the next record of a job that it holds or has sealed. A zone that
-   * may have forgotten records could be writing a second one.
-   */
-  public boolean maySign(int shard) {
-    return term.host().comparedShards().has(shard) && !restoration.isRestored();
   }
 
   /** Takes a shard's answer to a probe. One that is not finalized shows no checkpoint. */
@@ -57,8 +36,7 @@ public final class RestoreCheck {
 
   /** Returns whether the zone has all of it. */
   private boolean onShown(String site, LastSeen seen) {
-    if (restoration.isRestored() || lacking(site, seen) == null) {
-      comparedSites.add(site);
+    if (restoration.isRestored() || restoration.lacking(seen) == null) {
       return !restoration.isRestored();
     }
     if (!judging) {
@@ -69,13 +47,9 @@ public final class RestoreCheck {
     return false;
   }
 
-  private @Nullable String lacking(String site, LastSeen seen) {
-    return restoration.lacking(seen, comparedSites.contains(site) ? null : firstRoster);
-  }
-
   private void judge(String site, LastSeen seen) {
     judging = false;
-    String lacking = lacking(site, seen);
+    String lacking = restoration.lacking(seen);
     if (lacking != null) {
       restoration.onFound("it lacks %s, which %s has seen".formatted(lacking, site));
       term.host().note(restoration.objection() + ": " + restoration.finding());

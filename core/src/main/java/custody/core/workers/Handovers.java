@@ -2,19 +2,17 @@ package custody.core.workers;
 
 import custody.api.DrainInfo;
 import custody.api.Footprint;
-import custody.api.Head;
 import custody.api.Shards;
-import custody.api.Stop;
 import custody.core.Sidework;
 import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.rows.JobRow;
 import custody.core.zone.Job;
-import custody.core.zone.JobCursor;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Takes jobs, with their states, from a worker that is leaving, cannot pay or has too many. */
@@ -59,11 +57,11 @@ final class Handovers {
   /** One pass over a worker's jobs. */
   private static final class Pass {
     final Cause cause;
-    final JobCursor jobs;
+    final Queue<Job> jobs;
     int runs;
     long nextRunMs = Long.MIN_VALUE;
 
-    Pass(Cause cause, JobCursor jobs) {
+    Pass(Cause cause, Queue<Job> jobs) {
       this.cause = cause;
       this.jobs = jobs;
     }
@@ -181,24 +179,22 @@ final class Handovers {
   }
 
   private void begin(WorkerLink worker, Cause cause) {
-    var jobs = new JobCursor(pool.state.jobs());
-    jobs.restart();
-    passes.put(worker, new Pass(cause, jobs));
+    passes.put(worker, new Pass(cause, scheduler.placements.jobsOf(worker)));
   }
 
   private boolean isOver(WorkerLink from, Pass pass) {
     if (!pool.isLive(from) || (from.leaving && pass.cause != Cause.LEAVING)) {
-      pass.jobs.stop();
+      pass.jobs.clear();
     }
     int places = pass.cause.runsAtOnce - pass.runs;
     for (; places > 0 && mayStartRun(pass); places--) {
       startRun(from, pass);
     }
-    return pass.jobs.isDone() && pass.runs == 0;
+    return pass.jobs.isEmpty() && pass.runs == 0;
   }
 
   private boolean mayStartRun(Pass pass) {
-    return !pass.jobs.isDone() && nowMs() >= pass.nextRunMs && stoppedBytes < STOPPED_BYTES;
+    return !pass.jobs.isEmpty() && nowMs() >= pass.nextRunMs && stoppedBytes < STOPPED_BYTES;
   }
 
   private void startRun(WorkerLink from, Pass pass) {
@@ -206,21 +202,18 @@ final class Handovers {
     var rows = new ArrayList<JobRow>();
     var heirs = new ArrayList<String>();
     long bytes = 0;
-    int seen = 0;
-    for (int slots = Sweep.SLICE_JOBS; slots > 0 && seen < RUN_JOBS && bytes < RUN_BYTES; slots--) {
-      Job job = pass.jobs.isDone() ? null : pass.jobs.next();
+    for (int seen = 0; seen < RUN_JOBS && bytes < RUN_BYTES && !pass.jobs.isEmpty(); seen++) {
+      Job job = pass.jobs.remove();
       Placement placement = scheduler.placements.get(job);
-      if (job == null || placement == null || !placement.worker.equals(from)) {
+      if (placement == null || !placement.worker.equals(from) || scheduler.isBusy(job)) {
         continue;
       }
-      seen++;
       // It pays where it is, and would pay nowhere until the sink had its Reassign.
-      if ((pass.cause == Cause.UNEVEN && !scheduler.sink.canConfirm(job))
-          || scheduler.isBusy(job)) {
+      if (pass.cause == Cause.UNEVEN && !scheduler.sink.canConfirm(job)) {
         continue;
       }
       JobRow row = job.row();
-      WorkerLink heir = scheduler.mayReassign(job) ? heir(row, placement, pass.cause, bytes) : null;
+      WorkerLink heir = scheduler.hasRoom(job) ? heir(row, placement, pass.cause, bytes) : null;
       // With no heir, a leaving worker's state is still stored, which spares the next a replay.
       if (heir != null || pass.cause == Cause.LEAVING) {
         jobs.add(job);
@@ -232,17 +225,13 @@ final class Handovers {
         heir.load.promise(placement.bytes);
       }
     }
-    pass.nextRunMs = nowMs() + (seen > 0 ? pass.cause.pauseMs : 0);
-    if (seen == 0 && !pass.jobs.isDone()) {
-      pool.host.askForTurn();
-    }
+    pass.nextRunMs = nowMs() + pass.cause.pauseMs;
     if (!jobs.isEmpty()) {
       pass.runs++;
       long runBytes = bytes;
       stoppedBytes += runBytes;
       scheduler.stop(
           jobs,
-          _ -> Stop.newBuilder(),
           run ->
               sidework.run(
                   rows.size(),
@@ -291,20 +280,16 @@ final class Handovers {
       Cause cause,
       Runnable onLogged) {
     var commands = new ArrayList<Command.Builder>();
-    var assignments = new Assignments(pool.state);
     for (int i = 0; i < rows.size(); i++) {
-      Head head = rows.get(i).getHead();
       Checkpoint checkpoint = checkpoints.get(i);
       if (checkpoint.getStep() > 0) {
-        commands.add(Stops.storing(head.getJob(), head.getEpoch(), checkpoint));
+        commands.add(Stops.storing(rows.get(i), checkpoint));
       }
       // A move may have asked for the job meanwhile, and it names this epoch.
       if (!heirs.get(i).isEmpty() && scheduler.stops.isIn(run.jobs().get(i), run)) {
-        assignments.add(
-            head.getJob(), head.getEpoch(), rows.get(i).getWorker(), heirs.get(i), cause.reason);
+        commands.add(scheduler.assignment(rows.get(i), heirs.get(i), cause.reason));
       }
     }
-    commands.addAll(assignments.take());
     if (commands.isEmpty()) {
       onLogged.run();
       return;
@@ -317,7 +302,7 @@ final class Handovers {
   private void end(Pass pass, StoppedRun run, long runBytes) {
     stoppedBytes -= runBytes;
     scheduler.release(run);
-    if (--pass.runs == 0 && pass.jobs.isDone() && pass.cause == Cause.CUT_OFF) {
+    if (--pass.runs == 0 && pass.jobs.isEmpty() && pass.cause == Cause.CUT_OFF) {
       onChange(true);
     }
   }

@@ -6,13 +6,11 @@ final class Placement {
   final long epoch;
   long bytes;
 
-  /** How many lists of its jobs the worker had begun by then. */
-  private final int lists;
+  /** Whether the worker is known to have it. */
+  boolean started;
 
-  private boolean started;
-
-  /** {@link WorkerPool#codeChanges} at its Start. */
-  int codeChanges;
+  /** When the wait in its Start ends, by the leader's monotonic clock. */
+  long wakesAtMs = Long.MIN_VALUE;
 
   /** Why it has failed, if it has. This may quote its state. */
   String problem = "";
@@ -23,25 +21,10 @@ final class Placement {
     this.worker = worker;
     this.epoch = epoch;
     this.bytes = bytes;
-    this.lists = worker.lists;
-  }
-
-  /** Whether the worker has begun a list since, and the job has not been in that. */
-  boolean isOutdated() {
-    return lists != worker.lists;
-  }
-
-  /** Whether the worker is known to have it. */
-  boolean isStarted() {
-    return started && !isOutdated();
-  }
-
-  void onStarted() {
-    started = true;
   }
 
   boolean hasFailed() {
-    return !problem.isEmpty() && !isOutdated();
+    return !problem.isEmpty();
   }
 
   /** R16: what a caller from this zone, or from another site, is told. */

@@ -1,14 +1,19 @@
 package custody.core.workers;
 
 import custody.core.zone.Job;
+import custody.core.zone.Jobs;
 import custody.core.zone.Notes;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Which job is on which worker. It keeps each worker's counts. */
 final class Placements {
+  private final Jobs jobs;
   private final Notes.Column<Placement> byJob;
 
-  Placements(Notes notes) {
+  Placements(Jobs jobs, Notes notes) {
+    this.jobs = jobs;
     this.byJob = notes.newColumn();
   }
 
@@ -19,14 +24,19 @@ final class Placements {
   /** The job's placement, if this worker has started that epoch of it. */
   @Nullable Placement startedAt(Job job, WorkerLink worker, long epoch) {
     Placement at = byJob.get(job);
-    return at != null && at.isStarted() && at.worker.equals(worker) && at.epoch == epoch
-        ? at
-        : null;
+    return at != null && at.started && at.worker.equals(worker) && at.epoch == epoch ? at : null;
   }
 
-  boolean isStarted(@Nullable Job job) {
-    Placement placement = byJob.get(job);
-    return placement != null && placement.isStarted();
+  /** By its id, since a worker that was forgotten comes back as a new link. */
+  Queue<Job> jobsOf(WorkerLink worker) {
+    var found = new ArrayDeque<Job>();
+    for (Job job : jobs.activeJobs()) {
+      Placement placement = byJob.get(job);
+      if (placement != null && placement.worker.id.equals(worker.id)) {
+        found.add(job);
+      }
+    }
+    return found;
   }
 
   Placement add(Job job, WorkerLink worker, long bytes) {
@@ -39,7 +49,7 @@ final class Placements {
   }
 
   void start(Placement placement) {
-    placement.onStarted();
+    placement.started = true;
     placement.worker.jobs++;
     placement.worker.load.onStarted(placement.bytes);
   }
@@ -65,9 +75,9 @@ final class Placements {
   private static void uncount(@Nullable Placement placement) {
     if (placement != null) {
       placement.worker.placed--;
-      placement.worker.jobs -= placement.isStarted() ? 1 : 0;
+      placement.worker.jobs -= placement.started ? 1 : 0;
       placement.worker.failed -= placement.hasFailed() ? 1 : 0;
-      placement.worker.load.onRemoved(placement.bytes, placement.isStarted());
+      placement.worker.load.onRemoved(placement.bytes, placement.started);
     }
   }
 }

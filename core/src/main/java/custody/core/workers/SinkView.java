@@ -19,12 +19,6 @@ public interface SinkView {
   /** Whether a new record of the job could be signed and taken to the sink now. */
   boolean canConfirm(Job job);
 
-  /** Z2: whether the zone may end the job's epoch. */
-  boolean maySign(Job job);
-
-  /** A bit for each shard for whose jobs it may. */
-  long shardsItMaySignFor();
-
   long lastStep(Job job);
 
   /** R12: how long until a due time of this job. */

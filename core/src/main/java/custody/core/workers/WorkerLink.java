@@ -1,12 +1,15 @@
 package custody.core.workers;
 
 import com.google.protobuf.ByteString;
+import custody.api.HeldJob;
 import custody.api.Inventory;
 import custody.api.Order;
 import custody.api.Stop;
 import custody.api.WorkerInfo;
 import custody.api.WorkerOrders;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -26,15 +29,12 @@ final class WorkerLink {
 
   final String id;
 
-  /** Jobs that a move has stopped. They go first, since a takeover's jobs can wait for a minute. */
-  final DeferredStarts deferredMoves = new DeferredStarts();
-
-  final DeferredStarts deferredOthers = new DeferredStarts();
+  /** Jobs whose Start waits until the worker has taken in earlier ones. */
+  final Set<String> deferred = new LinkedHashSet<>();
 
   final Load load = new Load();
   Trials.Docket docket = new Trials.Docket();
   List<String> kinds = List.of();
-  private List<String> refusedKinds = List.of();
 
   /** The kinds that it may be unable to run: they fail there, and none has ever paid there. */
   Set<String> failingKinds = Set.of();
@@ -48,9 +48,6 @@ final class WorkerLink {
   int placed;
 
   long silentMs;
-
-  /** For how long it has had no stream, since one that it had with this leader ended. */
-  long detachedMs;
 
   /** When its first inventory came, unless the log had it before this term, and its last. */
   long metMs = Long.MIN_VALUE;
@@ -67,23 +64,17 @@ final class WorkerLink {
   boolean changing;
 
   boolean leaving;
-  boolean answersQueries;
 
-  /** How many lists of its jobs it has begun, and how many jobs the latest has had. */
-  int lists;
-
-  int listedJobs;
-
+  private final List<HeldJob> pages = new ArrayList<>();
   private final Queue<Order> orders = new ArrayDeque<>();
   private final Queue<Sent> unobeyed = new ArrayDeque<>();
   private @Nullable Consumer<WorkerOrders> stream;
   private long unobeyedBytes;
   private boolean ready;
-  private boolean listing;
   private boolean heard;
   private boolean inventoryWanted;
   private boolean dismissed;
-  private boolean hasNews;
+  private boolean dismissalWanted;
 
   /** R14: a new worker has seen nothing, and would pay a restored sink's lost steps again. */
   private boolean marksWanted;
@@ -121,6 +112,10 @@ final class WorkerLink {
     return !heard && metMs == Long.MIN_VALUE;
   }
 
+  void onListed() {
+    heard = true;
+  }
+
   /** Whether its jobs may soon need another worker. */
   boolean isInDoubt() {
     return leaving || !heard || !isAttached() || silentMs > DOUBT_AFTER_MS;
@@ -151,17 +146,15 @@ final class WorkerLink {
 
   void onTimePassed(long ms) {
     silentMs += ms;
-    detachedMs = heard && stream == null ? detachedMs + ms : 0;
     boolean isBetweenStreams = stream == null && unobeyedMs > 0;
     unobeyedMs += isBetweenStreams || !unobeyed.isEmpty() ? ms : 0;
   }
 
   void hear(Inventory inventory) {
     silentMs = 0;
-    detachedMs = 0;
     marksWanted = true;
+    kinds = inventory.getKindsList();
     protocol = inventory.getProtocol();
-    answersQueries = inventory.getAnswersQueries();
     leaving |= inventory.getLeaving();
     unreachableShards = Math.max(0, inventory.getUnreachableShards());
     long bits = inventory.getUnreachableShardBits();
@@ -170,15 +163,6 @@ final class WorkerLink {
     clockMs =
         inventory.hasClockMs() ? OptionalLong.of(inventory.getClockMs()) : OptionalLong.empty();
     load.setRoom(inventory);
-  }
-
-  /** Says whether they have changed. */
-  boolean setKinds(WorkerInfo logged) {
-    boolean differ = !kinds.equals(logged.getKindsList());
-    kinds = logged.getKindsList();
-    hasNews |= !refusedKinds.equals(logged.getRefusedKindsList());
-    refusedKinds = logged.getRefusedKindsList();
-    return differ;
   }
 
   WorkerInfo.Builder describe(WorkerInfo logged) {
@@ -200,35 +184,22 @@ final class WorkerLink {
     ready = next != null;
     inventoryWanted = false;
     dismissed = false;
-    listing = false;
+    pages.clear();
     orders.clear();
     unobeyed.clear();
     unobeyedBytes = 0;
   }
 
-  void beginList(Consumer<WorkerOrders> from) {
-    attach(from);
-    listing = true;
-    lists++;
-    listedJobs = 0;
-    jobs = 0;
-    failed = 0;
-    load.onListBegun();
+  /** A list that is cut short is safe, so a worker cannot fill this heap with pages. */
+  void onPage(List<HeldJob> page, int mostJobs) {
+    if (pages.size() < mostJobs) {
+      pages.addAll(page);
+    }
   }
 
-  boolean isListingOn(Consumer<WorkerOrders> candidate) {
-    return listing && isOn(candidate);
-  }
-
-  void endList() {
-    listing = false;
-    ready = true;
-    heard = true;
-  }
-
-  /** Whether it must be told to stop a job that it has. Otherwise its next list will show that. */
-  boolean takesStops() {
-    return ready || listing;
+  /** A complete inventory, with the jobs of the pages that came before it. */
+  Inventory withPages(Inventory inventory) {
+    return pages.isEmpty() ? inventory : inventory.toBuilder().addAllJobs(pages).build();
   }
 
   void order(Order.Builder builder) {
@@ -238,15 +209,12 @@ final class WorkerLink {
   }
 
   void stop(String job, long epoch, ByteString token) {
-    stop(job, epoch, token, Stop.newBuilder());
-  }
-
-  void stop(String job, long epoch, ByteString token, Stop.Builder options) {
-    order(Order.newBuilder().setStop(options.setJob(job).setEpoch(epoch).setToken(token)));
+    order(
+        Order.newBuilder().setStop(Stop.newBuilder().setJob(job).setEpoch(epoch).setToken(token)));
   }
 
   void dismiss() {
-    hasNews |= !dismissed;
+    dismissalWanted |= !dismissed;
     dismissed = true;
   }
 
@@ -265,12 +233,12 @@ final class WorkerLink {
       unobeyedMs = unobeyed.element().bytes() > 0 ? 0 : unobeyedMs;
       unobeyedBytes -= unobeyed.remove().bytes();
     }
-    if (listing || !orders.isEmpty() || !unobeyed.isEmpty()) {
+    if (!orders.isEmpty() || !unobeyed.isEmpty()) {
       return;
     }
     // The worker may have jobs whose Starts are deferred, if its list was cut short.
-    int deferred = deferredMoves.jobs.size() + deferredOthers.jobs.size();
-    boolean isExplained = inventory.getCount() >= jobs && inventory.getCount() <= jobs + deferred;
+    boolean isExplained =
+        inventory.getCount() >= jobs && inventory.getCount() <= jobs + deferred.size();
     if (!ready || !isExplained) {
       ready = false;
       inventoryWanted = true;
@@ -281,14 +249,13 @@ final class WorkerLink {
   }
 
   void flush(long term, LongSupplier nextSequence, SinkView sink, long nowMs) {
-    while (stream != null && (inventoryWanted || hasNews || !orders.isEmpty())) {
+    while (stream != null && (inventoryWanted || dismissalWanted || !orders.isEmpty())) {
       var message =
           WorkerOrders.newBuilder()
               .setTerm(term)
               .setSequence(nextSequence.getAsLong())
               .setSendInventory(inventoryWanted)
               .setSendPages(inventoryWanted)
-              .addAllRefusedKinds(refusedKinds)
               .setDismissed(dismissed);
       clockMs.ifPresent(thenMs -> message.setClockMs(thenMs + nowMs - heardMs));
       if (marksWanted) {
@@ -303,7 +270,7 @@ final class WorkerLink {
         message.addOrders(orders.remove());
       }
       inventoryWanted = false;
-      hasNews = false;
+      dismissalWanted = false;
       unobeyed.add(new Sent(message.getSequence(), bytes));
       stream.accept(message.build());
     }

@@ -1,9 +1,7 @@
 package custody.core.workers;
 
-import custody.api.Code;
 import custody.api.Inventory;
 import custody.api.Limits;
-import custody.api.Versions;
 import custody.api.WorkerInfo;
 import custody.api.WorkerOrders;
 import custody.core.Host;
@@ -55,7 +53,6 @@ public final class WorkerPool {
   private final Map<String, WorkerLink> links = new TreeMap<>();
   private final List<WorkerLink> changed = new ArrayList<>();
   private long changes;
-  private int codeChanges;
   private boolean unsettled;
   private boolean wasInDoubt;
 
@@ -76,7 +73,7 @@ public final class WorkerPool {
     for (WorkerInfo worker : state.workers().all()) {
       WorkerLink link = links.computeIfAbsent(worker.getId(), WorkerLink::new);
       link.silentMs = -GRACE_MS;
-      var _ = link.setKinds(worker);
+      link.kinds = worker.getKindsList();
     }
   }
 
@@ -106,8 +103,8 @@ public final class WorkerPool {
     return footprints;
   }
 
-  public FreeCapacity freeCapacity() {
-    return new FreeCapacity(this);
+  public Vacancies vacancies() {
+    return new Vacancies(this);
   }
 
   /** Whether workers have changed or reported, and the zone's own jobs have yet to be placed. */
@@ -161,7 +158,7 @@ public final class WorkerPool {
         .filter(worker -> worker.isReady() && worker.unreachableBits() != ofAll)
         .flatMap(worker -> worker.kinds.stream())
         .distinct()
-        .limit(FreeCapacity.MAX_LISTED_KINDS)
+        .limit(Vacancies.MAX_LISTED_KINDS)
         .forEach(kind -> kinds.put(kind, unpayableShards(kind) & ~ofAll));
     kinds.values().removeIf(bits -> bits == 0);
     return kinds;
@@ -257,8 +254,6 @@ public final class WorkerPool {
     if (!Limits.isName(id)
         || inventory.getKindsCount() > MAX_KINDS
         || inventory.getFailingKindsCount() > MAX_KINDS
-        || inventory.getCodeCount() > MAX_KINDS
-        || !inventory.getCodeList().stream().allMatch(Versions::isValid)
         || !inventory.getKindsList().stream().allMatch(Limits::isName)
         || (links.size() >= MAX_WORKERS && !links.containsKey(id))) {
       return null;
@@ -267,36 +262,12 @@ public final class WorkerPool {
     worker.hear(inventory);
     worker.heardMs = host.monotonicMs();
     unsettled |= inventory.getComplete();
-    WorkerInfo logged = state.workers().get(id);
-    List<Code> code = state.format().has(5) ? inventory.getCodeList() : List.of();
-    if (!worker.leaving && !(isLive(worker) && logged.getCodeList().equals(code))) {
+    if (!isLive(worker) && !worker.leaving) {
       worker.metMs = worker.heardMs;
       var info = WorkerInfo.newBuilder().setId(id).addAllKinds(inventory.getKindsList());
-      change(worker, Command.newBuilder().setJoinWorker(info.addAllCode(code)));
+      change(worker, Command.newBuilder().setJoinWorker(info));
     }
     return worker;
-  }
-
-  /**
-   * An operator has changed the accepted code. Failed jobs may have lacked it, so they start again.
-   */
-  public void onCodeChanged() {
-    codeChanges++;
-    links.values().stream().filter(it -> it.failed > 0 && isLive(it)).forEach(changed::add);
-    updateKinds();
-  }
-
-  /** How often that has happened in this term. */
-  int codeChanges() {
-    return codeChanges;
-  }
-
-  private void updateKinds() {
-    for (WorkerLink worker : links.values()) {
-      if (isLive(worker) && worker.setKinds(state.workers().get(worker.id))) {
-        changed.add(worker);
-      }
-    }
   }
 
   void drop(WorkerLink worker) {
@@ -319,7 +290,7 @@ public final class WorkerPool {
       links.values().forEach(worker -> worker.load.expirePromises());
     }
     links.values().removeIf(worker -> hasGone(worker, elapsedMs));
-    if (wasInDoubt != freeCapacity().areInDoubt()) {
+    if (wasInDoubt != vacancies().areInDoubt()) {
       wasInDoubt = !wasInDoubt;
       changes++;
     }
@@ -328,10 +299,7 @@ public final class WorkerPool {
   private boolean hasGone(WorkerLink worker, long elapsedMs) {
     worker.onTimePassed(elapsedMs);
     int doublings = worker.isAttached() ? Math.min(worker.drops, MOST_DOUBLINGS) : 0;
-    // A process that dies closes its stream. A live one that loses its stream dials again at once.
-    boolean isOverdue =
-        worker.silentMs > (long) timeoutMs << doublings || worker.detachedMs > timeoutMs / 2;
-    if (!isOverdue || worker.changing) {
+    if (worker.silentMs <= (long) timeoutMs << doublings || worker.changing) {
       return false;
     }
     if (isLive(worker)) {
@@ -349,7 +317,6 @@ public final class WorkerPool {
           command,
           _ -> {
             worker.changing = false;
-            updateKinds();
             changed.add(worker);
             unsettled = true;
             droppedMs = isLive(worker) ? droppedMs : host.monotonicMs();

@@ -2,24 +2,20 @@ package custody.core.workers;
 
 import com.google.protobuf.ByteString;
 import custody.api.HeadsReply;
+import custody.api.HeldJob;
 import custody.api.Inventory;
 import custody.api.JobInfo;
 import custody.api.JobReport;
-import custody.api.Order;
-import custody.api.Query;
 import custody.api.Reply;
 import custody.api.RetryJobReply;
 import custody.api.RetryJobRequest;
 import custody.api.Shards;
-import custody.api.Stop;
-import custody.api.Wake;
 import custody.api.WorkerInfo;
 import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
 import custody.api.ZoneInfo;
 import custody.core.Answer;
 import custody.core.Inputs;
-import custody.core.Refused;
 import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.log.RetireJob;
@@ -31,19 +27,18 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /** What the rest of a zone's leader sees of its workers. It takes their reports. */
 public final class Workers {
   /** A worker paces its checkpoints. If it does not, those past this are dropped. */
   private static final int CHECKPOINT_BYTES_IN_FLIGHT = 2 << 20;
 
-  /** Wakes and queries are dropped past this, since they are repeated. */
-  private static final int MOST_UNOBEYED_BYTES = 64 << 20;
+  /** A worker may list this many more jobs than the zone has. The rest wait for its next list. */
+  private static final int MOST_STALE_JOBS = 100_000;
 
   private static final String NOT_FINISHED =
       "its worker calls it finished, but the ledger has no final step";
-  private static final String QUARANTINED = ": fix its code, and run `custody job retry`";
+  private static final String QUARANTINED = ": mend its code, and run `custody job retry`";
 
   private final long term;
   private final WorkerPool pool;
@@ -51,11 +46,11 @@ public final class Workers {
   private final SinkView sink;
   private final Scheduler scheduler;
   private final Placements placements;
-  private final JobLists lists;
   private final Handovers handovers;
   private final Finishes finishes;
-  private final OverdueJobs overdueJobs;
+  private final Arrears arrears;
   private long sequence;
+  private boolean hasReviewedAll;
   private long checkpointBytes;
 
   public Workers(
@@ -66,10 +61,9 @@ public final class Workers {
     this.sink = sink;
     this.scheduler = new Scheduler(term, pool, notes, sink, randomBytes);
     this.placements = scheduler.placements;
-    this.lists = new JobLists(pool, scheduler);
     this.handovers = new Handovers(pool, scheduler, new Shards(sink.marks().size()));
     this.finishes = new Finishes(sink, this::onFinished);
-    this.overdueJobs = new OverdueJobs(pool, sink, this::shouldPay);
+    this.arrears = new Arrears(pool, sink, this::shouldPay);
   }
 
   /** Call this when the job's row changes, and when the sink confirms a record of it. */
@@ -80,12 +74,9 @@ public final class Workers {
   /**
    * Keeps these held jobs from running until {@link #release}, and asks their workers for their
    * states. {@code onStopped} is called once, later, when they may be sealed.
-   *
-   * @param options by a job's index, a new Stop that has only its optional fields
    */
-  public StoppedRun stop(
-      List<Job> jobs, IntFunction<Stop.Builder> options, Consumer<StoppedRun> onStopped) {
-    return scheduler.stop(jobs, options, onStopped);
+  public StoppedRun stop(List<Job> jobs, Consumer<StoppedRun> onStopped) {
+    return scheduler.stop(jobs, onStopped);
   }
 
   /** Lets those of the jobs that are still held run again. It may be called at any time. */
@@ -111,33 +102,6 @@ public final class Workers {
     answer.send(reply);
   }
 
-  /** A job that has not started needs no waking, since it reads its inbox when it does. */
-  public void wake(Wake.Builder wake) {
-    WorkerLink worker = runnerOf(state.jobs().findActive(wake.getJob()));
-    if (worker != null && worker.unobeyedBytes() < MOST_UNOBEYED_BYTES) {
-      worker.order(Order.newBuilder().setWake(wake));
-    }
-  }
-
-  /** Passes a query on to the job's worker. Returns false if none can take it now. */
-  public boolean ask(Job job, Query.Builder query) {
-    WorkerLink worker = runnerOf(job);
-    if (worker == null || worker.unobeyedBytes() >= MOST_UNOBEYED_BYTES) {
-      return false;
-    } else if (!worker.answersQueries) {
-      throw Refused.notNow("the worker of " + job.id() + " answers no queries; upgrade it");
-    }
-    worker.order(Order.newBuilder().setQuery(query));
-    return true;
-  }
-
-  private @Nullable WorkerLink runnerOf(@Nullable Job job) {
-    Placement placement = placements.get(job);
-    return placement != null && placement.isStarted() && placement.worker.isAttached()
-        ? placement.worker
-        : null;
-  }
-
   /** Pass the same {@code stream} with every report that came on it. It must be reliable. */
   public void onReport(Consumer<WorkerOrders> stream, WorkerReport report) {
     if (report.hasInventory()) {
@@ -146,9 +110,7 @@ public final class Workers {
     WorkerLink worker = pool.on(stream);
     if (worker != null) {
       worker.silentMs = 0;
-      if (report.getPageCount() > 0) {
-        lists.onPage(worker, stream, report.getPageList());
-      }
+      worker.onPage(report.getPageList(), state.jobs().activeJobs().size() + MOST_STALE_JOBS);
       report.getJobsList().forEach(job -> onReport(worker, job));
     }
   }
@@ -164,11 +126,11 @@ public final class Workers {
     pool.tick();
     scheduler.tick();
     handovers.tick();
-    overdueJobs.tick();
+    arrears.tick();
   }
 
   public void onOverdue(HeadsReply late) {
-    overdueJobs.onOverdue(late);
+    arrears.onOverdue(late);
   }
 
   /** A job that has failed is reported as that. */
@@ -184,12 +146,13 @@ public final class Workers {
     List<WorkerLink> changed = pool.takeChanged();
     changed.forEach(this::onJoinedOrDropped);
     if (!changed.isEmpty()) {
-      scheduler.reviewAll();
+      state.jobs().activeJobs().forEach(this::review);
     }
     handovers.flush();
     scheduler.stops.tellThoseOver();
     finishes.flush();
     scheduler.flush();
+    pool.onPlaced();
     pool.footprints().log(pool.proposals);
     for (WorkerLink worker : pool.all()) {
       worker.flush(term, () -> ++sequence, sink, pool.host.monotonicMs());
@@ -204,21 +167,13 @@ public final class Workers {
       return info.setStatus(JobInfo.Status.FAILED).setProblem(quarantine);
     }
     boolean placed = placement != null && pool.isLive(placement.worker);
-    if (placement != null && placed && placement.isStarted()) {
+    if (placement != null && placed && placement.started) {
       return info.setStatus(placement.hasFailed() ? JobInfo.Status.FAILED : JobInfo.Status.RUNNING)
           .setProblem(placement.problemFor(ownSite));
     }
     String awaited = "waiting for its worker";
-    if (state.restoration().isRestored()) {
-      awaited = state.restoration().objection();
-    } else if (!pool.has(info.getKind())) {
-      boolean isRefused =
-          state.workers().all().stream()
-              .anyMatch(it -> it.getRefusedKindsList().contains(info.getKind()));
-      awaited =
-          isRefused
-              ? "no worker has the code that the zone accepts; see `custody code list`"
-              : "no worker has the kind " + info.getKind();
+    if (!pool.has(info.getKind())) {
+      awaited = "no worker has the kind " + info.getKind();
     } else if (!placed && pool.isFull(state.jobs().find(info.getJob()))) {
       awaited = "no worker has room for it";
     } else if (row.getUnconfirmedCount() > 0) {
@@ -230,7 +185,7 @@ public final class Workers {
   /** Adds the workers, and the counts of jobs that run, have failed or have no worker. */
   public void describe(ZoneInfo.Builder zone) {
     int quarantined = scheduler.countQuarantined();
-    zone.setFailed(quarantined).addAllCode(state.workers().code().all());
+    zone.setFailed(quarantined);
     for (WorkerInfo logged : state.workers().all()) {
       WorkerLink worker = pool.get(logged.getId());
       WorkerInfo info =
@@ -241,7 +196,7 @@ public final class Workers {
           .setRunning(zone.getRunning() + info.getRunning())
           .setFailed(zone.getFailed() + (worker == null ? 0 : worker.failed));
     }
-    overdueJobs.describe(zone);
+    arrears.describe(zone);
     // With no worker at all, a new leader has reviewed no job.
     zone.setWithoutWorker(
         state.workers().all().isEmpty()
@@ -264,27 +219,62 @@ public final class Workers {
     if (worker == null) {
       return;
     }
+    Inventory whole = inventory.getComplete() ? worker.withPages(inventory) : inventory;
     if (inventory.getComplete()) {
-      lists.onComplete(worker, stream, inventory);
+      onListed(worker, stream, whole);
     } else {
       worker.onCount(stream, inventory, term);
     }
-    scheduler.trials.onInventory(worker);
+    scheduler.trials.onInventory(worker, whole);
     Set<String> failingKinds = Set.copyOf(inventory.getFailingKindsList());
-    if (!failingKinds.equals(worker.failingKinds)) {
+    if (!failingKinds.equals(worker.failingKinds) || inventory.getComplete()) {
       worker.failingKinds = failingKinds;
       scheduler.reviewFailed();
     }
-    worker.deferredMoves.mayStart = true;
-    worker.deferredOthers.mayStart = true;
+    worker.deferred.forEach(scheduler::review);
+    worker.deferred.clear();
+  }
+
+  /** After an election most workers have just what the log gave them, which takes no scan. */
+  private void onListed(WorkerLink worker, Consumer<WorkerOrders> stream, Inventory inventory) {
+    boolean isAsLogged = hasReviewedAll && worker.isKnownOnlyFromTheLog();
+    worker.attach(stream);
+    worker.onListed();
+    if (isAsLogged) {
+      inventory.getJobsList().forEach(held -> adopt(worker, held));
+    }
+    if (!isAsLogged || worker.placed != worker.jobs) {
+      placements.jobsOf(worker).forEach(placements::remove);
+      inventory.getJobsList().forEach(held -> adopt(worker, held));
+      state.jobs().activeJobs().stream()
+          .filter(job -> placements.get(job) == null)
+          .forEach(this::review);
+      hasReviewedAll = true;
+    }
+    worker.load.setUsed(inventory);
+  }
+
+  private void adopt(WorkerLink worker, HeldJob held) {
+    Job job = state.jobs().findActive(held.getJob());
+    if (job == null
+        || !Scheduler.isRightful(job, worker, held.getEpoch())
+        || scheduler.stops.has(job)
+        || scheduler.quarantineOf(job.id()) != null) {
+      worker.stop(held.getJob(), held.getEpoch(), ByteString.EMPTY);
+      return;
+    }
+    pool.footprints().hear(job, held.getFootprintBytes());
+    Placement placement = placements.add(job, worker, pool.footprints().of(job));
+    placements.start(placement);
+    if (!held.getProblem().isEmpty()) {
+      placements.fail(placement, held.getProblem(), held.getPublicProblem());
+    }
   }
 
   private void onReport(WorkerLink worker, JobReport report) {
     Job job = state.jobs().findActive(report.getJob());
     if (report.getEvent() == JobReport.Event.TRIED) {
       scheduler.trials.onTried(report.getJob(), worker);
-    } else if (report.getEvent() == JobReport.Event.DECLINED) {
-      scheduler.onDeclined(worker, job, report);
     } else if (job != null && report.getEvent() == JobReport.Event.STOPPED) {
       scheduler.stops.onAnswer(worker, job, report);
     } else if (job != null && Scheduler.isRightful(job, worker, report.getEpoch())) {
@@ -297,7 +287,7 @@ public final class Workers {
 
   private void onReport(Placement placement, Job job, JobReport report) {
     switch (report.getEvent()) {
-      case CHECKPOINT -> store(job, report);
+      case CHECKPOINT -> store(job.row(), report);
       case RESIZED -> {
         pool.footprints().hear(job, report.getFootprintBytes());
         placements.resize(placement, pool.footprints().of(job));
@@ -315,20 +305,19 @@ public final class Workers {
         review(job);
       }
       case FINISHED -> finishes.ask(job.id(), placement);
-      case STOPPED, DECLINED, TRIED, EVENT_UNSPECIFIED, UNRECOGNIZED -> {}
+      case STOPPED, TRIED, EVENT_UNSPECIFIED, UNRECOGNIZED -> {}
     }
   }
 
-  private void store(Job job, JobReport report) {
+  private void store(JobRow row, JobReport report) {
     if (checkpointBytes > CHECKPOINT_BYTES_IN_FLIGHT || pool.proposals.isBulkBacklogged()) {
       return;
     }
-    Checkpoint proved = Stops.proved(report, job.salt()).build();
+    Checkpoint proved = Stops.proved(report, row.getStay().getSalt()).build();
     if (proved.getStep() > 0) {
       int bytes = proved.getSerializedSize();
       checkpointBytes += bytes;
-      pool.proposals.submitBulk(
-          Stops.storing(job.id(), job.epoch(), proved), _ -> checkpointBytes -= bytes);
+      pool.proposals.submitBulk(Stops.storing(row, proved), _ -> checkpointBytes -= bytes);
     }
   }
 
@@ -336,9 +325,7 @@ public final class Workers {
     Job job = state.jobs().find(id);
     if (!finished && claimed.equals(placements.get(job))) {
       placements.fail(claimed, NOT_FINISHED, NOT_FINISHED);
-    } else if (finished
-        && Scheduler.isRightful(job, claimed.worker, claimed.epoch)
-        && sink.maySign(job)) {
+    } else if (finished && Scheduler.isRightful(job, claimed.worker, claimed.epoch)) {
       var retire =
           RetireJob.newBuilder()
               .setJob(id)

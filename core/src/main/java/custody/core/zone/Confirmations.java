@@ -160,28 +160,6 @@ public final class Confirmations {
     }
   }
 
-  /** The sink has gone past the copies that lead to a refused record, and may never judge them. */
-  static void dropCopiesBefore(ByteString refused, Job job) {
-    int end = indexOf(job.unconfirmed, refused);
-    int first = end;
-    while (first > 0 && !job.unconfirmed.get(first - 1).isOwn()) {
-      first--;
-    }
-    if (first < end) {
-      job.unconfirmed = Few.without(job.unconfirmed, first, end);
-    }
-  }
-
-  /** T9: the sink takes no more records from before a Takeover, so their moves count as refused. */
-  static void dropBefore(long takeoverEpoch, Job job, Archive archive) {
-    List<Unconfirmed> dropped =
-        job.unconfirmed.stream()
-            .filter(it -> archive.record(it.place()).getEpoch() < takeoverEpoch)
-            .toList();
-    job.unconfirmed = job.unconfirmed.stream().filter(it -> !dropped.contains(it)).toList();
-    onRefused(job, dropped, archive);
-  }
-
   /** A stranded job's chain ends at the sink's head. */
   static void onStranded(Job job, Advanced answer, Archive archive) {
     onRefused(

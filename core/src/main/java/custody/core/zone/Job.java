@@ -61,17 +61,10 @@ public final class Job {
   // Its stay.
   boolean hasStay;
   boolean isPaged;
-  boolean isLarge;
   long arrival;
-
-  /** As in a {@link Stay}. */
-  long stateNumber;
-
   long step;
   long dueMs;
   long stoppedEpoch;
-  String standby = "";
-  long copiedStep;
   int stateBytes;
   int saltBytes;
 
@@ -79,9 +72,6 @@ public final class Job {
   @Nullable Standing countedStanding;
   List<Unconfirmed> countedUnconfirmed = List.of();
   int countedBytes;
-  int countedStateBytes;
-  String countedStandby = "";
-  int slot = -1;
   boolean isStoredAsActive;
   boolean isHeldBack;
 
@@ -108,14 +98,6 @@ public final class Job {
 
   public String id() {
     return id;
-  }
-
-  /**
-   * Its place among the active jobs of this replica, or -1 if it was never active. Once it is not
-   * active, another job may get the slot. Replicas differ, so a slot is never logged or sent.
-   */
-  public int slot() {
-    return slot;
   }
 
   public Standing standing() {
@@ -195,15 +177,6 @@ public final class Job {
     return hasStay;
   }
 
-  /** Whether the zone stores the state of its stay. A disputed job may have left or retired. */
-  public boolean hasState() {
-    return hasStay
-        && (standing == Standing.HELD
-            || standing == Standing.SEALED
-            || (standing == Standing.DISPUTED
-                && (type != RecordType.SEAL || transfer(epoch) != null)));
-  }
-
   public Stay stay() {
     return hasStay
         ? Stay.newBuilder()
@@ -213,12 +186,8 @@ public final class Job {
             .setStateBytes(stateBytes)
             .setSalt(salt())
             .setDueMs(dueMs)
-            .setStandby(standby)
-            .setCopiedStep(copiedStep)
             .setStoppedEpoch(stoppedEpoch)
             .setPaged(isPaged)
-            .setStateNumber(stateNumber)
-            .setLarge(isLarge)
             .build()
         : Stay.getDefaultInstance();
   }
@@ -232,21 +201,12 @@ public final class Job {
     stateBytes = stay.getStateBytes();
     setSalt(stay.getSalt());
     dueMs = stay.getDueMs();
-    standby = stay.getStandby();
-    copiedStep = stay.getCopiedStep();
     stoppedEpoch = stay.getStoppedEpoch();
     isPaged = stay.getPaged();
-    stateNumber = stay.getStateNumber();
-    isLarge = stay.getLarge();
   }
 
   public long arrival() {
     return arrival;
-  }
-
-  /** Of its stored state. */
-  public long step() {
-    return step;
   }
 
   public int stateBytes() {
@@ -255,21 +215,6 @@ public final class Job {
 
   public long stoppedEpoch() {
     return stoppedEpoch;
-  }
-
-  /** The standby that has its copy, or "", or {@link Copies#FORBIDDEN}. */
-  public String standby() {
-    return standby;
-  }
-
-  /** Whether it has a later checkpoint than the one that its standby has. */
-  public boolean isCopyOutdated() {
-    return copiedStep < step;
-  }
-
-  /** Whether that zone has acknowledged a copy of its stored state. */
-  public boolean isCopiedIn(String standbyZone) {
-    return standby.equals(standbyZone) && !isCopyOutdated();
   }
 
   public boolean hasSalt() {
@@ -302,11 +247,6 @@ public final class Job {
   /** Whether the sink has refused the zone's Seal or Return at this leaf. */
   public boolean wasRefusedAt(long leaf) {
     return refusedSeals.contains(leaf);
-  }
-
-  /** The leaves of all such records. */
-  public List<Long> refusedLeaves() {
-    return refusedSeals;
   }
 
   public List<Unconfirmed> unconfirmed() {
@@ -348,18 +288,9 @@ public final class Job {
     return standing == Standing.HELD && this.epoch == epoch;
   }
 
-  public boolean canBeRetired() {
-    return standing == Standing.HELD || (standing == Standing.LOST && type != RecordType.SEAL);
-  }
-
   /** R5: whether its opening record is known to be the sink's head. */
   public boolean mayRun() {
     return standing == Standing.HELD && unconfirmed.isEmpty();
-  }
-
-  /** Whether the sink has yet to judge a record that this zone wrote. */
-  public boolean awaitsSink() {
-    return unconfirmed.stream().anyMatch(Unconfirmed::isOwn);
   }
 
   /** R10: whether it may get another Seal or Reassign. */
@@ -371,7 +302,6 @@ public final class Job {
   public boolean isActive() {
     return standing == Standing.HELD
         || standing == Standing.SEALED
-        || standing == Standing.LOST
         || standing == Standing.DISPUTED
         || (standing == Standing.STRANDED && hasStay())
         || !unconfirmed.isEmpty()

@@ -4,17 +4,14 @@ import custody.api.Advert;
 import custody.api.Alarm;
 import custody.api.Certificate;
 import custody.api.ConsistencyReply;
-import custody.api.GetConsistencyRequest;
 import custody.api.LastSeen;
 import custody.core.Checkpoints;
 import custody.core.Format;
 import custody.core.Key;
 import custody.core.Store;
-import custody.core.Trust;
 import custody.core.rows.PeerRow;
 import custody.lineage.LineageException;
 import custody.lineage.Proofs;
-import custody.lineage.Roster;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -42,31 +39,7 @@ public final class Peers {
 
   void learn(Advert advert) {
     String zone = advert.getSite().getName();
-    put(
-        zone,
-        get(zone).toBuilder()
-            .setAdvert(advert.toBuilder().clearSite().clearRoster().clearStandbyNote()));
-  }
-
-  /** Whether the zone says that it has been recovered from a restore. */
-  public boolean isRecovered(String zone) {
-    return get(zone).getAdvert().getRecoveredRosterVersion() != 0;
-  }
-
-  /**
-   * Z4: forgets the peer's checkpoints from before its recovery, and any alarm about them. Only
-   * those of replaced rosters can go, so each recovery needs the peer's root key.
-   */
-  void acceptRecovery(String zone, Trust trust) {
-    Roster roster = trust.roster(zone);
-    if (roster == null || !isRecovered(zone) || !ownFormat.get().has(5)) {
-      return;
-    }
-    PeerRow.Builder row = get(zone).toBuilder();
-    long version = Math.min(row.getAdvert().getRecoveredRosterVersion(), roster.version());
-    if (row.getWitnessed().getRosterVersion() < version) {
-      put(zone, row.clearWitnessed().clearAlarm());
-    }
+    put(zone, get(zone).toBuilder().setAdvert(advert.toBuilder().clearSite().clearRoster()));
   }
 
   /** Z2: what this zone shows the peer, so that the peer finds out if it was restored. */
@@ -103,9 +76,6 @@ public final class Peers {
     Certificate next = later.getCertificate();
     PeerRow row = get(next.getZone());
     Certificate kept = row.getWitnessed();
-    if (endsAlarm(later)) {
-      put(next.getZone(), row.toBuilder().clearAlarm());
-    }
     if (row.hasAlarm() || later.getOldSize() != kept.getSize()) {
       return;
     }
@@ -129,37 +99,6 @@ public final class Peers {
                       .setEarlier(kept)
                       .setLater(later)
                       .setTimeMs(timeMs)));
-    }
-  }
-
-  /** What to ask the peer, to check that its tree only grows. */
-  public GetConsistencyRequest question(String zone) {
-    PeerRow row = get(zone);
-    Alarm alarm = row.getAlarm();
-    Certificate older = row.hasAlarm() ? alarm.getLater().getCertificate() : row.getWitnessed();
-    return GetConsistencyRequest.newBuilder()
-        .setOldSize(older.getSize())
-        .setNewSize(alarm.getEarlier().getSize())
-        .build();
-  }
-
-  /**
-   * Whether the answer proves that an alarm's two trees are one history. Only a zone that has the
-   * larger tree again can prove that, as when its true disks have been put back.
-   */
-  public boolean endsAlarm(ConsistencyReply answer) {
-    PeerRow row = get(answer.getCertificate().getZone());
-    if (!row.hasAlarm() || !ownFormat.get().has(5)) {
-      return false;
-    }
-    Certificate part = row.getAlarm().getLater().getCertificate();
-    Certificate whole = row.getAlarm().getEarlier();
-    try {
-      Proofs.checkConsistency(
-          part.getSize(), part.getRoot(), whole.getSize(), whole.getRoot(), answer.getProofList());
-      return true;
-    } catch (LineageException _) {
-      return false;
     }
   }
 

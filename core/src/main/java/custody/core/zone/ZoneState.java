@@ -1,10 +1,10 @@
 package custody.core.zone;
 
+import com.google.common.collect.Lists;
 import custody.api.Advanced;
 import custody.api.Advert;
 import custody.api.Certificate;
 import custody.api.Envelopes;
-import custody.api.Parcel;
 import custody.api.Policy;
 import custody.api.Site;
 import custody.core.Committed;
@@ -23,7 +23,6 @@ import custody.core.rows.TrustRow;
 import custody.core.rows.ZoneRow;
 import custody.lineage.OpenBundle;
 import custody.lineage.Roster;
-import custody.lineage.StandbyNote;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -47,15 +46,12 @@ public final class ZoneState {
   private final States states;
   private final Jobs jobs;
   private final Transfers transfers;
-  private final Copies copies;
-  private final StandbyPositions standbyPositions;
   private final History history;
   private final Workforce workers;
   private final Peers peers;
   private final Drains drains;
   private final Dates dates;
   private final Pieces pieces;
-  private final PendingTakeovers takeovers;
   private final RefusedMoves refusedMoves;
   private final Restoration restoration;
   private final HopRecords hopRecords = new HopRecords();
@@ -69,13 +65,7 @@ public final class ZoneState {
   /** It has applied no entry yet. */
   private boolean isNew;
 
-  /** For a zone whose ids nobody chooses to collide, as in a simulation. */
   public ZoneState(String name, Store store) {
-    this(name, store, 0);
-  }
-
-  /** The seed is for hashing ids in memory, and should be secret. No result depends on it. */
-  public ZoneState(String name, Store store, long hashSeed) {
     this.name = name;
     this.store = store;
     ZoneRow found = store.get(Keys.ZONE, ZoneRow.parser());
@@ -87,11 +77,9 @@ public final class ZoneState {
     row = stored.toBuilder();
     trust = new Trust(sites, site -> store.put(Key.of(Keys.TRUST, site.getSite().getName()), site));
     archive = new Archive(store, stored);
-    states = new States(store, this::format);
-    jobs = new Jobs(store, states, hashSeed);
+    states = new States(store);
+    jobs = new Jobs(store, states);
     transfers = new Transfers(jobs);
-    copies = new Copies(this);
-    standbyPositions = new StandbyPositions(this);
     history = new History(store);
     Format2Transfers.moveIntoJobs(store, this::adopt);
     workers = new Workforce(store, stored);
@@ -99,7 +87,6 @@ public final class ZoneState {
     drains = new Drains(store, this::usesFormat4);
     dates = new Dates(store);
     pieces = new Pieces(store);
-    takeovers = new PendingTakeovers(store);
     refusedMoves = new RefusedMoves(store, row);
     restoration = new Restoration(this, row);
     store.holdBack(this::writeRow);
@@ -116,22 +103,21 @@ public final class ZoneState {
   public List<Applied> apply(Committed entry, Changes changes) {
     isNew = false;
     entryTimeMs = entry.timeMs();
-    entry.readAhead().forEach(Runnable::run);
     if (entry.format() > Format.V4.number()) {
       raiseFormat(entry.format());
     }
-    var recordWriter = new RecordWriter(this, entry.timeMs(), changes);
+    var scribe = new Scribe(this, entry.timeMs(), changes);
     var results = new ArrayList<Applied>(entry.commands().size());
     for (Command command : entry.commands()) {
       try {
         Command decided = entry.format() == 1 ? format1.decide(command, entry) : command;
-        results.add(decided == null ? Applied.OK : apply(decided, entry, recordWriter));
+        results.add(decided == null ? Applied.OK : apply(decided, entry, scribe));
       } catch (Refused refused) {
         results.add(new Applied(refused, new long[0]));
       }
     }
     drains.flush();
-    jobs.limitUnwritten();
+    states.limitHeldBack();
     changed = true;
     return results;
   }
@@ -145,16 +131,16 @@ public final class ZoneState {
       row.setFormat(format);
       if (format >= 5) {
         var _ = readvertise();
-        otherZones().forEach(peer -> peers.acceptRecovery(peer, trust));
       }
     }
   }
 
   /** Reads from the disk what applying the entry will need. Any one thread may call it first. */
   public void readAhead(Committed entry) {
-    var needed = new NeededRows(entry, takeovers);
-    entry.readAhead().add(jobs.pastRows.readAhead(needed.pastJobs));
-    entry.readAhead().add(copies.rows.readAhead(needed.copies));
+    for (Consignment consignment : entry.consignments()) {
+      consignment.past =
+          jobs.readAhead(Lists.transform(consignment.arrivals, it -> it.sealed().id));
+    }
   }
 
   public Pieces pieces() {
@@ -167,10 +153,6 @@ public final class ZoneState {
       store.put(Keys.ZONE, workers.writeTo(row).build());
       changed = false;
     }
-  }
-
-  public PendingTakeovers takeovers() {
-    return takeovers;
   }
 
   public RefusedMoves refusedMoves() {
@@ -200,28 +182,27 @@ public final class ZoneState {
     row.setLatestTimeMs(Math.max(row.getLatestTimeMs(), timeMs));
   }
 
-  private Applied apply(Command command, Committed entry, RecordWriter recordWriter) {
-    var holder = new Holder(this, recordWriter);
-    var sender = new Sender(this, recordWriter);
+  private Applied apply(Command command, Committed entry, Scribe scribe) {
+    var holder = new Holder(this, scribe);
+    var sender = new Sender(this, scribe);
     var governance = new Governance(this, entry.timeMs());
     switch (command.getCommandCase()) {
       case RECEIVE -> {
         Envelopes envelopes = command.getReceive().getEnvelopes();
         governance.learnRoster(
             envelopes.getSeals().getCertificate().getZone(), envelopes.getRoster());
-        OpenBundle seals = certifiedSeals(envelopes, entry.opened(envelopes.getSeals()));
+        OpenBundle seals = certified(entry.opened(envelopes.getSeals()));
         List<OpenBundle> carried =
             envelopes.getUnconfirmedList().stream()
                 .flatMap(bundle -> Stream.ofNullable(entry.opened(bundle)))
                 .toList();
-        var receiver = new Receiver(this, recordWriter, carried);
-        return new Applied(
-            null, receiver.receive(seals, entry.preparedSeals(command.getReceive())));
+        var receiver = new Receiver(this, scribe, carried);
+        return new Applied(null, receiver.receive(seals, entry.consignment(command.getReceive())));
       }
       case PIECE -> {
         Committed whole = pieces.add(command.getPiece(), entry.timeMs());
         if (whole != null) {
-          return apply(whole.commands().getFirst(), whole, recordWriter);
+          return apply(whole.commands().getFirst(), whole, scribe);
         }
       }
       case CREATE -> {
@@ -234,7 +215,6 @@ public final class ZoneState {
           sender.settle(
               certified(entry.opened(command.getSettle().getVerdicts())),
               command.getSettle().getWorkersMap());
-      case TAKEOVER -> new Taker(this, recordWriter).apply(command.getTakeover());
       case RECLAIM -> sender.reclaim(command.getReclaim());
       case CONFIRM -> command.getConfirm().getJobsList().forEach(answer -> confirm(answer, sender));
       case TAKEN -> confirm(command.getTaken());
@@ -242,16 +222,9 @@ public final class ZoneState {
       case RESTART_EVICTION ->
           drains.restartEviction(command.getRestartEviction(), policy(), archive.tree().size());
       case ASSIGN -> holder.assign(command.getAssign());
-      case ASSIGN_JOBS -> {
-        return new Applied(null, holder.assign(command.getAssignJobs()));
-      }
       case CHECKPOINT -> holder.checkpoint(command.getCheckpoint());
       case SALT -> holder.salt(command.getSalt());
-      case CHANGE -> {
-        return new Applied(null, holder.change(command.getChange()));
-      }
       case RETIRE -> holder.retire(command.getRetire());
-      case SET_CODE -> workers.setCode(command.getSetCode());
       case JOIN_WORKER -> workers.join(command.getJoinWorker());
       case QUARANTINE -> workers.quarantine(command.getQuarantine(), usesFormat4());
       case NOTE_SIZES -> sizes().note(command.getNoteSizes());
@@ -259,20 +232,12 @@ public final class ZoneState {
       case ADOPT_POLICY -> governance.adopt(command.getAdoptPolicy());
       case USE_FORMAT -> raiseFormat(command.getUseFormat());
       case START_DRAIN -> governance.startDrain(command.getStartDrain());
-      case NOTE_EMPTIED -> readvertise().setEmptied(isEmptied());
       case UPDATE_DRAIN -> drains.update(command.getUpdateDrain(), entry.timeMs());
       case LEAVE_BEHIND -> drains.leaveBehind(command.getLeaveBehind(), entry.timeMs());
       case REOPEN -> governance.reopen();
       case CLOSE -> readvertise().setClosed(true);
       case LEARN_SITE -> governance.learnSite(command.getLearnSite());
       case SET_ROSTER -> governance.setRoster(command.getSetRoster());
-      case SET_STANDBYS -> governance.setStandbys(command.getSetStandbys());
-      case STORE_COPIES -> {
-        return new Applied(null, copies.store(command.getStoreCopies()));
-      }
-      case CHECK_STANDBY -> standbyPositions.apply(command.getCheckStandby());
-      case ERASE_COPIES -> copies.erase(command.getEraseCopies());
-      case PLACE_COPIES -> holder.placeCopies(command.getPlaceCopies());
       case LEARN_ADVERT -> governance.learnAdvert(command.getLearnAdvert());
       case WITNESS -> {
         if (trust.certifies(command.getWitness().getCertificate())) {
@@ -280,8 +245,7 @@ public final class ZoneState {
         }
       }
       case REFUSE_MOVE -> refusedMoves.add(command.getRefuseMove(), archive.tree().size());
-      case NOTE_RESTORED -> restoration.note(command.getNoteRestored());
-      case ZONE_RECOVERY -> new Repairer(this, recordWriter).apply(command.getZoneRecovery());
+      case NOTE_RESTORED -> row.setRestored(command.getNoteRestored());
       case START_ADVERT_TAGS -> restoration.startTags(command.getStartAdvertTags());
       case KEEP_MARK -> sinkMarks().keep(command.getKeepMark());
       case SINK_CALL,
@@ -294,10 +258,8 @@ public final class ZoneState {
           FREE_PAYMENTS,
           NOTE_SHARD,
           DECLARE_LOST,
-          NOTE_ABSENCE,
           USE_OFFSITE_LOG,
           NOTE_SHIPPED,
-          RECOVERY,
           UNDECIDED_SEAL,
           UNDECIDED_RECEIVE,
           UNDECIDED_SETTLE,
@@ -307,16 +269,6 @@ public final class ZoneState {
               "the zone's log holds an unknown command; run a newer release");
     }
     return Applied.OK;
-  }
-
-  /** T7: an absent sender cannot sign again, so any of its rosters will do for a mere reclaim. */
-  private OpenBundle certifiedSeals(Envelopes envelopes, @Nullable OpenBundle seals) {
-    return seals != null
-            && format().has(5)
-            && envelopes.getParcelsList().stream().allMatch(Parcel.getDefaultInstance()::equals)
-            && trust.certifiesUnder(envelopes.getRoster(), seals.bundle().getCertificate())
-        ? seals
-        : certified(seals);
   }
 
   private OpenBundle certified(@Nullable OpenBundle bundle) {
@@ -331,9 +283,6 @@ public final class ZoneState {
     if (answer.getResult() == Advanced.Result.STRANDED) {
       sender.strand(answer);
     } else if (job != null && !job.unconfirmed.isEmpty()) {
-      if (answer.getResult() == Advanced.Result.FORKED && format().has(5)) {
-        Confirmations.dropCopiesBefore(answer.getHash(), job);
-      }
       if (usesFormat4()) {
         Confirmations.takeIn(job, answer, archive);
       } else {
@@ -371,25 +320,11 @@ public final class ZoneState {
         .setVersion(advertVersion())
         .setSite(Objects.requireNonNull(trust.site(name)))
         .setRoster(roster().note())
-        .setStandbyNote(standbyNote())
         .setPolicy(policy())
         .setClosed(isClosed())
-        .setEmptied(row.getEmptied())
         .setTag(restoration.tag(advertVersion()))
-        .setRecovering(restoration.recovery().getSearching())
-        .setRecoveredRosterVersion(restoration.recovery().getRosterVersion())
         .setFormat(format().has(5) ? format().number() : 0)
         .build();
-  }
-
-  /** A restored zone may have forgotten jobs, which then wait for it. */
-  private boolean isEmptied() {
-    return isClosed() && jobs.activeJobs().isEmpty() && !restoration.isRestoredOrSearching();
-  }
-
-  /** Whether the advert has yet to say that the zone has been emptied, or that it is no longer. */
-  public boolean hasOutdatedEmptied() {
-    return format().has(5) && isEmptied() != row.getEmptied();
   }
 
   /** The roster that signed a certificate which this zone made or keeps. */
@@ -404,12 +339,6 @@ public final class ZoneState {
 
   public Roster roster() {
     return Objects.requireNonNull(trust.roster(name));
-  }
-
-  /** The signed text of the zone's standby note, or "". */
-  public String standbyNote() {
-    StandbyNote note = trust.standbyNote(name);
-    return note == null ? "" : note.note();
   }
 
   public String name() {
@@ -448,14 +377,6 @@ public final class ZoneState {
 
   public Jobs jobs() {
     return jobs;
-  }
-
-  public Copies copies() {
-    return copies;
-  }
-
-  public StandbyPositions standbyPositions() {
-    return standbyPositions;
   }
 
   public Transfers transfers() {

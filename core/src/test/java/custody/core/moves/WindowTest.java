@@ -2,6 +2,7 @@ package custody.core.moves;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.core.peers.Channel;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -9,7 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WindowTest {
   private static final int RUN_BYTES = 64 << 10;
 
-  private final Window window = Pace.newWindow();
+  private final Window window = new Window();
 
   /** Sends windowfuls over a link, and returns how long the last one took. */
   private long rounds(int count, int bytesPerMs, int roundTripMs) {
@@ -18,7 +19,7 @@ class WindowTest {
       long bytes = window.bytes();
       tookMs = Math.max(roundTripMs, bytes / bytesPerMs);
       for (long sent = 0; sent < bytes; sent += RUN_BYTES) {
-        window.onPassed(RUN_BYTES, tookMs, roundTripMs);
+        window.onDone(RUN_BYTES, tookMs, roundTripMs);
       }
     }
     return tookMs;
@@ -28,14 +29,7 @@ class WindowTest {
   void aLongWideLinkIsFilledWithinFourRoundTrips() {
     rounds(4, 125_000, 340);
 
-    assertThat(window.bytes()).isGreaterThanOrEqualTo(125_000 * 340);
-  }
-
-  @Test
-  void itHasALimitHoweverWideTheLink() {
-    rounds(10, 10_000_000, 340);
-
-    assertThat(window.bytes()).isEqualTo(Window.MOST_BYTES);
+    assertThat(window.bytes()).isEqualTo(Channel.MAX_BYTES);
   }
 
   @ParameterizedTest

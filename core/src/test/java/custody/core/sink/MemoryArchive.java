@@ -1,10 +1,10 @@
 package custody.core.sink;
 
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
-
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Parser;
+import custody.api.ListPaymentsReply;
+import custody.api.Payment;
 import custody.core.Refused;
+import custody.core.Store;
 import custody.core.log.ArchiveFile;
 import custody.lineage.Hashes;
 import java.util.List;
@@ -32,8 +32,8 @@ record MemoryArchive(Map<ArchiveFile, List<ByteString>> files, Queue<Runnable> p
   }
 
   @Override
-  public <B> void read(
-      ArchiveFile file, int block, Parser<B> parser, Consumer<B> done, Consumer<Refused> failed) {
+  public void read(
+      ArchiveFile file, int block, Consumer<List<Payment>> done, Consumer<Refused> failed) {
     pending.add(() -> {
       List<ByteString> blocks = files.get(file);
       if (blocks == null) {
@@ -41,7 +41,7 @@ record MemoryArchive(Map<ArchiveFile, List<ByteString>> files, Queue<Runnable> p
       } else if (!Hashes.sha256(blocks.get(block)).equals(file.getBlocks(block).getHash())) {
         failed.accept(Refused.notNow("the file is damaged"));
       } else {
-        done.accept(assertDoesNotThrow(() -> parser.parseFrom(blocks.get(block))));
+        done.accept(Store.parse(blocks.get(block), ListPaymentsReply.parser()).getPaymentsList());
       }
     });
   }

@@ -84,7 +84,7 @@ class RulesTest {
   void partsThatAreEachAllowedCanTogetherCostTooMuch(String part) {
     Rules.check("stay", part);
     assertThatThrownBy(() -> Rules.check("stay", String.join("||", nCopies(20, part))))
-        .hasMessageContaining("operations for one job");
+        .hasMessageContaining("steps for one job");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,7 +14,7 @@ final class OffsiteSetUp {
 
   static void run(ClusterLayout layout, ClusterPlan plan, Launcher launcher) throws IOException {
     String named = plan.settings().get(ClusterPlan.OFFSITE);
-    String location = named == null ? Files.createDirectory(layout.offsite()).toString() : named;
+    Path directory = named == null ? Files.createDirectory(layout.offsite()) : Path.of(named);
     var command = new ArrayList<>(launcher.java());
     command.addAll(launcher.shortLived().jvmFlags());
     command.addAll(
@@ -21,7 +22,7 @@ final class OffsiteSetUp {
             Launcher.MAIN_CLASS,
             "ledger",
             "init-offsite",
-            location,
+            directory.toString(),
             "--federation=" + layout.federationFile()));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);

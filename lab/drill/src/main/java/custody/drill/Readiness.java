@@ -1,10 +1,8 @@
 package custody.drill;
 
-import custody.api.Losses;
 import custody.api.Member;
 import custody.api.ReplicaInfo;
 import custody.api.Shards;
-import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.api.ZoneInfo;
 import java.util.Optional;
@@ -25,13 +23,6 @@ public final class Readiness {
     long heard = zone.getLinksList().stream().filter(link -> !link.getSilent()).count();
     return heard < peers
         ? Optional.of(name + " hears " + heard + " of " + peers + " other zones")
-        : Optional.empty();
-  }
-
-  /** A halt, or a wait for a database, needs an operator, who needs the cluster to be running. */
-  private static Optional<String> obstacle(String site, SinkInfo shard) {
-    return shard.getAwaitedZonesCount() > 0 && Losses.in(shard).isEmpty()
-        ? Optional.of(site + " " + shard.getAwaiting())
         : Optional.empty();
   }
 
@@ -57,9 +48,12 @@ public final class Readiness {
     if (leader == null) {
       return Optional.of(site + " has no leader");
     }
-    Optional<String> silent = Optional.of(site + "'s leader does not answer");
-    return Shards.isSink(site)
-        ? observer.sink(leader).map(shard -> obstacle(site, shard)).orElse(silent)
-        : observer.zone(leader).map(zone -> obstacle(zone, plan.workers(), peers)).orElse(silent);
+    if (Shards.isSink(site)) {
+      return Optional.empty();
+    }
+    return observer
+        .zone(leader)
+        .map(zone -> obstacle(zone, plan.workers(), peers))
+        .orElse(Optional.of(site + "'s leader does not answer"));
   }
 }

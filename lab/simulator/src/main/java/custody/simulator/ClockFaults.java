@@ -6,6 +6,7 @@ import custody.api.Caller;
 import custody.api.Request;
 import custody.core.Key;
 import custody.core.log.ShardNote;
+import custody.core.sink.Clocks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,9 +24,6 @@ final class ClockFaults {
   /** How often a shard notes the time. */
   private static final long NOTE_MS = 60_000;
 
-  /** How long a shard waits for a silent replica's clock. */
-  private static final int SILENT_MS = 10_000;
-
   private final World world;
   private final Dice dice;
   private boolean healed;
@@ -33,7 +31,8 @@ final class ClockFaults {
   ClockFaults(World world) {
     this.world = world;
     this.dice = world.dice;
-    world.timetable.allowForSeveralWrongClocks();
+    // Several clocks may now be out by as much as clocks that agree may differ.
+    world.timetable.excuseEarly(Clocks.TOLERANCE_MS);
   }
 
   List<Runnable> kinds() {
@@ -71,7 +70,6 @@ final class ClockFaults {
   private void set(SimulatedSink shard, Machine machine, long aheadMs) {
     world.trace.note("clock %d of %s is %d ms ahead", machine.number, shard.name, aheadMs);
     long stepMs = Math.abs(aheadMs - machine.wallAheadMs());
-    world.timetable.onClockSet(stepMs);
     if (stepMs <= UNNOTICED_MS) {
       world.timetable.excuseEarly(stepMs);
       world.timetable.excuseLate(stepMs);
@@ -109,19 +107,15 @@ final class ClockFaults {
     }
     if (rebooted.size() == shard.machines.size()) {
       world.trace.reachIf(Math.abs(byMs) > HOUR_MS, Rarity.REBOOTED_WITH_WRONG_CLOCKS);
-      excuseRebootOfAll(byMs);
+      world.timetable.excuseEarly(byMs > 0 && byMs <= HOUR_MS ? byMs : 0);
+      world.timetable.excuseLate(byMs == 0 ? 0 : NOTE_MS + 70_000);
     }
     later(outageMs, shard::elect);
     if (dice.percent(75)) {
       long boots = bootsOf(shard);
       later(outageMs + dice.spread(200, 30_000), () -> mend(shard, rebooted, byMs, boots));
     }
-    awaitEveryClock(shard, rebooted, byMs, 0);
-  }
-
-  private void excuseRebootOfAll(long byMs) {
-    world.timetable.excuseEarly(byMs > 0 && byMs <= HOUR_MS ? byMs : 0);
-    world.timetable.excuseLate(byMs == 0 ? 0 : NOTE_MS + 70_000);
+    awaitEveryClock(shard);
   }
 
   /** Not during a later reboot, after which the shard could not tell the two apart. */
@@ -135,27 +129,15 @@ final class ClockFaults {
     return shard.machines.stream().mapToLong(Machine::boot).sum();
   }
 
-  /** A machine that stays silent while the others reboot counts as rebooted too. */
-  private void awaitEveryClock(
-      SimulatedSink shard, List<Machine> rebooted, long byMs, int silentMs) {
-    if (silentMs == SILENT_MS) {
-      excuseRebootOfAll(byMs);
-    }
+  private void awaitEveryClock(SimulatedSink shard) {
     later(
         500,
         () -> {
           shard.isRebooting = !shard.machines.stream().allMatch(it -> countedMs(shard, it) != 0);
           if (shard.isRebooting) {
-            awaitEveryClock(
-                shard, rebooted, byMs, isOnlyOtherDown(shard, rebooted) ? silentMs + 500 : 0);
+            awaitEveryClock(shard);
           }
         });
-  }
-
-  private static boolean isOnlyOtherDown(SimulatedSink shard, List<Machine> rebooted) {
-    SinkTerm term = shard.leader();
-    List<Machine> others = shard.machines.stream().filter(it -> !rebooted.contains(it)).toList();
-    return term != null && others.size() == 1 && term.isDown(others.getFirst());
   }
 
   private static boolean hasNotedEveryClock(SimulatedSink shard) {

@@ -324,12 +324,6 @@ final class Faults {
     if (dice.percent(30)) {
       later(dice.spread(1, 5000), zone.operator::rotateKeys);
     }
-    if (dice.percent(50)) {
-      // Amid the other faults. The zone refuses it if it has not noticed, or has no new keys.
-      int rotateMs = dice.spread(500, 10_000);
-      later(rotateMs, zone.operator::rotateKeys);
-      later(rotateMs + dice.spread(100, 2000), zone.operator::beginRecovery);
-    }
     if (dice.percent(80)) {
       raceTheComparison(zone);
     }

@@ -10,7 +10,6 @@ final class Loop {
   private final Queue<Runnable> backlog = new ArrayDeque<>();
   private boolean inBatch;
   private boolean paused;
-  private boolean suspended;
   private boolean killed;
 
   Loop(Timeline time, Runnable afterBatch) {
@@ -22,7 +21,7 @@ final class Loop {
     if (killed) {
       return;
     }
-    if (paused || suspended) {
+    if (paused) {
       backlog.add(input);
       return;
     }
@@ -35,7 +34,7 @@ final class Loop {
 
   private void endBatch() {
     inBatch = false;
-    if (paused || suspended) {
+    if (paused) {
       backlog.add(() -> {});
     } else if (!killed) {
       afterBatch.run();
@@ -48,17 +47,7 @@ final class Loop {
 
   void resume() {
     paused = false;
-    runBacklog();
-  }
-
-  /** The end of a pause does not wake a thread whose machine is suspended. */
-  void setSuspended(boolean suspended) {
-    this.suspended = suspended;
-    runBacklog();
-  }
-
-  private void runBacklog() {
-    while (!paused && !suspended && !backlog.isEmpty()) {
+    while (!backlog.isEmpty()) {
       run(backlog.remove());
     }
   }

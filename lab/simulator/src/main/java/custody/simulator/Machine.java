@@ -8,17 +8,12 @@ import java.util.List;
 final class Machine {
   private static final int MACHINES = 3;
 
-  /** How long a leader goes on using a reading of a clock. */
-  private static final int READING_KEPT_MS = 2000;
-
   final int number;
 
   private final Timeline time;
   private final List<Loop> leaders = new ArrayList<>();
   private long wallAheadMs;
   private long monotonicAheadMs;
-  private boolean hasJumped;
-  private long aheadUntilMs = Long.MIN_VALUE;
   private long boots;
   private long starts;
   private long suspendedSinceMs = -1;
@@ -67,25 +62,20 @@ final class Machine {
   }
 
   void setWallAhead(long ms) {
-    aheadUntilMs = wallAheadMs > 0 ? time.nowMs() : aheadUntilMs;
     wallAheadMs = ms;
   }
 
   void jumpMonotonic(long ms) {
     monotonicAheadMs += ms;
-    hasJumped = true;
-  }
-
-  /** Whether a leader may have a reading of one of its clocks that is ahead of the true time. */
-  boolean wasAheadLately() {
-    return hasJumped || wallAheadMs > 0 || time.nowMs() <= aheadUntilMs + READING_KEPT_MS;
   }
 
   /** The leader stops whenever this machine does. */
   void run(Loop leader) {
     leaders.removeIf(Loop::isKilled);
     leaders.add(leader);
-    leader.setSuspended(isSuspended());
+    if (isSuspended()) {
+      leader.pause();
+    }
   }
 
   void restartProcess() {
@@ -106,7 +96,7 @@ final class Machine {
 
   void suspend() {
     suspendedSinceMs = runningMs();
-    leaders.forEach(leader -> leader.setSuspended(true));
+    leaders.forEach(Loop::pause);
   }
 
   /** Its monotonic clock has missed the time in between, and its wall clock makes up for that. */
@@ -114,7 +104,7 @@ final class Machine {
     if (isSuspended()) {
       monotonicAheadMs -= time.nowMs() - suspendedSinceMs;
       suspendedSinceMs = -1;
-      leaders.forEach(leader -> leader.setSuspended(false));
+      leaders.forEach(Loop::resume);
     }
   }
 }

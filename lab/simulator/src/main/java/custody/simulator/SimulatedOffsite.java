@@ -12,7 +12,6 @@ import custody.core.offsite.BackupFiles;
 import custody.core.offsite.LogFiles;
 import custody.core.offsite.MemoryStorage;
 import custody.core.offsite.Offsite;
-import custody.core.sink.LogClaim;
 import custody.core.sink.Rebuild;
 import custody.core.sink.Shard;
 import custody.core.sink.SinkState;
@@ -21,7 +20,6 @@ import custody.promises.Violation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Map;
 
 /** The storage of one shard's off-site log. It outlasts whatever happens to the shard. */
 final class SimulatedOffsite {
@@ -38,8 +36,6 @@ final class SimulatedOffsite {
 
   /** The payments that were made before the shard began the log, which need not be in it. */
   private long paidBeforeLog = Long.MAX_VALUE;
-
-  private boolean hasLostItsEnd;
 
   SimulatedOffsite(World world, Shard shard) {
     this.world = world;
@@ -106,40 +102,6 @@ final class SimulatedOffsite {
         "%s gave out payment %d, which is not in its off-site log",
         shard.site(),
         sequence);
-  }
-
-  /** Returns a way to put the storage back as it is now. */
-  Runnable snapshot() {
-    var files = Map.copyOf(storage.files());
-    return () -> {
-      storage.files().clear();
-      storage.files().putAll(files);
-      hasLostItsEnd = true;
-    };
-  }
-
-  boolean hasLostItsEnd() {
-    return hasLostItsEnd;
-  }
-
-  void claim() {
-    try {
-      var _ =
-          new LogClaim(storage, shard.site())
-              .take(4, World.START_OF_TIME_MS + world.time.nowMs(), hasLostItsEnd);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  MemoryStore rebuild() {
-    var rows = new MemoryStore();
-    try {
-      var _ = Rebuild.from(storage, shard, rows);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return rows;
   }
 
   boolean hasBackup() {

@@ -8,7 +8,6 @@ import custody.api.Order;
 import custody.api.Replies;
 import custody.api.Reply;
 import custody.api.Request;
-import custody.api.Versions;
 import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
 import custody.client.worker.Job;
@@ -54,20 +53,13 @@ final class SimulatedWorker {
     this.world = world;
     this.zone = zone;
     this.id = id;
-    this.core =
-        new WorkerCore(id, List.of(PayingJob.KIND, ListeningJob.KIND), world.shards, roomBytes);
-    IntStream.rangeClosed(Versions.FIRST, zone.newestVersion).forEach(this::addVersion);
+    this.core = new WorkerCore(id, List.of(PayingJob.KIND), world.shards, roomBytes);
     this.loop = new Loop(world.time, this::poll);
   }
 
   void start() {
     loop.run(() -> IntStream.range(0, world.shards.count()).forEach(core::onSinkConnected));
     loop.run(this::keepConnected);
-  }
-
-  void addVersion(int version) {
-    core.addCode(LaterVersion.of(new PayingJob(), version), zone.build);
-    core.addCode(LaterVersion.of(new ListeningJob(), version), "");
   }
 
   long epochOf(String job) {
@@ -245,16 +237,12 @@ final class SimulatedWorker {
   }
 
   private void compute(Task task) {
-    Job code =
-        LaterVersion.of(
-            task.kind().equals(PayingJob.KIND) ? job : new ListeningJob(), task.version());
     if (task.job().equals(fatalJob)) {
       world.time.after(fatalAfterMs, this::kill);
     } else if (task.job().equals(slowJob)) {
-      world.time.after(
-          slowMs, () -> loop.run(() -> core.onComputed(task.compute(code), clockMs())));
+      world.time.after(slowMs, () -> loop.run(() -> core.onComputed(task.compute(job), clockMs())));
     } else {
-      core.onComputed(task.compute(code), clockMs());
+      core.onComputed(task.compute(job), clockMs());
     }
   }
 

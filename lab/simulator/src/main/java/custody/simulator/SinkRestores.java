@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import custody.api.Caller;
 import custody.api.ExcuseZonesRequest;
-import custody.api.Marks;
 import custody.api.Request;
 import custody.api.WriteOffRequest;
 import custody.core.Key;
@@ -77,11 +76,6 @@ final class SinkRestores {
   }
 
   private void restore(SimulatedSite.Backup backup, Set<String> unaware, String job) {
-    if (!world.dataLosses.beginRestore()) {
-      endSilences();
-      later(1000, () -> restore(backup, unaware, job));
-      return;
-    }
     if (sink.leader() != null) {
       sink.depose().loop().kill();
     }
@@ -114,19 +108,13 @@ final class SinkRestores {
     }
     int silentMs = dice.spread(2000, 30_000);
     later(silentMs, this::endSilences);
-    later(
-        dice.between(silentMs / 2, silentMs + 10_000),
-        () -> {
-          putTrueDataBack();
-          world.dataLosses.endRestore();
-        });
+    later(dice.between(silentMs / 2, silentMs + 10_000), this::putTrueDataBack);
   }
 
   private static long positionOf(SimulatedSite.Backup backup) {
     var rows = new MemoryStore();
     rows.rows().putAll(backup.rows());
-    HistoryRow end = requireNonNull(rows.get(Key.of('e'), HistoryRow.parser()));
-    return Marks.position(end.getRecoveries(), end.getPosition());
+    return requireNonNull(rows.get(Key.of('e'), HistoryRow.parser())).getPosition();
   }
 
   private void addMishaps() {

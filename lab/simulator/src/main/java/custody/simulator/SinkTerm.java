@@ -1,7 +1,6 @@
 package custody.simulator;
 
 import com.google.protobuf.ByteString;
-import custody.api.HeadsConfirmation;
 import custody.core.Setting;
 import custody.core.log.ClockReading;
 import custody.core.sink.ArchiveFiles;
@@ -45,9 +44,6 @@ class SinkTerm extends Term implements Clocks {
             ArchiveFiles.NONE,
             ByteString.copyFromUtf8(site.name + number));
     leader.setWriteOffSilenceMs(Setting.WRITE_OFF_SILENCE_MS.in(world.settings));
-    // Simulated replicas have no TLS keys. Only when a signature is given out is simulated.
-    leader.signWith(_ ->
-        HeadsConfirmation.newBuilder().setSignature(ByteString.copyFromUtf8(site.name)).build());
     if (site.offsite != null) {
       leader.shipTo(site.offsite.reachedFrom(loop()));
     }
@@ -62,7 +58,6 @@ class SinkTerm extends Term implements Clocks {
   void setWrongClock(long byMs) {
     world.trace.note("clock %d of %s is %d ms ahead", wrong.number, site.name, byMs);
     site.machines.forEach(it -> it.setWallAhead(it.equals(wrong) ? byMs : 0));
-    site.allowForWrongClocks();
   }
 
   void shiftEveryClock(long byMs) {
@@ -83,10 +78,6 @@ class SinkTerm extends Term implements Clocks {
     world.trace.note("replica %d of %s is down", downReplica, site.name);
   }
 
-  boolean isDown(Machine machine) {
-    return machine.number == downReplica;
-  }
-
   void startFollower() {
     downReplica = NOBODY;
   }
@@ -96,7 +87,6 @@ class SinkTerm extends Term implements Clocks {
   void jumpClocks(long monotonicMs, long wallMs) {
     site.machines.getFirst().jumpMonotonic(monotonicMs);
     site.machines.forEach(it -> it.setWallAhead(it.number == 0 ? wallMs : 0));
-    site.allowForWrongClocks();
   }
 
   @Override

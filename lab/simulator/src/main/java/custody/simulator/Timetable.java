@@ -4,7 +4,6 @@ import custody.api.AdvanceRequest;
 import custody.api.Bundle;
 import custody.api.Payment;
 import custody.core.Committed;
-import custody.core.sink.Clocks;
 import custody.lineage.OpenBundle;
 import custody.promises.Promise;
 import java.time.Duration;
@@ -26,17 +25,11 @@ final class Timetable {
     long firstLateMs;
 
     long delayMs;
-    boolean readsTheDate;
-    long behindTheDateMs;
-    long namedMs;
-    boolean mayBeginAgain;
 
     /**
      * When the sink said that the next step falls due or, if that had passed, when it last paid.
      */
     long promisedMs;
-
-    long promisedBeforeMs;
 
     Schedule(long dueMs) {
       this.dueMs = dueMs;
@@ -45,18 +38,11 @@ final class Timetable {
 
   private final Timeline time;
   private final Map<String, Schedule> schedules = new HashMap<>();
-  private long toleranceMs;
   private long excusedEarlyMs;
   private long excusedLateMs;
-  private long clocksSetByMs;
 
   Timetable(Timeline time) {
     this.time = time;
-  }
-
-  /** Several clocks may now be out by as much as clocks that agree may differ. */
-  void allowForSeveralWrongClocks() {
-    toleranceMs = Clocks.TOLERANCE_MS;
   }
 
   /** The sink cannot tell this much of a wrong time from time that has passed. */
@@ -67,11 +53,6 @@ final class Timetable {
   /** The sink may be unable to count this much time. */
   void excuseLate(long ms) {
     excusedLateMs += ms;
-  }
-
-  /** A live job that sees a wrong date may name an instant that is wrong by as much. */
-  void onClockSet(long byMs) {
-    clocksSetByMs += byMs;
   }
 
   /** A first step is due when the sink first hears of its job's Create. */
@@ -90,56 +71,22 @@ final class Timetable {
     Schedule schedule = schedule(payment.getJob());
     long earlyMs = schedule.dueMs - time.nowMs();
     Promise.NEVER_EARLY.require(
-        earlyMs <= toleranceMs + excusedEarlyMs,
+        earlyMs <= excusedEarlyMs,
         "step %d of %s was paid %d ms early",
         payment.getStep(),
         payment.getJob(),
         earlyMs);
-    if (payment.getStep() == 1 || schedule.mayBeginAgain) {
-      schedule.mayBeginAgain = false;
+    if (payment.getStep() == 1) {
       schedule.firstLateMs = -earlyMs;
     }
-    schedule.readsTheDate = payment.hasInput();
-    schedule.namedMs = payment.getNextDueMs() - World.START_OF_TIME_MS;
-    schedule.behindTheDateMs = payment.getTimeMs() - payment.getNextDueMs();
     schedule.delayMs = delay.toMillis();
     schedule.dueMs += schedule.delayMs;
-    schedule.promisedBeforeMs = schedule.promisedMs;
     schedule.promisedMs = time.nowMs() + Math.max(0, payment.getNextDueMs() - payment.getTimeMs());
-  }
-
-  /** Only for a live job, whose delays are not added up here. */
-  void forgetLastStep(String job) {
-    schedule(job).promisedMs = schedule(job).promisedBeforeMs;
-  }
-
-  /** A recovery may have lost the job's due time, and its schedule then begins again. */
-  void onLostStep(Payment line) {
-    Schedule schedule = schedule(line.getJob());
-    schedule.mayBeginAgain = true;
-    schedule.promisedMs = Math.max(schedule.promisedMs, time.nowMs() + schedule.delayMs);
   }
 
   /** The latest that the job's next step falls due or, if the job is behind, when it last paid. */
   long promisedMs(String job) {
-    Schedule schedule = schedule(job);
-    return schedule.promisedMs + excusedLateMs + (schedule.readsTheDate ? clocksSetByMs : 0);
-  }
-
-  /** Whether a live job is still taking the steps whose instants a jump of the date has passed. */
-  boolean isCatchingUpWithTheDate(String job) {
-    long behindMs = schedule(job).behindTheDateMs;
-    return behindMs > 0 && behindMs <= clocksSetByMs;
-  }
-
-  /**
-   * Whether a live job named an instant by a date that was behind, and that wait is still being
-   * counted.
-   */
-  boolean isWaitingByASlowDate(String job) {
-    Schedule schedule = schedule(job);
-    return schedule.namedMs <= time.nowMs()
-        && time.nowMs() < Math.min(schedule.promisedMs, schedule.namedMs + clocksSetByMs);
+    return schedule(job).promisedMs + excusedLateMs;
   }
 
   /** How much later the job's next step is by now than it may be. */

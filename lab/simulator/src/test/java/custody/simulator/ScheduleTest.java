@@ -5,10 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.MoveReply;
-import custody.api.PeerAnswer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** R12. */
 final class ScheduleTest extends Script {
@@ -42,59 +39,6 @@ final class ScheduleTest extends Script {
     assertThat(world.books.steps("rent")).isEqualTo(4);
   }
 
-  /** One wrong clock allows no early step at all. This is why two allow a second. */
-  @Test
-  void twoClocksThatAreAheadPayAStepEarlyByTheSmallerError() {
-    SimulatedSink sink = world.sinks.getFirst();
-    awaitPayment(JOB);
-    long paidMs = world.time.nowMs();
-    requireNonNull(sink.leader()).jumpClocks(900, -86_400_000);
-    sink.machines.get(1).setWallAhead(116);
-    sink.allowForWrongClocks();
-
-    worker(z1).jumpClock(1000);
-    awaitPayment(JOB);
-
-    assertThat(world.time.nowMs() - paidMs).isBetween(850L, 950L);
-  }
-
-  /** Such a clock agrees with the others in some rounds, by the order in which they are read. */
-  @ParameterizedTest
-  @ValueSource(ints = {-1015, -1005, -1001, 1001, 1005, 1015})
-  void oneClockThatIsJustOverASecondOutMovesNoSchedule(int byMs) {
-    SimulatedSink sink = world.sinks.getFirst();
-    sink.setQuorumDelay(40);
-    requireNonNull(sink.leader()).setWrongClock(byMs);
-
-    seconds(100);
-
-    assertThat(world.books.steps(JOB)).isBetween(100L, 101L);
-  }
-
-  @Test
-  void aLeaderThatFreezesWhileItLearnsTwoRebootedClocksLosesNoTime() {
-    SimulatedSink sink = world.sinks.getFirst();
-    var _ = sink.setUpOffsiteLog();
-    sink.replaceLeader();
-    seconds(3);
-    sink.depose().loop().kill();
-    for (Machine machine : sink.machines.subList(0, 2)) {
-      machine.reboot();
-      machine.setWallAhead(-600_000);
-    }
-    // The cold start's check waits 10 s for z3, and so ends as the leader wakes.
-    network.cut("z3", SINK);
-    sink.elect();
-    world.time.runFor(8100);
-    requireNonNull(sink.leader()).loop().pause();
-    seconds(8);
-
-    requireNonNull(sink.leader()).loop().resume();
-    seconds(10);
-
-    assertThat(world.timetable.behindMs(JOB)).isZero();
-  }
-
   @Test
   void aJobThatMovesJustAfterTheClocksAreSetBackPaysOnTime() {
     String job = createJobs(z1, "us", 1, 20_000).getFirst();
@@ -113,44 +57,17 @@ final class ScheduleTest extends Script {
 
   @Test
   void soDoesOneThatStartsInAZoneWhichHasYetToHearThatTheyWereSetForward() {
-    assertPaysOnceTheNewDateArrives(() -> {});
-  }
-
-  @Test
-  void andSoDoesOneWhoseWorkerThenDialsAgain() {
-    assertPaysOnceTheNewDateArrives(() -> {
-      worker(z2).redial();
-      seconds(2);
-    });
-  }
-
-  @Test
-  void andOneWhoseZoneThenElectsAnotherLeader() {
-    assertPaysOnceTheNewDateArrives(() -> {
-      z2.replaceLeader();
-      seconds(3);
-    });
-  }
-
-  /** A job starts in z2 with a due time from a new date, which z2 hears only afterwards. */
-  private void assertPaysOnceTheNewDateArrives(Runnable meanwhile) {
     String job = createJobs(z1, "us", 1, 1000).getFirst();
-    Network.Tap news =
-        network.hold(it -> it.to().equals(z2.name) && (it.from().equals(SINK) || isRelayed(it)));
+    Network.Tap news = network.hold(it -> it.from().equals(SINK) && it.to().equals(z2.name));
     requireNonNull(world.sinks.getFirst().leader()).shiftEveryClock(1_800_000);
     long before = world.books.steps(job);
     until(() -> world.books.steps(job) == before + 1);
     z1.operator.move(job, z2.name);
     until(() -> z2.workers().getFirst().epochOf(job) == 2);
-    meanwhile.run();
     news.deliver();
 
     long steps = world.books.steps(job);
     seconds(5);
     assertThat(world.books.steps(job)).isGreaterThanOrEqualTo(steps + 4);
-  }
-
-  private static boolean isRelayed(Packet packet) {
-    return packet.body() instanceof PeerAnswer answer && answer.hasRelayed();
   }
 }

@@ -236,39 +236,6 @@ final class StalledJobsTest extends Script {
   }
 
   @Test
-  void aResumedJobIsCalledCatchingUpUntilItStops() {
-    String resumed = createJobs(z1, "eu", 1, 500).getFirst();
-    z1.operator.live().setPaused(resumed, true).await();
-    seconds(120);
-    network.delay(packet -> packet.goes("z1", SINK), 200);
-    z1.operator.live().setPaused(resumed, false).await();
-    seconds(8);
-    assertThat(describe().getWorkers(0).getOverdueJob()).isEqualTo(resumed);
-    assertThat(describe().getWorkers(0).getCatchingUp()).isTrue();
-
-    worker(z1).setMistake(StalledJobsTest::admittingNothing);
-    var _ = network.hold(it -> it.body() instanceof Request request && request.hasWrite());
-    seconds(12);
-    assertThat(describe().getWorkers(0).getOverdueMs()).isGreaterThan(8000);
-    assertThat(describe().getWorkers(0).getCatchingUp()).isFalse();
-  }
-
-  @Test
-  void aZoneKnowsByItselfThatTheSinkIsWaiting() {
-    assertThat(describe().getShardsNotPayingList()).isEmpty();
-    network.cut("z3", SINK);
-    SimulatedSink sink = world.sinks.getFirst();
-    sink.restore(sink.backUp());
-    seconds(15);
-    assertThat(describe().getShardsNotPayingList()).containsExactly(SINK);
-
-    network.heal();
-    awaitPayment(JOB);
-    seconds(2);
-    assertThat(describe().getShardsNotPayingList()).isEmpty();
-  }
-
-  @Test
   void oneThatItPaysAtOnceIsNeverHeldAgainstIt() {
     worker(z1).kill();
     seconds(30);

@@ -10,7 +10,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** A replica's log and hard state. */
 public final class Disk implements Store, AutoCloseable {
@@ -34,19 +33,7 @@ public final class Disk implements Store, AutoCloseable {
     file = directory.state();
     foundingMarker = directory.founding();
     founding = Files.exists(foundingMarker);
-    Path baseFile = directory.replica().resolve("log-base");
-    log =
-        new SegmentLog(
-            directory.replica().resolve("log"),
-            applied,
-            readBase(baseFile),
-            base -> Durable.replace(baseFile, withChecksum(base.toByteArray())));
-  }
-
-  /** Null if it is missing or damaged, which costs the log only its oldest entry. */
-  private static @Nullable Position readBase(Path file) throws IOException {
-    byte[] body = Files.exists(file) ? readChecked(file) : null;
-    return body == null ? null : Position.parseFrom(body);
+    log = new SegmentLog(directory.replica().resolve("log"), applied);
   }
 
   /** Reads or creates the hard state. It comes first, since its format covers everything else. */
@@ -120,8 +107,7 @@ public final class Disk implements Store, AutoCloseable {
     log.close();
   }
 
-  /** Null if it fails its checksum. */
-  private static byte @Nullable [] readChecked(Path file) throws IOException {
+  private static HardState read(Path file, int newestFormat) throws IOException {
     byte[] bytes;
     try {
       bytes = Files.readAllBytes(file);
@@ -129,12 +115,7 @@ public final class Disk implements Store, AutoCloseable {
       throw new IOException("cannot read " + file + ": " + e.getMessage(), e);
     }
     byte[] body = Arrays.copyOf(bytes, Math.max(0, bytes.length - CHECKSUM_BYTES));
-    return body.length > 0 && Arrays.equals(bytes, withChecksum(body)) ? body : null;
-  }
-
-  private static HardState read(Path file, int newestFormat) throws IOException {
-    byte[] body = readChecked(file);
-    if (body == null) {
+    if (body.length == 0 || !Arrays.equals(bytes, withChecksum(body))) {
       throw new CorruptionException(file + " fails its checksum");
     }
     HardState state = HardState.parseFrom(body);

@@ -9,7 +9,6 @@ import custody.replication.proto.Position;
 import custody.replication.raft.Log;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -32,13 +31,7 @@ public final class SegmentLog implements Log, AutoCloseable {
   /** Held while files change. This object's lock is taken after it, and never held for a sync. */
   private final Object writing = new Object();
 
-  /** Keeps the position of the entry before the log, whose term is in none of the log's files. */
-  interface BaseKeeper {
-    void keep(Position base) throws IOException;
-  }
-
   private final Path directory;
-  private final BaseKeeper keeper;
   private final List<Segment> segments = new ArrayList<>();
   private final OldSegments old;
 
@@ -60,26 +53,15 @@ public final class SegmentLog implements Log, AutoCloseable {
   private long recentBytes;
   private long unsyncedBytes;
 
-  /** A log whose base nobody keeps. */
+  /** Opens the log, and empties it unless it holds the rows' last entry or follows straight on. */
   SegmentLog(Path directory, Position applied) throws IOException {
-    this(directory, applied, null, _ -> {});
-  }
-
-  /**
-   * Opens the log, and empties it unless it holds the rows' last entry or follows straight on.
-   *
-   * @param keptBase what the keeper was given last, though a crash may have left an earlier one
-   */
-  SegmentLog(Path directory, Position applied, @Nullable Position keptBase, BaseKeeper keeper)
-      throws IOException {
-    this.keeper = keeper;
     this.directory = directory;
     old = new OldSegments(directory);
     base = applied;
     last = applied;
     Durable.createDirectory(directory);
     try {
-      recover(applied, keptBase);
+      recover(applied);
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -127,47 +109,6 @@ public final class SegmentLog implements Log, AutoCloseable {
       return at < 0 ? old.read(index) : segments.get(at).read(index);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read " + directory, e);
-    }
-  }
-
-  /** Where an entry ends on disk. Its command comes last in it. */
-  public record EntryEnd(long segmentId, long offset) {}
-
-  /** Null if the entry is not yet synced, or if the flushed rows have passed its segment. */
-  public synchronized @Nullable EntryEnd endOf(long index) {
-    for (Segment segment : segments.reversed()) {
-      if (segment.first() <= index && index <= synced) {
-        return new EntryEnd(segment.id, segment.endOf(index));
-      }
-    }
-    return null;
-  }
-
-  /**
-   * Gives a segment's file another name. Returns false if the log no longer has the segment, or if
-   * the link fails, as it does between two file systems.
-   */
-  public boolean link(long segmentId, Path name) throws IOException {
-    Segment segment = withId(segmentId);
-    try {
-      if (segment != null) {
-        Files.createLink(name, segment.file);
-      }
-    } catch (FileSystemException _) {
-      return false;
-    }
-    // The lock is not held meanwhile, so another segment may have taken its place.
-    return withId(segmentId) != null;
-  }
-
-  private synchronized @Nullable Segment withId(long id) {
-    return segments.stream().filter(segment -> segment.id == id).findAny().orElse(null);
-  }
-
-  /** Those of all its segments. */
-  public List<Path> files() throws IOException {
-    try (var files = Files.list(directory)) {
-      return files.toList();
     }
   }
 
@@ -261,7 +202,6 @@ public final class SegmentLog implements Log, AutoCloseable {
         last = newBase;
         synced = newBase.getIndex();
         addSegment(synced + 1);
-        keepBase();
       }
     });
   }
@@ -292,7 +232,6 @@ public final class SegmentLog implements Log, AutoCloseable {
    * the slow part: deleting their files.
    */
   public synchronized Runnable discard(long spareThrough, long pinnedAfter, Instant oldest) {
-    Position before = base;
     attempt(() -> {
       long room = directory.toFile().getUsableSpace() + old.bytes();
       long index = old.lastToGo(spareThrough, pinnedAfter, oldest, room);
@@ -304,21 +243,7 @@ public final class SegmentLog implements Log, AutoCloseable {
     memberships.headMap(base.getIndex(), true).clear();
     Long oldestTerm = terms.floorKey(base.getIndex());
     terms.headMap(oldestTerm == null ? 0 : oldestTerm).clear();
-    boolean hasMoved = !base.equals(before);
-    return () -> {
-      if (hasMoved) {
-        attempt(this::deleteDiscarded);
-        attempt(this::keepBase);
-      }
-    };
-  }
-
-  private void keepBase() throws IOException {
-    synchronized (discarded) {
-      if (base.getIndex() > 0) {
-        keeper.keep(base);
-      }
-    }
+    return () -> attempt(this::deleteDiscarded);
   }
 
   @Override
@@ -338,7 +263,7 @@ public final class SegmentLog implements Log, AutoCloseable {
   }
 
   /** Reads through only the segments that the rows still need, so a start never replays history. */
-  private void recover(Position applied, @Nullable Position keptBase) throws IOException {
+  private void recover(Position applied) throws IOException {
     List<Long> firsts = listSegments();
     long oldest = firsts.isEmpty() ? 0 : firsts.getFirst();
     while (firsts.size() > 1 && firsts.get(1) <= applied.getIndex() + 1) {
@@ -358,10 +283,8 @@ public final class SegmentLog implements Log, AutoCloseable {
       restartAfter(applied);
       return;
     }
-    if (oldest <= applied.getIndex() && keptBase != null && keptBase.getIndex() == oldest - 1) {
-      base = keptBase;
-    } else if (oldest <= applied.getIndex()) {
-      // The term of the entry before the oldest is not known, so the oldest becomes the base.
+    if (oldest <= applied.getIndex()) {
+      // No file has the term of the entry before the oldest, so the oldest becomes the base.
       base = Position.getDefaultInstance();
       base = positionAt(oldest);
     }
@@ -375,12 +298,14 @@ public final class SegmentLog implements Log, AutoCloseable {
   /** Releases up to 0.3.0 wrote names in the digits of the machine's locale. */
   private List<Long> listSegments() throws IOException {
     var byFirst = new TreeMap<Long, Path>();
-    for (Path file : files()) {
-      String name = file.getFileName().toString();
-      if (!name.matches("\\p{Nd}{20}") || Integer.parseInt(name.substring(0, 2)) != 0) {
-        throw new IOException(file + " is not a log segment; move it away");
-      } else if (byFirst.put(Long.parseLong(name), file) != null) {
-        throw new CorruptionException("another segment begins where " + file + " does");
+    try (var files = Files.list(directory)) {
+      for (Path file : files.toList()) {
+        String name = file.getFileName().toString();
+        if (!name.matches("\\p{Nd}{20}") || Integer.parseInt(name.substring(0, 2)) != 0) {
+          throw new IOException(file + " is not a log segment; move it away");
+        } else if (byFirst.put(Long.parseLong(name), file) != null) {
+          throw new CorruptionException("another segment begins where " + file + " does");
+        }
       }
     }
     for (var named : byFirst.entrySet()) {

@@ -4,16 +4,15 @@ import custody.replication.proto.Append;
 import custody.replication.proto.Appended;
 import custody.replication.proto.Member;
 import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Queue;
 
 /** A follower's answers to its leader, each held until the entries that it covers are synced. */
 final class Acknowledgements {
   private record Owed(Member leader, long term, Appended answer, boolean isAwaited, long commits) {}
 
   private final Node node;
-  private final Deque<Owed> owed = new ArrayDeque<>();
+  private final Queue<Owed> owed = new ArrayDeque<>();
   private boolean answeredThisTick;
-  private long confirmedRound;
 
   Acknowledgements(Node node) {
     this.node = node;
@@ -41,9 +40,6 @@ final class Acknowledgements {
 
   /** Acts on all that is now synced, and answers it in one message. */
   void release() {
-    if (owed.isEmpty()) {
-      return;
-    }
     // A later leader may have replaced the entries.
     owed.removeIf(it -> it.term != node.term());
     Member leader = null;
@@ -60,17 +56,7 @@ final class Acknowledgements {
                 .setReadRound(Math.max(merged.getReadRound(), next.answer.getReadRound()));
       }
     }
-    Owed newest = owed.peekLast();
-    if (newest != null && newest.answer.getReadRound() != confirmedRound) {
-      // That it follows this leader is true already, so saying so waits for no sync.
-      leader = newest.leader;
-      merged =
-          newest.answer.toBuilder()
-              .setStored(Math.min(newest.answer.getStored(), node.log.synced()))
-              .setSequence(merged.getSequence());
-    }
     if (leader != null) {
-      confirmedRound = merged.getReadRound();
       node.host.reply(leader, node.message().setAppended(merged).build());
     }
   }

@@ -166,11 +166,6 @@ final class Engine {
     if (elections.admit(from, message)) {
       library.handle(Messages.decode(from, noteProgress(from, message)));
     }
-    if (leadership != null && message.hasAppended() && !message.getAppended().hasGap()) {
-      Leadership leading = leadership;
-      // It runs after the library has counted the answer.
-      timers.execute(() -> leading.onStored(from));
-    }
   }
 
   /** Does all that is queued, and throws what the disk or the host threw meanwhile. */
@@ -191,9 +186,6 @@ final class Engine {
     }
     answering = Append.getDefaultInstance();
     acknowledgements.release();
-    if (leadership != null) {
-      leadership.reserve.watch();
-    }
     if (node.log.synced() < node.log.last().getIndex()) {
       node.host.onUnsynced();
     }
@@ -220,19 +212,26 @@ final class Engine {
       return message;
     }
     feed.behind = message.getAppended().getBehind();
-    Leadership leading = requireNonNull(leadership);
-    leading.onReport(from, message.getAppended().getCondition());
+    requireNonNull(leadership).onReport(from, message.getAppended().getCondition());
     if (!message.getAppended().hasGap()) {
-      feed.onStored(message.getAppended().getStored(), message.getAppended().getReadRound());
+      feed.onStored(message.getAppended().getStored());
       return message;
     }
     if (feed.onGap(message.getAppended().getGap())) {
-      timers.execute(() -> leading.sendAgain(from));
+      timers.execute(() -> sendAgain(from));
     }
     // The library would step back one entry for each refusal, so it must not know this one.
     Message.Builder anonymous = message.toBuilder();
     anonymous.getAppendedBuilder().getGapBuilder().clearRefused();
     return anonymous.build();
+  }
+
+  private void sendAgain(Member to) {
+    Feed feed = leadership == null ? null : leadership.feed(to);
+    if (feed != null) {
+      feed.stopBackingOff();
+      library.sendAppendEntriesRequest(new Entries.Peer(to));
+    }
   }
 
   /** What the library knows to be committed, as far as this replica's own disk has it. */
@@ -275,8 +274,6 @@ final class Engine {
   private void send(Member to, RaftMessage message) {
     switch (message) {
       case AppendEntriesRequest _, InstallSnapshotRequest _ when node.isCutOff(to) -> {}
-      case AppendEntriesRequest _ when requireNonNull(leadership).reserve.holdsBack(feed(to)) ->
-          feed(to).stopBackingOff();
       case AppendEntriesRequest request -> sendAppend(to, feed(to).encode(request));
       case InstallSnapshotRequest request -> sendAppend(to, feed(to).encode(request));
       default -> send(to, Messages.encode(message));
@@ -313,7 +310,7 @@ final class Engine {
       node.host.reply(leader, message.setCopying(true).build());
       return;
     }
-    answer.setBehind(node.host.isBehind()).setCondition(node.replicaHealth.report());
+    answer.setBehind(node.host.isBehind()).setCondition(node.fitness.report());
     if (answer.hasGap()) {
       answer.getGapBuilder().setNearest(node.log.positionAt(node.nearest(answering.getPrevious())));
       node.host.reply(leader, message.build());

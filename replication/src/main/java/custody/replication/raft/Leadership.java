@@ -1,7 +1,6 @@
 package custody.replication.raft;
 
 import static java.util.Comparator.comparingDouble;
-import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import custody.replication.proto.Condition;
@@ -15,7 +14,6 @@ import io.microraft.QueryPolicy;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +32,6 @@ final class Leadership {
 
   private static final int OVERDUE_TICKS = 20;
 
-  /** For so many election timeouts a leader waits for the confirmation that it must have. */
-  private static final int CONFIRMATION_PATIENCE = 5;
-
   private record Barrier(long index, Runnable passed) {}
 
   final long term;
@@ -46,18 +41,15 @@ final class Leadership {
 
   final int electionTicks;
 
-  final Reserve reserve;
   private final Node node;
   private final RaftNodeImpl library;
   private final Timers timers;
   private final Map<Member, Feed> feeds = new HashMap<>();
   private final Suspensions suspensions;
   private final Queue<Barrier> confirmed = new ArrayDeque<>();
-  private final List<Runnable> unasked = new ArrayList<>();
-  private final LeaderTransferPolicy transferPolicy;
+  private final Heirs heirs;
   private @Nullable Member chosen;
   private @Nullable MemberChange change;
-  private boolean isConfirming;
   private boolean reconfiguring;
   private boolean established;
   private boolean leaving;
@@ -66,7 +58,6 @@ final class Leadership {
   private long spareThrough;
   private long committedLately;
   private long ticks;
-  private long confirmByTick = Long.MAX_VALUE;
   private long overdue;
   private long overdueNext;
 
@@ -76,9 +67,8 @@ final class Leadership {
     this.timers = timers;
     this.electionTicks = electionTicks;
     suspensions = new Suspensions(node, suspendTicks);
-    reserve = new Reserve(node, electionTicks, this::sendAgain);
-    transferPolicy = new LeaderTransferPolicy(node.replicaHealth);
-    node.replicaHealth.onLeading();
+    heirs = new Heirs(node.fitness);
+    node.fitness.onLeading();
     term = node.term();
     termStart = node.log.last().getIndex() + 1;
   }
@@ -91,8 +81,7 @@ final class Leadership {
     if (change != null) {
       change.abandon();
     }
-    reserve.end();
-    node.replicaHealth.onDeposed();
+    node.fitness.onDeposed();
     node.host.onDeposed();
   }
 
@@ -144,49 +133,17 @@ final class Leadership {
 
   void propose(ByteString command) {
     if (!leaving) {
-      reserve.onProposing(command.size());
       orStepDown(library.replicate(new Payload(command)), () -> {});
     }
   }
 
   void afterBarrier(Runnable passed) {
+    var read = new Payload(null);
     // A follower may know of a commit before its leader does.
     var barrier = new Barrier(node.log.last().getIndex(), passed);
-    afterConfirmation(() -> confirmed.add(barrier));
-  }
-
-  void afterConfirmation(Runnable passed) {
-    unasked.add(passed);
-    askForConfirmation();
-  }
-
-  /** The same, but it steps down if none comes. It does nothing while an earlier call waits. */
-  void requireConfirmation(Runnable passed) {
-    if (confirmByTick == Long.MAX_VALUE && !invited) {
-      confirmByTick = ticks + (long) CONFIRMATION_PATIENCE * electionTicks;
-      afterConfirmation(() -> {
-        confirmByTick = Long.MAX_VALUE;
-        passed.run();
-      });
-    }
-  }
-
-  /** One round at a time, or the library would let a newcomer join a round that began before it. */
-  private void askForConfirmation() {
-    if (isConfirming || unasked.isEmpty()) {
-      return;
-    }
-    List<Runnable> round = List.copyOf(unasked);
-    unasked.clear();
-    isConfirming = true;
-    var read = new Payload(null);
     orStepDown(
         library.query(read, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()),
-        () -> {
-          isConfirming = false;
-          round.forEach(Runnable::run);
-          askForConfirmation();
-        });
+        () -> confirmed.add(barrier));
   }
 
   /** Counts this replica's own disk, and tells the followers. */
@@ -237,7 +194,6 @@ final class Leadership {
    */
   void reconfigure(Membership.Builder next) {
     reconfiguring = true;
-    reserve.release();
     List<Member> suspended = node.membership().getSuspendedList();
     orStepDown(
         library.replicate(new Change(next.build())),
@@ -255,55 +211,25 @@ final class Leadership {
     }
   }
 
-  /** Of two followers, the one that stores an entry first is relied on for the next. */
-  void onStored(Member member) {
-    Feed feed = isCurrent() ? feed(member) : null;
-    if (feed == null) {
-      return;
-    }
-    // The library skips this after an answer that brings a follower forward and commits nothing.
-    library.tryRunQueries();
-    reserve.onAnswer(feed);
-    if (reserve.isVacant() && mayReconfigure() && !feed.behind && committedIfStoredBy(member) > 0) {
-      for (Member other : otherVoters().toList()) {
-        Feed slower = requireNonNull(feed(other));
-        if (slower.stored() < feed.stored()) {
-          reserve.hold(other, slower, feed);
-        }
-      }
-    }
-  }
-
-  /** Has the library offer the member a request now. */
-  void sendAgain(Member to) {
-    Feed feed = isCurrent() ? feed(to) : null;
-    if (feed != null) {
-      feed.stopBackingOff();
-      library.sendAppendEntriesRequest(new Peer(to));
-    }
-  }
-
   void onReport(Member member, Condition condition) {
-    transferPolicy.onReport(member, condition);
+    heirs.onReport(member, condition);
   }
 
   /** Takes no more proposals, and hands over once those taken are committed. */
   void leave() {
     leaving = true;
-    reserve.release();
   }
 
   void tick() {
     feeds.values().forEach(Feed::tick);
     spareThrough = Entries.all(node.membership()).stream().mapToLong(this::stored).min().orElse(0);
-    if (!hearsAMajority() || ticks > confirmByTick || (leaving && ++leavingTicks > electionTicks)) {
+    if (!hearsAMajority() || (leaving && ++leavingTicks > electionTicks)) {
       library.toFollower(library.state().term());
       return;
     }
-    transferPolicy.tick();
-    reserve.tick(transferPolicy.anyHearsMore());
+    heirs.tick();
     if (established && !leaving) {
-      transferPolicy
+      heirs
           .choose(otherVoters().filter(it -> isInTouch(it) && isReady(it)).toList())
           .ifPresent(this::handOver);
     }
@@ -328,7 +254,6 @@ final class Leadership {
       feed.forget();
       library.sendAppendEntriesRequest(new Peer(member));
     }
-    reserve.release();
   }
 
   /** R11, way 2. */
@@ -374,9 +299,9 @@ final class Leadership {
     return 2 * voters.stream().filter(this::isInTouch).count() > voters.size();
   }
 
-  private void handOver(LeaderTransferPolicy.Choice choice) {
+  private void handOver(Heirs.Choice choice) {
     node.host.onHandingOver(choice.heir(), choice.reason());
-    node.replicaHealth.onLeaving(choice.slowdown(), choice.unheard(), choice.isTrade());
+    node.fitness.onLeaving(choice.slowdown(), choice.unheard(), choice.isTrade());
     chosen = choice.heir();
     leave();
   }
@@ -387,7 +312,7 @@ final class Leadership {
       (chosen == null ? otherVoters() : Stream.of(chosen))
           .filter(voter -> stored(voter) == last)
           .filter(voter -> !isBehind(voter) || leavingTicks >= CHOOSY_TICKS)
-          .min(comparingDouble(transferPolicy::speed).reversed().thenComparingLong(this::silence))
+          .min(comparingDouble(heirs::speed).reversed().thenComparingLong(this::silence))
           .ifPresent(heir -> {
             invited = true;
             var _ = library.transferLeadership(new Peer(heir));

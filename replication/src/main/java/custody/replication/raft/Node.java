@@ -1,6 +1,5 @@
 package custody.replication.raft;
 
-import com.google.common.collect.ImmutableSet;
 import custody.replication.proto.HardState;
 import custody.replication.proto.Member;
 import custody.replication.proto.Membership;
@@ -24,15 +23,13 @@ final class Node {
   final Member self;
   final Log log;
   final Host host;
-  final ReplicaHealth replicaHealth = new ReplicaHealth();
+  final Fitness fitness = new Fitness();
   final Recall recall = new Recall(this);
   private final Store store;
   private final Membership configured;
   private long committed;
   private Position searched = Position.getDefaultInstance();
   private @Nullable Membership committedMembership;
-  private @Nullable Membership listedMembership;
-  private Set<Member> listedMembers = Set.of();
 
   Node(Member self, Set<Member> configured, Store store, Host host) {
     this.self = self;
@@ -162,16 +159,8 @@ final class Node {
   }
 
   /** The voters and learners of the settled membership and of every later one. */
-  @SuppressWarnings("ReferenceEquality") // Each tick asks, and they seldom change.
   Set<Member> everyone() {
-    if (!unsettled().isEmpty()) {
-      return collect(Entries::all);
-    }
-    if (listedMembership != settled()) {
-      listedMembership = settled();
-      listedMembers = ImmutableSet.copyOf(Entries.all(listedMembership));
-    }
-    return listedMembers;
+    return collect(Entries::all);
   }
 
   /** Whether the member must get no entries, and not be asked for its vote. */

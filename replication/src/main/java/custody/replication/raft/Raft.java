@@ -1,6 +1,5 @@
 package custody.replication.raft;
 
-import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import custody.replication.proto.Append;
 import custody.replication.proto.Member;
@@ -8,9 +7,7 @@ import custody.replication.proto.Membership;
 import custody.replication.proto.Message;
 import custody.replication.proto.Position;
 import custody.replication.proto.Snapshot;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,21 +15,16 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One start of one replica: a {@link RestartCheck}, and behind it an {@link Engine} that exists
- * only once there is a floor. Not thread-safe. A call returns when all that follows from it is
- * done.
+ * One start of one replica: a {@link Gate}, and behind it an {@link Engine} that exists only once
+ * there is a floor. Not thread-safe. A call returns when all that follows from it is done.
  */
 public final class Raft {
   private final Node node;
-  private final RestartCheck restartCheck;
+  private final Gate gate;
   private final MemberWatch watch;
   private final ElectionTimeout timeout;
   private final int suspendTicks;
   private final Random random;
-
-  /** By each member's number, the start of it whose acknowledgements count. */
-  private final Map<Integer, Long> starts = new HashMap<>();
-
   private @Nullable Engine engine;
   private long spareThrough;
   private boolean retired;
@@ -56,9 +48,9 @@ public final class Raft {
       int suspendTicks,
       Random random) {
     node = new Node(self, configured, store, host);
-    restartCheck = new RestartCheck(node, this::restartEngine);
+    gate = new Gate(node, this::restartEngine);
     watch = new MemberWatch(node);
-    timeout = new ElectionTimeout(electionTicks, node.replicaHealth, node.term());
+    timeout = new ElectionTimeout(electionTicks, node.fitness, node.term());
     this.suspendTicks = suspendTicks;
     this.random = random;
   }
@@ -66,7 +58,7 @@ public final class Raft {
   /** Begins with rows that hold the snapshot. Call before anything else that changes state. */
   public void start(Snapshot snapshot) {
     node.restore(snapshot);
-    restartCheck.start();
+    gate.start();
   }
 
   /**
@@ -74,7 +66,7 @@ public final class Raft {
    * It kept the hard state, and knows that its disk is no old copy, so it needs no survey.
    */
   public void resume(Position promised) {
-    restartCheck.resume(promised);
+    gate.resume(promised);
   }
 
   /**
@@ -83,7 +75,7 @@ public final class Raft {
    */
   public Position prepareToDrop() {
     node.prepareToDrop();
-    return restartCheck.promised();
+    return gate.promised();
   }
 
   public long term() {
@@ -117,14 +109,14 @@ public final class Raft {
 
   /** All to whom it may send requests. */
   public Set<Member> contacts() {
-    Set<Member> contacts =
-        union(union(node.everyone(), watch.strangers()), restartCheck.surveyed());
+    Set<Member> contacts = node.everyone();
+    contacts.addAll(watch.strangers());
+    contacts.addAll(gate.surveyed());
     Leadership leadership = leadership();
-    return leadership == null ? contacts : union(contacts, leadership.target());
-  }
-
-  private static Set<Member> union(Set<Member> usual, Set<Member> rare) {
-    return rare.isEmpty() ? usual : Sets.union(usual, rare).immutableCopy();
+    if (leadership != null) {
+      contacts.addAll(leadership.target());
+    }
+    return contacts;
   }
 
   /** What keeps it from voting, signing and serving, in words for an operator; or empty. */
@@ -132,8 +124,8 @@ public final class Raft {
     if (disowned && leader() == null) {
       return "an empty data directory, since it has kept a halt that its leader's data does not have";
     }
-    if (!restartCheck.isOpen()) {
-      return restartCheck.waitingFor();
+    if (!gate.isOpen()) {
+      return gate.waitingFor();
     }
     return voters().contains(node.self)
         ? ""
@@ -153,9 +145,9 @@ public final class Raft {
   }
 
   public void tick() {
-    node.replicaHealth.tick();
+    node.fitness.tick();
     timeout.tick(term());
-    restartCheck.tick(leader() == null);
+    gate.tick(leader() == null);
     watch.tick(leader() == null);
     node.recall.tick(leader());
     drive(Engine::tick);
@@ -163,47 +155,37 @@ public final class Raft {
 
   /** Since the last tick, this replica's thread has been kept from running for that many. */
   public void onDelay(double ticks) {
-    node.replicaHealth.onDelay(ticks);
+    node.fitness.onDelay(ticks);
   }
 
   /** As {@link #onDelay}, but for a cause that another replica would be spared. */
   public void onStall(double ticks) {
-    node.replicaHealth.onStall(ticks);
+    node.fitness.onStall(ticks);
   }
 
   /** A replica of another site has got through to this one. */
   public void onHeardFrom(String site) {
-    node.replicaHealth.onHeard(site);
+    node.fitness.onHeard(site);
   }
 
   /** As {@link #onHeardFrom}, but it shows only that there is no cut, and not who is wanted. */
   public void onReachedBy(String site) {
-    node.replicaHealth.onReached(site);
+    node.fitness.onReached(site);
   }
 
   /** Since the last tick, its thread has spent these shares running, and waiting for a core. */
   public void onCpu(double working, double waiting) {
-    node.replicaHealth.onCpu(working, waiting);
+    node.fitness.onCpu(working, waiting);
   }
 
   /** A leader hands over to a follower that has more of it, and is well. */
   public void setEquipment(int equipment) {
-    node.replicaHealth.setEquipment(equipment);
+    node.fitness.setEquipment(equipment);
   }
 
   /** Has the leader hand over to this replica, once, when both are settled. */
   public void askForTurn() {
-    node.replicaHealth.askForTurn();
-  }
-
-  /** The time that {@link Host#setAlarm} was given has passed. */
-  public void onAlarm() {
-    feedAll();
-  }
-
-  /** If it leads, sends each follower whatever was being kept for its next heartbeat. */
-  public void feedAll() {
-    ifLeading(term(), leadership -> leadership.reserve.release());
+    node.fitness.askForTurn();
   }
 
   /** The log has been synced, as {@link Host#onUnsynced} asked. */
@@ -217,11 +199,6 @@ public final class Raft {
   }
 
   /** Runs the action once a quorum has confirmed, after this call, that it leads in that term. */
-  public void afterConfirmation(long term, Runnable passed) {
-    ifLeading(term, leadership -> leadership.afterConfirmation(passed));
-  }
-
-  /** As {@link #afterConfirmation}, and not before its present log is committed. */
   public void afterBarrier(long term, Runnable passed) {
     ifLeading(term, leadership -> leadership.afterBarrier(passed));
   }
@@ -241,7 +218,7 @@ public final class Raft {
   /** R11, way 3. */
   public void vouch() {
     node.recall.vouch();
-    restartCheck.vouch();
+    gate.vouch();
   }
 
   /** Hands over if it leads, and never campaigns again. */
@@ -261,7 +238,7 @@ public final class Raft {
 
   /** Requests now reach a new start of the member, and no earlier start's reply will arrive. */
   public void onStarted(Member member) {
-    restartCheck.ask();
+    gate.ask();
     ifLeading(term(), leadership -> leadership.onStarted(member));
   }
 
@@ -291,59 +268,31 @@ public final class Raft {
     if (leading != null && Messages.isAnswer(message)) {
       leading.onAnswer(from);
     }
-    noteStart(from, startId);
     switch (message.getKindCase()) {
       case SURVEY -> sendStanding(from, message.getSurvey());
       case INQUIRY -> ifLeading(term(), it -> onInquiry(it, from, message.getInquiry()));
       case STANDING -> {
         watch.onStanding(message.getStanding());
         node.recall.onStanding(from, message.getStanding());
-        restartCheck.onStanding(from, startId, message.getStanding());
+        gate.onStanding(from, startId, message.getStanding());
       }
       case WAITING -> ifLeading(message.getTerm(), leadership -> leadership.onWaiting(from));
       case COPYING -> onHeard(from);
       case APPEND -> onAppend(from, message);
-      case CANVASS ->
-          passIf(restartCheck.mayVoteFor(message.getCanvass().getLast()), from, message);
+      case CANVASS -> passIf(gate.mayVoteFor(message.getCanvass().getLast()), from, message);
       case TAKE_OVER -> {
-        node.replicaHealth.onInvited();
+        node.fitness.onInvited();
         passIf(mayCampaign(), from, message);
       }
-      case APPENDED ->
-          passIf(
-              restartCheck.hasFloor() && (isKnown(from, startId) || message.getTerm() > term()),
-              from,
-              message);
+      case APPENDED -> passIf(gate.hasFloor(), from, message);
       case VOTE -> onVote(from, message);
       case KIND_NOT_SET -> {}
     }
   }
 
-  /**
-   * A leader counts on a member that has restarted only once a majority that has not confirms its
-   * lead. It may have been frozen while the others were restored from a backup. It then commits
-   * nothing more, and the next leader checks for a restore.
-   */
-  private void noteStart(Member member, long startId) {
-    if (isKnown(member, startId) || !isMember(member)) {
-      return;
-    }
-    Leadership leading = leadership();
-    if (leading == null || node.committed() < leading.termStart) {
-      starts.put(member.getNumber(), startId);
-    } else {
-      drive(_ -> leading.requireConfirmation(() -> starts.put(member.getNumber(), startId)));
-    }
-  }
-
-  private boolean isKnown(Member member, long startId) {
-    Long known = starts.get(member.getNumber());
-    return known != null && known == startId;
-  }
-
   /** After a stall, the heartbeat that makes a trial needless may be waiting on another socket. */
   private void onVote(Member from, Message message) {
-    Runnable count = () -> passIf(restartCheck.hasFloor(), from, message);
+    Runnable count = () -> passIf(gate.hasFloor(), from, message);
     if (message.getVote().getTrial()) {
       node.host.afterInput(count);
     } else {
@@ -353,7 +302,7 @@ public final class Raft {
 
   private void sendStanding(Member to, long round) {
     var standing = node.standing().toBuilder().setRound(round);
-    standing.setRestarting(!restartCheck.hasFloor()).setLeading(leadership() != null);
+    standing.setRestarting(!gate.hasFloor()).setLeading(leadership() != null);
     standing.setDismissed(leadership() != null && !counts(to) && node.host.isRetired(to));
     node.host.reply(to, node.message().setStanding(standing).build());
   }
@@ -397,9 +346,9 @@ public final class Raft {
     }
     spareThrough = message.getAppend().getSpareThrough();
     if (message.getAppend().hasFresh()) {
-      restartCheck.onFreshEntry(message.getAppend().getFresh());
+      gate.onFreshEntry(message.getAppend().getFresh());
     }
-    if (restartCheck.hasFloor()) {
+    if (gate.hasFloor()) {
       drive(running -> running.receive(leader, paced(message)));
     } else {
       node.host.reply(
@@ -428,7 +377,7 @@ public final class Raft {
   /** The library counts a candidate's own vote even if it is no longer a voter. */
   private boolean mayCampaign() {
     Membership newest = node.membership();
-    return restartCheck.isOpen()
+    return gate.isOpen()
         && !retired
         && newest.getVotersList().contains(node.self)
         && (!newest.getSuspendedList().contains(node.self) || node.recall.covers(node.self));
@@ -452,7 +401,7 @@ public final class Raft {
     if (running != null) {
       input.accept(running);
       running.run();
-      restartCheck.openIfCaughtUp();
+      gate.openIfCaughtUp();
     }
   }
 

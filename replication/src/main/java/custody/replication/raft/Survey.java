@@ -124,7 +124,7 @@ final class Survey {
    * leader, and then lost all memory of it in a restore. A new term forces an election, and a new
    * leader checks for a restore. Whoever is awaited in vain may be either restarting or leading.
    */
-  boolean mustEndTerm() {
+  private boolean mustEndTerm() {
     List<Member> voters = longest.getVotersList();
     long silent = missing().stream().filter(voters::contains).count();
     long restarting = ofVoters(answers).filter(Standing::getRestarting).count();

@@ -5,10 +5,8 @@ import com.google.common.collect.Streams;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
-import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,34 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ByteBufferBackingArray") // An arena allocates its chunks itself.
 final class Overlay {
-  /** A row's latest write. Its value is null if the row is deleted. */
-  final class Write {
-    private final int place;
-
-    private Write(int place) {
-      this.place = place;
-    }
-
-    byte @Nullable [] value() {
-      return Overlay.this.value(place);
-    }
-
-    /** The same, but a large value is not copied. */
-    @Nullable ByteString sharedValue() {
-      if (encoder(place) instanceof Large(ByteString value)) {
-        return value;
-      }
-      byte[] copy = value();
-      return copy == null ? null : UnsafeByteOperations.unsafeWrap(copy);
-    }
-  }
-
-  private record Large(ByteString value) implements Supplier<byte[]> {
-    @Override
-    public byte[] get() {
-      return value.toByteArray();
-    }
-  }
+  /** A row's value, or null if the row is deleted. */
+  @SuppressWarnings("ArrayRecordComponent") // Each is a copy, and none is compared.
+  record Write(byte @Nullable [] value) {}
 
   // A write is two ints, its key and its value.
   private static final int KEY_BYTES = 0;
@@ -74,7 +48,6 @@ final class Overlay {
   private final List<Supplier<byte[]>> encoders = new ArrayList<>();
   private final Arena arena;
   private int unencodedBytes;
-  private int largeBytes;
 
   Overlay(Arena arena) {
     this.arena = arena;
@@ -85,16 +58,11 @@ final class Overlay {
     return Math.addExact(arena.bytes(), unencodedBytes);
   }
 
-  /** The part of that which is in large values. */
-  int largeBytes() {
-    return largeBytes;
-  }
-
   /** Null if the row has not been written here. */
   @Nullable Write get(byte[] key) {
     Table table = tables[Byte.toUnsignedInt(key[0])];
     int write = table == null ? 0 : table.latest(key);
-    return write == 0 ? null : new Write(write);
+    return write == 0 ? null : new Write(value(write));
   }
 
   void put(byte[] key, byte[] value) {
@@ -124,11 +92,6 @@ final class Overlay {
     unencodedBytes = Math.addExact(unencodedBytes, aboutBytes);
   }
 
-  void putLarge(byte[] key, ByteString value) {
-    putLater(key, new Large(value), value.size());
-    largeBytes += value.size();
-  }
-
   void delete(byte[] key) {
     var _ = append(key, DELETED);
   }
@@ -152,7 +115,7 @@ final class Overlay {
    * were put in that order already, which the sort makes use of. Earlier deletions are given too,
    * so that what they erased is purged.
    */
-  void encode(RowSink sink) {
+  void encode(BiConsumer<byte[], byte @Nullable []> sink) {
     record Keyed(@SuppressWarnings("ArrayRecordComponent") byte[] key, int write) {}
     for (Table table : tables) {
       if (table != null) {
@@ -163,18 +126,10 @@ final class Overlay {
           if (i + 1 == sorted.length
               || field(sorted[i].write(), VALUE_BYTES) == DELETED
               || !Arrays.equals(sorted[i].key(), sorted[i + 1].key())) {
-            give(sink, sorted[i].key(), sorted[i].write());
+            sink.accept(sorted[i].key(), value(sorted[i].write()));
           }
         }
       }
-    }
-  }
-
-  private void give(RowSink sink, byte[] key, int write) {
-    if (encoder(write) instanceof Large(ByteString value)) {
-      sink.acceptLarge(key, value);
-    } else {
-      sink.accept(key, value(write));
     }
   }
 
@@ -260,17 +215,11 @@ final class Overlay {
     return copy(write, keyAt(write), field(write, KEY_BYTES));
   }
 
-  private @Nullable Supplier<byte[]> encoder(int write) {
-    int size = field(write, VALUE_BYTES);
-    return size <= FIRST_ENCODER ? encoders.get(FIRST_ENCODER - size) : null;
-  }
-
   private byte @Nullable [] value(int write) {
-    Supplier<byte[]> encoder = encoder(write);
-    if (encoder != null) {
-      return encoder.get();
-    }
     int size = field(write, VALUE_BYTES);
+    if (size <= FIRST_ENCODER) {
+      return encoders.get(FIRST_ENCODER - size).get();
+    }
     return size == DELETED ? null : copy(write, keyAt(write) + field(write, KEY_BYTES), size);
   }
 

@@ -187,12 +187,8 @@ class RaftTest {
   }
 
   @Test
-  void aMajorityLearnsOfACommitWithoutWaitingForAHeartbeatAndTheRestOnDemand() {
-    Run leader = world.awaitLeader();
-    leader.propose();
-    world.settle();
-    assertThat(world.runs()).filteredOn(run -> run.appliedIndex() == 2).hasSizeGreaterThan(1);
-    leader.raft.feedAll();
+  void followersLearnOfACommitWithoutWaitingForAHeartbeat() {
+    world.awaitLeader().propose();
     world.settle();
     assertThat(world.runs()).allMatch(run -> run.appliedIndex() == 2);
   }

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Parser;
+import custody.api.Payment;
 import custody.core.Refused;
 import custody.core.log.ArchiveCheck;
 import custody.core.log.ArchiveFile;
@@ -12,6 +12,7 @@ import custody.core.log.SinkMessage;
 import custody.core.sink.ArchiveFiles;
 import custody.server.Siblings;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,8 +27,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The archive that all of a shard's replicas share. Any of them may lead next, so a file counts
- * only once each has read it. Storage can hang, so the loop never touches it.
+ * The directory that all of a shard's replicas mount. Any of them may lead next, so a file counts
+ * only once each has read it. A mount can hang, so the loop never touches it.
  */
 public final class SharedArchive {
   private static final int THREADS = 4;
@@ -35,12 +36,12 @@ public final class SharedArchive {
   private static final int PATIENCE_SECONDS = 25;
 
   private interface Io<T> {
-    T run(ArchiveStore store) throws IOException;
+    T run(ArchiveDirectory directory) throws IOException;
   }
 
   private record Asked(int replica, ArchiveFile file) {}
 
-  private final @Nullable ArchiveStore store;
+  private final @Nullable ArchiveDirectory directory;
   private final Siblings siblings;
   private final ThreadPoolExecutor threads =
       new ThreadPoolExecutor(
@@ -54,8 +55,10 @@ public final class SharedArchive {
   private final Map<Asked, CompletableFuture<String>> asked = new ConcurrentHashMap<>();
   private final Set<ArchiveFile> checking = ConcurrentHashMap.newKeySet();
 
-  public SharedArchive(@Nullable ArchiveStore store, Siblings siblings) {
-    this.store = store;
+  /** {@code offsite} is the directory of the off-site log, which may be the same. */
+  public SharedArchive(
+      @Nullable Path root, @Nullable Path offsite, String shard, Siblings siblings) {
+    this.directory = root == null ? null : new ArchiveDirectory(root, shard, root.equals(offsite));
     this.siblings = siblings;
     threads.allowCoreThreadTimeOut(true);
   }
@@ -85,17 +88,9 @@ public final class SharedArchive {
       }
 
       @Override
-      public <B> void read(
-          ArchiveFile file,
-          int block,
-          Parser<B> parser,
-          Consumer<B> done,
-          Consumer<Refused> failed) {
-        report(
-            inBackground("read", file, from -> parser.parseFrom(from.read(file, block))),
-            loop,
-            done,
-            failed);
+      public void read(
+          ArchiveFile file, int block, Consumer<List<Payment>> done, Consumer<Refused> failed) {
+        report(inBackground("read", file, from -> from.read(file, block)), loop, done, failed);
       }
     };
   }
@@ -165,7 +160,7 @@ public final class SharedArchive {
 
   /** Fails with a {@link Refused} that names the file. */
   private <T> CompletableFuture<T> inBackground(String verb, ArchiveFile file, Io<T> io) {
-    ArchiveStore own = store;
+    ArchiveDirectory own = directory;
     if (own == null) {
       return CompletableFuture.failedFuture(ArchiveFiles.unset());
     }
@@ -185,7 +180,7 @@ public final class SharedArchive {
               "cannot %s %s: %s"
                   .formatted(
                       verb,
-                      own.whereIs(file),
+                      own.pathOf(file),
                       cause instanceof TimeoutException ? "it takes too long" : cause));
         });
   }

@@ -12,7 +12,7 @@ import custody.core.migration.CopyCheck;
 import custody.core.migration.LedgerCopy;
 import custody.server.postgres.Connector;
 import custody.server.postgres.DatabaseFailure;
-import custody.server.postgres.DatabaseTask;
+import custody.server.postgres.Errand;
 import custody.server.postgres.Sql;
 import custody.server.postgres.Tables;
 import java.util.List;
@@ -36,7 +36,7 @@ final class Copier implements AutoCloseable {
   private final LedgerCopy copy;
   private final CopyCheck check;
   private final Proposals<Command> proposals;
-  private final DatabaseTask task;
+  private final Errand errand;
   private Payment lastPayment = Payment.getDefaultInstance();
   private String lastJob = "";
   private CopiedHash lastHash = CopiedHash.getDefaultInstance();
@@ -45,22 +45,22 @@ final class Copier implements AutoCloseable {
     this.copy = copy;
     this.proposals = proposals;
     check = new CopyCheck(copy.ledger());
-    task = new DatabaseTask(connector, loop, this::run);
-    task.start();
+    errand = new Errand(connector, loop, this::run);
+    errand.start();
   }
 
   String problem() {
-    return task.problem();
+    return errand.problem();
   }
 
   @Override
   public void close() {
-    task.close();
+    errand.close();
   }
 
   private void run(Sql sql) throws InterruptedException {
     var tables = new Tables(sql);
-    LedgerMark floor = task.onLoop(done -> done.accept(copy.floor()));
+    LedgerMark floor = errand.onLoop(done -> done.accept(copy.floor()));
     sql.begin(OldTables.connectionName(floor));
     if (!tables.has("ledger")) {
       if (floor.getCommits() > 0) {
@@ -72,10 +72,10 @@ final class Copier implements AutoCloseable {
     }
     var old = new OldTables(sql);
     var frozen = Command.newBuilder().setLedgerMark(old.freeze(floor));
-    task.<Command>onLoop(done -> proposals.submit(frozen, done));
+    errand.<Command>onLoop(done -> proposals.submit(frozen, done));
     sql.begin(OldTables.connectionName(floor));
 
-    long last = task.onLoop(done -> done.accept(copy.ledger().totals().getPayments()));
+    long last = errand.onLoop(done -> done.accept(copy.ledger().totals().getPayments()));
     lastPayment = Payment.newBuilder().setSequence(last).build();
     copyAll(
         limit -> tables.paymentsAfter(lastPayment.getSequence(), limit),
@@ -114,11 +114,11 @@ final class Copier implements AutoCloseable {
 
   private void log(CopiedRows.Builder page) throws InterruptedException {
     CopiedRows rows = page.build();
-    task.<Command>onLoop(done -> {
+    errand.<Command>onLoop(done -> {
       check.check(rows);
       proposals.submit(Command.newBuilder().setCopyRows(rows), done);
     });
-    task.onProgress();
+    errand.onProgress();
   }
 
   /** The first of the rows, as many as suit one entry. */

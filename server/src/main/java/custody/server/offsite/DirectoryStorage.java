@@ -90,12 +90,7 @@ public final class DirectoryStorage implements Storage {
 
   @Override
   public void delete(String name) throws IOException {
-    Path file = root.resolve(name);
-    Files.deleteIfExists(file);
-    if (!root.equals(file.getParent())) {
-      // This fails unless the folder is now empty.
-      var _ = requireNonNull(file.getParent()).toFile().delete();
-    }
+    Files.deleteIfExists(root.resolve(name));
   }
 
   @Override

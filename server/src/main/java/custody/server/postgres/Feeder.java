@@ -2,7 +2,6 @@ package custody.server.postgres;
 
 import com.google.common.base.Stopwatch;
 import custody.api.DatabaseInfo;
-import custody.api.Limits;
 import custody.api.Payment;
 import custody.core.Refused;
 import custody.core.sink.Feed;
@@ -14,7 +13,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -40,31 +38,30 @@ final class Feeder implements AutoCloseable {
   private static final Duration QUICK = Duration.ofSeconds(2);
 
   private final Feed feed;
-  private final DatabaseTask task;
+  private final Errand errand;
   private volatile long sequence;
   private @Nullable Ends left;
   private int transactionBytes = MOST_TRANSACTION_BYTES / 4;
 
   Feeder(Connector connector, SinkLeader leader, Executor loop) {
-    task = new DatabaseTask(connector, loop, this::run);
-    feed = leader.feed(() -> task.problem().isEmpty() ? sequence : 0);
-    task.start();
+    errand = new Errand(connector, loop, this::run);
+    feed = leader.feed(() -> errand.problem().isEmpty() ? sequence : 0);
+    errand.start();
   }
 
   DatabaseInfo info() {
-    return DatabaseInfo.newBuilder().setSequence(sequence).setProblem(task.problem()).build();
+    return DatabaseInfo.newBuilder().setSequence(sequence).setProblem(errand.problem()).build();
   }
 
   @Override
   public void close() {
-    task.close();
+    errand.close();
   }
 
   private void run(Sql sql) throws InterruptedException {
     configure(sql);
     var tables = new Tables(sql);
     tables.createIfAbsent();
-    importLaterPayments(sql, tables);
     for (boolean first = true; ; first = false) {
       tables.hold();
       Ends found = tables.ends();
@@ -85,27 +82,9 @@ final class Feeder implements AutoCloseable {
       sql.commit();
       left = leaving;
       sequence = to.sequence();
-      task.onProgress();
+      errand.onProgress();
       if (payments.size() < FEW_PAYMENTS) {
         Thread.sleep(IDLE_MS);
-      }
-      configure(sql);
-    }
-  }
-
-  private void importLaterPayments(Sql sql, Tables tables) throws InterruptedException {
-    while (true) {
-      OptionalLong after = task.onLoop(done -> done.accept(feed.importsAfter()));
-      if (after.isEmpty()) {
-        return;
-      }
-      tables.hold();
-      Cursor cursor = tables.ends().cursor();
-      List<Payment> next = tables.paymentsAfter(after.getAsLong(), Limits.PAGE_ITEMS);
-      sql.commit();
-      Optional<Refused> failure = task.onLoop(done -> feed.importRows(cursor, next, done));
-      if (failure.isPresent()) {
-        throw failure.get();
       }
       configure(sql);
     }
@@ -118,7 +97,7 @@ final class Feeder implements AutoCloseable {
     if (found.steps() > (cursor.mark().getPosition() == 0 ? 0 : cursor.sequence())) {
       checkLast(tables.paymentsAfter(found.steps() - 1, 1));
     }
-    task.<Boolean>onLoop(done -> {
+    errand.<Boolean>onLoop(done -> {
       feed.onCompared();
       done.accept(true);
     });
@@ -145,7 +124,7 @@ final class Feeder implements AutoCloseable {
     for (Payment payment : last) {
       prepare(payment.getSequence() - 1);
     }
-    task.<Boolean>onLoop(done -> {
+    errand.<Boolean>onLoop(done -> {
       last.forEach(feed::requireOwn);
       done.accept(true);
     });
@@ -180,11 +159,11 @@ final class Feeder implements AutoCloseable {
 
   private Page pageAfter(Cursor cursor) throws InterruptedException {
     prepare(cursor.sequence());
-    return task.onLoop(done -> done.accept(feed.after(cursor)));
+    return errand.onLoop(done -> done.accept(feed.after(cursor)));
   }
 
   private void prepare(long after) throws InterruptedException {
-    Optional<Refused> failure = task.onLoop(done -> feed.prepare(after, done));
+    Optional<Refused> failure = errand.onLoop(done -> feed.prepare(after, done));
     if (failure.isPresent()) {
       throw failure.get();
     }

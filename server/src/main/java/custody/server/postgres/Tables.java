@@ -126,7 +126,7 @@ public final class Tables {
         .isEmpty()) {
       throw new DatabaseFailure("another process is feeding it");
     }
-    addPayments(payments.stream().filter(payment -> !payment.getInDoubt()).toList());
+    addPayments(payments);
   }
 
   public List<Payment> paymentsAfter(long sequence, int limit) {

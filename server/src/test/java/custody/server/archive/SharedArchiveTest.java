@@ -12,7 +12,7 @@ import custody.core.log.SinkMessage;
 import custody.core.sink.ArchiveFiles;
 import custody.lineage.Hashes;
 import custody.server.Siblings;
-import custody.server.offsite.OffsiteLocation;
+import custody.server.offsite.OffsiteDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -103,7 +103,7 @@ final class SharedArchiveTest {
         .hasMessageContaining("Mount its storage");
     assertThat(shared).isEmptyDirectory();
 
-    assertThat(OffsiteLocation.of(shared).initialize("sink")).isTrue();
+    assertThat(new OffsiteDirectory(shared, "sink").initialize()).isTrue();
     write(start(shared, shared), PAYMENTS);
   }
 
@@ -139,16 +139,12 @@ final class SharedArchiveTest {
     assertThat(refused).isGreaterThan(whole.length);
   }
 
-  private @Nullable ArchiveStore storeIn(@Nullable Path root) {
-    return root == null ? null : ArchiveStore.inDirectory(root, "sink", root.equals(offsite));
-  }
-
   /** Returns the leader's view. */
   private ArchiveFiles start(Path ofTwo, @Nullable Path ofThird) {
     replicas.clear();
-    replicas.add(new SharedArchive(storeIn(ofTwo), siblingsOf(0)));
-    replicas.add(new SharedArchive(storeIn(ofTwo), siblingsOf(1)));
-    replicas.add(new SharedArchive(storeIn(ofThird), siblingsOf(2)));
+    replicas.add(new SharedArchive(ofTwo, offsite, "sink", siblingsOf(0)));
+    replicas.add(new SharedArchive(ofTwo, offsite, "sink", siblingsOf(1)));
+    replicas.add(new SharedArchive(ofThird, offsite, "sink", siblingsOf(2)));
     return replicas.getFirst().filesFor(Runnable::run);
   }
 

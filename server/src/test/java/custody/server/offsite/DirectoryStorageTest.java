@@ -45,11 +45,11 @@ final class DirectoryStorageTest {
 
   @Test
   void nothingIsWrittenWhereTheStorageIsNotMounted() {
-    var unmounted = OffsiteLocation.of(root);
+    var unmounted = new OffsiteDirectory(root, "sink");
 
-    assertThatIOException().isThrownBy(() -> unmounted.storage("sink").create("a/b", contents(0)));
+    assertThatIOException().isThrownBy(() -> unmounted.storage().create("a/b", contents(0)));
     assertThatIOException()
-        .isThrownBy(() -> new LogFiles(unmounted.storage("sink")).id("sink"))
+        .isThrownBy(() -> new LogFiles(unmounted.storage()).id("sink"))
         .withMessageContaining("no log is there");
     assertThat(root).isEmptyDirectory();
   }
@@ -69,20 +69,20 @@ final class DirectoryStorageTest {
 
   @Test
   void theLastFileIsFoundPastStrayFilesAndAFolderThatACrashLeftEmpty() throws IOException {
-    var directory = OffsiteLocation.of(root);
-    assertThat(directory.initialize("sink")).isTrue();
-    var log = new LogFiles(directory.storage("sink"));
+    var directory = new OffsiteDirectory(root, "sink");
+    assertThat(directory.initialize()).isTrue();
+    var log = new LogFiles(directory.storage());
     assertThat(log.append(file(1))).isTrue();
     assertThat(log.append(file(2))).isTrue();
-    Files.createDirectory(root.resolve("sink/log/entries/0000000000010000"));
-    Files.createFile(root.resolve("sink/log/entries/0000000000000000/.nfs0001"));
+    Files.createDirectory(directory.log().resolve("entries/0000000000010000"));
+    Files.createFile(directory.log().resolve("entries/0000000000000000/.nfs0001"));
 
     assertThat(log.last()).isEqualTo(file(2));
     assertThat(log.append(file(2))).isFalse();
     assertThatIOException().isThrownBy(() -> log.append(file(4))).withMessageContaining("missing");
 
-    Files.delete(root.resolve("sink/log/header.pb.gz"));
-    assertThat(directory.initialize("sink")).as("no new header for old files").isFalse();
+    Files.delete(directory.log().resolve("header.pb.gz"));
+    assertThat(directory.initialize()).as("no new header for old files").isFalse();
   }
 
   private static OffsiteFile file(long number) {

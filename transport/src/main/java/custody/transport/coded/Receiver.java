@@ -35,13 +35,11 @@ final class Receiver {
   /** A message that is arriving, and which of its parts are begun and have enough shards. */
   private static final class Message {
     final byte[] bytes;
-    final boolean isLarge;
     final BitSet begun = new BitSet();
     final List<Assembly> whole = new ArrayList<>();
 
-    Message(Shard first) {
-      bytes = new byte[first.getMessageBytes()];
-      isLarge = first.getLarge();
+    Message(int size) {
+      bytes = new byte[size];
     }
   }
 
@@ -109,7 +107,7 @@ final class Receiver {
     long firstPiece = shard.getPiece() - shard.getSinceFirst();
     Message message = messages.get(firstPiece);
     if (message == null) {
-      message = newMessage(shard, shard.getPiece() == shortPieces.first());
+      message = newMessage(shard.getMessageBytes(), shard.getPiece() == shortPieces.first());
       if (message == null) {
         return;
       }
@@ -123,7 +121,6 @@ final class Receiver {
     Cut cut = piece.cut;
     require(
         cut.messageBytes() == shard.getMessageBytes()
-            && cut.isLarge() == shard.getLarge()
             && cut.part() == shard.getPart()
             && piece.firstPiece == firstPiece,
         "a piece has changed");
@@ -131,7 +128,7 @@ final class Receiver {
       assemblies.remove(shard.getPiece());
       shortPieces.remove(shard.getPiece());
       message.whole.add(piece);
-      if (message.whole.size() == cut.parts()) {
+      if (message.whole.size() == Cut.parts(cut.messageBytes())) {
         // Not before, or the rest of the message would overflow the socket meanwhile.
         message.whole.forEach(Assembly::repair);
         messages.remove(firstPiece);
@@ -145,8 +142,7 @@ final class Receiver {
    * Null if the process has no room just now. The piece is then reported as lost. Later messages
    * may be unable to finish until the oldest has, so their room must never keep it out.
    */
-  private @Nullable Message newMessage(Shard first, boolean isOldest) {
-    int bytes = first.getMessageBytes();
+  private @Nullable Message newMessage(int bytes, boolean isOldest) {
     require(bytes > 0 && bytes <= CodedLink.MESSAGE_BYTES, "a message is empty or too big");
     long wanted = heldWeight + Cut.weight(bytes);
     require(wanted <= ROOM, "there is no room for a message");
@@ -158,7 +154,7 @@ final class Receiver {
       return null;
     }
     hold(Cut.weight(bytes));
-    return new Message(first);
+    return new Message(bytes);
   }
 
   private void hold(long weight) {
@@ -172,13 +168,10 @@ final class Receiver {
 
   private static Assembly newPiece(int part, long firstPiece, Message message) {
     require(
-        part >= 0
-            && part < Cut.parts(message.bytes.length, message.isLarge)
-            && !message.begun.get(part),
+        part >= 0 && part < Cut.parts(message.bytes.length) && !message.begun.get(part),
         "a piece does not fit its message");
     message.begun.set(part);
-    return new Assembly(
-        Cut.of(message.bytes.length, message.isLarge, part), firstPiece, message.bytes);
+    return new Assembly(Cut.of(message.bytes.length, part), firstPiece, message.bytes);
   }
 
   byte @Nullable [] take() {
@@ -228,7 +221,7 @@ final class Receiver {
     }
     reportedGaps = report.getGaps();
     int backlogs = crowd.entering(now);
-    report.setBacklogs(backlogs).setPeakIntake(backlogs <= 2 ? 0 : crowd.peakIntake());
+    report.setBacklogs(backlogs).setPeakIntake(backlogs < Pace.MANY ? 0 : crowd.peakIntake());
     return report.setTaken(takenWeight).build();
   }
 }

@@ -5,7 +5,6 @@ final class Tally {
   private static final long EPISODE_US = 1_000_000;
 
   private final int remembered;
-  private double total;
   private double sent;
   private double lost;
   private double gaps;
@@ -20,7 +19,6 @@ final class Tally {
   /** A late datagram makes {@code newLost} negative. */
   void add(long newSent, long newLost, long newGaps, long now) {
     double kept = Math.exp(-newSent / (double) remembered);
-    total += newSent;
     sent = sent * kept + newSent;
     lost = Math.max(0, lost * kept + newLost);
     gaps = gaps * kept + newGaps;
@@ -30,11 +28,6 @@ final class Tally {
     }
     episodeLost = episodeLost * kept + newLost;
     worstEpisodeLost = Math.max(worstEpisodeLost * kept, episodeLost);
-  }
-
-  /** All that were ever sent. This alone does not fade. */
-  double total() {
-    return total;
   }
 
   void forget() {

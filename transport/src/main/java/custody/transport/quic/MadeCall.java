@@ -61,8 +61,10 @@ final class MadeCall<O, I> extends ClientCall<O, I> {
     if (now == null) {
       return Attributes.EMPTY;
     }
+    Wire wire = now.connection.wire;
     return Attributes.newBuilder()
-        .set(QuicCall.KEY, new QuicCall(now.connection.wire, now.number))
+        .set(QuicPeer.HEALTH, wire.health())
+        .set(QuicPeer.AFTER_DELIVERY, wire::afterDelivery)
         .build();
   }
 

@@ -3,6 +3,8 @@ package custody.transport.quic;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import custody.transport.coded.CodedLink;
+import io.grpc.Attributes;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -14,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -30,6 +33,12 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The timer ends itself.
 public final class QuicPeer extends Channel {
+  /** An attribute of a call that has a connection. It need not be the peer's newest. */
+  public static final Attributes.Key<CodedLink.Health> HEALTH = Attributes.Key.create("health");
+
+  /** Another such attribute, which runs an action once what the call has sent has arrived. */
+  public static final Attributes.Key<Executor> AFTER_DELIVERY = Attributes.Key.create("delivery");
+
   /** A connection is silent only after a second, so this makes two. */
   private static final long UNANSWERED_PROBE_US = 1_000_000;
 
@@ -40,22 +49,10 @@ public final class QuicPeer extends Channel {
 
   private static final long MEND_US = 250_000;
 
-  /** Every other turn, so that dials to a site's dead replicas leave room in 64 kbit/s. */
-  private static final long HELLO_REPEAT_US = MEND_US * 3 / 2;
-
-  /** Every turn. */
-  private static final long REPLY_REPEAT_US = MEND_US / 2;
-
-  /** Where UDP is blocked for good, a hello is repeated ever more seldom. */
+  /** Where UDP is blocked for good, a dial's packets are repeated ever more seldom. */
   private static final int SILENCE_PER_REPEAT = 400;
 
   private static final long DIAL_LIFE_US = 10_000_000;
-
-  /**
-   * A replica that stops closes its connections just before its socket. If it answered a dial in
-   * between, its successor could not finish that handshake, and the dial would wait out its life.
-   */
-  private static final long PAUSE_AFTER_CLOSE_US = 400_000;
 
   /** No process restarts this fast, so connections this close come of both ends dialling. */
   private static final long TWINS_US = 1_000_000;
@@ -75,7 +72,6 @@ public final class QuicPeer extends Channel {
   private final List<MadeCall<?, ?>> waiting = new ArrayList<>();
   private QuicDialer.@Nullable Dial dial;
   private long connectedUs;
-  private long mayDialUs = Long.MIN_VALUE;
   private boolean isMending;
 
   /** The pacer gives each dial and probe its turn, and is told whether the turn was used. */
@@ -155,9 +151,7 @@ public final class QuicPeer extends Channel {
   }
 
   void remove(QuicConnection connection) {
-    if (present.remove(connection)) {
-      mayDialUs = Udp.nowUs() + PAUSE_AFTER_CLOSE_US;
-    }
+    present.remove(connection);
   }
 
   void onDialFailed(Status status) {
@@ -186,7 +180,7 @@ public final class QuicPeer extends Channel {
         boolean isUrgent = connection.madeCalls().stream().anyMatch(MadeCall::isAccepted);
         connection.wire.keepAlive(isUrgent ? 0 : (now - silentSinceUs) / 2);
       }
-      if (now >= mayDialUs && (present.isEmpty() || now - silentSinceUs > SLOW_HANDSHAKE_US)) {
+      if (present.isEmpty() || now - silentSinceUs > SLOW_HANDSHAKE_US) {
         keepDialling(now);
       }
     } else {
@@ -215,14 +209,15 @@ public final class QuicPeer extends Channel {
   }
 
   private void keepDialling(long now) {
-    if (dial != null && now - dial.waitingSinceUs() > DIAL_LIFE_US) {
+    if (dial != null && now - dial.begunUs > DIAL_LIFE_US) {
       endDial();
     }
     if (dial == null) {
       dial = dialer.dial(this, address.get(), tls.get());
     } else {
-      long helloUs = Math.max(HELLO_REPEAT_US, (now - silentSinceUs) / SILENCE_PER_REPEAT);
-      dial.repeatIfOlderThan(dial.isAnswered() ? REPLY_REPEAT_US : helloUs);
+      // In a cut it goes at every turn, since the heal is found no sooner.
+      dial.repeatIfOlderThan(
+          isUnreachable() ? (now - silentSinceUs) / SILENCE_PER_REPEAT : MEND_US);
     }
   }
 

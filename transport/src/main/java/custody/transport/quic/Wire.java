@@ -44,7 +44,7 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private static final long EARLY_US = 2000;
 
   /** QUIC would put two such datagrams in one packet, and lose data and parity together. */
-  private static final int HALF_PACKET_BYTES = CodedLink.LARGE_PACKET_BYTES / 2;
+  private static final int HALF_PACKET_BYTES = 600;
 
   private final Owner owner;
   private final CodedLink link = new CodedLink(Udp.CROWD, this::write);
@@ -53,15 +53,12 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private final AtomicLong postedBytes = new AtomicLong();
   private final AtomicBoolean owesReady = new AtomicBoolean();
   private volatile long unsentBytes;
-  private volatile long bytesPerSecond;
   private volatile CodedLink.@Nullable Health health;
   private @Nullable Channel connection;
   private @Nullable Future<?> timer;
   private long wakeAt = Long.MAX_VALUE;
   private boolean isWorking;
   private boolean hasTurn;
-  private boolean isSendingMore;
-  private boolean hasLargePackets;
 
   Wire(Owner owner) {
     this.owner = owner;
@@ -90,32 +87,11 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     Udp.LOOP.execute(() -> {
       long topic =
           message == null ? CodedLink.NO_TOPIC : topicOf(frame.getCall(), frame.getAnswer());
-      link.send(encode(frame, message), topic, Udp.nowUs());
+      link.send(Frames.encode(frame, message), topic, Udp.nowUs());
       unsentBytes = link.unsentBytes();
       postedBytes.addAndGet(-bytes);
       workSoon();
     });
-  }
-
-  /** As {@link CodedLink#sendInBackground}. Any thread may call this. */
-  void sendInBackground(Frame heading, MessageLite message) {
-    Udp.LOOP.execute(() -> {
-      long topic = topicOf(heading.getCall(), heading.getAnswer());
-      link.sendInBackground(encode(heading, message), topic);
-      workSoon();
-    });
-  }
-
-  private byte[] encode(Frame heading, @Nullable MessageLite message) {
-    byte[] bytes = Frames.encode(heading, message);
-    if (!hasLargePackets
-        && bytes.length > CodedLink.LARGE_MESSAGE_BYTES
-        && connection != null
-        && LargePackets.areCarriedBy(connection)) {
-      hasLargePackets = true;
-      link.useLargePackets();
-    }
-    return bytes;
   }
 
   /**
@@ -161,11 +137,6 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   /** Null until the handshake is done. Any thread may call this. */
   CodedLink.@Nullable Health health() {
     return health;
-  }
-
-  /** Any thread may call this. */
-  CodedLink.Unsent unsent() {
-    return new CodedLink.Unsent(postedBytes.get() + unsentBytes, bytesPerSecond);
   }
 
   void keepAlive(long idleUs) {
@@ -219,12 +190,7 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private void workSoon() {
     if (!hasTurn) {
       hasTurn = true;
-      if (isSendingMore) {
-        // Netty runs plain tasks for up to a second before it looks at its sockets again.
-        Udp.LOOP.schedule(takeTurn, 0, MICROSECONDS);
-      } else {
-        Udp.LOOP.execute(takeTurn);
-      }
+      Udp.LOOP.execute(takeTurn);
     }
   }
 
@@ -244,9 +210,7 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
         owner.onFrame(Frames.parse(frame));
       }
       long now = Udp.nowUs();
-      long dueAt = link.flush(now);
-      isSendingMore = dueAt <= now + EARLY_US;
-      sleepUntil(dueAt, now);
+      sleepUntil(link.flush(now), now);
       open.flush();
       tellOwner(now);
     } catch (IOException | RuntimeException e) {
@@ -258,7 +222,6 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void tellOwner(long now) {
     unsentBytes = link.unsentBytes();
-    bytesPerSecond = link.bytesPerSecond(now);
     health = link.health(now);
     if (hasRoom() && owesReady.getAndSet(false)) {
       owner.onReady();

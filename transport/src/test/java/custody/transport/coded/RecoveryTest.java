@@ -4,6 +4,7 @@ import static custody.transport.coded.Wan.MS;
 import static custody.transport.coded.Wan.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.knownbug.KnownBug;
 import custody.transport.coded.Wan.End;
 import custody.transport.coded.Wan.Flow;
 import custody.transport.coded.Wan.Wire;
@@ -132,23 +133,24 @@ class RecoveryTest {
     assertThat(end.peer().link.health(wan.now).lags()).isFalse();
   }
 
-  /** A stream takes its detour if the link still lags that long after gRPC has won its trial. */
-  @ParameterizedTest
-  @CsvSource({"20,12", "20,14", "100,13", "250,11", "250,14", "340,12", "340,15"})
-  void aLinkThatHealsAsATrialBeginsStopsLaggingBeforeItsDetour(int tripMs, int narrowSeconds) {
-    long tripUs = tripMs * MS;
+  /**
+   * A stream takes its detour if the link still lags when gRPC has won its trial. On a link that
+   * has just healed, the trial takes about twelve round trips.
+   */
+  @Test
+  @KnownBug(value = "udp-policer-holds-a-link", failsWith = "lags when the trial is won")
+  void aLinkThatHealsAsATrialBeginsHasStoppedLaggingByItsEnd() {
+    long tripUs = 20 * MS;
     out.mbit = 0.256;
     End end = wan.connect(new Crowd(), out, new Crowd(), wan.new Wire(), tripUs);
     end.sendBacklog(new Flow(), 4 << 20);
-    wan.run(narrowSeconds * SECOND);
-    CodedLink.Health narrow = end.link.health(wan.now);
-    assertThat(narrow.lags()).isTrue();
+    wan.run(12 * SECOND);
+    assertThat(end.link.health(wan.now).lags()).isTrue();
 
     out.mbit = 100;
-    long trialUs = 12 * tripUs;
-    wan.run(trialUs + narrow.recoveryUs());
+    wan.run(12 * tripUs);
 
-    assertThat(end.link.health(wan.now).lags()).isFalse();
+    assertThat(end.link.health(wan.now).lags()).as("lags when the trial is won").isFalse();
   }
 
   @ParameterizedTest

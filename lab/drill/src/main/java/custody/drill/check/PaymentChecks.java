@@ -7,15 +7,13 @@ import custody.api.CustodyRecord;
 import custody.api.Payment;
 import custody.api.Written;
 import custody.client.worker.Step;
-import custody.drill.job.LiveSettlementJob;
 import custody.drill.job.SettlementJob;
 import custody.drill.record.Call;
 import custody.drill.record.JobFacts;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
+import java.util.function.ToLongFunction;
 
 /** Promise 1: each step is paid once, when and as the job's state dictates, by its holder. */
 record PaymentChecks(Timeline timeline, Findings findings) {
@@ -45,23 +43,21 @@ record PaymentChecks(Timeline timeline, Findings findings) {
   }
 
   private void checkTimes(History history) {
-    List<Payment> payments = history.periodicPayments();
+    List<Payment> payments = history.ledger().payments();
     long slackMs = timeline.sharedClock() ? 0 : CLOCKS_AGREE_MS;
     long firstDueMs = history.firstDueMs(timeline.sharedClock());
-    IntToLongFunction earlyMs =
-        i -> firstDueMs + history.pace().sinceFirstMs(i + 1L) - payments.get(i).getTimeMs();
-    List<Integer> early =
-        IntStream.range(0, payments.size())
-            .filter(i -> earlyMs.applyAsLong(i) > slackMs)
-            .boxed()
-            .toList();
+    ToLongFunction<Payment> earlyMs =
+        payment ->
+            firstDueMs + history.pace().sinceFirstMs(payment.getStep()) - payment.getTimeMs();
+    List<Payment> early =
+        payments.stream().filter(it -> earlyMs.applyAsLong(it) > slackMs).toList();
     findings.early.add(early.size());
     if (!early.isEmpty()) {
       findings.violation(
           Check.PAID_WHEN_DUE,
           history.job(),
           "%s is %d ms early",
-          show(payments.get(early.getFirst())),
+          show(early.getFirst()),
           earlyMs.applyAsLong(early.getFirst()));
     }
   }
@@ -132,15 +128,9 @@ record PaymentChecks(Timeline timeline, Findings findings) {
 
   /** Runs the job from its first state, and compares each payment. */
   private void replay(History history) {
-    ByteString state =
-        history.isLive()
-            ? LiveSettlementJob.initialState(history.firstState())
-            : history.firstState();
+    ByteString state = history.firstState();
     for (Payment payment : history.ledger().payments()) {
-      Step.Ongoing step =
-          history.isLive()
-              ? new LiveSettlementJob().step(state, InstructionChecks.contextOf(payment))
-              : JOB.step(state, payment.getStep());
+      Step.Continue step = JOB.step(state, payment.getStep());
       if (!step.effects().equals(payment.getEffectsList())) {
         findings.violation(
             Check.EFFECTS_FOLLOW_STATE,

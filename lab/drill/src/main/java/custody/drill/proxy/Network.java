@@ -185,17 +185,6 @@ public final class Network implements AutoCloseable {
     gates.resetCounts();
   }
 
-  /**
-   * For tests. Waits until the gates have read what they were sent, and then until they have done
-   * what falls due in this time, however busy the machine is.
-   */
-  void runFor(long millis) {
-    // A thread looks at its sockets between two timers.
-    gates.awaitTimers(1);
-    gates.awaitTimers(1);
-    gates.awaitTimers(millis);
-  }
-
   @Override
   public void close() {
     gates.close();

@@ -1,11 +1,9 @@
 package custody.drill.run;
 
-import com.google.protobuf.ByteString;
 import custody.api.CreateJobRequest;
 import custody.api.MoveReply;
 import custody.api.Request;
 import custody.drill.DrillException;
-import custody.drill.job.LiveSettlementJob;
 import custody.drill.record.Call;
 import custody.drill.scenario.Op;
 import java.util.ArrayDeque;
@@ -13,7 +11,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -31,18 +28,13 @@ final class Creator {
   private final Calls calls;
   private final Moves moves;
   private final List<String> zones;
-  private final Function<Op.Create, String> kind;
+  private final String kind;
   private final RunStart start;
 
   /** Bounds the number and the size of all lines' unanswered requests. */
   private final Semaphore window;
 
-  Creator(
-      Calls calls,
-      Moves moves,
-      List<String> zones,
-      Function<Op.Create, String> kind,
-      RunStart start) {
+  Creator(Calls calls, Moves moves, List<String> zones, String kind, RunStart start) {
     this.calls = calls;
     this.moves = moves;
     this.zones = zones;
@@ -79,14 +71,12 @@ final class Creator {
 
   private CompletableFuture<Call> send(Cue cue, Op.Create create, String job) {
     long firstDelayMs = create.dueAtMs().isEmpty() ? 0 : start.msUntil(create.dueAtMs().getAsInt());
-    ByteString state = create.terms(firstDelayMs).initialState(job);
-    boolean isLive = kind.apply(create).equals(LiveSettlementJob.KIND);
     var request =
         CreateJobRequest.newBuilder()
             .setJob(job)
-            .setKind(kind.apply(create))
+            .setKind(kind)
             .putAllLabels(create.labels())
-            .setState(isLive ? LiveSettlementJob.initialState(state) : state)
+            .setState(create.terms(firstDelayMs).initialState(job))
             .setRequestId(calls.requestId(cue));
     return calls.insist(
         new Cue(cue.line(), cue.dueUs(), firstDelayMs),

@@ -1,0 +1,203 @@
+package custody.core.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Multiset;
+import custody.api.Certificate;
+import custody.api.Head;
+import custody.api.JobInfo;
+import custody.api.JobInfo.Status;
+import custody.api.MoveRequest;
+import custody.api.Policy;
+import custody.api.TransferInfo;
+import custody.api.ZoneInfo;
+import custody.core.drains.Evictor;
+import custody.core.moves.MoveRequests;
+import custody.core.moves.Moves;
+import custody.core.moves.Outcomes;
+import custody.core.moves.Route;
+import custody.core.peers.Neighbour;
+import custody.core.peers.SinkLinks;
+import custody.core.queries.LeaderView;
+import custody.core.rows.JobRow;
+import custody.core.rows.PeerRow;
+import custody.core.term.JobView;
+import custody.core.term.Term;
+import custody.core.workers.Workers;
+import custody.core.zone.Job;
+import custody.core.zone.Transfer;
+import custody.core.zone.ZoneState;
+import custody.lineage.Labels;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Describes the zone, its jobs and its transfers. */
+record Catalogue(
+    Term term,
+    Moves moves,
+    MoveRequests requests,
+    Workers workers,
+    Evictor evictor,
+    WriteOffs writeOffs)
+    implements LeaderView {
+  @Override
+  public JobInfo describe(String job, boolean ownSite) {
+    JobRow row = term.jobs().get(job);
+    Head head = row.getHead();
+    var info =
+        JobInfo.newBuilder()
+            .setJob(job)
+            .setZone(term.state().name())
+            .setEpoch(head.getEpoch())
+            .setKind(head.getKind())
+            .putAllLabels(Labels.decode(head.getLabels()))
+            .setWorker(row.getWorker());
+    // R6: a job has neither left nor retired until the sink has ended its epoch.
+    // What only this leader has heard does not count, since the next would take it back.
+    Job logged = term.state().jobs().find(job);
+    boolean ended = JobView.hasEnded(logged.row());
+    return (switch (row.getStanding()) {
+          case HELD ->
+              workers
+                  .describe(row, info, ownSite)
+                  .setArriving(new Outcomes(term).isArriving(logged));
+          case SEALED -> info.setStatus(Status.SEALED).setDestination(head.getPeer());
+          case DEPARTED ->
+              info.setStatus(ended ? Status.DEPARTED : Status.SEALED)
+                  .setDestination(head.getPeer());
+          case RETIRED ->
+              ended
+                  ? info.setStatus(Status.RETIRED)
+                  : info.setStatus(Status.WAITING).setProblem("retiring; waiting for the sink");
+          case DISPUTED ->
+              info.setStatus(Status.DISPUTED)
+                  .setProblem(Outcomes.disputed().getDetail())
+                  .setForkedBy(writeOffs.forkedBy(logged));
+          case STRANDED ->
+              info.setStatus(Status.STRANDED).setProblem(Outcomes.stranded().getDetail());
+          case STRANGER, UNRECOGNIZED -> info.setStatus(Status.DEPARTED);
+        })
+        .build();
+  }
+
+  @Override
+  public long firstEpochOf(MoveRequest move) {
+    return requests.firstEpochOf(move);
+  }
+
+  @Override
+  public TransferInfo describe(Transfer transfer) {
+    Head seal = transfer.seal();
+    return TransferInfo.newBuilder()
+        .setJob(seal.getJob())
+        .setEpoch(seal.getEpoch())
+        .setTo(seal.getPeer())
+        .setAgeMs(moves.ageMs(transfer))
+        .setReason(term.state().archive().record(transfer.leaf()).getReason())
+        .setWaitingFor(moves.awaited(transfer))
+        .build();
+  }
+
+  @Override
+  public @Nullable String objection(Head job, String to, Policy own, long aheadBytes) {
+    return moves.destinations().objection(job, to, own, aheadBytes);
+  }
+
+  @Override
+  public long room(String zone, String kind) {
+    return moves.destinations().room(zone, kind);
+  }
+
+  @Override
+  public String roomName(String zone, String kind) {
+    return moves.destinations().roomName(zone, kind);
+  }
+
+  @Override
+  public long footprint(String job) {
+    return term.pool().footprints().of(term.state().jobs().find(job));
+  }
+
+  @Override
+  public void whenCertified(Consumer<Certificate> action) {
+    term.certifier().whenCertified(action);
+  }
+
+  @Override
+  public String pageWaitingMoves(String after, int limit, Consumer<TransferInfo> visitor) {
+    return requests.pageWaiting(after, limit, visitor);
+  }
+
+  private SinkLinks sink() {
+    return moves.destinations().sink();
+  }
+
+  @Override
+  public ZoneInfo.Builder zone() {
+    ZoneState state = term.state();
+    Multiset<String> disputes = writeOffs.openDisputesByZone();
+    var info =
+        ZoneInfo.newBuilder()
+            .setFormat(term.state().format().number())
+            .setSite(requireNonNull(state.trust().site(state.name())))
+            .setHeld(state.jobs().countHeld())
+            .setDisputed(disputes.size())
+            .setStranded(state.jobs().countStranded())
+            .setOutOfPlace(evictor.countOutOfPlace())
+            .setUnsettled(state.otherZones().stream().mapToLong(state.transfers()::countTo).sum())
+            .setOldestUnsettledMs(
+                state.otherZones().stream()
+                    .map(moves::route)
+                    .mapToLong(Route::oldestAgeMs)
+                    .max()
+                    .orElse(0))
+            .setUnconfirmed(state.jobs().countUnconfirmed())
+            .setUncertifiedMs(term.certifier().uncertifiedMs())
+            .setUnconfirmedMs(term.jobs().unconfirmedMs())
+            .setFull(state.routing().isFull())
+            .setClosed(state.isClosed())
+            .setRestored(state.restoration().finding())
+            .setSinkReachable(sink().isReachable())
+            .setPolicy(state.policy())
+            .setRoster(state.roster().note())
+            .setTreeSize(state.archive().tree().size())
+            .setConfirmedSize(
+                Math.min(state.archive().tree().size(), state.jobs().firstUnconfirmedLeaf()))
+            .setHandoffP50Ms(moves.handoffs().percentile(50))
+            .setHandoffP99Ms(moves.handoffs().percentile(99));
+    workers.describe(info);
+    state.otherZones().forEach(zone -> describeLink(zone, disputes.count(zone), info));
+    state.drains().recent().forEach(drain -> info.addDrains(drain.getInfo()));
+    sink().all().forEach(link -> info.addSinkMarks(state.sinkMarks().of(link.shard())));
+    return info;
+  }
+
+  private void describeLink(String zone, int disputed, ZoneInfo.Builder info) {
+    PeerRow peer = term.state().peers().get(zone);
+    Neighbour neighbour = moves.route(zone).neighbour();
+    boolean writtenOff = writeOffs.isInForce(zone);
+    var link =
+        moves
+            .route(zone)
+            .describe()
+            .setZone(zone)
+            .setDisputed(disputed)
+            .setSilent(neighbour.isSilent())
+            .setDialling(neighbour.isDialling() && !writtenOff)
+            .setWrittenOff(writtenOff)
+            .setUnknownToSink(
+                !writtenOff
+                    && !neighbour.isSilent()
+                    && sink().all().stream()
+                        .anyMatch(shard -> shard.lacks(zone) && !shard.accepts(zone)))
+            .setClosed(peer.getAdvert().getClosed() || neighbour.room().isRestored())
+            .setRoundTripMs(neighbour.pulse().roundTripMs())
+            .setUnsettled(term.state().transfers().countTo(zone))
+            .setAdmitted(peer.getAdmitted())
+            .setReturned(peer.getReturned());
+    info.addLinks(peer.hasWitnessed() ? link.setWitnessed(peer.getWitnessed()) : link);
+    if (peer.hasAlarm()) {
+      info.addAlarms(peer.getAlarm());
+    }
+  }
+}

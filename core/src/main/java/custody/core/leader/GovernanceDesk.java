@@ -1,0 +1,216 @@
+package custody.core.leader;
+
+import custody.api.Caller;
+import custody.api.CloseReply;
+import custody.api.CloseRequest;
+import custody.api.DrainInfo;
+import custody.api.Federation;
+import custody.api.Policy;
+import custody.api.ReopenReply;
+import custody.api.ReopenRequest;
+import custody.api.Reply;
+import custody.api.SetPolicyReply;
+import custody.api.SetPolicyRequest;
+import custody.api.SetRosterReply;
+import custody.api.SetRosterRequest;
+import custody.api.SetSiteReply;
+import custody.api.SetSiteRequest;
+import custody.api.UpdateDrainRequest;
+import custody.core.Answer;
+import custody.core.Inputs;
+import custody.core.Refused;
+import custody.core.drains.DrainDesk;
+import custody.core.log.Command;
+import custody.core.moves.Arrivals;
+import custody.core.queries.Queries;
+import custody.core.term.Term;
+import custody.core.zone.Governance;
+import custody.core.zone.Rules;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Answers operators' requests to change the zone itself. */
+record GovernanceDesk(Term term, Queries queries, Arrivals arrivals, DrainDesk drains) {
+  private static final int MAX_SITE_BYTES = 64 << 10;
+
+  /** Logs what the replica's configuration says and the log does not, and then opens the zone. */
+  void found(Federation federation, String roster, Runnable open) {
+    if (term.state().pieces().isUnfinished()) {
+      term.proposals().submit(term.state().pieces().abandon());
+    }
+    var commands = new ArrayList<Command.Builder>();
+    term.state()
+        .trust()
+        .newsIn(federation)
+        .forEach(site -> commands.add(Command.newBuilder().setLearnSite(site)));
+    if (!term.state().isFounded()) {
+      commands.add(Command.newBuilder().setSetRoster(roster));
+    }
+    if (commands.isEmpty()) {
+      open.run();
+      return;
+    }
+    Command.Builder last = commands.removeLast();
+    commands.forEach(term.proposals()::submit);
+    term.proposals()
+        .submit(
+            last,
+            applied -> {
+              if (!term.state().isFounded()) {
+                applied.check();
+              }
+              open.run();
+            });
+  }
+
+  void setPolicy(Caller caller, SetPolicyRequest request, Answer answer) {
+    if (!request.hasPolicy()) {
+      throw Refused.invalid(
+          "the request has no policy; send all three rules, each empty to allow every job");
+    }
+    Policy asked = request.getPolicy().toBuilder().setRequestedBy(caller.toString()).build();
+    Rules.check("enter", asked.getEnter());
+    Rules.check("leave", asked.getLeave());
+    Rules.check("stay", asked.getStay());
+    if (request.getDryRun()) {
+      term.barriers().after(answer, () -> preview(caller, asked, answer));
+      return;
+    }
+    SetPolicyRequest change = request.toBuilder().setPolicy(asked).build();
+    if (asked.getStay().isEmpty() || asked.getStay().equals(term.state().policy().getStay())) {
+      replace(change, 0, answer);
+    } else {
+      queries.count(
+          caller,
+          Governance.eviction(asked).build(),
+          answer,
+          (outOfPlace, to) -> replace(change, outOfPlace, to));
+    }
+  }
+
+  private void replace(SetPolicyRequest change, long outOfPlace, Answer answer) {
+    // Winding up logs names, which a change that is going to be refused must not leave behind.
+    String ended = isStale(change) ? "" : evictionEndedBy(change);
+    drains.windUp(ended, answer, to -> adoptInTurn(change, outOfPlace, to));
+  }
+
+  private boolean isStale(SetPolicyRequest change) {
+    return change.hasIfVersion() && change.getIfVersion() != term.state().policy().getVersion();
+  }
+
+  /** Its id, or "". */
+  private String evictionEndedBy(SetPolicyRequest change) {
+    Policy old = term.state().policy();
+    DrainInfo eviction = term.state().drains().evictionFor(old);
+    boolean isKept = change.getPolicy().getStay().equals(old.getStay());
+    return eviction == null || isKept ? "" : eviction.getPlan().getId();
+  }
+
+  private void adoptInTurn(SetPolicyRequest change, long outOfPlace, Answer answer) {
+    arrivals.whileHeld(resume -> {
+      var held =
+          new Answer(
+              answer.id(),
+              reply -> {
+                resume.run();
+                answer.caller().accept(reply);
+              });
+      held.attempt(() -> adopt(change, outOfPlace, held));
+    });
+  }
+
+  /** An entry has just been applied, so the policy in force is the one that this leader sees. */
+  private void adopt(SetPolicyRequest request, long outOfPlace, Answer answer) {
+    Policy old = term.state().policy();
+    Policy asked = request.getPolicy();
+    Command.Builder newPace = newPace(request);
+    if (asked.getEnter().equals(old.getEnter())
+        && asked.getLeave().equals(old.getLeave())
+        && asked.getStay().equals(old.getStay())) {
+      if (newPace == null) {
+        answer.send(policyInForce());
+      } else {
+        term.commit(newPace, answer, this::policyInForce);
+      }
+    } else if (isStale(request)) {
+      throw Refused.notNow(
+          "the policy is now version " + old.getVersion() + "; read it and try again");
+    } else {
+      Command.Builder adoption = term.decide().policy(request, outOfPlace);
+      drains.logLeftJobs(evictionEndedBy(request));
+      term.commit(adoption, answer, this::policyInForce);
+      if (newPace != null) {
+        term.proposals().submit(newPace);
+      }
+    }
+  }
+
+  private Reply.Builder policyInForce() {
+    Policy policy = term.state().policy();
+    String eviction = Governance.eviction(policy).getId();
+    var reply = SetPolicyReply.newBuilder().setPolicy(policy);
+    return Reply.newBuilder()
+        .setSetPolicy(
+            term.state().drains().find(eviction) == null ? reply : reply.setDrain(eviction));
+  }
+
+  /** A rule that is set again keeps its eviction, which takes the pace that is asked for. */
+  private Command.@Nullable Builder newPace(SetPolicyRequest request) {
+    DrainInfo eviction = term.state().drains().evictionFor(request.getPolicy());
+    if (eviction == null || request.getEvictPerMinute() == 0) {
+      return null;
+    }
+    var pace = UpdateDrainRequest.newBuilder().setId(eviction.getPlan().getId());
+    return Command.newBuilder().setUpdateDrain(pace.setPerMinute(request.getEvictPerMinute()));
+  }
+
+  private void preview(Caller caller, Policy asked, Answer answer) {
+    Policy policy = asked.toBuilder().setVersion(term.state().policy().getVersion() + 1).build();
+    var reply = SetPolicyReply.newBuilder().setPolicy(policy);
+    if (policy.getStay().isEmpty()) {
+      answer.send(Reply.newBuilder().setSetPolicy(reply));
+      return;
+    }
+    queries.tryPolicy(
+        caller,
+        Governance.eviction(policy).build(),
+        policy,
+        answer,
+        preview -> Reply.newBuilder().setSetPolicy(reply.setPreview(preview)));
+  }
+
+  void reopen(Answer answer) {
+    term.commit(
+        Command.newBuilder().setReopen(ReopenRequest.getDefaultInstance()),
+        answer,
+        () -> Reply.newBuilder().setReopen(ReopenReply.getDefaultInstance()));
+  }
+
+  void setRoster(SetRosterRequest request, Answer answer) {
+    Inputs.atMost("the roster", request.getSerializedSize(), MAX_SITE_BYTES, "bytes");
+    term.commit(
+        Command.newBuilder().setSetRoster(request.getRoster()),
+        answer,
+        () ->
+            Reply.newBuilder()
+                .setSetRoster(
+                    SetRosterReply.newBuilder()
+                        .setVersion(term.state().roster().version())
+                        .setLatestTimeMs(term.state().latestTimeMs())));
+  }
+
+  void setSite(SetSiteRequest request, Answer answer) {
+    Inputs.atMost("the site", request.getSerializedSize(), MAX_SITE_BYTES, "bytes");
+    term.commit(
+        Command.newBuilder().setLearnSite(request.getSite()),
+        answer,
+        () -> Reply.newBuilder().setSetSite(SetSiteReply.getDefaultInstance()));
+  }
+
+  void close(Answer answer) {
+    term.commit(
+        Command.newBuilder().setClose(CloseRequest.getDefaultInstance()),
+        answer,
+        () -> Reply.newBuilder().setClose(CloseReply.getDefaultInstance()));
+  }
+}

@@ -1,0 +1,50 @@
+package custody.core.peers;
+
+import custody.core.term.Term;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * R14: a zone's answer to a shard that has started cold. The zone first hears again from each of
+ * its workers, whose marks may be newer than its own. Its leader also confirms that it still leads,
+ * since a later one would have newer marks.
+ */
+final class Testimony {
+  private final Term term;
+  private final Set<String> unheardWorkers = new HashSet<>();
+  private long inquiry;
+  private long ledThrough;
+  private long given;
+
+  Testimony(Term term) {
+    this.term = term;
+  }
+
+  /** The newest inquiry since which every worker has been heard or given up, or 0. */
+  long given() {
+    return given;
+  }
+
+  void onInquiry(long asked) {
+    if (asked != 0 && asked != inquiry) {
+      inquiry = asked;
+      unheardWorkers.clear();
+      term.state().workers().all().forEach(worker -> unheardWorkers.add(worker.getId()));
+      term.barriers().after(() -> ledThrough = asked);
+    }
+  }
+
+  void onHeard(String worker) {
+    unheardWorkers.remove(worker);
+  }
+
+  /** Says whether it has just become complete. */
+  boolean tick() {
+    if (given == inquiry) {
+      return false;
+    }
+    unheardWorkers.removeIf(worker -> !term.state().workers().isLive(worker));
+    given = unheardWorkers.isEmpty() && ledThrough == inquiry ? inquiry : given;
+    return given == inquiry;
+  }
+}
