@@ -64,7 +64,7 @@ class RollingUpgradeIT {
     Stream<String> ids = IntStream.range(0, JOBS).mapToObj(i -> "job-" + i);
     Files.write(cluster.file("jobs.csv"), Stream.concat(Stream.of("job"), ids).toList());
     oldCommand.ok("job", "import", "jobs.csv", "--zone=z01", "--every=1s");
-    cluster.run("status").says("The release is 0.3.1 or earlier, and the format is 4");
+    cluster.run("status").says("The release is 0.4.0, and the format is 5");
 
     try (var clock = new FairClock(cluster.file("clock"));
         CustodyClient client = cluster.client();
@@ -79,7 +79,7 @@ class RollingUpgradeIT {
       restartEach(client, firstReplicas, newer, "upgrading");
       checkFinalizeNamesTheOthers();
       restartEach(client, others, newer, "upgrading");
-      cluster.ok("finalize", "sink", "z01", "--dry-run").says("z01 can go from format 4 to 5");
+      cluster.ok("finalize", "sink", "z01", "--dry-run").says("z01 can go from format 5 to 6");
       restartEach(client, processes.reversed(), older, "taking back");
       oldCommand.ok("audit");
       restartEach(client, processes, newer, "upgrading again");
@@ -93,9 +93,9 @@ class RollingUpgradeIT {
     }
   }
 
-  /** Builds it from this repository's history, unless CUSTODY_0_3_1 names a built checkout. */
+  /** Builds it from this repository's history, unless CUSTODY_0_4_0 names a built checkout. */
   private Path lastRelease() {
-    String given = System.getenv("CUSTODY_0_3_1");
+    String given = System.getenv("CUSTODY_0_4_0");
     var script =
         new Custody(Custody.ROOT.resolve("lab/release/build"), cluster.custody().directory());
     return Path.of(given != null ? given : script.ok().out().strip());
@@ -160,8 +160,8 @@ class RollingUpgradeIT {
     cluster
         .run("finalize", "z01", "sink")
         .exits(1)
-        .says("z01 cannot take format 5")
-        .says("replica 2 runs 0.3.1 or earlier; replica 3 runs 0.3.1 or earlier");
+        .says("z01 cannot take format 6")
+        .says("replica 2 runs 0.4.0; replica 3 runs 0.4.0");
     cluster.run("status").says("upgrade or start its other replicas");
   }
 
@@ -175,7 +175,7 @@ class RollingUpgradeIT {
     awaitWell(client, older, replica.site());
     // An old replica that happened to lead would not know the call.
     if (!older.leader(replica.site()).equals(replica)) {
-      checkTheLeaderRefuses(client, replica, "runs 0.3.1 or earlier");
+      checkTheLeaderRefuses(client, replica, "runs 0.4.0");
     }
     restartEach(client, List.of(replica), newer, "upgrading once more");
   }
@@ -186,11 +186,11 @@ class RollingUpgradeIT {
     // A zone may go first or last.
     cluster
         .ok("finalize", "z01", "sink")
-        .says(SHARD + " has gone from format 4 to 5", SHARD + " has no off-site log");
+        .says(SHARD + " has gone from format 5 to 6");
     keepDraining(client);
     awaitPaidThrough(client, System.currentTimeMillis() + 1000);
-    cluster.ok("finalize", "z01", "z02").says("z01 already has format 5");
-    cluster.run("status").says("and the format is 5");
+    cluster.ok("finalize", "z01", "z02").says("z01 already has format 6");
+    cluster.run("status").says("and the format is 6");
   }
 
   private static Collection<List<Payment>> paymentsByJob(CustodyClient client) {
@@ -243,9 +243,9 @@ class RollingUpgradeIT {
   private void checkTheLastReleaseRefuses(
       CustodyClient client, Node replica, LocalCluster older, LocalCluster newer) {
     stop(replica);
-    checkEnds(replica, older, "has format 5 and this release reads up to 4");
+    checkEnds(replica, older, "has format 6 and this release reads up to 5");
     newer.restoreDisk(replica);
-    checkEnds(replica, older, "the log has entries of format 5; run a newer release");
+    checkEnds(replica, older, "the log has entries of format 6; run a newer release");
     newer.start(replica);
     awaitWell(client, newer, replica.site());
   }
