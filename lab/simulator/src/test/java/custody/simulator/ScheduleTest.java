@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.MoveReply;
+import custody.knownbug.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** R12. */
@@ -57,6 +58,16 @@ final class ScheduleTest extends Script {
 
   @Test
   void soDoesOneThatStartsInAZoneWhichHasYetToHearThatTheyWereSetForward() {
+    assertPaysOnTimeAfterArrivingBeforeTheDate(() -> {});
+  }
+
+  @Test
+  @KnownBug(value = "arrival-oversleeps-a-newer-date", failsWith = "steps after the arrival")
+  void andOneWhoseZoneThenElectsAnotherLeader() {
+    assertPaysOnTimeAfterArrivingBeforeTheDate(z2::replaceLeader);
+  }
+
+  private void assertPaysOnTimeAfterArrivingBeforeTheDate(Runnable afterItsStart) {
     String job = createJobs(z1, "us", 1, 1000).getFirst();
     Network.Tap news = network.hold(it -> it.from().equals(SINK) && it.to().equals(z2.name));
     requireNonNull(world.sinks.getFirst().leader()).shiftEveryClock(1_800_000);
@@ -64,10 +75,14 @@ final class ScheduleTest extends Script {
     until(() -> world.books.steps(job) == before + 1);
     z1.operator.move(job, z2.name);
     until(() -> z2.workers().getFirst().epochOf(job) == 2);
+    afterItsStart.run();
     news.deliver();
 
     long steps = world.books.steps(job);
     seconds(5);
-    assertThat(world.books.steps(job)).isGreaterThanOrEqualTo(steps + 4);
+    long paid = world.books.steps(job) - steps;
+    // A move wakes a job that has overslept, so that the story settles either way.
+    z2.operator.move(job, z3.name).await();
+    assertThat(paid).as("steps after the arrival").isGreaterThanOrEqualTo(4);
   }
 }
