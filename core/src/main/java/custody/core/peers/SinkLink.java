@@ -42,6 +42,7 @@ public final class SinkLink {
   private final Testimony testimony;
   private final MarkKeeper marks;
   private final Pulse pulse;
+  private final TimeWitness time;
   private final Channel<Request, Said> direct;
 
   /** One for each peer, since a fence through another says nothing of the calls before it. */
@@ -76,6 +77,7 @@ public final class SinkLink {
     this.term = term;
     this.neighbours = neighbours;
     this.marks = new MarkKeeper(term, shard);
+    this.time = new TimeWitness(term.host());
     this.pulse = new Pulse(term::nowMs, () -> UNREACHABLE_AFTER_MS);
     this.direct =
         new Channel<>(0, term::nowMs, wire(this::send, it -> term.host().afterDelivery(shard, it)));
@@ -317,6 +319,7 @@ public final class SinkLink {
       return;
     }
     pulse.onEcho(probe.sentMs());
+    time.onReply(reply.getAdvance(), term.nowMs() - probe.sentMs());
     compare(reply);
     if (reply.hasAdvance()) {
       // A shard that is waiting gives no mark, so for the marks that is no answer.
@@ -402,6 +405,7 @@ public final class SinkLink {
       }
       probe.setTestimony(testimony.given());
       probe.addAllCaughtUpWith(caughtUpWith);
+      time.tell(probe);
       send(Request.newBuilder().setId(lastProbeId).setAdvance(probe));
     }
   }

@@ -260,6 +260,7 @@ public final class ZoneState {
           DECLARE_LOST,
           USE_OFFSITE_LOG,
           NOTE_SHIPPED,
+          DUE_TIMES_CHECKED,
           UNDECIDED_SEAL,
           UNDECIDED_RECEIVE,
           UNDECIDED_SETTLE,

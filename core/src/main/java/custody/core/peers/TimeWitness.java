@@ -1,0 +1,35 @@
+package custody.core.peers;
+
+import custody.api.AdvanceReply;
+import custody.api.AdvanceRequest;
+import custody.core.Host;
+
+/**
+ * R12: counts on from the time that a shard last gave. A shard whose machines have lost count
+ * learns from its zones how much time has passed.
+ */
+final class TimeWitness {
+  /** The time in a slower reply may be too old. */
+  private static final long SLOWEST_REPLY_MS = 1000;
+
+  private final Host host;
+  private long countMs;
+  private long heardMs;
+
+  TimeWitness(Host host) {
+    this.host = host;
+  }
+
+  /** Takes the shard's own reply to a probe. */
+  void onReply(AdvanceReply reply, long tookMs) {
+    if (reply.getCountMs() > 0 && tookMs <= SLOWEST_REPLY_MS) {
+      countMs = reply.getCountMs();
+      heardMs = host.monotonicMs();
+    }
+  }
+
+  void tell(AdvanceRequest.Builder probe) {
+    probe.setWallMs(host.wallMs());
+    probe.setCountMs(countMs == 0 ? 0 : countMs + host.monotonicMs() - heardMs);
+  }
+}
