@@ -179,6 +179,11 @@ public final class RevivedSite<S> implements AutoCloseable {
     private @Nullable S state;
 
     @Override
+    public int newestFormat() {
+      return Committed.FORMAT;
+    }
+
+    @Override
     public Committed decode(ByteString entry) {
       return Committed.parse(entry);
     }
