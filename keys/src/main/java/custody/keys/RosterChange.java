@@ -34,19 +34,17 @@ public record RosterChange(SiteChange change) {
     var keys = new ArrayList<String>();
     var unasked = new ArrayList<String>();
     // Asks the replicas themselves: a roster of keys that they lack would stop the zone signing.
-    for (Replica replica : change.sites().askReplicas(zone)) {
+    for (Replica replica : askSigners(zone)) {
       ReplicaInfo info = replica.info();
-      if (info != null
-          && info.getSigningKeysCount() > 0
-          && retired.contains(info.getSigningKeysList().getLast())) {
-        keys.add(presentKey(replica, before));
-        unasked.add("replica " + replica.number() + " has only retired keys");
-      } else if (info != null && info.getSigningKeysCount() > 0) {
-        keys.add(info.getSigningKeysList().getLast());
-      } else {
+      if (info == null || info.getSigningKeysCount() == 0 || !info.getSigningProblem().isEmpty()) {
         keys.add(presentKey(replica, before));
         String why = info == null ? replica.obstacle() : "cannot sign: " + info.getSigningProblem();
         unasked.add("replica " + replica.number() + " " + why);
+      } else if (retired.contains(info.getSigningKeysList().getLast())) {
+        keys.add(presentKey(replica, before));
+        unasked.add("replica " + replica.number() + " has only retired keys");
+      } else {
+        keys.add(info.getSigningKeysList().getLast());
       }
     }
     checkDistinct(keys);
@@ -61,6 +59,18 @@ public record RosterChange(SiteChange change) {
     List<String> told = change.tellOthers(List.of());
     told.forEach(site -> awaitAt(site, roster));
     return new Outcome(before, roster, told, unasked);
+  }
+
+  /** A replica answers without waiting long for its token, which may take seconds to open. */
+  private List<Replica> askSigners(Site zone) {
+    RunningSites sites = change.sites();
+    return sites.poll(
+        () -> sites.askReplicas(zone), all -> all.stream().noneMatch(RosterChange::awaitsToken));
+  }
+
+  private static boolean awaitsToken(Replica replica) {
+    ReplicaInfo info = replica.info();
+    return info != null && !info.getSigningProblem().isEmpty() && info.getKeysOnTrialCount() > 0;
   }
 
   /** Their files stay on the replicas' disks. Revoked ones are left out, to be refused outright. */

@@ -6,6 +6,7 @@ import custody.lineage.Roster;
 import custody.transport.Credentials;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,4 +54,7 @@ public interface RunningSites {
 
   /** Waits, for as long as a call may, until there is no obstacle. */
   void await(Supplier<Optional<String>> obstacle);
+
+  /** Asks until the answer is final, for as long as a call may wait. Returns the last answer. */
+  <T> T poll(Supplier<T> question, Predicate<T> isFinal);
 }

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -151,6 +152,30 @@ class KilledChangesTest {
     assertThat(sites.description("z02").getReplicasList())
         .map(Member::getNumber)
         .containsExactly(2, 3, 4);
+  }
+
+  @Test
+  void aRotationWaitsForASlowToken() {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    String added = SigningKeys.add(sites.zone.resolve("replica-1"));
+    sites.silentAnswers = 3;
+
+    var outcome = new RosterChange(new SiteChange(sites.zone, sites)).apply(List.of());
+
+    assertThat(outcome.unasked()).isEmpty();
+    assertThat(sites.roster.keys()).contains(added);
+  }
+
+  @Test
+  void aRotationGoesOnWithoutATokenThatHangs() {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    String added = SigningKeys.add(sites.zone.resolve("replica-2"));
+    sites.silentAnswers = Integer.MAX_VALUE;
+
+    var outcome = new RosterChange(new SiteChange(sites.zone, sites)).apply(List.of());
+
+    assertThat(outcome.unasked()).containsExactly("replica 1 cannot sign: no answer");
+    assertThat(sites.roster.keys()).contains(added);
   }
 
   @Test
@@ -315,6 +340,10 @@ class KilledChangesTest {
     ReplicaInfo said = ReplicaInfo.newBuilder().setRole(ReplicaInfo.Role.LEADER).build();
     Runnable afterWrite = () -> {};
     Set<Integer> dead = Set.of();
+
+    /** For how many more answers the token of replica 1 is silent. */
+    int silentAnswers;
+
     boolean killed;
     private int pointsLeft;
 
@@ -415,12 +444,22 @@ class KilledChangesTest {
         return new Replica(number, null, "is down");
       }
       List<String> keys = SigningKeys.list(new SiteDirectory(zone).replica(number));
+      if (number == 1 && silentAnswers-- > 0) {
+        var silent = said.toBuilder().setSigningProblem("no answer");
+        silent.addSigningKeys(keys.getFirst()).addKeysOnTrial(keys.getLast());
+        return new Replica(number, silent.build(), "");
+      }
       return new Replica(number, said.toBuilder().addAllSigningKeys(keys).build(), "");
     }
 
     @Override
     public List<Replica> askStrictly(Site site) {
       return askReplicas(site);
+    }
+
+    @Override
+    public <T> T poll(Supplier<T> question, Predicate<T> isFinal) {
+      return Stream.generate(question).limit(10).filter(isFinal).findFirst().orElseGet(question);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package custody.server;
 
+import com.google.common.base.Ticker;
 import custody.api.Caller;
 import custody.api.ExpiringCertificate;
 import custody.api.ReplicaInfo;
@@ -30,7 +31,7 @@ final class Front implements Backend {
 
   private final int number;
   private final Path directory;
-  private final KeyCheck keyCheck = new KeyCheck();
+  private final KeyCheck keyCheck = new KeyCheck(Ticker.systemTicker());
   private final Seat seat;
   private final Notary notary;
   private final Dialer dialer;

@@ -2,39 +2,58 @@ package custody.server;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Ticker;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import custody.api.ReplicaInfo;
 import custody.lineage.NoteSigner;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Finds out which of a replica's keys can sign here and now, without waiting for a hung token. */
+/**
+ * Finds out which of a replica's keys can sign. A slow token looks like one that hangs, so a key
+ * whose trial has not ended is reported as just that, and the caller may ask again.
+ */
 final class KeyCheck {
   private static final int PATIENCE_SECONDS = 1;
 
-  /**
-   * By key, what its trial finds wrong, or empty. A trial that hangs stays, so it is the only one.
-   */
-  private final Map<String, CompletableFuture<String>> trials = new ConcurrentHashMap<>();
+  /** So that a caller who asks again gets the result that it had not waited for. */
+  static final Duration RESULT_LIFE = Duration.ofSeconds(5);
 
-  /** Lists none if the newest cannot sign, since that is the one which a new roster would take. */
+  /** By key. A trial that hangs stays, so it is the only one. */
+  private final Map<String, CompletableFuture<Boolean>> trials = new ConcurrentHashMap<>();
+
+  /** By key, what its last trial found wrong, or empty. */
+  private final Cache<String, String> results;
+
+  KeyCheck(Ticker clock) {
+    results = CacheBuilder.newBuilder().ticker(clock).expireAfterWrite(RESULT_LIFE).build();
+  }
+
+  /** The problem is that of the newest key, since a new roster would take that one. */
   void describe(List<NoteSigner> keys, ReplicaInfo.Builder info) {
-    List<CompletableFuture<String>> problems = keys.stream().map(this::trial).toList();
-    if (!keys.isEmpty() && !problems.getLast().join().isEmpty()) {
-      info.setSigningProblem(problems.getLast().join());
-      return;
-    }
-    for (int i = 0; i < keys.size(); i++) {
-      if (problems.get(i).join().isEmpty()) {
-        info.addSigningKeys(keys.get(i).verifierKey());
+    CompletableFuture.allOf(keys.stream().map(this::trial).toArray(CompletableFuture[]::new))
+        .completeOnTimeout(null, PATIENCE_SECONDS, SECONDS)
+        .join();
+    for (NoteSigner signer : keys) {
+      String key = signer.verifierKey();
+      String problem = results.getIfPresent(key);
+      if (problem == null) {
+        info.addKeysOnTrial(key);
+        problem = "the token of the key " + key + " does not answer yet";
+      } else if (problem.isEmpty()) {
+        info.addSigningKeys(key);
       }
+      info.setSigningProblem(problem);
     }
   }
 
-  private CompletableFuture<String> trial(NoteSigner key) {
-    var trial = new CompletableFuture<String>();
-    CompletableFuture<String> running = trials.putIfAbsent(key.verifierKey(), trial);
+  private CompletableFuture<Boolean> trial(NoteSigner key) {
+    var trial = new CompletableFuture<Boolean>();
+    CompletableFuture<Boolean> running = trials.putIfAbsent(key.verifierKey(), trial);
     if (running != null) {
       return running;
     }
@@ -42,12 +61,11 @@ final class KeyCheck {
         .name("key-check")
         .daemon()
         .start(() -> {
-          String problem = problemOf(key);
+          results.put(key.verifierKey(), problemOf(key));
           trials.remove(key.verifierKey());
-          trial.complete(problem);
+          trial.complete(true);
         });
-    String silent = "the token of the key " + key.verifierKey() + " does not answer";
-    return trial.completeOnTimeout(silent, PATIENCE_SECONDS, SECONDS);
+    return trial;
   }
 
   private static String problemOf(NoteSigner key) {

@@ -2,18 +2,28 @@ package custody.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import custody.api.ReplicaInfo;
 import custody.lineage.Ed25519;
 import custody.lineage.NoteSigner;
 import java.security.KeyPair;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.Timeout.ThreadMode;
 
 @Timeout(value = 60, threadMode = ThreadMode.SEPARATE_THREAD)
 class KeyCheckTest {
-  private final KeyCheck check = new KeyCheck();
+  private final AtomicLong nanos = new AtomicLong();
+  private final KeyCheck check =
+      new KeyCheck(
+          new Ticker() {
+            @Override
+            public long read() {
+              return nanos.get();
+            }
+          });
   private final NoteSigner old = newKey();
   private final NoteSigner newer = newKey();
 
@@ -32,6 +42,29 @@ class KeyCheckTest {
       assertThat(onceItLists(newer, old, newer)).containsExactly(newer.verifierKey());
     }
     assertThat(onceItLists(old, old, newer)).contains(old.verifierKey(), newer.verifierKey());
+  }
+
+  @Test
+  void aSlowNewKeyHidesNoOlderOne() {
+    var _ = onceItLists(old, old);
+    synchronized (newer) {
+      ReplicaInfo info = describe(old, newer);
+
+      assertThat(info.getSigningKeysList()).containsExactly(old.verifierKey());
+      assertThat(info.getKeysOnTrialList()).containsExactly(newer.verifierKey());
+    }
+  }
+
+  @Test
+  void aTokenThatIsAlwaysSlowIsListedByItsLastTrialUntilThatIsOld() {
+    var _ = onceItLists(old, old);
+    synchronized (old) {
+      assertThat(describe(old).getSigningKeysList()).containsExactly(old.verifierKey());
+
+      nanos.addAndGet(KeyCheck.RESULT_LIFE.toNanos());
+
+      assertThat(describe(old).getSigningProblem()).contains("does not answer");
+    }
   }
 
   /** On a busy machine a sound key's first trial may be late too. */

@@ -19,12 +19,15 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The running sites, called as one site's operator where there is no certificate of their own. */
 final class CalledSites implements RunningSites, AutoCloseable {
   /** One answer is enough for {@link #has}, so a replica that hangs is not worth the full wait. */
   private static final Duration GLANCE = Duration.ofSeconds(5);
+
+  private static final Duration POLL = Duration.ofMillis(200);
 
   private final Connection connection;
   private final List<Credentials> credentials;
@@ -111,7 +114,12 @@ final class CalledSites implements RunningSites, AutoCloseable {
 
   @Override
   public void await(Supplier<Optional<String>> obstacle) {
-    Await.until(connection.timeout(), Duration.ofMillis(200), obstacle);
+    Await.until(connection.timeout(), POLL, obstacle);
+  }
+
+  @Override
+  public <T> T poll(Supplier<T> question, Predicate<T> isFinal) {
+    return Await.poll(connection.timeout(), POLL, question, isFinal);
   }
 
   @Override

@@ -113,8 +113,10 @@ final class KeyProblems {
     }
   }
 
+  /** A key that is still on trial counts, since its token may only be slow. */
   private static boolean holdsKeyOf(Roster roster, ReplicaInfo replica) {
-    return !Collections.disjoint(roster.keys(), replica.getSigningKeysList());
+    return !Collections.disjoint(roster.keys(), replica.getSigningKeysList())
+        || !Collections.disjoint(roster.keys(), replica.getKeysOnTrialList());
   }
 
   private static void checkDescriptions(

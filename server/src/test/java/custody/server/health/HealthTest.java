@@ -155,6 +155,15 @@ class HealthTest {
   }
 
   @Test
+  void slowTokensAreNamedAndNotCountedAsLost() {
+    for (int number = 1; number <= 3; number++) {
+      String key = replica(number).getSigningKeys(0);
+      replica(number).clearSigningKeys().addKeysOnTrial(key).setSigningProblem("no answer yet");
+    }
+    assertKinds(Kind.SIGNER_LOST, Kind.SIGNER_LOST, Kind.SIGNER_LOST);
+  }
+
+  @Test
   void signaturesThatDoNotComeFailWhateverTheReplicasSay() {
     zone.setUncertifiedMs(6000);
     assertKinds(Kind.CANNOT_SIGN);
