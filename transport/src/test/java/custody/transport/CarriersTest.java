@@ -64,6 +64,7 @@ class CarriersTest {
   /** If loss shrank QUIC's window, as a new version's might, this would take minutes. */
   @Test
   void everyMessageArrivesOnceThroughLoss() throws Exception {
+    tcp.cut();
     var stream = overQuic(open(route, NEVER));
     relay.tamper = packet -> random.nextInt(20) == 0 ? List.of() : List.of(packet);
 
@@ -73,6 +74,7 @@ class CarriersTest {
 
   @Test
   void damagedReplayedAndInventedPacketsChangeNothing() throws Exception {
+    tcp.cut();
     var stream = overQuic(open(route, NEVER));
     var seen = new ArrayList<byte[]>();
     relay.tamper =
@@ -138,6 +140,7 @@ class CarriersTest {
 
   @Test
   void whatIsSentAfterDeliveryDoesNotOvertakeABigMessage() throws Exception {
+    tcp.cut();
     var stream = overQuic(open(route, NEVER));
 
     stream.send(request(1, 4 << 20));
@@ -258,9 +261,7 @@ class CarriersTest {
 
   private LeaderStream<Requests, Replies> overQuic(LeaderStream<Requests, Replies> stream)
       throws InterruptedException {
-    while (stream.health() == null) {
-      next(events);
-    }
+    Fixture.awaitQuic(stream);
     stream.send(request(0, 1));
     String event;
     do {

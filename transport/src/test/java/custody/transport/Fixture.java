@@ -1,5 +1,6 @@
 package custody.transport;
 
+import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,6 +37,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -162,6 +164,21 @@ final class Fixture implements AutoCloseable {
     T item = queue.poll(30, SECONDS);
     assertThat(item).as("the next event").isNotNull();
     return item;
+  }
+
+  static void await(String what, BooleanSupplier condition) throws InterruptedException {
+    for (int looks = 0; !condition.getAsBoolean(); looks++) {
+      assertThat(looks).as("looks for " + what).isLessThan(6000);
+      Thread.sleep(10);
+    }
+  }
+
+  /**
+   * On a busy machine a stream may begin on gRPC, and change over later. When this returns, its
+   * handler has been told of that.
+   */
+  static void awaitQuic(LeaderStream<?, ?> stream) throws InterruptedException {
+    await("QUIC", () -> supplyAsync(stream::isOverQuic, stream.executor()).join());
   }
 
   @Override

@@ -84,9 +84,7 @@ class HearingTest {
     InetSocketAddress proxy = requireNonNull(zone.keep(new BlackHole()).route().proxy());
     var relay = zone.keep(new UdpRelay(proxy));
     var stream = connect("z02/replica-1", new Route(proxy, false, true));
-    while (!stream.isOverQuic()) {
-      next(connected);
-    }
+    Fixture.awaitQuic(stream);
 
     relay.losesAnswers = true;
     int arrivedUnheard = 0;

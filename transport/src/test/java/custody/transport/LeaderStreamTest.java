@@ -68,16 +68,15 @@ class LeaderStreamTest {
   void findsTheLeaderAndHidesHeartbeats() throws Exception {
     var stream = connect(Route.DIRECT, TRUSTING);
     assertThat(stream.address()).isEqualTo(zone.leader);
-    Thread.sleep(200);
+    Fixture.await("a heartbeat", () -> zone.heartbeats.get() > 0);
     assertThat(stream.send(request(7, Limits.STATE_BYTES))).isTrue();
     assertThat(next(events)).isEqualTo("reply 7");
-    assertThat(zone.heartbeats.get()).isPositive();
   }
 
   @Test
   void keepsAskingForMessages() throws Exception {
     // On a busy machine the burst lags, and a detour by gRPC would drop what is under way.
-    var stream = connect(holder.endsWith("worker") ? onlyUdp() : Route.DIRECT, TRUSTING);
+    var stream = connect(oneCarrier(), TRUSTING);
     for (int id = 1; id <= 5000; id++) {
       assertThat(stream.send(request(id, 1))).isTrue();
     }
@@ -245,7 +244,11 @@ class LeaderStreamTest {
 
   @Test
   void anIdleLaneSendsNothingAndFollowsHints() throws Exception {
-    var stream = connect(Route.DIRECT, IDLE);
+    var stream = connect(oneCarrier(), IDLE);
+    // A search prods a replica that is slow to accept. The reply comes after those heartbeats.
+    stream.send(request(1, 0));
+    assertThat(next(events)).isEqualTo("reply 1");
+    zone.heartbeats.set(0);
     zone.leader = zone.addresses.getFirst();
     Thread.sleep(400);
     stream.hint(zone.leader);
@@ -283,7 +286,15 @@ class LeaderStreamTest {
     assertThat(next(events)).isEqualTo("connected");
   }
 
-  private Route onlyUdp() throws IOException {
+  private boolean isWorker() {
+    return holder.endsWith("worker");
+  }
+
+  /** A route on which the holder has only its usual carrier. */
+  private Route oneCarrier() throws IOException {
+    if (!isWorker()) {
+      return Route.DIRECT;
+    }
     var tcp = zone.keep(new BlackHole());
     tcp.cut();
     var proxy = requireNonNull(tcp.route().proxy());
@@ -294,6 +305,10 @@ class LeaderStreamTest {
   private LeaderStream<Requests, Replies> connect(Route route, Timing timing) throws Exception {
     var stream = open(holder, "z01", route, timing);
     assertThat(next(events)).isEqualTo("connected");
+    if (isWorker() && route.equals(Route.DIRECT)) {
+      Fixture.awaitQuic(stream);
+      events.clear();
+    }
     return stream;
   }
 

@@ -2,14 +2,16 @@ package custody.transport;
 
 import static custody.transport.Fixture.next;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ConcurrentHashMultiset;
 import custody.api.Replies;
 import custody.api.Request;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
-import custody.knownbug.KnownBug;
+import custody.transport.quic.Udp;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
@@ -42,11 +44,14 @@ class SharedConnectionTest {
   private Fixture zone;
   private UdpRelay relay;
   private Route route;
+  private volatile Runnable whenConnected = () -> {};
 
   @BeforeEach
   void start(@TempDir Path home) throws Exception {
     zone = new Fixture(home);
-    InetSocketAddress proxy = requireNonNull(zone.keep(new BlackHole()).route().proxy());
+    var tcp = zone.keep(new BlackHole());
+    tcp.cut();
+    InetSocketAddress proxy = requireNonNull(tcp.route().proxy());
     relay = zone.keep(new UdpRelay(proxy));
     relay.tamper = this::watch;
     route = new Route(proxy, false, true);
@@ -89,6 +94,24 @@ class SharedConnectionTest {
     assertThat(ends).hasSize(2);
   }
 
+  /** A replica that is stopping could answer a quicker dial, and never finish the handshake. */
+  @Test
+  void aReplicaThatHasHungUpIsDialledAgainOnlyAfterAPause() throws Exception {
+    Listener replica = zone.startReplica(3);
+    var stream = open(zone.dialer("z02/worker", route), "z01", zone.leader);
+    echo(stream);
+    int before = ends.size();
+    long stoppingNanos = System.nanoTime();
+
+    replica.close();
+    // If the close is lost, the silence after this leads to a dial.
+    stream.send(Requests.newBuilder().addRequests(Request.newBuilder().setId(2)).build());
+
+    Fixture.await("another dial", () -> ends.size() > before);
+    assertThat(Duration.ofNanos(System.nanoTime() - stoppingNanos))
+        .isGreaterThan(Duration.ofMillis(400));
+  }
+
   @Test
   void aHelloIsRepeatedOnADirectRouteToo() throws Exception {
     try (var late = new DatagramSocket(Addresses.resolve(zone.leader))) {
@@ -107,21 +130,19 @@ class SharedConnectionTest {
   }
 
   /**
-   * Only the order of two timers on one thread decides this. A dial is replaced after 10 s, and
-   * repeats its certificate after three times its age, which is over 6 s. A busy machine only adds
-   * to that age.
+   * Only the order of two timers on one thread decides this. A dial is replaced after 10 s. QUIC
+   * alone would repeat the certificate after three times the dial's age, which is over 6 s.
    */
   @Test
-  @KnownBug(value = "lost-handshake", failsWith = "what follows a lost certificate")
   void aDialThatHasWaitedOutACutRepeatsItsCertificateIfThatIsLost() throws Exception {
     zone.startReplica(3);
-    var dials = new HashSet<String>();
+    var hellos = ConcurrentHashMultiset.<String>create();
     var firstSeen = new HashMap<String, Long>();
     relay.tamper =
         packet -> {
           // RFC 9000, section 17.2. Only a hello has an id that is longer than ours.
           if (packet[0] < 0 && packet[5] > Long.BYTES) {
-            if (dials.add(HexFormat.of().formatHex(packet, 6, 6 + packet[5]))) {
+            if (hellos.add(HexFormat.of().formatHex(packet, 6, 6 + packet[5]), 1) == 0) {
               relay.losesAnswers = false;
               events.add("dial");
             }
@@ -145,6 +166,31 @@ class SharedConnectionTest {
       assertThat(dial).as("dials that sent no certificate").isLessThan(20);
     }
     assertThat(next(events)).as("what follows a lost certificate").isEqualTo("certificate");
+    assertThat(hellos.entrySet())
+        .as("each dial's hellos, which must leave room in a trickle")
+        .allMatch(dial -> dial.getCount() <= 30);
+  }
+
+  /**
+   * The dialer repeats its reply four times a second, and those repeats are this test's clock. QUIC
+   * alone would be silent for 6 s.
+   */
+  @Test
+  void aReplicaSpeaksAgainIfTheEndOfItsHandshakeIsLost() throws Exception {
+    zone.startReplica(3);
+    relay.tamper =
+        packet -> {
+          boolean isOfHandshake = packet[0] < 0;
+          events.add(isOfHandshake ? "handshake" : "lost");
+          return isOfHandshake ? List.of(packet) : List.of();
+        };
+
+    dial(route);
+
+    while (!next(events).equals("lost")) {}
+    for (int repeats = 0; !next(events).equals("lost"); repeats++) {
+      assertThat(repeats).as("the dialer's packets until the replica speaks again").isLessThan(20);
+    }
   }
 
   private void dial(Route by) {
@@ -168,8 +214,39 @@ class SharedConnectionTest {
     relay.tamper = this::watch;
     stream.send(Requests.getDefaultInstance());
 
-    awaitQuic(stream);
+    assertThat(next(events)).isEqualTo("connected");
+    assertThat(stream.isOverQuic()).isTrue();
     echo(stream);
+  }
+
+  /**
+   * The link leaves it to the peer to ask for a lost reply, which a dead peer never does. The
+   * connection's upkeep alone would take at least 7 s. This test's clock is the link's own thread,
+   * so a busy machine slows both.
+   */
+  @Test
+  void aReplicaThatDiesBetweenItsMessageAndOurReplyIsMissed() throws Exception {
+    String replica = zone.leader;
+    zone.leader = "";
+    zone.startReplica(3);
+    Dialer dialer = zone.dialer("z02/worker", route);
+    var stream = begin(dialer, "z01", replica);
+    assertThat(zone.standbysHeld.tryAcquire(60, SECONDS)).isTrue();
+    // So that the acceptance is no reply itself.
+    Thread.sleep(300);
+    whenConnected =
+        () -> {
+          relay.tamper = _ -> List.of();
+          stream.send(Requests.getDefaultInstance());
+        };
+
+    requireNonNull(zone.standbys.get(replica)).accept(1);
+
+    assertThat(next(events)).isEqualTo("connected");
+    for (int tenths = 0; dialer.udp().reaches("z01", replica); tenths++) {
+      assertThat(tenths).as("tenths of a second until it is missed").isLessThan(65);
+      Udp.LOOP.schedule(() -> {}, 100, MILLISECONDS).sync();
+    }
   }
 
   @Test
@@ -213,18 +290,20 @@ class SharedConnectionTest {
     } while (!event.equals("reply"));
   }
 
-  private void awaitQuic(LeaderStream<Requests, Replies> stream) throws InterruptedException {
-    do {
-      next(events);
-    } while (!stream.isOverQuic());
-  }
-
   private LeaderStream<Requests, Replies> open(Dialer dialer, String site, String address)
       throws InterruptedException {
+    var stream = begin(dialer, site, address);
+    assertThat(next(events)).isEqualTo("connected");
+    assertThat(stream.isOverQuic()).isTrue();
+    return stream;
+  }
+
+  private LeaderStream<Requests, Replies> begin(Dialer dialer, String site, String address) {
     var handler =
         new LeaderStream.Handler<Replies>() {
           @Override
           public void onConnected() {
+            whenConnected.run();
             events.add("connected");
           }
 
@@ -242,7 +321,6 @@ class SharedConnectionTest {
     stream.callOnlyHinted(true);
     stream.hint(address);
     stream.start();
-    awaitQuic(stream);
     return stream;
   }
 }

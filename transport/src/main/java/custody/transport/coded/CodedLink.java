@@ -99,6 +99,11 @@ public final class CodedLink {
     }
   }
 
+  /** Whether a message may be lost without this end finding out, should the peer have died. */
+  public boolean reliesOnPeer() {
+    return sender.reliesOnPeer();
+  }
+
   /** Whether the peer has owed a report for a second. */
   public boolean isSilent(long now) {
     return sender.isSilent(now);

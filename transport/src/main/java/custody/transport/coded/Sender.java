@@ -268,6 +268,11 @@ final class Sender {
         heardUs);
   }
 
+  /** Whether it has sent a reply that is unconfirmed, and has left it to the peer to ask. */
+  boolean reliesOnPeer() {
+    return !isAsking() && !unconfirmed.isEmpty();
+  }
+
   boolean isSilent(long now) {
     return now - askingSince > SILENT_US;
   }

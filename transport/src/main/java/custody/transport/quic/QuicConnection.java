@@ -21,6 +21,8 @@ final class QuicConnection implements Wire.Owner {
   /** The dialling end keeps a firewall's state alive, and closes what has had no call so long. */
   private static final long UPKEEP_US = 20_000_000;
 
+  private static final long REPLY_CHECK_US = 1_000_000;
+
   final Wire wire = new Wire(this).waitingForPeer();
 
   private final Channel channel;
@@ -45,9 +47,14 @@ final class QuicConnection implements Wire.Owner {
   }
 
   void keepUp() {
-    // All connections keep the same beat, and so share a wake-up.
-    long firstUs = UPKEEP_US - Udp.nowUs() % UPKEEP_US;
-    Future<?> timer = Udp.LOOP.scheduleAtFixedRate(this::upkeep, firstUs, UPKEEP_US, MICROSECONDS);
+    repeat(this::upkeep, UPKEEP_US);
+    repeat(wire::confirmReplies, REPLY_CHECK_US);
+  }
+
+  /** All connections keep the same beat, and so share a wake-up. */
+  private void repeat(Runnable task, long periodUs) {
+    long firstUs = periodUs - Udp.nowUs() % periodUs;
+    Future<?> timer = Udp.LOOP.scheduleAtFixedRate(task, firstUs, periodUs, MICROSECONDS);
     channel.closeFuture().addListener(_ -> timer.cancel(false));
   }
 

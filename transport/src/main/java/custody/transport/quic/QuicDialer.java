@@ -21,10 +21,12 @@ import io.netty.handler.codec.quic.QuicSslContext;
 import io.netty.handler.codec.quic.QuicSslContextBuilder;
 import io.netty.util.AttributeKey;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import javax.net.ssl.KeyManager;
@@ -39,13 +41,16 @@ public final class QuicDialer implements AutoCloseable {
   /** TLS's first message fits in this many. */
   static final int HELLO_PACKETS = 2;
 
+  /** The reply to the far end's answer, which has our certificates, fits in this many. */
+  private static final int REPLY_PACKETS = 8;
+
   private record Sent(ByteString bytes, InetSocketAddress to) {}
 
   private final ByteBufAllocator buffers;
   private final Methods methods;
   private final Consumer<Channel> onConnection;
   private final Map<InetSocketAddress, Dial> dials = new HashMap<>();
-  private final Hellos hellos = new Hellos();
+  private final Copier copier = new Copier();
   private final ChannelFuture socket;
   private volatile boolean hasConnected;
 
@@ -59,7 +64,7 @@ public final class QuicDialer implements AutoCloseable {
     this.methods = methods;
     this.onConnection = onConnection;
     var handlers = new ArrayList<>(outer);
-    handlers.add(hellos);
+    handlers.add(copier);
     // An engine that names no host never resumes a session, with a certificate since replaced.
     handlers.add(
         Udp.configure(new QuicClientCodecBuilder())
@@ -95,23 +100,56 @@ public final class QuicDialer implements AutoCloseable {
 
   /** One handshake. Used on the UDP thread. */
   final class Dial {
-    final long begunUs = Udp.nowUs();
-
     private final QuicPeer peer;
-    private final List<Sent> hello = new ArrayList<>();
+
+    /** The hello, until that is answered, and then the reply. */
+    private final Queue<Sent> unanswered = new ArrayDeque<>();
+
     private @Nullable QuicConnection connection;
-    private long sentUs = begunUs;
+    private long waitingSinceUs = Udp.nowUs();
+    private long sentUs = waitingSinceUs;
+    private boolean isAnswered;
     private boolean isOver;
 
     private Dial(QuicPeer peer) {
       this.peer = peer;
     }
 
-    /** QUIC's own repeats back off from a second. The far end ignores a packet that it has had. */
+    /** Whether the far end has answered the hello. */
+    boolean isAnswered() {
+      return isAnswered;
+    }
+
+    /** When it sent the hello or, once that is answered, the reply. */
+    long waitingSinceUs() {
+      return waitingSinceUs;
+    }
+
+    /**
+     * Sends one packet again, since a policer would pass only the first of several. The far end
+     * ignores a packet that it has had.
+     *
+     * <p>QUIC's own repeats come too late. They back off from a second, and after a cut QUIC takes
+     * the dial's whole age for the round trip.
+     */
     void repeatIfOlderThan(long ageUs) {
-      if (Udp.nowUs() - sentUs > ageUs) {
+      if (Udp.nowUs() - sentUs > ageUs && !unanswered.isEmpty()) {
         sentUs = Udp.nowUs();
-        hello.forEach(hellos::repeat);
+        copier.repeat(unanswered.element());
+        unanswered.add(unanswered.remove());
+      }
+    }
+
+    private void onSent(DatagramPacket packet) {
+      if (!isAnswered && !Udp.isHello(packet.content())) {
+        isAnswered = true;
+        waitingSinceUs = Udp.nowUs();
+        unanswered.clear();
+      }
+      sentUs = Udp.nowUs();
+      if (unanswered.size() < (isAnswered ? REPLY_PACKETS : HELLO_PACKETS)) {
+        unanswered.add(
+            new Sent(ByteString.copyFrom(packet.content().nioBuffer()), packet.recipient()));
       }
     }
 
@@ -169,8 +207,8 @@ public final class QuicDialer implements AutoCloseable {
     }
   }
 
-  /** Keeps a copy of each dial's first packets. */
-  private final class Hellos extends ChannelOutboundHandlerAdapter {
+  /** Shows each dial the packets that QUIC sends for it, and sends its copies. */
+  private final class Copier extends ChannelOutboundHandlerAdapter {
     private @Nullable ChannelHandlerContext own;
 
     @Override
@@ -178,9 +216,8 @@ public final class QuicDialer implements AutoCloseable {
       own = context;
       if (message instanceof DatagramPacket packet && Udp.isOfHandshake(packet.content())) {
         Dial dial = dials.get(packet.recipient());
-        if (dial != null && dial.hello.size() < HELLO_PACKETS) {
-          dial.hello.add(
-              new Sent(ByteString.copyFrom(packet.content().nioBuffer()), packet.recipient()));
+        if (dial != null) {
+          dial.onSent(packet);
         }
       }
       context.write(message, promise);

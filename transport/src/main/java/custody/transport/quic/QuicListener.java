@@ -110,6 +110,9 @@ public final class QuicListener implements AutoCloseable {
               over.run();
               onConnection.accept(connection);
               context.fireChannelActive();
+              // The dialer learns that the handshake is done from our next packet. QUIC would
+              // take seconds to repeat a lost one, and a probe is repeated at once.
+              Udp.LOOP.execute(() -> calls.wire.keepAlive(0));
               QuicPeer caller = peers.apply(requireNonNull(connection.sslEngine()).getSession());
               if (caller != null) {
                 caller.add(calls);

@@ -49,10 +49,22 @@ public final class QuicPeer extends Channel {
 
   private static final long MEND_US = 250_000;
 
-  /** Where UDP is blocked for good, a dial's packets are repeated ever more seldom. */
+  /** Every other turn, so that dials to a site's dead replicas leave room in 64 kbit/s. */
+  private static final long HELLO_REPEAT_US = MEND_US * 3 / 2;
+
+  /** Every turn. */
+  private static final long REPLY_REPEAT_US = MEND_US / 2;
+
+  /** Where UDP is blocked for good, a hello is repeated ever more seldom. */
   private static final int SILENCE_PER_REPEAT = 400;
 
   private static final long DIAL_LIFE_US = 10_000_000;
+
+  /**
+   * A replica that stops closes its connections just before its socket. If it answered a dial in
+   * between, its successor could not finish that handshake, and the dial would wait out its life.
+   */
+  private static final long PAUSE_AFTER_CLOSE_US = 400_000;
 
   /** No process restarts this fast, so connections this close come of both ends dialling. */
   private static final long TWINS_US = 1_000_000;
@@ -72,6 +84,7 @@ public final class QuicPeer extends Channel {
   private final List<MadeCall<?, ?>> waiting = new ArrayList<>();
   private QuicDialer.@Nullable Dial dial;
   private long connectedUs;
+  private long mayDialUs = Long.MIN_VALUE;
   private boolean isMending;
 
   /** The pacer gives each dial and probe its turn, and is told whether the turn was used. */
@@ -151,7 +164,9 @@ public final class QuicPeer extends Channel {
   }
 
   void remove(QuicConnection connection) {
-    present.remove(connection);
+    if (present.remove(connection)) {
+      mayDialUs = Udp.nowUs() + PAUSE_AFTER_CLOSE_US;
+    }
   }
 
   void onDialFailed(Status status) {
@@ -180,7 +195,7 @@ public final class QuicPeer extends Channel {
         boolean isUrgent = connection.madeCalls().stream().anyMatch(MadeCall::isAccepted);
         connection.wire.keepAlive(isUrgent ? 0 : (now - silentSinceUs) / 2);
       }
-      if (present.isEmpty() || now - silentSinceUs > SLOW_HANDSHAKE_US) {
+      if (now >= mayDialUs && (present.isEmpty() || now - silentSinceUs > SLOW_HANDSHAKE_US)) {
         keepDialling(now);
       }
     } else {
@@ -209,15 +224,14 @@ public final class QuicPeer extends Channel {
   }
 
   private void keepDialling(long now) {
-    if (dial != null && now - dial.begunUs > DIAL_LIFE_US) {
+    if (dial != null && now - dial.waitingSinceUs() > DIAL_LIFE_US) {
       endDial();
     }
     if (dial == null) {
       dial = dialer.dial(this, address.get(), tls.get());
     } else {
-      // In a cut it goes at every turn, since the heal is found no sooner.
-      dial.repeatIfOlderThan(
-          isUnreachable() ? (now - silentSinceUs) / SILENCE_PER_REPEAT : MEND_US);
+      long helloUs = Math.max(HELLO_REPEAT_US, (now - silentSinceUs) / SILENCE_PER_REPEAT);
+      dial.repeatIfOlderThan(dial.isAnswered() ? REPLY_REPEAT_US : helloUs);
     }
   }
 

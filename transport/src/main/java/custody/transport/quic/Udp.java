@@ -63,6 +63,16 @@ public final class Udp {
     return packet.isReadable() && packet.getByte(packet.readerIndex()) < 0;
   }
 
+  /**
+   * RFC 9000, section 17.2: a long header's sixth byte is the length of the receiver's id. A dialer
+   * that has had no answer makes one up, which quiche makes longer than ours.
+   */
+  static boolean isHello(ByteBuf packet) {
+    return isOfHandshake(packet)
+        && packet.readableBytes() > 5
+        && packet.getByte(packet.readerIndex() + 5) != ID_BYTES;
+  }
+
   static long nowUs() {
     return (System.nanoTime() - START_NANOS) / 1000;
   }

@@ -42,6 +42,7 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int READY_BYTES = 256 << 10;
   private static final long LEAST_SLEEP_US = 500;
   private static final long EARLY_US = 2000;
+  private static final long UNCONFIRMED_REPLY_US = 2_000_000;
 
   /** QUIC would put two such datagrams in one packet, and lose data and parity together. */
   private static final int HALF_PACKET_BYTES = 600;
@@ -137,6 +138,13 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   /** Null until the handshake is done. Any thread may call this. */
   CodedLink.@Nullable Health health() {
     return health;
+  }
+
+  /** The link leaves it to the peer to ask for a lost reply, which a dead peer never does. */
+  void confirmReplies() {
+    if (link.reliesOnPeer()) {
+      keepAlive(UNCONFIRMED_REPLY_US);
+    }
   }
 
   void keepAlive(long idleUs) {
