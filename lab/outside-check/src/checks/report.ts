@@ -36,7 +36,7 @@ export function report(history: History): boolean {
   };
   const hasOneClock = !history.plan.borrowed && Object.keys(history.skewsMs).length === 0;
   const broken: string[] = [];
-  let passed = true;
+  const failures: string[] = [];
   for (const [promise, checks] of Object.entries(promises)) {
     for (const check of checks) {
       if (check.needsOneClock && !hasOneClock) continue;
@@ -50,10 +50,12 @@ export function report(history: History): boolean {
       console.log(`${promise.padEnd(7)} ${check.name.padEnd(30)} ${result}`);
       for (const violation of found.slice(0, 5)) console.log(`          ${violation}`);
       if (found.length) broken.push(check.name);
-      passed &&= result === 'held';
+      if (result !== 'held') failures.push(`${check.name}: ${found[0] ?? result}`);
     }
   }
   printCounts(view);
+  for (const failure of failures) console.log(failure);
+  const passed = failures.length === 0;
   console.log(
     passed ? 'PASSED, and each check caught its doctored record' : `FAILED ${broken.join(' ')}`,
   );

@@ -107,7 +107,29 @@ public final class Cluster implements AutoCloseable {
   public void close() throws IOException {
     servers.forEach(Custody.Running::close);
     run("down");
+    keepLogs();
     MoreFiles.deleteRecursively(custody.directory(), RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  /** ./test names a directory in KEPT, which it deletes unless the job fails. */
+  private void keepLogs() throws IOException {
+    String kept = System.getenv("KEPT");
+    if (kept == null) {
+      return;
+    }
+    Path copy = Files.createTempDirectory(Path.of(kept), "cluster");
+    copyAll(custody.directory(), "stderr*", copy);
+    copyAll(home().resolve("logs"), "*.log", copy);
+  }
+
+  private static void copyAll(Path directory, String glob, Path target) throws IOException {
+    if (Files.isDirectory(directory)) {
+      try (var files = Files.newDirectoryStream(directory, glob)) {
+        for (Path file : files) {
+          Files.copy(file, target.resolve(directory.relativize(file)));
+        }
+      }
+    }
   }
 
   /**
