@@ -29,6 +29,16 @@ function mayBeRefused(view: View, call: Call): boolean {
           view.when(call.site, drain.endedMs).from <= to,
       );
   }
+  if (call.name === 'archivePayments') {
+    // Every replica of the shard must check the file.
+    const { from, to } = periodOf(call);
+    return (
+      call.refusal.message.endsWith('it does not answer') &&
+      view.history.faults.some(
+        (fault) => fault.sites.join() === call.site && fault.from < to && fault.to > from,
+      )
+    );
+  }
   if (call.name !== 'createJob') return false;
   const hasRival = view.history.calls.some(
     ({ name, site, asked }) =>

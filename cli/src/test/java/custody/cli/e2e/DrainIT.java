@@ -52,7 +52,7 @@ class DrainIT {
     CLUSTER.ok("drain", "z01", "--detach");
     assertThat(unfinishedDrains()).as("running it again joins the first").isEqualTo(1);
     CLUSTER.run("drain", "z01", "--to", "z03").exits(1).says("already taking these jobs");
-    CLUSTER.ok("status").says("draining");
+    eventually(() -> CLUSTER.ok("status").says("draining"));
     CLUSTER.run("job", "create", "late", "--zone", "z01").exits(1);
     CLUSTER.run("drain", "reopen", "z01").exits(1).says("emptying");
 

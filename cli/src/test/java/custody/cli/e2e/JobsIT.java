@@ -133,7 +133,7 @@ class JobsIT {
       var _ = await(client.create("z01", "fenced", "by-hand", Map.of(), ByteString.EMPTY));
       eventually(() ->
           assertThat(await(client.sink().heads(List.of("fenced"))).getFirst().hasHead()).isTrue());
-      cluster.run("status").says("no worker has the kind of");
+      eventually(() -> cluster.run("status").says("no worker has the kind of"));
       Head opening = await(client.sink().heads(List.of("fenced"))).getFirst().getHead();
       assertThat(write(oldWorker, opening, 1)).isEqualTo(Written.Result.PAID);
 

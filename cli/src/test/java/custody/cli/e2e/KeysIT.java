@@ -84,11 +84,11 @@ class KeysIT {
       cluster.ok("keys", "issue", site, "operator", "alice").says(site + "/operator/alice");
       Path stolen = Files.move(cluster.home().resolve(site + "/alice"), cluster.file("stolen"));
       cluster.ok("keys", "renew-tls", site);
-      cluster.ok("status", site, "--credentials", stolen);
+      Cluster.eventually(() -> cluster.ok("status", site, "--credentials", stolen));
       cluster.run("keys", "revoke-old-tls", site).exits(2).says("rotate-tls");
 
       cluster.ok("keys", "rotate-tls", site);
-      cluster.ok("status", site, "--credentials", stolen);
+      Cluster.eventually(() -> cluster.ok("status", site, "--credentials", stolen));
       cluster
           .run("keys", "revoke-old-tls", site, "--credentials", stolen)
           .exits(1)

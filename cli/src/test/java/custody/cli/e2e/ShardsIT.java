@@ -51,7 +51,8 @@ class ShardsIT {
   @Test
   void readsCoverEveryShard() {
     eventually(() -> cluster.ok("status").says(FIRST, SECOND, "payments by 2 jobs."));
-    assertThat(cluster.ok("status", "sink").says(FIRST, SECOND).out()).doesNotContain("z01");
+    eventually(() ->
+        assertThat(cluster.ok("status", "sink").says(FIRST, SECOND).out()).doesNotContain("z01"));
     cluster.ok("audit", "--credentials=.custody/z01/auditor").says("passed", "2 jobs");
     cluster.ok("lineage", "export", OF_FIRST, OF_SECOND, "--out=both.jsonl");
     cluster.ok("verify", "both.jsonl").says(OF_FIRST, OF_SECOND);

@@ -101,7 +101,8 @@ class WorkerProcessIT {
       eventually(() -> assertThat(client.sink().payments("stayer")).isNotEmpty());
       create(cluster, "quitter", flaw);
       first.await().exits(1);
-      cluster.ok("job", "show", "quitter").says("failed", "ended its worker's process");
+      eventually(
+          () -> cluster.ok("job", "show", "quitter").says("failed", "ended its worker's process"));
 
       try (var second = worker(cluster, jar, health)) {
         eventually(

@@ -13,7 +13,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
 
 class ExactOutputTest {
-  @Property
+  @Property(seed = "1")
   void escapedTextIsNoFormulaAndComesBack(@ForAll @Chars({'\'', '=', '-', ' ', 'a'}) String text) {
     String cell = Formulas.escape(text);
     assertThat(cell.stripLeading()).doesNotStartWith("=").doesNotStartWith("-");

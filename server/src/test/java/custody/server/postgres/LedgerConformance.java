@@ -38,6 +38,7 @@ import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SetSiteRequest;
+import custody.api.SinkInfo;
 import custody.api.SinkJob;
 import custody.api.Site;
 import custody.api.TakenHeads;
@@ -197,6 +198,14 @@ abstract class LedgerConformance {
         .contains("written off");
   }
 
+  /** A thread of its own feeds the database, and reports how far it has come. */
+  private SinkInfo infoOnceFed() {
+    if (url != null) {
+      Databases.assertCatchesUp(url, calls);
+    }
+    return calls.info();
+  }
+
   private Reply setSite(Site site) {
     return calls.ask(Request.newBuilder().setSetSite(SetSiteRequest.newBuilder().setSite(site)));
   }
@@ -210,10 +219,10 @@ abstract class LedgerConformance {
     var retiredRoster = z1.advance().addBundles(z1.certify(z1.after(create, RETIRE, "")));
     z1.rotateKey();
     calls.advance(z1);
-    var before = calls.info();
+    var before = infoOnceFed();
 
     changeLeader();
-    assertThat(calls.info()).isEqualTo(before);
+    assertThat(infoOnceFed()).isEqualTo(before);
     assertThat(before.getFederation().getZonesList())
         .extracting(Site::getName)
         .containsExactly("z01", "z02", "z03");

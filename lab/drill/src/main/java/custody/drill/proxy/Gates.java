@@ -1,8 +1,10 @@
 package custody.drill.proxy;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import custody.drill.DrillException;
 import custody.drill.record.Relayed;
 import custody.transport.quic.Segments;
@@ -25,11 +27,13 @@ import io.netty.channel.socket.SocketProtocolFamily;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -124,6 +128,17 @@ final class Gates implements AutoCloseable {
       socket.option(EpollChannelOption.UDP_GRO, true);
     }
     return socket.bind(address);
+  }
+
+  /** Returns once a timer of this length has run on each thread. */
+  void awaitTimers(long millis) {
+    var timers = new ArrayList<Future<?>>();
+    for (var loop : Iterables.concat(loops, packetLoops)) {
+      timers.add(loop.schedule(() -> {}, millis, MILLISECONDS));
+    }
+    for (Future<?> timer : timers) {
+      var _ = timer.syncUninterruptibly();
+    }
   }
 
   /** Counts from now. */

@@ -185,6 +185,14 @@ public final class Network implements AutoCloseable {
     gates.resetCounts();
   }
 
+  /** Returns once the gates have read what was sent, and their own timers have run this long. */
+  void runFor(long millis) {
+    // A thread looks at its sockets between two timers.
+    gates.awaitTimers(1);
+    gates.awaitTimers(1);
+    gates.awaitTimers(millis);
+  }
+
   @Override
   public void close() {
     gates.close();

@@ -113,7 +113,7 @@ class ByteLevelTest {
     long start = System.nanoTime();
     stalled.caller().getOutputStream().write(1);
     // The byte is sent again 0.2, 0.6, 1.4 and 3.0 s after it was lost.
-    Thread.sleep(2200);
+    List.of(250, 450, 850).forEach(network::runFor);
     cut.heal();
 
     Ends fresh = connect("z01", "client");

@@ -97,6 +97,7 @@ class PacketLevelTest {
     for (Supplier<Fault> begin : faults) {
       Fault fault = begin.get();
       worker.send(1, replica.address());
+      network.runFor(0);
       assertThat(replica.arrivals.poll(300, MILLISECONDS)).isNull();
       fault.heal();
       worker.send(2, replica.address());
