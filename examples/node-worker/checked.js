@@ -1,17 +1,21 @@
-/** @import { Effect } from './types.js' */
+/** @import { Step } from './types.js' */
 
 const STATE_BYTES = 4 << 20;
 const EFFECTS = 1000;
 const EFFECT_BYTES = 64 << 10;
 
 /**
- * Throws if the step would be encoded as something else, or in a message that ends its stream. The
- * encoder checks nothing. The sink judges the rest.
- * @template {{ effects: Effect[], state?: Buffer, delayMs?: number }} Step
- * @param {Step} step
+ * Calls a step function. It gets a copy of the state, and its result is copied, since a step may be
+ * computed or sent again after the job has changed those objects.
+ *
+ * Throws if the result would be encoded as something else, or in a message that ends its stream.
+ * The encoder checks nothing. The sink judges the rest.
+ * @param {(state: Buffer, number: number) => Step} step
+ * @param {Buffer} before
+ * @param {number} number
  */
-export function checked(step) {
-  const { effects, state, delayMs = 0 } = step;
+export function checked(step, before, number) {
+  const { effects, state, delayMs = 0 } = step(Buffer.from(before), number);
   const texts = effects.flatMap((it) => [it.payer, it.payee, it.currency, it.reference ?? '']);
   if (!effects.every((it) => isWhole(it.amount))) {
     throw new TypeError('an amount must be a whole number, in the minor unit');
@@ -28,7 +32,12 @@ export function checked(step) {
   if (!(typeof delayMs === 'number' && delayMs >= 0 && delayMs <= Number.MAX_SAFE_INTEGER)) {
     throw new RangeError('a delay must be a number that is not negative');
   }
-  return step;
+  return { effects: effects.map(copyOf), state: state && Buffer.from(state), delayMs };
+}
+
+/** @param {Step['effects'][number]} effect */
+function copyOf({ payer, payee, amount, currency, reference }) {
+  return { payer, payee, amount, currency, reference };
 }
 
 /** @param {unknown} amount */

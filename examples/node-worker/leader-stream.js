@@ -3,12 +3,14 @@ import { readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import grpc from '@grpc/grpc-js';
+import { Standbys } from './standbys.js';
 
 /** @import { Site } from './types.js' */
 
 const HEARTBEAT_MS = 500;
 const SILENT_BEATS = 4;
 const MOST_SILENT_BEATS = 128;
+const STANDBY_BEATS = 6;
 const REDIAL_MS = 100;
 const MESSAGE_BYTES = 16 << 20;
 
@@ -43,6 +45,7 @@ export class LeaderStream {
    * @param {import('@grpc/proto-loader').MethodDefinition<Partial<Out>, never, unknown, In>} method
    */
   async keepOpen(directory, describe, { path, requestSerialize, responseDeserialize }) {
+    const standbys = new Standbys();
     let site = describe();
     /** @type {string | undefined} */
     let leader;
@@ -54,18 +57,35 @@ export class LeaderStream {
         site = describe();
         const address = named || site.replicas[turn % site.replicas.length].address;
         const certificate = readFileSync(join(directory, 'tls.crt'));
-        const client = new grpc.Client(address, credentials(directory, certificate, site), {
-          'grpc.max_receive_message_length': MESSAGE_BYTES,
-          'grpc.enable_http_proxy': 0,
-          // Node refuses an IP address as the server's name.
-          'grpc.ssl_target_name_override': site.name,
-        });
+        const secrets = credentials(directory, certificate, site);
+        /** @param {string} to */
+        const dial = (to, headers = new grpc.Metadata()) => {
+          const client = new grpc.Client(to, secrets, {
+            'grpc.max_receive_message_length': MESSAGE_BYTES,
+            'grpc.enable_http_proxy': 0,
+            // Or a new dial would join an earlier one that hangs.
+            'grpc.use_local_subchannel_pool': 1,
+            // Node refuses an IP address as the server's name.
+            'grpc.ssl_target_name_override': site.name,
+          });
+          const call = client.makeBidiStreamRequest(
+            path,
+            requestSerialize,
+            responseDeserialize,
+            headers,
+          );
+          return { client, call };
+        };
+        const { client, call } = dial(address);
+        const followers = site.replicas.map((it) => it.address).filter((it) => it !== address);
         const status = await this.#serve(
-          client.makeBidiStreamRequest(path, requestSerialize, responseDeserialize),
+          call,
           address,
           () => isReplaced(directory, certificate),
+          () => standbys.keep(followers, dial),
         );
         client.close();
+        standbys.keep([], dial);
         leader = status.metadata.get('custody-leader')[0]?.toString();
         console.error(`no stream to ${site.name} at ${address}: ${status.details}`);
       } catch (error) {
@@ -80,9 +100,10 @@ export class LeaderStream {
    * @param {grpc.ClientDuplexStream<Partial<Out>, In>} call
    * @param {string} address
    * @param {() => boolean} isOutdated The old authority is not revoked while this stream uses it.
+   * @param {() => void} keepStandbys
    * @returns {Promise<grpc.StatusObject>}
    */
-  async #serve(call, address, isOutdated) {
+  async #serve(call, address, isOutdated, keepStandbys) {
     let silentBeats = 0;
     let beats = 0;
     const heartbeats = setInterval(() => {
@@ -90,6 +111,7 @@ export class LeaderStream {
       const accepted = this.#call === call;
       if (++beats > 4 * this.#patienceBeats && silentBeats === 0)
         this.#patienceBeats = SILENT_BEATS;
+      if (accepted && beats % STANDBY_BEATS === 0) keepStandbys();
       if (++silentBeats <= (accepted ? this.#patienceBeats : SILENT_BEATS)) return this.send({});
       // A big message may be on its way, and would begin again on every new stream.
       if (accepted) this.#patienceBeats = Math.min(2 * this.#patienceBeats, MOST_SILENT_BEATS);

@@ -87,10 +87,43 @@ function opennessAroundRenewal() {
   });
 }
 
+/** @returns {Promise<number[]>} How many standbys have been dialled after each few seconds. */
+function standbysAroundAHeal() {
+  let state = grpc.connectivityState.CONNECTING;
+  mock.method(grpc.Channel.prototype, 'getConnectivityState', () => state);
+  let dialled = 0;
+  return new Promise((resolve) => {
+    mock.method(grpc.Client.prototype, 'makeBidiStreamRequest', (/** @type {any[]} */ ...given) => {
+      const call = Object.assign(new EventEmitter(), {
+        write: () => call.emit('data', {}),
+        cancel: () => {},
+      });
+      if (given[3]?.get('custody-standby').length) {
+        dialled++;
+        return call;
+      }
+      setImmediate(() => {
+        call.emit('data', {});
+        const seen = [1, 2, 3].map((round) => {
+          if (round === 3) state = grpc.connectivityState.READY;
+          for (let beats = 0; beats < 6; beats++) beat();
+          return dialled;
+        });
+        resolve(seen);
+      });
+      return call;
+    });
+    const replicas = [{ address: '127.0.0.1:1' }, { address: '127.0.0.1:2' }];
+    const site = /** @type {any} */ ({ name: 'sink', tlsAuthority: '', replicas });
+    void new LeaderStream().keepOpen(directory, () => site, /** @type {any} */ ({}));
+  });
+}
+
 try {
   assert.deepEqual(await patienceWith('127.0.0.1:1'), [4, 8, 16, 32], 'a slow leader');
   assert.deepEqual(await patienceWith('127.0.0.1:1', '127.0.0.1:2'), [4, 4, 4, 4], 'frozen ones');
   assert.deepEqual(await opennessAroundRenewal(), [true, true, false], 'a new certificate');
+  assert.deepEqual(await standbysAroundAHeal(), [1, 2, 2], 'a follower that was cut off');
 } finally {
   rmSync(directory, { recursive: true });
 }

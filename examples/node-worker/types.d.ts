@@ -1,3 +1,4 @@
+import type { Effect } from './generated/custody/v1/Effect.js';
 import type { JobReport } from './generated/custody/v1/JobReport.js';
 import type { SessionDefinition } from './generated/custody/v1/Session.js';
 import type { Start__Output } from './generated/custody/v1/Start.js';
@@ -14,6 +15,9 @@ export type { WorkerOrders__Output as WorkerOrders } from './generated/custody/v
 export type { WorkerReport } from './generated/custody/v1/WorkerReport.js';
 export type { Write } from './generated/custody/v1/Write.js';
 export type { Written__Output as Written } from './generated/custody/v1/Written.js';
+
+/** What a step function returns. The last step has no state. */
+export type Step = { effects: Effect[]; state?: Uint8Array; delayMs?: number };
 
 /** A Start order, and what has come of it. */
 export type Run = Start__Output & {

@@ -17,6 +17,8 @@ const REPEAT_MS = 1000;
 const CHECKPOINT_STEPS = 100;
 const LONGEST_SLEEP_MS = 600_000;
 const SHORTEST_DELAY_MS = 100;
+/** So many fit in a message, even if each has the longest problem. */
+const PAGE_JOBS = 1000;
 
 if (process.argv.length !== 5) {
   console.error('usage: node worker.js PROTO_DIR WORKER_DIR FEDERATION_FILE');
@@ -49,7 +51,7 @@ function keep(shard, mark) {
 }
 
 /** @param {T.WorkerOrders} orders */
-function obey({ term, sequence, orders, sendInventory, marks: ofZone }) {
+function obey({ term, sequence, orders, sendInventory, sendPages, marks: ofZone }) {
   if (term < newest.term || (term === newest.term && sequence <= newest.sequence)) return;
   newest = { term, sequence };
   for (const [shard, mark] of ofZone.entries()) keep(shard, mark);
@@ -57,7 +59,7 @@ function obey({ term, sequence, orders, sendInventory, marks: ofZone }) {
     if (order.start) start(order.start);
     if (order.stop) stop(order.stop);
   }
-  if (sendInventory) reportInventory(true);
+  if (sendInventory) reportInventory(true, sendPages);
 }
 
 /** @param {T.Run} run */
@@ -70,7 +72,7 @@ function start(run) {
     const failed = `step ${run.computing} failed: `;
     run.failure = {
       problem: wellFormed(`${failed}${error}`.slice(0, 1024)),
-      publicProblem: `${failed}${error instanceof Refused ? error.message : error.name}`,
+      publicProblem: `${failed}${error instanceof Refused ? error.message : error?.name}`,
     };
     report(run, 'FAILED', run.failure);
   });
@@ -100,7 +102,7 @@ async function execute(run) {
     if (waitMs > 0) await sleep(Math.min(waitMs, LONGEST_SLEEP_MS));
     if (!isLive(run)) return;
     run.computing = step + 1;
-    const next = checked(job.step(state, step + 1));
+    const next = checked(job.step, state, step + 1);
     const written = await write(run, {
       step: step + 1,
       effects: next.effects,
@@ -109,7 +111,7 @@ async function execute(run) {
         .update(next.state ?? '')
         .digest(),
       finishes: !next.state,
-      delayMs: Math.ceil(next.delayMs ?? 0),
+      delayMs: Math.ceil(next.delayMs),
       previousDelayMs,
     });
     if (!written) return;
@@ -129,7 +131,7 @@ async function execute(run) {
     } else {
       state = next.state;
       step++;
-      previousDelayMs = Math.ceil(next.delayMs ?? 0);
+      previousDelayMs = Math.ceil(next.delayMs);
       // A job with no delay to speak of runs as fast as it can, so its lateness does not add up.
       const delayMs = previousDelayMs < SHORTEST_DELAY_MS ? Infinity : previousDelayMs;
       run.dueAtMs = Math.min(run.dueAtMs + delayMs, performance.now());
@@ -194,11 +196,18 @@ function report({ job, epoch }, event, details = {}) {
   zone.send({ jobs: [{ job, epoch, event, ...details }] });
 }
 
-/** @param {boolean} complete */
-function reportInventory(complete) {
-  const jobs = complete
-    ? [...runs.values()].map(({ job, epoch, failure }) => ({ job, epoch, ...failure }))
-    : [];
+/**
+ * Without pages it lists what fits, failed jobs first. The zone starts the others again.
+ * @param {boolean} complete
+ */
+function reportInventory(complete, inPages = false) {
+  const all = (complete ? [...runs.values()] : [])
+    .sort((a, b) => Number(!a.failure) - Number(!b.failure))
+    .map(({ job, epoch, failure }) => ({ job, epoch, ...failure }));
+  const jobs = all.slice(0, PAGE_JOBS);
+  for (let first = PAGE_JOBS; inPages && first < all.length; first += PAGE_JOBS) {
+    zone.send({ page: all.slice(first, first + PAGE_JOBS) });
+  }
   const nowMs = performance.now();
   let overdueMs = 0;
   for (const { dueAtMs = nowMs, failure } of runs.values()) {
@@ -241,7 +250,7 @@ if (!home) {
 }
 
 console.log(`worker ${worker} of ${home.name} runs ${job.kind}`);
-zone.onConnected = () => reportInventory(true);
+zone.onConnected = () => reportInventory(runs.size <= PAGE_JOBS);
 zone.onMessage = obey;
 zone.keepOpen(directory, () => describe(home.name), api['custody.v1.Workers'].Attach);
 // The file may list the shards in any order, and sink-10-of-12 comes after sink-9-of-12.

@@ -18,6 +18,8 @@ const requests = [];
 const reports = [];
 /** @type {any} */
 let inventory;
+/** @type {any[][]} */
+const pages = [];
 mock.method(
   LeaderStream.prototype,
   'keepOpen',
@@ -28,6 +30,7 @@ mock.method(
 mock.method(LeaderStream.prototype, 'send', (/** @type {any} */ message) => {
   requests.push(...(message.requests ?? []));
   reports.push(...(message.jobs ?? []));
+  if (message.page) pages.push(message.page);
   inventory = message.inventory ?? inventory;
 });
 mock.method(X509Certificate.prototype, 'toLegacyObject', () => ({ subject: { O: 'z01' } }));
@@ -104,5 +107,19 @@ for (let round = 0; round < 6; round++) {
   request = await next(requests);
 }
 assert.ok(performance.now() - beganMs > 1000, 'the worker asked too often');
+
+// However many jobs have failed, no message lists more than fit.
+for (let number = 0; number < 5000; number++) start(`flawed-${number}`, '12');
+await next(reports);
+zone.onConnected();
+assert.deepEqual([inventory.complete, inventory.jobs.length], [false, 0]);
+for (const sendPages of [false, true]) {
+  const asking = { marks: [], orders: [], sendInventory: true, sendPages };
+  zone.onMessage({ term: 1, sequence: ++sequence, ...asking });
+  const lists = [inventory.jobs, ...pages];
+  assert.ok(inventory.complete && lists.every((list) => list.length <= 1000));
+  const listed = new Set(lists.flat().map((it) => it.job));
+  assert.deepEqual([listed.size, listed.has('sound')], sendPages ? [5004, true] : [1000, false]);
+}
 
 process.exit(0); // A worker never ends.
