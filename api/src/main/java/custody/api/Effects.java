@@ -1,6 +1,7 @@
 package custody.api;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What one step may pay. Workers check the size too, so that a step always fits in a request. */
@@ -37,12 +38,14 @@ public final class Effects {
     return null;
   }
 
+  /** Only the worker can tell, since the sink gets the text once it has been changed. */
+  public static boolean hasHalfCharacter(Effect effect) {
+    return anyText(effect, Texts::hasHalfCharacter);
+  }
+
   private static @Nullable String objection(Effect effect) {
     // SQL can keep neither of the first two, and must hold exactly what was paid.
-    if (hasNul(effect.getPayer())
-        || hasNul(effect.getPayee())
-        || hasNul(effect.getCurrency())
-        || hasNul(effect.getReference())) {
+    if (anyText(effect, text -> text.indexOf(0) >= 0)) {
       return "with a NUL character in its text: leave it out";
     }
     if (!effect.getUnknownFields().isEmpty()) {
@@ -59,7 +62,10 @@ public final class Effects {
     return null;
   }
 
-  private static boolean hasNul(String text) {
-    return text.indexOf(0) >= 0;
+  private static boolean anyText(Effect effect, Predicate<String> test) {
+    return test.test(effect.getPayer())
+        || test.test(effect.getPayee())
+        || test.test(effect.getCurrency())
+        || test.test(effect.getReference());
   }
 }

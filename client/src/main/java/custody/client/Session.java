@@ -11,6 +11,7 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
+import custody.api.Texts;
 import custody.transport.Dialer;
 import custody.transport.Intake;
 import custody.transport.LeaderStream;
@@ -148,6 +149,12 @@ final class Session implements LeaderStream.Handler<Replies> {
           CustodyException.refused(
               Status.Code.INVALID_ARGUMENT,
               "the request is over the limit of 16 MiB, and a job's state may be 4 MiB: send less"));
+    }
+    if (Texts.hasHalfCharacter(request)) {
+      return CompletableFuture.failedFuture(
+          CustodyException.refused(
+              Status.Code.INVALID_ARGUMENT,
+              "the request has text with half of a character: cut text between characters"));
     }
     if (!room.take(call.destination(), call.bytes())) {
       return CompletableFuture.completedFuture(refusalOf(call));

@@ -82,6 +82,16 @@ class CustodyClientTest {
   }
 
   @Test
+  void textWithHalfACharacterIsRefusedAndNotChanged() {
+    sites.serve(
+        "z01", request -> job(request.getGetJob().getJob(), "z01", JobInfo.Status.RUNNING, 1));
+
+    assertThat(failure(client.zone("z01").job("j😀".substring(0, 2))))
+        .hasMessageContaining("half of a character");
+    assertThat(await(client.zone("z01").job("j😀")).getJob()).isEqualTo("j😀");
+  }
+
+  @Test
   void aJobThatItsZoneHasForgottenIsReferredToTheAudit() {
     var atSink = SinkJob.newBuilder().setHead(Head.newBuilder().setJob("j").setZone("z01"));
     sites.serve(

@@ -40,6 +40,7 @@ public final class Task {
   private final long fromStep;
   private final long toStep;
   private final boolean writesEachStep;
+  private final boolean isNew;
   private final boolean computesTwice;
   private final boolean triesNextStep;
   private final OptionalLong previousDelayMs;
@@ -58,12 +59,11 @@ public final class Task {
     this.fromStep = fromStep;
     this.toStep = Math.max(run.lastStep, run.step + 1);
     this.writesEachStep = run.comparesEachStep;
-    this.computesTwice = !run.hasPaid && toStep > run.lastStep;
+    this.isNew = toStep > run.lastStep;
+    this.computesTwice = !run.hasPaid && isNew;
     this.triesNextStep = run.onTrial && toStep == run.lastStep;
     this.previousDelayMs =
-        toStep > run.lastStep && run.delayMs >= 0
-            ? OptionalLong.of(run.delayMs)
-            : OptionalLong.empty();
+        isNew && run.delayMs >= 0 ? OptionalLong.of(run.delayMs) : OptionalLong.empty();
   }
 
   public String job() {
@@ -88,6 +88,11 @@ public final class Task {
         if (computesTwice && !agree(step, checked(job.step(state, number)))) {
           throw new BadStep(
               "is not deterministic: two calls with one state gave different results");
+        }
+        // An earlier release may have paid such a step, and its replay must pass.
+        if (isNew && step.effects().stream().anyMatch(Effects::hasHalfCharacter)) {
+          throw new BadStep(
+              "made an effect with half of a character in its text: cut text between characters");
         }
         state = stateAfter(step);
         boolean last = number == toStep || step instanceof Step.Finish;

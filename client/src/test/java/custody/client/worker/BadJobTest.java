@@ -31,6 +31,7 @@ class BadJobTest {
   static Stream<Arguments> badSteps() {
     var calls = new AtomicLong();
     Effect big = Counter.pay(1).getFirst().toBuilder().setReference("x".repeat(64 << 10)).build();
+    Effect cut = Counter.pay(1).getFirst().toBuilder().setPayee("Cafe😀".substring(0, 5)).build();
     ByteString huge = ByteString.copyFrom(new byte[Limits.STATE_BYTES + 1]);
     return Stream.of(
         bad("threw java.io.IOException: no", (_, _) -> raise(new IOException("no"))),
@@ -40,6 +41,7 @@ class BadJobTest {
         bad("is negative", (s, _) -> new Step.Continue(List.of(), s, Duration.ofMillis(-1))),
         bad("1001 effects", (_, _) -> new Step.Finish(Collections.nCopies(1001, big))),
         bad("bytes of effects", (_, _) -> new Step.Finish(List.of(big))),
+        bad("half of a character", (_, _) -> new Step.Finish(List.of(cut))),
         bad("bytes of state", (_, _) -> new Step.Continue(List.of(), huge, ZERO)),
         bad("different results", (_, _) -> new Step.Finish(Counter.pay(calls.incrementAndGet()))),
         bad(

@@ -57,6 +57,15 @@ class ReplayTest {
     assertFailsWith("step 400 differs from the ledger's");
   }
 
+  /** An earlier release paid such steps, with "?" in place of the half. */
+  @Test
+  void halfACharacterInAStepThatWasPaidFailsNoReplay() {
+    var cut = Counter.pay(1).getFirst().toBuilder().setPayee("😀".substring(0, 1)).build();
+    changeStep(400, step -> new Step.Continue(List.of(cut), step.state(), step.delay()));
+    bench.restart("j", 0);
+    assertPaysNextInOneSecond();
+  }
+
   @Test
   void aJobThatEndsTooSoonIsNotReportedFinished() {
     bench.job = new Counter(Duration.ofSeconds(1), 300);
