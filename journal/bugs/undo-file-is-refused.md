@@ -12,4 +12,4 @@
 
 **Cost.** A total with a second cell in a file of moves is reported as an unknown job, after the other rows have moved.
 
-**Left as it is.** `move --file` still refuses an id such as `1e+5`, which looks rounded, even in an undo file. The fixer of the commands (a model) ran that: it names the line, moves nothing and exits with 2, and `custody move 1e+5` moves the job. No import makes such an id.
+For an id such as `1e+5`, see [import-pays-summary-rows](import-pays-summary-rows.md).

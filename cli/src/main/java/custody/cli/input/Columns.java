@@ -60,7 +60,7 @@ record Columns(List<String> known, Collection<String> ignored, boolean idsAreNew
 
   /** The other file may have a byte-order mark, and another separator. */
   private static Stream<String> namesIn(String cell) {
-    return Splitter.on(CharMatcher.forPredicate(CsvRows.SEPARATORS::contains))
+    return Splitter.on(CsvRows.SEPARATOR)
         .splitToStream(CharMatcher.is('\ufeff').trimLeadingFrom(cell))
         .map(Columns::nameOf);
   }

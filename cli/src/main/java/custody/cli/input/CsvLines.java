@@ -67,11 +67,22 @@ final class CsvLines extends AbstractIterator<CsvLines.Line> {
             .anyMatch(i -> line.cells().get(i).contains("\\") && !bare(line, i).isEmpty());
   }
 
-  /** Databases write tabs and bars with no quoting, so two stray quotes swallow what is between. */
+  /**
+   * Two stray quotes swallow what is between them. Databases write tabs and bars with no quoting,
+   * so there any quote may be stray. Elsewhere it must be one that could be a whole cell: a ditto
+   * mark.
+   */
   boolean mayHoldRows(Line line) {
-    return (separator == '\t' || separator == '|')
-        && line.cells().stream()
-            .anyMatch(cell -> BREAK.matchesAnyOf(cell) && cell.indexOf(separator) >= 0);
+    return line.cells().stream()
+        .filter(cell -> BREAK.matchesAnyOf(cell) && cell.indexOf(separator) >= 0)
+        .anyMatch(cell ->
+            separator == '\t'
+                || separator == '|'
+                || (endsCell(cell.charAt(0)) && endsCell(cell.charAt(cell.length() - 1))));
+  }
+
+  private boolean endsCell(char character) {
+    return character == separator || BREAK.matches(character);
   }
 
   @Override

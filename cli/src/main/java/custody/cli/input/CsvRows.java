@@ -1,5 +1,6 @@
 package custody.cli.input;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Streams;
 import custody.cli.input.CsvLines.Line;
 import custody.cli.output.Formulas;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** CSV as spreadsheets save it: any usual separator, titles above the header, empty rows. */
 final class CsvRows {
   static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+  static final CharMatcher SEPARATOR = CharMatcher.forPredicate(SEPARATORS::contains);
   private static final int LINES_BEFORE_HEADER = 30;
   private static final Pattern PSQL_FOOTER = Pattern.compile("\\(([0-9]+) rows?\\)");
   private static final Pattern WHOLE_WITH_POINT = Pattern.compile("-?[0-9]+[.,]0+");
@@ -37,10 +39,14 @@ final class CsvRows {
   private final int width;
   private final Notes notes;
   private final @Nullable Totals totals;
+  private final Oddities oddities;
   private final RowSink sink;
   private final Columns columns;
   private long count;
   private boolean isCounted;
+
+  /** The fewest cells that a line below the header has had, or 0. */
+  private int fewestCells;
 
   private CsvRows(
       List<@Nullable String> names, Columns columns, Iterable<List<String>> rows, RowSink sink) {
@@ -48,7 +54,9 @@ final class CsvRows {
     this.width = names.size() - (int) names.reversed().stream().takeWhile(""::equals).count();
     int keyColumn = names.indexOf(columns.key());
     this.notes = new Notes(keyColumn, width, Streams.stream(rows));
-    this.totals = columns.idsAreNew() ? new Totals(notes, keyColumn, Streams.stream(rows)) : null;
+    this.totals =
+        columns.idsAreNew() ? new Totals(notes, keyColumn, Streams.stream(rows), sink) : null;
+    this.oddities = new Oddities(columns.key());
     this.columns = columns;
     this.sink = sink;
   }
@@ -74,13 +82,16 @@ final class CsvRows {
     var rows = new CsvRows(names, columns, all, sink);
     rows.requireTitles(text, header);
     if (lines.hasNext() && Notes.isRule(lines.peek().cells())) {
-      lines.next();
+      rows.fewestCells = lines.next().cells().size();
     }
     while (lines.hasNext()) {
       Line line = lines.next();
       if (!line.cells().equals(headings)) {
         rows.read(line, lines);
       }
+    }
+    if (columns.idsAreNew()) {
+      rows.oddities.report(sink);
     }
   }
 
@@ -117,6 +128,9 @@ final class CsvRows {
       return;
     }
     count++;
+    // Where every row ends with a separator, as in Markdown, a last one without it was cut.
+    int leastCells = lines.hasNext() ? width : Math.clamp(fewestCells, width, names.size());
+    fewestCells = fewestCells == 0 ? cells.size() : Math.min(fewestCells, cells.size());
     Optional<String> doubt =
         totals == null ? Optional.empty() : totals.doubt(row, !lines.hasNext());
     if (isCounted) {
@@ -124,11 +138,11 @@ final class CsvRows {
     } else if (cells.size() == 1 && width > 1) {
       sink.problem(
           line, "it has no separator, so it may be a note. Remove it, or add its other cells");
-    } else if (cells.size() < width) {
+    } else if (cells.size() < leastCells) {
       sink.problem(
           line,
           "it has %d of %d cells, so it may be cut off. Add the rest, even if they are empty"
-              .formatted(cells.size(), width));
+              .formatted(cells.size(), leastCells));
     } else if (cells.size() > names.size()) {
       sink.problem(
           line,
@@ -136,16 +150,22 @@ final class CsvRows {
               .formatted(cells.size(), names.size()));
     } else if (lines.mayHoldRows(row)) {
       sink.problem(
-          line, "a cell in quotes may be several rows. Export it with commas, or use JSON Lines");
+          line,
+          "a cell in quotes may be several rows. Export it as CSV with quoting, or use JSON Lines");
     } else if (columns.idsAreNew() && columns.mayBeHeader(notes.idOf(cells), cells)) {
       sink.problem(
           line, "it may be another file's header. Import each file by itself, or use JSON Lines");
+    } else if (columns.idsAreNew()
+        && names.size() == 1
+        && SEPARATOR.matchesAnyOf(lines.bare(row, 0).strip())) {
+      sink.problem(
+          line,
+          "it may have several cells under one heading. Name each column or, if it is one id, quote it");
     } else if (columns.idsAreNew() && WHOLE_WITH_POINT.matcher(notes.idOf(cells)).matches()) {
       sink.problem(line, notes.idOf(cells) + RowFile.ROUNDED + ", or use JSON Lines");
     } else if ((columns.idsAreNew() || Notes.isLone(cells))
         && notes.isDoubtful(cells, row.followsEmptyRow())) {
-      sink.problem(
-          line, "it may be a total or a note. Remove it or, if it is a row, use JSON Lines");
+      sink.doubt(line, "it may be a total or a note");
     } else if (lines.mayHaveEscapes(row)) {
       sink.problem(
           line,
@@ -155,8 +175,9 @@ final class CsvRows {
           line,
           "its state has spaces around it. Remove them or, if they are part of it, quote the cell or use JSON Lines");
     } else if (doubt.isPresent()) {
-      sink.problem(line, doubt.get() + ". Remove it or, if it is a row, use JSON Lines");
+      sink.doubt(line, doubt.get());
     } else {
+      oddities.add(row, notes.idOf(cells));
       readCells(line, cells);
     }
   }

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Option;
 
@@ -51,18 +52,25 @@ public final class RowFile {
    */
   public <T> List<T> read(Path file, List<String> columns, Function<Row, T> parser)
       throws IOException {
-    return read(file, new Columns(columns, ignored, /* idsAreNew= */ true), parser);
+    return read(file, new Columns(columns, ignored, /* idsAreNew= */ true), _ -> false, parser);
   }
 
-  /** As {@link #read}, for jobs that exist. A note makes none, so a full row may have any id. */
-  public <T> List<T> readExisting(Path file, List<String> columns, Function<Row, T> parser)
+  /**
+   * As {@link #read}, for jobs that exist. A note makes none, so a full row may have any id.
+   *
+   * @param exists asked about an id that looks rounded
+   */
+  public <T> List<T> readExisting(
+      Path file, List<String> columns, Predicate<String> exists, Function<Row, T> parser)
       throws IOException {
-    return read(file, new Columns(columns, ignored, /* idsAreNew= */ false), parser);
+    return read(file, new Columns(columns, ignored, /* idsAreNew= */ false), exists, parser);
   }
 
-  private <T> List<T> read(Path file, Columns columns, Function<Row, T> parser) throws IOException {
+  private <T> List<T> read(
+      Path file, Columns columns, Predicate<String> exists, Function<Row, T> parser)
+      throws IOException {
     try {
-      return readWhole(file, columns, parser);
+      return readWhole(file, columns, new Found<>(columns.key(), exists, parser));
     } catch (OutOfMemoryError e) {
       throw Failure.badInput(
           "%s needs more than %d MiB of memory. Split it, or raise -Xmx in CUSTODY_JAVA_OPTS",
@@ -70,9 +78,7 @@ public final class RowFile {
     }
   }
 
-  private <T> List<T> readWhole(Path file, Columns known, Function<Row, T> parser)
-      throws IOException {
-    var found = new Found<>(known.key(), parser);
+  private <T> List<T> readWhole(Path file, Columns known, Found<T> found) throws IOException {
     String text = decode(file);
     try {
       if (text.isBlank()) {
@@ -111,14 +117,16 @@ public final class RowFile {
 
   private static final class Found<T> implements RowSink {
     private final String key;
+    private final Predicate<String> exists;
     private final Function<Row, T> parser;
     private final Map<String, Long> lines = new HashMap<>();
     private final List<T> values = new ArrayList<>();
     private final List<String> problems = new ArrayList<>();
     private long bad;
 
-    Found(String key, Function<Row, T> parser) {
+    Found(String key, Predicate<String> exists, Function<Row, T> parser) {
       this.key = key;
+      this.exists = exists;
       this.parser = parser;
     }
 
@@ -128,7 +136,8 @@ public final class RowFile {
       Long earlier = lines.putIfAbsent(id, row.line());
       if (id.isEmpty()) {
         problem(row.line(), "the " + key + " is missing");
-      } else if (ROUNDED_NUMBER.matcher(id).matches()) {
+      } else if (ROUNDED_NUMBER.matcher(id).matches()
+          && (bad >= PROBLEMS_SHOWN || !exists.test(id))) {
         problem(row.line(), id + ROUNDED);
       } else if (earlier != null) {
         problem(row.line(), id + " is also on line " + earlier + ". Remove one");

@@ -3,6 +3,7 @@ package custody.cli.job;
 import static custody.client.CustodyClient.await;
 
 import custody.api.MoveReply;
+import custody.api.SinkJob;
 import custody.cli.Connection;
 import custody.cli.Exit;
 import custody.cli.Failure;
@@ -62,7 +63,7 @@ public final class MoveCommand implements Callable<Integer> {
       throw Failure.badInput("--dry-run checks a file. Give --file FILE");
     }
     try (CustodyClient client = connection.open()) {
-      List<Move> moves = moves(client.directory());
+      List<Move> moves = moves(client);
       if (dryRun) {
         return Bulk.checked(moves, "move", output);
       } else if (jobs.size() == 1) {
@@ -77,7 +78,8 @@ public final class MoveCommand implements Callable<Integer> {
     }
   }
 
-  private List<Move> moves(Directory directory) throws IOException {
+  private List<Move> moves(CustodyClient client) throws IOException {
+    Directory directory = client.directory();
     if (file == null) {
       return jobs.stream()
           .distinct()
@@ -87,6 +89,7 @@ public final class MoveCommand implements Callable<Integer> {
     return rows.readExisting(
         file,
         COLUMNS,
+        job -> await(client.sink().heads(List.of(job))).stream().anyMatch(SinkJob::hasHead),
         row ->
             checked(
                 new Move(

@@ -109,6 +109,23 @@ class RowFileTest {
         "'job;state\na-1;3\nNord;3\nb-1;5' | line 3: its 3 is the sum",
         "'job;state\nloan-1;x\nloan-2;y\nAnzahl;2' | line 4: it ends the file",
         "'job;state\nloan-1;3\nloan-2;5\nMittelwert;4\nAnzahl;2' | line 5: it ends the file",
+        "'job;state\n1001;300\n1002;400\n2;700' | line 4: it ends the file",
+        "'job;state\nann;310\nbo;420\ncy;561\nMittelwert;430,33' | line 5: its 430,33 is the average",
+        "'job;state\nann;310\nbo;420\nAnzahl;2' | line 4: its 2 is the count",
+        "'job;state\nann;300.40\nbo;400.35\nGesamt;701' | line 4: its 701 is the sum",
+        "'job;state\nann;33.33\nbo;33.33\ncy;33.33\nGesamt;100.00' | line 5: its 100.00 is the sum",
+        "'job;state\nann;300\nbo;(100)\ncy;450\nSaldo;650' | line 5: its 650 is the sum",
+        "'job;state\nann;300\nbo;100-\ncy;450\nSaldo;650' | line 5: its 650 is the sum",
+        "'job,state\nq-1,1\nq-2,2\nT-1,3\nq-3,4\nT-2,4' | line 4: its 3 is the sum",
+        "'job,state\nq-1,1\nT-1,1\nq-2,2\nq-3,4\nT-2,6' | line 6: its 6 is the sum",
+        "'job,state\nNord,7\na-1,3\na-2,4\nSüd,11\na-3,5\na-4,6' | line 2: its 7 is the sum",
+        "'job,state\na-1,3\na-2,4\nSüd,11\na-3,5\na-4,6' | line 4: its 11 is the sum",
+        "'job,state\nh-1,3\nnote,job\nlate-1,h-3' | line 3: it alone has a cell",
+        "'job\n123456789012345000\n223456789012345000' | line 3: every long id has only zeros",
+        "'job,state\nd-1,3\nd-2,\"\nd-3,4\nd-4,\"' | line 3: a cell in quotes may be several rows",
+        "'job,state,zone\nd-2,\",x\nd-4,\",y' | line 2: a cell in quotes may be several rows",
+        "'| job |\n|---|\n| m-1200 |\n| m-12' | line 4: it has 2 of 3 cells",
+        "'job\ns-1;300\ns-2;400' | line 2: it may have several cells under one heading",
         "'job\nloan-1\nloan-2\nEOF' | line 4: it ends the file",
         "'job\nann\nbo\n2' | line 4: it ends the file",
         "'job\n=\"00123\"' | line 2: =\"00123\" is a spreadsheet",
@@ -188,6 +205,11 @@ class RowFileTest {
     assertThat(read("job\npayroll\nloan-1\nloan-2\n")).hasSize(3);
     assertThat(read("job\n3m\nacme\nbeta\n")).hasSize(3);
     assertThat(read("job\npayroll\nloan-1\nloan-2\nrent\n")).hasSize(4);
+    assertThat(read("job,state\n1,100\n2,200\n3,300\n")).hasSize(3);
+    assertThat(read("job\n1\n3\n2\n")).hasSize(3);
+    assertThat(read("job,state\nin-1,5\nout-1,5\nin-2,7\nout-2,7\n")).hasSize(4);
+    assertThat(read("job,state\na-1,1\na-2,2\nb-1,3\nb-2,9\n")).hasSize(4);
+    assertThat(read("job,state\nann,20\nbo,10\ncy,45\ndi,5\ned,20\n")).hasSize(5);
     assertThat(read("job\n1001\n1002\n2003\n")).hasSize(3);
   }
 
@@ -233,7 +255,9 @@ class RowFileTest {
   @Test
   void idsThatOnlyResembleNotesOrNumbersAreRead() throws IOException {
     assertThat(read("job\nLoan 1\nLoan 2\n")).hasSize(2);
-    assertThat(read("job,state\nzone,1\na,job\n")).hasSize(2);
+    assertThat(read("job,state\nzone,1\na,job\nb,job\n")).hasSize(3);
+    assertThat(read("job\n\"a;1\"\n\"b|2\"\n")).hasSize(2);
+    assertThat(read("job\n123456789012345000\n123456789012345001\n")).hasSize(2);
     assertThat(read("job\n#1001\n#1002\n")).hasSize(2);
     assertThat(read("job\ntotal-eur\nsummit\n12e45\n1.5\n123456789012345678\n")).hasSize(5);
     assertThat(read("{\"job\":1001}\n{\"job\":\"Total\"}\n{\"job\":\"1.0\"}")).hasSize(3);
@@ -253,11 +277,19 @@ class RowFileTest {
 
   @Test
   void idsComeBackAsTheyWereListed() throws IOException {
-    String listed = "job,zone\n'-1,a\n''=x,b\n'tis,c\nloan 1,d\nTotal,e\n1.0,f\n";
+    String listed = "job,zone\n'-1,a\n''=x,b\n'tis,c\nloan 1,d\nTotal,e\n1.0,f\n1e+5,g\n";
     Path file = Files.writeString(directory.resolve("moves.csv"), listed);
-    assertThat(reader.readExisting(file, COLUMNS, RowFileTest::describe))
+    assertThat(reader.readExisting(file, COLUMNS, "1e+5"::equals, RowFileTest::describe))
         .containsExactly(
-            "-1 in a", "'=x in b", "'tis in c", "loan 1 in d", "Total in e", "1.0 in f");
+            "-1 in a",
+            "'=x in b",
+            "'tis in c",
+            "loan 1 in d",
+            "Total in e",
+            "1.0 in f",
+            "1e+5 in g");
+    assertThatThrownBy(() -> reader.readExisting(file, COLUMNS, _ -> false, RowFileTest::describe))
+        .hasMessageContaining("line 8: 1e+5 is a number that a tool rounded");
   }
 
   @Test

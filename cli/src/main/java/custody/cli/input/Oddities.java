@@ -1,0 +1,47 @@
+package custody.cli.input;
+
+import com.google.common.base.CharMatcher;
+import custody.cli.input.CsvLines.Line;
+
+/** Finds what is harmless in a row, and shows as a flaw only beside all the others. */
+final class Oddities {
+  /** A spreadsheet keeps so many digits of a number, and writes zeros for the rest. */
+  private static final int KEPT_DIGITS = 15;
+
+  private final String key;
+  private long rowsWithKey;
+  private long lineWithKey;
+  private long zerosPastKept;
+  private boolean hasDigitPastKept;
+  private long lineWithLongId;
+
+  Oddities(String key) {
+    this.key = key;
+  }
+
+  void add(Line row, String id) {
+    if (row.cells().stream().anyMatch(cell -> Columns.trim(cell).equalsIgnoreCase(key))) {
+      rowsWithKey++;
+      lineWithKey = row.number();
+    }
+    if (id.length() > KEPT_DIGITS && CharMatcher.inRange('0', '9').matchesAllOf(id)) {
+      hasDigitPastKept |= !CharMatcher.is('0').matchesAllOf(id.substring(KEPT_DIGITS));
+      zerosPastKept += id.length() - KEPT_DIGITS;
+      lineWithLongId = row.number();
+    }
+  }
+
+  void report(RowSink sink) {
+    if (rowsWithKey == 1) {
+      sink.doubt(
+          lineWithKey,
+          "it alone has a cell \"%s\", so it may be another file's header".formatted(key));
+    }
+    // One id in ten ends with a zero.
+    if (zerosPastKept > 1 && !hasDigitPastKept) {
+      sink.problem(
+          lineWithLongId,
+          "every long id has only zeros after its 15th digit, so a tool may have rounded them. Format their column as text or, if they are right, use JSON Lines");
+    }
+  }
+}
