@@ -9,4 +9,4 @@ On separate machines it should pass once each has led a run, since they all writ
 
 **Test.** `SharedArchiveTest.nothingIsWrittenUnderTheMountPointOfTheOffsiteLog`, which failed before.
 
-**What remains.** An archive in a directory of its own has no such sign, as in 0.3.1. Name a directory inside the mount, and not the mount point.
+For an archive in a directory of its own, see [archive-dir-not-mounted](archive-dir-not-mounted.md).

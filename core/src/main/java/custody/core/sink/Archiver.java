@@ -24,11 +24,15 @@ import org.jspecify.annotations.Nullable;
  * it, logs it, and then frees its rows. After a crash the next call writes the very same file, so
  * none is left that the log never names. What an earlier call began is no licence: each payment is
  * held to this call's limit, and to what has been delivered, before it is written and again as it
- * is freed. And it is freed only if every replica has read its file during this call.
+ * is freed. And it is freed only if every replica has read its file during this call, and the file
+ * before it is there too. That one tells the archive from an empty mount point.
  */
 final class Archiver {
   /** A file is gathered in memory. */
   private static final int FILE_BYTES = 32 << 20;
+
+  private static final String NOT_THE_ARCHIVE =
+      "nothing is archived until the archive's last file can be read, so mount its storage or restore that file: ";
 
   private static final class Call {
     final long beforeMs;
@@ -158,7 +162,8 @@ final class Archiver {
       free(current);
     } else {
       proposals.submit(
-          Command.newBuilder().setPlanArchiveFile(current.file.getLast()), _ -> write(current));
+          Command.newBuilder().setPlanArchiveFile(current.file.getLast()),
+          _ -> requireEarlierFile(current, () -> write(current)));
     }
   }
 
@@ -167,10 +172,26 @@ final class Archiver {
     files.write(
         file,
         current.blocks,
-        () ->
-            proposals.submit(
-                Command.newBuilder().setAddArchiveFile(file), _ -> freeChecked(current, file)),
+        () -> requireEarlierFile(current, () -> add(current, file)),
         refused -> end(current, refused.reply()));
+  }
+
+  /** Call it before and after a write, since the storage may go away in between. */
+  private void requireEarlierFile(Call current, Runnable next) {
+    long before = current.file.getFirst() - 1;
+    if (before == 0) {
+      next.run();
+    } else {
+      files.read(
+          ledger.payments().fileOf(before),
+          0,
+          _ -> next.run(),
+          refused -> end(current, Refused.notNow(NOT_THE_ARCHIVE + refused.reason()).reply()));
+    }
+  }
+
+  private void add(Call current, ArchiveFile file) {
+    proposals.submit(Command.newBuilder().setAddArchiveFile(file), _ -> freeChecked(current, file));
   }
 
   private void freeChecked(Call current, ArchiveFile file) {

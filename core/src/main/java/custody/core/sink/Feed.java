@@ -59,6 +59,20 @@ public final class Feed {
         : new Page(List.of(), cursor);
   }
 
+  /**
+   * The first few of these payments, all of which have been fed before. It waits for nothing: if
+   * they are in the archive it gives none, and fetches them for a later call.
+   */
+  public List<Payment> atHand(long after, long through) {
+    var isReady = new boolean[1];
+    if (after < through && gate.isOpen()) {
+      archive.prepare(after, failure -> isReady[0] = failure.isEmpty());
+    }
+    return isReady[0]
+        ? payments(after, Math.clamp(through - after, 1, Limits.PAGE_ITEMS))
+        : List.of();
+  }
+
   /** For a database that has payments but no mark: refuses it unless its last is the ledger's. */
   public void requireOwn(Payment last) {
     if (payments(last.getSequence() - 1, 1).stream()

@@ -61,6 +61,30 @@ final class ArchiveTest {
     assertThat(payments("")).hasSize(150 * JOBS).isEqualTo(all);
   }
 
+  @Test
+  void nothingIsFreedIntoADirectoryThatLacksTheLastFile() {
+    pay(1, 20);
+    archive(START_MS + 10);
+    var mounted = new HashMap<>(sink.archived);
+
+    for (boolean goesDuringTheWrite : List.of(false, true)) {
+      sink.archived.putAll(mounted);
+      List<Reply> replies = sink.ask(archiving(Long.MAX_VALUE));
+      while (goesDuringTheWrite && sink.archived.size() == mounted.size()) {
+        sink.step();
+      }
+      sink.archived.keySet().removeAll(mounted.keySet());
+      sink.settle();
+
+      assertThat(replies.getFirst().getRefusal().getMessage()).contains("mount its storage");
+      assertThat(sink.archived).hasSize(goesDuringTheWrite ? 1 : 0);
+    }
+    sink.archived.clear();
+    sink.archived.putAll(mounted);
+    assertThat(payments("")).hasSize(20 * JOBS);
+    assertThat(archive(Long.MAX_VALUE).getArchived()).isEqualTo(20 * JOBS);
+  }
+
   /** Parsed, such a payment takes about twenty times its bytes. */
   @Test
   void payrollsThatWereReadFromTheArchiveAreKeptAsBytesAndPagedByTheirHeap() {

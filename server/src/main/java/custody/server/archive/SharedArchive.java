@@ -1,8 +1,12 @@
 package custody.server.archive;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.SimpleTimeLimiter;
+import com.google.common.util.concurrent.TimeLimiter;
 import com.google.protobuf.ByteString;
 import custody.api.Payment;
 import custody.core.Refused;
@@ -13,14 +17,19 @@ import custody.core.sink.ArchiveFiles;
 import custody.server.Siblings;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -33,7 +42,13 @@ import org.jspecify.annotations.Nullable;
 public final class SharedArchive {
   private static final int THREADS = 4;
   private static final int MAX_QUEUED = 1024;
-  private static final int PATIENCE_SECONDS = 25;
+  private static final Duration PATIENCE = Duration.ofSeconds(25);
+
+  /** A hung call keeps its thread. With no reader, so many take 14 hours. */
+  private static final int MAX_HUNG = 2000;
+
+  private static final ThreadFactory DAEMONS =
+      Thread.ofPlatform().name("archive").daemon().factory();
 
   private interface Io<T> {
     T run(ArchiveDirectory directory) throws IOException;
@@ -43,21 +58,38 @@ public final class SharedArchive {
 
   private final @Nullable ArchiveDirectory directory;
   private final Siblings siblings;
+  private final Duration patience;
+
+  /** Each of these waits for one call at a time, and leaves it behind if it hangs. */
   private final ThreadPoolExecutor threads =
       new ThreadPoolExecutor(
           THREADS,
           THREADS,
-          PATIENCE_SECONDS,
-          SECONDS,
+          1,
+          MINUTES,
           new LinkedBlockingQueue<>(MAX_QUEUED),
-          Thread.ofPlatform().name("archive").daemon().factory(),
+          DAEMONS,
           new ThreadPoolExecutor.DiscardOldestPolicy());
+
+  private final TimeLimiter calls =
+      SimpleTimeLimiter.create(
+          new ThreadPoolExecutor(0, MAX_HUNG, 1, MINUTES, new SynchronousQueue<>(), DAEMONS));
   private final Map<Asked, CompletableFuture<String>> asked = new ConcurrentHashMap<>();
   private final Set<ArchiveFile> checking = ConcurrentHashMap.newKeySet();
 
   /** {@code offsite} is the directory of the off-site log, which may be the same. */
   public SharedArchive(
       @Nullable Path root, @Nullable Path offsite, String shard, Siblings siblings) {
+    this(root, offsite, shard, siblings, PATIENCE);
+  }
+
+  SharedArchive(
+      @Nullable Path root,
+      @Nullable Path offsite,
+      String shard,
+      Siblings siblings,
+      Duration patience) {
+    this.patience = patience;
     this.directory = root == null ? null : new ArchiveDirectory(root, shard, root.equals(offsite));
     this.siblings = siblings;
     threads.allowCoreThreadTimeOut(true);
@@ -135,7 +167,7 @@ public final class SharedArchive {
     asked.put(key, answer);
     repeatUntil(answer, () -> tell(replica, ArchiveCheck.newBuilder().setFile(file)));
     return answer
-        .completeOnTimeout("it does not answer", PATIENCE_SECONDS, SECONDS)
+        .completeOnTimeout("it does not answer", patience.toMillis(), MILLISECONDS)
         .thenAccept(problem -> {
           asked.remove(key, answer);
           if (!problem.isEmpty()) {
@@ -167,13 +199,17 @@ public final class SharedArchive {
     return CompletableFuture.supplyAsync(
             () -> {
               try {
-                return io.run(own);
-              } catch (IOException e) {
+                return calls.callUninterruptiblyWithTimeout(() -> io.run(own), patience);
+              } catch (RejectedExecutionException _) {
+                throw new CompletionException(
+                    new IOException(
+                        "too many earlier calls hang. Mend the storage, and restart this replica"));
+              } catch (ExecutionException | TimeoutException e) {
                 throw new CompletionException(e);
               }
             },
             threads)
-        .orTimeout(PATIENCE_SECONDS, SECONDS)
+        .orTimeout(patience.toMillis(), MILLISECONDS)
         .exceptionally(failure -> {
           Throwable cause = Throwables.getRootCause(failure);
           throw Refused.notNow(

@@ -39,6 +39,7 @@ final class Feeder implements AutoCloseable {
 
   private final Feed feed;
   private final Errand errand;
+  private final Mender mender;
   private volatile long sequence;
   private @Nullable Ends left;
   private int transactionBytes = MOST_TRANSACTION_BYTES / 4;
@@ -46,11 +47,18 @@ final class Feeder implements AutoCloseable {
   Feeder(Connector connector, SinkLeader leader, Executor loop) {
     errand = new Errand(connector, loop, this::run);
     feed = leader.feed(() -> errand.problem().isEmpty() ? sequence : 0);
+    mender = new Mender(feed, errand);
     errand.start();
   }
 
   DatabaseInfo info() {
-    return DatabaseInfo.newBuilder().setSequence(sequence).setProblem(errand.problem()).build();
+    String failure = errand.problem();
+    String problem = failure.isEmpty() ? mender.problem() : failure;
+    return DatabaseInfo.newBuilder().setSequence(sequence).setProblem(problem).build();
+  }
+
+  boolean isFailing() {
+    return !errand.problem().isEmpty();
   }
 
   @Override
@@ -82,12 +90,26 @@ final class Feeder implements AutoCloseable {
       sql.commit();
       left = leaving;
       sequence = to.sequence();
+      if (mender.isDue()) {
+        mend(sql, tables, leaving);
+      }
       errand.onProgress();
       if (payments.size() < FEW_PAYMENTS) {
         Thread.sleep(IDLE_MS);
       }
       configure(sql);
     }
+  }
+
+  /** It has a transaction of its own, so that its failure keeps no new payment out. */
+  private void mend(Sql sql, Tables tables, Ends expected) throws InterruptedException {
+    configure(sql);
+    tables.hold();
+    tables.holdForWriting();
+    if (tables.ends().equals(expected)) {
+      mender.takeTurn(tables, sequence);
+    }
+    sql.commit();
   }
 
   /** Refuses another sink's database, before any of its connections is ended. */

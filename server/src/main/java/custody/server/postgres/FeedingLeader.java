@@ -53,7 +53,7 @@ public final class FeedingLeader implements Leader {
   @Override
   public void tick() {
     leader.tick();
-    if (feeder.info().getProblem().isEmpty()) {
+    if (!feeder.isFailing()) {
       workedMs = host.monotonicMs();
     }
     keepsFailing = host.monotonicMs() - workedMs >= PATIENCE_MS;

@@ -41,9 +41,9 @@ public final class Sql implements AutoCloseable {
   }
 
   /**
-   * Names the transaction, and has the server give it up when this end would, so that no backend
-   * outlives its connection. The settings end with it, since a pooler may give the session to
-   * another program.
+   * Names the transaction, and has the server give a statement up when this end would. The server
+   * never times a commit out, so each new connection must {@link #evict} the last. The settings end
+   * with the transaction, since a pooler may give the session to another program.
    */
   public void begin(String name) {
     execute(

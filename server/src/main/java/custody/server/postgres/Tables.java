@@ -180,7 +180,41 @@ public final class Tables {
     return effects;
   }
 
-  private void addPayments(Collection<Payment> payments) {
+  /** The sequence before the first step in this range that is missing, or else its end. */
+  long lastBeforeGap(long after, long through) {
+    return sql.query(
+            """
+            SELECT coalesce(min(number) - 1, ?) FROM generate_series(?::bigint + 1, ?) AS number
+            WHERE NOT EXISTS (
+              SELECT FROM custody.steps WHERE sequence = number AND sequence > ? AND sequence <= ?)
+            """,
+            row -> row.getLong(1),
+            through,
+            after,
+            through,
+            after,
+            through)
+        .getFirst();
+  }
+
+  /** Takes payments that follow one another. */
+  boolean lacksAnyOf(List<Payment> payments) {
+    return rowsOf(payments, "steps") < payments.size()
+        || rowsOf(payments, "payments")
+            < payments.stream().mapToLong(Payment::getEffectsCount).sum();
+  }
+
+  private long rowsOf(List<Payment> payments, String table) {
+    return sql.query(
+            "SELECT count(*) FROM custody." + table + " WHERE sequence BETWEEN ? AND ?",
+            row -> row.getLong(1),
+            payments.getFirst().getSequence(),
+            payments.getLast().getSequence())
+        .getFirst();
+  }
+
+  /** Rows that are there already stay. */
+  void addPayments(Collection<Payment> payments) {
     var steps = new Columns<>(payments);
     sql.execute(
         """

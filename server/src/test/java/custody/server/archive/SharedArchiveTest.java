@@ -2,6 +2,7 @@ package custody.server.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
@@ -16,7 +17,9 @@ import custody.server.offsite.OffsiteDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -137,6 +140,29 @@ final class SharedArchiveTest {
       }
     }
     assertThat(refused).isGreaterThan(whole.length);
+  }
+
+  /** Opening a pipe that nobody writes to hangs, as a call to a dead file server does. */
+  @Test
+  void aFileIsReadAgainThoughEarlierCallsHangForEver() throws IOException, InterruptedException {
+    write(start(shared, shared), PAYMENTS);
+    Path path =
+        new ArchiveDirectory(shared, "sink", /* holdsLog= */ false).pathOf(describe(PAYMENTS));
+    Path aside = Files.move(path, shared.resolve("aside"));
+    assertThat(new ProcessBuilder("mkfifo", path.toString()).start().waitFor()).isZero();
+    ArchiveFiles files =
+        new SharedArchive(shared, null, "sink", siblingsOf(0), Duration.ofMillis(200))
+            .filesFor(Runnable::run);
+    for (int call = 0; call < 10; call++) {
+      assertThatThrownBy(() -> read(files, 0)).hasMessageContaining("it takes too long");
+    }
+
+    Files.move(aside, path, StandardCopyOption.REPLACE_EXISTING);
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .until(() -> read(files, 0).equals(PAYMENTS.subList(0, 1)));
   }
 
   /** Returns the leader's view. */

@@ -257,14 +257,11 @@ final class PostgresFaultTest {
       throws IOException, SQLException {
     payAndCatchUp(3);
     calls.term().depose();
-    String manual = Files.readString(Path.of("../docs/sink.md"));
-    int start = manual.indexOf("SELECT * FROM custody.payments");
-    String query = manual.substring(start, manual.indexOf(';', start)).replaceAll("\\$\\d", "?");
     var seen = new ArrayList<Long>();
 
     // The server keeps this reader's plan, which must follow the new table.
     try (Connection connection = DriverManager.getConnection(url + "&prepareThreshold=1");
-        PreparedStatement reader = connection.prepareStatement(query)) {
+        PreparedStatement reader = connection.prepareStatement(manualsQuery())) {
       readOn(reader, seen);
       assertThat(seen).containsExactly(1L, 2L, 3L);
       seen.clear();
@@ -285,9 +282,44 @@ final class PostgresFaultTest {
     assertThat(seen).containsExactly(1L, 2L, 3L);
   }
 
+  /** Such a restore leaves the keys in place, and loads the tables in the order of their names. */
+  @Test
+  void norWhileItLoadsOnlyData() throws IOException, SQLException {
+    payAndCatchUp(3);
+    calls.term().depose();
+    var seen = new ArrayList<Long>();
+    try (Connection connection = DriverManager.getConnection(url);
+        PreparedStatement reader = connection.prepareStatement(manualsQuery())) {
+      List<String> tables = List.of("payments", "steps");
+      for (String table : tables) {
+        sql(
+            "CREATE TABLE dumped_%1$s AS TABLE custody.%1$s; TRUNCATE custody.%1$s"
+                .formatted(table));
+      }
+      for (String table : tables) {
+        for (int sequence : List.of(1, 3, 2)) {
+          sql(
+              "INSERT INTO custody.%1$s SELECT * FROM dumped_%1$s WHERE sequence = %2$d"
+                  .formatted(table, sequence));
+          readOn(reader, seen);
+        }
+      }
+    }
+
+    assertThat(seen).containsExactly(1L, 2L, 3L);
+  }
+
+  private static String manualsQuery() throws IOException {
+    String manual = Files.readString(Path.of("../docs/sink.md"));
+    int start = manual.indexOf("WITH page");
+    return manual.substring(start, manual.indexOf(';', start)).replaceAll("\\$\\d", "?");
+  }
+
   /** Each payment has one line. */
   private static void readOn(PreparedStatement reader, List<Long> seen) throws SQLException {
-    reader.setLong(1, seen.isEmpty() ? 0 : seen.getLast());
+    for (int parameter : List.of(1, 3, 4)) {
+      reader.setLong(parameter, seen.isEmpty() ? 0 : seen.getLast());
+    }
     reader.setInt(2, 1);
     try (var rows = reader.executeQuery()) {
       while (rows.next()) {
@@ -308,6 +340,14 @@ final class PostgresFaultTest {
       assertThat(sql("SELECT sequence FROM custody." + table))
           .containsExactlyInAnyOrder("1", "2", "3", "4");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"payments", "steps"})
+  void rowsThatAreDeletedFromTheMiddleAreFedAgain(String table) {
+    payAndCatchUp(5);
+    sql("DELETE FROM custody." + table + " WHERE sequence IN (2, 3)");
+    payAndCatchUp(0);
   }
 
   @Test

@@ -1,0 +1,76 @@
+package custody.server.postgres;
+
+import com.google.common.base.Stopwatch;
+import custody.api.Payment;
+import custody.core.sink.Feed;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Goes round the rows that have been fed, and puts back any that have gone. A missing step shows in
+ * the table itself, so that round is quick. A missing effect shows only beside the ledger.
+ */
+final class Mender {
+  private static final Duration EVERY = Duration.ofSeconds(1);
+  private static final int STEPS_AT_ONCE = 100_000;
+
+  private final Feed feed;
+  private final Errand errand;
+  private final Stopwatch sinceTurn = Stopwatch.createStarted();
+
+  /** How far each round has got, or -1 before the first turn. */
+  private long counted = -1;
+
+  private long compared = -1;
+  private volatile boolean isMending;
+
+  Mender(Feed feed, Errand errand) {
+    this.feed = feed;
+    this.errand = errand;
+  }
+
+  /** For any thread. */
+  String problem() {
+    return isMending ? "some of its rows were deleted, and the sink is feeding them again" : "";
+  }
+
+  boolean isDue() {
+    return isMending || sinceTurn.elapsed().compareTo(EVERY) >= 0;
+  }
+
+  /** {@code fed} is the last payment that the tables should have. */
+  void takeTurn(Tables tables, long fed) throws InterruptedException {
+    sinceTurn.reset().start();
+    if (counted < 0) {
+      // A whole round can take longer than a term.
+      counted = compared = ThreadLocalRandom.current().nextLong(fed + 1);
+    }
+    if (compared >= fed) {
+      compared = 0;
+      isMending = false;
+    }
+    if (!isMending) {
+      count(tables, fed);
+    }
+    long after = compared;
+    List<Payment> page = errand.onLoop(done -> done.accept(feed.atHand(after, fed)));
+    if (!page.isEmpty()) {
+      isMending = tables.lacksAnyOf(page);
+      if (isMending) {
+        tables.addPayments(page);
+      }
+      compared = page.getLast().getSequence();
+    }
+  }
+
+  private void count(Tables tables, long fed) {
+    long after = counted < fed ? counted : 0;
+    long through = Math.min(fed, after + STEPS_AT_ONCE);
+    counted = tables.lastBeforeGap(after, through);
+    if (counted < through) {
+      compared = counted;
+      isMending = true;
+    }
+  }
+}
