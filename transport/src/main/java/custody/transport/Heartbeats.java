@@ -1,18 +1,16 @@
 package custody.transport;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import custody.transport.LeaderStream.Timing;
 
 /** Says when an accepted stream is due a heartbeat, and when its silence is suspect. */
 final class Heartbeats {
   // Each search costs handshakes, which make a busy machine late with more answers. So a silence
   // that proved harmless is tolerated the next time, and forgotten at a tenth of real time.
-  private static final long MAX_SLACK_NANOS = SECONDS.toNanos(4);
   private static final int FORGETTING_RATIO = 10;
 
   private final long heartbeatNanos;
   private final long suspectNanos;
+  private final long mostSlackNanos;
   private long quietSinceNanos;
   private long sentNanos;
   private long beatNanos;
@@ -23,6 +21,7 @@ final class Heartbeats {
   Heartbeats(Timing timing) {
     heartbeatNanos = timing.heartbeat().toNanos();
     suspectNanos = timing.suspectAfter().toNanos();
+    mostSlackNanos = timing.mostSlack().toNanos();
   }
 
   void restart(long now) {
@@ -37,7 +36,7 @@ final class Heartbeats {
   void heard(long now) {
     slackNanos =
         nanosUntilSuspect(now) <= 0
-            ? Math.min(MAX_SLACK_NANOS, now - quietSinceNanos)
+            ? Math.min(mostSlackNanos, now - quietSinceNanos)
             : Math.max(0, slackNanos - (now - heardNanos) / FORGETTING_RATIO);
     heardNanos = now;
     quietSinceNanos = now;

@@ -53,8 +53,14 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
   /**
    * A stream on which nothing has moved for {@code suspectAfter} looks for a replacement. With a
    * zero {@code heartbeat} it sends none, and counts silence only from a message that it has sent.
+   *
+   * @param mostSlack how much longer it may wait, after a silence that the same leader ended
    */
-  public record Timing(Duration heartbeat, Duration suspectAfter) {}
+  public record Timing(Duration heartbeat, Duration suspectAfter, Duration mostSlack) {
+    public Timing(Duration heartbeat, Duration suspectAfter) {
+      this(heartbeat, suspectAfter, Duration.ofSeconds(4));
+    }
+  }
 
   private static final Logger LOG = LoggerFactory.getLogger(LeaderStream.class);
 

@@ -24,6 +24,23 @@ class HeartbeatsTest {
     assertThat(heartbeats.nanosUntilSuspect(22 * SECOND)).isEqualTo(SECOND);
   }
 
+  /** A worker's zone waits only 3 s. */
+  @Test
+  void aStreamThatKeepsGoingDarkWaitsNoLongerThanItsOwnerAllows() {
+    var ofWorker =
+        new Heartbeats(
+            new LeaderStream.Timing(
+                Duration.ofMillis(250), Duration.ofSeconds(1), Duration.ofSeconds(1)));
+    long now = 0;
+    ofWorker.restart(now);
+    for (int streams = 0; streams < 5; streams++) {
+      long waitNanos = ofWorker.nanosUntilSuspect(now);
+      assertThat(waitNanos).isLessThanOrEqualTo(2 * SECOND);
+      now += waitNanos + SECOND / 100;
+      ofWorker.heard(now);
+    }
+  }
+
   @Test
   void patienceIsBoundedAndANewStreamHasNone() {
     heartbeats.restart(0);

@@ -52,6 +52,12 @@ public record WorkerConfig(
         millis(settings, "heartbeat_ms"), millis(settings, "suspect_after_ms"));
   }
 
+  /** By default a zone takes a silent worker's jobs after 3 s, and this dials again within 2. */
+  LeaderStream.Timing zoneTiming() {
+    LeaderStream.Timing usual = timing();
+    return new LeaderStream.Timing(usual.heartbeat(), usual.suspectAfter(), Duration.ofSeconds(1));
+  }
+
   private static Duration millis(Map<String, String> settings, String name) {
     String text = settings.getOrDefault(name, DEFAULTS.getOrDefault(name, ""));
     Integer value = Ints.tryParse(text);

@@ -93,7 +93,7 @@ final class WorkerLoop {
             dialer,
             site,
             Encodings.sharing(WorkersGrpc.getAttachMethod()),
-            config.timing(),
+            config.zoneTiming(),
             fromZone);
     shards =
         IntStream.range(0, dialer.directory().shards().count())
