@@ -1,7 +1,9 @@
 package custody.replication;
 
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static custody.replication.Group.await;
 import static custody.replication.Group.holds;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -57,6 +59,23 @@ class ReplicaTest {
       group.network.heal();
       group.awaitAgreement();
       assertThat(answered).isFalse();
+    }
+  }
+
+  /** Each stall is a fifth of an election timeout, so its followers have no cause to stand. */
+  @Test
+  void aLeaderThatKeepsStallingHandsOver(@TempDir Path root) throws IOException {
+    try (var group = new Group(root, 3).startAll()) {
+      group.write(1);
+      Node ill = group.leader();
+      Runnable stall = () -> sleepUninterruptibly(Group.ELECTION_TIMEOUT.dividedBy(5));
+      var stalls = ill.loop().scheduleWithFixedDelay(stall, 0, 5, MILLISECONDS);
+
+      await("another replica leads", () -> group.leader().number() != ill.number());
+
+      stalls.cancel(false);
+      group.write(1);
+      group.awaitAgreement();
     }
   }
 

@@ -104,18 +104,14 @@ class DrillIT {
     assertThat(drained("lost-disks")).isEqualTo(400);
   }
 
-  /** Each fault lasts until its move is answered, and the drill reports one that waits in vain. */
+  /**
+   * Each fault lasts until its move is answered or its leader is replaced, and the drill reports
+   * one that waits in vain. On a busy machine the slowed leader falls silent, so an ordinary
+   * election is right too. ReplicaTest has a stall that only a handover can end.
+   */
   @Test
-  void movesDoNotWaitForAnIllLeaderToRecover() throws IOException {
-    Report report = drill("lasting-illness");
-
-    assertThat(report.moves().done()).isEqualTo(2);
-    var handovers = new StringBuilder();
-    for (int replica = 1; replica <= 3; replica++) {
-      handovers.append(
-          Files.readString(directory.resolve("out/logs/z03-replica-" + replica + ".log")));
-    }
-    assertThat(handovers).contains("since this replica is stalled");
+  void movesDoNotWaitForAnIllLeaderToRecover() {
+    assertThat(drill("lasting-illness").moves().done()).isEqualTo(2);
   }
 
   /** Here too, the faults last until the moves that they must not hold up are answered. */

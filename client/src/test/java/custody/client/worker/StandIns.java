@@ -16,6 +16,7 @@ import custody.transport.Credentials;
 import custody.transport.Directory;
 import custody.transport.FederationFile;
 import custody.transport.Listener;
+import custody.transport.Route;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.stub.ServerCalls;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -49,7 +51,11 @@ final class StandIns implements AutoCloseable {
     List<Site> sites = List.of(create("z01"), create(Caller.SINK));
     Site zone = listen(sites, sites.get(0), WorkersGrpc.getAttachMethod(), this::onReport);
     Site ledger = listen(sites, sites.get(1), SessionGrpc.getOpenMethod(), this::onRequests);
-    config = new WorkerConfig(home.resolve("z01/worker"), home.resolve("federation.json"));
+    // This zone repeats no order on a new stream, so a busy machine must not cause one.
+    var patient = Map.of("suspect_after_ms", "600000", "step_timeout_ms", "600000");
+    config =
+        new WorkerConfig(
+            home.resolve("z01/worker"), home.resolve("federation.json"), patient, Route.DIRECT);
     FederationFile.write(config.federationFile(), FederationFile.of(List.of(zone, ledger)));
   }
 

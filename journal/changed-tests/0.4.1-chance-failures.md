@@ -1,0 +1,18 @@
+# Changed tests: those that could fail by chance
+
+All but the first were found on starved cores, or by reading, during the unreleased work in d0b71365. No wait has become longer.
+
+| Test | Old claim | New claim | Why the old one was wrong |
+| --- | --- | --- | --- |
+| `DrillIT.movesDoNotWaitForAnIllLeaderToRecover` | The slowed leader is replaced, and its log says that it handed over | It is replaced. `ReplicaTest.aLeaderThatKeepsStallingHandsOver` requires the handover, on real threads and sockets | The drill lets the leader run for 20 ms in 220. Starved, it gets no core in that time, and an election is right. The new test's stalls cause no election: with the stall meter disconnected, it failed after 60 s |
+| All of `SharedConnectionTest` | A stream comes to QUIC, perhaps by way of gRPC | TCP is cut, and the first stream is over QUIC | gRPC may win after a slow handshake |
+| `LeaderStreamTest`, for a worker | The stream's events, from its first connection | The same events, from when it is on QUIC | The same |
+| `LeaderStreamTest.findsTheLeaderAndHidesHeartbeats` | A heartbeat arrives within about 200 ms | One arrives before the request is sent | It judged speed |
+| `LeaderStreamTest.anIdleLaneSendsNothingAndFollowsHints` | No heartbeat is ever sent | None is sent once the stream is open | A search prods a replica that takes a second to accept |
+| `CarriersTest`: loss, damaged packets and `afterDelivery` | QUIC delivers every message | The same, with TCP cut | A starved stream may turn to gRPC, which drops what is under way. That detour is the open bug starved-cpu-is-taken-for-a-slow-link |
+| `LedgerConformance.aNewLeaderKnowsAllThatTheLastOneAnswered` | Both leaders give the same information | The same, once each has fed the database | Another thread reports how far it has fed |
+| `ByteLevelTest`, `PacketLevelTest` | A fault heals after a time by the test's thread | The same by the proxy's own timers | The proxy may run late |
+| `WorkerTest` | A worker with the default timeouts answers every order | So does one that suspects neither its stream nor its steps | A starved worker rightly dials again, and the scripted zone repeats no order |
+| `DrainIT`, `JobsIT`, `KeysIT`, `ShardsIT`, `WorkerProcessIT` | One call of `status` or `job show` exits with 0, or says certain words, just after a change | It comes to do so | `status` rightly fails during an election, and a zone hears of a change a moment later |
+| `ExactOutputTest` | A property holds for 1,000 inputs that differ in each run | It holds for 1,000 from a fixed seed | A failure could not be repeated |
+| The outside check's `GOOD_CALL_IS_SERVED` | `ArchivePayments` is never refused | It is refused only for a replica that does not answer, during a fault of that shard | The manual says that every replica must check the file |
