@@ -206,9 +206,18 @@ public final class CustodyClient implements AutoCloseable {
     return inBackground(() -> mover.move(request));
   }
 
-  /** Ends a job wherever it is. If it is in a move, waits for that to settle. */
+  /**
+   * Ends a job wherever it is. If it is in a move, waits for that to settle. A stranded job is not
+   * retired: only its state is erased. If another zone answers that it has a false copy of the job,
+   * the call is refused, and {@link #retireIn} must name the holder.
+   */
   public CompletableFuture<RetireJobReply> retire(String job, String reason) {
-    return inBackground(() -> mover.retire(job, reason));
+    return inBackground(() -> mover.retire(job, null, reason));
+  }
+
+  /** Like {@link #retire}, but it is refused unless this zone holds the real job. */
+  public CompletableFuture<RetireJobReply> retireIn(String zone, String job, String reason) {
+    return inBackground(() -> mover.retire(job, zone, reason));
   }
 
   /** Starts a failed job again, wherever it is. */

@@ -4,23 +4,26 @@ import static custody.client.CustodyClient.await;
 
 import com.google.common.collect.Comparators;
 import custody.api.GetHeadsRequest;
+import custody.api.GetJobRequest;
 import custody.api.Head;
 import custody.api.JobInfo;
 import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkJob;
+import custody.api.Site;
 import custody.lineage.Labels;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a job: by the sink's head, or by asking every zone. Its methods block. */
 final class Locator {
-  private static final Duration SINK_PATIENCE = Duration.ofSeconds(3);
+  private static final Duration SHORT_PATIENCE = Duration.ofSeconds(3);
   private static final int MAX_HOPS = 8;
   private static final int MAX_SEARCHES = 5;
 
@@ -73,11 +76,40 @@ final class Locator {
 
   private @Nullable Reply askShard(String job, Request.Builder request) {
     try {
-      var patience = Comparators.min(client.timeout(), SINK_PATIENCE);
-      return await(client.call(client.directory().shards().siteOf(job), request.build(), patience));
+      return await(
+          client.call(client.directory().shards().siteOf(job), request.build(), shortPatience()));
     } catch (CustodyException e) {
       return null;
     }
+  }
+
+  private Duration shortPatience() {
+    return Comparators.min(client.timeout(), SHORT_PATIENCE);
+  }
+
+  /** Another zone that lists the job as its own, among those that answer soon. */
+  @Nullable String zoneWithFalseCopyOf(JobInfo real) {
+    var get = Request.newBuilder().setGetJob(GetJobRequest.newBuilder().setJob(real.getJob()));
+    List<CompletableFuture<Reply>> answers =
+        zonesInService()
+            .filter(zone -> !zone.equals(real.getZone()))
+            .map(zone -> client.call(zone, get.build(), shortPatience()))
+            .toList();
+    return answers.stream()
+        .map(answer -> answer.exceptionally(_ -> Reply.getDefaultInstance()).join().getGetJob())
+        // With a higher epoch, it is the real job that has just moved there.
+        .filter(it ->
+            it.getStatus() == JobInfo.Status.DISPUTED
+                || (isSettled(it) && it.getEpoch() <= real.getEpoch()))
+        .map(JobInfo::getZone)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Stream<String> zonesInService() {
+    return client.directory().zones().stream()
+        .map(Site::getName)
+        .filter(zone -> !client.isWrittenOff(zone));
   }
 
   /** Starts at a zone that may have had the job, and goes where each says that it went. */
@@ -126,10 +158,7 @@ final class Locator {
   }
 
   private List<CompletableFuture<JobInfo>> askAll(String job) {
-    return client.directory().zones().stream()
-        .filter(zone -> !client.isWrittenOff(zone.getName()))
-        .map(zone -> ask(zone.getName(), job))
-        .toList();
+    return zonesInService().map(zone -> ask(zone, job)).toList();
   }
 
   private JobInfo askEveryZone(String job) {

@@ -181,7 +181,8 @@ final class Mover {
     return new Pin(locator.follow(job, knowsBetter ? reply.getZone() : missed.pin().zone()));
   }
 
-  RetireJobReply retire(String job, String reason) {
+  /** {@code holder} is the zone in which the caller means the job to end, or null for any. */
+  RetireJobReply retire(String job, @Nullable String holder, String reason) {
     var retire = RetireJobRequest.newBuilder().setJob(job).setReason(reason);
     var request = Request.newBuilder().setRetireJob(retire).build();
     RetireJobReply reply =
@@ -189,6 +190,9 @@ final class Mover {
             () -> {
               JobInfo at = locator.locate(job);
               boolean hasEnded = at.getStatus() == JobInfo.Status.RETIRED;
+              if (!hasEnded) {
+                requireMeant(at, holder);
+              }
               return hasEnded || client.isWrittenOff(at.getZone())
                   ? RetireJobReply.newBuilder()
                       .setJob(at)
@@ -205,6 +209,24 @@ final class Mover {
     throw CustodyException.refused(
         Status.Code.FAILED_PRECONDITION,
         "the job \"" + job + "\" is in a move that has not settled: retire it afterwards");
+  }
+
+  /** A caller that saw a false copy in a zone's list may mean that, and not the real job. */
+  private void requireMeant(JobInfo real, @Nullable String holder) {
+    if (holder == null && real.getStatus() != JobInfo.Status.STRANDED) {
+      String other = locator.zoneWithFalseCopyOf(real);
+      if (other != null) {
+        throw CustodyException.refused(
+            Status.Code.FAILED_PRECONDITION,
+            "%1$s has a false copy of the job \"%2$s\", which pays nothing and needs no retiring. To end the real job, name the zone that holds it: `custody job retire %2$s --zone %3$s`"
+                .formatted(other, real.getJob(), real.getZone()));
+      }
+    } else if (holder != null && !holder.equals(real.getZone())) {
+      throw CustodyException.refused(
+          Status.Code.FAILED_PRECONDITION,
+          "the job \"%s\" is in %s, and not in %s"
+              .formatted(real.getJob(), real.getZone(), holder));
+    }
   }
 
   private static boolean isSettled(RetireJobReply reply) {

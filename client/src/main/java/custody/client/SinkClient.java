@@ -130,6 +130,7 @@ public final class SinkClient {
           .setStaleRejected(total.getStaleRejected() + shard.getStaleRejected())
           .setForksRefused(total.getForksRefused() + shard.getForksRefused())
           .addAllDeclaredLost(shard.getDeclaredLostList())
+          .addAllGrownLists(shard.getGrownListsList())
           .clearLateness();
       addProblems(total, shard);
       if (total.getDatabase().getProblem().isEmpty()) {

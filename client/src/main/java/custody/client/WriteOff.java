@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +50,14 @@ public final class WriteOff {
   /** The shards that are known to have declared the zone lost. */
   private final Set<String> declared = new TreeSet<>();
 
+  /**
+   * The shards that are down, or serve nothing. They are not asked again until the next attempt.
+   */
+  private final SequencedMap<String, CustodyException> down = new LinkedHashMap<>();
+
+  /** By shard, how many jobs had been added to its list before that was read, if some are news. */
+  private final Map<String, Long> added = new LinkedHashMap<>();
+
   WriteOff(CustodyClient client, String zone, Consumer<String> progress) {
     this.client = client;
     this.zone = zone;
@@ -66,7 +75,7 @@ public final class WriteOff {
         : Stage.IN_SERVICE;
   }
 
-  /** What each shard says of itself, by its name. It changes nothing. */
+  /** What each shard that is up says of itself, by its name. It changes nothing. */
   public Map<String, SinkInfo> shards() {
     return sayingWhatIsDone(this::readShards);
   }
@@ -75,14 +84,28 @@ public final class WriteOff {
    * Has every shard declare the zone lost, waits until the write-off is final at all of them, and
    * returns the stranded jobs that still owe. This cannot be undone. If it fails with a refusal, it
    * has changed nothing. After any other failure, call it again: it goes on from where it stopped.
+   * While some shards are down, the others declare the zone lost, and then the call fails.
    *
    * @param force skips the checks that the zone has stopped, as a hostile zone needs
    */
   public List<SinkJob> complete(boolean force) {
     return sayingWhatIsDone(() -> {
       declareLost(force);
+      failFor(down);
       awaitFinal();
       return client.sink().stranded(zone).toList();
+    });
+  }
+
+  /**
+   * Tells the shards that the caller has the list which {@link #complete} returned. They then stop
+   * reporting the jobs that were added to it after the write-off was final. If there are such jobs,
+   * this needs the sink's operator.
+   */
+  public void noteList() {
+    added.forEach((shard, count) -> {
+      var note = WriteOffRequest.newBuilder().setZone(zone).setNoted(count);
+      await(client.sink().shard(shard).writeOff(note.build()));
     });
   }
 
@@ -90,6 +113,7 @@ public final class WriteOff {
     try {
       return steps.get();
     } catch (CustodyException e) {
+      down.clear();
       if (declared.isEmpty() && e.isRefusal()) {
         throw CustodyException.refused(
             e.code(), e.getMessage() + ". Nothing was changed. " + WARNING);
@@ -109,6 +133,9 @@ public final class WriteOff {
         ShardClient::info,
         (name, info) -> {
           infos.put(name, info);
+          info.getGrownListsList().stream()
+              .filter(list -> list.getZone().equals(zone) && list.getAdded() > list.getNoted())
+              .forEach(list -> added.put(name, list.getAdded()));
           if (stageIn(info, zone) != Stage.IN_SERVICE) {
             declared.add(name);
           }
@@ -146,24 +173,27 @@ public final class WriteOff {
     return Collections.max(replies.values(), Comparator.comparingLong(WriteOffReply::getWaitMs));
   }
 
-  /** Its last messages may come late, so it counts as running only if it outlasts the timeout. */
+  /**
+   * The zone's last messages may come late, so it counts as running only if it outlasts the
+   * timeout. A new leader starts the silence again, which says nothing of the zone.
+   */
   private void awaitSilence(List<String> shards, WriteOffReply first) {
-    if (first.getWaitMs() == 0) {
-      return;
-    }
-    progress.accept(
-        "Waiting %s s: %s.".formatted(Math.ceilDiv(first.getWaitMs(), 1000), first.getObstacle()));
-    var waited = Stopwatch.createStarted();
-    Duration patience = client.timeout().plusMillis(first.getWaitMs());
-    WriteOffReply last =
-        Polling.until(
-            () -> tryAt(shards),
-            left ->
-                left.getWaitMs() == 0
-                    || waited.elapsed().plusMillis(left.getWaitMs()).compareTo(patience) > 0,
-            patience);
-    if (last.getWaitMs() > 0) {
-      throw refusal(zone + " may be running: " + last.getObstacle());
+    WriteOffReply last = first;
+    while (last.getWaitMs() > 0) {
+      progress.accept(
+          "Waiting %s s: %s.".formatted(Math.ceilDiv(last.getWaitMs(), 1000), last.getObstacle()));
+      var waited = Stopwatch.createStarted();
+      Duration patience = client.timeout().plusMillis(last.getWaitMs());
+      last =
+          Polling.until(
+              () -> tryAt(shards),
+              left ->
+                  left.getWaitMs() == 0
+                      || waited.elapsed().plusMillis(left.getWaitMs()).compareTo(patience) > 0,
+              patience);
+      if (last.getWaitMs() > 0 && !last.getUnheard()) {
+        throw refusal(zone + " may be running: " + last.getObstacle());
+      }
     }
   }
 
@@ -210,7 +240,9 @@ public final class WriteOff {
   }
 
   private Map<String, SinkInfo> notFinal() {
-    return Maps.filterValues(readShards(), shard -> stageIn(shard, zone) != Stage.FINAL);
+    Map<String, SinkInfo> shards = readShards();
+    failFor(down);
+    return Maps.filterValues(shards, shard -> stageIn(shard, zone) != Stage.FINAL);
   }
 
   private static String whyNotFinal(SinkInfo shard) {
@@ -230,20 +262,37 @@ public final class WriteOff {
             .formatted(String.join(", ", behind));
   }
 
-  /** Calls the shards side by side. Once all are done, it fails for those that did, by name. */
+  /** Calls the shards that are up, side by side. It fails if any refuses, or if none answers. */
   private <T> void ask(
       Collection<String> shards,
       Function<ShardClient, CompletableFuture<T>> call,
       BiConsumer<String, T> onAnswer) {
     var failures = new LinkedHashMap<String, CustodyException>();
-    Maps.toMap(shards, name -> call.apply(client.sink().shard(name)))
+    Maps.toMap(
+            shards.stream().filter(name -> !down.containsKey(name)).toList(),
+            name -> call.apply(client.sink().shard(name)))
         .forEach((name, answer) -> {
           try {
             onAnswer.accept(name, await(answer));
           } catch (CustodyException e) {
-            failures.put(name, e);
+            (isDown(e) ? down : failures).put(name, e);
           }
         });
+    if (!failures.isEmpty() || down.keySet().containsAll(shards)) {
+      failures.putAll(down);
+      failFor(failures);
+    }
+  }
+
+  private static boolean isDown(CustodyException failure) {
+    return switch (failure.code()) {
+      case UNAVAILABLE, RESOURCE_EXHAUSTED, DATA_LOSS -> true;
+      default -> !failure.isRefusal();
+    };
+  }
+
+  /** Throws unless there are no failures. The message names each shard. */
+  private static void failFor(SequencedMap<String, CustodyException> failures) {
     if (failures.isEmpty()) {
       return;
     }

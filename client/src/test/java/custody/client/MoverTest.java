@@ -18,6 +18,7 @@ import custody.api.RecordsReply;
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.RetireJobReply;
 import custody.api.SinkJob;
 import custody.api.Site;
 import io.grpc.Status;
@@ -121,6 +122,30 @@ class MoverTest {
     var failure = catchThrowableOfType(CustodyException.class, () -> await(call));
     assertThat(failure).isNotNull();
     return failure;
+  }
+
+  @Test
+  void aJobWithAFalseCopyIsRetiredOnlyOnceItsHolderIsNamed() {
+    serveAll();
+    var retired = new AtomicLong();
+    serve(
+        "z02",
+        JobInfo.Status.RUNNING,
+        request -> {
+          if (!request.hasRetireJob()) {
+            return null;
+          }
+          retired.incrementAndGet();
+          return Reply.newBuilder().setRetireJob(RetireJobReply.newBuilder().setRetired(true));
+        });
+
+    for (var status : List.of(JobInfo.Status.DISPUTED, JobInfo.Status.WAITING)) {
+      serve("z01", status);
+      assertThat(failure(client.retire("j", ""))).hasMessageContaining("z01 has a false copy");
+    }
+    assertThat(failure(client.retireIn("z01", "j", ""))).hasMessageContaining("is in z02");
+    assertThat(retired).hasValue(0);
+    assertThat(await(client.retireIn("z02", "j", "")).getRetired()).isTrue();
   }
 
   @Test

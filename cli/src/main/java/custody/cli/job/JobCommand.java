@@ -7,6 +7,7 @@ import custody.api.RetireJobReply;
 import custody.api.RetryJobReply;
 import custody.cli.Connection;
 import custody.cli.Failure;
+import custody.cli.Sites;
 import custody.cli.Text;
 import custody.cli.input.LabelOptions;
 import custody.cli.output.Listing;
@@ -77,11 +78,24 @@ public final class JobCommand {
               defaultValue = "",
               description = "Why, for the lineage.")
           String reason,
+      @Option(
+              names = "--zone",
+              paramLabel = "ZONE",
+              description = "Only if this zone holds it. Needed if another has a false copy.")
+          @Nullable String zone,
       @Mixin Connection connection,
       @Mixin Output output) {
     try (CustodyClient client = connection.open()) {
-      RetireJobReply reply = await(client.retire(job, reason));
-      if (!reply.getRetired()) {
+      RetireJobReply reply =
+          await(
+              zone == null
+                  ? client.retire(job, reason)
+                  : client.retireIn(Sites.zone(client.directory(), zone), job, reason));
+      if (reply.getJob().getStatus() == JobInfo.Status.STRANDED) {
+        throw Failure.failed(
+            "%s is stranded, so it cannot be retired. No remaining zone keeps its state now, but the write-off lists it if it owes a step. If it is meant to end, tell the sink's operator not to create it again",
+            job);
+      } else if (!reply.getRetired()) {
         throw Failure.failed(
             "%s is %s, so it was not retired. See `custody job show`",
             job, Text.words(reply.getJob().getStatus()));

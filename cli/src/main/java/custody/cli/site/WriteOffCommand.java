@@ -5,6 +5,8 @@ import custody.api.SinkJob;
 import custody.api.Site;
 import custody.api.WriteOffReply.Stage;
 import custody.cli.Connection;
+import custody.cli.Errors;
+import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.Text;
@@ -12,6 +14,7 @@ import custody.cli.output.Listing;
 import custody.client.CustodyClient;
 import custody.client.WriteOff;
 import custody.transport.Directory;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -54,10 +57,23 @@ final class WriteOffCommand implements Runnable {
             "no job in %s, or on its way to or from it, will ever pay again, even if the zone comes back. To go ahead, add --accept-risk",
             zone);
       }
-      List<SinkJob> stranded = writeOff.complete(force);
-      Federations.writeOff(file, site);
-      print(stranded);
+      print(writeOff.complete(force));
       System.err.println(zone + " is written off.");
+      if (accepted) {
+        writeOff.noteList();
+      }
+      noteIn(file, site);
+    }
+  }
+
+  private void noteIn(Path file, Site site) {
+    try {
+      Federations.writeOff(file, site);
+    } catch (UncheckedIOException e) {
+      throw new Failure(
+          Exit.NO_ANSWER,
+          "the list is whole, but the write-off is not noted in %s: %s. Run this again as a user who can write that file"
+              .formatted(file, Errors.messageOf(e)));
     }
   }
 

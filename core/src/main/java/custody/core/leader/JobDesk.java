@@ -283,10 +283,9 @@ final class JobDesk {
             });
   }
 
-  /** A stranded job's chain takes no Retire, so all that can be done is to erase its state. */
+  /** A stranded job's chain takes no Retire. Its state is erased, but its write-off lists it. */
   private static boolean isRetired(JobRow row) {
-    return row.getStanding() == JobRow.Standing.RETIRED
-        || (row.getStanding() == JobRow.Standing.STRANDED && !row.hasStay());
+    return row.getStanding() == JobRow.Standing.RETIRED;
   }
 
   private Reply.Builder retired(String job, boolean already) {

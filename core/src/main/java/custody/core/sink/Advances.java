@@ -152,6 +152,7 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
     }
     if (job.headNumber() != headNumber) {
       ledger.save(job);
+      GrownLists.onExtended(job, trust, totals);
     }
     if (result == Result.FORKED) {
       totals.setForksRefused(totals.getForksRefused() + 1);

@@ -36,16 +36,21 @@ final class Listings {
     return reply;
   }
 
-  /** If both ends of its transfer are written off, the first of those stranded it. */
   static SinkJob shown(SinkJob row, List<String> writtenOff, Offset offset) {
     long dueMs = offset.dateOf(row.getDueMs(), row.getLeaptMs());
     SinkJob job = dueMs == row.getDueMs() ? row : row.toBuilder().setDueMs(dueMs).build();
+    String lost = strandedBy(job, writtenOff);
+    return lost.isEmpty() ? job : job.toBuilder().setStrandedBy(lost).build();
+  }
+
+  /** Empty if none did. If both ends of its transfer are written off, the first of those did. */
+  static String strandedBy(SinkJob job, List<String> writtenOff) {
     for (String lost : writtenOff) {
       if (Succession.involves(job.getHead(), Set.of(lost))) {
-        return job.toBuilder().setStrandedBy(lost).build();
+        return lost;
       }
     }
-    return job;
+    return "";
   }
 
   static ListPaymentsReply.Builder payments(Ledger ledger, ListPaymentsRequest request) {

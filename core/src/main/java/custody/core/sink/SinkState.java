@@ -126,6 +126,10 @@ public final class SinkState {
       case WRITE ->
           reply.setWrite(
               steps.apply(Format1Writes.translate(call, entry.timeMs()), entry.timeMs()));
+      case WRITE_OFF -> {
+        GrownLists.onNoted(request.getWriteOff(), totals);
+        yield reply;
+      }
       case SET_SITE -> {
         trust.learn(request.getSetSite().getSite());
         yield reply.setSetSite(SetSiteReply.getDefaultInstance());

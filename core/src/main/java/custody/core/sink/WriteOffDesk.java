@@ -38,7 +38,11 @@ import java.util.function.Consumer;
  * </ol>
  */
 final class WriteOffDesk {
-  private record Heard(long timeMs, String by) {}
+  /**
+   * What some callers wait for. A caller that has gone is not noticed, so each such group has its
+   * own share, and calls that wait for one write-off never keep out another that it needs.
+   */
+  private record Wait(String site, String zone, boolean forOtherZones) {}
 
   private record Waiter(String zone, Answer answer) {}
 
@@ -47,14 +51,12 @@ final class WriteOffDesk {
   private final LostZones lost;
   private final Proposals<Reply.Builder> proposals;
   private final Consumer<Runnable> afterShipped;
-  private final Host host;
-  private final long ledSinceMs;
-  private final Map<String, Heard> lastHeard = new HashMap<>();
+  private final Silence silence;
 
   /** By zone, the lost zones that it has caught up with. Every probe repeats them. */
   private final Map<String, List<String>> caughtUp = new HashMap<>();
 
-  private final Allowance<String> openCalls = new Allowance<>(2 << 20, "write-offs are waiting");
+  private final Allowance<Wait> openCalls = new Allowance<>(2 << 20, "write-offs are waiting");
   private final List<Waiter> awaitingFinal = new ArrayList<>();
   private int silenceMs = Setting.WRITE_OFF_SILENCE_MS.in(Map.of());
   private boolean isFinishing;
@@ -69,8 +71,7 @@ final class WriteOffDesk {
     this.lost = state.ledger().lostZones();
     this.proposals = proposals;
     this.afterShipped = afterShipped;
-    this.host = host;
-    this.ledSinceMs = host.monotonicMs();
+    this.silence = new Silence(state.shard().site(), this::zonesInService, host);
   }
 
   void setSilenceMs(int ms) {
@@ -79,21 +80,19 @@ final class WriteOffDesk {
 
   /** A lost zone's workers go on calling, so only a replica shows that its zone runs. */
   void hear(Caller caller, Request request) {
-    if (caller.role() != Caller.Role.PEER) {
+    if (caller.role() != Caller.Role.PEER || !trust.isZone(caller.site())) {
       return;
     }
     AdvanceRequest advance = request.getAdvance();
-    hear(caller.site(), state.shard().site());
-    advance.getHeardList().forEach(zone -> hear(zone, caller.site()));
+    silence.onCall(caller.site());
+    for (String zone : advance.getHeardList()) {
+      if (trust.isZone(zone)) {
+        silence.onHeard(zone, caller.site());
+      }
+    }
     // A relay could make such a report up.
     if (advance.getCaughtUpWithCount() > 0 && advance.getZone().equals(caller.site())) {
       caughtUp.put(caller.site(), advance.getCaughtUpWithList());
-    }
-  }
-
-  private void hear(String zone, String by) {
-    if (trust.isZone(zone)) {
-      lastHeard.put(zone, new Heard(host.monotonicMs(), by));
     }
   }
 
@@ -104,7 +103,7 @@ final class WriteOffDesk {
     if (reply.getStage() == Stage.IN_SERVICE) {
       requireFinalized();
       if (!request.getForce()) {
-        addSilenceLeft(zone, reply);
+        silence.addWhatIsLeft(zone, silenceMs, reply);
       }
     }
     if (request.getDryRun()) {
@@ -114,11 +113,16 @@ final class WriteOffDesk {
     if (reply.getWaitMs() > 0) {
       throw Refused.notNow(reply.getObstacle());
     }
-    var waiter = new Waiter(zone, openCalls.take(caller.site(), 0, answer));
+    var wait =
+        new Wait(caller.site(), zone, !request.getNoWait() && reply.getStage() != Stage.FINAL);
+    var waiter = new Waiter(zone, openCalls.take(wait, 0, answer));
     Runnable onceDeclared =
         request.getNoWait() ? () -> acknowledge(waiter) : () -> awaitingFinal.add(waiter);
     if (reply.getStage() == Stage.IN_SERVICE) {
       proposals.submit(Command.newBuilder().setDeclareLost(zone), _ -> onceDeclared.run());
+    } else if (request.getNoted() > 0 && state.format().has(6)) {
+      Request noted = Request.newBuilder().setWriteOff(request).build();
+      proposals.submit(SinkRequests.command(caller.site(), noted), _ -> onceDeclared.run());
     } else {
       onceDeclared.run();
     }
@@ -149,7 +153,7 @@ final class WriteOffDesk {
     if (!trust.isWrittenOff(knownZone(zone))) {
       throw Refused.notNow("the write-off of " + zone + " is not final, so it has no list yet");
     }
-    Answer counted = openCalls.take(caller.site(), 0, answer);
+    Answer counted = openCalls.take(new Wait(caller.site(), zone, false), 0, answer);
     afterShipped.accept(() -> counted.attempt(() -> listing.accept(counted)));
   }
 
@@ -179,10 +183,15 @@ final class WriteOffDesk {
    * one, a job with a Seal to the first.
    */
   private List<String> zonesBehind(List<String> declared) {
+    return zonesInService().stream()
+        .filter(zone -> !caughtUp.getOrDefault(zone, List.of()).containsAll(declared))
+        .toList();
+  }
+
+  private List<String> zonesInService() {
     return trust.sites().stream()
         .map(Site::getName)
         .filter(zone -> trust.isZone(zone) && stageOf(zone) == Stage.IN_SERVICE)
-        .filter(zone -> !caughtUp.getOrDefault(zone, List.of()).containsAll(declared))
         .toList();
   }
 
@@ -214,21 +223,5 @@ final class WriteOffDesk {
       return Stage.FINAL;
     }
     return lost.contains(zone) ? Stage.DECLARED_LOST : Stage.IN_SERVICE;
-  }
-
-  private void addSilenceLeft(String zone, WriteOffReply.Builder reply) {
-    Heard heard = lastHeard.get(zone);
-    long silentMs = host.monotonicMs() - (heard == null ? ledSinceMs : heard.timeMs());
-    if (silentMs < silenceMs) {
-      String why =
-          heard == null
-              ? "the leader of " + state.shard().site() + " took office"
-              : heard.by() + " heard " + zone;
-      reply
-          .setWaitMs(silenceMs - silentMs)
-          .setObstacle(
-              "%s %s s ago, and a zone is declared lost only after %s s of silence"
-                  .formatted(why, silentMs / 1000, silenceMs / 1000));
-    }
   }
 }

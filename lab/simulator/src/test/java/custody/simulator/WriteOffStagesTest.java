@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import custody.api.Caller;
 import custody.api.GetSinkRequest;
+import custody.api.GrownList;
 import custody.api.ListHeadsRequest;
 import custody.api.LostZone;
 import custody.api.PeerCall;
@@ -189,6 +190,86 @@ class WriteOffStagesTest extends Script {
     seconds(100);
 
     assertThat(call(request("z1")).await().getRefusal().getMessage()).contains("heard z1");
+  }
+
+  @Test
+  void aShardThatHearsNoZoneCountsNoSilence() {
+    isolate(SINK);
+    seconds(200);
+
+    assertThat(call(request("z1").setNoWait(true)).await().getRefusal().getMessage())
+        .contains("hears fewer than half of the other zones");
+    network.heal();
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void norDoesItGoByTheSilenceFromBeforeItWasCutOff() {
+    isolate("z1");
+    seconds(100);
+    network.heal();
+    isolate(SINK);
+    seconds(5);
+
+    assertThat(call(request("z1").setNoWait(true)).await().hasRefusal()).isTrue();
+  }
+
+  @Test
+  void norByTheTimeForWhichItWasCutOff() {
+    isolate(SINK);
+    seconds(200);
+    isolate("z1");
+    seconds(2);
+    network.heal();
+    isolate("z1");
+    seconds(60);
+    assertThat(call(request("z1").setNoWait(true)).await().hasRefusal()).isTrue();
+
+    seconds(35);
+    assertThat(call(request("z1")).await().getWriteOff().getStage()).isEqualTo(FINAL);
+  }
+
+  @Test
+  void callsThatWaitForOneWriteOffDoNotKeepOutTheOneThatItNeeds() {
+    List.of("z1", "z3").forEach(this::isolate);
+    var operator = new Caller(SINK, Caller.Role.OPERATOR, "ada");
+    Request waiting = Request.newBuilder().setWriteOff(request("z1").setForce(true)).build();
+    for (int i = 0; i < 1300; i++) {
+      sink.deliver(term -> term.leader().onRequest(operator, waiting, _ -> {}));
+    }
+    seconds(1);
+
+    declareLost("z1");
+    declareLost("z3");
+
+    assertListsTheJob("z1");
+  }
+
+  @Test
+  void aJobThatIsStrandedAfterTheListWasGivenIsReportedUntilTheOperatorNotesIt() {
+    seconds(2);
+    SimulatedSite.Backup backup = z1.backUp();
+    isolate("z2");
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    network.cut("z1", "z3");
+    z1.operator.move(JOB, "z2");
+    until(() -> !holds(z1) && !advances.packets().isEmpty());
+    SimulatedSite.Backup trueDisks = z1.backUp();
+    z1.restore(backup);
+    assertThat(call(request("z2").setForce(true)).await().hasWriteOff()).isTrue();
+    assertThat(awaitList("z2")).isEmpty();
+    assertThat(info().getGrownListsList()).isEmpty();
+
+    z1.restore(trueDisks);
+    advances.remove();
+    seconds(10);
+    sink.replaceLeader();
+
+    assertListsTheJob("z2");
+    var grown = GrownList.newBuilder().setZone("z2").setAdded(1);
+    assertThat(info().getGrownListsList()).containsExactly(grown.clone().addJobs(JOB).build());
+    assertThat(call(request("z2").setNoted(1)).await().getWriteOff().getStage()).isEqualTo(FINAL);
+    assertThat(info().getGrownListsList()).containsExactly(grown.setNoted(1).build());
   }
 
   @Test

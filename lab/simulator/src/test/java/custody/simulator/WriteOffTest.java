@@ -373,7 +373,9 @@ class WriteOffTest extends Script {
     assertThat(z1.operator.getZone().await().getGetZone().getStranded()).isOne();
     assertThat(statesIn(z1)).isOne();
 
-    assertThat(z1.operator.retire(JOB).await().getRetireJob().getRetired()).isTrue();
+    assertThat(z1.operator.retire(JOB).await().getRetireJob().getRetired())
+        .as("retired, though the write-off lists it")
+        .isFalse();
     assertThat(statesIn(z1)).isZero();
     assertThat(z1.operator.getZone().await().getGetZone().getStranded()).isZero();
   }

@@ -1,0 +1,96 @@
+package custody.core.sink;
+
+import custody.api.WriteOffReply;
+import custody.core.Host;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * How long each zone has been silent to one leader of a shard. A shard that is itself cut off hears
+ * nobody, so time counts only while it is <b>in touch</b> with at least half of the zones other
+ * than the silent one. Asking for all of them would let two lost zones keep each other in service.
+ */
+final class Silence {
+  /** A zone calls at least twice a second. */
+  private static final int IN_TOUCH_MS = 1500;
+
+  private static final int RECOUNT_MS = 100;
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  private record Heard(long listenedMs, String by) {}
+
+  private final String shard;
+  private final Supplier<List<String>> zonesInService;
+  private final Host host;
+  private final Map<String, Long> calledMs = new HashMap<>();
+  private final Map<String, Heard> lastHeard = new HashMap<>();
+
+  /** For how long the leader had been in touch by {@link #countedMs}. */
+  private long listenedMs;
+
+  private long countedMs;
+
+  Silence(String shard, Supplier<List<String>> zonesInService, Host host) {
+    this.shard = shard;
+    this.zonesInService = zonesInService;
+    this.host = host;
+    this.countedMs = host.monotonicMs();
+  }
+
+  /** A zone's leader has called the shard. */
+  void onCall(String zone) {
+    long nowMs = host.monotonicMs();
+    if (nowMs - calledMs.getOrDefault(zone, NEVER) >= RECOUNT_MS) {
+      count();
+      calledMs.put(zone, nowMs);
+    }
+    onHeard(zone, shard);
+  }
+
+  void onHeard(String zone, String by) {
+    lastHeard.put(zone, new Heard(listenedMs + host.monotonicMs() - countedMs, by));
+  }
+
+  /** Says in the reply how much of this silence the zone still lacks, if any, and why. */
+  void addWhatIsLeft(String zone, int silenceMs, WriteOffReply.Builder reply) {
+    count();
+    Heard heard = lastHeard.get(zone);
+    long silentMs = Math.max(0, listenedMs - (heard == null ? 0 : heard.listenedMs()));
+    if (inTouchUntilMs() < countedMs) {
+      reply
+          .setWaitMs(silenceMs)
+          .setObstacle(
+              shard + " hears fewer than half of the other zones, so it may be cut off itself");
+    } else if (silentMs < silenceMs) {
+      String why =
+          heard == null
+              ? "the leader of " + shard + " took office and began to listen"
+              : heard.by() + " heard " + zone;
+      reply
+          .setWaitMs(silenceMs - silentMs)
+          .setUnheard(heard == null)
+          .setObstacle(
+              "%s %s s ago, and a zone is declared lost only after %s s of silence"
+                  .formatted(why, silentMs / 1000, silenceMs / 1000));
+    }
+  }
+
+  private void count() {
+    long nowMs = host.monotonicMs();
+    listenedMs += Math.max(0, Math.min(nowMs, inTouchUntilMs()) - countedMs);
+    countedMs = nowMs;
+  }
+
+  private long inTouchUntilMs() {
+    List<Long> newestFirst =
+        zonesInService.get().stream()
+            .map(zone -> calledMs.getOrDefault(zone, NEVER))
+            .sorted(Comparator.reverseOrder())
+            .toList();
+    int needed = newestFirst.size() / 2;
+    return needed == 0 ? Long.MAX_VALUE : newestFirst.get(needed - 1) + IN_TOUCH_MS;
+  }
+}
