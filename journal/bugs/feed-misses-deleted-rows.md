@@ -12,6 +12,8 @@ A reader could still pass a gap before it is mended. So the manual's query now r
 
 **Test.** `PostgresFaultTest.rowsThatAreDeletedFromTheMiddleAreFedAgain` and `norWhileItLoadsOnlyData`.
 
+The first form of the fix passed its test, and failed on real processes. A round ended only at the ledger's last payment, which a ledger that keeps paying never lets it reach. The test now pays on while it waits.
+
 **Cost.** One more transaction a second, and a longer query. Rows that an owner prunes on purpose come back.
 
 **What remains.** A changed row is not noticed. A reader passes effects that were deleted without their steps, until the slower round gets there. A parallel restore of data alone, from `INSERT` statements, may finish `steps` first. Closing the last two needs a count of effects in each step's row, which is a new format of the tables.

@@ -23,6 +23,10 @@ final class Mender {
   private long counted = -1;
 
   private long compared = -1;
+
+  /** Where the slower round ends. It would never catch up with a busy ledger. */
+  private long roundEnd;
+
   private volatile boolean isMending;
 
   Mender(Feed feed, Errand errand) {
@@ -45,9 +49,11 @@ final class Mender {
     if (counted < 0) {
       // A whole round can take longer than a term.
       counted = compared = ThreadLocalRandom.current().nextLong(fed + 1);
+      roundEnd = fed;
     }
-    if (compared >= fed) {
+    if (compared >= fed || (compared >= roundEnd && !isMending)) {
       compared = 0;
+      roundEnd = fed;
       isMending = false;
     }
     if (!isMending) {
@@ -71,6 +77,8 @@ final class Mender {
     if (counted < through) {
       compared = counted;
       isMending = true;
+    } else if (counted == fed) {
+      counted = 0;
     }
   }
 }

@@ -347,6 +347,14 @@ final class PostgresFaultTest {
   void rowsThatAreDeletedFromTheMiddleAreFedAgain(String table) {
     payAndCatchUp(5);
     sql("DELETE FROM custody." + table + " WHERE sequence IN (2, 3)");
+    // The ledger never stands still.
+    await()
+        .atMost(PATIENCE)
+        .pollInSameThread()
+        .untilAsserted(() -> {
+          pay(1);
+          assertThat(sql("SELECT sequence FROM custody." + table)).contains("2", "3");
+        });
     payAndCatchUp(0);
   }
 
