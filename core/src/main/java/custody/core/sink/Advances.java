@@ -145,7 +145,7 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
       result = judge(job, record);
       if (result == Result.TAKEN && (!job.hasHead() || last.position() > job.position())) {
         if (!job.hasHead() && call.getAnchorMs() != 0) {
-          job.beginSchedule(call.getAnchorMs(), Offset.in(totals, call.getOffsetMs()));
+          job.beginSchedule(call.getAnchorMs(), ledger.offset(call.getOffsetMs()));
         }
         append(id, job, record, job.headNumber());
       }

@@ -296,6 +296,11 @@ public final class Job implements ChainEnd {
     storedDueMs = dateMs == 0 ? 0 : dateMs - offset.shiftMs(storedOffsetMs);
   }
 
+  /** Moves its whole schedule later. */
+  void delay(long byMs) {
+    storedDueMs += byMs;
+  }
+
   boolean hasSchedule() {
     return storedDueMs != 0;
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import custody.api.Payment;
 import custody.api.SinkInfo;
 import custody.api.SinkJob;
+import custody.core.Format;
 import custody.core.Key;
 import custody.core.Store;
 import custody.core.log.ShardNote;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sink's data, in its replicated rows. All that one entry writes is atomic, and durable once
- * answered. It has the tables C, a, c, e, f, i, j, k, l, n, o, q, r, t, u, v, w and z. 0.2.0 also
- * had h, m, p and s.
+ * answered. It has the tables C, S, a, c, e, f, i, j, k, l, n, o, q, r, t, u, v, w and z. 0.2.0
+ * also had h, m, p and s.
  */
 public class Ledger {
   /** So small that any test makes it forget. */
@@ -33,6 +34,7 @@ public class Ledger {
   private final History history;
   private final LostZones lostZones;
   private final Outbox outbox;
+  private final SetBack setBack;
   private final HeldRow<SinkInfo> storedTotals;
   private @Nullable ShardNote note;
   private long changes;
@@ -54,6 +56,7 @@ public class Ledger {
     history = new History(store);
     lostZones = new LostZones(store);
     outbox = new Outbox(store, history, payments);
+    setBack = new SetBack(store);
     note = store.get(NOTE, ShardNote.parser());
   }
 
@@ -100,7 +103,16 @@ public class Ledger {
 
   /** For showing due times. */
   Offset offset() {
-    return Offset.exact(note == null ? 0 : note.getOffsetMs());
+    return offset(note == null ? 0 : note.getOffsetMs());
+  }
+
+  /** An offset of the date, as the shard's format applies it. */
+  Offset offset(long ms) {
+    return setBack.offset(Format.orV4(totals.getFormat()), ms);
+  }
+
+  SetBack setBack() {
+    return setBack;
   }
 
   /** The counters of {@link SinkInfo}. */

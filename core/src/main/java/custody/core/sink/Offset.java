@@ -1,25 +1,20 @@
 package custody.core.sink;
 
-import custody.api.SinkInfoOrBuilder;
-import custody.core.Format;
-
 /**
  * R12: how far the shard's date has been set forward in all, less how far it has been set back.
  * Jobs store their due times without it, so setting the date rewrites no row and moves no step.
  *
  * <p>Format 4 stored each due time with the offset at which the job's schedule began, and never
- * moved it to before that. So a date that is set back delays steps until the shard is finalized.
+ * moved it to before that. It could not, since 0.3.1 logged some jumps back without the jumps
+ * forward that they undid. So a date that was set back in format 4 moves no such due time, ever.
  *
- * @param isFormat4 whether due times are read and stored in that way
+ * @param format4Ms the last offset that the shard had in format 4, if it was below an earlier one
+ * @param isFormat4 whether it still stores due times in that way
  */
-record Offset(long ms, boolean isFormat4) {
-  static Offset in(SinkInfoOrBuilder shard, long ms) {
-    return new Offset(ms, !Format.orV4(shard.getFormat()).has(5));
-  }
-
-  /** Gives the date at which a job's delay is really over, whatever the shard's format. */
+record Offset(long ms, long format4Ms, boolean isFormat4) {
+  /** For a shard whose date was never set back in format 4. */
   static Offset exact(long ms) {
-    return new Offset(ms, false);
+    return new Offset(ms, Long.MAX_VALUE, false);
   }
 
   /** The date at which a stored due time falls, or 0 if there is none. */
@@ -27,8 +22,13 @@ record Offset(long ms, boolean isFormat4) {
     return storedMs == 0 ? 0 : storedMs + shiftMs(storedOffsetMs);
   }
 
+  /** The same for a time that counts from a payment of 0.2.0, which is older than any offset. */
+  long dateAfterUnhashed(long dueMs) {
+    return Math.max(dueMs, dateOf(dueMs, 0));
+  }
+
   /** What to add to a due time that was stored with that offset. */
   long shiftMs(long storedOffsetMs) {
-    return isFormat4 ? Math.max(0, ms - storedOffsetMs) : ms - storedOffsetMs;
+    return ms - Math.min(storedOffsetMs, format4Ms);
   }
 }

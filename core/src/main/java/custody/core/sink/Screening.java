@@ -27,9 +27,6 @@ final class Screening {
   /** How soon an early write is sent again while the clocks disagree. */
   private static final long RETRY_IN_DOUBT_MS = 1000;
 
-  /** How soon a step that only format 4 holds back is sent again. See {@link Offset}. */
-  private static final long RETRY_WHILE_SET_BACK_MS = 5000;
-
   private static final class Item {
     final Write write;
 
@@ -188,7 +185,7 @@ final class Screening {
       return 0;
     }
     return item.afterUnhashedMs > 0
-        ? offset.dateOf(item.afterUnhashedMs, 0)
+        ? offset.dateAfterUnhashed(item.afterUnhashedMs)
         : Steps.nextDueMs(job, offset);
   }
 
@@ -198,7 +195,7 @@ final class Screening {
     if (written.getResult() == Result.EARLY) {
       Job job = steps.job(write.getJob());
       written.setDueMs(dueMs(item, job));
-      long waitMs = waitMs(job, written.getDueMs());
+      long waitMs = calendar.waitMs(written.getDueMs());
       written.setWaitMs(calendar.isAgreed() ? Math.max(1, waitMs) : RETRY_IN_DOUBT_MS);
     } else if (written.getDueMs() > 0) {
       if (written.getResult() == Result.PAID) {
@@ -208,17 +205,10 @@ final class Screening {
       if (write.getStep() == job.lastStep()) {
         Offset offset = steps.offset(calendar.offsetMs());
         // A step with no hash left no due time in the row, and its repeat has computed one.
-        long dueMs = job.hasSchedule() ? job.dueMs(offset) : offset.dateOf(written.getDueMs(), 0);
-        written.setWaitMs(waitMs(job, dueMs));
+        long dueMs =
+            job.hasSchedule() ? job.dueMs(offset) : offset.dateAfterUnhashed(written.getDueMs());
+        written.setWaitMs(calendar.waitMs(dueMs));
       }
     }
-  }
-
-  /** A worker never asks again sooner, so this must hold even if the date is then set right. */
-  private long waitMs(Job job, long dueMs) {
-    long offsetMs = calendar.offsetMs();
-    long heldBackMs = job.dueMs(steps.offset(offsetMs)) - job.dueMs(Offset.exact(offsetMs));
-    long waitMs = calendar.waitMs(dueMs);
-    return Math.min(waitMs, Math.max(waitMs - heldBackMs, RETRY_WHILE_SET_BACK_MS));
   }
 }

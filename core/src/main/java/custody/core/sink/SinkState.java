@@ -74,7 +74,8 @@ public final class SinkState {
   public List<Reply.Builder> apply(Committed entry) {
     isNew = false;
     if (!format().has(entry.format())) {
-      totals.setFormat(entry.format());
+      ledger.setBack().onFormat(format(), new Format(entry.format()), ledger.note());
+      ledger.putTotals(totals.setFormat(entry.format()).build());
     }
     var replies = new ArrayList<Reply.Builder>(entry.commands().size());
     long changes = ledger.changes();
@@ -103,6 +104,8 @@ public final class SinkState {
       ledger.payments().free(command.getFreePayments());
     } else if (command.hasDeclareLost()) {
       ledger.lostZones().declare(command.getDeclareLost());
+    } else if (command.hasDueTimesChecked()) {
+      ledger.setBack().apply(command.getDueTimesChecked(), ledger);
     } else if (command.hasNoteShard()) {
       ledger.putNote(command.getNoteShard());
     } else if (!command.hasUseFormat()

@@ -60,7 +60,7 @@ final class Steps {
 
   /** An offset of the date, as the shard's format applies it. */
   Offset offset(long offsetMs) {
-    return Offset.in(totals, offsetMs);
+    return ledger.offset(offsetMs);
   }
 
   Job job(String id) {

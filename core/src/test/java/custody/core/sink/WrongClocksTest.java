@@ -321,7 +321,7 @@ final class WrongClocksTest {
   }
 
   @Test
-  void format4KeepsItsShiftsAndFinalizingEndsTheirHold() {
+  void format4KeepsItsShiftsAndSoDoesFinalizing() {
     startWithFormat4();
     long startMs = sink.nowMs();
     begin("old");
@@ -333,17 +333,14 @@ final class WrongClocksTest {
     setClocks(0);
 
     assertPaysEachMinute("old", 2);
-    Written heldBack = sink.write(step("new", 2, MINUTE_MS));
-    assertThat(heldBack.getResult()).isEqualTo(EARLY);
-    assertThat(heldBack.getWaitMs()).isEqualTo(5000);
+    long heldMs = BELIEVED_MS - MINUTE_MS;
+    assertThat(sink.write(step("new", 2, MINUTE_MS)).getWaitMs()).isEqualTo(heldMs);
     var overdue = GetHeadsRequest.newBuilder().addJobs("new").setOverdueByMs(2000);
-    assertThat(ask(Request.newBuilder().setGetHeads(overdue)).getGetHeads().getJobsCount()).isOne();
+    assertThat(ask(Request.newBuilder().setGetHeads(overdue)).getGetHeads().getJobsList())
+        .isEmpty();
 
     var _ = sink.state.apply(new Committed(Format.NEWEST.entry(0)));
-    assertThat(sink.write(step("new", 2, MINUTE_MS)).getResult()).isEqualTo(PAID);
-    assertThat(sink.write(step("new", 3, MINUTE_MS)).getResult()).isEqualTo(PAID);
-    assertPaysEachMinute("new", 4);
-    assertThat(sink.ledger.job("new")).extracting(SinkJob::getLeaptMs).isEqualTo(0L);
+    assertThat(sink.write(step("new", 2, MINUTE_MS)).getWaitMs()).isEqualTo(heldMs);
   }
 
   @Test

@@ -1,0 +1,74 @@
+package custody.core.sink;
+
+import com.google.protobuf.ByteString;
+import custody.core.Format;
+import custody.core.Key;
+import custody.core.Store;
+import custody.core.log.DueTimesChecked;
+import custody.core.log.SetBackRow;
+import custody.core.log.ShardNote;
+import custody.core.log.ShardNoteOrBuilder;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** R12: the row that keeps a change of format from bringing any due time forward. */
+final class SetBack {
+  private static final ByteString ROW = Key.of('S');
+
+  private final Store store;
+  private SetBackRow row;
+
+  SetBack(Store store) {
+    this.store = store;
+    this.row =
+        Objects.requireNonNullElse(
+            store.get(ROW, SetBackRow.parser()), SetBackRow.getDefaultInstance());
+  }
+
+  /** How far the date has been set back, and not forward again. */
+  static long ms(ShardNoteOrBuilder note) {
+    return Math.max(0, note.getHighestOffsetMs() - note.getOffsetMs());
+  }
+
+  /** An offset of the date, as a shard of this format applies it. */
+  Offset offset(Format format, long ms) {
+    if (!format.has(5)) {
+      return new Offset(ms, ms, true);
+    }
+    return row.hasFormat4OffsetMs()
+        ? new Offset(ms, row.getFormat4OffsetMs(), false)
+        : Offset.exact(ms);
+  }
+
+  /** Unless the date has been set back, every format gives the same due times. */
+  void onFormat(Format before, Format after, @Nullable ShardNote note) {
+    if (!before.has(6) && after.has(6) && note != null && ms(note) > 0) {
+      put(
+          before.has(5)
+              ? SetBackRow.newBuilder().setUncheckedAfter("")
+              : SetBackRow.newBuilder().setFormat4OffsetMs(note.getOffsetMs()));
+    }
+  }
+
+  /** Where the {@link DueTimeCheck} goes on, or null if it has nothing to do. */
+  @Nullable String uncheckedAfter() {
+    return row.hasUncheckedAfter() ? row.getUncheckedAfter() : null;
+  }
+
+  void apply(DueTimesChecked page, Ledger ledger) {
+    for (DueTimesChecked.Delay delay : page.getDelaysList()) {
+      Job job = ledger.find(delay.getJob());
+      if (job.lastStep() == delay.getLastStep()) {
+        job.delay(delay.getByMs());
+        ledger.save(job);
+      }
+    }
+    var next = SetBackRow.newBuilder();
+    put(page.hasThrough() ? next.setUncheckedAfter(page.getThrough()) : next);
+  }
+
+  private void put(SetBackRow.Builder next) {
+    row = next.build();
+    store.put(ROW, row);
+  }
+}
