@@ -8,6 +8,7 @@ import custody.transport.Origin;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * A call that was held up on one connection may arrive after its repeat has been answered on
@@ -34,12 +35,18 @@ final class AnsweredCalls {
   }
 
   private final long termBeganNanos;
+  private final Predicate<Reply> isRemembered;
   private final LinkedHashMap<Long, Answered> byContent = new LinkedHashMap<>();
 
   /** Stands for every call that is not in the map, such as those that earlier leaders answered. */
   private Answered forgotten;
 
   AnsweredCalls(long termBeganNanos) {
+    this(termBeganNanos, AnsweredCalls::leavesCopiesDangerous);
+  }
+
+  AnsweredCalls(long termBeganNanos, Predicate<Reply> isRemembered) {
+    this.isRemembered = isRemembered;
     this.termBeganNanos = termBeganNanos;
     this.forgotten = new Answered(this, termBeganNanos, termBeganNanos);
   }
@@ -68,7 +75,7 @@ final class AnsweredCalls {
     }
     long content = contentOf(request);
     return reply -> {
-      if (leavesCopiesDangerous(reply)) {
+      if (isRemembered.test(reply)) {
         add(content, new Answered(origin.connection(), System.nanoTime(), termBeganNanos));
       }
       replies.accept(reply);
@@ -86,7 +93,7 @@ final class AnsweredCalls {
    * An id stays taken, a job retired and a move's outcome logged. Overload is no answer, and a role
    * is for good.
    */
-  private static boolean leavesCopiesDangerous(Reply reply) {
+  static boolean leavesCopiesDangerous(Reply reply) {
     Refusal.Code code = reply.getRefusal().getCode();
     return !reply.hasCreateJob()
         && !reply.hasMove()

@@ -33,6 +33,7 @@ final class Reign implements Host, Loop.Chores {
   private final List<Runnable> afterFlush = new ArrayList<>();
   private final ClientStreams clientStreams = new ClientStreams();
   private final AnsweredCalls answeredCalls = new AnsweredCalls(System.nanoTime());
+  private final RerunCalls rerunCalls = new RerunCalls(answeredCalls.termBeganNanos());
   private boolean over;
 
   Reign(
@@ -74,6 +75,10 @@ final class Reign implements Host, Loop.Chores {
 
   AnsweredCalls answeredCalls() {
     return answeredCalls;
+  }
+
+  RerunCalls rerunCalls() {
+    return rerunCalls;
   }
 
   boolean isOver() {

@@ -7,9 +7,11 @@ import custody.api.Request;
 import custody.api.Site;
 import custody.core.Answer;
 import custody.core.Leader;
+import custody.core.OpenCalls;
 import custody.core.Refused;
 import custody.server.health.Releases;
 import custody.server.health.ReplicaReport;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -23,18 +25,48 @@ import java.util.function.Supplier;
  *
  * <p>A replica may still go back a release just after it has answered. It then stops at the entry
  * that raises the format, with its data whole, and is given no copy of the newer rows.
- *
- * @param described the site's logged description, which has its newcomers too
- * @param voters by number, the addresses of Raft's voters, whether or not they are suspended
- * @param survey asks each replica of the site, and blocks
  */
-record ReleaseCheck(
-    Supplier<Site> described,
-    Supplier<Map<Integer, String>> voters,
-    Function<Site, List<ReplicaReport>> survey) {
+final class ReleaseCheck {
+  private final Supplier<Site> described;
+  private final Supplier<Map<Integer, String>> voters;
+  private final Function<Site, List<ReplicaReport>> survey;
 
-  /** The loop must run nothing once the leader's term has ended. */
+  /** By caller, since the leader has yet to check each one's role. */
+  private final Map<Caller, OpenCalls> open = new HashMap<>();
+
+  /**
+   * Makes the check of one term.
+   *
+   * @param described the site's logged description, which has its newcomers too
+   * @param voters by number, the addresses of Raft's voters, whether or not they are suspended
+   * @param survey asks each replica of the site, and blocks
+   */
+  ReleaseCheck(
+      Supplier<Site> described,
+      Supplier<Map<Integer, String>> voters,
+      Function<Site, List<ReplicaReport>> survey) {
+    this.described = described;
+    this.voters = voters;
+    this.survey = survey;
+  }
+
+  /**
+   * A copy joins the open call, so that it cannot act after that one is refused. The loop must run
+   * nothing once the leader's term has ended.
+   */
   void finalizeSite(
+      Leader leader, Executor loop, Caller caller, Request request, Consumer<Reply> reply) {
+    OpenCalls calls = open.computeIfAbsent(caller, _ -> new OpenCalls());
+    var answer = new Answer(request.getId(), reply);
+    answer.attempt(() ->
+        calls.joinOrStart(
+            "finalize",
+            request,
+            answer,
+            all -> start(leader, loop, caller, request, all.caller())));
+  }
+
+  private void start(
       Leader leader, Executor loop, Caller caller, Request request, Consumer<Reply> reply) {
     var dryRun = request.toBuilder();
     dryRun.getFinalizeBuilder().setDryRun(true);

@@ -70,7 +70,9 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
         doubtIfLate(request, from, requests.getStream());
       }
       if (doubt == null) {
-        reign.onRequest(caller, request, reign.answeredCalls().watch(request, from, this));
+        Consumer<Reply> replies =
+            requests.getClient() == 0 ? this : reign.rerunCalls().watch(request, from, this);
+        reign.onRequest(caller, request, reign.answeredCalls().watch(request, from, replies));
       } else {
         accept(Refused.unavailable(Calls.ASK_AGAIN).reply().setId(request.getId()).build());
       }
@@ -88,7 +90,8 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
 
   /** Its repeat may have come from another client, as when a command is run again. */
   private void doubtIfLate(Request request, Origin from, long streamNumber) {
-    if (reign.answeredCalls().mayHaveLateCopy(List.of(request), from)) {
+    if (reign.answeredCalls().mayHaveLateCopy(List.of(request), from)
+        || reign.rerunCalls().mayBeLate(request, from)) {
       doubt = new Doubt(streamNumber, System.nanoTime());
     }
   }
