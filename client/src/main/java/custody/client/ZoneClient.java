@@ -152,7 +152,12 @@ public final class ZoneClient {
   }
 
   public CompletableFuture<SetRosterReply> setRoster(String roster) {
-    var set = SetRosterRequest.newBuilder().setRoster(roster);
+    return setRoster(roster, /* acceptsRisk= */ false);
+  }
+
+  /** {@link SetRosterRequest} says what the risk is. */
+  public CompletableFuture<SetRosterReply> setRoster(String roster, boolean acceptsRisk) {
+    var set = SetRosterRequest.newBuilder().setRoster(roster).setAcceptRisk(acceptsRisk);
     return call(request().setSetRoster(set), Reply::getSetRoster);
   }
 

@@ -6,6 +6,11 @@ import custody.api.Certificate;
 public final class Checkpoints {
   private Checkpoints() {}
 
+  /** Whether a site of this format keeps it. A restored zone's would condemn its true disks. */
+  public static boolean isProof(Certificate checkpoint, Format keepers) {
+    return keepers.has(6) ? !checkpoint.getByRestoredZone() : keepers.has(5);
+  }
+
   /** A newer roster comes first, so that a thief of old keys cannot leave a huge one for ever. */
   public static boolean isLarger(Certificate one, Certificate other) {
     return one.getRosterVersion() == other.getRosterVersion()

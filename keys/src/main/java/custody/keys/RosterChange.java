@@ -13,9 +13,19 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Makes a zone's roster list the newest signing key of each of its replicas. */
-public record RosterChange(SiteChange change) {
+/**
+ * Makes a zone's roster list the newest signing key of each of its replicas.
+ *
+ * @param acceptsRisk whether to do so even in a zone that was, or may have been, restored
+ */
+public record RosterChange(SiteChange change, boolean acceptsRisk) {
+  public RosterChange(SiteChange change) {
+    this(change, /* acceptsRisk= */ false);
+  }
+
   /**
    * What is now true at every site.
    *
@@ -33,6 +43,7 @@ public record RosterChange(SiteChange change) {
     List<String> retired = retiredKeys(zone, history, before);
     var keys = new ArrayList<String>();
     var unasked = new ArrayList<String>();
+    var obstacleByKey = new HashMap<String, String>();
     // Asks the replicas themselves: a roster of keys that they lack would stop the zone signing.
     for (Replica replica : askSigners(zone)) {
       ReplicaInfo info = replica.info();
@@ -40,6 +51,7 @@ public record RosterChange(SiteChange change) {
         keys.add(presentKey(replica, before));
         String why = info == null ? replica.obstacle() : "cannot sign: " + info.getSigningProblem();
         unasked.add("replica " + replica.number() + " " + why);
+        obstacleByKey.put(keys.getLast(), unasked.getLast());
       } else if (retired.contains(info.getSigningKeysList().getLast())) {
         keys.add(presentKey(replica, before));
         unasked.add("replica " + replica.number() + " has only retired keys");
@@ -48,8 +60,8 @@ public record RosterChange(SiteChange change) {
       }
     }
     checkDistinct(keys);
-    zone.getRevokedKeysList().forEach(key -> checkRevocable(zone, key, keys));
-    revoked.forEach(key -> checkRevocable(zone, key, keys));
+    Stream.concat(zone.getRevokedKeysList().stream(), revoked.stream())
+        .forEach(key -> checkRevocable(zone, key, keys, obstacleByKey.get(key)));
     // A roster that was signed but never installed is superseded too.
     Roster roster =
         keys.equals(before.keys()) && lastSigned == before.version()
@@ -73,7 +85,7 @@ public record RosterChange(SiteChange change) {
     return info != null && !info.getSigningProblem().isEmpty() && info.getKeysOnTrialCount() > 0;
   }
 
-  /** Their files stay on the replicas' disks. Revoked ones are left out, to be refused outright. */
+  /** A replica may still have one. Revoked ones are left out, to be refused outright. */
   private static List<String> retiredKeys(Site zone, List<Roster> history, Roster inForce) {
     return history.stream()
         .flatMap(roster -> roster.keys().stream())
@@ -83,7 +95,7 @@ public record RosterChange(SiteChange change) {
 
   private void install(Site zone, Roster roster, List<String> revoked) {
     // By this machine's clock alone, a zone whose own is ahead would lose its latest records.
-    long lastMs = Math.max(change.sites().install(roster), System.currentTimeMillis());
+    long lastMs = Math.max(change.sites().install(roster, acceptsRisk), System.currentTimeMillis());
     long retired =
         zone.getRetiredRostersList().stream().mapToLong(RetiredRoster::getVersion).max().orElse(0);
     if (retired < roster.version() - 1 || !zone.getRevokedKeysList().containsAll(revoked)) {
@@ -124,10 +136,15 @@ public record RosterChange(SiteChange change) {
     }
   }
 
-  private static void checkRevocable(Site zone, String key, List<String> staying) {
+  private static void checkRevocable(
+      Site zone, String key, List<String> staying, @Nullable String obstacle) {
     if (!ownerOf(key).startsWith(zone.getName() + "/")) {
       throw new IllegalArgumentException(
           "%s is not a key of %s. See `custody keys list`".formatted(key, zone.getName()));
+    } else if (obstacle != null) {
+      throw new ChangeException(
+          "%s, so its key cannot be replaced, and nothing was revoked. Mend or replace it, then run this again",
+          obstacle);
     } else if (staying.contains(key)) {
       throw new IllegalArgumentException(
           ownerOf(key)

@@ -42,7 +42,7 @@ public interface RunningSites {
   void tell(List<String> listeners, Site site);
 
   /** Returns the time, in milliseconds, of the zone's latest record. */
-  long install(Roster roster);
+  long install(Roster roster, boolean acceptsRisk);
 
   /** Whether the site has stored this roster, or a later one. */
   boolean has(String site, Roster roster);

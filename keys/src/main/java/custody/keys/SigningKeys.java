@@ -8,6 +8,7 @@ import custody.keys.token.TokenUri;
 import custody.lineage.Ed25519;
 import custody.lineage.LineageException;
 import custody.lineage.NoteSigner;
+import custody.lineage.Roster;
 import custody.lineage.VerifierKey;
 import custody.transport.Credentials;
 import custody.transport.KeyFiles;
@@ -20,6 +21,7 @@ import java.nio.file.attribute.FileOwnerAttributeView;
 import java.nio.file.attribute.UserPrincipal;
 import java.security.GeneralSecurityException;
 import java.security.ProviderException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 
@@ -36,10 +38,37 @@ public final class SigningKeys {
   public static List<NoteSigner> load(Path replicaDirectory) {
     var signers = new LinkedHashMap<String, NoteSigner>();
     for (Path file : files(replicaDirectory).list()) {
-      NoteSigner signer = read(file);
-      signers.putLast(signer.verifierKey(), signer);
+      try {
+        NoteSigner signer = read(file);
+        signers.putLast(signer.verifierKey(), signer);
+      } catch (RuntimeException e) {
+        // The replica may have just deleted a retired key.
+        if (!Files.notExists(file, NOFOLLOW_LINKS)) {
+          throw e;
+        }
+      }
     }
     return List.copyOf(signers.values());
+  }
+
+  /**
+   * Deletes the keys that earlier rosters listed, since a majority of them can forge an export of
+   * their time. It deletes only files that are older than the replica's key in force.
+   */
+  public static void deleteRetired(Path replicaDirectory, Roster inForce, List<String> earlierNotes)
+      throws IOException {
+    var retired = new ArrayList<Path>();
+    for (Path file : files(replicaDirectory).list()) {
+      String key = read(file).verifierKey();
+      if (inForce.keys().contains(key)) {
+        for (Path older : retired) {
+          Files.deleteIfExists(older);
+        }
+        return;
+      } else if (earlierNotes.stream().anyMatch(note -> note.contains(key))) {
+        retired.add(file);
+      }
+    }
   }
 
   /** Their verifier keys, in the same order, whether or not they can sign. */

@@ -9,6 +9,7 @@ import custody.api.Caller;
 import custody.api.Member;
 import custody.api.Site;
 import custody.lineage.Descriptions;
+import custody.lineage.Roster;
 import custody.transport.Credentials;
 import custody.transport.KeyFiles;
 import custody.transport.Trust;
@@ -136,6 +137,24 @@ class ChangesTest {
     Path file = zone.resolve(SiteKeys.SITE);
     Files.writeString(file, Files.readString(file).replace("c:1", "elsewhere:1"));
     assertRefused(() -> Rotation.addAuthority(zone), "not signed");
+  }
+
+  @Test
+  void aReplicaDeletesARetiredKeyOnlyIfItHasTheOneInForce() throws IOException {
+    Path renewed = zone.resolve("replica-1");
+    Path other = zone.resolve("replica-2");
+    Roster first = Rotation.roster(zone);
+    String inForce = SigningKeys.add(renewed);
+    String unused = SigningKeys.add(renewed);
+    String lost = SigningKeys.add(other);
+    Files.delete(other.resolve("signing/0002.key"));
+    Roster second = Rotation.nextRoster(zone, 1, List.of(inForce, lost, first.keys().get(2)));
+
+    SigningKeys.deleteRetired(renewed, second, List.of(first.note()));
+    SigningKeys.deleteRetired(other, second, List.of(first.note()));
+
+    assertThat(SigningKeys.list(renewed)).containsExactly(inForce, unused);
+    assertThat(SigningKeys.list(other)).containsExactly(first.keys().get(1));
   }
 
   @Test

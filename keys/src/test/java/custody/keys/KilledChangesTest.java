@@ -257,6 +257,18 @@ class KilledChangesTest {
   }
 
   @Test
+  void revokingTheKeyOfAReplicaThatIsDownIsNoBadArgument() {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    List<String> old = sites.roster.keys().subList(0, 1);
+    SigningKeys.add(sites.zone.resolve("replica-1"));
+    sites.dead = Set.of(1);
+
+    assertThatThrownBy(() -> new RosterChange(new SiteChange(sites.zone, sites)).apply(old))
+        .isInstanceOf(ChangeException.class)
+        .hasMessageContaining("replica 1 is down");
+  }
+
+  @Test
   void aRetiredKeyDoesNotReturnWhenItsSuccessorIsLost() throws IOException {
     var sites = new FakeSites(home.resolve("z01"), 0);
     String old = sites.roster.keys().getFirst();
@@ -275,7 +287,7 @@ class KilledChangesTest {
     var keys = new ArrayList<>(sites.roster.keys());
     String old = keys.set(0, SigningKeys.add(sites.zone.resolve("replica-1")));
     // As 0.3.0 did it.
-    sites.install(Rotation.nextRoster(sites.zone, 1, keys));
+    sites.install(Rotation.nextRoster(sites.zone, 1, keys), /* acceptsRisk= */ false);
     Files.delete(sites.zone.resolve("replica-1/signing/0002.key"));
 
     sites.run(SiteChange::apply);
@@ -420,7 +432,7 @@ class KilledChangesTest {
     }
 
     @Override
-    public long install(Roster next) {
+    public long install(Roster next, boolean acceptsRisk) {
       assertThat(next.note().equals(roster.note()) || next.version() > roster.version()).isTrue();
       write(() -> {
         replaced.add(roster);

@@ -59,6 +59,7 @@ final class Cosigners {
   }
 
   void onApplied(ZoneState state) {
+    notary.deleteRetiredKeys(state);
     long size = state.archive().tree().size();
     if (collector != 0 && size != offeredSize) {
       offeredSize = size;

@@ -8,6 +8,8 @@ import custody.core.zone.Cosigning;
 import custody.core.zone.ZoneState;
 import custody.keys.SigningKeys;
 import custody.lineage.NoteSigner;
+import custody.lineage.Roster;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +49,7 @@ final class Notary implements AutoCloseable {
   private final AtomicBoolean reloading = new AtomicBoolean();
   private volatile List<NoteSigner> keys;
   private @Nullable Ask asked;
+  private long rosterVersion = 1;
   private volatile long loadedNanos = System.nanoTime() - RELOAD_EVERY_NANOS;
 
   Notary(Path directory, int perSecond) {
@@ -126,6 +129,24 @@ final class Notary implements AutoCloseable {
       }
       // A newer file may say where the same key, or its PIN, now is.
       reloadSoon();
+    }
+  }
+
+  void deleteRetiredKeys(ZoneState state) {
+    if (state.isFounded() && state.roster().version() > rosterVersion) {
+      Roster inForce = state.roster();
+      List<String> notes = state.archive().rostersOf(state.name());
+      rosterVersion = inForce.version();
+      Thread.startVirtualThread(() -> deleteRetired(inForce, notes));
+    }
+  }
+
+  private void deleteRetired(Roster inForce, List<String> notes) {
+    try {
+      SigningKeys.deleteRetired(directory, inForce, notes);
+    } catch (IOException | RuntimeException e) {
+      LOG.warn(
+          "Cannot delete the retired signing keys, so delete them by hand: {}", e.getMessage());
     }
   }
 

@@ -136,7 +136,7 @@ final class ZoneMachine implements Machine {
       streams().keepReady(signing.getPeerLeaders());
     } else if (signing.hasRollCall()) {
       cosigners.onLedBy(from);
-      compared.addAll(signing.getComparedShards());
+      compared.addAll(signing.getComparedShards(), signing.getComparedZonesList());
       Presence own = requireNonNull(rollCall).begin(signing.getRollCall());
       siblings.tellAll(Signing.newBuilder().setPresence(own).build());
     } else if (signing.hasPresence()) {

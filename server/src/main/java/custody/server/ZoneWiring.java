@@ -122,7 +122,11 @@ final class ZoneWiring implements ZoneHost {
   @Override
   public void callRoll(long size) {
     siblings.tellAll(
-        Signing.newBuilder().setRollCall(size).setComparedShards(compared.bits()).build());
+        Signing.newBuilder()
+            .setRollCall(size)
+            .setComparedShards(compared.bits())
+            .addAllComparedZones(compared.zones())
+            .build());
   }
 
   @Override

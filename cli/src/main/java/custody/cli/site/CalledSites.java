@@ -87,8 +87,8 @@ final class CalledSites implements RunningSites, AutoCloseable {
   }
 
   @Override
-  public long install(Roster roster) {
-    return CustodyClient.await(client.zone(roster.zone()).setRoster(roster.note()))
+  public long install(Roster roster, boolean acceptsRisk) {
+    return CustodyClient.await(client.zone(roster.zone()).setRoster(roster.note(), acceptsRisk))
         .getLatestTimeMs();
   }
 

@@ -130,9 +130,15 @@ public final class KeysCommand {
               names = "--revoke",
               paramLabel = "KEY",
               description = "An old key whose past signatures are to count for nothing too.")
-          @Nullable List<String> revoke) {
+          @Nullable List<String> revoke,
+      @Option(
+              names = "--accept-risk",
+              description =
+                  "Go ahead in a zone that was restored from a backup, or cannot tell yet.")
+          boolean acceptsRisk) {
     List<String> revoked = Objects.requireNonNullElse(revoke, List.of());
-    RosterChange.Outcome outcome = own.change(change -> new RosterChange(change).apply(revoked));
+    RosterChange.Outcome outcome =
+        own.change(change -> new RosterChange(change, acceptsRisk).apply(revoked));
     Roster roster = outcome.roster();
     Announcement told = own.toldTo(outcome.told());
     if (!outcome.unasked().isEmpty()) {

@@ -38,17 +38,20 @@ class ConsoleAlarmsIT {
       cluster.ok("up");
 
       browser.driver.get(Browser.linkOf(console));
-      browser.awaitText(".attention .bad", "restored from a backup", "1 job in dispute");
+      browser.awaitText(".attention .bad", "restored from a backup");
       browser.awaitText(".sites .badge.bad", "zone restored");
       browser.screenshot("alarms");
       browser.trace("forgotten");
       browser.awaitText(".verdict.bad", "Broken", "z01");
       browser.screenshot("broken-lineage");
 
-      // Its peer's alarm is shown once the zone no longer takes the blame itself.
-      replicas.forEach(processes::kill);
+      // Only a zone that misses its restore forks a job, and gives its peer cause for an alarm.
+      processes.nodes("z01").forEach(processes::kill);
+      replicas.forEach(processes::restoreDisk);
+      HiddenRestore.start(cluster, processes, client, "z01");
+      processes.startAll();
       browser.click("Custody");
-      browser.awaitText(".attention .bad", "ALARM about z01");
+      browser.awaitText(".attention .bad", "ALARM about z01", "1 job in dispute");
       browser.awaitText(".sites .badge.bad", "alarm");
       assertThat(browser.errors()).isEmpty();
     }

@@ -40,10 +40,14 @@ class KeysIT {
           zone.resolve("replica-1"),
           zone.resolve("replica-2"),
           zone.resolve("replica-3"));
+      Path retired = zone.resolve("replica-3/signing/0001.key");
+      Path backup = Files.copy(retired, cluster.file("backup.key"));
       cluster.ok("keys", "rotate-signing", "z01").says("Roster 2 is in force");
+      Cluster.eventually(() -> assertThat(retired).doesNotExist());
       assertThat(signingKeys()).hasSize(3).doesNotContainAnyElementsOf(old);
       traffic.awaitMore();
 
+      Files.move(backup, retired);
       Path newest = zone.resolve("replica-3/signing/0002.key");
       Path aside = Files.move(newest, cluster.file("aside.key"));
       cluster.run("keys", "rotate-signing", "z01").exits(1).says("3 has only retired keys");

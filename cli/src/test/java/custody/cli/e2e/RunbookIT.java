@@ -16,7 +16,6 @@ import custody.api.JobInfo;
 import custody.api.MoveReply;
 import custody.api.MoveRequest;
 import custody.api.Request;
-import custody.api.SetRosterRequest;
 import custody.client.CustodyClient;
 import custody.client.worker.Job;
 import custody.client.worker.Step;
@@ -148,7 +147,7 @@ class RunbookIT {
                 link -> link.getZone().equals("z01") && link.getWitnessed().getSize() == size));
     replicas("z01").forEach(processes::kill);
     replicas("z01").forEach(processes::restoreDisk);
-    startWithoutNoticingTheRestore("z01");
+    HiddenRestore.start(cluster, processes, client, "z01");
     eventually(() -> cluster.run("status", "z03").says("ALARM about z01"));
     for (String job : List.of("forked", "daily", "retired")) {
       var second =
@@ -185,19 +184,6 @@ class RunbookIT {
     revokeKeysOf("z01");
     cluster.run("audit").exits(3).says("z01 is written off");
     cluster.ok("up").says("2 zones");
-  }
-
-  /** A zone believes only its present roster, so it gets a new one before it hears from anyone. */
-  private void startWithoutNoticingTheRestore(String zone) {
-    List<Node> others =
-        processes.nodes().stream().filter(it -> it.isReplica() && !it.site().equals(zone)).toList();
-    others.forEach(processes::pause);
-    replicas(zone).forEach(processes::start);
-    Path directory = cluster.home().resolve(zone);
-    String roster = Rotation.nextRoster(directory, 1, Rotation.roster(directory).keys()).note();
-    var install = SetRosterRequest.newBuilder().setRoster(roster);
-    await(client.call(zone, Request.newBuilder().setSetRoster(install).build()));
-    others.forEach(processes::resume);
   }
 
   private void revokeKeysOf(String zone) {

@@ -46,7 +46,8 @@ class TokenIT {
 
       // With the old keys gone and the old processes dead, only the tokens can be signing.
       for (int number = 1; number <= replicas.size(); number++) {
-        Files.delete(cluster.home().resolve("z01/replica-" + number + "/signing/0001.key"));
+        Path old = cluster.home().resolve("z01/replica-" + number + "/signing/0001.key");
+        Cluster.eventually(() -> assertThat(old).doesNotExist());
         processes.kill(Node.replica("z01", number));
       }
       cluster.ok("up");

@@ -22,16 +22,29 @@ import custody.core.Refused;
 import custody.core.drains.DrainDesk;
 import custody.core.log.Command;
 import custody.core.moves.Arrivals;
+import custody.core.peers.SinkLinks;
 import custody.core.queries.Queries;
+import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
 import custody.core.zone.Governance;
 import custody.core.zone.Rules;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers operators' requests to change the zone itself. */
-record GovernanceDesk(Term term, Queries queries, Arrivals arrivals, DrainDesk drains) {
+record GovernanceDesk(
+    Term term,
+    Queries queries,
+    Arrivals arrivals,
+    DrainDesk drains,
+    SinkLinks sink,
+    RestoreCheck restores) {
   private static final int MAX_SITE_BYTES = 64 << 10;
+
+  /** A rotation that comes just after a cold start waits this long for the other sites. */
+  private static final int ROTATION_WAIT_MS = 4000;
 
   /** Logs what the replica's configuration says and the log does not, and then opens the zone. */
   void found(Federation federation, String roster, Runnable open) {
@@ -75,6 +88,9 @@ record GovernanceDesk(Term term, Queries queries, Arrivals arrivals, DrainDesk d
     if (request.getDryRun()) {
       term.barriers().after(answer, () -> preview(caller, asked, answer));
       return;
+    }
+    if (term.state().restoration().isRestored()) {
+      throw term.state().restoration().refusal("its policy cannot be changed");
     }
     SetPolicyRequest change = request.toBuilder().setPolicy(asked).build();
     if (asked.getStay().isEmpty() || asked.getStay().equals(term.state().policy().getStay())) {
@@ -188,6 +204,44 @@ record GovernanceDesk(Term term, Queries queries, Arrivals arrivals, DrainDesk d
 
   void setRoster(SetRosterRequest request, Answer answer) {
     Inputs.atMost("the roster", request.getSerializedSize(), MAX_SITE_BYTES, "bytes");
+    if (request.getAcceptRisk()
+        || !term.state().trust().isNewer(term.state().name(), request.getRoster())) {
+      install(request, answer);
+      return;
+    }
+    long deadlineMs = term.nowMs() + ROTATION_WAIT_MS;
+    restores.once(
+        () -> uncomparedSites().isEmpty() || term.nowMs() >= deadlineMs,
+        () -> term.barriers().after(answer, () -> installIfSound(request, answer)));
+  }
+
+  /**
+   * Z2: the zone believes only its present keys, so new ones would void every proof of a restore.
+   */
+  private void installIfSound(SetRosterRequest request, Answer answer) {
+    String zone = term.state().name();
+    String force = "`custody keys rotate-signing %s --accept-risk`".formatted(zone);
+    if (term.state().restoration().isRestored()) {
+      throw term.state()
+          .restoration()
+          .refusal("new keys would make its true disks useless; if those are lost, run " + force);
+    } else if (!uncomparedSites().isEmpty()) {
+      throw Refused.notNow(
+          "%s has not heard from %s since it restarted, and new keys could hide a restore from a backup; try again once it has, or run %s"
+              .formatted(zone, String.join(", ", uncomparedSites()), force));
+    }
+    install(request, answer);
+  }
+
+  private List<String> uncomparedSites() {
+    Stream<String> shards =
+        sink.all().stream()
+            .filter(link -> !link.hasCompared())
+            .map(link -> sink.shards().sites().get(link.shard()));
+    return Stream.concat(shards, restores.uncomparedZones().stream()).toList();
+  }
+
+  private void install(SetRosterRequest request, Answer answer) {
     term.commit(
         Command.newBuilder().setSetRoster(request.getRoster()),
         answer,

@@ -1,5 +1,6 @@
 package custody.core.leader;
 
+import custody.api.Advert;
 import custody.api.Caller;
 import custody.api.GetConsistencyRequest;
 import custody.api.PeerAnswer;
@@ -10,6 +11,7 @@ import custody.api.Request;
 import custody.core.Answer;
 import custody.core.Refused;
 import custody.core.moves.Arrivals;
+import custody.core.moves.Destinations;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
 import custody.core.queries.Queries;
@@ -22,7 +24,7 @@ import java.util.function.Consumer;
 
 /** Answers what other zones' leaders send. */
 final class Reception {
-  private record Listener(Ping ping, Consumer<PeerAnswer> reply) {}
+  private record Listener(String zone, Ping ping, Consumer<PeerAnswer> reply) {}
 
   private final Term term;
   private final SinkLinks sink;
@@ -32,6 +34,7 @@ final class Reception {
   private final Map<String, Listener> listeners = new TreeMap<>();
   private long advertised;
   private long workerChanges;
+  private long comparedShards;
   private boolean saidRestored;
 
   Reception(Term term, SinkLinks sink, RestoreCheck restores, Queries queries) {
@@ -50,11 +53,18 @@ final class Reception {
     switch (call.getCallCase()) {
       case PING -> {
         restores.onShownByPeer(zone, call.getPing().getLastSeen());
-        var listener = new Listener(call.getPing(), reply);
+        var listener = new Listener(zone, call.getPing(), reply);
         listeners.put(zone, listener);
         pong(listener);
       }
-      case ENVELOPES -> arrivals.receive(zone, call.getEnvelopes(), answerer(call, reply));
+      case ENVELOPES -> {
+        if (restores.hasCompared(zone)) {
+          arrivals.receive(zone, call.getEnvelopes(), answerer(call, reply));
+        } else {
+          answerer(call, reply)
+              .refuse(Refused.unavailable(Destinations.notCompared(term.state().name())));
+        }
+      }
       case FENCE -> arrivals.fence(answerer(call, reply));
       case RELAY -> {
         if (sink.has(call.getShard())) {
@@ -76,7 +86,7 @@ final class Reception {
         new Answer(
             0,
             result -> {
-              if (result.hasGetConsistency()) {
+              if (result.hasGetConsistency() && restores.mayPublishTo(zone)) {
                 reply.accept(
                     PeerAnswer.newBuilder().setWitness(result.getGetConsistency()).build());
               }
@@ -86,12 +96,14 @@ final class Reception {
         () -> queries.onRequest(new Caller(zone, Caller.Role.PEER, ""), request, answer));
   }
 
-  /** Tells peers of a new policy, roster or worker, or of a restore, before they ask. */
+  /** Tells peers of a new policy, roster or worker, or of a comparison, before they ask. */
   void flush() {
     boolean isRestored = term.state().restoration().isRestored();
     if (advertised != term.state().advertVersion()
         || workerChanges != term.pool().changes()
+        || comparedShards != restores.comparedShards()
         || saidRestored != isRestored) {
+      comparedShards = restores.comparedShards();
       saidRestored = isRestored;
       workerChanges = term.pool().changes();
       advertised = term.state().advertVersion();
@@ -111,10 +123,27 @@ final class Reception {
             .setCannotSign(term.certifier().isStuck())
             .putAllKindsUnpayable(term.pool().unpayableKinds())
             .setShardsUnpayable(term.pool().unpayableShards());
-    if (listener.ping().getAdvertVersion() != term.state().advertVersion()) {
-      pong.setAdvert(term.state().advert());
+    if (pong.getRestored()) {
+      pong.setAdvert(underKnownVersion(listener.ping()));
+    } else if (!restores.mayPublishTo(listener.zone())) {
+      pong.setShardsUncompared(RestoreCheck.NOTHING_COMPARED);
+    } else {
+      pong.setShardsUncompared(sink.uncompared());
+      if (listener.ping().getAdvertVersion() != term.state().advertVersion()) {
+        pong.setAdvert(term.state().advert());
+      }
     }
     listener.reply().accept(PeerAnswer.newBuilder().setPong(pong).build());
+  }
+
+  /**
+   * Z2: a restored zone gives out no version, which its true disks might lack. The peer takes this
+   * advert only if it has none, or needs its roster to check the zone's Aborts.
+   */
+  private Advert.Builder underKnownVersion(Ping ping) {
+    return term.state().advert().toBuilder()
+        .setVersion(Math.max(1, ping.getAdvertVersion()))
+        .setTag(ping.getLastSeen().getAdvertTag());
   }
 
   /** Only an advance is passed on: it carries its own proof, whoever brings it. */

@@ -51,6 +51,11 @@ final class WorkersSink implements SinkView {
   }
 
   @Override
+  public boolean maySign(Job job) {
+    return sink.of(job.id()).maySign();
+  }
+
+  @Override
   public long lastStep(Job job) {
     return jobs.lastStep(job);
   }

@@ -9,6 +9,7 @@ import custody.api.PeerAnswer;
 import custody.api.PeerCall;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.RetireJobRequest;
 import custody.api.Shards;
 import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
@@ -45,6 +46,7 @@ import custody.core.zone.ZoneState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -68,6 +70,7 @@ public final class ZoneLeader implements Leader {
   private final WriteOffs writeOffs;
   private final GovernanceDesk governance;
   private final OpenCalls calls = new OpenCalls();
+  private long comparedShards;
   private boolean open;
 
   /**
@@ -90,6 +93,7 @@ public final class ZoneLeader implements Leader {
     workers =
         new Workers(
             number,
+            term.barriers(),
             term.pool(),
             term.notes(),
             new WorkersSink(term.jobs(), term.certifier(), sink),
@@ -98,7 +102,7 @@ public final class ZoneLeader implements Leader {
         sink.all().stream()
             .map(link -> new Advancer(term, sink.shards(), link, new SinkNews()))
             .toList();
-    var destinations = new Destinations(term, neighbours, sink);
+    var destinations = new Destinations(term, neighbours, sink, restores);
     moves = new Moves(term, neighbours, destinations, workers);
     requests = new MoveRequests(term, moves, calls);
     evictor = new Evictor(term, destinations);
@@ -108,7 +112,7 @@ public final class ZoneLeader implements Leader {
     reception = new Reception(term, sink, restores, queries);
     jobs = new JobDesk(term, sink, catalogue, reception.arrivals());
     drains = new DrainDesk(term, moves, queries, writeOffs::hasEndedDispute);
-    governance = new GovernanceDesk(term, queries, reception.arrivals(), drains);
+    governance = new GovernanceDesk(term, queries, reception.arrivals(), drains, sink, restores);
     governance.found(
         federation,
         foundingRoster,
@@ -166,7 +170,7 @@ public final class ZoneLeader implements Leader {
     switch (request.getCallCase()) {
       case MOVE -> requests.move(caller, request.getMove(), answer);
       case CREATE_JOB -> jobs.create(caller, request.getCreateJob(), answer);
-      case RETIRE_JOB -> jobs.retire(caller, request.getRetireJob(), answer);
+      case RETIRE_JOB -> retire(caller, request.getRetireJob(), answer);
       case RETRY_JOB ->
           term.barriers().after(answer, () -> workers.retry(request.getRetryJob(), answer));
       case START_DRAIN -> drains.start(caller, request.getStartDrain().getPlan(), answer);
@@ -183,6 +187,21 @@ public final class ZoneLeader implements Leader {
       case SET_SITE -> governance.setSite(request.getSetSite(), answer);
       default -> queries.onRequest(caller, request, answer);
     }
+  }
+
+  /** Z2: a zone signs no Retire until it has compared, and none if it was restored. */
+  private void retire(Caller caller, RetireJobRequest request, Answer answer) {
+    String id = Inputs.name("the job's id", request.getJob());
+    BooleanSupplier isHeld = () -> term.state().jobs().find(id).standing() == JobRow.Standing.HELD;
+    restores.once(
+        () -> sink.of(id).hasCompared() || !isHeld.getAsBoolean(),
+        () ->
+            answer.attempt(() -> {
+              if (!sink.of(id).maySign() && isHeld.getAsBoolean()) {
+                throw term.state().restoration().refusal("it retires no job");
+              }
+              jobs.retire(caller, request, answer);
+            }));
   }
 
   /** Takes a call from another zone's leader, whose name its certificate gave. */
@@ -292,8 +311,10 @@ public final class ZoneLeader implements Leader {
     }
 
     @Override
-    public void onAwaitsLostZone(Job job) {
-      writeOffs.onAwaitsLostZone(job);
+    public void onBehind(Job job, boolean awaitsLostZone) {
+      if (awaitsLostZone) {
+        writeOffs.onAwaitsLostZone(job);
+      }
     }
 
     @Override
@@ -342,6 +363,10 @@ public final class ZoneLeader implements Leader {
       reception.flush();
       jobs.flush();
       drains.flush();
+      if (comparedShards != restores.comparedShards()) {
+        comparedShards = restores.comparedShards();
+        workers.onCompared();
+      }
       workers.flush();
       term.logged().flush();
     }

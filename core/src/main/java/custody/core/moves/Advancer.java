@@ -8,7 +8,6 @@ import custody.api.Bundle;
 import custody.api.Certificate;
 import custody.api.CustodyRecord;
 import custody.api.Limits;
-import custody.api.RecordType;
 import custody.api.Request;
 import custody.api.Shards;
 import custody.api.TakenHeads;
@@ -64,14 +63,17 @@ public final class Advancer {
     /** The log says that the sink has the job as forked or stranded. */
     void onRefused(Job job);
 
-    /** The sink has seen all of the job's records, and lacks one that a lost zone must write. */
-    void onAwaitsLostZone(Job job);
+    /** The sink has seen all of the job's records with their rosters, and lacks an earlier one. */
+    void onBehind(Job job, boolean awaitsLostZone);
   }
 
-  /** A job whose records all lie below this size of the tree. */
-  private record Due(Job job, long size, boolean omitsSeal) {
+  /**
+   * A job whose records all lie below this size of the tree. Its first try leaves out the peers'
+   * rosters, which the sink nearly always has.
+   */
+  private record Due(Job job, long size, boolean isFirstTry, boolean omitsSeal) {
     Due(Job job, long size) {
-      this(job, size, false);
+      this(job, size, /* isFirstTry= */ false, /* omitsSeal= */ false);
     }
   }
 
@@ -126,7 +128,9 @@ public final class Advancer {
     if (!records.isEmpty()) {
       boolean isBacklog = records.getLast().index() >= firstOfBacklog;
       (isBacklog ? backlog : outbox)
-          .add(new Due(job, term.state().archive().tree().size(), isBacklog));
+          .add(
+              new Due(
+                  job, term.state().archive().tree().size(), /* isFirstTry= */ true, isBacklog));
     }
   }
 
@@ -191,8 +195,7 @@ public final class Advancer {
         sink.emptyAdvance()
             .setByLeaf(sink.isReachable())
             .addAllBundles(batch.places.prove(term.state().archive(), certificate));
-    if (batch.hasReturns) {
-      // Z5: the writer of an Abort may have forgotten it, and changed its keys.
+    if (batch.bringsRosters) {
       advance.addAllOlderRosters(peersRostersOf(advance.getBundlesList()));
     }
     Request request = Request.newBuilder().setAdvance(advance).build();
@@ -220,7 +223,7 @@ public final class Advancer {
     final Places places = new Places();
 
     boolean lacksSeals;
-    boolean hasReturns;
+    boolean bringsRosters;
 
     Batch(Certificate certificate) {
       this.certificate = certificate;
@@ -238,7 +241,7 @@ public final class Advancer {
     void add(Due due) {
       int before = places.count();
       List<Unconfirmed> records = firstBranch(due.job());
-      hasReturns |= hasReturn(due.job(), records);
+      bringsRosters |= !due.isFirstTry();
       if (due.omitsSeal() && areSealAndVerdict(records)) {
         records = records.subList(1, 2);
         lacksSeals = true;
@@ -255,7 +258,7 @@ public final class Advancer {
         }
       }
       if (places.count() > before) {
-        jobs.add(due.omitsSeal() ? new Due(due.job(), due.size()) : due);
+        jobs.add(due.isFirstTry() ? new Due(due.job(), due.size()) : due);
       } else {
         asking.remove(due.job());
       }
@@ -263,6 +266,9 @@ public final class Advancer {
 
     /** The sink may take only some of a job's records. */
     boolean onReply(SinkLink.Said said) {
+      if (bringsRosters && !lacksSeals && !said.relayed()) {
+        said.reply().getAdvance().getJobsList().forEach(Advancer.this::reportIfBehind);
+      }
       take(said, !lacksSeals);
       boolean done = true;
       for (Due due : jobs) {
@@ -271,6 +277,13 @@ public final class Advancer {
         done &= left.isEmpty() || !Archive.covers(certificate, left.getFirst());
       }
       return done;
+    }
+  }
+
+  private void reportIfBehind(Advanced answer) {
+    Job job = term.state().jobs().findActive(answer.getJob());
+    if (job != null && answer.getResult() == Advanced.Result.BEHIND) {
+      listener.onBehind(job, answer.getAwaitsLostZone());
     }
   }
 
@@ -290,9 +303,6 @@ public final class Advancer {
       Job job = term.state().jobs().findActive(heard.getJob());
       if (job == null) {
         continue;
-      }
-      if (heard.getAwaitsLostZone() && !said.relayed() && sawAll) {
-        listener.onAwaitsLostZone(job);
       }
       Advanced answer = ofOwnBranch(said.relayed() ? asHearsay(heard, job) : heard, job);
       if (answer.getResult() != Advanced.Result.STRANDED && !isDue(answer.getHash(), job)) {
@@ -364,16 +374,6 @@ public final class Advancer {
   private void onTaken(JobView.Taken taken, long nowMs) {
     term.jobs().onTaken(taken);
     listener.onTaken(taken.job(), taken.endedEpoch(), nowMs);
-  }
-
-  /** The records of an ordinary move are not read. */
-  private boolean hasReturn(Job job, List<Unconfirmed> records) {
-    if (records.size() < 2 || (areSealAndVerdict(records) && job.type() == RecordType.ADMIT)) {
-      return false;
-    }
-    return records.stream()
-        .filter(Unconfirmed::isOwn)
-        .anyMatch(own -> term.state().archive().record(own.index()).getType() == RecordType.RETURN);
   }
 
   private static boolean areSealAndVerdict(List<Unconfirmed> records) {

@@ -11,6 +11,7 @@ import custody.core.peers.Neighbours;
 import custody.core.peers.PeerRoom;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
+import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
 import custody.core.workers.WorkerPool;
 import custody.core.zone.Job;
@@ -20,7 +21,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Where a job may be sealed to: by the zones' policies and workers, and by what the sink says. */
-public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
+public record Destinations(
+    Term term, Neighbours neighbours, SinkLinks sink, RestoreCheck restores) {
   private static final String CANNOT_PAY = "has workers that cannot reach the sink";
   private static final String CANNOT_SIGN = "cannot sign";
 
@@ -48,8 +50,8 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
     return isUnfit ? lacksKind(to, job.getKind()) : null;
   }
 
-  static String notCompared(String zone) {
-    return zone + " has not heard from the sink since it restarted";
+  public static String notCompared(String zone) {
+    return zone + " has not heard from the sink and its peers since it restarted";
   }
 
   private static String lacksKind(String zone, String kind) {
@@ -105,13 +107,16 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
   }
 
   private @Nullable String whyNotYet(Head job, String zone, long aheadBytes) {
-    if (!sink.of(job.getJob()).hasCompared()) {
+    if (!sink.of(job.getJob()).hasCompared() || !restores.hasCompared(zone)) {
       return notCompared(term.state().name());
     }
     if (!sink.of(job.getJob()).accepts(zone)) {
       return "the sink has not said that it knows " + zone;
     }
     PeerRoom room = neighbours.get(zone).room();
+    if ((room.uncomparedShards() >> sink.shards().indexOf(job.getJob()) & 1) != 0) {
+      return notCompared(zone);
+    }
     if (room.cannotSign() || term.certifier().isStuck()) {
       return (room.cannotSign() ? zone : term.state().name()) + " " + CANNOT_SIGN;
     }
@@ -144,6 +149,7 @@ public record Destinations(Term term, Neighbours neighbours, SinkLinks sink) {
   long spareBytes(Head job, String to) {
     return term.pool().hasHeardAll()
             && sink.haveCompared()
+            && neighbours.get(to).room().uncomparedShards() == 0
             && shardsLostIn(to, job.getKind()) == 0
             && sink.all().stream().allMatch(shard -> shard.accepts(to))
         ? neighbours.get(to).room().freeBytes(job.getKind()) - Footprint.of(Limits.STATE_BYTES)

@@ -299,9 +299,14 @@ public final class Moves {
   }
 
   /** A certified Admit is final, so a drain goes on without waiting for this zone's log. */
-  private void take(String zone, Verdicts verdicts) {
-    if (!term.state().trust().certifies(verdicts.bundle.bundle().getCertificate())) {
+  private void take(String zone, Verdicts heard) {
+    if (!term.state().trust().certifies(heard.bundle.bundle().getCertificate())) {
       neighbours.get(zone).askForNews();
+      return;
+    }
+    // Z2: an Abort makes the zone sign a Return. One that is left out is asked for again.
+    Verdicts verdicts = heard.withAbortsOnlyOf(job -> destinations.sink().of(job).maySign());
+    if (verdicts == null) {
       return;
     }
     int count = verdicts.bundle.records().size();

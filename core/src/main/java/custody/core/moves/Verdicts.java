@@ -1,12 +1,14 @@
 package custody.core.moves;
 
 import custody.api.Bundle;
+import custody.api.CustodyRecord;
 import custody.api.RecordType;
 import custody.core.Committed;
 import custody.core.Trust;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
 import java.util.BitSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,22 @@ final class Verdicts {
     }
     trust.checkAhead(bundle);
     return new Verdicts(bundle, likely);
+  }
+
+  /** Null if no verdict is left. */
+  @Nullable Verdicts withAbortsOnlyOf(Predicate<String> jobs) {
+    var kept = new BitSet();
+    kept.set(0, bundle.records().size());
+    for (int offset : others()) {
+      CustodyRecord verdict = bundle.records().get(offset).record();
+      kept.set(offset, verdict.getType() != RecordType.ABORT || jobs.test(verdict.getJob()));
+    }
+    if (kept.cardinality() == bundle.records().size()) {
+      return this;
+    }
+    return kept.isEmpty()
+        ? null
+        : new Verdicts(OpenBundle.open(bundle.select(kept.stream().toArray())), Shipment.NONE);
   }
 
   private boolean admits(int offset) {

@@ -129,7 +129,7 @@ public final class Neighbour {
 
   /** Whether the logged advert is the one that it gave a ping sent at that time or later. */
   public boolean isFreshSince(long timeMs) {
-    return pulse.echoedMs() >= timeMs && !learning;
+    return pulse.echoedMs() >= timeMs && !learning && !room.withholdsAdvert();
   }
 
   /** It has used a roster that this zone does not know. */
@@ -207,8 +207,11 @@ public final class Neighbour {
 
   private void onConsistency(ConsistencyReply reply) {
     Certificate certificate = reply.getCertificate();
-    if (certificate.getZone().equals(zone)
-        && !certificate.getRoot().equals(row().getWitnessed().getRoot())) {
+    boolean isNews =
+        row().hasAlarm()
+            ? term.state().peers().endsAlarm(reply)
+            : !certificate.getRoot().equals(row().getWitnessed().getRoot());
+    if (certificate.getZone().equals(zone) && isNews) {
       term.proposals().submitUnhurried(Command.newBuilder().setWitness(reply), _ -> {});
     }
   }
@@ -231,9 +234,9 @@ public final class Neighbour {
     } else if (hasUnheardPolicy()) {
       ping(NEWS_PING_MS);
     }
-    if (nowMs >= witnessAtMs && !isSilent() && !row().hasAlarm()) {
+    if (nowMs >= witnessAtMs && !isSilent()) {
       witnessAtMs = nowMs + term.setting(Setting.WITNESS_EVERY_MS);
-      var ask = GetConsistencyRequest.newBuilder().setOldSize(row().getWitnessed().getSize());
+      GetConsistencyRequest ask = term.state().peers().question(zone);
       term.host().toPeer(zone, Lane.EXPRESS, PeerCall.newBuilder().setWitness(ask).build());
     }
   }

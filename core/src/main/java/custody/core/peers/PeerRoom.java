@@ -2,6 +2,7 @@ package custody.core.peers;
 
 import custody.api.Pong;
 import custody.api.Room;
+import custody.core.term.RestoreCheck;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ public final class PeerRoom {
   private boolean inDoubt = true;
   private boolean cannotSign;
   private boolean restored;
+  private long uncomparedShards;
   private long unpayableShards;
   private Map<String, Long> unpayableKinds = Map.of();
   private long onTheWayBytes;
@@ -27,6 +29,7 @@ public final class PeerRoom {
     inDoubt = pong.getRoomInDoubt();
     cannotSign = pong.getCannotSign();
     restored = pong.getRestored();
+    uncomparedShards = pong.getShardsUncompared();
     unpayableShards = pong.getShardsUnpayable();
     unpayableKinds = pong.getKindsUnpayableMap();
     spentBytes = onTheWayBytes;
@@ -55,6 +58,7 @@ public final class PeerRoom {
   boolean isStale() {
     return inDoubt
         || cannotSign
+        || uncomparedShards != 0
         || unpayableShards != 0
         || !unpayableKinds.isEmpty()
         || spentBytes > STALE_BYTES;
@@ -77,6 +81,15 @@ public final class PeerRoom {
   /** Whether it says that it was restored from a backup, and so admits nothing. */
   public boolean isRestored() {
     return restored;
+  }
+
+  /** Z2: a bit for each shard whose jobs it cannot judge yet, after its cold start. */
+  public long uncomparedShards() {
+    return uncomparedShards;
+  }
+
+  boolean withholdsAdvert() {
+    return uncomparedShards == RestoreCheck.NOTHING_COMPARED;
   }
 
   public boolean hasNoWorker() {

@@ -58,6 +58,10 @@ public final class SinkLink {
 
   private ShardView view = ShardView.getDefaultInstance();
   private long viewedMs = Long.MIN_VALUE;
+  private long connectedMs = Long.MIN_VALUE;
+
+  /** It is 0 on a new stream, since a restored shard may give the same version to another view. */
+  private int viewVersion;
 
   /** The zones that can pay, by a relay's word, as of a probe that was sent then. */
   private List<String> rumoured = List.of();
@@ -119,9 +123,14 @@ public final class SinkLink {
     return restores.hasCompared(shard);
   }
 
+  /** Z2: whether the zone may write the next record of one of the shard's jobs that it has. */
+  public boolean maySign() {
+    return restores.maySign(shard);
+  }
+
   private void compare(Reply toProbe) {
     if (toProbe.hasAdvance()) {
-      restores.onShownByShard(shard, toProbe.getAdvance().getLastSeen());
+      restores.onShownByShard(shard, toProbe.getAdvance().getLastSeen(), toProbe.hasMark());
     }
   }
 
@@ -225,7 +234,7 @@ public final class SinkLink {
     return AdvanceRequest.newBuilder()
         .setZone(term.state().name())
         .setRoster(term.state().roster().note())
-        .setViewVersion(view.getVersion());
+        .setViewVersion(viewVersion);
   }
 
   public Channel<Request, Said> direct() {
@@ -296,6 +305,8 @@ public final class SinkLink {
   public void onConnected() {
     pulse.onHeard();
     probedMs = Long.MIN_VALUE / 2;
+    connectedMs = term.nowMs();
+    viewVersion = 0;
     fencing.clear();
     direct.onReplaced();
     relayed.values().forEach(Channel::disown);
@@ -328,8 +339,10 @@ public final class SinkLink {
       }
       testimony.onInquiry(reply.getAdvance().getInquiry());
     }
-    if (reply.getAdvance().getView().getVersion() > view.getVersion()) {
+    // The latest answer counts, not the highest version, which falls when a shard is restored.
+    if (reply.getAdvance().hasView() && probe.sentMs() >= Math.max(viewedMs, connectedMs)) {
       view = reply.getAdvance().getView();
+      viewVersion = view.getVersion();
     }
     if (reply.hasAdvance() && view.getVersion() > 0) {
       viewedMs = Math.max(viewedMs, probe.sentMs());

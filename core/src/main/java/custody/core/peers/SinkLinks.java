@@ -39,6 +39,14 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
     return all.stream().allMatch(SinkLink::hasCompared);
   }
 
+  /** A bit for each shard that it has not compared with. */
+  public long uncompared() {
+    return all.stream()
+        .filter(link -> !link.hasCompared())
+        .mapToLong(link -> 1L << link.shard())
+        .sum();
+  }
+
   /** A peer may name any number. */
   public boolean has(int shard) {
     return shard >= 0 && shard < all.size();

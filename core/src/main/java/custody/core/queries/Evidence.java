@@ -50,8 +50,10 @@ record Evidence(ZoneState state) {
             .setOldSize(oldSize)
             .setCertificate(certificate)
             .setRoster(requireNonNull(state.rosterOf(certificate)));
-    if (oldSize > 0 && oldSize < certificate.getSize()) {
-      reply.addAllProof(state.archive().tree().proveConsistency(oldSize, certificate.getSize()));
+    long asked = request.getNewSize();
+    long newSize = asked > 0 ? Math.min(asked, certificate.getSize()) : certificate.getSize();
+    if (oldSize > 0 && oldSize < newSize) {
+      reply.addAllProof(state.archive().tree().proveConsistency(oldSize, newSize));
     }
     return Reply.newBuilder().setGetConsistency(reply);
   }

@@ -56,7 +56,12 @@ public final class Certifier {
 
   /** The newest certificate, unless the roster that signed it has been replaced. */
   public @Nullable Certificate newest() {
-    return newest != null && newest.getRosterVersion() == state.roster().version() ? newest : null;
+    if (newest == null || newest.getRosterVersion() != state.roster().version()) {
+      return null;
+    }
+    return state.restoration().isRestored()
+        ? newest.toBuilder().setByRestoredZone(true).build()
+        : newest;
   }
 
   /** Runs the action once every record written so far is certified. */

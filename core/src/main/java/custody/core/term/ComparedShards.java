@@ -1,12 +1,17 @@
 package custody.core.term;
 
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
 /**
- * Z2: the shards that the zone has compared its history with since its last cold start.
+ * Z2: the shards and peers that the zone has compared its history with since its last cold start.
  *
  * <p>A process keeps this in memory through every term, and the leader tells its followers. So an
  * election loses nothing. A restore stops every replica, and so does lose it.
  */
 public final class ComparedShards {
+  private final Set<String> zones = new TreeSet<>();
   private long bits;
 
   public boolean has(int shard) {
@@ -22,7 +27,20 @@ public final class ComparedShards {
     return bits;
   }
 
-  public void addAll(long leadersBits) {
+  public boolean has(String zone) {
+    return zones.contains(zone);
+  }
+
+  public void add(String zone) {
+    zones.add(zone);
+  }
+
+  public List<String> zones() {
+    return List.copyOf(zones);
+  }
+
+  public void addAll(long leadersBits, List<String> leadersZones) {
+    zones.addAll(leadersZones);
     bits |= leadersBits;
   }
 }

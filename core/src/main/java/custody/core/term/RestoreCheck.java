@@ -3,13 +3,32 @@ package custody.core.term;
 import custody.api.LastSeen;
 import custody.core.log.Command;
 import custody.core.zone.Restoration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
 
 /** Z2: compares what shards and peers have seen of the zone with what the zone has. */
 public final class RestoreCheck {
+  /** In place of a bit for each shard. */
+  public static final long NOTHING_COMPARED = -1;
+
+  /** From a shard's first answer. A peer that can reach the zone pings it sooner. */
+  private static final int PEERS_WAIT_MS = 3000;
+
   private static final int KEY_BYTES = 32;
+
+  private record Waiter(BooleanSupplier isReady, Runnable action) {}
 
   private final Term term;
   private final Restoration restoration;
+
+  /** When each shard first showed nothing that the zone lacks, while peers are still awaited. */
+  private final Map<Integer, Long> answeredMs = new HashMap<>();
+
+  private final Queue<Waiter> waiters = new ArrayDeque<>();
   private boolean judging;
   private boolean logging;
 
@@ -18,20 +37,83 @@ public final class RestoreCheck {
     this.restoration = term.state().restoration();
   }
 
-  /** Whether the zone may write and send records of that shard's jobs. */
+  /** Whether the zone knows enough to judge that shard's jobs, and to send it records. */
   public boolean hasCompared(int shard) {
-    return term.host().comparedShards().has(shard) || restoration.isRestored();
+    return compared().has(shard) || restoration.isRestored();
   }
 
-  /** Takes a shard's answer to a probe. One that is not finalized shows no checkpoint. */
-  public void onShownByShard(int shard, LastSeen seen) {
-    if (onShown("the sink", seen)) {
-      term.host().comparedShards().add(shard);
+  /** Whether it knows enough to deal with that peer. */
+  public boolean hasCompared(String zone) {
+    return compared().has(zone) || restoration.isRestored();
+  }
+
+  /** A restored zone cannot tell which of its jobs it still has, so it would fork some. */
+  public boolean maySign(int shard) {
+    return compared().has(shard) && !restoration.isRestored();
+  }
+
+  /** Whether the peer may be given what it would keep: an advert, or a proof of consistency. */
+  public boolean mayPublishTo(String zone) {
+    return compared().has(zone) && comparedShards() != 0 && !judging && !restoration.isRestored();
+  }
+
+  /** A bit for each. */
+  public long comparedShards() {
+    return compared().bits();
+  }
+
+  /** The peers that have shown it nothing since its cold start, and are not written off. */
+  public List<String> uncomparedZones() {
+    return term.state().otherZones().stream()
+        .filter(zone -> !hasCompared(zone) && !term.state().trust().isWrittenOff(zone))
+        .toList();
+  }
+
+  /** Puts off an operator's request, whose caller bounds these. */
+  public void once(BooleanSupplier isReady, Runnable action) {
+    if (isReady.getAsBoolean()) {
+      action.run();
+    } else {
+      waiters.add(new Waiter(isReady, action));
+    }
+  }
+
+  private ComparedShards compared() {
+    return term.host().comparedShards();
+  }
+
+  /**
+   * Takes a shard's answer to a probe. One below format 5 shows no checkpoint. One that does not
+   * serve yet may have been restored too, so it can expose the zone and cannot clear it.
+   */
+  public void onShownByShard(int shard, LastSeen seen, boolean serves) {
+    if (onShown("the sink", seen) && serves && !compared().has(shard)) {
+      answeredMs.putIfAbsent(shard, term.nowMs());
+      conclude();
     }
   }
 
   public void onShownByPeer(String zone, LastSeen seen) {
-    var _ = onShown(zone, seen);
+    if (onShown(zone, seen)) {
+      compared().add(zone);
+      conclude();
+    }
+  }
+
+  /**
+   * Only a peer may have the proof, so a shard's answer counts once each has answered or is silent.
+   */
+  private void conclude() {
+    if (answeredMs.isEmpty() || judging || restoration.isRestored()) {
+      return;
+    }
+    int waitMs = uncomparedZones().isEmpty() ? 0 : PEERS_WAIT_MS;
+    answeredMs.forEach((shard, sinceMs) -> {
+      if (term.nowMs() - sinceMs >= waitMs) {
+        compared().add(shard);
+      }
+    });
+    answeredMs.keySet().removeIf(shard -> compared().has(shard));
   }
 
   /** Returns whether the zone has all of it. */
@@ -53,12 +135,21 @@ public final class RestoreCheck {
     if (lacking != null) {
       restoration.onFound("it lacks %s, which %s has seen".formatted(lacking, site));
       term.host().note(restoration.objection() + ": " + restoration.finding());
-      tick();
+      logNews();
     }
   }
 
-  /** Logs what the zone's format has a place for. */
   public void tick() {
+    conclude();
+    for (int left = waiters.size(); left > 0; left--) {
+      Waiter waiter = waiters.remove();
+      once(waiter.isReady(), waiter.action());
+    }
+    logNews();
+  }
+
+  /** Logs what the zone's format has a place for. */
+  private void logNews() {
     if (logging || !term.state().format().has(5)) {
       return;
     }

@@ -31,6 +31,13 @@ final class Scheduler {
   /** More than two answers of the sink differ about the time, unless its date was set. */
   private static final int OVERSLEEP_MS = 3000;
 
+  /**
+   * R12: until the sink confirms a job, the zone's date may be older than the job's due time. The
+   * job then asks the sink after this long, since an election or a new stream may keep the zone
+   * from waking it.
+   */
+  private static final int LONGEST_UNCONFIRMED_WAIT_MS = 10_000;
+
   private static final int LOOK_FOR_ROOM_MS = 500;
   private static final int LOOK_FOR_ROOM_JOBS = 1024;
 
@@ -104,9 +111,9 @@ final class Scheduler {
     return job.holds(epoch) && job.worker().equals(worker.id);
   }
 
-  /** R10, by what the sink has confirmed. */
+  /** Whether the job may get another record: by Z2, and by R10 and what the sink has confirmed. */
   boolean hasRoom(Job job) {
-    return job.hasRoom() || Confirmations.hasRoom(sink.row(job));
+    return sink.maySign(job) && (job.hasRoom() || Confirmations.hasRoom(sink.row(job)));
   }
 
   boolean isBusy(Job job) {
@@ -325,7 +332,8 @@ final class Scheduler {
     }
     String id = job.id();
     Stay stay = job.stay();
-    long waitMs = sink.waitMs(id, stay.getDueMs());
+    long longestWaitMs = sink.hasAllOf(job) ? Long.MAX_VALUE : LONGEST_UNCONFIRMED_WAIT_MS;
+    long waitMs = Math.min(sink.waitMs(id, stay.getDueMs()), longestWaitMs);
     boolean trial = trials.isSuspect(id) && worker.answersTrials();
     if (stay.getSalt().isEmpty()) {
       decide(job, salting(job));

@@ -19,6 +19,9 @@ public interface SinkView {
   /** Whether a new record of the job could be signed and taken to the sink now. */
   boolean canConfirm(Job job);
 
+  /** Z2: whether the zone has compared with the job's shard, and was not restored. */
+  boolean maySign(Job job);
+
   long lastStep(Job job);
 
   /** R12: how long until a due time of this job. */

@@ -33,6 +33,7 @@ final class WorkerLink {
   final Set<String> deferred = new LinkedHashSet<>();
 
   final Load load = new Load();
+  final OrderNumbers numbers = new OrderNumbers();
   Trials.Docket docket = new Trials.Docket();
   List<String> kinds = List.of();
 
@@ -190,6 +191,14 @@ final class WorkerLink {
     unobeyedBytes = 0;
   }
 
+  /** It has ignored this leader's orders so far, so it must say again what it runs. */
+  void overtake(Inventory obeyed, long term) {
+    numbers.overtake(obeyed, term);
+    attach(stream);
+    ready = false;
+    inventoryWanted = true;
+  }
+
   /** A list that is cut short is safe, so a worker cannot fill this heap with pages. */
   void onPage(List<HeldJob> page, int mostJobs) {
     if (pages.size() < mostJobs) {
@@ -227,7 +236,7 @@ final class WorkerLink {
       attach(from);
       ready = false;
     }
-    while (inventory.getTerm() == term
+    while (inventory.getTerm() == numbers.term(term)
         && !unobeyed.isEmpty()
         && unobeyed.element().sequence() <= inventory.getSequence()) {
       unobeyedMs = unobeyed.element().bytes() > 0 ? 0 : unobeyedMs;
@@ -252,8 +261,8 @@ final class WorkerLink {
     while (stream != null && (inventoryWanted || dismissalWanted || !orders.isEmpty())) {
       var message =
           WorkerOrders.newBuilder()
-              .setTerm(term)
-              .setSequence(nextSequence.getAsLong())
+              .setTerm(numbers.term(term))
+              .setSequence(numbers.sequence(nextSequence.getAsLong()))
               .setSendInventory(inventoryWanted)
               .setSendPages(inventoryWanted)
               .setDismissed(dismissed);

@@ -15,6 +15,7 @@ import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
 import custody.api.ZoneInfo;
 import custody.core.Answer;
+import custody.core.Barriers;
 import custody.core.Inputs;
 import custody.core.log.Checkpoint;
 import custody.core.log.Command;
@@ -41,6 +42,7 @@ public final class Workers {
   private static final String QUARANTINED = ": mend its code, and run `custody job retry`";
 
   private final long term;
+  private final Barriers barriers;
   private final WorkerPool pool;
   private final ZoneState state;
   private final SinkView sink;
@@ -54,8 +56,14 @@ public final class Workers {
   private long checkpointBytes;
 
   public Workers(
-      long term, WorkerPool pool, Notes notes, SinkView sink, IntFunction<ByteString> randomBytes) {
+      long term,
+      Barriers barriers,
+      WorkerPool pool,
+      Notes notes,
+      SinkView sink,
+      IntFunction<ByteString> randomBytes) {
     this.term = term;
+    this.barriers = barriers;
     this.pool = pool;
     this.state = pool.state;
     this.sink = sink;
@@ -69,6 +77,13 @@ public final class Workers {
   /** Call this when the job's row changes, and when the sink confirms a record of it. */
   public void review(Job job) {
     scheduler.review(job);
+  }
+
+  /** Z2: jobs that have lost their workers since a cold start may now get others. */
+  public void onCompared() {
+    if (hasReviewedAll) {
+      state.jobs().activeJobs().forEach(this::review);
+    }
   }
 
   /**
@@ -219,6 +234,11 @@ public final class Workers {
     if (worker == null) {
       return;
     }
+    if (!worker.numbers.isConfirming && worker.numbers.areBehind(inventory, term, sequence)) {
+      worker.numbers.isConfirming = true;
+      // If the worker has obeyed a true successor, this leader passes no barrier.
+      barriers.after(() -> worker.overtake(inventory, term));
+    }
     Inventory whole = inventory.getComplete() ? worker.withPages(inventory) : inventory;
     if (inventory.getComplete()) {
       onListed(worker, stream, whole);
@@ -325,7 +345,9 @@ public final class Workers {
     Job job = state.jobs().find(id);
     if (!finished && claimed.equals(placements.get(job))) {
       placements.fail(claimed, NOT_FINISHED, NOT_FINISHED);
-    } else if (finished && Scheduler.isRightful(job, claimed.worker, claimed.epoch)) {
+    } else if (finished
+        && sink.maySign(job)
+        && Scheduler.isRightful(job, claimed.worker, claimed.epoch)) {
       var retire =
           RetireJob.newBuilder()
               .setJob(id)

@@ -62,6 +62,9 @@ final class Keys {
   /** By shard: Mark. */
   static final char SINK_MARKS = 'M';
 
+  /** By version: AdvertStep. */
+  static final char ADVERT_STEPS = 'V';
+
   /** By job: JobSize, QuarantinedJob. */
   static final char SIZES = 'F';
 

@@ -4,6 +4,7 @@ import custody.api.Advert;
 import custody.api.Alarm;
 import custody.api.Certificate;
 import custody.api.ConsistencyReply;
+import custody.api.GetConsistencyRequest;
 import custody.api.LastSeen;
 import custody.core.Checkpoints;
 import custody.core.Format;
@@ -52,6 +53,13 @@ public final class Peers {
         .build();
   }
 
+  /** While the sink is away, only the receiver can show a sender the Seals that it has lost. */
+  void onSeals(Certificate seals) {
+    if (ownFormat.get().has(6)) {
+      put(seals.getZone(), having(seals));
+    }
+  }
+
   /** Takes the certificate of the verdicts that settled them. */
   void countSettled(Certificate verdicts, int admitted, int returned) {
     PeerRow.Builder row = having(verdicts);
@@ -63,7 +71,8 @@ public final class Peers {
   /** The row of the checkpoint's zone, which keeps it if it is the largest. */
   private PeerRow.Builder having(Certificate checkpoint) {
     PeerRow.Builder row = get(checkpoint.getZone()).toBuilder();
-    return ownFormat.get().has(5) && Checkpoints.isLarger(checkpoint, row.getLargest())
+    return Checkpoints.isProof(checkpoint, ownFormat.get())
+            && Checkpoints.isLarger(checkpoint, row.getLargest())
         ? row.setLargest(checkpoint)
         : row;
   }
@@ -76,6 +85,9 @@ public final class Peers {
     Certificate next = later.getCertificate();
     PeerRow row = get(next.getZone());
     Certificate kept = row.getWitnessed();
+    if (endsAlarm(later)) {
+      put(next.getZone(), row.toBuilder().clearAlarm());
+    }
     if (row.hasAlarm() || later.getOldSize() != kept.getSize()) {
       return;
     }
@@ -99,6 +111,37 @@ public final class Peers {
                       .setEarlier(kept)
                       .setLater(later)
                       .setTimeMs(timeMs)));
+    }
+  }
+
+  /** What to ask the peer, to check that its tree only grows or to end an alarm. */
+  public GetConsistencyRequest question(String zone) {
+    PeerRow row = get(zone);
+    Alarm alarm = row.getAlarm();
+    Certificate older = row.hasAlarm() ? alarm.getLater().getCertificate() : row.getWitnessed();
+    return GetConsistencyRequest.newBuilder()
+        .setOldSize(older.getSize())
+        .setNewSize(alarm.getEarlier().getSize())
+        .build();
+  }
+
+  /**
+   * Whether the answer proves that an alarm's two trees are one history. Only a zone that has the
+   * larger tree again can prove that, as when its true disks have been put back.
+   */
+  public boolean endsAlarm(ConsistencyReply answer) {
+    PeerRow row = get(answer.getCertificate().getZone());
+    if (!row.hasAlarm() || !ownFormat.get().has(6)) {
+      return false;
+    }
+    Certificate part = row.getAlarm().getLater().getCertificate();
+    Certificate whole = row.getAlarm().getEarlier();
+    try {
+      Proofs.checkConsistency(
+          part.getSize(), part.getRoot(), whole.getSize(), whole.getRoot(), answer.getProofList());
+      return true;
+    } catch (LineageException _) {
+      return false;
     }
   }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Restoration {
   private final ZoneState zone;
   private final ZoneRow.Builder row;
+  private final AdvertVersions adverts;
 
   /** What this process has found as leader. No entry is applied by it. */
   private String unlogged = "";
@@ -26,6 +27,11 @@ public final class Restoration {
   Restoration(ZoneState zone, ZoneRow.Builder row) {
     this.zone = zone;
     this.row = row;
+    this.adverts = new AdvertVersions(zone.store(), row);
+  }
+
+  AdvertVersions adverts() {
+    return adverts;
   }
 
   /** How the zone knows that it was restored, or "". */
@@ -51,9 +57,12 @@ public final class Restoration {
   }
 
   public Refused refusal() {
+    return refusal("it creates and moves no job");
+  }
+
+  public Refused refusal(String consequence) {
     return Refused.notNow(
-        "%s, so it creates and moves no job; see `custody status %s`"
-            .formatted(objection(), zone.name()));
+        "%s, so %s; see `custody status %s`".formatted(objection(), consequence, zone.name()));
   }
 
   /** The leader acts on a finding at once. A zone that is not finalized can never log it. */
@@ -98,13 +107,14 @@ public final class Restoration {
     MerkleTree tree = zone.archive().tree();
     long size = checkpoint.getSize();
     return size > 0
+        && !checkpoint.getByRestoredZone()
         && checkpoint.getZone().equals(zone.name())
         && (size > tree.size() || !tree.root(size).equals(checkpoint.getRoot()))
         && zone.trust().certifies(checkpoint);
   }
 
   private boolean lacksAdvert(LastSeen seen) {
-    return seen.getAdvertVersion() > row.getAdvertVersion()
+    return adverts.lack(seen.getAdvertVersion())
         && tagsAdverts()
         && MessageDigest.isEqual(
             tag(seen.getAdvertVersion()).toByteArray(), seen.getAdvertTag().toByteArray());

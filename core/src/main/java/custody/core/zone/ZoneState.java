@@ -196,6 +196,7 @@ public final class ZoneState {
             envelopes.getUnconfirmedList().stream()
                 .flatMap(bundle -> Stream.ofNullable(entry.opened(bundle)))
                 .toList();
+        peers.onSeals(seals.bundle().getCertificate());
         var receiver = new Receiver(this, scribe, carried);
         return new Applied(null, receiver.receive(seals, entry.consignment(command.getReceive())));
       }
@@ -426,14 +427,10 @@ public final class ZoneState {
     return store;
   }
 
-  /**
-   * The zone's row, for a change that peers should hear of. They take only a higher version than
-   * they have. A restored zone would count through versions that it has used, so from format 5 a
-   * version is at least the time.
-   */
+  /** The zone's row, for a change that peers should hear of. */
   ZoneRow.Builder readvertise() {
-    long next = row.getAdvertVersion() + 1;
-    return row.setAdvertVersion(format().has(5) ? Math.max(next, entryTimeMs) : next);
+    restoration.adverts().raise(entryTimeMs, format());
+    return row;
   }
 
   /** Refuses a command unless what the leader decided it by still holds. */

@@ -70,9 +70,9 @@ final class ZoneReplica extends Replica<ZoneTerm> {
     onApplied();
   }
 
-  private void onRollCall(ZoneReplica leader, long comparedBits) {
+  private void onRollCall(ZoneReplica leader, long comparedBits, List<String> comparedZones) {
     hasHeardALeader |= !equals(leader);
-    compared.addAll(comparedBits);
+    compared.addAll(comparedBits, comparedZones);
   }
 
   boolean hasHeardALeader() {
@@ -123,7 +123,8 @@ final class ZoneReplica extends Replica<ZoneTerm> {
     @Override
     public void callRoll(long size) {
       long bits = compared.bits();
-      tellAll(replica -> replica.onRollCall(ZoneReplica.this, bits));
+      List<String> zones = compared.zones();
+      tellAll(replica -> replica.onRollCall(ZoneReplica.this, bits, zones));
     }
 
     private void tellAll(Consumer<ZoneReplica> message) {

@@ -1,6 +1,7 @@
 package custody.simulator;
 
 import custody.api.Head;
+import custody.api.Policy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -310,11 +311,12 @@ final class Faults {
         });
   }
 
-  /** Its workers may run on, its keys may be rotated at once, and its callers may ask again. */
+  /** Its workers may run on, its operator may change it at once, and its callers may ask again. */
   private void restore(SimulatedZone zone, SimulatedSite.Backup backup) {
-    switch (dice.between(0, 3)) {
+    switch (dice.between(0, 4)) {
       case 0 -> zone.restoreRunning(backup);
       case 1 -> zone.restoreUnnoticed(backup);
+      case 2 -> later(dice.spread(200, 20_000), zone.restoreByMistake(backup));
       default -> zone.restore(backup);
     }
     if (dice.percent(50)) {
@@ -323,6 +325,10 @@ final class Faults {
     }
     if (dice.percent(30)) {
       later(dice.spread(1, 5000), zone.operator::rotateKeys);
+    }
+    if (dice.percent(30)) {
+      var policy = Policy.newBuilder().setEnter("from != 'z%d'".formatted(dice.between(1, 9)));
+      later(dice.spread(1, 5000), () -> zone.operator.setPolicy(policy));
     }
     if (dice.percent(80)) {
       raceTheComparison(zone);

@@ -138,13 +138,22 @@ final class Operator {
     return call(Request.newBuilder().setReopen(ReopenRequest.getDefaultInstance()));
   }
 
-  /** Replaces every signing key. */
+  /** Replaces every signing key, unless the zone was restored or cannot tell yet. */
   @CanIgnoreReturnValue
   Call rotateKeys() {
+    return rotateKeys(SetRosterRequest.newBuilder());
+  }
+
+  private Call rotateKeys(SetRosterRequest.Builder request) {
     world.trace.reachIf(
         zone.view().countUnconfirmed() > 0, Rarity.ROTATED_WITH_RECORDS_UNCONFIRMED);
     String roster = zone.keys.roster(zone.newestRoster() + 1);
-    return call(Request.newBuilder().setSetRoster(SetRosterRequest.newBuilder().setRoster(roster)));
+    return call(Request.newBuilder().setSetRoster(request.setRoster(roster)));
+  }
+
+  @CanIgnoreReturnValue
+  Call forceNewKeys() {
+    return rotateKeys(SetRosterRequest.newBuilder().setAcceptRisk(true));
   }
 
   String nextRequestId() {

@@ -33,11 +33,6 @@ final class RestoredZones {
   private static final int REST_MS = 300_000;
   private static final int LATE_MS = 30_000;
   private static final int STEP_MS = 250;
-  private static final Set<RecordType> AWAIT_COMPARISON =
-      Set.of(RecordType.CREATE, RecordType.SEAL, RecordType.ADMIT);
-
-  /** A zone's first restore, if these shards had taken records that it lost. */
-  private record Exposed(Set<String> shards, long rosterVersion) {}
 
   private record Done(String job, long epoch, String from, String to) {}
 
@@ -47,7 +42,11 @@ final class RestoredZones {
 
   private final World world;
   private final Set<String> restored = new HashSet<>();
-  private final Map<String, Exposed> exposed = new HashMap<>();
+  private final Set<String> soundAgain = new HashSet<>();
+
+  /** For a zone's first restore, the shards that had taken records which it lost. */
+  private final Map<String, Set<String>> exposed = new HashMap<>();
+
   private final Set<String> jobs = new TreeSet<>();
   private final Set<Link> links = new HashSet<>();
   private final Set<String> forgottenCreates = new HashSet<>();
@@ -77,8 +76,9 @@ final class RestoredZones {
         .filter(SimulatedSite::hasDeposedLeader)
         .forEach(it -> shards.remove(it.name));
     exposed.remove(zone.name);
+    soundAgain.remove(zone.name);
     if (restored.add(zone.name) && mustNotice) {
-      exposed.put(zone.name, new Exposed(shards, zone.view().roster().version()));
+      exposed.put(zone.name, shards);
     }
     world.trace.reachIf(hasOldKeys(zone), Rarity.RESTORED_BEFORE_ROTATION);
   }
@@ -87,12 +87,15 @@ final class RestoredZones {
     return zone.view().roster().version() < zone.newestRoster();
   }
 
-  /** A zone believes only its present keys, so it may miss its restore if it rotates them first. */
+  void onTrueDisks(SimulatedZone zone, boolean mustBeSound) {
+    world.trace.reachIf(mustBeSound, Rarity.TRUE_DISKS_PUT_BACK);
+    if (mustBeSound) {
+      soundAgain.add(zone.name);
+    }
+  }
+
   private Set<String> shardsThatExpose(SimulatedZone zone) {
-    Exposed by = exposed.get(zone.name);
-    return by == null || by.rosterVersion() != zone.view().roster().version()
-        ? Set.of()
-        : by.shards();
+    return exposed.getOrDefault(zone.name, Set.of());
   }
 
   void onCommitted(SimulatedZone zone, HashedRecord hashed) {
@@ -108,7 +111,7 @@ final class RestoredZones {
         zone.name,
         job);
     Promise.RESTORE_IS_NOTICED.require(
-        !AWAIT_COMPARISON.contains(record.getType())
+        record.getType() == RecordType.ABORT
             || !shardsThatExpose(zone).contains(world.shards.siteOf(job)),
         "%s wrote a %s of %s, though the sink had records that it had lost",
         zone.name,
@@ -151,10 +154,14 @@ final class RestoredZones {
     }
     for (SimulatedZone zone : world.zones()) {
       Promise.NO_FALSE_ALARM.require(
-          !zone.view().isRestored() || restored.contains(zone.name) || zone.keys.areMisused(),
+          !zone.view().isRestored() || isSuspect(zone.name) || zone.keys.areMisused(),
           "%s takes itself for restored",
           zone.name);
     }
+  }
+
+  private boolean isSuspect(String zone) {
+    return restored.contains(zone) && !soundAgain.contains(zone);
   }
 
   private void checkSettles() {
@@ -171,7 +178,9 @@ final class RestoredZones {
     zone.workers().forEach(SimulatedWorker::kill);
     zone.addWorker();
     if (hasOldKeys(zone)) {
-      zone.operator.rotateKeys().await();
+      // The other zones first bring the sink what they have under its old keys.
+      world.time.runFor(LATE_MS);
+      zone.operator.forceNewKeys().await();
     }
   }
 
@@ -237,7 +246,7 @@ final class RestoredZones {
         zone.name);
     for (Alarm alarm : zone.view().alarms()) {
       Promise.NO_FALSE_ALARM.require(
-          restored.contains(alarm.getZone()), "%s suspects %s", zone.name, alarm.getZone());
+          isSuspect(alarm.getZone()), "%s suspects %s", zone.name, alarm.getZone());
     }
   }
 }

@@ -44,6 +44,7 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   private boolean omitsNextSalt;
   private ComparedShards compared = new ComparedShards();
   private boolean isShownNothing;
+  private int restores;
   private long newestRosterBeforeRestore;
 
   SimulatedZone(World world, String name) {
@@ -89,6 +90,22 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
     putBack(backup, /* mustNotice= */ true);
   }
 
+  /** As {@link #restore}, but returns how to put the true disks back. */
+  Runnable restoreByMistake(Backup backup) {
+    if (leader() != null) {
+      depose().loop().kill();
+    }
+    Backup trueDisks = backUp();
+    restore(backup);
+    ComparedShards onBackup = compared;
+    return () -> {
+      // A zone to which nobody could show its loss goes on as if it were sound.
+      boolean isHarmless = restores == 1 && onBackup.equals(compared) && compared.bits() == 0;
+      restore(trueDisks);
+      world.restoredZones.onTrueDisks(this, isHarmless);
+    };
+  }
+
   /** Puts back a snapshot of running machines, so the zone acts before it compares again. */
   void restoreRunning(Backup backup) {
     putBack(backup, /* mustNotice= */ false);
@@ -101,6 +118,7 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   }
 
   private void putBack(Backup backup, boolean mustNotice) {
+    restores++;
     newestRosterBeforeRestore = newestRoster();
     Set<ByteString> forgotten = view().recordHashes();
     super.restore(backup);

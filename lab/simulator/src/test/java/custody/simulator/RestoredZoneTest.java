@@ -297,6 +297,24 @@ class RestoredZoneTest extends Script {
   }
 
   @Test
+  void aWorkerObeysAZoneThatHasLostOnlyElections() {
+    long earlyTerm = z1.backUp().term();
+    for (int term = 0; term < 3; term++) {
+      z1.replaceLeader();
+    }
+    createJobs(z1, "before", 3, 1000);
+    seconds(2);
+    SimulatedSite.Backup late = z1.backUp();
+
+    z1.restore(new SimulatedSite.Backup(late.rows(), late.log(), earlyTerm));
+
+    for (int term = 0; term < 4; term++) {
+      createJobs(z1, "term" + term, 1, 1000);
+      z1.replaceLeader();
+    }
+  }
+
+  @Test
   void afterAColdStartAZoneSealsNothingUntilItHasComparedAndItsJobsPay() {
     Network.Tap answers = network.hold(it -> it.to().equals("z1") && it.showsLastSeen());
     startCold(z1);
@@ -453,7 +471,7 @@ class RestoredZoneTest extends Script {
     verdicts.deliver();
     until(() -> holds(z1));
     z2.restore(backup);
-    z2.operator.rotateKeys().await();
+    z2.operator.forceNewKeys().await();
     seconds(2);
     afterRotation.run();
     ofReceiver.remove();
@@ -479,7 +497,8 @@ class RestoredZoneTest extends Script {
     verdicts.deliver();
     until(() -> holds(z1));
     z2.restore(backup);
-    z2.operator.rotateKeys().await();
+    until(() -> z2.view().isRestored());
+    z2.operator.forceNewKeys().await();
     envelopes.deliver();
     seconds(3);
     assertThat(requireNonNull(world.books.head(JOB)).getTimeMs())

@@ -41,7 +41,6 @@ final class RotationTest extends Script {
   }
 
   @Test
-  @KnownBug(value = "forgotten-hop-under-old-keys", failsWith = "steps of job")
   void aJobPaysThoughARestoredZoneForgotItsHopAndChangedKeys() {
     seconds(2);
     SimulatedSite.Backup backup = z2.backUp();

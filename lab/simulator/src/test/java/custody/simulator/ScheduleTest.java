@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.MoveReply;
-import custody.knownbug.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** R12. */
@@ -58,16 +57,15 @@ final class ScheduleTest extends Script {
 
   @Test
   void soDoesOneThatStartsInAZoneWhichHasYetToHearThatTheyWereSetForward() {
-    assertPaysOnTimeAfterArrivingBeforeTheDate(() -> {});
+    assertPaysOnTimeWithin(5, () -> {});
   }
 
   @Test
-  @KnownBug(value = "arrival-oversleeps-a-newer-date", failsWith = "steps after the arrival")
   void andOneWhoseZoneThenElectsAnotherLeader() {
-    assertPaysOnTimeAfterArrivingBeforeTheDate(z2::replaceLeader);
+    assertPaysOnTimeWithin(15, z2::replaceLeader);
   }
 
-  private void assertPaysOnTimeAfterArrivingBeforeTheDate(Runnable afterItsStart) {
+  private void assertPaysOnTimeWithin(int limitSeconds, Runnable afterItsStart) {
     String job = createJobs(z1, "us", 1, 1000).getFirst();
     Network.Tap news = network.hold(it -> it.from().equals(SINK) && it.to().equals(z2.name));
     requireNonNull(world.sinks.getFirst().leader()).shiftEveryClock(1_800_000);
@@ -79,10 +77,7 @@ final class ScheduleTest extends Script {
     news.deliver();
 
     long steps = world.books.steps(job);
-    seconds(5);
-    long paid = world.books.steps(job) - steps;
-    // A move wakes a job that has overslept, so that the story settles either way.
-    z2.operator.move(job, z3.name).await();
-    assertThat(paid).as("steps after the arrival").isGreaterThanOrEqualTo(4);
+    seconds(limitSeconds);
+    assertThat(world.books.steps(job)).isGreaterThanOrEqualTo(steps + limitSeconds - 1);
   }
 }

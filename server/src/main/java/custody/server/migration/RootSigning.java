@@ -4,9 +4,13 @@ import custody.api.Member;
 import custody.api.Site;
 import custody.keys.SigningKeys;
 import custody.keys.SiteDirectory;
+import custody.keys.SiteKeys;
 import custody.lineage.Descriptions;
+import custody.lineage.LineageException;
+import custody.lineage.VerifierKey;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * Brings a site's keys up from 0.2.0, which signed no description, gave the sink no root key, and
@@ -25,6 +29,7 @@ public final class RootSigning {
       return site;
     }
     keys.requireRoot();
+    checkRevokedKeys(site, directory.resolve(SiteKeys.SITE));
     if (!Files.exists(keys.lastNumberFile())) {
       keys.useNumbersUpTo(highestPossibleNumber(site));
     }
@@ -33,6 +38,28 @@ public final class RootSigning {
       next.setRootKey(SigningKeys.readOrCreate(keys.rootKey(), site.getName()).verifierKey());
     }
     return keys.publish(next);
+  }
+
+  /** No entry can be taken back, so a part of a key may stay once the whole one is listed too. */
+  private static void checkRevokedKeys(Site site, Path file) {
+    List<String> whole =
+        site.getRevokedKeysList().stream().filter(key -> isKeyOf(site, key)).toList();
+    for (String key : site.getRevokedKeysList()) {
+      if (whole.stream().noneMatch(it -> it.contains(key))) {
+        throw new IllegalArgumentException(
+            "%s revokes \"%s\", which is not a signing key of %s. Copy a whole one from `custody keys list`"
+                .formatted(file, key, site.getName()));
+      }
+    }
+  }
+
+  private static boolean isKeyOf(Site site, String key) {
+    try {
+      VerifierKey parsed = VerifierKey.parse(key);
+      return parsed.toString().equals(key) && parsed.name().startsWith(site.getName() + "/");
+    } catch (LineageException _) {
+      return false;
+    }
   }
 
   /**

@@ -1,8 +1,10 @@
 package custody.server.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import custody.api.Site;
+import custody.keys.SigningKeys;
 import custody.keys.SiteDirectory;
 import custody.keys.SiteKeys;
 import custody.lineage.Descriptions;
@@ -12,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,6 +41,23 @@ class RootSigningTest {
     assertThat(signed.getVersion()).isEqualTo(old.getVersion() + 1);
     assertThat(RootSigning.sign(directory)).isEqualTo(signed);
     assertThat(SiteKeys.addReplicas(directory, List.of("g:1")).getFirst().getNumber()).isEqualTo(7);
+  }
+
+  @Test
+  void aRevokedKeyThatIsCutShortIsRefusedUntilTheWholeOneIsListed() {
+    Path directory = home.resolve("z01");
+    SiteKeys.create(directory, "z01", List.of("a:1", "b:1", "c:1"));
+    String key = SigningKeys.list(directory.resolve("replica-1")).getFirst();
+    var edited = new SiteDirectory(directory).site().toBuilder();
+    Path file = directory.resolve(SiteKeys.SITE);
+
+    FederationFile.writeSite(
+        file, edited.addRevokedKeys(key.substring(0, key.length() - 1)).build());
+    assertThatThrownBy(() -> RootSigning.sign(directory))
+        .hasMessageContaining("not a signing key of z01");
+
+    FederationFile.writeSite(file, edited.addRevokedKeys(key).build());
+    assertThat(RootSigning.sign(directory).getRevokedKeysList()).contains(key);
   }
 
   private static Site asOldReleaseLeftIt(SiteDirectory keys) throws IOException {

@@ -1,0 +1,219 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.CloseRequest;
+import custody.api.MoveReply.Outcome;
+import custody.api.Policy;
+import custody.api.RecordType;
+import custody.api.Request;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Z2: a zone on a backup finds that out whatever it does first, and spoils nothing meanwhile. */
+final class MistakenRestoreTest extends Script {
+  @Test
+  void newKeysDoNotHideARestore() {
+    SimulatedSite.Backup backup = z1.backUp();
+    moveAndWait(z1, z2);
+    isolateZ1();
+    z1.restore(backup);
+
+    z1.operator.rotateKeys().await();
+    network.heal();
+
+    assertThat(z1.operator.move(JOB, "z3").await().getRefusal().getMessage()).contains("restored");
+    assertThat(count(RecordType.ADMIT)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaterChangeDoesNotHideALostPolicy(boolean wasClockAhead) {
+    if (wasClockAhead) {
+      requireNonNull(z1.leader()).jumpClocks(0, 86_400_000);
+      z1.operator.reopen().await();
+      z1.replaceLeader();
+    }
+    SimulatedSite.Backup backup = z1.backUp();
+    forbidArrivals();
+    isolateZ1();
+    z1.restore(backup);
+
+    z1.operator.reopen().await();
+    z1.replaceLeader();
+    network.heal();
+
+    until(() -> z1.view().isRestored());
+  }
+
+  @Test
+  void aColdZoneAdmitsNothingBeforeALatePeerHasShownItsLostPolicy() {
+    z2.operator.create("other", "eu").await();
+    SimulatedSite.Backup backup = z1.backUp();
+    network.cut("z1", "z2");
+    forbidArrivals();
+    network.cut("z1", "z3");
+    seconds(1);
+
+    z1.restore(backup);
+    network.heal("z1", "z2");
+    Call move = z2.operator.move("other", "z1");
+    world.time.runFor(1500);
+    network.heal();
+
+    assertThat(move.outcome()).isEqualTo(Outcome.DESTINATION_CLOSED);
+  }
+
+  @Test
+  void aReceiverShowsAZoneTheSealThatNeverReachedTheSink() {
+    seconds(2);
+    SimulatedSite.Backup backup = z1.backUp();
+    var _ = network.hold(Packet::isAdvance);
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+
+    z1.restore(backup);
+
+    within(2000, () -> z1.view().isRestored());
+  }
+
+  @Test
+  void itSignsNothingForANewWorkerOrAnOperator() {
+    Runnable putTrueDisksBack = restoreZ1ByMistake();
+    long size = z1.view().treeSize();
+
+    restartWorker();
+    Call retire = z1.operator.retire(JOB);
+    Call rotation = z1.operator.rotateKeys();
+    seconds(10);
+
+    assertThat(z1.view().treeSize()).isEqualTo(size);
+    assertThat(retire.await().getRefusal().getMessage()).contains("restored");
+    assertThat(rotation.await().getRefusal().getMessage()).contains("true disks");
+    assertIsSoundAfter(putTrueDisksBack);
+  }
+
+  @Test
+  void norAReturn() {
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    Call move = z1.operator.move(JOB, "z2");
+    awaitPacket(envelopes);
+    SimulatedSite.Backup backup = z1.backUp();
+    envelopes.remove();
+    z1.operator.abort(JOB);
+    assertThat(move.outcome()).isEqualTo(Outcome.RETURNED);
+
+    Runnable putTrueDisksBack = z1.restoreByMistake(backup);
+    seconds(5);
+
+    assertThat(count(RecordType.RETURN)).isOne();
+    assertIsSoundAfter(putTrueDisksBack);
+  }
+
+  @Test
+  void aColdZoneThatIsSoundGivesItsJobsToANewWorkerOnceItHasCompared() {
+    isolateZ1();
+    z1.restartProcesses();
+    z1.replaceLeader();
+    restartWorker();
+    seconds(10);
+    assertThat(count(RecordType.REASSIGN)).isZero();
+
+    network.heal();
+
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void closingItDoesNotSpoilItsTrueDisks() {
+    Runnable putTrueDisksBack = restoreZ1ByMistake();
+
+    z1.operator.call(Request.newBuilder().setClose(CloseRequest.getDefaultInstance())).await();
+    seconds(3);
+
+    assertIsSoundAfter(putTrueDisksBack);
+  }
+
+  @Test
+  void norDoesAMoveThatItAborts() {
+    z2.operator.create("other", "eu").await();
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    Call move = z2.operator.move("other", "z1");
+    awaitPacket(envelopes);
+    Runnable putTrueDisksBack = restoreZ1ByMistake();
+
+    envelopes.remove();
+
+    assertThat(move.outcome()).isEqualTo(Outcome.RETURNED);
+    assertIsSoundAfter(putTrueDisksBack);
+    assertThat(z2.operator.move("other", "z1").outcome()).isEqualTo(Outcome.DONE);
+  }
+
+  @Test
+  void itGivesItsPeersNoCauseForAnAlarm() {
+    Runnable putTrueDisksBack = z1.restoreByMistake(backUpAndGrowWitnessed());
+    seconds(40);
+
+    assertThat(z2.view().alarms()).isEmpty();
+    assertIsSoundAfter(putTrueDisksBack);
+  }
+
+  /** The zone is shown nothing, so it answers its peers as one of 0.4.0 does. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAlarmEndsWithTheTrueDisksUnlessTheZoneSignedAnotherHistory(boolean forks) {
+    SimulatedSite.Backup backup = backUpAndGrowWitnessed();
+    SimulatedSite.Backup trueDisks = z1.backUp();
+    z1.restoreUnnoticed(backup);
+    if (forks) {
+      z1.operator.create("fork", "eu").await();
+    }
+    within(40_000, () -> !z2.view().alarms().isEmpty());
+
+    z1.restoreUnnoticed(trueDisks);
+    seconds(40);
+
+    assertThat(z2.view().alarms()).hasSize(forks ? 1 : 0);
+  }
+
+  private SimulatedSite.Backup backUpAndGrowWitnessed() {
+    SimulatedSite.Backup backup = z1.backUp();
+    z1.operator.create("later", "eu").await();
+    within(40_000, () -> z2.view().witnessedSize("z1") == z1.view().treeSize());
+    return backup;
+  }
+
+  private Runnable restoreZ1ByMistake() {
+    SimulatedSite.Backup backup = z1.backUp();
+    z1.operator.create("later", "eu").await();
+    return z1.restoreByMistake(backup);
+  }
+
+  private void assertIsSoundAfter(Runnable putTrueDisksBack) {
+    putTrueDisksBack.run();
+    restartWorker();
+    seconds(10);
+
+    assertThat(z1.view().isRestored()).isFalse();
+    assertPaysIn(z1);
+    moveAndWait(z1, z2);
+    moveAndWait(z2, z1);
+  }
+
+  private void forbidArrivals() {
+    z1.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
+    seconds(2);
+  }
+
+  private void restartWorker() {
+    worker(z1).kill();
+    z1.addWorker();
+  }
+
+  private void isolateZ1() {
+    world.sites().forEach(site -> network.cut("z1", site.name));
+    seconds(1);
+  }
+}
