@@ -125,10 +125,15 @@ class ShardsIT {
   void aWriteOffSucceedsOnlyOnceEveryShardHasTakenIt() throws IOException {
     kill("z02");
     kill(SECOND);
-    Result refused =
-        cluster.run("federation", "write-off", "z02", "--accept-risk", "--timeout=10s");
-    refused.exits(3).says(SECOND + " is left out", "Create none of its jobs again");
-    assertThat(refused.out()).isEmpty();
+    Result unfinished =
+        cluster.run("federation", "write-off", "z02", "--accept-risk", "--force", "--timeout=10s");
+    unfinished
+        .exits(3)
+        .says(
+            SECOND + " is left out",
+            "z02 is declared lost at " + FIRST + ".",
+            "Create none of its jobs again");
+    assertThat(unfinished.out()).isEmpty();
 
     try (LocalCluster processes = cluster.processes();
         CustodyClient client = cluster.client()) {
@@ -137,12 +142,6 @@ class ShardsIT {
       processes.nodes("z02").stream().filter(Node::isReplica).forEach(processes::start);
       awaitMorePayments(OF_SECOND);
       kill("z02");
-      // As if the command had been cut off between the two shards.
-      await(
-          client
-              .sink()
-              .shard(FIRST)
-              .writeOff(WriteOffRequest.newBuilder().setZone("z02").setForce(true).build()));
       awaitMorePayments(OF_SECOND);
       cluster
           .run("status", "sink")
