@@ -1,13 +1,11 @@
 package custody.cli.e2e;
 
 import static custody.cli.e2e.Cluster.eventually;
-import static custody.client.CustodyClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
 import custody.api.Payment;
 import custody.api.Shards;
-import custody.api.WriteOffRequest;
 import custody.client.CustodyClient;
 import custody.drill.LocalCluster;
 import custody.drill.Node;

@@ -21,7 +21,7 @@ record HeadPage(ListHeadsRequest request, List<String> writtenOff, Offset offset
         request.getLimit() <= 0
             ? Limits.PAGE_ITEMS
             : Math.min(request.getLimit(), Limits.PAGE_HEADS);
-    var page = HeadsReply.newBuilder();
+    var page = HeadsReply.newBuilder().setGuarded(true);
     var visitor =
         new Predicate<SinkJob>() {
           int bytes;

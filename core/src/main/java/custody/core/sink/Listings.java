@@ -18,22 +18,31 @@ import java.util.function.Predicate;
 
 /** Answers the calls that read a ledger, a page at a time. */
 final class Listings {
-  private static final int PAGE_BYTES = 4 << 20;
+  /**
+   * A page ends once it has passed this, well within the 4 MiB that gRPC clients take by default.
+   */
+  private static final int PAGE_BYTES = 3 << 20;
+
   private static final int PAGE_HEAP_BYTES = 16 << 20;
 
   private Listings() {}
 
   static HeadsReply.Builder heads(Ledger ledger, Trust trust, GetHeadsRequest request) {
-    var reply = HeadsReply.newBuilder();
+    var reply = HeadsReply.newBuilder().setGuarded(true);
     List<String> writtenOff = trust.writtenOff();
     for (String id : request.getJobsList()) {
       SinkJob job = ledger.job(id);
       reply.addJobs(
           job == null
               ? SinkJob.newBuilder().setJob(id).build()
-              : shown(job, writtenOff, ledger.offset()));
+              : withLoss(shown(job, writtenOff, ledger.offset()), ledger.lostZones()));
     }
     return reply;
+  }
+
+  private static SinkJob withLoss(SinkJob job, LostZones lostZones) {
+    String lost = job.getStrandedBy().isEmpty() ? strandedBy(job, lostZones.all()) : "";
+    return lost.isEmpty() ? job : job.toBuilder().setDeclaredLost(lost).build();
   }
 
   static SinkJob shown(SinkJob row, List<String> writtenOff, Offset offset) {

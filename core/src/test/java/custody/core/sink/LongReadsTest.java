@@ -57,6 +57,17 @@ final class LongReadsTest {
   }
 
   @Test
+  void everyPageFitsWhatAGrpcClientTakesByDefault() {
+    var list = ListPaymentsRequest.newBuilder();
+    do {
+      List<Reply> replies = sink.ask(Request.newBuilder().setListPayments(list));
+      sink.settle();
+      assertThat(replies.getFirst().getSerializedSize()).isBetween(30_000, 4 << 20);
+      list.setAfter(replies.getFirst().getListPayments().getNext());
+    } while (list.getAfter() != 0);
+  }
+
+  @Test
   void andAReplayOfIt() {
     List<Reply> replies = sink.send(step("small", 1, 0), step("small", STEPS, 0));
     assertAPaymentOvertakes(replies);
