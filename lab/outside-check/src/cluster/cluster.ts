@@ -214,7 +214,9 @@ export class Cluster {
         name,
         dir,
         dir,
-        this.shards.includes(name) ? ['sink', `--set=archive=${this.dir}/archive`] : NODE,
+        this.shards.includes(name)
+          ? ['sink', '--set=offsite=none', `--set=archive=${this.dir}/archive`]
+          : NODE,
         address,
       );
       this.replicas.push(replica);

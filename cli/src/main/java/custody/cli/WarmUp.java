@@ -131,9 +131,11 @@ final class WarmUp {
 
   private static void start(Node node, ClusterLayout layout) throws Exception {
     if (node.isReplica()) {
+      Map<String, String> settings =
+          node.isOfSink() ? Map.of(ClusterPlan.OFFSITE, "none") : Map.of();
       var _ =
           Server.start(
-              new ServerConfig(layout.home(node), layout.federationFile(), Map.of(), Route.DIRECT));
+              new ServerConfig(layout.home(node), layout.federationFile(), settings, Route.DIRECT));
     } else {
       var _ =
           Worker.start(

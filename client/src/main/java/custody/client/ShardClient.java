@@ -113,8 +113,12 @@ public final class ShardClient {
 
   /** Ends this shard's wait for these zones after a cold start. Read the runbook first. */
   public CompletableFuture<ExcuseZonesReply> excuse(List<String> zones) {
-    var excuse = ExcuseZonesRequest.newBuilder().addAllZones(zones);
-    return call(Request.newBuilder().setExcuseZones(excuse), Reply::getExcuseZones);
+    return excuse(ExcuseZonesRequest.newBuilder().addAllZones(zones).build());
+  }
+
+  /** The same, for zones or an earlier off-site log. */
+  public CompletableFuture<ExcuseZonesReply> excuse(ExcuseZonesRequest request) {
+    return call(Request.newBuilder().setExcuseZones(request), Reply::getExcuseZones);
   }
 
   public CompletableFuture<SetSiteReply> setSite(Site site) {

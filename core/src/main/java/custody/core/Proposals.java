@@ -29,7 +29,7 @@ public final class Proposals<R> {
   /** How long an unhurried command waits for an entry to ride in. */
   private static final int LINGER_MS = 1000;
 
-  private record Proposal<R>(Command command, Consumer<R> applied) {}
+  private record Proposal<R>(Command command, Consumer<R> applied, boolean needsNext) {}
 
   private final Host host;
   private final Supplier<Format> format;
@@ -53,6 +53,12 @@ public final class Proposals<R> {
 
   public void submit(Command.Builder command) {
     submit(command, _ -> {});
+  }
+
+  /** Submits two small commands, which will be in one entry. The result is the second's. */
+  public void submitTogether(Command.Builder first, Command.Builder second, Consumer<R> applied) {
+    ordered.add(new Proposal<>(first.build(), _ -> {}, /* needsNext= */ true));
+    submit(second, applied);
   }
 
   /** Submits a command that nobody is waiting for. It keeps its place in the order. */
@@ -119,15 +125,21 @@ public final class Proposals<R> {
     long bytes;
 
     void add(Command command, Consumer<R> applied) {
-      waiting.add(new Proposal<>(command, applied));
-      bytes += command.getSerializedSize();
+      add(new Proposal<>(command, applied, /* needsNext= */ false));
+    }
+
+    void add(Proposal<R> proposal) {
+      waiting.add(proposal);
+      bytes += proposal.command().getSerializedSize();
     }
 
     /** Returns the bytes taken. */
     long takeInto(List<Command> commands) {
       long before = bytes;
-      while (before - bytes < ENTRY_BYTES && !waiting.isEmpty()) {
+      boolean needsNext = false;
+      while ((before - bytes < ENTRY_BYTES || needsNext) && !waiting.isEmpty()) {
         Proposal<R> next = waiting.remove();
+        needsNext = next.needsNext();
         commands.add(next.command());
         proposed.add(next.applied());
         bytes -= next.command().getSerializedSize();

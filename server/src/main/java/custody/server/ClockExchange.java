@@ -32,8 +32,7 @@ final class ClockExchange implements Clocks {
   private static final long BOOT = readBoot();
 
   private final Siblings siblings;
-  private final boolean hasDatabase;
-  private final boolean hasOffsiteLog;
+  private final SinkSettings settings;
 
   /** For each replica whose clock differs from this one's: since when, or the last warning. */
   private final Map<Integer, Long> apartSinceNanos = new HashMap<>();
@@ -42,9 +41,8 @@ final class ClockExchange implements Clocks {
   private long term;
   private volatile boolean shardWaits;
 
-  ClockExchange(Siblings siblings, boolean hasDatabase, boolean hasOffsiteLog) {
-    this.hasOffsiteLog = hasOffsiteLog;
-    this.hasDatabase = hasDatabase;
+  ClockExchange(Siblings siblings, SinkSettings settings) {
+    this.settings = settings;
     this.siblings = siblings;
   }
 
@@ -113,8 +111,9 @@ final class ClockExchange implements Clocks {
               .setTimeMs(nowMs)
               .setProcess(PROCESS)
               .setBoot(BOOT)
-              .setHasDatabase(hasDatabase)
-              .setHasOffsiteLog(hasOffsiteLog)
+              .setHasDatabase(settings.databaseUrl() != null)
+              .setHasOffsiteLog(settings.offsite() != null)
+              .setWaivesOffsiteLog(settings.forgetsOffsite())
               .setMonotonicMs(Math.floorDiv(System.nanoTime(), 1_000_000))
               .build());
     } else if (leader != null && reading.getTerm() == term) {

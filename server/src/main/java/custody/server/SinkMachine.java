@@ -52,7 +52,7 @@ public final class SinkMachine implements Machine {
       Siblings siblings) {
     this.settings = settings;
     this.database = settings.databaseUrl() == null ? null : new Connector(settings.databaseUrl());
-    this.clocks = new ClockExchange(siblings, database != null, settings.offsite() != null);
+    this.clocks = new ClockExchange(siblings, settings);
     this.archive =
         new SharedArchive(settings.archive(), settings.offsite(), shard.site(), siblings);
     this.shard = shard;

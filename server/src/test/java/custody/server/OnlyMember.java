@@ -52,6 +52,11 @@ final class OnlyMember {
         _ -> List.of(),
         loop,
         siblings ->
-            new SinkMachine(Shard.WHOLE, federation, 1 << 20, SinkSettings.of(Map.of()), siblings));
+            new SinkMachine(
+                Shard.WHOLE,
+                federation,
+                1 << 20,
+                SinkSettings.of(Map.of("offsite", "none")),
+                siblings));
   }
 }

@@ -71,7 +71,7 @@ final class SinkMachineTest {
 
   @Test
   void aRestartedReplicaIsUnnotedUntilItAppliesANoteThatHasItsProcess() {
-    long own = new ClockExchange(new NoSiblings(), false, false).process();
+    long own = new ClockExchange(new NoSiblings(), SinkSettings.of(Map.of())).process();
     var rows = new MemoryStore();
     rows.put(Key.of('w'), noteOf(own + 1));
     Machine machine = new MigratingSink(machine(null, null));

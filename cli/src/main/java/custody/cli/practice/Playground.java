@@ -148,6 +148,7 @@ final class Playground {
       leader =
           new SinkLeader(
               state, federation, this, this, ArchiveFiles.NONE, ByteString.copyFromUtf8(KIND));
+      leader.forgetOffsiteLog();
     }
 
     boolean call(String zone, Caller.Role role, Request request, Consumer<Reply> back) {

@@ -1,12 +1,15 @@
 package custody.cli.site;
 
 import custody.api.ExcuseZonesReply;
+import custody.api.ExcuseZonesRequest;
 import custody.cli.Connection;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.output.Output;
 import custody.client.CustodyClient;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,8 +23,15 @@ import picocli.CommandLine.Parameters;
       "If the sink was restored from a backup, steps that only they know of are paid again."
     })
 final class ExcuseCommand implements Runnable {
-  @Parameters(paramLabel = "ZONE", arity = "1..*", description = "As `custody status` names them.")
+  private static final String EARLIER_LOG = "an earlier off-site log";
+
+  @Parameters(paramLabel = "ZONE", arity = "0..*", description = "As `custody status` names them.")
   List<String> zones = List.of();
+
+  @Option(
+      names = "--earlier-log",
+      description = "Go on with an empty off-site log, in place of any that the sink had before.")
+  boolean earlierLog;
 
   @Option(names = "--accept-risk", description = "Go ahead.")
   boolean accepted;
@@ -33,26 +43,38 @@ final class ExcuseCommand implements Runnable {
 
   @Override
   public void run() {
+    if (named().isEmpty()) {
+      throw Failure.badInput("name the zones to excuse, or give --earlier-log");
+    }
     if (!accepted) {
       throw Failure.badInput(
           "if the sink was restored from a backup, it will pay again any step that only %s knows of."
               + " If it only restarted on its own disks, nothing is at risk. To go ahead, add --accept-risk",
-          String.join(" or ", zones));
+          String.join(" or ", named()));
     }
     try (CustodyClient client = connection.open()) {
-      Sites.each(
-          client.directory().shards().sites(),
-          shard -> report(shard, CustodyClient.await(client.sink().shard(shard).excuse(zones))));
+      Sites.each(client.directory().shards().sites(), shard -> excuseAt(client, shard));
     }
   }
 
-  private void report(String shard, ExcuseZonesReply reply) {
+  private List<String> named() {
+    return earlierLog ? Stream.concat(zones.stream(), Stream.of(EARLIER_LOG)).toList() : zones;
+  }
+
+  private void excuseAt(CustodyClient client, String shard) {
+    var request = ExcuseZonesRequest.newBuilder().addAllZones(zones).setEarlierLog(earlierLog);
+    ExcuseZonesReply reply =
+        CustodyClient.await(client.sink().shard(shard).excuse(request.build()));
+    var excused = new ArrayList<>(reply.getExcusedList());
+    if (reply.getExcusedEarlierLog()) {
+      excused.add(EARLIER_LOG);
+    }
     String done =
-        reply.getExcusedCount() == 0
-            ? "%s was not waiting for %s.".formatted(shard, String.join(" or ", zones))
-            : "%s has excused %s.".formatted(shard, String.join(", ", reply.getExcusedList()));
+        excused.isEmpty()
+            ? "%s was not waiting for %s.".formatted(shard, String.join(" or ", named()))
+            : "%s has excused %s.".formatted(shard, String.join(", ", excused));
     output.say(
-        new Excused(shard, reply.getExcusedList(), reply.getAwaiting()),
+        new Excused(shard, excused, reply.getAwaiting()),
         reply.getAwaiting().isEmpty() ? done : done + " It " + reply.getAwaiting() + ".");
   }
 }

@@ -56,8 +56,7 @@ public final class FinalizeCommand implements Runnable {
           names.stream()
               .map(name -> SiteReports.ask(client, Sites.site(directory, name), client.timeout()))
               .toList();
-      requireUpgraded(reports);
-      reports.forEach(FinalizeCommand::warnIfNoOffsiteLog);
+      requireReady(reports);
       Sites.each(names, name -> finalizeSite(client, name));
     }
   }
@@ -67,26 +66,19 @@ public final class FinalizeCommand implements Runnable {
   }
 
   /** Each leader checks this too, but one of 0.3.1 does not know the call. */
-  private static void requireUpgraded(List<SiteReport> reports) {
+  private static void requireReady(List<SiteReport> reports) {
     var refusals = new ArrayList<String>();
     for (SiteReport report : reports) {
       List<String> missing = Releases.missing(report.replicas(), FORMAT);
       if (report.format() < FORMAT && !missing.isEmpty()) {
         refusals.add(Releases.refusal(report.name(), FORMAT, missing) + ".");
       }
+      if (report.sink() != null && !report.sink().getNoOffsiteLog().isEmpty()) {
+        refusals.add(report.name() + " " + report.sink().getNoOffsiteLog() + ".");
+      }
     }
     if (!refusals.isEmpty()) {
       throw Failure.failed("%s%nNothing was changed.", String.join("\n", refusals));
-    }
-  }
-
-  private static void warnIfNoOffsiteLog(SiteReport site) {
-    if (site.sink() != null && !site.sink().hasOffsite()) {
-      System.err.printf(
-          "custody: %s has no off-site log. After most of its replicas restart together, it serves"
-              + " nothing until every zone has answered or is excused. So one zone that is down"
-              + " then stops all its payments. See `custody ledger init-offsite --help`.%n",
-          site.name());
     }
   }
 

@@ -70,11 +70,17 @@ public record Custody(Path launcher, Path directory) {
     return start(command);
   }
 
-  /** Starts a replica, or a worker that has the stand-in job. */
+  /** Starts a worker that has the stand-in job, or a replica that has no off-site log. */
   public Running serve(String command, Path processDirectory, Path federation) {
-    return command.equals("worker")
-        ? start(command, "--dir", processDirectory, "--federation", federation, "--stand-in")
-        : start(command, "--dir", processDirectory, "--federation", federation);
+    var args =
+        new ArrayList<Object>(
+            List.of(command, "--dir", processDirectory, "--federation", federation));
+    if (command.equals("worker")) {
+      args.add("--stand-in");
+    } else if (command.equals("sink")) {
+      args.add("--set=offsite=none");
+    }
+    return start(args.toArray());
   }
 
   private Running start(List<String> command) {

@@ -55,6 +55,18 @@ class DownIT {
   }
 
   @Test
+  void upWaitsForTheSinksCheckAfterAColdStart() {
+    cluster.ok("job", "create", "a", "--zone", "z01");
+    cluster.ok("down");
+
+    cluster.ok("up");
+
+    assertThat(cluster.run("status", "sink").says("Payments").out())
+        .doesNotContain("has restarted");
+    eventually(() -> cluster.ok("status", "sink"));
+  }
+
+  @Test
   void erasesWhatAnInterruptedUpLeft() throws IOException {
     cluster.ok("down");
     Files.move(cluster.home().resolve("cluster.json"), cluster.home().resolve("cluster.json.new"));

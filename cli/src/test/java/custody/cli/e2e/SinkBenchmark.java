@@ -76,6 +76,8 @@ final class SinkBenchmark {
         for (String shard : plan.shards().sites()) {
           var _ = new OffsiteDirectory(layout.offsite(), shard).initialize();
         }
+      } else {
+        options.add("--set=offsite=none");
       }
       new SinkBenchmark(plan, layout, replicas).run(Integer.parseInt(args[4]), loads);
     }

@@ -52,7 +52,7 @@ class UpgradeIT {
         eventually(() -> ZONES.forEach((part, zones) -> checkSettled(client, part, zones)));
         checkOrders(cluster, client);
         checkHistory(client);
-        cluster.ok("finalize", "z01", "z02", "sink").says("z01 has gone from format 3 to 5");
+        cluster.ok("finalize", "z01", "z02", "sink").says("z01 has gone from format 3 to 6");
         cluster.ok("move", "idle-early", "--to", "z01");
         eventually(() -> assertThat(runners(client, "idle-early")).containsExactly("z01"));
         cluster.ok("audit");

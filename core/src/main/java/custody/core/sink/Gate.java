@@ -25,9 +25,13 @@ import java.util.stream.Stream;
  * R14: after a cold start, a shard serves nothing until it has checked that it lost nothing. From
  * inside, a restore from a backup looks like any other cold start.
  *
- * <p>The check asks the database, the off-site log and every zone for their newest marks. With an
- * off-site log, zones get {@link #ZONES_WAIT_MS}. The shard then resumes, by logging its running
- * {@link Processes}. Nothing else about the check is logged, so a new leader starts it again.
+ * <p>The check asks the database, the off-site log and every zone for their newest marks. If the
+ * log was keeping up, a few zones may stay silent past {@link #ZONES_WAIT_MS}. The shard then
+ * resumes, by logging its running {@link Processes}. Nothing else about the check is logged, so a
+ * new leader starts it again.
+ *
+ * <p>Zones can be restored too, so only a log is sure to show a restore. A shard of format 6
+ * therefore resumes only once it has begun one, or its operator has chosen to go without.
  *
  * <p>{@code lab/models/coldsink.cc} models the rule.
  */
@@ -36,6 +40,7 @@ final class Gate {
 
   private static final int MOST_NAMED = 8;
 
+  private final SinkState state;
   private final Trust trust;
   private final History history;
   private final Federation federation;
@@ -43,17 +48,20 @@ final class Gate {
   private final Processes processes;
   private final MarkDesk marks;
   private final OutsideCopy database;
-  private final OutsideCopy offsiteLog;
+  private final Shipper offsiteLog;
+  private final OffsiteChoice choice;
   private final Host host;
   private final long ledSinceMs;
 
   /** Differs in each term, so that no answer to an earlier check counts for this one. */
   private final long inquiry;
 
-  /** A shard that has no job, and has never given a mark, can have told no zone anything. */
-  private final boolean isNew;
+  /** It has no job, and has never given a mark. So it is either newly founded or wiped. */
+  private final boolean isBlank;
 
   private final Set<String> answeredOrExcused = new HashSet<>();
+  private boolean excusedLog;
+  private boolean passed;
   private boolean resumed;
 
   Gate(
@@ -63,9 +71,11 @@ final class Gate {
       Processes processes,
       MarkDesk marks,
       OutsideCopy database,
-      OutsideCopy offsiteLog,
+      Shipper offsiteLog,
+      OffsiteChoice choice,
       Host host,
       ByteString secret) {
+    this.state = state;
     this.trust = state.trust();
     this.history = state.ledger().history();
     this.federation = federation;
@@ -74,15 +84,21 @@ final class Gate {
     this.marks = marks;
     this.database = database;
     this.offsiteLog = offsiteLog;
+    this.choice = choice;
     this.host = host;
     this.ledSinceMs = host.monotonicMs();
     this.inquiry = Hashes.sha256(secret).asReadOnlyByteBuffer().getLong() | 1;
-    this.isNew = !history.hasBegun() && state.ledger().totals().getJobs() == 0;
+    this.isBlank = !history.hasBegun() && state.ledger().totals().getJobs() == 0;
   }
 
   /** Whether the shard may decide, confirm, list or release anything. */
   boolean isOpen() {
-    return resumed && !isHalted() && !marks.isJudging();
+    return resumed && hasPassed();
+  }
+
+  /** Whether the shard has lost nothing, for all that anyone has shown. */
+  boolean hasPassed() {
+    return passed && !isHalted() && !marks.isJudging();
   }
 
   /** Whether this leader has seen that the start was not cold, or has finished the check. */
@@ -99,26 +115,39 @@ final class Gate {
     if (awaiting.isEmpty()) {
       return Refused.unavailable("the sink is checking that it lost nothing");
     }
-    String wayOut = ". If a zone cannot come back, see `custody federation excuse --help`";
-    return Refused.unavailable("the sink " + awaiting + (awaitedZones().isEmpty() ? "" : wayOut));
+    String wayOut = ". If one cannot come back, see `custody federation excuse --help`";
+    boolean canExcuse = awaitsEarlierLog() || !awaitedZones().isEmpty();
+    return Refused.unavailable("the sink " + awaiting + (canExcuse ? wayOut : ""));
   }
 
   /** Resumes if it can. Returns whether it has just done so. */
   boolean update() {
-    if (isChecking() && !marks.isJudging() && processes.haveMostAnswered()) {
+    if (isChecking() && !marks.isJudging() && processes.haveMostAnswered() && !awaitsChoice()) {
       // 0.3.1 logs its processes at once, beside those whom it awaits.
       boolean isWarm = processes.areMostLogged() && !awaitsAnyone(notebook.note.getAwaited());
-      if (isWarm || awaited().isEmpty()) {
-        resumed = true;
-        if (notebook.note.hasAwaited()) {
-          notebook.edit().clearAwaited();
-        }
+      passed = isWarm || awaited().isEmpty();
+      if (passed) {
         marks.begin();
-        processes.log();
-        return true;
       }
     }
-    return false;
+    if (resumed || !hasPassed() || needsLog()) {
+      return false;
+    }
+    resumed = true;
+    if (notebook.note.hasAwaited()) {
+      notebook.edit().clearAwaited();
+    }
+    processes.log();
+    return true;
+  }
+
+  /** Notes whether the log is behind, for the check of any copy that is made of the data now. */
+  void tick() {
+    boolean was = notebook.note.getLogIsBehind();
+    boolean is = offsiteLog.isFallingBehind() || (was && !offsiteLog.hasCaughtUp());
+    if (is != was && isOpen() && state.format().has(6)) {
+      notebook.edit().setLogIsBehind(is);
+    }
   }
 
   private static boolean awaitsAnyone(Awaited logged) {
@@ -136,13 +165,13 @@ final class Gate {
     return resumed || answeredOrExcused.contains(call.getZone()) ? 0 : inquiry;
   }
 
-  /** The operator gives up whatever only these zones know, for this check alone. */
+  /** The operator gives up whatever only these witnesses know, for this check alone. */
   ExcuseZonesReply.Builder excuse(ExcuseZonesRequest request) {
     if (isHalted()) {
       throw refusal();
     }
     Inputs.atMost("the request", request.getZonesCount(), Limits.PAGE_ITEMS, "zones");
-    if (request.getZonesCount() == 0) {
+    if (request.getZonesCount() == 0 && !request.getEarlierLog()) {
       throw Refused.invalid("name the zones to excuse");
     }
     List<String> known = zones().toList();
@@ -154,14 +183,22 @@ final class Gate {
     List<String> excused =
         awaitedZones().stream().filter(request.getZonesList()::contains).toList();
     answeredOrExcused.addAll(excused);
-    return ExcuseZonesReply.newBuilder().addAllExcused(excused).setAwaiting(describe());
+    boolean excusesLog = request.getEarlierLog() && awaitsEarlierLog();
+    excusedLog |= excusesLog;
+    return ExcuseZonesReply.newBuilder()
+        .addAllExcused(excused)
+        .setExcusedEarlierLog(excusesLog)
+        .setAwaiting(describe());
   }
 
   /** For the operator, worded to follow "the sink". Empty if it waits for nobody. */
   String describe() {
+    if (awaitsChoice()) {
+      return "serves nothing until it has an off-site log. " + OffsiteChoice.HOW;
+    }
     List<String> who = awaited();
     if (who.isEmpty()) {
-      return "";
+      return hasPassed() && !resumed ? "serves nothing until it has begun its off-site log" : "";
     }
     return "has restarted, and serves nothing until it has heard that it lost nothing from "
         + String.join(", ", who.subList(0, Math.min(who.size(), MOST_NAMED)))
@@ -169,19 +206,45 @@ final class Gate {
   }
 
   List<String> awaitedZones() {
-    boolean isTimeUp =
-        offsiteLog.state() == State.COMPARED && host.monotonicMs() - ledSinceMs >= ZONES_WAIT_MS;
-    return !isChecking() || isNew || isTimeUp
-        ? List.of()
-        : zones()
-            .filter(zone -> !answeredOrExcused.contains(zone) && !trust.isWrittenOff(zone))
-            .toList();
+    // Only a log that no shard has begun tells a new shard from a wiped one.
+    if (!isChecking() || awaitsChoice() || (isBlank && offsiteLog.hasFoundEmptyLog())) {
+      return List.of();
+    }
+    List<String> asked = zones().filter(zone -> !trust.isWrittenOff(zone)).toList();
+    List<String> silent = asked.stream().filter(zone -> !answeredOrExcused.contains(zone)).toList();
+    return silent.size() <= mayStaySilent(asked.size()) ? List.of() : silent;
+  }
+
+  /**
+   * Only zones know of decisions that the log lacks. A copy that went on without them would ship
+   * its own, and the true data could then never come back.
+   */
+  private int mayStaySilent(int zones) {
+    boolean logSuffices = offsiteLog.state() == State.COMPARED && !notebook.note.getLogIsBehind();
+    boolean isTimeUp = host.monotonicMs() - ledSinceMs >= ZONES_WAIT_MS;
+    return logSuffices && isTimeUp ? Math.max(1, (zones - 1) / 2) : 0;
+  }
+
+  /**
+   * An empty log may have replaced one that knew better, even one that these rows are too old to
+   * name. A shard of format 4 cannot begin a log, so it finds an empty one at every restart.
+   */
+  private boolean awaitsEarlierLog() {
+    boolean hasPast = state.ledger().outbox().hasLog() || state.ledger().totals().getJobs() > 0;
+    return isChecking()
+        && offsiteLog.hasFoundEmptyLog()
+        && hasPast
+        && state.format().has(5)
+        && !excusedLog;
   }
 
   private List<String> awaited() {
     var who = new ArrayList<String>();
     if (isChecking() && offsiteLog.state() == State.UNCOMPARED) {
       who.add("its off-site log");
+    }
+    if (awaitsEarlierLog()) {
+      who.add("any off-site log that it had before this empty one");
     }
     if (isChecking() && database.state() == State.UNCOMPARED) {
       who.add("its database");
@@ -200,7 +263,15 @@ final class Gate {
   }
 
   private boolean isChecking() {
-    return !resumed && !isHalted();
+    return !passed && !isHalted();
+  }
+
+  private boolean needsLog() {
+    return state.format().has(6) && choice.lacksLog();
+  }
+
+  private boolean awaitsChoice() {
+    return !resumed && !isHalted() && needsLog() && !choice.expectsLog();
   }
 
   private boolean isHalted() {

@@ -8,7 +8,6 @@ import custody.api.Site;
 import custody.core.Host;
 import custody.core.Proposals;
 import custody.core.Refused;
-import custody.core.log.ClockReading;
 import custody.core.log.Command;
 import custody.core.log.OffsiteEnd;
 import custody.core.log.OffsiteFile;
@@ -56,12 +55,11 @@ final class Shipper implements OutsideCopy {
   private final Proposals<Reply.Builder> proposals;
   private final Host host;
   private final MarkDesk marks;
-  private final Processes processes;
-  private final BooleanSupplier isOpen;
+  private final OffsiteChoice choice;
+  private final BooleanSupplier hasPassed;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private @Nullable Offsite offsite;
   private @Nullable Backups backups;
-  private boolean toldToGiveUp;
 
   /** The storage has an empty log with this id, which the shard has yet to begin. */
   private @Nullable ByteString unusedLog;
@@ -71,6 +69,9 @@ final class Shipper implements OutsideCopy {
 
   /** This leader has created the file at {@link #end}, which proves that the log ended there. */
   private boolean compared;
+
+  /** This leader's last file had every decision that was made before it. */
+  private boolean caughtUp;
 
   /** The furthest that the log is known to have got. */
   private OffsiteEnd shipped;
@@ -91,24 +92,24 @@ final class Shipper implements OutsideCopy {
   private volatile boolean keepsFailing;
 
   /**
-   * @param isOpen whether the shard serves. Until then it may be a restored copy, whose entries
-   *     would spoil the log for the true data
+   * @param hasPassed whether the shard has passed the gate's check. Until then it may be a restored
+   *     copy, whose entries would spoil the log for the true data
    */
   Shipper(
       SinkState shard,
       Proposals<Reply.Builder> proposals,
       Host host,
       MarkDesk marks,
-      Processes processes,
-      BooleanSupplier isOpen) {
+      OffsiteChoice choice,
+      BooleanSupplier hasPassed) {
     this.shard = shard;
     this.history = shard.ledger().history();
     this.outbox = shard.ledger().outbox();
     this.proposals = proposals;
     this.host = host;
     this.marks = marks;
-    this.processes = processes;
-    this.isOpen = isOpen;
+    this.choice = choice;
+    this.hasPassed = hasPassed;
     shipped = outbox.shipped();
     trustRevision = shard.trust().revision();
     sites = List.copyOf(shard.trust().sites());
@@ -119,24 +120,17 @@ final class Shipper implements OutsideCopy {
   /** Call it before the first flush. */
   void shipTo(Offsite to) {
     offsite = to;
-    backups = new Backups(shard, to, host, this::afterShipped);
+    backups = new Backups(shard, to, host, action -> afterShipped(history.position(), action));
   }
 
-  /** This replica is set to have no log. That counts once no other is set to have one. */
-  void giveUp() {
-    toldToGiveUp = true;
-  }
-
-  /** The shard's rows may be older than its log, and this replica's settings too. */
-  private boolean isExpected() {
-    return offsite != null
-        || (outbox.hasLog() && !toldToGiveUp)
-        || processes.anyOther(ClockReading::getHasOffsiteLog);
+  /** Whether the storage has a log that no shard has begun. That shows nothing of a restore. */
+  boolean hasFoundEmptyLog() {
+    return unusedLog != null;
   }
 
   @Override
   public State state() {
-    if (!isExpected() || unusedLog != null) {
+    if (!choice.expectsLog() || unusedLog != null) {
       return State.ABSENT;
     }
     return compared ? State.COMPARED : State.UNCOMPARED;
@@ -155,15 +149,20 @@ final class Shipper implements OutsideCopy {
   }
 
   /**
-   * Runs the action once every entry applied so far is in the log, or at once if the shard has no
-   * log. The storage may be away for long, so the caller bounds how many actions wait.
+   * Runs the action once every decision so far is in the log, or at once if the shard has no log.
+   * That makes no file due, so a read may call it. The storage may be away for long, so the caller
+   * bounds how many actions wait.
    */
   void afterShipped(Runnable action) {
+    afterShipped(history.lastDecided(), action);
+  }
+
+  private void afterShipped(long position, Runnable action) {
     if (!outbox.hasLog()) {
       action.run();
     } else {
-      wanted = history.position();
-      waiters.add(new Waiter(wanted, action));
+      wanted = Math.max(wanted, position);
+      waiters.add(new Waiter(position, action));
     }
   }
 
@@ -172,7 +171,7 @@ final class Shipper implements OutsideCopy {
     if (!history.halted().isEmpty()) {
       return "the shard has halted";
     } else if (offsite == null) {
-      return isExpected()
+      return choice.expectsLog()
           ? "its leader lacks the setting offsite. Start every replica with it, or with offsite=none to give the log up"
           : "";
     }
@@ -183,7 +182,7 @@ final class Shipper implements OutsideCopy {
 
   /** Empty if the shard has no log, and is not set to have one. */
   Optional<OffsiteInfo> describe() {
-    if (!isExpected()) {
+    if (!choice.expectsLog()) {
       return Optional.empty();
     }
     var info =
@@ -191,7 +190,7 @@ final class Shipper implements OutsideCopy {
             .setBegun(outbox.hasLog())
             .setFiles(shipped.getFile())
             .setSequence(lastPayment())
-            .setLagMs(behindSinceMs == null ? 0 : host.monotonicMs() - behindSinceMs)
+            .setLagMs(lagMs())
             .setProblem(problem());
     if (backups != null) {
       backups.describe(info);
@@ -210,6 +209,19 @@ final class Shipper implements OutsideCopy {
     return keepsFailing;
   }
 
+  /** Whether decisions are piling up that the log cannot show to a restored copy. */
+  boolean isFallingBehind() {
+    return !problem().isEmpty() || lagMs() >= SILENT_MS;
+  }
+
+  boolean hasCaughtUp() {
+    return !outbox.hasLog() || (compared && caughtUp);
+  }
+
+  private long lagMs() {
+    return behindSinceMs == null ? 0 : host.monotonicMs() - behindSinceMs;
+  }
+
   void flush() {
     while (!waiters.isEmpty()
         && (!outbox.hasLog() || waiters.element().position() <= shipped.getPosition())) {
@@ -226,7 +238,7 @@ final class Shipper implements OutsideCopy {
     }
     if (workingSinceMs == null
         && history.hasBegun()
-        && isOpen.getAsBoolean()
+        && hasPassed.getAsBoolean()
         && shard.format().has(5)) {
       propose();
     }
@@ -236,7 +248,7 @@ final class Shipper implements OutsideCopy {
         && host.monotonicMs() >= nextMs) {
       work(offsite);
     }
-    if (backups != null && compared && isOpen.getAsBoolean()) {
+    if (backups != null && compared && hasPassed.getAsBoolean()) {
       backups.flush();
     }
   }
@@ -273,7 +285,7 @@ final class Shipper implements OutsideCopy {
   }
 
   private void propose() {
-    if (outbox.hasLog() && !isExpected()) {
+    if (outbox.hasLog() && !choice.expectsLog()) {
       use(ByteString.EMPTY);
     } else if (unusedLog != null) {
       use(unusedLog);
@@ -285,14 +297,21 @@ final class Shipper implements OutsideCopy {
 
   private void use(ByteString logId) {
     switchingLogs = true;
-    proposals.submit(
-        Command.newBuilder().setUseOffsiteLog(logId),
+    Command.Builder use = Command.newBuilder().setUseOffsiteLog(logId);
+    Consumer<Reply.Builder> onSwitched =
         _ -> {
           switchingLogs = false;
           unusedLog = null;
           shipped = outbox.shipped();
           startOver("", 0);
-        });
+        };
+    if (outbox.hasLog() && !logId.isEmpty()) {
+      // The new log begins where the old one ended, so what that lacked is still held back.
+      var start = Command.newBuilder().setNoteShipped(shipped.toBuilder().clearFile());
+      proposals.submitTogether(use, start, onSwitched);
+    } else {
+      proposals.submit(use, onSwitched);
+    }
   }
 
   private void work(Offsite to) {
@@ -300,7 +319,7 @@ final class Shipper implements OutsideCopy {
     if (end == null) {
       String site = shard.shard().site();
       run(to, () -> new Found(files.id(site), files.last()), this::onFound);
-    } else if (!compared || (isBehind(end) && isOpen.getAsBoolean())) {
+    } else if (!compared || (isBehind(end) && hasPassed.getAsBoolean())) {
       ship(to, files, end);
     } else if (host.monotonicMs() >= nextCheckMs) {
       long last = end.getFile();
@@ -361,7 +380,7 @@ final class Shipper implements OutsideCopy {
   }
 
   private void ship(Offsite to, LogFiles files, OffsiteEnd after) {
-    long through = isOpen.getAsBoolean() ? dueAfter(after) : after.getPosition();
+    long through = hasPassed.getAsBoolean() ? dueAfter(after) : after.getPosition();
     OffsiteFile file = gather(after, through);
     boolean hasAll = !isBehind(file.getEnd());
     long gatheredMs = host.monotonicMs();
@@ -375,6 +394,7 @@ final class Shipper implements OutsideCopy {
           }
           failure = "";
           compared = true;
+          caughtUp = hasAll;
           end = shipped = file.getEnd();
           if (hasAll) {
             behindSinceMs = gatheredMs;

@@ -48,6 +48,7 @@ public final class SinkLeader implements Leader {
   private final Notebook notebook;
   private final Processes processes;
   private final DatabaseCopy database;
+  private final OffsiteChoice offsiteChoice;
   private final Shipper shipper;
   private final Gate gate;
   private final Calendar calendar;
@@ -84,9 +85,20 @@ public final class SinkLeader implements Leader {
     this.processes = new Processes(notebook, clocks);
     this.database = new DatabaseCopy(notebook, processes);
     this.marks = new MarkDesk(state.ledger().history(), proposals, host, secret, this::hasResumed);
-    this.shipper = new Shipper(state, proposals, host, marks, processes, this::isOpen);
+    this.offsiteChoice = new OffsiteChoice(state.ledger().outbox(), processes);
+    this.shipper = new Shipper(state, proposals, host, marks, offsiteChoice, this::hasPassed);
     this.gate =
-        new Gate(state, federation, notebook, processes, marks, database, shipper, host, secret);
+        new Gate(
+            state,
+            federation,
+            notebook,
+            processes,
+            marks,
+            database,
+            shipper,
+            offsiteChoice,
+            host,
+            secret);
     this.calendar = new Calendar(host, clocks, notebook, state::format);
     this.writeOffs = new WriteOffDesk(state, proposals, shipper::afterShipped, host);
     this.archive = new ArchiveReader(state.ledger(), files, host);
@@ -128,12 +140,13 @@ public final class SinkLeader implements Leader {
 
   /** Has the shard ship to this off-site log. Call it before the first flush. */
   public void shipTo(Offsite offsite) {
+    offsiteChoice.onDirectory();
     shipper.shipTo(offsite);
   }
 
-  /** The operator says that the shard no longer has an off-site log. */
+  /** The operator says that the shard may go without an off-site log. */
   public void forgetOffsiteLog() {
-    shipper.giveUp();
+    offsiteChoice.onNone();
   }
 
   /** Whether shipping has failed for so long that another replica should try. For any thread. */
@@ -141,8 +154,15 @@ public final class SinkLeader implements Leader {
     return shipper.keepsFailing();
   }
 
-  private boolean isOpen() {
-    return gate.isOpen();
+  private boolean hasPassed() {
+    return gate.hasPassed();
+  }
+
+  /** Empty if the shard has a log, has one to begin, or may go without. */
+  private String noOffsiteLog() {
+    return offsiteChoice.lacksLog() && !shipper.hasFoundEmptyLog()
+        ? "has no off-site log. " + OffsiteChoice.HOW
+        : "";
   }
 
   private boolean hasResumed() {
@@ -214,6 +234,9 @@ public final class SinkLeader implements Leader {
     } else if (request.hasExcuseZones()) {
       answer.send(Reply.newBuilder().setExcuseZones(gate.excuse(request.getExcuseZones())));
     } else if (request.hasFinalize()) {
+      if (!noOffsiteLog().isEmpty()) {
+        throw Refused.notNow(state.shard().site() + " " + noOffsiteLog());
+      }
       new Finalization(state::format, proposals, barriers).onRequest(request.getFinalize(), answer);
     } else if (request.hasAcceptClocks()) {
       Reply.Builder reply =
@@ -322,6 +345,7 @@ public final class SinkLeader implements Leader {
           .setClocksDisagree(calendar.doClocksDisagree())
           .setClockProblem(calendar.problem())
           .setAwaiting(gate.describe())
+          .setNoOffsiteLog(gate.hasResumed() ? noOffsiteLog() : "")
           .addAllDeclaredLost(writeOffs.describe())
           .addAllAwaitedZones(gate.awaitedZones())
           .setArchiveProblem(watch.problem().isEmpty() ? archive.problem() : watch.problem());
@@ -379,6 +403,7 @@ public final class SinkLeader implements Leader {
       writeOffs.tick();
     }
     shipper.tick();
+    gate.tick();
   }
 
   @Override

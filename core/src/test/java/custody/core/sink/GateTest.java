@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import custody.api.AdvanceRequest;
 import custody.api.Caller;
 import custody.api.ExcuseZonesRequest;
+import custody.api.FinalizeRequest;
 import custody.api.GetHeadsRequest;
 import custody.api.GetSinkRequest;
 import custody.api.ListHeadsRequest;
@@ -46,7 +47,7 @@ final class GateTest {
   GateTest() {
     var zone = Site.newBuilder().setName(ZONE).setRootKey(ROOT.verifierKey());
     sink.ledger.putTrust(TrustRow.newBuilder().setSite(zone).setRoster(ROSTER).build());
-    sink.ledger.putTotals(SinkInfo.newBuilder().setJobs(1).build());
+    sink.ledger.putTotals(SinkInfo.newBuilder().setJobs(1).setFormat(6).build());
     sink.open("a");
     sink = sink.restarted();
   }
@@ -55,6 +56,64 @@ final class GateTest {
   void aRollingRestartIsNotCold() {
     sink = sink.restartedAs(4, 2, 3).restartedAs(4, 5, 3).restartedAs(4, 5, 6);
     assertPays();
+  }
+
+  @Test
+  void aShardWithNoOffsiteLogServesOnlyOnceItsOperatorHasChosenThat() {
+    for (long[] processes : List.of(new long[] {1, 2, 3}, new long[] {4, 5, 6})) {
+      restartWithNoSetting(processes);
+      answerAsZone();
+      excuse(ZONE);
+      assertThat(sink.call(step("a", 1, 0)).getRefusal().getMessage())
+          .contains("init-offsite", "offsite=none");
+    }
+
+    sink.leader.forgetOffsiteLog();
+    assertPays();
+  }
+
+  @Test
+  void anOlderShardWithNoOffsiteLogPaysOnButSaysSoAndIsNotFinalized() {
+    sink.ledger.putTotals(SinkInfo.newBuilder().setJobs(1).setFormat(5).build());
+    restartWithNoSetting(1, 2, 3);
+    var info = Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance());
+    var finalize = Request.newBuilder().setFinalize(FinalizeRequest.getDefaultInstance());
+
+    assertPays();
+    assertThat(ask(info).getGetSink().getNoOffsiteLog()).contains("init-offsite");
+    assertThat(ask(finalize).getRefusal().getMessage()).contains("init-offsite");
+
+    sink.leader.forgetOffsiteLog();
+    assertThat(ask(info).getGetSink().getNoOffsiteLog()).isEmpty();
+    assertThat(ask(finalize).getFinalize().getFormat()).isEqualTo(6);
+  }
+
+  @Test
+  void aShardOnEmptyDisksAsksItsZonesLikeAnyOther() {
+    var empty = new MemoryStore();
+    var zone = Site.newBuilder().setName(ZONE).setRootKey(ROOT.verifierKey());
+    new Ledger(empty).putTrust(TrustRow.newBuilder().setSite(zone).setRoster(ROSTER).build());
+    sink = new PayingSink(empty, new HashMap<>(), 1);
+
+    assertThat(list(ListPaymentsRequest.newBuilder()).getRefusal().getMessage()).contains(ZONE);
+
+    answerAsZone();
+    assertThat(list(ListPaymentsRequest.newBuilder()).hasListPayments()).isTrue();
+  }
+
+  private void restartWithNoSetting(long... processes) {
+    sink.down.addAll(List.of(1, 2));
+    sink = sink.restartedAs(processes);
+    sink.waivedBy.clear();
+    sink.down.clear();
+    sink.pass(1000);
+    sink.settle();
+  }
+
+  private Reply ask(Request.Builder request) {
+    var replies = sink.ask(request);
+    sink.settle();
+    return replies.getFirst();
   }
 
   @Test
@@ -290,9 +349,7 @@ final class GateTest {
   }
 
   private Reply list(ListPaymentsRequest.Builder request) {
-    var replies = sink.ask(Request.newBuilder().setListPayments(request));
-    sink.settle();
-    return replies.getFirst();
+    return ask(Request.newBuilder().setListPayments(request));
   }
 
   @Test

@@ -50,6 +50,9 @@ final class PayingSink implements Host, Clocks {
   /** The followers that have the setting offsite. A new leader's have none. */
   final Set<Integer> shippedBy = new HashSet<>();
 
+  /** The followers whose setting offsite is "none". A new leader's both have it. */
+  final Set<Integer> waivedBy = new HashSet<>(Set.of(1, 2));
+
   final List<Entry> log = new ArrayList<>();
   final MemoryStore rows;
   final Map<ArchiveFile, List<ByteString>> archived;
@@ -254,6 +257,7 @@ final class PayingSink implements Host, Clocks {
               .setBoot(processes[replica] / 100)
               .setHasDatabase(fedBy.contains(replica))
               .setHasOffsiteLog(shippedBy.contains(replica))
+              .setWaivesOffsiteLog(waivedBy.contains(replica))
               .setMonotonicMs(elapsedMs + monotonicSkewMs[replica])
               .build();
       if (!down.contains(replica)) {

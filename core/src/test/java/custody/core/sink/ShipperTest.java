@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.google.protobuf.ByteString;
 import custody.api.ArchivePaymentsReply;
 import custody.api.ArchivePaymentsRequest;
+import custody.api.ExcuseZonesRequest;
 import custody.api.GetSinkRequest;
 import custody.api.ListPaymentsRequest;
 import custody.api.Mark;
@@ -18,6 +19,7 @@ import custody.api.Payment;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkInfo;
+import custody.core.Committed;
 import custody.core.MemoryStore;
 import custody.core.offsite.LogFiles;
 import custody.core.offsite.MemoryStorage;
@@ -324,6 +326,61 @@ final class ShipperTest {
 
     assertRebuilds();
     assertThat(new LogFiles(storage).initialize(Shard.WHOLE.site(), ByteString.EMPTY)).isFalse();
+  }
+
+  @Test
+  void oneReplicaCannotGiveTheLogUpWhileTheOthersOnlyLeaveTheSettingOut() {
+    PayingSink sink = shard.sink.restarted();
+    sink.waivedBy.clear();
+    sink.pass(1000);
+    sink.settle();
+
+    sink.leader.forgetOffsiteLog();
+    sink.settle();
+
+    assertThat(sink.ledger.outbox().hasLog()).isTrue();
+  }
+
+  @Test
+  void aNewLogReleasesWhatTheOldOneLackedOnlyOnceItHasThat() throws IOException {
+    storage.files().clear();
+    shard.pay(3);
+    shard.pass(1000);
+    initialize("second");
+    storage.failWhen(() -> shard.sink.ledger.outbox().logId().toStringUtf8().equals("second"));
+
+    shard.pass(3000);
+    assertThat(shard.log().getProblem()).contains("away");
+    assertThat(shard.log().getSequence()).isEqualTo(10);
+    shard = shard.next();
+    assertThat(shard.log().getSequence()).isEqualTo(10);
+
+    storage.failWhen(() -> false);
+    shard.pass(1000);
+    assertThat(shard.log().getSequence()).isEqualTo(13);
+    assertThat(new LogFiles(storage).read(1).getEntriesList())
+        .flatMap(entry -> Committed.parse(entry).commands())
+        .filteredOn(command -> command.getSinkCall().getRequest().hasWrite())
+        .hasSize(3);
+    assertRebuilds();
+  }
+
+  @Test
+  void aColdShardBeginsAnEmptyLogOnlyOnceItsOperatorExcusesTheEarlierOne() throws IOException {
+    var excuse = ExcuseZonesRequest.newBuilder().setEarlierLog(true);
+    storage.files().clear();
+    shard = new Copy(shard.sink.restartedAs(11, 12, 13));
+    shard.pass(1000);
+    var tooSoon = shard.call(Request.newBuilder().setExcuseZones(excuse));
+    assertThat(tooSoon.getExcuseZones().getExcusedEarlierLog()).isFalse();
+    initialize("second");
+
+    shard.pass(30_000);
+    assertThat(shard.call(listing("", 0)).getRefusal().getMessage()).contains("this empty one");
+    assertThat(storage.files()).hasSize(1);
+
+    shard.call(Request.newBuilder().setExcuseZones(excuse));
+    assertRebuilds();
   }
 
   @Test

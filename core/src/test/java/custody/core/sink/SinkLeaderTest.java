@@ -60,6 +60,10 @@ final class SinkLeaderTest implements Host, Clocks {
           ArchiveFiles.NONE,
           ByteString.copyFromUtf8("secret"));
 
+  SinkLeaderTest() {
+    leader.forgetOffsiteLog();
+  }
+
   @Test
   void anAdvanceOvertakesQueuedPayments() {
     pay(400);

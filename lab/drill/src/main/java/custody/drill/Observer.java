@@ -4,9 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import custody.api.Caller;
 import custody.api.GetReplicaRequest;
+import custody.api.GetSinkRequest;
 import custody.api.GetZoneRequest;
 import custody.api.ReplicaGrpc;
 import custody.api.ReplicaInfo;
+import custody.api.SinkGrpc;
+import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.api.ZoneGrpc;
 import custody.api.ZoneInfo;
@@ -57,6 +60,15 @@ public final class Observer implements AutoCloseable {
             ZoneGrpc.newBlockingStub(channel)
                 .withDeadlineAfter(DEADLINE_MS, MILLISECONDS)
                 .getZone(GetZoneRequest.getDefaultInstance()));
+  }
+
+  Optional<SinkInfo> sink(Node leader) {
+    return ask(
+        leader,
+        channel ->
+            SinkGrpc.newBlockingStub(channel)
+                .withDeadlineAfter(DEADLINE_MS, MILLISECONDS)
+                .getSink(GetSinkRequest.getDefaultInstance()));
   }
 
   private <T> Optional<T> ask(Node replica, Function<ManagedChannel, T> call) {

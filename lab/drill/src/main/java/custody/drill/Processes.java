@@ -85,6 +85,8 @@ final class Processes implements AutoCloseable {
     var settings = new HashMap<>(plan.settings());
     if (offsiteLog && replica.isOfSink()) {
       settings.putIfAbsent(ClusterPlan.OFFSITE, layout.offsite().toString());
+    } else if (replica.isOfSink() && launcher.hasOffsiteLog()) {
+      settings.put(ClusterPlan.OFFSITE, "none");
     } else {
       settings.remove(ClusterPlan.OFFSITE);
     }

@@ -1,8 +1,11 @@
 package custody.drill;
 
+import custody.api.Losses;
 import custody.api.Member;
+import custody.api.OffsiteInfo;
 import custody.api.ReplicaInfo;
 import custody.api.Shards;
+import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.api.ZoneInfo;
 import java.util.Optional;
@@ -23,6 +26,22 @@ public final class Readiness {
     long heard = zone.getLinksList().stream().filter(link -> !link.getSilent()).count();
     return heard < peers
         ? Optional.of(name + " hears " + heard + " of " + peers + " other zones")
+        : Optional.empty();
+  }
+
+  /** A halt, or a database or log that fails, needs an operator, who needs the cluster to run. */
+  private static Optional<String> obstacle(String site, SinkInfo shard) {
+    if (Losses.in(shard).isPresent()) {
+      return Optional.empty();
+    }
+    if (shard.getAwaitedZonesCount() > 0) {
+      return Optional.of(site + " " + shard.getAwaiting());
+    }
+    OffsiteInfo log = shard.getOffsite();
+    boolean isNew = shard.getJobs() == 0 && shard.hasOffsite() && shard.getFormat() >= 5;
+    String problems = log.getProblem() + log.getBackupProblem() + shard.getDatabase().getProblem();
+    return isNew && log.getBackupTimeMs() == 0 && problems.isEmpty()
+        ? Optional.of(site + " is beginning its off-site log")
         : Optional.empty();
   }
 
@@ -48,12 +67,9 @@ public final class Readiness {
     if (leader == null) {
       return Optional.of(site + " has no leader");
     }
-    if (Shards.isSink(site)) {
-      return Optional.empty();
-    }
-    return observer
-        .zone(leader)
-        .map(zone -> obstacle(zone, plan.workers(), peers))
-        .orElse(Optional.of(site + "'s leader does not answer"));
+    Optional<String> silent = Optional.of(site + "'s leader does not answer");
+    return Shards.isSink(site)
+        ? observer.sink(leader).map(shard -> obstacle(site, shard)).orElse(silent)
+        : observer.zone(leader).map(zone -> obstacle(zone, plan.workers(), peers)).orElse(silent);
   }
 }

@@ -82,7 +82,7 @@ final class SimulatedOffsite {
   /** Sees each entry before it is applied. */
   void onEntry(Committed entry, long payments) {
     if (entry.commands().stream().anyMatch(Command::hasUseOffsiteLog)) {
-      paidBeforeLog = payments;
+      paidBeforeLog = Math.min(paidBeforeLog, payments);
     }
   }
 

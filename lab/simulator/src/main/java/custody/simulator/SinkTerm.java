@@ -46,6 +46,8 @@ class SinkTerm extends Term implements Clocks {
     leader.setWriteOffSilenceMs(Setting.WRITE_OFF_SILENCE_MS.in(world.settings));
     if (site.offsite != null) {
       leader.shipTo(site.offsite.reachedFrom(loop()));
+    } else {
+      leader.forgetOffsiteLog();
     }
   }
 

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.Caller;
 import custody.api.GetSinkRequest;
+import custody.api.ListHeadsRequest;
+import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkInfo;
+import custody.api.WriteOffRequest;
 import custody.core.log.OffsiteFile;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -89,6 +92,62 @@ final class OffsiteLogTest extends Script {
   }
 
   @Test
+  void aCopyMadeWhileTheLogWasBehindWaitsForTheOneZoneThatKnowsBetter() {
+    z2.operator.create("other", "eu").await();
+    awaitPayment("other");
+    Network.Tap others = cutOff("z2", "z3");
+    offsite.fail(100);
+    seconds(3);
+    SimulatedSite.Backup old = sink.backUp();
+    seconds(3);
+    Network.Tap late = cutOff("z1");
+    SimulatedSite.Backup whole = sink.backUp();
+
+    sink.restore(old, /* isTrueData= */ false);
+    offsite.heal();
+    others.remove();
+    seconds(30);
+    assertThat(info().getAwaitedZonesList()).containsExactly("z1");
+    late.remove();
+    until(sink::hasHalted);
+
+    sink.restore(whole, /* isTrueData= */ true);
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void onceTheLogHasCaughtUpAColdShardNeedsOnlyMostZones() {
+    offsite.fail(100);
+    seconds(3);
+    offsite.heal();
+    seconds(3);
+    Network.Tap second = cutOff("z2");
+    cutOff("z3");
+
+    sink.restore(sink.backUp(), /* isTrueData= */ true);
+    assertPaysNothingFor(20);
+
+    second.remove();
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void listingStrandedJobsShipsNothing() {
+    z3.workers().forEach(SimulatedWorker::kill);
+    var writeOff = WriteOffRequest.newBuilder().setZone("z3").setForce(true);
+    assertThat(ask(Request.newBuilder().setWriteOff(writeOff)).hasWriteOff()).isTrue();
+    cutEveryZoneOff();
+    long position = offsite.lastFile().getEnd().getPosition();
+    sink.replaceLeader();
+
+    var stranded = ListHeadsRequest.newBuilder().setStrandedBy("z3");
+    assertThat(ask(Request.newBuilder().setListHeads(stranded)).hasListHeads()).isTrue();
+    assertThat(ask(Request.newBuilder().setWriteOff(writeOff)).hasWriteOff()).isTrue();
+
+    assertThat(offsite.lastFile().getEnd().getPosition()).isEqualTo(position);
+  }
+
+  @Test
   void aColdShardWaitsForItsLogThoughEveryZoneHasAnswered() {
     offsite.fail(100);
     sink.restore(sink.backUp());
@@ -120,10 +179,19 @@ final class OffsiteLogTest extends Script {
     seconds(2);
   }
 
+  private Network.Tap cutOff(String... zones) {
+    List<String> names = List.of(zones);
+    Network.Tap tap = network.hold(it -> names.contains(it.from()) != names.contains(it.to()));
+    seconds(2);
+    return tap;
+  }
+
   private SinkInfo info() {
-    var request = Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()).build();
-    return new Call(world, sink, new Caller(SINK, Caller.Role.AUDITOR, "a"), request)
-        .await()
-        .getGetSink();
+    return ask(Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance())).getGetSink();
+  }
+
+  private Reply ask(Request.Builder request) {
+    return new Call(world, sink, new Caller(SINK, Caller.Role.OPERATOR, "a"), request.build())
+        .await();
   }
 }

@@ -208,8 +208,7 @@ public final class Health {
   private static String waysOutOfWaiting(SinkInfo sink) {
     return sink.getAwaitedZonesCount() == 0
         ? "See \"The sink is waiting\" in the runbook"
-        : ("Without an off-site log, one zone that is down keeps every job waiting. Start these"
-                + " zones, or read \"The sink is waiting\" in the runbook and run `custody"
+        : ("Start these zones, or read \"The sink is waiting\" in the runbook and run `custody"
                 + " federation excuse %s`")
             .formatted(String.join(" ", sink.getAwaitedZonesList()));
   }

@@ -1,6 +1,7 @@
 package custody.server.health;
 
 import static custody.server.health.Problem.Kind.BACKUP_FAILING;
+import static custody.server.health.Problem.Kind.NO_OFFSITE_LOG;
 import static custody.server.health.Problem.Kind.OFFSITE_BEHIND;
 
 import custody.api.OffsiteInfo;
@@ -18,6 +19,9 @@ final class OffsiteProblems {
     OffsiteInfo log = sink.getOffsite();
     if (!sink.getHalted().isEmpty()) {
       return;
+    }
+    if (!sink.getNoOffsiteLog().isEmpty()) {
+      problems.add(NO_OFFSITE_LOG.saying("it %s", sink.getNoOffsiteLog()));
     }
     String effect =
         sink.getPayments() <= log.getSequence()

@@ -29,6 +29,7 @@ public record Problem(Kind kind, Severity severity, String text) {
     JOBS_FAILED(Severity.FAILING),
     TRANSFER_STUCK(Severity.FAILING),
     ARCHIVE_UNREADABLE(Severity.FAILING),
+    NO_OFFSITE_LOG(Severity.FAILING),
     OFFSITE_BEHIND(Severity.FAILING),
     CLOCKS_DISAGREE(Severity.FAILING),
     CLOCKS_JUMPED(Severity.FAILING),

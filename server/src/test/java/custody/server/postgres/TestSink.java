@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import custody.api.Caller;
+import custody.api.ExcuseZonesRequest;
 import custody.api.Federation;
 import custody.api.Reply;
 import custody.api.Request;
@@ -53,9 +54,15 @@ final class TestSink implements AutoCloseable {
 
   /** Elects a leader, who feeds any database at this URL. The last one is not told. */
   Term elect(@Nullable String url) {
+    boolean isFounding = terms.isEmpty() && rows.rows().isEmpty();
     var term = CompletableFuture.supplyAsync(() -> new Term(url, terms.size() + 1), loop).join();
     terms.add(term);
     term.run(() -> {});
+    if (isFounding) {
+      var zones = ExcuseZonesRequest.newBuilder().addZones("z01").addZones("z02");
+      var operator = new Caller(Caller.SINK, Caller.Role.OPERATOR, "admin");
+      var _ = term.call(operator, Request.newBuilder().setExcuseZones(zones));
+    }
     return term;
   }
 
@@ -89,6 +96,7 @@ final class TestSink implements AutoCloseable {
   private SinkSettings settings(@Nullable String url) {
     var given = new HashMap<String, String>();
     given.put(Setting.LEDGER, url);
+    given.put(Setting.OFFSITE, "none");
     given.put(Setting.ARCHIVE, Objects.toString(archive, null));
     return SinkSettings.of(given);
   }

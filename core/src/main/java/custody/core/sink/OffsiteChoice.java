@@ -1,0 +1,48 @@
+package custody.core.sink;
+
+import custody.core.log.ClockReading;
+
+/** What the replicas' settings say of an off-site log: a directory, "none", or nothing. */
+final class OffsiteChoice {
+  /** What an operator who has said nothing must do. */
+  static final String HOW =
+      "Run `custody ledger init-offsite DIR` on another site's storage, and start each replica with"
+          + " `--set offsite=DIR`. To accept that a restore may pay steps twice, start each with"
+          + " `--set offsite=none` instead";
+
+  private final Outbox outbox;
+  private final Processes processes;
+  private boolean namesDirectory;
+  private boolean saysNone;
+
+  OffsiteChoice(Outbox outbox, Processes processes) {
+    this.outbox = outbox;
+    this.processes = processes;
+  }
+
+  /** The leader's own setting names a directory. */
+  void onDirectory() {
+    namesDirectory = true;
+  }
+
+  /** The leader's own setting is "none". */
+  void onNone() {
+    saysNone = true;
+  }
+
+  /** The shard's rows may be older than its log, and the leader's settings too. */
+  boolean expectsLog() {
+    return namesDirectory
+        || processes.anyOther(ClockReading::getHasOffsiteLog)
+        || (outbox.hasLog() && !allSayNone());
+  }
+
+  /** Whether the shard has no log, and no operator has said that it may go without one. */
+  boolean lacksLog() {
+    return !outbox.hasLog() && !saysNone && !processes.anyOther(ClockReading::getWaivesOffsiteLog);
+  }
+
+  private boolean allSayNone() {
+    return saysNone && !processes.anyOther(other -> !other.getWaivesOffsiteLog());
+  }
+}
