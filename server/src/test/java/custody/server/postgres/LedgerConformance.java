@@ -364,7 +364,7 @@ abstract class LedgerConformance {
     calls.write(
         z1,
         LongStream.rangeClosed(1, 100).mapToObj(n -> step(job, n, large)).toArray(Write[]::new));
-    assertThat(calls.pages("", 0)).extracting(List::size).containsExactly(70, 30);
+    assertThat(calls.pages("", 0)).extracting(List::size).containsExactly(53, 47);
     assertThat(calls.pages("a", 0)).allMatch(page -> page.size() <= 70);
     assertThat(calls.pages("a", 0).stream().flatMap(List::stream))
         .containsExactlyElementsOf(calls.payments());
