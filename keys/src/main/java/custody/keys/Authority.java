@@ -1,6 +1,7 @@
 package custody.keys;
 
 import custody.api.Caller;
+import custody.lineage.Authorities;
 import custody.transport.Credentials;
 import custody.transport.KeyFiles;
 import custody.transport.Pem;
@@ -59,7 +60,7 @@ final class Authority {
   static Authority create(String site, long generation, Path file) {
     try {
       var keys = newKeys();
-      var name = new X500Principal("CN=authority %d,O=%s".formatted(generation, site));
+      var name = Authorities.name(site, generation);
       var draft =
           draft(name, name, keys.getPublic(), AUTHORITY_LIFE)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))

@@ -118,10 +118,14 @@ public final class Descriptions {
         .build();
   }
 
-  /** Whether the later frees a key, a roster or a replica's number that the earlier has spent. */
+  /**
+   * Whether the later frees a key, a roster, an authority or a replica's number that the earlier
+   * has spent.
+   */
   public static boolean revives(Site earlier, Site later) {
     return !later.getRevokedKeysList().containsAll(earlier.getRevokedKeysList())
         || !later.getRetiredRostersList().containsAll(earlier.getRetiredRostersList())
+        || Authorities.revives(earlier, later)
         // Releases that signed nothing kept no count of numbers.
         || (claimsSignature(earlier) && freesNumber(earlier, later));
   }

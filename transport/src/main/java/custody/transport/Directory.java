@@ -3,6 +3,7 @@ package custody.transport;
 import custody.api.Federation;
 import custody.api.Shards;
 import custody.api.Site;
+import custody.lineage.Authorities;
 import custody.lineage.Descriptions;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 /** The newest known description of each site. TLS trust follows it. Thread-safe. */
 public final class Directory {
   private final Map<String, Site> sites = new ConcurrentSkipListMap<>();
+
+  /** The same, but with no authority that another description has revoked, whatever its version. */
+  private final Map<String, Site> trusted = new ConcurrentSkipListMap<>();
+
   private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
   private final Trust trust;
 
@@ -32,7 +37,8 @@ public final class Directory {
     Shards.sitesIn(federation).stream()
         .filter(site -> ownSite == null || !site.getWrittenOff() || site.getName().equals(ownSite))
         .forEach(this::put);
-    trust = new Trust(sites::get, ownSite);
+    trusted.putAll(sites);
+    trust = new Trust(trusted::get, ownSite);
   }
 
   public @Nullable Site site(String name) {
@@ -65,10 +71,20 @@ public final class Directory {
   public synchronized void learn(Site site) {
     var known = sites.get(site.getName());
     Site newest = known == null ? site : newer(known, site);
-    if (!newest.equals(known)) {
+    Site wasTrusted = trusted.getOrDefault(site.getName(), newest);
+    Site nowTrusted = withRevocations(withRevocations(newest, wasTrusted), site);
+    if (!newest.equals(known) || !nowTrusted.equals(wasTrusted)) {
       put(newest);
+      trusted.put(site.getName(), nowTrusted);
       watchers.forEach(Runnable::run);
     }
+  }
+
+  /** A description that was made from a backup can have a higher version than a revocation. */
+  private static Site withRevocations(Site site, Site other) {
+    return site.getRootKey().equals(other.getRootKey()) && Authorities.revives(other, site)
+        ? site.toBuilder().setTlsAuthority(other.getTlsAuthority()).build()
+        : site;
   }
 
   private static Site newer(Site known, Site site) {

@@ -1,13 +1,10 @@
 package custody.transport;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import java.io.ByteArrayInputStream;
+import custody.lineage.Authorities;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
@@ -37,13 +34,7 @@ public final class Pem {
 
   /** Returns at least one. */
   public static List<X509Certificate> certificates(String pem) throws CertificateException {
-    var certificates =
-        CertificateFactory.getInstance("X.509")
-            .generateCertificates(new ByteArrayInputStream(pem.getBytes(US_ASCII)));
-    if (certificates.isEmpty()) {
-      throw new CertificateException("it holds no certificate");
-    }
-    return certificates.stream().map(X509Certificate.class::cast).toList();
+    return Authorities.parse(pem);
   }
 
   /** From a file that has a private key and then its certificate. */

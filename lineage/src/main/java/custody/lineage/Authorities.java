@@ -1,0 +1,56 @@
+package custody.lineage;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import custody.api.Site;
+import java.io.ByteArrayInputStream;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
+import javax.security.auth.x500.X500Principal;
+
+/**
+ * A site's TLS authorities. Each is named by its generation, which only rises, and a revocation
+ * drops all but the newest. So a description has revoked every generation below those it lists.
+ */
+public final class Authorities {
+  private static final Pattern GENERATION = Pattern.compile("^CN=authority (\\d{1,18}),");
+
+  private Authorities() {}
+
+  public static X500Principal name(String site, long generation) {
+    return new X500Principal("CN=authority %s,O=%s".formatted(generation, site));
+  }
+
+  /** Whether the later lists an authority that the earlier has revoked. */
+  public static boolean revives(Site earlier, Site later) {
+    return !earlier.getTlsAuthority().equals(later.getTlsAuthority())
+        && oldestGeneration(later).orElse(Long.MAX_VALUE) < oldestGeneration(earlier).orElse(0);
+  }
+
+  /** Returns at least one. */
+  public static List<X509Certificate> parse(String pem) throws CertificateException {
+    var certificates =
+        CertificateFactory.getInstance("X.509")
+            .generateCertificates(new ByteArrayInputStream(pem.getBytes(US_ASCII)));
+    if (certificates.isEmpty()) {
+      throw new CertificateException("it holds no certificate");
+    }
+    return certificates.stream().map(X509Certificate.class::cast).toList();
+  }
+
+  /** Empty if they cannot be read, and then they vouch for nobody. */
+  private static OptionalLong oldestGeneration(Site site) {
+    try {
+      return parse(site.getTlsAuthority()).stream()
+          .flatMap(it -> GENERATION.matcher(it.getSubjectX500Principal().getName()).results())
+          .mapToLong(name -> Long.parseLong(name.group(1)))
+          .min();
+    } catch (CertificateException _) {
+      return OptionalLong.empty();
+    }
+  }
+}
