@@ -30,11 +30,13 @@ final class CalledSites implements RunningSites, AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(200);
 
   private final Connection connection;
+  private final String own;
   private final List<Credentials> credentials;
   private final CustodyClient client;
 
   CalledSites(Connection connection, String own) {
     this.connection = connection;
+    this.own = own;
     var directory = new Directory(FederationFile.read(connection.home().federationFile()));
     credentials =
         connection.credentials(directory).stream()
@@ -43,8 +45,15 @@ final class CalledSites implements RunningSites, AutoCloseable {
     client = open(directory);
   }
 
+  /** Zones pass on their own changes, but only this command takes the sink's to a new zone. */
   @Override
   public List<String> names() {
+    if (Shards.isSink(own)) {
+      CustodyClient.await(client.sink().shard(own).info())
+          .getFederation()
+          .getZonesList()
+          .forEach(client.directory()::learn);
+    }
     return Sites.names(client.directory());
   }
 

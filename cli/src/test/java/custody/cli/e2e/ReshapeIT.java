@@ -49,7 +49,8 @@ class ReshapeIT {
   @AutoClose private final LocalCluster processes = cluster.processes();
 
   @Test
-  void aZoneJoinsTheFederation() {
+  void aZoneJoinsTheFederation() throws IOException {
+    Path oldFile = Files.copy(cluster.home().resolve("federation.json"), cluster.file("old.json"));
     try (var _ = new Traffic(cluster, "busy")) {
       cluster.ok(
           "init", "z04", processes.freeAddress(), processes.freeAddress(), processes.freeAddress());
@@ -67,6 +68,9 @@ class ReshapeIT {
                 .anyMatch(it -> it.getZone().equals("z04")));
       }
       cluster.ok("move", "pioneer", "--to", "z02");
+
+      // The machine with the sink's root key may never have been given the new file.
+      cluster.ok("replica", "apply", "sink", "--federation", oldFile).says("z01, z02, z03, z04");
     }
   }
 

@@ -184,9 +184,7 @@ class RollingUpgradeIT {
     story.put(System.currentTimeMillis(), "finalizing");
     cluster.run("status").says("`custody finalize " + SHARD + "`");
     // A zone may go first or last.
-    cluster
-        .ok("finalize", "z01", "sink")
-        .says(SHARD + " has gone from format 5 to 6");
+    cluster.ok("finalize", "z01", "sink").says(SHARD + " has gone from format 5 to 6");
     keepDraining(client);
     awaitPaidThrough(client, System.currentTimeMillis() + 1000);
     cluster.ok("finalize", "z01", "z02").says("z01 already has format 6");
