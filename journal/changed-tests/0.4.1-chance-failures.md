@@ -16,3 +16,4 @@ All but the first were found on starved cores, or by reading, during the unrelea
 | `DrainIT`, `JobsIT`, `KeysIT`, `ShardsIT`, `WorkerProcessIT` | One call of `status` or `job show` exits with 0, or says certain words, just after a change | It comes to do so | `status` rightly fails during an election, and a zone hears of a change a moment later |
 | `ExactOutputTest` | A property holds for 1,000 inputs that differ in each run | It holds for 1,000 from a fixed seed | A failure could not be repeated |
 | The outside check's `GOOD_CALL_IS_SERVED` | `ArchivePayments` is never refused | It is refused only for a replica that does not answer, during a fault of that shard | The manual says that every replica must check the file |
+| The outside check, when it grows a site amid faults | `replica add` exits with 0 | It exits with 0 once the site answers. Only the code 3 is tried again | The faults may have killed the whole site |

@@ -93,7 +93,13 @@ export class Cluster {
 
   /** Starts more replicas, which wait for `custody replica apply`. */
   async addReplicas(site: string, count: number): Promise<void> {
-    await this.succeed('replica', 'add', site, ...this.spareAddresses.splice(0, count));
+    const addresses = this.spareAddresses.splice(0, count);
+    // Amid faults the site may not answer, and the command then makes nothing.
+    const { code, errors } = await until(`${site} to answer`, async () => {
+      const result = await this.command('replica', 'add', site, ...addresses);
+      return result.code !== 3 && result;
+    });
+    if (code !== 0) throw new Error(`custody replica add ${site}: ${errors}`);
     await this.startReplicas(site);
   }
 
