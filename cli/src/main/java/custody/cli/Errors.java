@@ -2,6 +2,7 @@ package custody.cli;
 
 import com.google.common.base.Throwables;
 import custody.client.CustodyException;
+import custody.client.audit.IncompleteException;
 import custody.core.Refused;
 import custody.drill.DrillException;
 import custody.keys.ChangeException;
@@ -54,6 +55,7 @@ public final class Errors {
     }
     return switch (error) {
       case Failure failure -> failure;
+      case IncompleteException _ -> new Failure(Exit.NO_ANSWER, messageOf(error));
       case CustodyException unanswered when !unanswered.isRefusal() ->
           new Failure(Exit.NO_ANSWER, messageOf(unanswered));
       case StatusRuntimeException refused -> explain(refused.getStatus());

@@ -11,7 +11,6 @@ import custody.cli.output.Listing;
 import custody.client.CustodyClient;
 import custody.client.audit.Auditor;
 import custody.client.audit.Departure;
-import custody.client.audit.IncompleteException;
 import custody.lineage.LineageException;
 import java.util.Set;
 import java.util.TreeSet;
@@ -35,6 +34,9 @@ final class DeparturesCommand implements Runnable {
   @Override
   public void run() {
     Times.Span span = period.get();
+    if (span.isMoment()) {
+      throw Failure.badInput("that is one moment, and no period. For the time since, use --from");
+    }
     try (CustodyClient client = connection.open()) {
       listing.print(
           "time job epoch to outcome requested_by reason verdict_reason",
@@ -42,15 +44,13 @@ final class DeparturesCommand implements Runnable {
           rows ->
               new Auditor(client)
                   .departures(zone, span.start(), span.end(), one -> add(one, rows)));
-    } catch (IncompleteException e) {
-      throw new Failure(Exit.NO_ANSWER, Errors.messageOf(e));
     } catch (LineageException e) {
       throw new Failure(Exit.FAILED, Errors.messageOf(e));
     }
     if (!silentDestinations.isEmpty()) {
       throw new Failure(
           Exit.NO_ANSWER,
-          "incomplete: some outcomes are unknown, for want of an answer from "
+          "incomplete: some outcomes are unknown, for want of the records of "
               + String.join(", ", silentDestinations));
     }
   }

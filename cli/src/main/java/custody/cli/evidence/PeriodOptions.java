@@ -13,7 +13,7 @@ final class PeriodOptions {
       names = "--on",
       paramLabel = "TIME",
       converter = Times.AsSpan.class,
-      description = "A whole day in UTC, like 2027-03-01, or one moment.")
+      description = "A whole day in UTC, like 2027-03-01, or a minute, like 2027-03-01T14:30Z.")
   @Nullable Span on;
 
   @Option(
@@ -27,7 +27,8 @@ final class PeriodOptions {
       names = "--through",
       paramLabel = "TIME",
       converter = Times.AsSpan.class,
-      description = "The last day or moment of the period. Default: any.")
+      description =
+          "The last day, minute or second of the period, all of which it includes. Default: any.")
   @Nullable Span through;
 
   @Option(

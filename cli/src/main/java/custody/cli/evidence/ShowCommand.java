@@ -29,7 +29,10 @@ final class ShowCommand implements Runnable {
       String strandedBy,
       @Nullable Head head,
       List<CustodyRecord> records,
-      List<CustodyRecord> falseRecords) {}
+      List<CustodyRecord> falseRecords,
+      List<CustodyRecord> laterRecords,
+      String doubt,
+      String declaredLost) {}
 
   @Override
   public void run() {
@@ -45,7 +48,10 @@ final class ShowCommand implements Runnable {
             lineage.strandedBy(),
             lineage.head(),
             plain(lineage.records()),
-            plain(lineage.falseRecords())),
+            plain(lineage.falseRecords()),
+            plain(lineage.sequel().records()),
+            lineage.sequel().doubt(),
+            lineage.declaredLost()),
         () -> Timeline.print(lineage));
     Evidence.requireVerified(lineage);
   }

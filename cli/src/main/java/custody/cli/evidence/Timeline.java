@@ -1,5 +1,6 @@
 package custody.cli.evidence;
 
+import com.google.common.collect.Iterables;
 import custody.api.CustodyRecord;
 import custody.cli.Text;
 import custody.cli.output.Style;
@@ -7,7 +8,10 @@ import custody.cli.output.Table;
 import custody.client.audit.Lineage;
 import custody.client.audit.Whereabouts;
 import custody.lineage.CertifiedRecord;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /** A lineage as people read it. */
 public final class Timeline {
@@ -27,17 +31,40 @@ public final class Timeline {
     } else if (bySink != null) {
       System.out.println(Text.printable("By the sink's head it is " + describe(bySink)));
     }
+    caveats(lineage).forEach(caveat -> System.out.println(Text.printable(caveat)));
+  }
+
+  /** Whole sentences on why the job may not be where the sink's head puts it, or not paying. */
+  public static List<String> caveats(Lineage lineage) {
+    var caveats = new ArrayList<String>();
+    List<CertifiedRecord> later = lineage.sequel().records();
+    if (!later.isEmpty()) {
+      caveats.add(
+          "By %s that the sink has not taken, it is %s."
+              .formatted(
+                  Text.count(later.size(), "later record"),
+                  describe(Whereabouts.after(later.getLast().record()))));
+    }
+    if (!lineage.declaredLost().isEmpty()) {
+      caveats.add(
+          "%s is declared lost, so the job pays nothing there. Do not create it again until the write-off has listed it."
+              .formatted(lineage.declaredLost()));
+    } else if (!lineage.sequel().doubt().isEmpty()) {
+      caveats.add("There may be later records, since " + lineage.sequel().doubt() + ".");
+    }
+    return caveats;
   }
 
   private static void printRecords(Lineage lineage) {
     var table = new Table("#", "TIME", "RECORD", "ZONE", "EPOCH", "ASKED BY", "REASON");
-    var refused = new HashSet<>(lineage.falseRecords());
-    for (CertifiedRecord certified : lineage.records()) {
+    Map<CertifiedRecord, String> marks = marks(lineage);
+    for (CertifiedRecord certified :
+        Iterables.concat(lineage.records(), lineage.sequel().records())) {
       CustodyRecord record = certified.record();
       table.add(
           record.getPosition(),
           Text.time(record.getTimeMs()),
-          event(record) + (refused.contains(certified) ? " (false branch)" : ""),
+          event(record) + (marks.containsKey(certified) ? " (" + marks.get(certified) + ")" : ""),
           record.getZone(),
           record.getEpoch(),
           record.getRequestedBy(),
@@ -46,9 +73,20 @@ public final class Timeline {
     table.print();
   }
 
+  /** A few words for each record that is not on the sink's chain. */
+  public static Map<CertifiedRecord, String> marks(Lineage lineage) {
+    var marks = new HashMap<CertifiedRecord, String>();
+    lineage.falseRecords().forEach(record -> marks.put(record, "false branch"));
+    lineage.sequel().records().forEach(record -> marks.put(record, "not at the sink"));
+    return marks;
+  }
+
   static String verified(CustodyRecord head, String strandedBy) {
     return chain(
-        head, strandedBy.isEmpty() ? describe(Whereabouts.after(head)) : stranded(strandedBy));
+        head,
+        strandedBy.isEmpty()
+            ? describe(Whereabouts.after(head)) + ", as far as the sink knows"
+            : stranded(strandedBy));
   }
 
   /** For a chain whose end may have been cut off. */
@@ -70,7 +108,7 @@ public final class Timeline {
     return "stranded by the write-off of " + lostZone + ", and never pays again";
   }
 
-  static String describe(Whereabouts at) {
+  public static String describe(Whereabouts at) {
     return switch (at.state()) {
       case NOT_CREATED -> "not yet created";
       case HELD -> "held by " + at.zone();

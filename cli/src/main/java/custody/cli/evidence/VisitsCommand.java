@@ -2,8 +2,6 @@ package custody.cli.evidence;
 
 import com.google.common.base.Joiner;
 import custody.cli.Connection;
-import custody.cli.Errors;
-import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.Text;
@@ -12,7 +10,6 @@ import custody.cli.input.Times.Span;
 import custody.cli.output.Listing;
 import custody.client.CustodyClient;
 import custody.client.audit.Auditor;
-import custody.client.audit.IncompleteException;
 import custody.client.audit.Lineage;
 import custody.client.audit.Visit;
 import java.time.Instant;
@@ -47,9 +44,8 @@ final class VisitsCommand implements Runnable {
   @Mixin Connection connection = new Connection();
   @Mixin Listing listing = new Listing();
 
-  private long verified;
-  private long unverified;
-  private @Nullable Lineage worst;
+  private final Gaps gaps = new Gaps();
+  private long datedOutside;
 
   @Override
   public void run() {
@@ -61,57 +57,52 @@ final class VisitsCommand implements Runnable {
     try (CustodyClient client = connection.open()) {
       zones.forEach(zone -> Sites.zone(client.directory(), zone));
       listing.print(
-          "job zone from until outcome came_from went_to",
+          "job zone from until outcome came_from went_to stranded_by",
           "No such job was there.",
           rows -> {
-            Consumer<Lineage> each = lineage -> add(lineage, span, rows);
+            Consumer<Lineage> each = gaps.around(lineage -> add(lineage, span, rows));
             if (jobs.isEmpty()) {
               new Auditor(client).lineagesWith(wanted, each);
             } else {
               new Auditor(client).lineages(jobs.stream().distinct().toList(), each);
             }
-            requireAllVerified();
+            gaps.requireNone();
             requireAMatch(wanted);
           });
-    } catch (IncompleteException e) {
-      throw new Failure(Exit.NO_ANSWER, Errors.messageOf(e));
     }
-    System.err.println("Verified " + Text.count(verified, "lineage") + ".");
+    if (datedOutside > 0) {
+      System.err.println(
+          "The list has %s dated outside the period: the job was on its way there, or another record's date puts the visit inside."
+              .formatted(Text.count(datedOutside, "visit")));
+    }
+    System.err.println("Verified " + Text.count(gaps.answered(), "lineage") + ".");
   }
 
   private void add(Lineage lineage, Span span, Listing.Rows rows) {
-    if (!lineage.isVerified()) {
-      unverified++;
-      worst = worst == null || lineage.status() == Lineage.Status.BROKEN ? lineage : worst;
-      return;
-    }
-    verified++;
-    for (Visit visit : lineage.visits()) {
+    for (Visit visit : lineage.knownVisits()) {
       if ((zones.isEmpty() || zones.contains(visit.zone()))
           && visit.overlaps(span.start(), span.end())) {
+        Instant until = visit.until();
+        if (!visit.from().isBefore(span.end()) || (until != null && until.isBefore(span.start()))) {
+          datedOutside++;
+        }
         rows.add(
             visit.job(),
             visit.zone(),
             text(visit.from()),
-            text(visit.until()),
+            text(until),
             visit.outcome(),
             visit.cameFrom(),
-            visit.wentTo());
+            visit.wentTo(),
+            until == null ? lineage.strandedBy() : "");
       }
     }
-  }
-
-  private void requireAllVerified() {
-    if (worst != null) {
-      System.err.println(
-          "The list leaves out " + Text.count(unverified, "job") + " that could not be verified.");
-      Evidence.requireVerified(worst);
-    }
+    lineage.requireKnownUntil(span.end());
   }
 
   /** A misspelt label matches no job, and the empty list would then be read as "never". */
   private void requireAMatch(Map<String, String> wanted) {
-    if (verified == 0 && !wanted.isEmpty()) {
+    if (gaps.answered() == 0 && !wanted.isEmpty()) {
       throw Failure.badInput(
           "the sink has no record of a job with %s; check the spelling",
           Joiner.on(',').withKeyValueSeparator('=').join(wanted));

@@ -2,6 +2,7 @@ package custody.cli.evidence;
 
 import custody.api.CustodyRecord;
 import custody.cli.Connection;
+import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Text;
 import custody.cli.input.Times;
@@ -29,9 +30,11 @@ final class WhereCommand implements Runnable {
   static final class AsSpanOrEnd implements ITypeConverter<Span> {
     @Override
     public Span convert(String text) {
-      return text.equals("now")
-          ? new Span(Instant.MAX, Instant.MAX)
-          : new Times.AsSpan().convert(text);
+      if (text.equals("now")) {
+        return new Span(Instant.MAX, Instant.MAX);
+      }
+      Span typed = new Times.AsSpan().convert(text);
+      return text.contains(":") ? Span.moment(typed.start()) : typed;
     }
   }
 
@@ -60,13 +63,23 @@ final class WhereCommand implements Runnable {
       listing.print(
           "job state zone destination epoch since requested_by reason since_stranded_by",
           "No jobs.",
-          rows -> new Auditor(client).lineages(jobs, lineage -> add(lineage, rows)));
+          rows -> {
+            var gaps = new Gaps();
+            new Auditor(client).lineages(jobs, gaps.around(lineage -> add(lineage, rows)));
+            gaps.requireNone();
+          });
     }
   }
 
   private void add(Lineage lineage, Listing.Rows rows) {
-    Evidence.requireVerified(lineage);
-    lineage.during(span.start(), span.end()).forEach(at -> add(lineage, at, rows));
+    List<Whereabouts> places = lineage.during(span.start(), span.end());
+    places.forEach(at -> add(lineage, at, rows));
+    if (span.isMoment() && places.size() > 1) {
+      throw new Failure(
+          Exit.NO_ANSWER,
+          "incomplete: the clocks of the zones of %s disagree about that time, so each place that it may have been in is listed"
+              .formatted(lineage.job()));
+    }
   }
 
   private static void add(Lineage lineage, Whereabouts at, Listing.Rows rows) {

@@ -1,5 +1,6 @@
 package custody.cli.input;
 
+import com.google.common.math.IntMath;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -15,7 +16,8 @@ import picocli.CommandLine.TypeConversionException;
 /** Durations and moments as they are typed in options. */
 public final class Times {
   private static final Pattern DURATION = Pattern.compile("([1-9]\\d{0,5})(ms|s|m|h|d)");
-  private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
+  private static final Pattern TIME_OF_DAY =
+      Pattern.compile("\\d\\d:\\d\\d(?<second>:\\d\\d)?\\.?(?<part>\\d*)");
 
   private Times() {}
 
@@ -36,20 +38,42 @@ public final class Times {
   }
 
   /** From {@code start} until just before {@code end}. */
-  public record Span(Instant start, Instant end) {}
+  public record Span(Instant start, Instant end, boolean isMoment) {
+    public Span(Instant start, Instant end) {
+      this(start, end, false);
+    }
+
+    public static Span moment(Instant time) {
+      return new Span(time, time.plusMillis(1), true);
+    }
+  }
 
   /**
-   * For an option's {@code converter}. A date is the whole day in UTC, and any other time is a
-   * millisecond.
+   * For an option's {@code converter}. A date or a time covers the last unit that was typed: a day
+   * in UTC, a minute, a second or a part of one. A time ago is a moment. So is "now", but all that
+   * has been written is before it, whatever date a zone's clock gave it.
    */
   public static final class AsSpan implements ITypeConverter<Span> {
     @Override
     public Span convert(String text) {
       Instant start = moment(text).truncatedTo(ChronoUnit.MILLIS);
-      return new Span(
-          start,
-          start.plus(DATE.matcher(text).matches() ? Duration.ofDays(1) : Duration.ofMillis(1)));
+      if (text.equals("now")) {
+        return new Span(start, Instant.MAX, true);
+      }
+      return DURATION.matcher(text).matches()
+          ? Span.moment(start)
+          : new Span(start, start.plus(lastUnitOf(text)));
     }
+  }
+
+  private static Duration lastUnitOf(String text) {
+    Matcher time = TIME_OF_DAY.matcher(text);
+    if (!time.find()) {
+      return Duration.ofDays(1);
+    } else if (time.group("second") == null) {
+      return Duration.ofMinutes(1);
+    }
+    return Duration.ofMillis(Math.max(1, 1000 / IntMath.pow(10, time.group("part").length())));
   }
 
   static Duration duration(String text) {

@@ -45,10 +45,10 @@ final class Audit {
     long total =
         Inquiry.concurrently(inquiry.shards().sites(), this::jobsAt).stream().reduce(0L, Long::sum);
     progress.passed(0, total);
-    TreeCheck.Result trees =
-        new TreeCheck(inquiry).run(onlyZone == null ? inquiry.zones() : List.of(onlyZone));
-    trees.findings().forEach(this::report);
-    new LedgerCheck(inquiry).run().forEach(this::report);
+    TreeCheck.Result trees = checkTrees();
+    var ledgers = new LedgerCheck(inquiry);
+    ledgers.run().forEach(this::report);
+
     var census = new Census(inquiry);
     Stream.generate(census::nextPage)
         .takeWhile(Objects::nonNull)
@@ -57,6 +57,12 @@ final class Audit {
           tally(checked);
           progress.passed(passed, Math.max(passed, total));
         });
+    if (findingCount == 0) {
+      // A site that was restored meanwhile gave the later pages from its backup.
+      trees = checkTrees();
+      ledgers.run().forEach(this::report);
+    }
+
     SortedMap<String, String> unreachable = inquiry.unreachable();
     return new AuditReport(
         findingCount > 0
@@ -70,6 +76,13 @@ final class Audit {
         findingCount,
         List.copyOf(findings),
         unreachable);
+  }
+
+  private TreeCheck.Result checkTrees() {
+    TreeCheck.Result trees =
+        new TreeCheck(inquiry).run(onlyZone == null ? inquiry.zones() : List.of(onlyZone));
+    trees.findings().forEach(this::report);
+    return trees;
   }
 
   private long jobsAt(String shard) {

@@ -17,6 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -38,23 +41,25 @@ public final class Auditor {
   }
 
   private final Calls calls;
-  private final Federation federation;
-  private final Rosters rosters;
+  private final Supplier<Federation> federation;
   private final Duration patience;
 
-  /** Reads the client's federation, with the client's timeout as its patience. */
+  /** Goes by the client's federation as it is at each question, and by the client's timeout. */
   public Auditor(CustodyClient client) {
     this(
         (site, request) -> client.exchange(site, request, client.timeout()),
-        client.directory().federation(),
+        client.directory()::federation,
         client.timeout());
   }
 
   /** A site that leaves a call unanswered for {@code patience} counts as unreachable. */
   public Auditor(Calls calls, Federation federation, Duration patience) {
+    this(calls, () -> federation, patience);
+  }
+
+  private Auditor(Calls calls, Supplier<Federation> federation, Duration patience) {
     this.calls = calls;
     this.federation = federation;
-    this.rosters = new Rosters(federation);
     this.patience = patience;
   }
 
@@ -73,7 +78,7 @@ public final class Auditor {
             .gather(Gatherers.mapConcurrent(HeadPages.IN_FLIGHT, fetcher::heads))
             .flatMap(List::stream)
             .iterator();
-    fetchAll(fetcher, heads, each);
+    fetchAll(fetcher::fetch, heads, each);
   }
 
   /**
@@ -84,15 +89,14 @@ public final class Auditor {
    */
   public void lineagesWith(Map<String, String> labels, Consumer<Lineage> each) {
     Inquiry inquiry = newInquiry();
+    Predicate<String> areWanted =
+        encoded -> Labels.decode(encoded).entrySet().containsAll(labels.entrySet());
     Iterator<SinkJob> heads =
         Iterators.filter(
             Census.everyHead(inquiry),
-            job ->
-                job.hasHead()
-                    && Labels.decode(job.getHead().getLabels())
-                        .entrySet()
-                        .containsAll(labels.entrySet()));
-    fetchAll(new LineageFetcher(inquiry), heads, each);
+            job -> job.hasHead() ? areWanted.test(job.getHead().getLabels()) : !job.getReleased());
+    var fetcher = new LineageFetcher(inquiry);
+    fetchAll(page -> fetcher.fetch(fetcher.existing(page, areWanted)), heads, each);
     for (String shard : inquiry.shards().sites()) {
       String why = inquiry.whyUnreachable(shard);
       if (why != null) {
@@ -102,9 +106,11 @@ public final class Auditor {
   }
 
   private static void fetchAll(
-      LineageFetcher fetcher, Iterator<SinkJob> heads, Consumer<Lineage> each) {
+      Function<List<SinkJob>, List<Lineage>> fetch,
+      Iterator<SinkJob> heads,
+      Consumer<Lineage> each) {
     Streams.stream(new HeadPages(heads))
-        .gather(Gatherers.mapConcurrent(HeadPages.IN_FLIGHT, fetcher::fetch))
+        .gather(Gatherers.mapConcurrent(HeadPages.IN_FLIGHT, fetch))
         .forEach(page -> page.forEach(each));
   }
 
@@ -124,7 +130,7 @@ public final class Auditor {
    * Passes on each Seal that the zone wrote from {@code from} until just before {@code until}, by
    * its own clock, in the order of its tree.
    *
-   * @throws IncompleteException if the zone stops answering
+   * @throws IncompleteException if the zone stops answering or, after the rest, if it was restored
    * @throws custody.lineage.LineageException if a zone sends false evidence
    */
   public void departures(String zone, Instant from, Instant until, Consumer<Departure> each) {
@@ -141,6 +147,7 @@ public final class Auditor {
   }
 
   private Inquiry newInquiry() {
-    return new Inquiry(calls, federation, rosters, patience);
+    Federation now = federation.get();
+    return new Inquiry(calls, now, new Rosters(now), patience);
   }
 }

@@ -16,7 +16,7 @@ public record Departure(CustodyRecord seal, Outcome outcome, @Nullable CustodyRe
     ABORTED,
     /** The destination has no verdict yet. */
     UNSETTLED,
-    /** The destination is unreachable, and the sender has no copy of a verdict. */
+    /** The destination is unreachable or was restored, and the sender has no copy of a verdict. */
     UNKNOWN
   }
 }

@@ -9,7 +9,6 @@ import custody.api.RecordType;
 import custody.api.Span;
 import custody.client.audit.Departure.Outcome;
 import custody.client.audit.ZoneRecords.Scope;
-import custody.lineage.CertifiedRecord;
 import custody.lineage.HashedRecord;
 import custody.lineage.Succession;
 import java.time.Instant;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Finds a zone's Seals and their verdicts. */
 final class Departures {
@@ -36,23 +36,41 @@ final class Departures {
           Map<ByteString, HashedRecord> successors = successorsOf(seals);
           seals.forEach(seal -> each.accept(departure(seal, successors)));
         });
+    String doubt = inquiry.whyNoWitness(zone);
+    if (!doubt.isEmpty()) {
+      throw new IncompleteException(doubt);
+    }
   }
 
-  /** The destinations' records of these jobs, by the hash that each cites. */
+  /**
+   * Records of these jobs, by the hash that each cites. The sender's copies come first, since a
+   * restored destination may have forgotten the verdict that counted, or given another.
+   */
   private Map<ByteString, HashedRecord> successorsOf(List<HashedRecord> seals) {
-    Map<String, Map<String, Span>> byDestination =
+    var successors = new HashMap<ByteString, HashedRecord>();
+    addMissing(seals, _ -> zone, Scope.WITH_COPIES, successors);
+    addMissing(seals, CustodyRecord::getPeer, Scope.OWN, successors);
+    return successors;
+  }
+
+  private void addMissing(
+      List<HashedRecord> seals,
+      Function<CustodyRecord, String> keeper,
+      Scope scope,
+      Map<ByteString, HashedRecord> successors) {
+    Map<String, Map<String, Span>> byKeeper =
         seals.stream()
+            .filter(seal -> !successors.containsKey(seal.hash()))
             .map(HashedRecord::record)
             .collect(
                 groupingBy(
-                    CustodyRecord::getPeer,
+                    keeper,
                     toMap(CustodyRecord::getJob, Departures::epochOf, Departures::enclosing)));
-    var successors = new HashMap<ByteString, HashedRecord>();
-    Inquiry.concurrently(byDestination.entrySet(), e -> recordsOf(e.getKey(), e.getValue()))
+    Inquiry.concurrently(
+            byKeeper.entrySet(), e -> ZoneRecords.fetch(inquiry, e.getKey(), e.getValue(), scope))
         .stream()
         .flatMap(List::stream)
-        .forEach(found -> successors.put(found.record().getPrevious(), found.hashed()));
-    return successors;
+        .forEach(found -> successors.putIfAbsent(found.record().getPrevious(), found.hashed()));
   }
 
   private static Span epochOf(CustodyRecord seal) {
@@ -66,18 +84,11 @@ final class Departures {
         .build();
   }
 
-  private List<CertifiedRecord> recordsOf(String destination, Map<String, Span> jobs) {
-    List<CertifiedRecord> own = ZoneRecords.fetch(inquiry, destination, jobs, Scope.OWN);
-    return inquiry.whyUnreachable(destination) == null
-        ? own
-        : ZoneRecords.fetch(inquiry, zone, jobs, Scope.WITH_COPIES);
-  }
-
   private Departure departure(HashedRecord seal, Map<ByteString, HashedRecord> successors) {
     HashedRecord verdict = successors.get(seal.hash());
     if (verdict == null
         || Succession.objection(Succession.headAfter(null, seal), verdict) != null) {
-      boolean asked = inquiry.whyUnreachable(seal.record().getPeer()) == null;
+      boolean asked = inquiry.whyNoWitness(seal.record().getPeer()).isEmpty();
       return new Departure(seal.record(), asked ? Outcome.UNSETTLED : Outcome.UNKNOWN, null);
     }
     boolean admitted = verdict.record().getType() == RecordType.ADMIT;

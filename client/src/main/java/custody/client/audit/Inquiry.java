@@ -3,8 +3,12 @@ package custody.client.audit;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import custody.api.Federation;
 import custody.api.GetHeadsRequest;
+import custody.api.GetZoneRequest;
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
@@ -45,6 +49,9 @@ final class Inquiry {
   private final Duration patience;
   private final Set<String> writtenOff = ConcurrentHashMap.newKeySet();
   private final Map<String, String> unreachable = new ConcurrentHashMap<>();
+
+  private final LoadingCache<String, Boolean> restored =
+      CacheBuilder.newBuilder().build(CacheLoader.from(this::askIfRestored));
 
   Inquiry(Auditor.Calls calls, Federation federation, Rosters rosters, Duration patience) {
     this.calls = calls;
@@ -138,6 +145,10 @@ final class Inquiry {
     }
     List<SinkJob> heads = reply.getGetHeads().getJobsList();
     heads.stream().map(SinkJob::getStrandedBy).filter(not(String::isEmpty)).forEach(this::writeOff);
+    heads.stream()
+        .map(SinkJob::getDeclaredLost)
+        .filter(not(String::isEmpty))
+        .forEach(zone -> unreachable.putIfAbsent(zone, zone + " is declared lost"));
     return heads;
   }
 
@@ -155,6 +166,26 @@ final class Inquiry {
   /** Why the site was given up on, naming it, or null if it was not. */
   @Nullable String whyUnreachable(String site) {
     return unreachable.get(site);
+  }
+
+  /**
+   * Why a record may exist though this zone, which would have written it, gave none. If this is
+   * empty, there is none. Every "no" of an auditor rests on this.
+   */
+  String whyNoWitness(String zone) {
+    return isRestored(zone)
+        ? zone + " was restored from a backup, and has forgotten records"
+        : unreachable.getOrDefault(zone, "");
+  }
+
+  /** Whether the zone says that it has lost records. It is asked once. */
+  boolean isRestored(String zone) {
+    return restored.getUnchecked(zone);
+  }
+
+  private boolean askIfRestored(String zone) {
+    Reply reply = ask(zone, Request.newBuilder().setGetZone(GetZoneRequest.getDefaultInstance()));
+    return reply != null && !reply.getGetZone().getRestored().isEmpty();
   }
 
   SortedMap<String, String> unreachable() {

@@ -16,12 +16,20 @@ import java.util.stream.IntStream;
  * Checks that no shard of the sink has lost what it confirmed, by showing it each zone's mark. So
  * it also finds a loss that only a zone which is cut off from the sink knows of.
  */
-record LedgerCheck(Inquiry inquiry) {
+final class LedgerCheck {
+  private final Inquiry inquiry;
+
+  /** Also those of earlier runs, since the zones may have been restored with the sink. */
+  private final List<List<Mark>> zonesMarks = new ArrayList<>();
+
+  LedgerCheck(Inquiry inquiry) {
+    this.inquiry = inquiry;
+  }
+
   List<Finding> run() {
-    List<List<Mark>> byZone = Inquiry.concurrently(inquiry.zones(), this::marksOf);
+    zonesMarks.addAll(Inquiry.concurrently(inquiry.zones(), this::marksOf));
     return Inquiry.concurrently(
-            IntStream.range(0, inquiry.shards().count()).boxed().toList(),
-            shard -> check(shard, byZone))
+            IntStream.range(0, inquiry.shards().count()).boxed().toList(), this::check)
         .stream()
         .flatMap(Optional::stream)
         .toList();
@@ -33,10 +41,12 @@ record LedgerCheck(Inquiry inquiry) {
     return reply == null ? List.of() : reply.getGetZone().getSinkMarksList();
   }
 
-  private Optional<Finding> check(int shard, List<List<Mark>> byZone) {
+  private Optional<Finding> check(int shard) {
     String site = inquiry.shards().site(shard);
     var marks = new ArrayList<>(List.of(Mark.getDefaultInstance()));
-    byZone.stream().filter(held -> shard < held.size()).forEach(held -> marks.add(held.get(shard)));
+    zonesMarks.stream()
+        .filter(held -> shard < held.size())
+        .forEach(held -> marks.add(held.get(shard)));
     return Inquiry.concurrently(marks, mark -> problem(site, mark)).stream()
         .flatMap(Optional::stream)
         .findFirst()

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param records the certified records up to that head, in order; if it is not verified, whichever
  *     were found
  * @param strandedBy the written-off zone that has a part in the job, or "". No record shows that
+ * @param declaredLost the same for a zone whose write-off is not final yet
  */
 public record Lineage(
     String job,
@@ -29,7 +30,19 @@ public record Lineage(
     String problem,
     @Nullable Head head,
     List<CertifiedRecord> records,
-    String strandedBy) {
+    String strandedBy,
+    String declaredLost,
+    Sequel sequel) {
+  /** One that ends at the sink's head. */
+  public Lineage(
+      String job,
+      Status status,
+      String problem,
+      @Nullable Head head,
+      List<CertifiedRecord> records,
+      String strandedBy) {
+    this(job, status, problem, head, records, strandedBy, "", Sequel.NONE);
+  }
 
   /** The verdict on a lineage. */
   public enum Status {
@@ -91,41 +104,70 @@ public record Lineage(
   }
 
   /**
-   * Where a verified lineage puts the job at a time, by its zones' clocks. If they disagree the
-   * chain's order wins: a record counts only once all before it do.
+   * Where a verified lineage puts the job at a time, by its zones' clocks.
+   *
+   * @throws IncompleteException if the clocks disagree about that time, or as {@link #during} does
    */
   public Whereabouts at(Instant time) {
-    var _ = verifiedHead();
-    return records.stream()
-        .map(CertifiedRecord::record)
-        .takeWhile(record -> !Instant.ofEpochMilli(record.getTimeMs()).isAfter(time))
-        .reduce((_, later) -> later)
-        .map(Whereabouts::after)
-        .orElse(Whereabouts.NOT_CREATED);
+    List<Whereabouts> places = during(time, time.equals(Instant.MAX) ? time : time.plusNanos(1));
+    if (places.size() > 1) {
+      throw new IncompleteException(
+          "the clocks of the zones of %s disagree about %s".formatted(job, time));
+    }
+    return places.getFirst();
   }
 
   /**
    * Each place where a verified lineage puts the job, from {@code start} until before {@code end}.
+   * A place lasts between the dates of its record and the next, even if those run backwards.
+   *
+   * @throws IncompleteException if the job may have gone on in that time, unknown to the sink
    */
   public List<Whereabouts> during(Instant start, Instant end) {
-    Whereabouts first = at(start);
-    int known = first.since() == null ? 0 : (int) first.since().getPosition() + 1;
-    List<Whereabouts> later =
-        records.stream()
-            .skip(known)
-            .map(CertifiedRecord::record)
-            .takeWhile(record -> Instant.ofEpochMilli(record.getTimeMs()).isBefore(end))
-            .map(Whereabouts::after)
-            .toList();
-    return known == 0 && !later.isEmpty()
-        ? later
-        : Stream.concat(Stream.of(first), later.stream()).toList();
+    requireKnownUntil(end);
+    List<CustodyRecord> chain = chain();
+    var places = new ArrayList<Whereabouts>();
+    for (int i = 0; i < chain.size(); i++) {
+      boolean isLast = i == chain.size() - 1;
+      if (Dates.of(chain.subList(i, isLast ? i + 1 : i + 2), isLast).overlap(start, end)) {
+        places.add(Whereabouts.after(chain.get(i)));
+      }
+    }
+    return places.isEmpty() ? List.of(Whereabouts.NOT_CREATED) : places;
   }
 
-  /** The zones that a verified lineage puts the job in, oldest first. */
+  /**
+   * The zones that a verified lineage puts the job in, oldest first.
+   *
+   * @throws IncompleteException if the job may have gone on, unknown to the sink
+   */
   public List<Visit> visits() {
+    requireKnownUntil(Instant.MAX);
+    return knownVisits();
+  }
+
+  /**
+   * Those of the visits that were found. Only {@link #requireKnownUntil} shows that they are all.
+   */
+  public List<Visit> knownVisits() {
+    return Visit.along(chain());
+  }
+
+  /** Throws {@link IncompleteException} unless the records show all that happened before then. */
+  public void requireKnownUntil(Instant end) {
+    if (!sequel.doubt().isEmpty()
+        && knownVisits().stream()
+            .anyMatch(it -> it.until() == null && it.overlaps(Instant.MIN, end))) {
+      throw new IncompleteException(
+          "%s may have moved on, unknown to the sink, and %s".formatted(job, sequel.doubt()));
+    }
+  }
+
+  private List<CustodyRecord> chain() {
     var _ = verifiedHead();
-    return Visit.along(records.stream().map(CertifiedRecord::record).toList());
+    return Stream.concat(records.stream(), sequel.records().stream())
+        .map(CertifiedRecord::record)
+        .toList();
   }
 
   private Head verifiedHead() {

@@ -5,11 +5,15 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
 import custody.api.Limits;
+import custody.api.RecordType;
 import custody.api.SinkJob;
+import custody.client.Polling;
 import custody.client.audit.Lineage.Status;
 import custody.client.audit.ZoneRecords.Scope;
 import custody.lineage.CertifiedRecord;
 import custody.lineage.LineageException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +21,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * it is already certified and never changes, so jobs may keep moving meanwhile.
  */
 final class LineageFetcher {
+  private static final Duration CREATE_PATIENCE = Duration.ofSeconds(2);
+
   private final Inquiry inquiry;
 
   private record Answer(
@@ -45,6 +53,37 @@ final class LineageFetcher {
     inquiry.heads(jobs).forEach(job -> found.put(job.getJob(), job));
     return jobs.stream()
         .map(job -> found.getOrDefault(job, SinkJob.newBuilder().setJob(job).build()))
+        .toList();
+  }
+
+  /**
+   * Leaves out the ids that are only reserved. A job whose Create the sink lacks stays, if its
+   * labels are wanted or its zone cannot be asked.
+   */
+  List<SinkJob> existing(List<SinkJob> jobs, Predicate<String> areLabelsWanted) {
+    Map<String, List<String>> reserved =
+        jobs.stream()
+            .filter(job -> !job.hasHead())
+            .collect(groupingBy(SinkJob::getReservedBy, mapping(SinkJob::getJob, toList())));
+    var begun = new ArrayList<String>();
+    reserved.forEach((zone, ids) -> {
+      Answer answer = ask(zone, ids, Scope.OWN);
+      if (answer.fault() != null || !inquiry.whyNoWitness(zone).isEmpty()) {
+        begun.addAll(ids);
+      } else {
+        answer.records().stream()
+            .map(CertifiedRecord::record)
+            .filter(it -> it.getType() == RecordType.CREATE && areLabelsWanted.test(it.getLabels()))
+            .forEach(create -> begun.add(create.getJob()));
+      }
+    });
+    // A Create usually reaches the sink within moments.
+    var again = new HashMap<String, SinkJob>();
+    Polling.until(
+            () -> heads(begun), now -> now.stream().allMatch(SinkJob::hasHead), CREATE_PATIENCE)
+        .forEach(job -> again.put(job.getJob(), job));
+    return jobs.stream()
+        .flatMap(job -> Stream.ofNullable(job.hasHead() ? job : again.get(job.getJob())))
         .toList();
   }
 
@@ -87,9 +126,12 @@ final class LineageFetcher {
     return trails.values().stream().allMatch(trail -> debtors(trail).isEmpty());
   }
 
+  /** A restored zone will never give what it has forgotten, so it is not waited for. */
   private List<String> debtors(Trail trail) {
     Set<String> zones = trail.withheld(inquiry).keySet();
-    return zones.isEmpty() || trail.isBroken() ? List.of() : List.copyOf(zones);
+    return zones.isEmpty() || trail.isBroken()
+        ? List.of()
+        : zones.stream().filter(zone -> !inquiry.isRestored(zone)).toList();
   }
 
   /**

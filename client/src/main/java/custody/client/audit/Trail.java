@@ -1,13 +1,17 @@
 package custody.client.audit;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Head;
+import custody.api.RecordType;
 import custody.api.SinkJob;
 import custody.client.audit.Lineage.Status;
 import custody.lineage.CertifiedRecord;
 import custody.lineage.Chain;
 import custody.lineage.LineageException;
+import custody.lineage.Succession;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,10 +28,19 @@ import org.jspecify.annotations.Nullable;
 final class Trail {
   private final Head head;
   private final String strandedBy;
+  private final String declaredLost;
   private final Map<ByteString, CertifiedRecord> found = new HashMap<>();
 
   /** Those of them that have come only as copies, which say nothing of what their writers keep. */
   private final Map<ByteString, CustodyRecord> onlyCopied = new HashMap<>();
+
+  /** The records above the head, by the hash that each cites, and then by its own. */
+  private final Table<ByteString, ByteString, CertifiedRecord> later = HashBasedTable.create();
+
+  /** Those of them that extend the head, and the head that they lead to. */
+  private final List<CertifiedRecord> sequel = new ArrayList<>();
+
+  private Head end;
 
   private final Set<String> namedZones = new HashSet<>();
   private final List<String> leads = new ArrayList<>();
@@ -50,7 +63,9 @@ final class Trail {
 
   Trail(SinkJob job) {
     head = job.getHead();
+    end = head;
     strandedBy = job.getStrandedBy();
+    declaredLost = job.getDeclaredLost();
     wanted = new Wanted(head.getHash(), head.getPosition(), head.getZone());
     name(head.getZone());
     name(job.getReservedBy());
@@ -70,7 +85,9 @@ final class Trail {
   void add(CertifiedRecord certified, String sentBy) {
     CustodyRecord record = certified.record();
     if (record.getPosition() > head.getPosition()) {
-      return; // The job has moved on since the sink was asked.
+      later.put(record.getPrevious(), certified.hashed().hash(), certified);
+      followOn();
+      return;
     }
     ByteString hash = certified.hashed().hash();
     boolean isNew = found.putIfAbsent(hash, certified) == null;
@@ -83,6 +100,33 @@ final class Trail {
     while (wanted != null && found.containsKey(wanted.hash())) {
       wanted = before(found.get(wanted.hash()).record());
     }
+  }
+
+  /** Each zone is named once, so a job that keeps moving is not chased for ever. */
+  private void followOn() {
+    for (var next = successorsOf(end); !next.isEmpty(); next = successorsOf(end)) {
+      sequel.add(next.getFirst());
+      end = Succession.headAfter(end, next.getFirst().hashed());
+      name(Succession.nextWriter(end));
+    }
+  }
+
+  private List<CertifiedRecord> successorsOf(Head last) {
+    return later.row(last.getHash()).values().stream()
+        .filter(next -> Succession.objection(last, next.hashed()) == null)
+        .toList();
+  }
+
+  /** Only the zone that would write the next record can show that there is none. */
+  private String doubt(Inquiry inquiry) {
+    for (CertifiedRecord record : sequel) {
+      if (later.row(record.record().getPrevious()).size() > 1) {
+        return record.record().getZone() + " has given it two branches";
+      }
+    }
+    return end.getType() == RecordType.RETIRE || !strandedBy.isEmpty()
+        ? ""
+        : inquiry.whyNoWitness(Succession.nextWriter(end));
   }
 
   void reject(String problem) {
@@ -138,7 +182,7 @@ final class Trail {
     }
     String fault = faultInLinks(records);
     return fault == null
-        ? lineage(Status.VERIFIED, "", records)
+        ? lineage(Status.VERIFIED, "", records, new Sequel(List.copyOf(sequel), doubt(inquiry)))
         : lineage(Status.BROKEN, fault, records);
   }
 
@@ -164,7 +208,12 @@ final class Trail {
   }
 
   private Lineage lineage(Status status, String problem, List<CertifiedRecord> records) {
-    return new Lineage(job(), status, problem, head, records, strandedBy);
+    return lineage(status, problem, records, Sequel.NONE);
+  }
+
+  private Lineage lineage(
+      Status status, String problem, List<CertifiedRecord> records, Sequel after) {
+    return new Lineage(job(), status, problem, head, records, strandedBy, declaredLost, after);
   }
 
   private List<CertifiedRecord> records() {

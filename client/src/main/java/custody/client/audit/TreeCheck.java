@@ -35,6 +35,10 @@ final class TreeCheck {
     List<ZoneInfo> infos = Inquiry.concurrently(inquiry.zones(), this::describe);
     for (int i = 0; i < infos.size(); i++) {
       String keeper = inquiry.zones().get(i);
+      String restored = infos.get(i).getRestored();
+      if (!restored.isEmpty() && zones.contains(keeper)) {
+        findings.add(new Finding(Check.TREE, keeper, "it was restored from a backup: " + restored));
+      }
       for (Alarm alarm : infos.get(i).getAlarmsList()) {
         if (zones.contains(alarm.getZone()) && !inquiry.isWrittenOff(alarm.getZone())) {
           findings.add(

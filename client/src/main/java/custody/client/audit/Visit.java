@@ -1,14 +1,17 @@
 package custody.client.audit;
 
-import static java.util.Objects.requireNonNull;
+import static custody.api.RecordType.ABORT;
+import static custody.api.RecordType.ADMIT;
+import static custody.api.RecordType.CREATE;
+import static custody.api.RecordType.RETIRE;
+import static custody.api.RecordType.SEAL;
 
 import custody.api.CustodyRecord;
+import custody.api.RecordType;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cameFrom the zone that sent it, or empty if it was created here
  * @param wentTo the zone that admitted it next, if one has
- * @param until null if the visit has not ended
+ * @param from the date of the record that began it, by its writer's clock
+ * @param until the same for the one that ended it, or null if it has not ended
+ * @param dates those of all its records, from the Seal that sent the job here. So a second zone's
+ *     clock has a say at each end but a Create or a Retire
  */
 public record Visit(
     String job,
@@ -26,7 +32,8 @@ public record Visit(
     @Nullable Instant until,
     Outcome outcome,
     String cameFrom,
-    String wentTo) {
+    String wentTo,
+    Dates dates) {
 
   /** How a visit ended. In the last two the job never ran there, but its state may have arrived. */
   public enum Outcome {
@@ -39,51 +46,60 @@ public record Visit(
     REFUSED
   }
 
-  /** Whether any of it lies between {@code start} and just before {@code end}. */
+  /** Whether any of it may lie between {@code start} and just before {@code end}, by any clock. */
   public boolean overlaps(Instant start, Instant end) {
-    return from.isBefore(end) && (until == null || !until.isBefore(start));
+    return dates.overlap(start, end) || (start.isBefore(end) && start.equals(dates.latest()));
   }
 
-  /** The visits of one chain, by their starts. No record counts before those that it follows. */
+  /** The visits of one chain, in the order in which they began. */
   static List<Visit> along(List<CustodyRecord> chain) {
     var visits = new ArrayList<Visit>();
-    Visit held = null;
-    Visit offered = null;
-    long latestMs = 0;
-    for (CustodyRecord record : chain) {
-      latestMs = Math.max(latestMs, record.getTimeMs());
-      Instant time = Instant.ofEpochMilli(latestMs);
-      switch (record.getType()) {
-        case CREATE, ADMIT -> {
-          if (held != null) {
-            visits.add(held.ended(time, Outcome.MOVED, record.getZone()));
-          }
-          held = begun(record, record.getZone(), time, Outcome.STILL_THERE, record.getPeer());
-          offered = null;
-        }
-        case SEAL ->
-            offered = begun(record, record.getPeer(), time, Outcome.OFFERED, record.getZone());
-        case ABORT -> {
-          visits.add(requireNonNull(offered).ended(time, Outcome.REFUSED, ""));
-          offered = null;
-        }
-        case RETIRE -> held = requireNonNull(held).ended(time, Outcome.RETIRED, "");
-        case RETURN, REASSIGN -> {}
-        case RECORD_TYPE_UNSPECIFIED, UNRECOGNIZED ->
-            throw new AssertionError("parsing refuses these");
+    for (int i = 0; i < chain.size(); i++) {
+      RecordType type = chain.get(i).getType();
+      CustodyRecord next = i + 1 < chain.size() ? chain.get(i + 1) : null;
+      if (type == CREATE || type == ADMIT) {
+        visits.add(stay(chain, i));
+      } else if (type == SEAL && (next == null || next.getType() == ABORT)) {
+        visits.add(offer(chain.get(i), next));
       }
     }
-    Stream.of(held, offered).filter(Objects::nonNull).forEach(visits::add);
-    visits.sort(Comparator.comparing(Visit::from));
     return visits;
   }
 
-  private static Visit begun(
-      CustodyRecord record, String zone, Instant time, Outcome outcome, String cameFrom) {
-    return new Visit(record.getJob(), zone, time, null, outcome, cameFrom, "");
+  private static Visit stay(List<CustodyRecord> chain, int first) {
+    int last = first + 1;
+    while (last < chain.size() && !Set.of(ADMIT, RETIRE).contains(chain.get(last).getType())) {
+      last++;
+    }
+    CustodyRecord begin = chain.get(first);
+    CustodyRecord end = last < chain.size() ? chain.get(last) : null;
+    String wentTo = end != null && end.getType() == ADMIT ? end.getZone() : "";
+    Outcome ended = wentTo.isEmpty() ? Outcome.RETIRED : Outcome.MOVED;
+    return new Visit(
+        begin.getJob(),
+        begin.getZone(),
+        dateOf(begin),
+        end == null ? null : dateOf(end),
+        end == null ? Outcome.STILL_THERE : ended,
+        begin.getPeer(),
+        wentTo,
+        Dates.of(
+            chain.subList(Math.max(0, first - 1), Math.min(chain.size(), last + 1)), end == null));
   }
 
-  private Visit ended(Instant time, Outcome how, String next) {
-    return new Visit(job, zone, from, time, how, cameFrom, next);
+  private static Visit offer(CustodyRecord seal, @Nullable CustodyRecord abort) {
+    return new Visit(
+        seal.getJob(),
+        seal.getPeer(),
+        dateOf(seal),
+        abort == null ? null : dateOf(abort),
+        abort == null ? Outcome.OFFERED : Outcome.REFUSED,
+        seal.getZone(),
+        "",
+        Dates.of(abort == null ? List.of(seal) : List.of(seal, abort), abort == null));
+  }
+
+  private static Instant dateOf(CustodyRecord record) {
+    return Instant.ofEpochMilli(record.getTimeMs());
   }
 }

@@ -35,11 +35,13 @@ class VisitTest {
   }
 
   @Test
-  void aSlowClockDatesNoVisitBeforeTheRecordsThatItFollows() {
+  void aSlowClockKeepsItsDatesAndNeitherHidesNorReordersAVisit() {
     add(50, CREATE, "a", "");
     add(60, SEAL, "a", "b");
     add(5, ADMIT, "b", "a");
-    assertThat(visits()).containsExactly("a 50-60 MOVED", "b 60- STILL_THERE");
+    assertThat(visits()).containsExactly("a 50-5 MOVED", "b 5- STILL_THERE");
+    assertThat(Visit.along(chain)).allMatch(visit -> visit.overlaps(at(60), at(61)));
+    assertThat(Visit.along(chain).getFirst().overlaps(at(61), at(99))).isFalse();
   }
 
   @Test

@@ -1,0 +1,27 @@
+package custody.client.audit;
+
+import custody.api.CustodyRecord;
+import java.time.Instant;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The time that some records span. Each is dated by its own zone's clock, and nothing shows which
+ * clock is right, so this is from the earliest date to the latest, whatever their order.
+ *
+ * @param latest null if what the records began has not ended
+ */
+public record Dates(Instant earliest, @Nullable Instant latest) {
+  static Dates of(List<CustodyRecord> records, boolean goesOn) {
+    LongSummaryStatistics ms =
+        records.stream().mapToLong(CustodyRecord::getTimeMs).summaryStatistics();
+    return new Dates(
+        Instant.ofEpochMilli(ms.getMin()), goesOn ? null : Instant.ofEpochMilli(ms.getMax()));
+  }
+
+  /** Whether it begins before {@code end}, and ends after {@code start}. */
+  boolean overlap(Instant start, Instant end) {
+    return earliest.isBefore(end) && (latest == null || latest.isAfter(start));
+  }
+}

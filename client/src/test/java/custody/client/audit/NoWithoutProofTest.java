@@ -1,0 +1,281 @@
+package custody.client.audit;
+
+import static custody.api.RecordType.ABORT;
+import static custody.api.RecordType.ADMIT;
+import static custody.api.RecordType.CREATE;
+import static custody.api.RecordType.SEAL;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import custody.api.Certificate;
+import custody.api.Cosignature;
+import custody.api.CustodyRecord;
+import custody.api.Federation;
+import custody.api.Head;
+import custody.api.HeadsReply;
+import custody.api.RecordType;
+import custody.api.RecordsReply;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SinkJob;
+import custody.api.Site;
+import custody.lineage.Ed25519;
+import custody.lineage.HashedRecord;
+import custody.lineage.NoteSigner;
+import custody.lineage.Roster;
+import custody.lineage.Succession;
+import java.security.KeyPair;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** An auditor's answers about one job, from three scripted zones that sign their records. */
+class NoWithoutProofTest {
+  private static final long DAY = 86_400_000;
+
+  private final Map<String, NoteSigner> keys = new HashMap<>();
+
+  /** By zone, its own records and its copies. */
+  private final ListMultimap<String, HashedRecord> kept = ArrayListMultimap.create();
+
+  private final Set<String> down = new HashSet<>();
+  private final Set<String> restored = new HashSet<>();
+  private final SinkJob.Builder atSink = SinkJob.newBuilder().setJob("a").setReservedBy("z1");
+  private final AtomicInteger readsOfRestored = new AtomicInteger();
+  private final Auditor auditor;
+  private volatile String halted = "";
+  private @Nullable Head end;
+
+  NoWithoutProofTest() {
+    var federation = Federation.newBuilder().setSink(Site.newBuilder().setName("sink"));
+    for (String zone : List.of("z1", "z2", "z3")) {
+      KeyPair pair = Ed25519.generate();
+      var key = new NoteSigner(zone, pair.getPrivate(), pair.getPublic());
+      keys.put(zone, key);
+      federation.addZonesBuilder().setName(zone).setRootKey(key.verifierKey());
+    }
+    auditor =
+        new Auditor(
+            (site, request) ->
+                down.contains(site)
+                    ? failedFuture(new IllegalStateException("down"))
+                    : completedFuture(answer(site, request).build()),
+            federation.build(),
+            Duration.ofSeconds(5));
+  }
+
+  @Test
+  void visitsFollowTheRecordsThatTheSinkHasYetToTake() {
+    write(10, "z1", CREATE, "");
+    confirm();
+    move(20, "z1", 21, "z2");
+    move(30, "z2", 31, "z3");
+
+    Lineage lineage = auditor.lineage("a");
+
+    assertThat(lineage.visits()).map(Visit::zone).containsExactly("z1", "z2", "z3");
+    assertThat(lineage.at(Instant.MAX).zone()).isEqualTo("z3");
+    assertThat(lineage.records()).as("what an export has").hasSize(1);
+  }
+
+  @Test
+  void theyAreIncompleteWithoutTheLastHolderThoughThePastIsKnown() {
+    movedToZ2();
+    down.add("z2");
+
+    Lineage lineage = auditor.lineage("a");
+
+    assertThat(lineage.at(time(15)).zone()).isEqualTo("z1");
+    assertThatThrownBy(lineage::visits).hasMessageContaining("z2 cannot be reached");
+    assertThatThrownBy(() -> lineage.at(Instant.MAX)).isInstanceOf(IncompleteException.class);
+  }
+
+  @Test
+  void orIfThatWasRestored() {
+    movedToZ2();
+    restored.add("z2");
+
+    assertThatThrownBy(auditor.lineage("a")::visits).hasMessageContaining("z2 was restored");
+  }
+
+  @Test
+  void aSearchPassesOverAReservedIdButNotAJobWhoseCreateTheSinkLacks() {
+    var found = new ArrayList<Lineage>();
+    auditor.lineagesWith(Map.of(), found::add);
+    assertThat(found).isEmpty();
+
+    write(10, "z1", CREATE, "");
+    auditor.lineagesWith(Map.of("other", "label"), found::add);
+    auditor.lineagesWith(Map.of(), found::add);
+
+    assertThat(found).map(Lineage::status).containsExactly(Lineage.Status.INCOMPLETE);
+  }
+
+  @Test
+  void aSendersFastClockHidesNoLaterVisit() {
+    write(10, "z1", CREATE, "");
+    move(20 + DAY, "z1", 21, "z2");
+    move(30, "z2", 31, "z3");
+    confirm();
+
+    assertThat(zonesAt(25)).contains("z2");
+    assertThat(zonesAt(40)).contains("z3");
+    assertThat(auditor.lineage("a").during(time(40), time(41)))
+        .map(Whereabouts::zone)
+        .contains("z3");
+    assertThatThrownBy(() -> auditor.lineage("a").at(time(40))).hasMessageContaining("disagree");
+  }
+
+  @Test
+  void norDoesTheVisitedZonesOwnClock() {
+    write(DAY + 10, "z1", CREATE, "");
+    move(DAY + 20, "z1", 21, "z2");
+    move(30, "z2", DAY + 31, "z1");
+    move(DAY + 40, "z1", 2 * DAY + 41, "z3");
+    confirm();
+
+    assertThat(zonesAt(DAY + 25)).contains("z2").doesNotContain("z3");
+    assertThat(zonesAt(DAY + 45)).contains("z3").doesNotContain("z2");
+  }
+
+  @Test
+  void aDepartureHasTheVerdictThatItsSenderHeard() {
+    movedToZ2();
+    CustodyRecord admit = kept.removeAll("z2").getLast().record();
+    assertThat(departures()).containsExactly(Departure.Outcome.ADMITTED);
+
+    kept.put("z2", HashedRecord.of(admit.toBuilder().setType(ABORT).setEpoch(1).build()));
+    assertThat(departures()).containsExactly(Departure.Outcome.ADMITTED);
+  }
+
+  @Test
+  void aRestoredZoneShowsNeitherThatAMoveIsUnsettledNorThatNoOtherLeft() {
+    write(10, "z1", CREATE, "");
+    write(20, "z1", SEAL, "z2");
+    assertThat(departures()).containsExactly(Departure.Outcome.UNSETTLED);
+
+    restored.add("z2");
+    assertThat(departures()).containsExactly(Departure.Outcome.UNKNOWN);
+
+    restored.add("z1");
+    assertThatThrownBy(this::departures).isInstanceOf(IncompleteException.class);
+  }
+
+  @Test
+  void aRestoredZoneIsNotWaitedForToGiveWhatItForgot() {
+    movedToZ2();
+    kept.removeAll("z2");
+    restored.add("z2");
+
+    assertThat(auditor.lineage("a").status()).isEqualTo(Lineage.Status.BROKEN);
+    assertThat(readsOfRestored).as("one for its records, and one for its copies").hasValue(2);
+  }
+
+  @Test
+  void anAuditFindsARestoreThatCameWhileItRan() {
+    movedToZ2();
+    write(30, "z2", RecordType.RETIRE, "");
+    confirm();
+    assertThat(auditor.audit(null, (_, _) -> {}).verdict()).isEqualTo(AuditReport.Verdict.PASSED);
+
+    AuditReport report = auditor.audit(null, (jobs, _) -> halted = jobs > 0 ? "restored" : "");
+
+    assertThat(report.findings()).map(Finding::check).containsExactly(Finding.Check.LEDGER);
+  }
+
+  private List<String> zonesAt(long ms) {
+    return auditor.lineage("a").visits().stream()
+        .filter(visit -> visit.overlaps(time(ms), time(ms + 1)))
+        .map(Visit::zone)
+        .toList();
+  }
+
+  private List<Departure.Outcome> departures() {
+    var outcomes = new ArrayList<Departure.Outcome>();
+    auditor.departures("z1", Instant.MIN, Instant.MAX, it -> outcomes.add(it.outcome()));
+    return outcomes;
+  }
+
+  private static Instant time(long ms) {
+    return Instant.ofEpochMilli(ms);
+  }
+
+  private void movedToZ2() {
+    write(10, "z1", CREATE, "");
+    move(20, "z1", 21, "z2");
+    confirm();
+  }
+
+  private void confirm() {
+    atSink.setHead(requireNonNull(end));
+  }
+
+  private void move(long sealedMs, String from, long admittedMs, String to) {
+    write(sealedMs, from, SEAL, to);
+    write(admittedMs, to, ADMIT, from);
+  }
+
+  private void write(long ms, String zone, RecordType type, String peer) {
+    var record = CustodyRecord.newBuilder().setFormat(1).setJob("a").setEpoch(1);
+    if (end != null) {
+      record
+          .setPosition(end.getPosition() + 1)
+          .setPrevious(end.getHash())
+          .setEpoch(end.getEpoch() + (Succession.opensEpoch(type) ? 1 : 0));
+    }
+    var hashed =
+        HashedRecord.of(record.setTimeMs(ms).setZone(zone).setType(type).setPeer(peer).build());
+    end = Succession.headAfter(end, hashed);
+    kept.put(zone, hashed);
+    kept.put(peer, hashed);
+  }
+
+  private synchronized Reply.Builder answer(String site, Request request) {
+    var reply = Reply.newBuilder();
+    switch (request.getCallCase()) {
+      case GET_HEADS -> reply.setGetHeads(HeadsReply.newBuilder().addJobs(atSink));
+      case LIST_HEADS -> reply.setListHeads(HeadsReply.newBuilder().addJobs(atSink));
+      case GET_SINK -> reply.getGetSinkBuilder().setHalted(halted);
+      case GET_ZONE -> reply.getGetZoneBuilder().setRestored(restored.contains(site) ? "yes" : "");
+      case GET_RECORDS -> {
+        readsOfRestored.addAndGet(restored.contains(site) ? 1 : 0);
+        boolean withCopies = request.getGetRecords().getWithCopies();
+        kept.get(site).stream()
+            .filter(it -> withCopies || it.record().getZone().equals(site))
+            .forEach(it -> certify(it, reply.getGetRecordsBuilder()));
+      }
+      case LIST_RECORDS ->
+          certify(kept.get(site).get(1), reply.getListRecordsBuilder().setSize(1).setNextIndex(1));
+      default -> {}
+    }
+    return reply;
+  }
+
+  /** As the only leaf of a tree. */
+  private void certify(HashedRecord record, RecordsReply.Builder reply) {
+    String zone = record.record().getZone();
+    NoteSigner key = requireNonNull(keys.get(zone));
+    var signature =
+        Cosignature.newBuilder().setSignature(key.signCheckpoint(zone, 1, record.hash()));
+    var certificate = Certificate.newBuilder().setZone(zone).setRosterVersion(1).setSize(1);
+    reply
+        .addRosters(Roster.issue(zone, 1, List.of(key.verifierKey()), key))
+        .addBundlesBuilder()
+        .setCertificate(certificate.setRoot(record.hash()).addSignatures(signature))
+        .addIndexes(0)
+        .addRecords(record.bytes());
+  }
+}
