@@ -24,6 +24,15 @@ public final class Calls {
     return Reply.getDescriptor().findFieldByNumber(requestField.getNumber());
   }
 
+  /** What every copy of a call has in common. A later copy of a move has less patience left. */
+  public static Request contentOf(Request request) {
+    Request.Builder content = request.toBuilder().clearId().clearMark();
+    if (request.hasMove()) {
+      content.getMoveBuilder().clearPatienceMs();
+    }
+    return content.build();
+  }
+
   /** Whether it is an operator's call that may change something. */
   public static boolean changes(Request request) {
     return switch (request.getCallCase()) {

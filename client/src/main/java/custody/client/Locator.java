@@ -48,6 +48,11 @@ final class Locator {
       return stranded(kept == null ? describe(head) : kept.toBuilder(), atSink.getStrandedBy());
     } else if (head.getType() == RecordType.RETIRE) {
       return describe(head).setStatus(JobInfo.Status.RETIRED).build();
+    } else if (atSink.hasHead() && head.getZone().equals(atSink.getDeclaredLost())) {
+      throw CustodyException.refused(
+          Status.Code.UNAVAILABLE,
+          "the job \"%s\" was last in %s, which is declared lost: ask again once that write-off is final"
+              .formatted(job, head.getZone()));
     }
     return follow(job, atSink.hasHead() ? atSink.getHead().getZone() : atSink.getReservedBy());
   }

@@ -2,14 +2,17 @@ package custody.client;
 
 import static custody.client.CustodyClient.await;
 
+import com.google.common.base.Stopwatch;
 import custody.api.JobInfo;
 import custody.api.MoveReply;
 import custody.api.MoveRequest;
 import custody.api.Request;
 import custody.api.RetireJobReply;
 import custody.api.RetireJobRequest;
+import custody.api.SinkJob;
 import custody.lineage.Succession;
 import io.grpc.Status;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -39,10 +42,20 @@ final class Mover {
   Mover(CustodyClient client, Locator locator) {
     this.client = client;
     this.locator = locator;
-    this.past = new PastMoves(client);
+    this.past = new PastMoves(client, new RecordBatches(client));
   }
 
-  MoveReply move(MoveRequest request) {
+  /** The request as it is sent after a wait. Each leader counts its patience from when it comes. */
+  static MoveRequest after(Duration waited, MoveRequest request) {
+    long leftMs = Integer.toUnsignedLong(request.getPatienceMs()) - waited.toMillis();
+    return request.toBuilder().setPatienceMs(Math.clamp(leftMs, 1, Integer.MAX_VALUE)).build();
+  }
+
+  MoveReply move(MoveRequest asked) {
+    // So that the zone gives up, and says so, before we stop listening.
+    int patienceMs = Math.clamp(client.timeout().toMillis() * 3 / 4, 1, Integer.MAX_VALUE);
+    MoveRequest request =
+        asked.getPatienceMs() == 0 ? asked.toBuilder().setPatienceMs(patienceMs).build() : asked;
     if (request.getRequestId().isEmpty()) {
       client.requireKnown(request.getTo());
       var named = request.toBuilder().setRequestId(CustodyClient.orNew("")).build();
@@ -109,12 +122,15 @@ final class Mover {
   private MoveReply carryOut(MoveRequest request, boolean mayBeRepeat) {
     return request.getEpoch() == 0
         ? chase(request, mayBeRepeat)
-        : send(request, pinOf(request.getJob(), request.getEpoch(), mayBeRepeat), mayBeRepeat);
+        : send(request, pinOf(request, mayBeRepeat), mayBeRepeat);
   }
 
   /** The zone that holds the epoch, or that has ended it. */
-  private Pin pinOf(String job, long epoch, boolean mayBeRepeat) {
-    JobInfo now = locator.locate(job);
+  private Pin pinOf(MoveRequest request, boolean mayBeRepeat) {
+    String job = request.getJob();
+    long epoch = request.getEpoch();
+    SinkJob atSink = locator.askSink(job);
+    JobInfo now = locator.locate(job, atSink);
     if (now.getEpoch() < epoch && now.getStatus() == JobInfo.Status.SEALED) {
       now = locator.follow(job, now.getDestination());
     }
@@ -124,6 +140,12 @@ final class Mover {
     boolean hasEnded =
         now.getStatus() == JobInfo.Status.RETIRED || now.getStatus() == JobInfo.Status.STRANDED;
     if (now.getEpoch() < epoch && !hasEnded) {
+      if (mayBeRepeat && (atSink == null || atSink.getHead().getEpoch() >= epoch)) {
+        throw CustodyException.unanswered(
+            Status.Code.UNAVAILABLE,
+            "%s has the job \"%s\" at epoch %d, but the sink does not confirm that it never reached %d: see `custody status`"
+                .formatted(now.getZone(), job, now.getEpoch(), epoch));
+      }
       // An outcome from this zone would not bind the one where that epoch opens.
       throw CustodyException.refused(
           Status.Code.FAILED_PRECONDITION,
@@ -132,18 +154,22 @@ final class Mover {
     }
     return now.getEpoch() <= epoch
         ? new Pin(now.getZone(), epoch)
-        : past.holderOf(job, epoch, now.getZone());
+        : past.holderOf(request, now.getZone());
   }
 
   private MoveReply chase(MoveRequest request, boolean mayBeRepeat) {
     String job = request.getJob();
     var last = new AtomicReference<@Nullable Attempt>();
+    var waited = Stopwatch.createStarted();
     Attempt attempt =
         Polling.until(
             () -> {
               Attempt missed = last.get();
               Attempt next =
-                  attempt(request, missed == null ? pin(job) : pinAfter(job, missed), mayBeRepeat);
+                  missed == null
+                      ? attempt(request, pin(job), mayBeRepeat)
+                      : attempt(
+                          after(waited.elapsed(), request), pinAfter(job, missed), mayBeRepeat);
               last.set(next);
               return next;
             },
@@ -263,10 +289,13 @@ final class Mover {
           .build();
     }
     var move = request.toBuilder().setEpoch(pin.epoch());
-    if (move.getPatienceMs() == 0) {
-      // So that the zone gives up, and says so, before we stop listening.
-      move.setPatienceMs(Math.clamp(client.timeout().toMillis() * 3 / 4, 1, Integer.MAX_VALUE));
+    try {
+      return await(client.call(pin.zone(), Request.newBuilder().setMove(move).build())).getMove();
+    } catch (CustodyException e) {
+      // A restored zone gives no outcome, since it may have forgotten the first.
+      throw mayBeRepeat && e.code() == Status.Code.FAILED_PRECONDITION
+          ? CustodyException.unanswered(e.code(), e.getMessage())
+          : e;
     }
-    return await(client.call(pin.zone(), Request.newBuilder().setMove(move).build())).getMove();
   }
 }

@@ -24,30 +24,39 @@ final class OldShardReads {
   /** Sends any request to its site. Other replies pass unchanged. */
   static CompletableFuture<Reply> send(
       Request request, Function<Request, CompletableFuture<Reply>> site) {
-    CompletableFuture<Reply> sent = site.apply(request);
-    if (request.hasGetHeads() && !request.getGetHeads().getAllowIncomplete()) {
-      return sent.thenApply(reply ->
-          reply.getGetHeads().getHalted()
-              ? refusal(Refusal.Code.DATA_LOSS, "has halted. See `custody status sink`")
-              : reply);
-    } else if (request.hasListPayments()) {
-      return sent.thenCompose(page ->
-          page.hasRefusal() || page.getListPayments().hasLastSequence()
-              ? completedFuture(page)
-              : site.apply(GET_SINK)
-                  .thenApply(it -> it.hasRefusal() ? it : checked(request, page, it.getGetSink())));
-    }
-    return sent;
+    return site.apply(request)
+        .thenCompose(reply ->
+            isOld(request, reply)
+                ? site.apply(GET_SINK)
+                    .thenApply(
+                        it -> it.hasRefusal() ? it : checked(request, reply, it.getGetSink()))
+                : completedFuture(reply));
   }
 
-  private static Reply checked(Request request, Reply page, SinkInfo shard) {
-    boolean mustBeWhole = !request.getListPayments().getAllowIncomplete();
-    if (mustBeWhole && !shard.getHalted().isEmpty()) {
+  private static boolean isOld(Request request, Reply reply) {
+    return switch (reply.getResultCase()) {
+      case GET_HEADS -> mustBeWhole(request) && !reply.getGetHeads().getGuarded();
+      case LIST_HEADS -> mustBeWhole(request) && !reply.getListHeads().getGuarded();
+      case LIST_PAYMENTS -> !reply.getListPayments().hasLastSequence();
+      default -> false;
+    };
+  }
+
+  private static boolean mustBeWhole(Request request) {
+    return !request.getGetHeads().getAllowIncomplete()
+        && !request.getListHeads().getAllowIncomplete()
+        && !request.getListPayments().getAllowIncomplete();
+  }
+
+  private static Reply checked(Request request, Reply reply, SinkInfo shard) {
+    if (mustBeWhole(request) && !shard.getHalted().isEmpty()) {
       return refusal(Refusal.Code.DATA_LOSS, "has halted: " + shard.getHalted());
-    } else if (mustBeWhole && !shard.getAwaiting().isEmpty()) {
+    } else if (mustBeWhole(request) && !shard.getAwaiting().isEmpty()) {
       return refusal(Refusal.Code.RESOURCE_EXHAUSTED, shard.getAwaiting());
+    } else if (!reply.hasListPayments()) {
+      return reply;
     }
-    Reply.Builder completed = page.toBuilder();
+    Reply.Builder completed = reply.toBuilder();
     completed.getListPaymentsBuilder().setLastSequence(shard.getPayments());
     return completed.build();
   }

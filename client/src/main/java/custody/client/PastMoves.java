@@ -2,19 +2,14 @@ package custody.client;
 
 import static custody.client.CustodyClient.await;
 
-import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.GetJobRequest;
-import custody.api.GetRecordsRequest;
 import custody.api.JobInfo;
 import custody.api.MoveRequest;
 import custody.api.RecordType;
-import custody.api.RecordsReply;
-import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Site;
 import custody.client.Mover.Pin;
-import custody.lineage.HashedRecord;
 import custody.lineage.Succession;
 import io.grpc.Status;
 import java.util.ArrayList;
@@ -27,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Finds where an earlier request went, since only the zone that it went to knows how it ended. Its
  * methods block, and throw {@link CustodyException} if a zone that may know cannot be asked.
  */
-record PastMoves(CustodyClient client) {
+record PastMoves(CustodyClient client, RecordBatches batches) {
   /** Where a request's id was sealed, or else where it was refused or is still unanswered. */
   record Earlier(Pin pin, boolean isSealed) {}
 
@@ -49,11 +44,11 @@ record PastMoves(CustodyClient client) {
     Predicate<CustodyRecord> isOwn =
         hasId.and(it ->
             it.getPeer().equals(request.getTo()) && it.getReason().equals(request.getReason()));
-    Walk walk = walk(request.getJob(), now.zone(), hasId);
+    Walk walk = walk(request, now.zone(), hasId);
     // Another request's Seal with this id keeps this one from moving the job, but hides no outcome.
     CustodyRecord withId = walk.found();
     if (withId != null && !isOwn.test(withId)) {
-      walk = walk(request.getJob(), now.zone(), isOwn);
+      walk = walk(request, now.zone(), isOwn);
     }
     if (walk.found() != null) {
       return new Earlier(pinOf(walk.found()), true);
@@ -74,10 +69,11 @@ record PastMoves(CustodyClient client) {
   }
 
   /** The zone that held an epoch which has ended. */
-  Pin holderOf(String job, long epoch, String presentZone) {
+  Pin holderOf(MoveRequest request, String presentZone) {
+    long epoch = request.getEpoch();
     Walk walk =
         walk(
-            job,
+            request,
             presentZone,
             it ->
                 it.getEpoch() == epoch
@@ -127,7 +123,7 @@ record PastMoves(CustodyClient client) {
   }
 
   /** Goes from a zone that has had the job, through those that sent it there. */
-  private Walk walk(String job, String start, Predicate<CustodyRecord> wanted) {
+  private Walk walk(MoveRequest request, String start, Predicate<CustodyRecord> wanted) {
     var zones = new ArrayList<>(List.of(start));
     var read = new ArrayList<String>();
     String lost = "";
@@ -144,7 +140,8 @@ record PastMoves(CustodyClient client) {
         continue;
       }
       try {
-        for (CustodyRecord record : recordsAt(zone, job, !lost.isEmpty())) {
+        var line = new RecordBatches.Line(zone, request.getTo(), !lost.isEmpty());
+        for (CustodyRecord record : batches.recordsOf(request.getJob(), line)) {
           if (wanted.test(record)) {
             return new Walk(record, read, lost);
           }
@@ -154,27 +151,13 @@ record PastMoves(CustodyClient client) {
         }
         read.add(zone);
       } catch (CustodyException e) {
-        unanswered = e;
+        // Whatever kept this zone from being read says nothing of an earlier copy of the request.
+        unanswered = CustodyException.unanswered(e.code(), e.getMessage());
       }
     }
     if (unanswered != null) {
       throw unanswered;
     }
     return new Walk(null, read, lost);
-  }
-
-  private List<CustodyRecord> recordsAt(String zone, String job, boolean withCopies) {
-    var get = GetRecordsRequest.newBuilder().addJobs(job).setWithCopies(withCopies);
-    return Pages.of(
-            ByteString.EMPTY,
-            after ->
-                client
-                    .call(zone, Request.newBuilder().setGetRecords(get.setAfter(after)).build())
-                    .thenApply(Reply::getGetRecords),
-            RecordsReply::getNext,
-            RecordsReply::getBundlesList)
-        .flatMap(bundle -> bundle.getRecordsList().stream())
-        .map(bytes -> HashedRecord.parse(bytes).record())
-        .toList();
   }
 }

@@ -71,6 +71,7 @@ final class Session implements LeaderStream.Handler<Replies> {
     final CompletableFuture<Reply> result = new CompletableFuture<>();
     final Request request;
     final Duration timeout;
+    final long madeNanos = System.nanoTime();
     final long deadlineNanos;
     final boolean waitOutOverload;
     Place place = Place.QUEUED;
@@ -84,9 +85,16 @@ final class Session implements LeaderStream.Handler<Replies> {
     Call(Request request, Duration timeout, boolean waitOutOverload) {
       this.request = request;
       this.timeout = timeout;
-      this.deadlineNanos =
-          System.nanoTime() + Math.min(NANOSECONDS.convert(timeout), Long.MAX_VALUE / 2);
+      this.deadlineNanos = madeNanos + Math.min(NANOSECONDS.convert(timeout), Long.MAX_VALUE / 2);
       this.waitOutOverload = waitOutOverload;
+    }
+
+    /** A move's patience counts from when the call was made, however often it is sent. */
+    Request toSend() {
+      Duration waited = Duration.ofNanos(System.nanoTime() - madeNanos);
+      return request.getMove().getPatienceMs() == 0 || waited.toMillis() == 0
+          ? request
+          : request.toBuilder().setMove(Mover.after(waited, request.getMove())).build();
     }
 
     boolean mayTakeEffect() {
@@ -332,7 +340,7 @@ final class Session implements LeaderStream.Handler<Replies> {
         return;
       }
       var requests = Requests.newBuilder().setClient(client).setStream(streams);
-      batch.forEach(call -> requests.addRequests(call.request));
+      batch.forEach(call -> requests.addRequests(call.toSend()));
       Requests message = unread.marked(requests);
       if (!stream.send(message)) {
         batch.reversed().forEach(call -> lineOf(call).addFirst(call));

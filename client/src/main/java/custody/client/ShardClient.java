@@ -28,6 +28,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -147,9 +148,11 @@ public final class ShardClient {
           }
           return page;
         };
+    LongFunction<CompletableFuture<ListPaymentsReply>> pageAfter =
+        after -> call(Request.newBuilder().setListPayments(list.setAfter(after)), read);
     return Pages.of(
             start,
-            after -> call(Request.newBuilder().setListPayments(list.setAfter(after)), read),
+            allowIncomplete ? pageAfter::apply : new OneHistory(name, pageAfter)::pageAfter,
             // The last page's next is 0, and Pages ends on the cursor that it began with.
             page -> page.getNext() == 0 ? start : page.getNext(),
             ListPaymentsReply::getPaymentsList)

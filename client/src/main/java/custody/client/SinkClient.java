@@ -7,6 +7,8 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor.JavaType;
+import com.google.protobuf.Message;
+import custody.api.OffsiteInfo;
 import custody.api.Payment;
 import custody.api.SetSiteReply;
 import custody.api.SinkInfo;
@@ -66,7 +68,8 @@ public final class SinkClient {
 
   /**
    * The shards' totals added up. It has every kind of problem that any shard has, in the words of
-   * the first that has it, and the federation as the first shard knows it.
+   * the first that has it, the lowest format, the longest lag, and the federation as the first
+   * shard knows it.
    */
   public CompletableFuture<SinkInfo> info() {
     return all(shards(), ShardClient::info).thenApply(SinkClient::total);
@@ -132,7 +135,11 @@ public final class SinkClient {
           .addAllDeclaredLost(shard.getDeclaredLostList())
           .addAllGrownLists(shard.getGrownListsList())
           .clearLateness();
+      total.setFormat(Math.min(total.getFormat(), shard.getFormat()));
       addProblems(total, shard);
+      if (total.hasOffsite() || shard.hasOffsite()) {
+        addOffsite(total.getOffsiteBuilder(), shard.getOffsite());
+      }
       if (total.getDatabase().getProblem().isEmpty()) {
         total.clearDatabase();
         if (!shard.getDatabase().getProblem().isEmpty()) {
@@ -143,8 +150,19 @@ public final class SinkClient {
     return total.build();
   }
 
+  private static void addOffsite(OffsiteInfo.Builder total, OffsiteInfo shard) {
+    boolean allHaveBegun = total.getBegun() && shard.getBegun();
+    addProblems(total, shard);
+    total
+        .setBegun(allHaveBegun)
+        .setFiles(total.getFiles() + shard.getFiles())
+        .setSequence(total.getSequence() + shard.getSequence())
+        .setLagMs(Math.max(total.getLagMs(), shard.getLagMs()))
+        .setBackupTimeMs(Math.min(total.getBackupTimeMs(), shard.getBackupTimeMs()));
+  }
+
   /** Every text and flag of a shard tells of a problem, so no new one can be forgotten here. */
-  private static void addProblems(SinkInfo.Builder total, SinkInfo shard) {
+  private static void addProblems(Message.Builder total, Message shard) {
     shard
         .getAllFields()
         .forEach((field, value) -> {

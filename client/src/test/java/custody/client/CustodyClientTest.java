@@ -95,7 +95,10 @@ class CustodyClientTest {
   void aJobThatItsZoneHasForgottenIsReferredToTheAudit() {
     var atSink = SinkJob.newBuilder().setHead(Head.newBuilder().setJob("j").setZone("z01"));
     sites.serve(
-        "sink", _ -> Reply.newBuilder().setGetHeads(HeadsReply.newBuilder().addJobs(atSink)));
+        "sink",
+        _ ->
+            Reply.newBuilder()
+                .setGetHeads(HeadsReply.newBuilder().setGuarded(true).addJobs(atSink)));
     for (String zone : List.of("z01", "z02")) {
       sites.serve(zone, _ -> job("j", zone, JobInfo.Status.DEPARTED, 0));
     }
@@ -538,7 +541,10 @@ class CustodyClientTest {
         "sink",
         _ ->
             Reply.newBuilder()
-                .setGetHeads(HeadsReply.newBuilder().addJobs(SinkJob.newBuilder().setJob("j"))));
+                .setGetHeads(
+                    HeadsReply.newBuilder()
+                        .setGuarded(true)
+                        .addJobs(SinkJob.newBuilder().setJob("j"))));
     assertThat(failure(client.move("j", "z02", ""))).hasMessageContaining("no job \"j\"");
   }
 
@@ -573,7 +579,8 @@ class CustodyClientTest {
   private static Reply.Builder head(String zone, long epoch) {
     var head = Head.newBuilder().setType(RecordType.ADMIT).setZone(zone).setEpoch(epoch);
     return Reply.newBuilder()
-        .setGetHeads(HeadsReply.newBuilder().addJobs(SinkJob.newBuilder().setHead(head)));
+        .setGetHeads(
+            HeadsReply.newBuilder().setGuarded(true).addJobs(SinkJob.newBuilder().setHead(head)));
   }
 
   private static Reply.Builder doubt() {

@@ -28,6 +28,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,7 +67,10 @@ class MoverTest {
 
   private void serveSink() {
     sites.serve(
-        "sink", _ -> Reply.newBuilder().setGetHeads(HeadsReply.newBuilder().addJobs(atSink)));
+        "sink",
+        _ ->
+            Reply.newBuilder()
+                .setGetHeads(HeadsReply.newBuilder().setGuarded(true).addJobs(atSink)));
   }
 
   /** z01 refused "night" at epoch 1. */
@@ -122,6 +128,91 @@ class MoverTest {
     var failure = catchThrowableOfType(CustodyException.class, () -> await(call));
     assertThat(failure).isNotNull();
     return failure;
+  }
+
+  @Test
+  void aNewLeaderIsToldOnlyThePatienceThatIsLeft() throws InterruptedException {
+    serveAll();
+    var patiences = new LinkedBlockingQueue<Integer>();
+    ScriptedSites.Script waiting =
+        request -> {
+          patiences.add(request.getMove().getPatienceMs());
+          return null;
+        };
+    sites.serve("z02", waiting);
+    var _ = client.move("j", "z01", "");
+    int first = patiences.take();
+
+    Thread.sleep(50);
+    sites.serve("z02", waiting);
+
+    assertThat(patiences.take()).isLessThanOrEqualTo(first - 50);
+  }
+
+  @Test
+  void aZoneThatCannotBeReadIsNoProofThatARepeatChangedNothing() {
+    serveAll();
+    var admit = CustodyRecord.newBuilder().setType(RecordType.ADMIT).setZone("z02").setEpoch(3);
+    serve(
+        "z02",
+        JobInfo.Status.RUNNING,
+        request -> request.hasGetRecords() ? records(admit.setPeer("z09")) : null);
+
+    assertNoAnswer(DAY, "there is no zone");
+    assertNoAnswer(DAY.toBuilder().setEpoch(1).build(), "there is no zone");
+  }
+
+  @Test
+  void norIsTheWordOfOneThatWasRestored() {
+    serveAll();
+    serve(
+        "z02",
+        JobInfo.Status.RUNNING,
+        request -> request.hasMove() ? refusing(Refusal.Code.FAILED_PRECONDITION) : null);
+    assertThat(failure(client.move(DAY)).isRefusal()).isFalse();
+
+    atSink = head("z02", 5).build();
+    assertNoAnswer(DAY.toBuilder().setEpoch(4).build(), "the sink does not confirm");
+  }
+
+  @Test
+  void aFloodWithOwnIdsKeepsOneReadOpenAndHoldsBackNoOtherDestination() throws Exception {
+    serveAll();
+    int flood = 300;
+    var located = new CountDownLatch(flood);
+    sites.serve(
+        "sink",
+        _ -> {
+          located.countDown();
+          return Reply.newBuilder()
+              .setGetHeads(HeadsReply.newBuilder().setGuarded(true).addJobs(atSink));
+        });
+    var open = new Semaphore(0);
+    sites.serve(
+        "z02",
+        request -> {
+          if (request.hasGetRecords() && !request.getGetRecords().getJobsList().contains("j")) {
+            open.release();
+            return null;
+          }
+          return answer("z02", JobInfo.Status.RUNNING, request);
+        });
+    for (int i = 0; i < flood; i++) {
+      var _ = client.move(DAY.toBuilder().setJob("flood-" + i).build());
+    }
+    located.await();
+    open.acquire();
+
+    assertThat(await(client.move(DAY.toBuilder().setTo("z02").build())).getZone()).isEqualTo("z02");
+    assertThat(open.availablePermits()).as("further reads of the flood").isZero();
+  }
+
+  @Test
+  void nothingWaitsForAZoneThatIsDeclaredLost() {
+    atSink = head("z02", 3).setDeclaredLost("z02").build();
+    serveSink();
+
+    assertThat(failure(client.locate("j"))).hasMessageContaining("declared lost");
   }
 
   @Test

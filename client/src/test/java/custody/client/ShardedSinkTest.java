@@ -18,6 +18,7 @@ import custody.api.SinkJob;
 import custody.client.audit.AuditReport;
 import custody.client.audit.Auditor;
 import custody.client.audit.Finding;
+import custody.lineage.Descriptions;
 import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -83,6 +84,19 @@ class ShardedSinkTest {
   }
 
   @Test
+  void soIsItsOffsiteLogsAndItsOlderFormat() {
+    var well = SinkInfo.newBuilder().setFormat(6);
+    well.getOffsiteBuilder().setBegun(true).setLagMs(23).setBackupTimeMs(5);
+    var troubled = SinkInfo.newBuilder().setFormat(5);
+    troubled.getOffsiteBuilder().setProblem("gone").setBackupProblem("full").setLagMs(12_000);
+
+    assertThat(SinkClient.total(List.of(well.build(), troubled.build())))
+        .isEqualTo(troubled.build());
+    assertThat(SinkClient.total(List.of(troubled.build(), well.build())))
+        .isEqualTo(troubled.build());
+  }
+
+  @Test
   void mergesLedgersByTimeAndFollowsEachBySequence() {
     assertThat(client.sink().payments("").map(Payment::getTimeMs))
         .containsExactly(10L, 20L, 30L, 40L, 50L);
@@ -110,11 +124,40 @@ class ShardedSinkTest {
   }
 
   @Test
+  void orHasBeenReplacedByALongerOne() {
+    sites.serve(
+        FIRST,
+        request -> {
+          long after = request.getListPayments().getAfter();
+          var page = ListPaymentsReply.newBuilder().setLastSequence(4).setNext(after == 0 ? 2 : 0);
+          for (long sequence = after + 1; sequence <= (after == 0 ? 2 : 4); sequence++) {
+            page.addPaymentsBuilder().setSequence(sequence).setJob(after == 0 ? "lost" : "new");
+          }
+          return Reply.newBuilder().setListPayments(page);
+        });
+
+    assertFails(
+        Status.Code.DATA_LOSS, () -> client.sink().shards().getFirst().paymentsAfter(0).toList());
+  }
+
+  @Test
+  void aKeptAuditorGoesByWhatItsClientHasLearntSince() {
+    sites.serve("z01", _ -> Reply.newBuilder());
+    sites.serve("z02", _ -> Reply.newBuilder());
+    var auditor = new Auditor(client);
+
+    sites.directory.learn(Descriptions.writtenOff(sites.directory.zones().getLast()));
+
+    assertThat(auditor.audit(null, (_, _) -> {}).unreachable()).containsOnlyKeys("z02");
+  }
+
+  @Test
   void aHaltedShardOf031IsNotReadAsWhole() {
     serveAs031(SinkInfo.newBuilder().setHalted("it was restored"));
 
     assertFails(Status.Code.DATA_LOSS, () -> client.sink().payments("d").toList());
     assertFails(Status.Code.DATA_LOSS, () -> await(client.sink().heads(List.of("d"))));
+    assertFails(Status.Code.DATA_LOSS, () -> client.sink().heads().toList());
     assertThat(new Auditor(client).lineage("d").problem()).contains("has halted");
     assertThat(client.sink().allowingIncomplete().payments("d")).hasSize(1);
     assertThat(await(client.sink().allowingIncomplete().heads(List.of("d")))).hasSize(1);
@@ -125,6 +168,8 @@ class ShardedSinkTest {
     serveAs031(SinkInfo.newBuilder().setAwaiting("has restarted"));
 
     assertFails(Status.Code.RESOURCE_EXHAUSTED, () -> client.sink().payments("d").toList());
+    assertFails(Status.Code.RESOURCE_EXHAUSTED, () -> client.sink().heads().toList());
+    assertFails(Status.Code.RESOURCE_EXHAUSTED, () -> await(client.sink().heads(List.of("d"))));
   }
 
   /** It has one payment, and answers every read whatever its state. */

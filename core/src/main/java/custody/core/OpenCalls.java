@@ -1,5 +1,6 @@
 package custody.core;
 
+import custody.api.Calls;
 import custody.api.Reply;
 import custody.api.Request;
 import java.util.ArrayDeque;
@@ -104,7 +105,7 @@ public final class OpenCalls {
 
   /** Joins the request to an open one that is the same, or else starts it. */
   public void joinOrStart(String owner, Request request, Answer answer, Consumer<Answer> start) {
-    Callers first = byContent.get(contentOf(request));
+    Callers first = byContent.get(Calls.contentOf(request));
     if (first == null) {
       start(owner, request, answer, start);
     } else {
@@ -114,7 +115,7 @@ public final class OpenCalls {
 
   /** Starts the request, even beside one that is the same. Later copies join the newest. */
   public void start(String owner, Request request, Answer answer, Consumer<Answer> start) {
-    Request content = contentOf(request);
+    Request content = Calls.contentOf(request);
     var call = new Callers(count(owner, request.getSerializedSize(), answer));
     byContent.put(content, call);
     var toAll =
@@ -125,10 +126,6 @@ public final class OpenCalls {
               call.answer(reply.toBuilder(), first -> forCopy(content, first));
             });
     toAll.attempt(() -> start.accept(toAll));
-  }
-
-  private static Request contentOf(Request request) {
-    return request.toBuilder().clearId().clearMark().build();
   }
 
   /** What a repeat would hear after the first. */

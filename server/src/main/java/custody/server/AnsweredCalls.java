@@ -104,7 +104,7 @@ final class AnsweredCalls {
 
   /** A collision costs a caller one repeat. */
   private static long contentOf(Request request) {
-    int hash = request.toBuilder().clearId().clearMark().build().hashCode();
+    int hash = Calls.contentOf(request).hashCode();
     return ((long) request.getCallCase().getNumber() << Integer.SIZE) + hash;
   }
 

@@ -76,6 +76,15 @@ class AnsweredCallsTest {
   }
 
   @Test
+  void aMoveWithLessPatienceLeftIsTheSameCall() {
+    Request.Builder later = move("a").toBuilder();
+    later.getMoveBuilder().setPatienceMs(5);
+    answer(later.build(), one, REFUSED);
+
+    assertThat(isDoubted(move("a"), other)).isTrue();
+  }
+
+  @Test
   void anAnswerOnItsOwnConnectionDoesNotHideOneOnAnother() {
     answer(abort("a"), one, Reply.getDefaultInstance());
     answer(abort("a"), other, Reply.getDefaultInstance());

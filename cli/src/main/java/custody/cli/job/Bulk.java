@@ -41,7 +41,7 @@ final class Bulk {
 
     long line();
 
-    /** The zone that its call goes to, or "" if that is not known. */
+    /** The zone that it puts the job in, or "" if there is none. */
     default String zone() {
       return "";
     }
@@ -78,7 +78,6 @@ final class Bulk {
 
   private final long total;
   private final Shards shards;
-  private final Set<Integer> givenUp = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> counts = new TreeMap<>();
   private final List<Problem> problems = new ArrayList<>();
   private int exitCode = Exit.OK;
@@ -105,11 +104,13 @@ final class Bulk {
 
   /**
    * Once a call goes unanswered it starts no more for that shard's jobs, since each window would
-   * wait as long again. A silent zone soon has that effect on every shard.
+   * wait as long again. A silent zone soon has that effect on every shard, but only for its own
+   * rows.
    */
   private <T extends Item> void feed(
       List<T> items, int size, Function<T, CompletableFuture<Outcome>> call, Progress progress) {
     var window = new Semaphore(size);
+    Set<Integer> givenUp = ConcurrentHashMap.newKeySet();
     for (T item : items) {
       window.acquireUninterruptibly(item.weight());
       int shard = shards.indexOf(item.job());

@@ -12,12 +12,14 @@ import custody.cli.Sites;
 import custody.client.CustodyClient;
 import custody.client.CustodyException;
 import custody.lineage.Labels;
+import custody.lineage.Succession;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -27,16 +29,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lists each job once while jobs move. Zones' pages are read at different times, so a moving job
  * can be on two of them or on none. The sink's list of heads misses none, and a job that only it
- * has is looked up. A disputed copy is not the job, so it has a row of its own.
+ * has is looked up. So is one that a zone lists against the sink's word, since that zone may have
+ * been restored. A disputed copy is not the job, so it has a row of its own.
  */
 final class JobList {
   private static final int LOOKUPS_AHEAD = 2000;
 
-  /** A job's best sighting comes first: a zone's, at the highest epoch. */
-  private static final Comparator<JobInfo> ORDER =
-      Comparator.comparing(JobInfo::getJobBytes, ByteString.unsignedLexicographicalComparator())
-          .thenComparing(JobList::isOnlyAHead)
-          .thenComparing(JobInfo::getEpoch, Comparator.reverseOrder());
+  /** What a zone lists, or else the sink's head. */
+  record Sighting(JobInfo job, @Nullable Head head) {}
+
+  private static final Comparator<Sighting> BY_ID =
+      Comparator.comparing(
+          it -> it.job().getJobBytes(), ByteString.unsignedLexicographicalComparator());
+
+  /** One job's rows as zones list them, and the head by which to look it up, if it must be. */
+  record Choice(List<JobInfo> rows, @Nullable Head toLookUp) {}
 
   private record Coming(String zone, boolean listed, CompletableFuture<JobInfo> job) {}
 
@@ -44,9 +51,7 @@ final class JobList {
   private final Map<String, String> labels;
   private final ArrayDeque<Coming> coming = new ArrayDeque<>();
   private final Map<String, CustodyException> silentZones = new HashMap<>();
-  private final Set<String> disputing = new HashSet<>();
-  private String last = "";
-  private boolean isLastFound;
+  private final List<Sighting> ofOneJob = new ArrayList<>();
 
   JobList(CustodyClient client, Map<String, String> labels) {
     this.client = client;
@@ -61,12 +66,16 @@ final class JobList {
       Sites.merge(
           sites,
           this::sightings,
-          ORDER,
+          BY_ID,
           sighting -> {
-            add(sighting, zone);
-            passOn(LOOKUPS_AHEAD, each);
+            if (!ofOneJob.isEmpty() && BY_ID.compare(ofOneJob.getFirst(), sighting) != 0) {
+              endJob();
+              passOn(LOOKUPS_AHEAD, each);
+            }
+            ofOneJob.add(sighting);
           });
     } finally {
+      endJob();
       passOn(0, each);
     }
     if (!silentZones.isEmpty()) {
@@ -74,9 +83,9 @@ final class JobList {
     }
   }
 
-  private Stream<JobInfo> sightings(String site) {
+  private Stream<Sighting> sightings(String site) {
     if (!Shards.isSink(site)) {
-      return client.zone(site).jobs(labels);
+      return client.zone(site).jobs(labels).map(job -> new Sighting(job, null));
     }
     return client
         .sink()
@@ -85,39 +94,50 @@ final class JobList {
         .filter(SinkJob::hasHead)
         .map(SinkJob::getHead)
         .filter(this::isWanted)
-        .map(head -> JobInfo.newBuilder().setJob(head.getJob()).setZone(head.getZone()).build());
+        .map(head -> new Sighting(JobInfo.newBuilder().setJob(head.getJob()).build(), head));
   }
 
   private boolean isWanted(Head head) {
-    return head.getType() != RecordType.RETIRE
-        && (labels.isEmpty()
-            || Labels.decode(head.getLabels()).entrySet().containsAll(labels.entrySet()));
+    return labels.isEmpty()
+        || Labels.decode(head.getLabels()).entrySet().containsAll(labels.entrySet());
   }
 
-  private static boolean isOnlyAHead(JobInfo sighting) {
-    return sighting.getStatus() == Status.STATUS_UNSPECIFIED;
+  static Choice choose(List<Sighting> sightings) {
+    Head head =
+        sightings.stream().map(Sighting::head).filter(Objects::nonNull).findAny().orElse(null);
+    var rows = new ArrayList<JobInfo>();
+    JobInfo best = null;
+    boolean isFound = false;
+    for (Sighting sighting : sightings) {
+      JobInfo job = sighting.job();
+      if (job.getStatus() == Status.DISPUTED) {
+        rows.add(job);
+        isFound |= head != null && head.getZone().equals(job.getZone());
+      } else if (sighting.head() == null && (head == null || agrees(job, head))) {
+        best = best == null || job.getEpoch() > best.getEpoch() ? job : best;
+        isFound = true;
+      }
+    }
+    if (best != null) {
+      rows.addFirst(best);
+    }
+    boolean hasEnded = head != null && head.getType() == RecordType.RETIRE;
+    return new Choice(rows, isFound || hasEnded ? null : head);
   }
 
-  private void add(JobInfo sighting, @Nullable String onlyZone) {
-    if (!sighting.getJob().equals(last)) {
-      last = sighting.getJob();
-      isLastFound = false;
-      disputing.clear();
+  private static boolean agrees(JobInfo job, Head head) {
+    return job.getStatus() == Status.STRANDED || Succession.involves(head, Set.of(job.getZone()));
+  }
+
+  private void endJob() {
+    Choice choice = choose(ofOneJob);
+    ofOneJob.clear();
+    for (JobInfo row : choice.rows()) {
+      coming.add(new Coming(row.getZone(), true, CompletableFuture.completedFuture(row)));
     }
-    String zone = sighting.getZone();
-    if (sighting.getStatus() == Status.DISPUTED) {
-      disputing.add(zone);
-    } else if (isLastFound || disputing.contains(zone)) {
-      return;
-    } else {
-      isLastFound = true;
-    }
-    if (!isOnlyAHead(sighting)) {
-      coming.add(new Coming(zone, true, CompletableFuture.completedFuture(sighting)));
-    } else if ((onlyZone == null || onlyZone.equals(zone))
-        && !isWrittenOff(zone)
-        && !silentZones.containsKey(zone)) {
-      coming.add(new Coming(zone, false, client.locate(last)));
+    Head head = choice.toLookUp();
+    if (head != null && !isWrittenOff(head.getZone()) && !silentZones.containsKey(head.getZone())) {
+      coming.add(new Coming(head.getZone(), false, client.locate(head.getJob())));
     }
   }
 

@@ -53,7 +53,12 @@ public final class MoveCommand implements Callable<Integer> {
   @Mixin Connection connection;
   @Mixin Output output;
 
-  private record Move(long line, String job, String to, String reason) implements Bulk.Item {}
+  record Move(long line, String job, String to, String reason) implements Bulk.Item {
+    @Override
+    public String zone() {
+      return to;
+    }
+  }
 
   @Override
   public Integer call() throws IOException {

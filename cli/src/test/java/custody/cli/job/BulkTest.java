@@ -43,6 +43,30 @@ class BulkTest {
   }
 
   @Test
+  void aSilentDestinationStopsOnlyTheMovesToIt() {
+    List<MoveCommand.Move> moves =
+        IntStream.range(0, 20)
+            .mapToObj(i -> new MoveCommand.Move(i, "job-" + i, i < 10 ? "silent" : "sound", ""))
+            .toList();
+    var done = new AtomicInteger();
+
+    var _ =
+        Bulk.run(
+            "Moving",
+            Shards.ONE,
+            moves,
+            move -> {
+              if (move.to().equals("silent")) {
+                return CompletableFuture.failedFuture(new TimeoutException());
+              }
+              done.incrementAndGet();
+              return CompletableFuture.completedFuture(Bulk.Outcome.good("done"));
+            });
+
+    assertThat(done).hasValue(10);
+  }
+
+  @Test
   void aSlowZoneHoldsUpNoOtherInAFileThatIsSortedByZone() {
     int each = 10_000;
     List<Job> jobs =
