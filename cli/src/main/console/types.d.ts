@@ -127,6 +127,8 @@ interface Lineage {
   status: "VERIFIED" | "INCOMPLETE" | "BROKEN" | "UNKNOWN_JOB";
   problem: string;
   stranded_by: string;
+  place: string;
+  caveats: string[];
   checked_ms: number;
   kind: string;
   labels: string;
@@ -144,6 +146,7 @@ interface Entry {
   reason: string;
   hash: string;
   signatures: number;
+  mark: "" | "false branch" | "not at the sink";
 }
 
 // What the page works out.

@@ -3,6 +3,7 @@ import { html } from "./dom.js";
 import { count, panel, prose, siteLink } from "./parts.js";
 
 export const HANDOFF_PROMISE_MS = 500;
+export const SINK = /^sink(-\d+-of-\d+)?$/;
 
 const TONES = { FAILING: "bad", WARNING: "warn" };
 const MAX_SITES_NAMED = 6;
@@ -20,13 +21,18 @@ export function condition({ zone, drains, write_off, problems: [worst] }) {
 }
 
 /**
- * Every problem, the worst first. One that many sites share is said once.
+ * Every problem, the worst first, and the sink's before those that it causes in zones.
+ * One that many sites share is said once.
  * @type {(sites: Reading[]) => Child}
  */
 export function attention(sites) {
   const all = sites
     .flatMap((site) => site.problems.map((problem) => ({ site: site.name, ...problem })))
-    .sort((a, b) => a.severity.localeCompare(b.severity));
+    .sort(
+      (a, b) =>
+        a.severity.localeCompare(b.severity) ||
+        Number(SINK.test(b.site)) - Number(SINK.test(a.site)),
+    );
   const items = [...Map.groupBy(all, (problem) => problem.text)].map(([text, same]) =>
     html(
       "li",
@@ -44,10 +50,14 @@ export function attention(sites) {
 
 /**
  * Why no job can go over it, or nothing if one can.
- * @type {(link: Link) => string}
+ * @type {(link: Link, sites: Reading[]) => string}
  */
-export const linkState = ({ written_off, silent, closed }) =>
-  written_off ? "written off" : silent ? "silent" : closed ? "closed" : "";
+export function linkState({ zone, written_off, silent, closed }, sites) {
+  // A zone sets that flag at either stage of a write-off.
+  const isFinal = sites.some((site) => site.name === zone && site.write_off?.is_final);
+  if (written_off) return isFinal ? "written off" : "declared lost";
+  return silent ? "silent" : closed ? "closed" : "";
+}
 
 /** @type {(site: Reading) => ReplicaInfo | undefined} */
 export const leaderOf = (site) => site.replicas.find((it) => role(it) === "leader")?.info;

@@ -38,7 +38,7 @@ export function lineagePage(lineage, until) {
     lineage.stranded_by && stranded(lineage.stranded_by),
     verdict(lineage),
     page.length > 0 && [
-      panel("route", "Route", pager(job, start, end, records.length), lanes(page)),
+      panel("route", "Route", pager(job, start, end, records), lanes(page.filter(isTrue))),
       panel(
         "timeline",
         "Timeline",
@@ -48,6 +48,9 @@ export function lineagePage(lineage, until) {
     ],
   ];
 }
+
+/** @type {(record: Entry) => boolean} */
+const isTrue = ({ mark }) => mark !== "false branch";
 
 /** @type {(lostZone: string) => Element} */
 const stranded = (lostZone) =>
@@ -59,11 +62,12 @@ const stranded = (lostZone) =>
   );
 
 /** @type {(lineage: Lineage) => Element} */
-function verdict({ status, problem, stranded_by, checked_ms, records }) {
-  const hops = records.filter((record) => record.type === "ADMIT").length;
-  const whole = `One certified chain leads from the Create to the sink's head. Records: ${count(records.length)}. Hops: ${count(hops)}.`;
+function verdict({ status, problem, stranded_by, place, caveats, checked_ms, records }) {
+  const taken = records.filter((record) => !record.mark);
+  const hops = taken.filter((record) => record.type === "ADMIT").length;
+  const whole = `One certified chain leads from the Create to the sink's head. Records: ${count(taken.length)}. Hops: ${count(hops)}.`;
   const [tone, word] = {
-    VERIFIED: [stranded_by ? "idle" : "good", "Verified"],
+    VERIFIED: [stranded_by ? "idle" : caveats.length > 0 ? "warn" : "good", "Verified"],
     INCOMPLETE: ["warn", "Incomplete"],
     BROKEN: ["bad", "Broken"],
     UNKNOWN_JOB: ["idle", "Not found"],
@@ -73,6 +77,8 @@ function verdict({ status, problem, stranded_by, checked_ms, records }) {
     { class: ["verdict", tone].join(" ") },
     html("strong", {}, word),
     status === "VERIFIED" ? whole : problem,
+    place && !stranded_by && html("span", { class: "place" }, `By the sink's head it is ${place}.`),
+    caveats.map((caveat) => html("span", { class: "place" }, caveat)),
     html(
       "small",
       {},
@@ -82,15 +88,18 @@ function verdict({ status, problem, stranded_by, checked_ms, records }) {
   );
 }
 
-/** @type {(job: string, start: number, end: number, total: number) => Child} */
-function pager(job, start, end, total) {
+/** @type {(job: string, start: number, end: number, records: Entry[]) => Child} */
+function pager(job, start, end, records) {
+  const total = records.length;
+  /** @type {(index: number) => string} */
+  const position = (index) => count(records[index]?.position ?? 0);
   /** @type {(text: string, until: number, useful: boolean) => Element} */
   const jump = (text, until, useful) =>
     html("a", useful ? { href: route({ job, until: String(until) }) } : {}, text);
   return html(
     "nav",
     {},
-    `records ${count(start)} to ${count(end - 1)}`,
+    `records ${position(start)} to ${position(end - 1)}`,
     jump("First", 0, start > 0),
     jump("Earlier", start - 1, start > 0),
     total > PAGE &&
@@ -145,7 +154,9 @@ function timeline(page, before) {
       time(record.time_ms),
       gap > 0 && `+${duration(gap)}`,
       record.zone,
-      badge(TONES[record.type], event(record)),
+      record.mark
+        ? badge(isTrue(record) ? "warn" : "bad", `${event(record)} (${record.mark})`)
+        : badge(TONES[record.type], event(record)),
       count(record.epoch),
       record.requested_by,
       html("bdi", {}, record.reason),

@@ -1,12 +1,10 @@
 // The first page: the whole federation.
 import { html, svg } from "./dom.js";
 import { MAX_FLOWS, flowMap } from "./flows.js";
-import { HANDOFF_PROMISE_MS, attention, condition, dot, serves } from "./health.js";
+import { HANDOFF_PROMISE_MS, SINK, attention, condition, dot, serves } from "./health.js";
 import { badge, count, duration, panel, siteLink, sum, table } from "./parts.js";
 import { drains, transfers } from "./work.js";
 import { writeOffs } from "./writeoffs.js";
-
-const SINK = /^sink(-\d+-of-\d+)?$/;
 
 /** @type {(now: Moment, past: Moment[]) => Child} */
 export function overview(now, past) {
@@ -23,7 +21,7 @@ export function overview(now, past) {
     writeOffs(now.sites),
     panel("flows", "Live flows", legend, flowMap(zones, now.flows)),
     panel("sites", "Zones", `${count(zones.length)} and ${sink}`, sites(now)),
-    drains(zones, zones),
+    drains(zones, now.sites),
     transfers(zones),
   ];
 }

@@ -22,7 +22,7 @@ export function sitePage(now, name) {
         "links",
         "Links",
         "from this zone; p99 is of all that its leader has moved",
-        links(site.zone.links, leaderOf(site)?.carriers ?? []),
+        links(site.zone.links, leaderOf(site)?.carriers ?? [], now.sites),
       ),
       panel("policy", "Policy", `version ${site.zone.policy?.version ?? "0"}`, policy(site.zone)),
       panel("workers", "Workers", "", workers(site.zone)),
@@ -91,8 +91,10 @@ function policy({ policy }) {
   );
 }
 
-/** @type {(all: Link[], carriers: Carrier[]) => Element} */
-function links(all, carriers) {
+/** @type {(all: Link[], carriers: Carrier[], sites: Reading[]) => Element} */
+function links(all, carriers, sites) {
+  /** @type {(state: string) => Child} */
+  const shown = (state) => state && badge(state === "silent" ? "bad" : "idle", state);
   /** @type {(site: string) => Child[]} */
   const carrierTo = (site) => carried(carriers.find((it) => it.site === site));
   const toSink = carriers.filter((it) => !all.some((link) => link.zone === it.site));
@@ -120,11 +122,7 @@ function links(all, carriers) {
         "",
       ]),
       ...all.map((link) => [
-        [
-          siteLink(link.zone),
-          " ",
-          linkState(link) && badge(linkState(link) === "silent" ? "bad" : "idle", linkState(link)),
-        ],
+        [siteLink(link.zone), " ", shown(linkState(link, sites))],
         link.silent ? "–" : duration(link.round_trip_ms),
         ...carrierTo(link.zone),
         p99(link.handoff),

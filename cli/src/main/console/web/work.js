@@ -20,7 +20,6 @@ const MAX_TRANSFERS = 50;
 
 /** @type {(sites: Reading[], federation: Reading[]) => Element} */
 export function drains(sites, federation) {
-  const down = federation.filter((site) => !site.zone).map((site) => site.name);
   const all = sites
     .flatMap((site) => site.drains.map((drain) => ({ site, ...drain })))
     .sort((a, b) => Number(b.info.started_ms) - Number(a.info.started_ms));
@@ -31,14 +30,14 @@ export function drains(sites, federation) {
     "drains",
     "Drains",
     note,
-    shown.length ? shown.map((it) => progress(it, down)) : empty("No drains."),
+    shown.length ? shown.map((it) => progress(it, federation)) : empty("No drains."),
   );
 }
 
-/** @type {(drain: Drain & {site: Reading}, down: string[]) => Element} */
-function progress({ site, info, reasons }, down) {
+/** @type {(drain: Drain & {site: Reading}, federation: Reading[]) => Element} */
+function progress({ site, info, reasons }, federation) {
   const { plan, moved, total, left } = info;
-  const [tone, word, why] = drainState(site, info, down);
+  const [tone, word, why] = drainState(site, info, federation);
   const pace = plan.per_minute ? `${count(plan.per_minute)} a minute` : "uncapped";
   const named = sum(reasons.map((reason) => reason.first.length));
   return html(
@@ -67,8 +66,8 @@ function progress({ site, info, reasons }, down) {
   );
 }
 
-/** @type {(site: Reading, drain: Drain["info"], down: string[]) => [tone: string, word: string, why?: string]} */
-function drainState({ name, zone }, { state, plan, left }, down) {
+/** @type {(site: Reading, drain: Drain["info"], federation: Reading[]) => [tone: string, word: string, why?: string]} */
+function drainState({ name, zone }, { state, plan, left }, federation) {
   if (state !== "RUNNING") {
     return [Number(left) ? "warn" : state === "FINISHED" ? "good" : "idle", state.toLowerCase()];
   }
@@ -76,7 +75,8 @@ function drainState({ name, zone }, { state, plan, left }, down) {
   const obstacles = zone.links
     .filter((link) => plan.to.length === 0 || plan.to.includes(link.zone))
     .map((link) => {
-      const why = down.includes(link.zone) ? "down" : linkState(link);
+      const isDown = federation.some((it) => it.name === link.zone && !it.zone && !it.write_off);
+      const why = isDown ? "down" : linkState(link, federation);
       return why ? `${link.zone} is ${why}` : link.unfit && `${link.zone} ${link.unfit}`;
     });
   if (!obstacles.includes("")) return ["warn", "stalled", obstacles.join(", ")];

@@ -70,7 +70,7 @@ final class ConsoleServer implements AutoCloseable {
       return switch (call.path()) {
         case "/api/key" -> json(pass.key());
         case "/api/overview" -> json(overview.sites(query));
-        case "/api/lineage" -> json(LineageView.of(auditor().lineage(query)));
+        case "/api/lineage" -> json(LineageView.of(auditorOf(query).lineage(query)));
         default -> notFound();
       };
     } catch (RuntimeException e) {
@@ -78,14 +78,17 @@ final class ConsoleServer implements AutoCloseable {
     }
   }
 
-  /** It goes by what the overview has learnt, so it waits for no site that is down or lost. */
-  private Auditor auditor() {
+  /**
+   * It goes by what the overview has learnt, so it waits for no site that is down, shut or lost.
+   */
+  private Auditor auditorOf(String job) {
+    boolean isShut = overview.isShut(client.directory().shards().siteOf(job));
     return new Auditor(
         (site, request) ->
             client.exchange(
                 site, request, overview.isDown(site) ? Overview.PATIENCE : client.timeout()),
         client.directory().federation(),
-        client.timeout());
+        isShut ? Overview.PATIENCE : client.timeout());
   }
 
   private static Response asset(String path) throws IOException {

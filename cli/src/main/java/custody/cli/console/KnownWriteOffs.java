@@ -1,5 +1,6 @@
 package custody.cli.console;
 
+import custody.api.GrownList;
 import custody.api.Site;
 import custody.cli.zone.WriteOffStatus;
 import custody.cli.zone.WriteOffStatus.Stranded;
@@ -11,11 +12,15 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 
-/** The federation's write-offs. A final one's list never changes, so it is read only once. */
+/** The federation's write-offs. A final one's list is read once, and again if it has grown. */
 final class KnownWriteOffs {
+  private record Edition(String zone, long added) {}
+
   private final CustodyClient client;
-  private final Map<String, Future<Stranded>> lists = new ConcurrentHashMap<>();
+  private final Map<String, Long> added = new ConcurrentHashMap<>();
+  private final Map<Edition, Future<Stranded>> lists = new ConcurrentHashMap<>();
 
   KnownWriteOffs(CustodyClient client) {
     this.client = client;
@@ -23,15 +28,24 @@ final class KnownWriteOffs {
 
   List<WriteOffStatus> among(List<SiteReport> reports) {
     return WriteOffStatus.findAll(client.directory(), reports).stream()
-        .map(writeOff -> writeOff.isFinal() ? withList(writeOff) : writeOff)
+        .map(writeOff -> writeOff.isFinal() ? withList(writeOff, reports) : writeOff)
         .toList();
   }
 
   /** The list is read in the background, and again if that fails. */
-  private WriteOffStatus withList(WriteOffStatus writeOff) {
-    Future<Stranded> list = lists.computeIfAbsent(writeOff.zone(), this::onFinal);
+  private WriteOffStatus withList(WriteOffStatus writeOff, List<SiteReport> reports) {
+    String zone = writeOff.zone();
+    long reported =
+        reports.stream()
+            .flatMap(report -> Stream.ofNullable(report.sink()))
+            .flatMap(shard -> shard.getGrownListsList().stream())
+            .filter(list -> list.getZone().equals(zone))
+            .mapToLong(GrownList::getAdded)
+            .sum();
+    var edition = new Edition(zone, added.merge(zone, reported, Math::max));
+    Future<Stranded> list = lists.computeIfAbsent(edition, _ -> onFinal(zone));
     if (list.state() == Future.State.FAILED) {
-      lists.remove(writeOff.zone(), list);
+      lists.remove(edition, list);
     }
     return list.state() == Future.State.SUCCESS ? writeOff.with(list.resultNow()) : writeOff;
   }

@@ -1,10 +1,13 @@
 package custody.cli.console;
 
 import custody.api.RecordType;
+import custody.cli.evidence.Timeline;
 import custody.client.audit.Lineage;
 import custody.lineage.CertifiedRecord;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** What the page shows of a lineage. The proofs are checked here, and stay here. */
 record LineageView(
@@ -12,6 +15,8 @@ record LineageView(
     Lineage.Status status,
     String problem,
     String strandedBy,
+    String place,
+    List<String> caveats,
     long checkedMs,
     String kind,
     String labels,
@@ -28,22 +33,29 @@ record LineageView(
       String requestedBy,
       String reason,
       String hash,
-      int signatures) {}
+      int signatures,
+      String mark) {}
 
   static LineageView of(Lineage lineage) {
     var head = lineage.head();
+    var bySink = lineage.bySink();
+    Map<CertifiedRecord, String> marks = Timeline.marks(lineage);
     return new LineageView(
         lineage.job(),
         lineage.status(),
         lineage.problem(),
         lineage.strandedBy(),
+        bySink == null ? "" : Timeline.describe(bySink),
+        Timeline.caveats(lineage),
         System.currentTimeMillis(),
         head == null ? "" : head.getKind(),
         head == null ? "" : head.getLabels(),
-        lineage.records().stream().map(LineageView::entry).toList());
+        Stream.concat(lineage.records().stream(), lineage.sequel().records().stream())
+            .map(it -> entry(it, marks.getOrDefault(it, "")))
+            .toList());
   }
 
-  private static Entry entry(CertifiedRecord certified) {
+  private static Entry entry(CertifiedRecord certified, String mark) {
     var record = certified.record();
     return new Entry(
         record.getPosition(),
@@ -55,6 +67,7 @@ record LineageView(
         record.getRequestedBy(),
         record.getReason(),
         HexFormat.of().formatHex(certified.hashed().hash().toByteArray(), 0, HASH_PREFIX_BYTES),
-        certified.certificate().getSignaturesCount());
+        certified.certificate().getSignaturesCount(),
+        mark);
   }
 }

@@ -98,6 +98,12 @@ final class Overview {
     return latest != null && !SiteReport.mayHaveLeader(latest.report().replicas());
   }
 
+  /** Whether the latest reading shows a shard that refuses to be read. */
+  boolean isShut(String shard) {
+    Sample latest = samples.getIfPresent(shard);
+    return latest != null && latest.report().isShutShard();
+  }
+
   private static Reading reading(WriteOffStatus writeOff) {
     return new Reading(
         writeOff.zone(), 0, List.of(), null, null, List.of(), List.of(), List.of(), writeOff);

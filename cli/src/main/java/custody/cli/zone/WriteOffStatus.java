@@ -2,6 +2,7 @@ package custody.cli.zone;
 
 import static java.util.function.Predicate.not;
 
+import custody.api.LinkInfo;
 import custody.api.SinkJob;
 import custody.api.Site;
 import custody.api.WriteOffReply.Stage;
@@ -41,12 +42,22 @@ public record WriteOffStatus(
     }
   }
 
-  /** Goes by the shards among the reports. For one that gave no answer, it goes by the file. */
+  /**
+   * Goes by the shards among the reports. For one that gave no answer, or may have been restored,
+   * it also goes by the file and by what the zones have heard.
+   */
   public static List<WriteOffStatus> findAll(Directory file, List<SiteReport> reports) {
     var zones = new TreeSet<String>();
     addWrittenOff(file.zones(), zones);
+    boolean lacksAShard =
+        reports.stream().filter(SiteReport::isWholeShard).count() < file.shards().count();
     for (SiteReport report : reports) {
       zones.addAll(report.declaredLost());
+      if (lacksAShard && report.zone() != null) {
+        report.zone().getLinksList().stream()
+            .filter(LinkInfo::getWrittenOff)
+            .forEach(link -> zones.add(link.getZone()));
+      }
       if (report.sink() != null) {
         addWrittenOff(report.sink().getFederation().getZonesList(), zones);
       }
@@ -75,7 +86,7 @@ public record WriteOffStatus(
     for (SiteReport report : reports) {
       if (report.sink() != null && WriteOff.stageIn(report.sink(), zone) == Stage.FINAL) {
         finalAt.add(report.name());
-      } else if (report.sink() != null) {
+      } else if (report.isWholeShard()) {
         finalAt.remove(report.name());
       }
     }

@@ -44,6 +44,8 @@ class ConsoleAlarmsIT {
       browser.trace("forgotten");
       browser.awaitText(".verdict.bad", "Broken", "z01");
       browser.screenshot("broken-lineage");
+      browser.trace("twice");
+      browser.awaitText(".verdict.bad", "By the sink's head it is held by z02.");
 
       // Only a zone that misses its restore forks a job, and gives its peer cause for an alarm.
       processes.nodes("z01").forEach(processes::kill);
@@ -132,6 +134,43 @@ class ConsoleAlarmsIT {
         browser.awaitText("h1", "z02", "written off");
         browser.awaitText(".write-offs", "still owe: 3");
       }
+    }
+  }
+
+  @Test
+  void aLossThatIsNotFinalIsShownEverywhereAsThatEvenWhileTheSinkIsDownOrWaiting()
+      throws Exception {
+    try (var cluster = Cluster.up("--zones=3", "--set=offsite=none");
+        var processes = cluster.processes();
+        var console = cluster.custody().start("console", "--no-browser", "--timeout=1h");
+        var browser = new Browser()) {
+      cluster.ok("job", "create", "there", "--zone=z01", "--every=1h");
+      cluster.ok("job", "create", "left", "--zone=z02", "--every=1h");
+      cluster.ok("move", "there", "--to=z02");
+      cluster.ok("move", "left", "--to=z01");
+      List.of("z02", "z03").forEach(zone -> processes.nodes(zone).forEach(processes::kill));
+      cluster
+          .run("federation", "write-off", "z02", "--accept-risk", "--force", "--timeout=10s")
+          .exits(3)
+          .says("z02 is declared lost at sink");
+
+      browser.driver.get(Browser.linkOf(console) + "&site=z01");
+      browser.awaitText(".links .badge", "declared lost");
+      browser.trace("there");
+      browser.awaitText(".verdict.warn", "held by z02", "declared lost, so the job pays nothing");
+      browser.trace("left");
+      browser.awaitText(".verdict.warn", "Incomplete", "held by z01");
+      browser.awaitText("nav", "records 1 to 2");
+
+      processes.nodes("sink").forEach(processes::kill);
+      browser.click("Custody");
+      browser.awaitText(".sites [data-key=sink]", "no leader");
+      browser.awaitText(".sites [data-key=z02]", "declared lost");
+
+      processes.nodes("sink").forEach(processes::start);
+      browser.awaitText(".attention li:first-child", "The sink is waiting");
+      browser.trace("there");
+      browser.awaitText(".verdict.warn", "Incomplete", "the head is missing");
     }
   }
 

@@ -9,6 +9,7 @@ import static custody.server.health.Problem.Kind.DATABASE_BEHIND;
 import static custody.server.health.Problem.Kind.JOBS_DISPUTED;
 import static custody.server.health.Problem.Kind.JOBS_FAILED;
 import static custody.server.health.Problem.Kind.JOBS_OUT_OF_PLACE;
+import static custody.server.health.Problem.Kind.JOBS_UNLISTED;
 import static custody.server.health.Problem.Kind.LINK_SILENT;
 import static custody.server.health.Problem.Kind.MOVES_WAITING;
 import static custody.server.health.Problem.Kind.NO_WORKER;
@@ -24,6 +25,7 @@ import static java.util.Comparator.comparing;
 
 import custody.api.Alarm;
 import custody.api.DrainInfo;
+import custody.api.GrownList;
 import custody.api.LinkInfo;
 import custody.api.Losses;
 import custody.api.LostZone;
@@ -45,11 +47,13 @@ public final class Health {
 
   private final Map<String, Long> newestVersions;
   private final RestoredZones restored;
+  private final List<String> shutShards;
 
   /** Each site's knowledge of the others is compared with the newest that any of these has. */
   public Health(List<SiteReport> sites) {
     newestVersions = KeyProblems.versionsKnownTo(sites);
     restored = new RestoredZones(sites);
+    shutShards = sites.stream().filter(SiteReport::isShutShard).map(SiteReport::name).toList();
   }
 
   /** The worst first. A site is well only if there are none. */
@@ -83,7 +87,7 @@ public final class Health {
     }
   }
 
-  private static void checkJobs(ZoneInfo zone, List<Problem> problems) {
+  private void checkJobs(ZoneInfo zone, List<Problem> problems) {
     if (zone.getWorkersCount() == 0 && zone.getHeld() > 0) {
       problems.add(
           NO_WORKER.saying("it has no worker, so its jobs wait. Start one with `custody worker`"));
@@ -106,9 +110,7 @@ public final class Health {
                 worker.getId(),
                 worker.getOverdueJob().isEmpty() ? "" : " of " + worker.getOverdueJob(),
                 worker.getOverdueMs() / 1000,
-                worker.getUsedBytes() > worker.getRoomBytes() && worker.getRoomBytes() > 0
-                    ? "Its jobs have outgrown its room: add a worker, or raise its -Xmx"
-                    : "Check its log, its load, and its link to the sink"));
+                adviceOnOverdue(worker)));
       } else if (worker.getUnobeyedMs() >= OVERDUE_MS) {
         problems.add(
             WORKER_NOT_PAYING.saying(
@@ -144,6 +146,15 @@ public final class Health {
               "a transfer has been unsettled for %d s, and its job runs nowhere. See `custody transfers`",
               zone.getOldestUnsettledMs() / 1000));
     }
+  }
+
+  private String adviceOnOverdue(WorkerInfo worker) {
+    if (!shutShards.isEmpty()) {
+      return "First see to " + String.join(", ", shutShards) + ", which takes no payment";
+    }
+    return worker.getUsedBytes() > worker.getRoomBytes() && worker.getRoomBytes() > 0
+        ? "Its jobs have outgrown its room: add a worker, or raise its -Xmx"
+        : "Check its log, its load, and its link to the sink";
   }
 
   private static void checkLinks(ZoneInfo zone, List<Problem> problems) {
@@ -227,6 +238,17 @@ public final class Health {
                   ? ""
                   : ", and waits for the records of "
                       + String.join(", ", lost.getWaitingForList())));
+    }
+    for (GrownList list : sink.getGrownListsList()) {
+      if (list.getAdded() > list.getNoted()) {
+        problems.add(
+            JOBS_UNLISTED.saying(
+                "its write-off of %1$s stranded %2$s after it was final, so earlier lists lack %3$s%4$s. Get the list again with `custody federation write-off %1$s --accept-risk`, and create again only the jobs that are new on it",
+                list.getZone(),
+                jobs(list.getAdded() - list.getNoted()),
+                String.join(", ", list.getJobsList()),
+                list.getAdded() - list.getNoted() > list.getJobsCount() ? " and others" : ""));
+      }
     }
     if (sink.getClocksDisagree()) {
       problems.add(CLOCKS_DISAGREE.saying("no majority of its clocks agrees, so steps may wait"));

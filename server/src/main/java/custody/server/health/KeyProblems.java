@@ -131,7 +131,7 @@ final class KeyProblems {
             CHANGE_UNFINISHED.saying(
                 "another site has a newer description of %1$s. Run `custody %2$s %1$s`",
                 name, name.equals(site.name()) ? "replica apply" : "federation announce"));
-      } else if (site.sink() != null) {
+      } else if (site.isWholeShard()) {
         problems.add(
             CHANGE_UNFINISHED.saying(
                 "it has not taken the write-off of %1$s. Run `custody federation write-off %1$s` again",

@@ -21,6 +21,7 @@ public record Problem(Kind kind, Severity severity, String text) {
     ZONE_RESTORED(Severity.FAILING),
     ALARM(Severity.FAILING),
     JOBS_DISPUTED(Severity.FAILING),
+    JOBS_UNLISTED(Severity.FAILING),
     CANNOT_SIGN(Severity.FAILING),
     SINK_UNREACHABLE(Severity.FAILING),
     RECORDS_UNCONFIRMED(Severity.FAILING),

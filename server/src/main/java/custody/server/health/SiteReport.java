@@ -64,6 +64,16 @@ public record SiteReport(
     return zone != null || sink != null;
   }
 
+  /** Whether it is a shard that has halted, or waits after a cold start, and so pays nothing. */
+  public boolean isShutShard() {
+    return sink != null && !(sink.getHalted().isEmpty() && sink.getAwaiting().isEmpty());
+  }
+
+  /** Whether it is a shard that answered, and has no reason to think that it lost anything. */
+  public boolean isWholeShard() {
+    return sink != null && !isShutShard();
+  }
+
   /** Its logged format, or 0 if its leader did not answer. */
   public int format() {
     if (zone != null) {

@@ -216,6 +216,31 @@ class HealthTest {
   }
 
   @Test
+  void aJobThatWasStrandedLateIsNamedUntilItIsNoted() {
+    var sink = SinkInfo.newBuilder();
+    var grown = sink.addGrownListsBuilder().setZone("z02").setAdded(1).addJobs("loan-7");
+    assertThat(judge(new SiteReport(site, replicas(), null, sink.build(), "")))
+        .anyMatch(it -> it.kind() == Kind.JOBS_UNLISTED && it.text().contains("loan-7"));
+
+    grown.setNoted(1);
+    assertThat(judge(new SiteReport(site, replicas(), null, sink.build(), "")))
+        .noneMatch(it -> it.kind() == Kind.JOBS_UNLISTED);
+  }
+
+  @Test
+  void aWorkerIsNotBlamedForAHaltedSink() {
+    zone.getWorkersBuilder(0).setOverdueMs(60_000);
+    var paying = new SiteReport(site, replicas(), zone.build(), null, "");
+    var halted = SinkInfo.newBuilder().setHalted("restored").build();
+    var sink =
+        new SiteReport(site.toBuilder().setName("sink").build(), List.of(), null, halted, "");
+
+    assertThat(new Health(List.of(paying, sink)).of(paying).getFirst().text())
+        .contains("sink, which takes no payment")
+        .doesNotContain("Check its log");
+  }
+
+  @Test
   void aHaltedSinkFailsAndADatabaseThatLagsWarns() {
     var sink = SinkInfo.newBuilder().setHalted("restored").setPayments(200_000);
     sink.getDatabaseBuilder().setSequence(1);
