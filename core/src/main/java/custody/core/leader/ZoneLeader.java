@@ -68,6 +68,7 @@ public final class ZoneLeader implements Leader {
   private final DrainDesk drains;
   private final Evictor evictor;
   private final WriteOffs writeOffs;
+  private final Rotations rotations;
   private final GovernanceDesk governance;
   private final OpenCalls calls = new OpenCalls();
   private long comparedShards;
@@ -107,6 +108,7 @@ public final class ZoneLeader implements Leader {
     requests = new MoveRequests(term, moves, calls);
     evictor = new Evictor(term, destinations);
     writeOffs = new WriteOffs(term, sink);
+    rotations = new Rotations(term, sink);
     var catalogue = new Catalogue(term, moves, requests, workers, evictor, writeOffs);
     queries = new Queries(state, host, term.barriers(), catalogue);
     reception = new Reception(term, sink, restores, queries);
@@ -312,6 +314,7 @@ public final class ZoneLeader implements Leader {
 
     @Override
     public void onBehind(Job job, boolean awaitsLostZone) {
+      rotations.onBehind(job);
       if (awaitsLostZone) {
         writeOffs.onAwaitsLostZone(job);
       }
@@ -344,6 +347,7 @@ public final class ZoneLeader implements Leader {
       neighbours.tick();
       sink.all().forEach(SinkLink::tick);
       writeOffs.tick();
+      rotations.tick();
       advancers.forEach(Advancer::tick);
       workers.tick();
       moves.tick();

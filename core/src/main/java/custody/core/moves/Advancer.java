@@ -196,7 +196,7 @@ public final class Advancer {
             .setByLeaf(sink.isReachable())
             .addAllBundles(batch.places.prove(term.state().archive(), certificate));
     if (batch.bringsRosters) {
-      advance.addAllOlderRosters(peersRostersOf(advance.getBundlesList()));
+      advance.addAllOtherRosters(peersRostersOf(advance.getBundlesList()));
     }
     Request request = Request.newBuilder().setAdvance(advance).build();
     if (request.getSerializedSize() <= MAX_BYTES) {

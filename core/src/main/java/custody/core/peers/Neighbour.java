@@ -188,6 +188,10 @@ public final class Neighbour {
         && advert.getSite().getName().equals(zone)
         && !advert.getSite().getWrittenOff()) {
       learning = true;
+      if (advertVersion() > 0 && advert.getFormat() > row().getAdvert().getFormat()) {
+        // Z2: only a checkpoint can expose a backup from before the zone was finalized.
+        witnessAtMs = term.nowMs();
+      }
       term.proposals()
           .submit(
               Command.newBuilder().setLearnAdvert(advert),

@@ -68,6 +68,7 @@ public final class SinkLink {
 
   private long rumouredMs = Long.MIN_VALUE;
   private List<String> caughtUpWith = List.of();
+  private long adoptableRoster = 1;
   private String relay = NO_RELAY;
   private Consumer<Said> late = _ -> {};
   private long probedMs = Long.MIN_VALUE / 2;
@@ -192,6 +193,11 @@ public final class SinkLink {
     caughtUpWith = lostZones;
   }
 
+  /** The shard has every record from before this roster, so it may retire the older ones. */
+  public void reportCaughtUpTo(long rosterVersion) {
+    adoptableRoster = rosterVersion;
+  }
+
   /** Whether it has been heard, and did not list the zone among those that can pay. */
   public boolean lacks(String zone) {
     return view.getVersion() > 0 && !view.getZonesList().contains(zone);
@@ -234,6 +240,7 @@ public final class SinkLink {
     return AdvanceRequest.newBuilder()
         .setZone(term.state().name())
         .setRoster(term.state().roster().note())
+        .setOwesEarlierRecords(term.state().roster().version() > adoptableRoster)
         .setViewVersion(viewVersion);
   }
 

@@ -15,6 +15,7 @@ import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.api.SinkJob;
 import custody.api.Site;
+import custody.core.Checkpoints;
 import custody.core.Committed;
 import custody.core.Format;
 import custody.core.Trust;
@@ -65,11 +66,18 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
   }
 
   private LastSeen.Builder lastSeen(AdvanceRequest request) {
-    var seen = LastSeen.newBuilder().setCheckpoint(ledger.checkpoints().of(request.getZone()));
-    Roster roster = trust.roster(request.getZone());
-    return roster == null || roster.note().equals(request.getRoster())
-        ? seen
-        : seen.setRoster(roster.note());
+    Certificate checkpoint = ledger.checkpoints().of(request.getZone());
+    var seen = LastSeen.newBuilder().setCheckpoint(checkpoint);
+    Roster adopted = trust.roster(request.getZone());
+    String newest =
+        adopted == null || adopted.version() < checkpoint.getRosterVersion()
+            ? ledger.checkpoints().rosterAhead(request.getZone())
+            : adopted.note();
+    return newest.equals(request.getRoster()) ? seen : seen.setRoster(newest);
+  }
+
+  private boolean hasFormat6() {
+    return Format.orV4(totals.getFormat()).has(6);
   }
 
   private boolean hasFormat5() {
@@ -78,7 +86,10 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
 
   AdvanceReply.Builder apply(SinkCall call, Committed entry) {
     AdvanceRequest request = call.getRequest().getAdvance();
-    trust.learn(request.getZone(), request.getRoster());
+    var offered = new OfferedRosters(trust, call);
+    if (!hasFormat6() || offered.mayAdoptCallers()) {
+      trust.learn(request.getZone(), request.getRoster());
+    }
     if (request.getBundlesCount() == 0) {
       return emptyReply(request);
     }
@@ -89,7 +100,7 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
       if (open == null) {
         continue;
       }
-      Predicate<CustodyRecord> counts = certified(bundle.getCertificate(), call);
+      Predicate<CustodyRecord> counts = certified(bundle.getCertificate(), offered);
       boolean byLeaf =
           request.getByLeaf() && bundle.getCertificate().getZone().equals(request.getZone());
       for (int i = 0; i < open.records().size(); i++) {
@@ -105,14 +116,26 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
   }
 
   /** Says which of a bundle's records count, and keeps its checkpoint if they all do. */
-  private Predicate<CustodyRecord> certified(Certificate certificate, SinkCall call) {
-    if (!trust.certifies(certificate)) {
-      return hasFormat5() ? new OlderRosters(trust, call).vouchingFor(certificate) : _ -> false;
+  private Predicate<CustodyRecord> certified(Certificate certificate, OfferedRosters offered) {
+    if (trust.certifies(certificate)) {
+      keep(certificate);
+      return _ -> true;
     }
-    if (hasFormat5()) {
-      ledger.checkpoints().keep(certificate);
+    Roster roster = hasFormat5() ? offered.thatSigned(certificate) : null;
+    if (roster == null) {
+      return _ -> false;
+    } else if (!hasFormat6() || !offered.isAhead(roster, certificate)) {
+      return record -> offered.isVerdictForCaller(roster, certificate, record);
     }
+    ledger.checkpoints().keepRosterAhead(roster);
+    keep(certificate);
     return _ -> true;
+  }
+
+  private void keep(Certificate checkpoint) {
+    if (Checkpoints.isProof(checkpoint, Format.orV4(totals.getFormat()))) {
+      ledger.checkpoints().keep(checkpoint);
+    }
   }
 
   private void sort(Sent sent, Map<String, List<Sent>> byJob) {
@@ -156,7 +179,7 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
     }
     if (result == Result.FORKED) {
       totals.setForksRefused(totals.getForksRefused() + 1);
-    } else if (job.isStranded(trust)) {
+    } else if (job.isStranded(trust) || awaitsALostCreate(job)) {
       result = Result.STRANDED;
     } else if (result == Result.TAKEN && lacksReturn(job, last, call)) {
       result = Result.BEHIND;
@@ -182,6 +205,11 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
               .setLastStep(job.lastStep())
               .setDueMs(Steps.nextDueMs(job, ledger.offset())));
     }
+  }
+
+  /** Its Create did not count, as under revoked keys, and its zone can never sign that again. */
+  private boolean awaitsALostCreate(Job job) {
+    return !job.hasHead() && trust.isWrittenOff(job.reservedBy()) && hasFormat6();
   }
 
   private void append(String id, Job job, HashedRecord record, long previousNumber) {

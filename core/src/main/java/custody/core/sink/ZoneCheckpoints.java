@@ -1,9 +1,11 @@
 package custody.core.sink;
 
+import com.google.protobuf.StringValue;
 import custody.api.Certificate;
 import custody.core.Checkpoints;
 import custody.core.Key;
 import custody.core.Store;
+import custody.lineage.Roster;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -13,12 +15,17 @@ import java.util.Set;
 final class ZoneCheckpoints {
   private static final char TABLE = 'C';
 
+  /** By zone and version: a roster that certified records before the shard had adopted it. */
+  private static final char ROSTERS_AHEAD = 'K';
+
+  private final Store store;
   private final Map<String, Certificate> largest = new HashMap<>();
 
   /** Nearly every advance brings a larger one, so rows are written once for each batch. */
   private final Set<String> changed = new HashSet<>();
 
   ZoneCheckpoints(Store store) {
+    this.store = store;
     store.forEach(Key.of(TABLE), Certificate.parser(), (_, row) -> largest.put(row.getZone(), row));
     store.holdBack(() -> {
       changed.forEach(zone -> store.put(Key.of(TABLE, zone), of(zone)));
@@ -29,6 +36,19 @@ final class ZoneCheckpoints {
   /** Empty if the shard has none. */
   Certificate of(String zone) {
     return largest.getOrDefault(zone, Certificate.getDefaultInstance());
+  }
+
+  /** The roster of that checkpoint, if the shard had not adopted it, or "". */
+  String rosterAhead(String zone) {
+    StringValue note =
+        store.get(Key.of(ROSTERS_AHEAD, zone, of(zone).getRosterVersion()), StringValue.parser());
+    return note == null ? "" : note.getValue();
+  }
+
+  /** A zone that has lost this roster could not check the checkpoint. */
+  void keepRosterAhead(Roster roster) {
+    store.put(
+        Key.of(ROSTERS_AHEAD, roster.zone(), roster.version()), StringValue.of(roster.note()));
   }
 
   /** The caller has checked its signatures. */

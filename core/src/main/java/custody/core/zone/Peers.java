@@ -47,7 +47,11 @@ public final class Peers {
   public LastSeen lastSeen(String zone) {
     PeerRow row = get(zone);
     return LastSeen.newBuilder()
-        .setCheckpoint(row.getLargest())
+        // Below format 5 the zone kept only the checkpoint that it had witnessed.
+        .setCheckpoint(
+            Checkpoints.isLarger(row.getWitnessed(), row.getLargest())
+                ? row.getWitnessed()
+                : row.getLargest())
         .setAdvertVersion(row.getAdvert().getVersion())
         .setAdvertTag(row.getAdvert().getTag())
         .build();

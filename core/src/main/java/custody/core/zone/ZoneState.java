@@ -128,6 +128,11 @@ public final class ZoneState {
       if (!usesFormat4() && format >= 4) {
         Confirmations.noteEarlierRefusals(this);
       }
+      if (isFounded() && !format().has(6) && format >= 6) {
+        // Z2: an earlier backup may have no key for tags. It lacks this leaf, which peers witness.
+        onDated(entryTimeMs);
+        archive.append(roster());
+      }
       row.setFormat(format);
       if (format >= 5) {
         var _ = readvertise();

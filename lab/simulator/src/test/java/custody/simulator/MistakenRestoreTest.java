@@ -8,6 +8,7 @@ import custody.api.MoveReply.Outcome;
 import custody.api.Policy;
 import custody.api.RecordType;
 import custody.api.Request;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +45,44 @@ final class MistakenRestoreTest extends Script {
     z1.operator.reopen().await();
     z1.replaceLeader();
     network.heal();
+
+    until(() -> z1.view().isRestored());
+  }
+
+  @Test
+  @StartsWithFormat(sites = "z1")
+  void aBackupFromBeforeFinalizingIsNoticedThoughItHasNoKeyForTags() {
+    SimulatedSite.Backup backup = z1.backUp();
+    z1.finalizeFormat();
+    forbidArrivals();
+
+    z1.restore(backup);
+
+    until(() -> z1.view().isRestored());
+  }
+
+  @Test
+  @StartsWithFormat(sites = {"sink", "z2", "z3"})
+  void aPeerShowsTheCheckpointThatItWitnessedBeforeItWasFinalized() {
+    z1.restore(backUpAndGrowWitnessed());
+
+    until(() -> z1.view().isRestored());
+  }
+
+  @Test
+  void anAbortDoesNotDisplaceTheProofOfItsRestore() {
+    z2.operator.create("other", "eu").await();
+    z2.operator.create("another", "eu").await();
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    List<Call> moves = List.of(z2.operator.move("other", "z1"), z2.operator.move("another", "z1"));
+    seconds(1);
+    SimulatedSite.Backup backup = z1.backUp();
+    z1.operator.create("later", "eu").await();
+    z1.restore(backup);
+    envelopes.remove();
+    moves.forEach(Call::await);
+
+    z1.restore(backup);
 
     until(() -> z1.view().isRestored());
   }

@@ -562,7 +562,7 @@ class RestoredZoneTest extends Script {
             .setZone("z1")
             .setRoster(z1.foundingRoster)
             .addBundles(bundle)
-            .addOlderRosters(z2.foundingRoster);
+            .addOtherRosters(z2.foundingRoster);
     assertThat(
             callSink(caller, Caller.Role.PEER, Request.newBuilder().setAdvance(advance))
                 .hasAdvance())

@@ -4,15 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.Caller;
 import custody.api.Request;
+import custody.api.SetSiteRequest;
 import custody.api.WriteOffRequest;
-import custody.knownbug.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A rotation of a zone's signing keys stops no job. */
+/** R17: a rotation of a zone's signing keys stops no job. */
 final class RotationTest extends Script {
-  /** A job that has stopped never settles. */
+  /** A stranded job never settles. */
   @AfterEach
   @Override
   void settle() {
@@ -20,8 +22,24 @@ final class RotationTest extends Script {
   }
 
   @Test
-  @KnownBug(value = "unlisted-job-of-a-lost-zone", failsWith = "steps of new")
   void aJobPaysThoughItLeftALostZoneUnderKeysThatTheSinkNeverHeardOf() {
+    loseZ1AfterANewJobHasLeftUnderNewKeys();
+
+    assertPays("new");
+  }
+
+  @Test
+  void ifThoseKeysAreRevokedItIsStrandedAndNothingWaitsForIt() {
+    var revoke = SetSiteRequest.newBuilder().setSite(z1.keys.revoking(2));
+    callSink("z1", Request.newBuilder().setSetSite(revoke));
+
+    loseZ1AfterANewJobHasLeftUnderNewKeys();
+
+    until(() -> z2.view().countStranded() == 1 && z2.view().countUnconfirmed() == 0);
+    assertThat(world.books.steps("new")).isZero();
+  }
+
+  private void loseZ1AfterANewJobHasLeftUnderNewKeys() {
     Network.Tap advances = network.hold(Packet::isAdvance);
     z1.operator.create("new", "eu");
     awaitPacket(advances);
@@ -30,14 +48,10 @@ final class RotationTest extends Script {
     z1.operator.move("new", "z2");
     until(() -> z2.view().holds("new"));
     network.heal();
-    List.of(SINK, "z2", "z3").forEach(site -> network.cut("z1", site));
+    isolateZ1();
 
     var writeOff = WriteOffRequest.newBuilder().setZone("z1").setForce(true);
-    var operator = new Caller(SINK, Caller.Role.OPERATOR, "ada");
-    Request request = Request.newBuilder().setWriteOff(writeOff).build();
-    new Call(world, world.sinks.getFirst(), operator, request).await();
-
-    assertPays("new");
+    callSink(SINK, Request.newBuilder().setWriteOff(writeOff));
   }
 
   @Test
@@ -59,6 +73,108 @@ final class RotationTest extends Script {
     network.heal();
 
     assertPays(JOB);
+  }
+
+  @Test
+  void aJobPaysThoughItsSenderChangedKeysWhileTheSinkWasAwayAndThenDied() {
+    assertPaysAfterLeavingZ1UnderUnheardKeys();
+  }
+
+  private void assertPaysAfterLeavingZ1UnderUnheardKeys() {
+    cutOffTheSink();
+    z1.operator.rotateKeys().await();
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+
+    network.heal();
+    isolateZ1();
+
+    assertPays(JOB);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orChangedThemJustAfterItsSealAndDiedBeforeTheSinkHadThat(boolean elects) {
+    sealUnheardAndRotate();
+    if (elects) {
+      z1.replaceLeader();
+    }
+    seconds(1);
+
+    network.heal();
+    isolateZ1();
+
+    assertPays(JOB);
+  }
+
+  @Test
+  void theSinkRetiresTheOldKeysOnceItHasWhatTheySigned() {
+    sealUnheardAndRotate();
+    assertThat(rosterAtSink()).isEmpty();
+
+    network.heal();
+    seconds(10);
+
+    assertThat(rosterAtSink()).isEqualTo(z1.keys.roster(2));
+  }
+
+  @Test
+  void orAtOnceIfTheyAreRevoked() {
+    sealUnheardAndRotate();
+
+    var revoke = SetSiteRequest.newBuilder().setSite(z1.keys.revoking(1));
+    callSink("z1", Request.newBuilder().setSetSite(revoke));
+    seconds(1);
+
+    assertThat(rosterAtSink()).isEqualTo(z1.keys.roster(2));
+  }
+
+  @Test
+  void theSinkShowsARestoredZoneARosterThatItHasUsedAndNotAdopted() {
+    SimulatedSite.Backup backup = z1.backUp();
+    assertPaysAfterLeavingZ1UnderUnheardKeys();
+
+    z1.restore(backup);
+    network.heal("z1", SINK);
+
+    until(() -> z1.view().isRestored());
+  }
+
+  @Test
+  void afterAColdStartAZoneKeepsItsKeysUntilEverySiteHasAnsweredOrTheRiskIsAccepted() {
+    network.cut("z1", "z3");
+    seconds(1);
+    z1.restartProcesses();
+    z1.replaceLeader();
+
+    assertThat(z1.operator.rotateKeys().await().getRefusal().getMessage())
+        .contains("has not heard from z3 since", "--accept-risk");
+    assertThat(z1.operator.forceNewKeys().await().getSetRoster().getVersion()).isEqualTo(2);
+  }
+
+  /** The sink hears the zones' probes, and none of their records. */
+  private void sealUnheardAndRotate() {
+    var _ = network.hold(Packet::isAdvance);
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    z1.operator.rotateKeys().await();
+    seconds(1);
+  }
+
+  /** The roster of z1 that the sink has adopted, or "" for its first. */
+  private String rosterAtSink() {
+    return advance(z1, z1.foundingRoster, List.of()).getLastSeen().getRoster();
+  }
+
+  private void callSink(String site, Request.Builder request) {
+    var operator = new Caller(site, Caller.Role.OPERATOR, "ada");
+    assertThat(
+            new Call(world, world.sinks.getFirst(), operator, request.build()).await().hasRefusal())
+        .isFalse();
+  }
+
+  private void isolateZ1() {
+    world.sites().forEach(site -> network.cut("z1", site.name));
   }
 
   private void cutOffTheSink() {

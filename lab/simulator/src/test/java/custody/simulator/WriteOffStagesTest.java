@@ -15,6 +15,7 @@ import custody.api.LostZone;
 import custody.api.PeerCall;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.SetSiteRequest;
 import custody.api.SinkInfo;
 import custody.api.SinkJob;
 import custody.api.WriteOffReply.Stage;
@@ -135,9 +136,11 @@ class WriteOffStagesTest extends Script {
     assertListsTheJob("z1");
   }
 
-  /** The sink never hears of z1's new keys, so it can never take the Seal or z2's Admit. */
+  /** z1's new keys are revoked, so the sink can never take the Seal or z2's Admit. */
   @Test
   void recordsThatOnlyTheLostZoneCouldMakeGoodDoNotHoldItUp() {
+    var revoke = SetSiteRequest.newBuilder().setSite(z1.keys.revoking(2));
+    assertThat(call(Request.newBuilder().setSetSite(revoke)).await().hasSetSite()).isTrue();
     network.hold(packet -> packet.goes("z1", SINK));
     network.hold(packet -> packet.body() instanceof PeerCall call && call.hasRelay());
     z1.operator.rotateKeys();
