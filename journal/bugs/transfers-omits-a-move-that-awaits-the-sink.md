@@ -13,3 +13,5 @@
 **Limit.** The list goes by requests. A drain's jobs in that state show only in its progress, and after a change of leader a move shows again only once it is repeated. `status` names the silent sink in each case.
 
 **The tester of the fix** (a model) saw each of 12 such moves once. By reading, a job can be listed twice if its Admit lands between pages.
+
+Both limits ended with [transfers-misses-moves-sealed-between-pages](transfers-misses-moves-sealed-between-pages.md).

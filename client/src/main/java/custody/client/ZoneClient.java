@@ -117,13 +117,20 @@ public final class ZoneClient {
     return drainPage(id, "").thenApply(GetDrainReply::getDrain);
   }
 
-  /** The jobs that a finished drain could not move. */
+  /**
+   * The jobs that a finished drain could not move. A name goes when its job turns out to have
+   * moved, and all go when an eviction starts again, so compare their number with the drain's
+   * {@code left}.
+   */
   public Stream<LeftJob> leftJobs(String id) {
     return Pages.of(
         "", after -> drainPage(id, after), GetDrainReply::getNext, GetDrainReply::getLeftJobsList);
   }
 
-  /** The jobs that a drain has moved, and where each went. */
+  /**
+   * The jobs that a drain has moved, and where each went. If it is no longer running, the stream
+   * ends only once its last move has settled, and fails if that takes too long.
+   */
   public Stream<DrainedJob> movedJobs(String id) {
     var get = GetDrainRequest.newBuilder().setId(id);
     return Pages.of(

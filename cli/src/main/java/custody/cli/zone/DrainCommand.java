@@ -185,7 +185,7 @@ public final class DrainCommand implements Callable<Integer> {
   @Command(
       name = "jobs",
       description = "List where a drain's jobs went, in a form that `move --file` reads.")
-  void jobs(
+  int jobs(
       @Parameters(paramLabel = "ID", description = "The drain.") String id,
       @Option(
               names = "--zone",
@@ -201,6 +201,7 @@ public final class DrainCommand implements Callable<Integer> {
     try (CustodyClient client = connection.open()) {
       String from = zone == null ? zoneOf(client, id) : Sites.zone(client.directory(), zone);
       var uncertain = new AtomicBoolean();
+      boolean wasRunning = await(client.zone(from).drain(id)).getState() == DrainInfo.State.RUNNING;
       listing.print(
           "job to",
           "It has moved no job.",
@@ -218,6 +219,11 @@ public final class DrainCommand implements Callable<Integer> {
                 + " were its own. A job that the same operator moved by name, with the drain's id"
                 + " and reason, is listed too.");
       }
+      if (wasRunning) {
+        System.err.println(
+            "The drain is still running, so more jobs may move. For a whole list, pause or cancel it, or wait for its end.");
+      }
+      return wasRunning && back ? Exit.NO_ANSWER : Exit.OK;
     }
   }
 

@@ -18,19 +18,35 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** Tells how a zone's drain is going. */
 public record DrainWatch(String zone, ZoneClient source, Output output) {
   private static final int LEFT_JOBS_SHOWN = 20;
 
-  private record Ending(DrainInfo drain, List<LeftJob> leftJobs) {}
+  record Ending(DrainInfo drain, List<LeftJob> leftJobs) {}
 
   /** Shows progress until the drain ends. Returns the exit code: OK only if it left nothing. */
   public int follow(DrainInfo start) {
-    DrainInfo drain = awaitEnd(start);
-    List<LeftJob> left = source.leftJobs(drain.getPlan().getId()).toList();
-    output.show(new Ending(drain, left), () -> print(drain, left));
-    return drain.getState() == DrainInfo.State.FINISHED && left.isEmpty() ? Exit.OK : Exit.FAILED;
+    Ending end =
+        awaitEnding(() -> awaitEnd(start), () -> source.leftJobs(start.getPlan().getId()).toList());
+    DrainInfo drain = end.drain();
+    output.show(end, () -> print(drain, end.leftJobs()));
+    boolean isDone = drain.getState() == DrainInfo.State.FINISHED && drain.getLeft() == 0;
+    return isDone ? Exit.OK : Exit.FAILED;
+  }
+
+  /** An eviction that starts again erases its names, so they count only if it has not. */
+  static Ending awaitEnding(Supplier<DrainInfo> awaitEnd, Supplier<List<LeftJob>> names) {
+    DrainInfo ended = awaitEnd.get();
+    while (true) {
+      List<LeftJob> left = names.get();
+      DrainInfo now = left.size() == ended.getLeft() ? ended : awaitEnd.get();
+      if (now.equals(ended)) {
+        return new Ending(ended, left);
+      }
+      ended = now;
+    }
   }
 
   void say(DrainInfo drain) {
@@ -113,13 +129,16 @@ public record DrainWatch(String zone, ZoneClient source, Output output) {
         Drains.hasEnded(drain)
             ? "in " + Text.duration(Math.max(0, drain.getEndedMs() - drain.getStartedMs()))
             : pace == 0 ? "uncapped" : "at " + Text.number(pace) + " a minute";
-    return "%s of %s is %s: %s of %s moved, %s."
+    return "%s of %s is %s: %s of %s moved, %s.%s"
         .formatted(
             drain.getPlan().getId(),
             zone,
             Text.words(drain.getState()),
             Text.number(drain.getMoved()),
             Text.count(drain.getTotal(), "job"),
-            how);
+            how,
+            drain.getUnsettled() == 0
+                ? ""
+                : " Up to %s more may yet move.".formatted(Text.number(drain.getUnsettled())));
   }
 }

@@ -81,7 +81,7 @@ public final class DrainDesk {
     DrainRow known = term.state().drains().find(plan.getId());
     if (known != null) {
       checkRepeats(plan, known);
-      answer.send(Reply.newBuilder().setStartDrain(known.getInfo()));
+      answer.send(Reply.newBuilder().setStartDrain(describe(plan.getId())));
       return;
     }
     for (DrainInfo other : term.state().drains().unfinished().toList()) {
@@ -223,7 +223,7 @@ public final class DrainDesk {
               updating.remove(id);
               answer.sendResultOf(() -> {
                 applied.check();
-                var drain = info(id).toBuilder().setSealed(moves.countSealed(id));
+                var drain = describe(id).toBuilder().setSealed(moves.countSealed(id));
                 return Reply.newBuilder().setUpdateDrain(drain);
               });
             });
@@ -272,6 +272,10 @@ public final class DrainDesk {
 
   public boolean isPacing() {
     return !active.isEmpty() && active.values().stream().anyMatch(Drain::isPacing);
+  }
+
+  private DrainInfo describe(String id) {
+    return term.state().transfers().describe(info(id));
   }
 
   private DrainInfo info(String id) {

@@ -95,6 +95,11 @@ final class DrainFeed {
     private long next;
     private long counts;
 
+    /**
+     * Whether the drain had unsettled moves at the last look, which is too costly for every turn.
+     */
+    private boolean isSettling;
+
     Page(Caller caller, String id, long cursor, Answer answer) {
       this.caller = caller;
       this.id = id;
@@ -106,10 +111,15 @@ final class DrainFeed {
     boolean begin() {
       DrainRow drain = term.state().drains().get(id);
       counts = drain.getCounts();
-      if (!Drains.hasEnded(drain.getInfo()) && next == counts && term.nowMs() - askedMs < WAIT_MS) {
+      boolean mayWait = next == counts && term.nowMs() - askedMs < WAIT_MS;
+      if (mayWait && (isSettling || !Drains.hasEnded(drain.getInfo()))) {
         return false;
       }
-      reply.setDrain(drain.getInfo());
+      reply.setDrain(term.state().transfers().describe(drain.getInfo()));
+      isSettling = reply.getDrain().getUnsettled() > 0;
+      if (mayWait && isSettling) {
+        return false;
+      }
       queries.inTurns(caller, Request.CallCase.WATCH_DRAIN, answer, this);
       return true;
     }
@@ -141,7 +151,7 @@ final class DrainFeed {
 
     private void send() {
       // The end is shown with the last page, so that a watcher who stops there has missed nothing.
-      if (Drains.hasEnded(reply.getDrain()) && next < counts) {
+      if (Drains.hasEnded(reply.getDrain()) && (next < counts || isSettling)) {
         reply.getDrainBuilder().setState(DrainInfo.State.RUNNING);
       }
       watchers--;

@@ -19,6 +19,7 @@ import custody.core.moves.Route;
 import custody.core.peers.Neighbour;
 import custody.core.peers.SinkLinks;
 import custody.core.queries.LeaderView;
+import custody.core.rows.DrainRow;
 import custody.core.rows.JobRow;
 import custody.core.rows.PeerRow;
 import custody.core.term.JobView;
@@ -167,7 +168,10 @@ record Catalogue(
             .setHandoffP99Ms(moves.handoffs().percentile(99));
     workers.describe(info);
     state.otherZones().forEach(zone -> describeLink(zone, disputes.count(zone), info));
-    state.drains().recent().forEach(drain -> info.addDrains(drain.getInfo()));
+    info.addAllDrains(
+        state
+            .transfers()
+            .describe(state.drains().recent().stream().map(DrainRow::getInfo).toList()));
     sink().all().forEach(link -> info.addSinkMarks(state.sinkMarks().of(link.shard())));
     return info;
   }

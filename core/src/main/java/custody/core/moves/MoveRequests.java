@@ -100,6 +100,13 @@ public final class MoveRequests {
           && (refreshing || displaced || (move != null && move.run().phase() == Run.Phase.WAITING));
     }
 
+    boolean isBeingSealed() {
+      return move != null
+          && move.transfer == null
+          && move.run().phase() != Run.Phase.WAITING
+          && !move.run().isSealed();
+    }
+
     @Override
     public void onEnd(Move ended, @Nullable MoveReply outcome) {
       move = null;
@@ -224,7 +231,7 @@ public final class MoveRequests {
         return last;
       }
       last = call.identity.job();
-      if (call.isWaiting() || awaitsOnlySink(call.identity)) {
+      if (call.isWaiting() || call.isBeingSealed() || awaitsOnlySink(call.identity)) {
         visitor.accept(describe(call));
       }
     }
@@ -250,7 +257,9 @@ public final class MoveRequests {
   }
 
   private static String waitingFor(Call call) {
-    if (call.move != null) {
+    if (call.isBeingSealed()) {
+      return "its worker's state, and this zone's log";
+    } else if (call.move != null) {
       return call.move.run().route.waiting().reason(call.move.job);
     }
     return call.refreshing

@@ -6,6 +6,7 @@ import custody.api.GetDrainReply;
 import custody.api.Limits;
 import custody.api.Reply;
 import custody.core.Answer;
+import custody.core.Refused;
 import custody.core.rows.DrainRow;
 import custody.core.zone.ZoneState;
 import java.util.List;
@@ -38,7 +39,7 @@ final class MovedPage implements Work {
     this.state = state;
     this.row = state.drains().get(drain);
     this.answer = answer;
-    page.setDrain(row.getInfo());
+    page.setDrain(state.transfers().describe(row.getInfo()));
     if (from == 0) {
       unchecked = row.getCounts();
       unnoted = row.getInfo().getMoved();
@@ -61,11 +62,24 @@ final class MovedPage implements Work {
     } else if (number < row.getCounts() && page.getMovedJobsCount() < Limits.PAGE_ITEMS) {
       addSome();
     } else {
-      page.setNextMoved(number < row.getCounts() ? COUNTED | (number << PLACE_BITS) | place : 0);
-      answer.send(Reply.newBuilder().setGetDrain(page));
+      answer.send(reply());
       return false;
     }
     return true;
+  }
+
+  /** Whoever has the last page of a drain that has stopped takes the list for whole. */
+  private Reply.Builder reply() {
+    long unsettled = page.getDrain().getUnsettled();
+    if (unsettled > 0 && page.getMovedJobsCount() == 0) {
+      return Refused.unavailable(
+              "the list is incomplete, since %d of the drain's moves have yet to settle; see `custody transfers`"
+                  .formatted(unsettled))
+          .reply();
+    }
+    boolean hasMore = number < row.getCounts() || unsettled > 0;
+    page.setNextMoved(hasMore ? COUNTED | (number << PLACE_BITS) | place : 0);
+    return Reply.newBuilder().setGetDrain(page);
   }
 
   private List<Long> leavesOf(long count) {

@@ -4,6 +4,7 @@ import custody.api.Caller;
 import custody.api.Certificate;
 import custody.api.DrainPlan;
 import custody.api.DrainPreview;
+import custody.api.GetDrainReply;
 import custody.api.GetDrainRequest;
 import custody.api.GetJobRequest;
 import custody.api.GetZoneRequest;
@@ -36,6 +37,7 @@ public final class Queries {
   private static final int GET_JOB_BYTES = 6 << 10;
 
   private final ZoneState state;
+  private final Host host;
   private final Barriers barriers;
   private final LeaderView leader;
   private final Turns turns;
@@ -45,6 +47,7 @@ public final class Queries {
 
   public Queries(ZoneState state, Host host, Barriers barriers, LeaderView leader) {
     this.state = state;
+    this.host = host;
     this.barriers = barriers;
     this.leader = leader;
     this.turns = new Turns(host, barriers, state.store());
@@ -78,10 +81,7 @@ public final class Queries {
           turns.work(line, bytes, answer, to -> new MovedPage(state, id, asked.getMovedFrom(), to));
         } else {
           turns.read(
-              caller,
-              request,
-              answer,
-              () -> reply.setGetDrain(state.drains().describe(id, asked.getAfter())));
+              caller, request, answer, () -> reply.setGetDrain(leftBy(id, asked.getAfter())));
         }
       }
       case LIST_JOBS ->
@@ -101,7 +101,7 @@ public final class Queries {
               line,
               bytes,
               answer,
-              to -> new TransferPage(state, leader, request.getListTransfers(), to));
+              to -> new TransferPage(state, leader, request.getListTransfers(), host.wallMs(), to));
       case GET_RECORDS ->
           certified(
               line,
@@ -139,6 +139,11 @@ public final class Queries {
       }
       default -> throw Refused.invalid(state.name() + " does not serve " + request.getCallCase());
     }
+  }
+
+  private GetDrainReply.Builder leftBy(String drain, String after) {
+    GetDrainReply.Builder page = state.drains().describe(drain, after);
+    return page.setDrain(state.transfers().describe(page.getDrain()));
   }
 
   private ZoneInfo.Builder zone(GetZoneRequest asked) {

@@ -1,8 +1,11 @@
 package custody.core.zone;
 
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +40,13 @@ final class Awaited {
       leaf++;
     }
     return leaf;
+  }
+
+  /** A job comes once for each of its leaves. */
+  Stream<Job> jobs() {
+    return blocks.values().stream()
+        .flatMap(block -> Arrays.stream(block.jobs))
+        .filter(Objects::nonNull);
   }
 
   void put(long leaf, Job job) {

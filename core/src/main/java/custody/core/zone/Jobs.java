@@ -115,6 +115,11 @@ public final class Jobs {
     return awaiting.get(leaf);
   }
 
+  /** Those with a record of this zone that the sink has yet to confirm. Some may come twice. */
+  Stream<Job> awaitingSink() {
+    return awaiting.jobs();
+  }
+
   public JobRow get(String id) {
     return find(id).row();
   }

@@ -1,6 +1,10 @@
 package custody.core.zone;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import custody.api.DrainInfo;
+import custody.core.rows.JobRow.Standing;
 import custody.lineage.HashedRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -59,14 +63,49 @@ public final class Transfers {
     return count == null ? 0 : count[0];
   }
 
-  /** Visits a page of transfers in order of job. Returns the job to go on after, or "". */
-  public String page(String after, int limit, Consumer<Transfer> visitor) {
+  /** The jobs with a move from this zone that awaits its verdict, or the sink's word (R6). */
+  public Stream<Job> jobsOnTheMove() {
+    Stream<Job> admitted =
+        jobs.awaitingSink()
+            .filter(job -> job.transfers.isEmpty())
+            .filter(job -> job.standing == Standing.DEPARTED || !job.uncounted.isEmpty());
+    return Stream.concat(unsettled.stream(), admitted.distinct());
+  }
+
+  /** Visits a page of those in order. Returns the job to go on after, or "". */
+  public String page(String after, int limit, Consumer<Job> visitor) {
     List<Job> next =
-        unsettled.stream()
+        jobsOnTheMove()
             .filter(job -> job.id.compareTo(after) > 0)
             .collect(Comparators.least(limit + 1, Comparator.comparing(Job::id)));
-    next.stream().limit(limit).forEach(job -> job.transfers.forEach(visitor));
+    next.stream().limit(limit).forEach(visitor);
     return next.size() > limit ? next.get(limit - 1).id : "";
+  }
+
+  /** The drains as callers see them, each with its count of unsettled moves. */
+  public List<DrainInfo> describe(List<DrainInfo> drains) {
+    Multiset<String> owed = HashMultiset.create();
+    if (!drains.stream().allMatch(Transfers::isRunning)) {
+      jobsOnTheMove()
+          .forEach(job -> {
+            job.transfers.forEach(transfer -> owed.add(transfer.drain()));
+            job.uncounted.forEach(move -> owed.add(move.getDrain()));
+          });
+    }
+    return drains.stream()
+        .map(it ->
+            isRunning(it)
+                ? it
+                : it.toBuilder().setUnsettled(owed.count(it.getPlan().getId())).build())
+        .toList();
+  }
+
+  public DrainInfo describe(DrainInfo drain) {
+    return describe(List.of(drain)).getFirst();
+  }
+
+  private static boolean isRunning(DrainInfo drain) {
+    return drain.getState() == DrainInfo.State.RUNNING;
   }
 
   void add(Job job, Transfer transfer) {

@@ -9,18 +9,22 @@ import custody.api.Caller;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.GetDrainReply;
+import custody.api.GetDrainRequest;
 import custody.api.LeftJob;
 import custody.api.Limits;
+import custody.api.ListTransfersRequest;
 import custody.api.Policy;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SetPolicyRequest;
 import custody.api.UpdateDrainRequest;
+import custody.api.WatchDrainRequest;
 import custody.core.zone.Drains;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -177,6 +181,35 @@ class DrainEndsTest extends Script {
         .hasSize(20)
         .allMatch(left -> left.getReason().endsWith("cancelled while it was sealed to z2"));
     assertAccountsFor("night", jobs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CANCELLED, z2", "CANCELLED, sink", "PAUSED, z2"})
+  void noListOfItsMovesEndsWhileOneMayYetBeCounted(DrainInfo.State state, String slow) {
+    var _ = createJobs(z1, "us", 20, 5000);
+    Network.Tap answers = network.hold(packet -> packet.from().equals(slow));
+    z1.operator.drain(ofUs("night").setPerMinute(0).addTo("z2")).await();
+    until(() -> z2.view().countHeld() == 20);
+    z1.operator.updateDrain("night", state).await();
+    z1.replaceLeader();
+
+    var list = GetDrainRequest.newBuilder().setId("night").setMovedFrom(0);
+    Call moved = z1.operator.call(Request.newBuilder().setGetDrain(list));
+    var watch = WatchDrainRequest.newBuilder().setId("night");
+    Reply watched = z1.operator.call(Request.newBuilder().setWatchDrain(watch)).await();
+    var all = Request.newBuilder().setListTransfers(ListTransfersRequest.getDefaultInstance());
+
+    assertThat(Drains.hasEnded(watched.getWatchDrain().getDrain())).isFalse();
+    assertThat(z1.operator.call(all).await().getListTransfers().getTransfersCount()).isEqualTo(20);
+    assertThat(z1.operator.getZone().await().getGetZone().getDrains(0).getUnsettled())
+        .isEqualTo(20);
+    assertThat(moved.await().getRefusal().getMessage()).contains("incomplete");
+    answers.remove();
+    seconds(10);
+    GetDrainReply whole = moved.again().await().getGetDrain();
+    assertThat(whole.getMovedJobsCount()).isEqualTo(20);
+    assertThat(whole.getNextMoved()).isZero();
+    z1.operator.updateDrain("night", CANCELLED).await();
   }
 
   @Test

@@ -164,6 +164,27 @@ class OperatingMovesTest extends Script {
   }
 
   @Test
+  void aMoveThatIsSealedBetweenTwoPagesIsListedOnce() {
+    List<String> jobs = createJobs(z1, "eu", 10, 600_000);
+    network.cut("z1", "z2");
+    seconds(5);
+    jobs.forEach(job -> z1.operator.move(job, "z2"));
+    seconds(1);
+    ListTransfersReply first = transfers("", 3);
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    worker(z1).setDelay(40);
+    network.heal();
+
+    for (boolean wasSealed = false; !wasSealed; ) {
+      wasSealed = z1.view().countUnsettledTo("z2") == jobs.size();
+      assertThat(first.toBuilder().mergeFrom(transfers(first.getNext(), 0)).getTransfersList())
+          .extracting(TransferInfo::getJob)
+          .isEqualTo(jobs);
+    }
+    envelopes.remove();
+  }
+
+  @Test
   void pagesListEachSealedAndEachWaitingMoveOnce() {
     List<String> jobs = createJobs(z1, "eu", 10, 600_000);
     network.cut("z1", "z2");
