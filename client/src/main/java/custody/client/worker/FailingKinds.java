@@ -1,5 +1,6 @@
 package custody.client.worker;
 
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,11 @@ final class FailingKinds {
   private final Set<String> newlyFailed = new HashSet<>();
   private final Map<String, Long> lastFailureMs = new TreeMap<>();
 
+  boolean has(String kind) {
+    return lastFailureMs.containsKey(kind) && !confirmed.contains(kind);
+  }
+
+  /** The sink has taken a step of the kind, or has objected only that it is early. */
   void onConfirmed(String kind) {
     confirmed.add(kind);
   }
@@ -27,11 +33,20 @@ final class FailingKinds {
     return !confirmed.contains(kind) && newlyFailed.add(kind) && !lastFailureMs.containsKey(kind);
   }
 
-  List<String> list(long nowMs) {
+  /**
+   * A kind is not forgotten while a failed job of it is still here, for want of a better worker.
+   */
+  List<String> list(long nowMs, Collection<Run> runs) {
     newlyFailed.forEach(kind -> lastFailureMs.put(kind, nowMs));
     newlyFailed.clear();
     lastFailureMs.keySet().removeAll(confirmed);
+    lastFailureMs.replaceAll(
+        (kind, thenMs) -> nowMs - thenMs >= FORGET_MS && hasFailedJob(kind, runs) ? nowMs : thenMs);
     lastFailureMs.values().removeIf(thenMs -> nowMs - thenMs >= FORGET_MS);
     return List.copyOf(lastFailureMs.keySet());
+  }
+
+  private static boolean hasFailedJob(String kind, Collection<Run> runs) {
+    return runs.stream().anyMatch(run -> run.phase == Run.Phase.FAILED && run.kind.equals(kind));
   }
 }

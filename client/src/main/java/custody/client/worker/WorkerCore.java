@@ -293,6 +293,9 @@ public final class WorkerCore {
     if (known < 0) {
       fail(
           run, "this worker has no job of kind \"" + run.kind + "\": start it with that job's jar");
+    } else if (failingKinds.has(run.kind)) {
+      // A drain may be waiting to learn whether the kind runs here. The sink pays nothing early.
+      goOn(run, 0, nowMs);
     } else {
       goOn(run, Math.clamp(start.getWaitMs() - heldUpMs, 0, LONGEST_FIRST_WAIT_MS), nowMs);
     }
@@ -345,7 +348,10 @@ public final class WorkerCore {
                   .formatted(write.getStep(), written.getProblem(), USE_THE_OLD_CODE));
         }
       }
-      case EARLY -> sleepUntilDue(run, Math.max(1, written.getWaitMs()), nowMs);
+      case EARLY -> {
+        failingKinds.onConfirmed(run.kind);
+        sleepUntilDue(run, Math.max(1, written.getWaitMs()), nowMs);
+      }
       case NOT_YET -> awaitEpoch(run, stepped, nowMs);
       case OUT_OF_ORDER ->
           fail(
@@ -589,7 +595,7 @@ public final class WorkerCore {
         .setWorker(worker)
         .setProtocol(PROTOCOL)
         .addAllKinds(kinds)
-        .addAllFailingKinds(failingKinds.list(nowMs))
+        .addAllFailingKinds(failingKinds.list(nowMs, runs.values()))
         .addAllMarks(sinks.stream().map(SinkWrites::mark).toList())
         .setTerm(term)
         .setSequence(sequence);

@@ -32,10 +32,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -73,6 +75,9 @@ final class Drain implements Move.Listener {
    */
   private record Abort(String reason, long advertVersion) {}
 
+  /** One job is sent to where its kind fails, since a bad job may have been the only cause. */
+  private record Trial(String zone, String kind) {}
+
   private final Term term;
   private final Moves moves;
   private final Destinations zones;
@@ -89,6 +94,7 @@ final class Drain implements Move.Listener {
   private final Map<String, String> blocked = new LinkedHashMap<>();
   private final Map<String, LeftJob> ruleFailed = new LinkedHashMap<>();
   private final Map<String, Map<String, Abort>> aborts = new HashMap<>();
+  private final Set<Trial> trials = new HashSet<>();
   private final Deque<Runnable> awaitingNames = new ArrayDeque<>();
   private Stage stage = Stage.MOVING;
   private int sitesRevision = -1;
@@ -324,7 +330,8 @@ final class Drain implements Move.Listener {
 
   private boolean dispatch(Job job, double gapMs) {
     var move = new Move(job, id, (long) slotMs, Long.MAX_VALUE, this);
-    if (spread.offer(move, todo.size(), to -> mayGo(job, to))) {
+    if (spread.offer(move, todo.size(), to -> mayGo(job, to) && !isSuspect(job, to.route()))
+        || offerOnTrial(move)) {
       underWay++;
       slotMs += gapMs;
       return true;
@@ -345,10 +352,31 @@ final class Drain implements Move.Listener {
     return true;
   }
 
+  /** If that job runs, the suspicion ends and the rest follow. */
+  private boolean offerOnTrial(Move move) {
+    Job job = move.job();
+    for (Loading to : spread.all()) {
+      var trial = new Trial(to.route().zone(), job.kind());
+      if (isSuspect(job, to.route())
+          && !trials.contains(trial)
+          && routes()
+              .allMatch(
+                  it -> isSuspect(job, it) || isSilent(it) || objection(job, it.zone()) != null)
+          && spread.offer(move, todo.size(), it -> it.equals(to) && mayGo(job, it))) {
+        return trials.add(trial);
+      }
+    }
+    return false;
+  }
+
+  private boolean isSuspect(Job job, Route to) {
+    return zones.suspicion(job, to.zone(), 0) != null;
+  }
+
   /** Whether it waits only for room, as the first job of most turns does. */
   private boolean isOnlyFull(Job job) {
     for (Loading to : spread.all()) {
-      if (!isSilent(to.route()) && mayGo(job, to)) {
+      if (!isSilent(to.route()) && mayGo(job, to) && !isSuspect(job, to.route())) {
         return true;
       }
     }
@@ -474,7 +502,8 @@ final class Drain implements Move.Listener {
     }
     return routes()
         .filter(to -> !isSilent(to) && objection(job, to.zone()) == null)
-        .flatMap(to -> Stream.ofNullable(zones.whyNotYetInDrain(job.head(), to.zone())))
+        .flatMap(to ->
+            Stream.ofNullable(zones.objection(job.head(), to.zone(), term.state().policy(), 0)))
         .findFirst()
         .orElse("no destination that may admit it is answering");
   }

@@ -122,6 +122,7 @@ final class Reception {
             .setRestored(term.state().restoration().isRestored())
             .setCannotSign(term.certifier().isStuck())
             .putAllKindsUnpayable(term.pool().unpayableKinds())
+            .putAllSoundRoom(vacancies.soundRoom())
             .setShardsUnpayable(term.pool().unpayableShards());
     if (pong.getRestored()) {
       pong.setAdvert(underKnownVersion(listener.ping()));

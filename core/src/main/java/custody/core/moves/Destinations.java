@@ -67,9 +67,23 @@ public record Destinations(
     if (objection != null) {
       return objection;
     }
-    return neighbours.get(to).isSilent()
-        ? to + " is silent"
-        : whyNotYetInDrain(job, to, aheadBytes);
+    String notYet =
+        neighbours.get(to).isSilent() ? to + " is silent" : whyNotYetInDrain(job, to, aheadBytes);
+    return notYet != null ? notYet : suspicion(find(job), to, aheadBytes);
+  }
+
+  /**
+   * Why the job might fail there. One whose kind fails on its present worker has nothing to lose.
+   */
+  public @Nullable String suspicion(Job job, String to, long aheadBytes) {
+    long soundBytes = neighbours.get(to).room().soundBytes(job.kind()) - aheadBytes;
+    return soundBytes >= term.pool().footprints().of(job) || term.pool().failsKindOf(job)
+        ? null
+        : "a job of the kind "
+            + job.kind()
+            + " has failed on the worker in "
+            + to
+            + " that has room, and none has paid there";
   }
 
   /** A drain also waits while the job could pay here and not there. */
@@ -78,6 +92,10 @@ public record Destinations(
   }
 
   private @Nullable String whyNotYetInDrain(Head job, String zone, long aheadBytes) {
+    // It could not be counted as moved, and would take the place of a job that could.
+    if (!sink.of(job.getJob()).canAdvance() && sink.all().stream().anyMatch(SinkLink::canAdvance)) {
+      return "the job's shard of the sink is not answering";
+    }
     return (shardsLostIn(zone, job.getKind()) >> sink.shards().indexOf(job.getJob()) & 1) != 0
         ? zone + " " + CANNOT_PAY
         : whyNotYet(job, zone, aheadBytes);
@@ -114,7 +132,7 @@ public record Destinations(
       return "the sink has not said that it knows " + zone;
     }
     PeerRoom room = neighbours.get(zone).room();
-    if ((room.uncomparedShards() >> sink.shards().indexOf(job.getJob()) & 1) != 0) {
+    if (room.hasNotCompared(sink.shards().indexOf(job.getJob()))) {
       return notCompared(zone);
     }
     if (room.cannotSign() || term.certifier().isStuck()) {
@@ -148,10 +166,11 @@ public record Destinations(
    */
   long spareBytes(Head job, String to) {
     return term.pool().hasHeardAll()
+            && term.state().workers().quarantined().isEmpty()
             && sink.haveCompared()
             && neighbours.get(to).room().uncomparedShards() == 0
             && shardsLostIn(to, job.getKind()) == 0
-            && sink.all().stream().allMatch(shard -> shard.accepts(to))
+            && sink.all().stream().allMatch(shard -> shard.accepts(to) && shard.canAdvance())
         ? neighbours.get(to).room().freeBytes(job.getKind()) - Footprint.of(Limits.STATE_BYTES)
         : 0;
   }
@@ -165,6 +184,11 @@ public record Destinations(
       return byPolicy;
     } else if (neighbours.get(to).room().isRestored()) {
       return new Obstacle(Outcome.DESTINATION_CLOSED, Restoration.objection(to), true);
+    }
+    // The hold is this zone's alone, so the job would end workers there too.
+    String hold = term.state().workers().quarantined().get(job.getJob());
+    if (hold != null) {
+      return new Obstacle(Outcome.GAVE_UP, "the job is held, since " + hold, false);
     }
     String unfit = whyItCouldNotRun(job, to, aheadBytes);
     return unfit == null ? null : new Obstacle(Outcome.DESTINATION_CLOSED, unfit, true);

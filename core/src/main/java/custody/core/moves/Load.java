@@ -17,7 +17,11 @@ final class Load {
 
   /** Whether that kind has less than its share of a limit. */
   boolean isBelow(long limit, Traffic traffic) {
-    return bytes[traffic.ordinal()] < limit * traffic.share();
+    return of(traffic) < limit * traffic.share();
+  }
+
+  long of(Traffic traffic) {
+    return bytes[traffic.ordinal()];
   }
 
   boolean has(Traffic traffic) {

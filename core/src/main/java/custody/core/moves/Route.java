@@ -10,7 +10,9 @@ import custody.core.peers.Outbox;
 import custody.core.term.Lane;
 import custody.core.term.Term;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedSet;
+import java.util.TreeMap;
 
 /** The runs to one destination: it starts them as there is room, and sends them until answered. */
 public final class Route {
@@ -28,6 +30,8 @@ public final class Route {
 
   /** The moves that have been stopped and have no verdict. */
   private final Load load = new Load();
+
+  private final Map<Integer, Load> loadByShard = new TreeMap<>();
 
   /** The runs that have unsettled transfers, oldest first, and those of them that are in time. */
   private final SequencedSet<Run> unsettled = new LinkedHashSet<>();
@@ -82,7 +86,7 @@ public final class Route {
     boolean isModest = traffic == Traffic.SMALL && stoppedJobs < Run.MAX_JOBS;
     return !all.destinations().sink().isBehind()
         && (isModest || all.stopped.isBelow(STOPPED_BYTES, traffic))
-        && (load.isBelow(window.bytes(), traffic) || isTrusted(traffic));
+        && (isBelow(window.bytes(), traffic) || isTrusted(traffic));
   }
 
   /**
@@ -93,7 +97,7 @@ public final class Route {
     boolean isLate = neighbour.channel(traffic.lane()).isBehindWithNew(neighbour.pulse().heardMs());
     return switch (traffic) {
       case SMALL -> !isLate;
-      case MEDIUM, HUGE -> !isLate && load.isBelow(Window.FIRST_BYTES, traffic);
+      case MEDIUM, HUGE -> !isLate && isBelow(Window.FIRST_BYTES, traffic);
       case BACKLOG -> false;
     };
   }
@@ -102,7 +106,22 @@ public final class Route {
   boolean isStalled() {
     long longAgoMs = term.nowMs() - term.setting(Setting.SILENT_AFTER_MS);
     return (progressMs < longAgoMs && load.total() > 0 && vacancies() <= 0)
-        || (backlogProgressMs < longAgoMs && !load.isBelow(window.bytes(), Traffic.BACKLOG));
+        || (backlogProgressMs < longAgoMs && !isBelow(window.bytes(), Traffic.BACKLOG));
+  }
+
+  /** Moves that wait for a shard which the destination lacks take no place from the others. */
+  private boolean isBelow(long limit, Traffic traffic) {
+    long waitingBytes = 0;
+    for (var shard : loadByShard.entrySet()) {
+      waitingBytes +=
+          neighbour.room().hasNotCompared(shard.getKey()) ? shard.getValue().of(traffic) : 0;
+    }
+    return load.isBelow(limit + waitingBytes / traffic.share(), traffic);
+  }
+
+  private Load loadOfShard(Move move) {
+    int shard = all.destinations().sink().shards().indexOf(move.jobId);
+    return loadByShard.computeIfAbsent(shard, _ -> new Load());
   }
 
   boolean isWindowInUse() {
@@ -126,6 +145,7 @@ public final class Route {
     }
     move.weighs = true;
     load.add(move);
+    loadOfShard(move).add(move);
     neighbour.room().onSent(move.footprint);
   }
 
@@ -138,6 +158,7 @@ public final class Route {
         backlogProgressMs = progressMs;
       }
       load.remove(move);
+      loadOfShard(move).remove(move);
       neighbour.room().onDecided(move.footprint);
     }
   }

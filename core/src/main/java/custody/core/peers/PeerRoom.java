@@ -20,6 +20,7 @@ public final class PeerRoom {
   private long uncomparedShards;
   private long unpayableShards;
   private Map<String, Long> unpayableKinds = Map.of();
+  private Map<String, Long> soundRoom = Map.of();
   private long onTheWayBytes;
   private long spentBytes;
 
@@ -32,6 +33,7 @@ public final class PeerRoom {
     uncomparedShards = pong.getShardsUncompared();
     unpayableShards = pong.getShardsUnpayable();
     unpayableKinds = pong.getKindsUnpayableMap();
+    soundRoom = pong.getSoundRoomMap();
     spentBytes = onTheWayBytes;
   }
 
@@ -61,6 +63,7 @@ public final class PeerRoom {
         || uncomparedShards != 0
         || unpayableShards != 0
         || !unpayableKinds.isEmpty()
+        || !soundRoom.isEmpty()
         || spentBytes > STALE_BYTES;
   }
 
@@ -72,6 +75,17 @@ public final class PeerRoom {
   /** The same, of its workers that have this kind. */
   public long unpayableShards(String kind) {
     return unpayableShards | unpayableKinds.getOrDefault(kind, 0L);
+  }
+
+  /** Whether it gives no verdict on that shard's jobs for now. */
+  public boolean hasNotCompared(int shard) {
+    return (uncomparedShards >> shard & 1) != 0;
+  }
+
+  /** Past so many bytes, jobs of the kind would go to a worker on which it fails. */
+  public long soundBytes(String kind) {
+    Long bytes = soundRoom.get(kind);
+    return bytes == null ? MOST_BYTES : Math.clamp(bytes, 0, MOST_BYTES) - spentBytes;
   }
 
   public boolean cannotSign() {

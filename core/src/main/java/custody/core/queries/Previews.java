@@ -29,16 +29,7 @@ public final class Previews {
   private static final int REASONS_SHOWN = 3;
   private static final int MAX_DESTINATIONS = 1000;
 
-  /** The bytes that a dry run has given one zone. */
-  private static final class Planned {
-    final Map<String, Long> byRoom = new HashMap<>();
-    long total;
-
-    void add(String room, long bytes) {
-      byRoom.merge(room, bytes, Long::sum);
-      total += bytes;
-    }
-  }
+  private record Room(String zone, String name) {}
 
   private final ZoneState state;
   private final LeaderView leader;
@@ -87,7 +78,7 @@ public final class Previews {
     Predicate<Head> selector = routing.selector(plan);
     Function<Head, @Nullable LeftJob> failures = routing.failures(plan);
     var preview = DrainPreview.newBuilder();
-    var plannedBytes = new HashMap<String, Planned>();
+    var plannedBytes = new HashMap<Room, Long>();
     return scan(
         job -> {
           LeftJob failed = failures.apply(job);
@@ -112,16 +103,15 @@ public final class Previews {
       Head job,
       List<String> destinations,
       Policy policy,
-      Map<String, Planned> plannedBytes,
+      Map<Room, Long> plannedBytes,
       DrainPreview.Builder preview) {
     var objections = new ArrayList<String>();
     String emptiest = null;
     double least = Double.MAX_VALUE;
     for (String zone : destinations) {
-      Planned planned = plannedBytes.computeIfAbsent(zone, _ -> new Planned());
-      long bytes = planned.byRoom.getOrDefault(leader.roomName(zone, job.getKind()), 0L);
+      long bytes = plannedBytes.getOrDefault(roomFor(job, zone), 0L);
       double filled = filled(bytes, Math.max(0, leader.room(zone, job.getKind()) - bytes));
-      String objection = filled < least ? leader.objection(job, zone, policy, planned.total) : null;
+      String objection = filled < least ? leader.objection(job, zone, policy, bytes) : null;
       if (objection != null) {
         objections.add(objection);
       } else if (filled < least) {
@@ -131,9 +121,7 @@ public final class Previews {
     }
     if (emptiest != null) {
       preview.putDestinations(emptiest, preview.getDestinationsOrDefault(emptiest, 0) + 1);
-      plannedBytes
-          .computeIfAbsent(emptiest, _ -> new Planned())
-          .add(leader.roomName(emptiest, job.getKind()), leader.footprint(job.getJob()));
+      plannedBytes.merge(roomFor(job, emptiest), leader.footprint(job.getJob()), Long::sum);
       if (preview.getMovableJobsCount() < Limits.PAGE_ITEMS) {
         preview.addMovableJobs(job.getJob());
       }
@@ -144,6 +132,10 @@ public final class Previews {
     if (preview.getBlockedJobsCount() < Limits.PAGE_ITEMS) {
       preview.addBlockedJobs(LeftJob.newBuilder().setJob(job.getJob()).setReason(reason));
     }
+  }
+
+  private Room roomFor(Head job, String zone) {
+    return new Room(zone, leader.roomName(zone, job.getKind()));
   }
 
   /** Visits the jobs that are held both at its first step and when their turn comes. */

@@ -1,8 +1,9 @@
 package custody.core.workers;
 
+import static custody.core.workers.WorkerLink.ALL_SHARDS;
+
 import custody.api.DrainInfo;
 import custody.api.Footprint;
-import custody.api.Shards;
 import custody.core.Sidework;
 import custody.core.log.Checkpoint;
 import custody.core.log.Command;
@@ -30,7 +31,9 @@ final class Handovers {
   private static final double UNEVEN = 1.25;
 
   private static final long UNEVEN_BYTES = 16 * Footprint.JOB_BYTES;
-  private static final long ALL_SHARDS = -1;
+
+  /** A worker that has lasted this long is not one that keeps crashing. */
+  private static final int STEADY_MS = 20_000;
 
   private static final int RUN_JOBS = 256;
   private static final int RUN_BYTES = 2 << 20;
@@ -41,6 +44,7 @@ final class Handovers {
   private enum Cause {
     LEAVING("left", 8, 0),
     CUT_OFF("could not reach the sink", 8, 0),
+    OVERFULL("had no room", 1, 250),
     UNEVEN("had more than its share", 1, 250);
 
     final String reason;
@@ -69,20 +73,20 @@ final class Handovers {
 
   private final WorkerPool pool;
   private final Scheduler scheduler;
-  private final Shards shards;
   private final Sidework sidework;
   private final Map<WorkerLink, Pass> passes = new LinkedHashMap<>();
   private long stoppedBytes;
   private long changedMs;
+  private long relievedMs;
   private long mishapMs;
   private int mishaps;
 
-  Handovers(WorkerPool pool, Scheduler scheduler, Shards shards) {
-    this.shards = shards;
+  Handovers(WorkerPool pool, Scheduler scheduler) {
     this.pool = pool;
     this.scheduler = scheduler;
     this.sidework = new Sidework(pool.host);
     this.changedMs = nowMs();
+    this.relievedMs = changedMs;
   }
 
   /** A mishap is a change that nobody asked for. */
@@ -106,13 +110,24 @@ final class Handovers {
               .noneMatch(
                   other -> paysBetter(other, worker, ALL_SHARDS) && shareAKind(worker, other))) {
         worker.fitMs = nowMs;
-      } else if (nowMs - Math.max(worker.fitMs, changedMs) >= CUT_OFF_FOR_MS && worker.jobs > 0) {
+      } else if (nowMs - worker.fitMs >= CUT_OFF_FOR_MS && worker.jobs > 0) {
         begin(worker, Cause.CUT_OFF);
       }
     }
     if (passes.isEmpty() && nowMs - changedMs >= (long) CALM_MS << mishaps) {
       changedMs = nowMs;
       evenOut(ready);
+    }
+    // Jobs that have outgrown their worker are not paying, so they wait for no calm.
+    if (nowMs - relievedMs >= CALM_MS) {
+      relievedMs = nowMs;
+      for (WorkerLink from : ready) {
+        if (from.load.freeBytes(100) < 0
+            && !passes.containsKey(from)
+            && ready.stream().anyMatch(to -> mayRelieve(from, to))) {
+          begin(from, Cause.OVERFULL);
+        }
+      }
     }
   }
 
@@ -157,6 +172,10 @@ final class Handovers {
     return one.load.statesRoom()
         && (one.reachesMoreThan(other, shardBits)
             || (one.handicap() < other.handicap() && !other.reachesMoreThan(one, shardBits)));
+  }
+
+  private boolean mayRelieve(WorkerLink from, WorkerLink to) {
+    return mayEvenOut(from, to) && to.load.freeBytes(100) > 0 && to.metMs <= nowMs() - STEADY_MS;
   }
 
   private static boolean isUneven(WorkerLink from, WorkerLink to) {
@@ -250,14 +269,21 @@ final class Handovers {
   private @Nullable WorkerLink heir(JobRow row, Placement placement, Cause cause, long shedBytes) {
     WorkerLink from = placement.worker;
     String kind = row.getHead().getKind();
-    long shard = 1L << shards.indexOf(row.getHead().getJob());
+    long shard = scheduler.shardBitOf(row.getHead().getJob());
     return switch (cause) {
       case LEAVING -> pool.best(kind, placement.bytes);
       case CUT_OFF ->
           pool.best(
               kind,
               placement.bytes,
-              to -> paysBetter(to, from, shard) && !to.failingKinds.contains(kind));
+              to -> paysBetter(to, from, shard) && to.rank(kind, shard) <= from.rank(kind, shard));
+      case OVERFULL ->
+          from.load.freeBytes(100) + shedBytes >= 0
+              ? null
+              : pool.best(
+                  kind,
+                  placement.bytes,
+                  to -> mayRelieve(from, to) && to.rank(kind, shard) <= from.rank(kind, shard));
       case UNEVEN -> {
         WorkerLink to =
             pool.best(kind, placement.bytes, it -> !it.equals(from) && mayEvenOut(from, it));

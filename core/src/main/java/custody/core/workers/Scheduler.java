@@ -3,6 +3,7 @@ package custody.core.workers;
 import com.google.protobuf.ByteString;
 import custody.api.Order;
 import custody.api.RecordType;
+import custody.api.Shards;
 import custody.api.Start;
 import custody.core.log.AssignJob;
 import custody.core.log.Command;
@@ -55,6 +56,7 @@ final class Scheduler {
   private final WorkerPool pool;
   private final ZoneState state;
   final SinkView sink;
+  private final Shards shards;
   private final IntFunction<ByteString> randomBytes;
 
   /**
@@ -80,10 +82,15 @@ final class Scheduler {
     this.pool = pool;
     this.state = pool.state;
     this.sink = sink;
+    this.shards = new Shards(sink.marks().size());
     this.randomBytes = randomBytes;
     this.placements = new Placements(state.jobs(), notes);
     this.stops = new Stops(notes);
     state.workers().quarantined().keySet().forEach(this::review);
+    state
+        .transfers()
+        .all()
+        .forEach(transfer -> keepRoomIfSealed(state.jobs().find(transfer.job())));
   }
 
   void review(Job job) {
@@ -114,6 +121,10 @@ final class Scheduler {
   /** Whether the job may get another record: by Z2, and by R10 and what the sink has confirmed. */
   boolean hasRoom(Job job) {
     return sink.maySign(job) && (job.hasRoom() || Confirmations.hasRoom(sink.row(job)));
+  }
+
+  long shardBitOf(String job) {
+    return 1L << shards.indexOf(job);
   }
 
   boolean isBusy(Job job) {
@@ -166,15 +177,20 @@ final class Scheduler {
   }
 
   /**
-   * Gives a failed job to another worker, on which its kind does not fail. False if there is none.
+   * Gives a failed job to another worker, on which its kind does not fail, and which ranks no
+   * worse. False if there is none.
    */
   boolean tryElsewhere(Job job, Placement failed) {
+    long shard = shardBitOf(job.id());
     WorkerLink other =
         pool.best(
             job.kind(),
             failed.bytes,
             it ->
-                !it.equals(failed.worker) && it.isReady() && !it.failingKinds.contains(job.kind()));
+                !it.equals(failed.worker)
+                    && it.isReady()
+                    && !it.failingKinds.contains(job.kind())
+                    && it.rank(job.kind(), shard) <= failed.worker.rank(job.kind(), shard));
     if (other == null || !hasRoom(job)) {
       return false;
     }
@@ -183,7 +199,7 @@ final class Scheduler {
     return true;
   }
 
-  /** Call this when a worker's failing kinds may have changed. */
+  /** Call this when a worker's rank may have changed. */
   void reviewFailed() {
     for (WorkerLink worker : pool.all()) {
       if (worker.failed > 0 && !worker.failingKinds.isEmpty()) {
@@ -264,11 +280,21 @@ final class Scheduler {
     review(job);
   }
 
+  private void keepRoomIfSealed(Job job) {
+    if (job.standing() == JobRow.Standing.SEALED) {
+      pool.sealed.add(
+          job.id(), job.kind(), pool.footprints().toStart(job), /* lacksOnlyRoom= */ false);
+    } else {
+      pool.sealed.remove(job.id());
+    }
+  }
+
   private void bringInLine(Job job) {
     String id = job.id();
     boolean quarantined = quarantineOf(id) != null;
     Placement placement = placements.get(job);
     pool.unplaced.remove(id);
+    keepRoomIfSealed(job);
     if (placement != null
         && (quarantined
             || !isRightful(job, placement.worker, placement.epoch)

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
@@ -87,6 +88,26 @@ public final class Vacancies {
     return rooms;
   }
 
+  /** For each kind that fails on some worker, the room that the other workers offer. */
+  public Map<String, Long> soundRoom() {
+    var rooms = new TreeMap<String, Long>();
+    pool.all().stream()
+        .filter(worker -> pool.isLive(worker) && !worker.leaving)
+        .flatMap(worker -> worker.kinds.stream().filter(worker.failingKinds::contains))
+        .distinct()
+        .limit(MAX_LISTED_KINDS)
+        .forEach(kind -> rooms.put(kind, soundRoom(kind)));
+    return rooms;
+  }
+
+  private long soundRoom(String kind) {
+    return spareBytes(
+        staying(kind),
+        List.of(kind),
+        OFFERED_PERCENT,
+        worker -> !worker.failingKinds.contains(kind) && !isOutdone(worker, kind));
+  }
+
   /** The room of those of the workers, which have these kinds, that offer it for just some. */
   private long offeredBytes(List<WorkerLink> workers, List<String> kinds, List<String> some) {
     return pool.state.routing().isFull()
@@ -112,9 +133,15 @@ public final class Vacancies {
   }
 
   private boolean leavesEnough(WorkerLink best, String kind, long bytes) {
-    if (!areInDoubt() && pool.unplaced.count() == 0) {
+    if (!areInDoubt()
+        && pool.unplaced.count() == 0
+        && best.load.freeBytes(100) - pool.sealed.bytesOf(best.kinds) >= bytes) {
       return true;
     }
+    return spareBytes(staying(kind), best.kinds, 100, worker -> !isOutdone(worker, kind)) >= bytes;
+  }
+
+  private List<WorkerLink> staying(String kind) {
     var workers = new ArrayList<WorkerLink>();
     for (String id : pool.state.workers().having(kind)) {
       WorkerLink worker = pool.get(id);
@@ -122,7 +149,7 @@ public final class Vacancies {
         workers.add(worker);
       }
     }
-    return spareBytes(workers, best.kinds, 100, worker -> !isOutdone(worker, kind)) >= bytes;
+    return workers;
   }
 
   /** If all of these workers are in doubt, no other's room is at stake, and their word stands. */
@@ -133,7 +160,7 @@ public final class Vacancies {
     }
     List<WorkerLink> sure = workers.stream().filter(worker -> !worker.isInDoubt()).toList();
     List<WorkerLink> offering = sure.isEmpty() ? workers : sure;
-    long bytes = -pool.unplaced.bytesOf(kinds);
+    long bytes = -pool.unplaced.bytesOf(kinds) - pool.sealed.bytesOf(kinds);
     for (WorkerLink worker : offering) {
       boolean counts = worker.isHeard() && worker.metMs <= allAliveMs && eligible.test(worker);
       bytes += counts ? Math.max(0, worker.load.freeBytes(percent)) : 0;

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One worker process, as this leader knows it: its stream and the orders on their way. */
 final class WorkerLink {
+  static final long ALL_SHARDS = -1;
+
   private static final int MESSAGE_BYTES = 256 << 10;
 
   /** Inventories come twice in this time. */
@@ -114,6 +116,7 @@ final class WorkerLink {
   }
 
   void onListed() {
+    fitMs = heard ? fitMs : heardMs;
     heard = true;
   }
 
@@ -138,6 +141,14 @@ final class WorkerLink {
   /** A bit for each shard that it does not reach, or for all if it does not say which. */
   long unreachableBits() {
     return ready ? unreachableBits : -1;
+  }
+
+  /**
+   * The one order of workers, for a job of that kind on one of those shards. Lowest is a sound one,
+   * then one that may be unable to run the kind, and then one that certainly cannot pay.
+   */
+  int rank(String kind, long shardBits) {
+    return ((unreachableBits() & shardBits) == 0 ? 0 : 2) + (failingKinds.contains(kind) ? 1 : 0);
   }
 
   /** Whether it reaches some shard that the other does not. */

@@ -1,5 +1,7 @@
 package custody.core.workers;
 
+import static custody.core.workers.WorkerLink.ALL_SHARDS;
+
 import custody.api.Inventory;
 import custody.api.Limits;
 import custody.api.WorkerInfo;
@@ -46,6 +48,9 @@ public final class WorkerPool {
   final Host host;
   final Proposals<Applied> proposals;
   final Unplaced unplaced = new Unplaced();
+
+  /** These may come back, so no other zone's job gets their room. */
+  final Unplaced sealed = new Unplaced();
 
   private final Footprints footprints;
 
@@ -112,6 +117,10 @@ public final class WorkerPool {
     return unsettled;
   }
 
+  void onFailingKindsChanged() {
+    changes++;
+  }
+
   void onPlaced() {
     changes += unsettled ? 1 : 0;
     unsettled = false;
@@ -125,6 +134,11 @@ public final class WorkerPool {
   public boolean knowsSizeOf(Job job) {
     WorkerLink worker = links.get(job.worker());
     return worker == null || worker.isHeard() || !isLive(worker);
+  }
+
+  public boolean failsKindOf(Job job) {
+    WorkerLink worker = links.get(job.worker());
+    return worker != null && worker.failingKinds.contains(job.kind());
   }
 
   /** Whether a worker here has the job's kind, or had it so lately that it may be restarting. */
@@ -211,8 +225,9 @@ public final class WorkerPool {
   }
 
   private static boolean isBetter(WorkerLink one, WorkerLink other, String kind, long bytes) {
-    if (one.failingKinds.contains(kind) != other.failingKinds.contains(kind)) {
-      return other.failingKinds.contains(kind);
+    int difference = one.rank(kind, ALL_SHARDS) - other.rank(kind, ALL_SHARDS);
+    if (difference != 0) {
+      return difference < 0;
     }
     return one.handicap() == other.handicap()
         ? one.load.shareWith(bytes) < other.load.shareWith(bytes)

@@ -9,7 +9,6 @@ import custody.api.JobReport;
 import custody.api.Reply;
 import custody.api.RetryJobReply;
 import custody.api.RetryJobRequest;
-import custody.api.Shards;
 import custody.api.WorkerInfo;
 import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
@@ -69,7 +68,7 @@ public final class Workers {
     this.sink = sink;
     this.scheduler = new Scheduler(term, pool, notes, sink, randomBytes);
     this.placements = scheduler.placements;
-    this.handovers = new Handovers(pool, scheduler, new Shards(sink.marks().size()));
+    this.handovers = new Handovers(pool, scheduler);
     this.finishes = new Finishes(sink, this::onFinished);
     this.arrears = new Arrears(pool, sink, this::shouldPay);
   }
@@ -230,6 +229,8 @@ public final class Workers {
   }
 
   private void onInventory(Consumer<WorkerOrders> stream, Inventory inventory) {
+    WorkerLink known = pool.get(inventory.getWorker());
+    long unreachableBits = known == null ? 0 : known.unreachableBits();
     WorkerLink worker = pool.onInventory(inventory);
     if (worker == null) {
       return;
@@ -247,8 +248,12 @@ public final class Workers {
     }
     scheduler.trials.onInventory(worker, whole);
     Set<String> failingKinds = Set.copyOf(inventory.getFailingKindsList());
-    if (!failingKinds.equals(worker.failingKinds) || inventory.getComplete()) {
+    boolean kindsChanged = !failingKinds.equals(worker.failingKinds);
+    if (kindsChanged) {
       worker.failingKinds = failingKinds;
+      pool.onFailingKindsChanged();
+    }
+    if (kindsChanged || unreachableBits != worker.unreachableBits() || inventory.getComplete()) {
       scheduler.reviewFailed();
     }
     worker.deferred.forEach(scheduler::review);

@@ -2,6 +2,7 @@ package custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.DrainPlan;
 import custody.api.MoveReply.Outcome;
 import custody.api.PeerCall;
 import custody.api.Shards;
@@ -37,6 +38,40 @@ class ColdZoneShardsTest extends Script {
 
     assertThat(z1.operator.move(live, "z2").outcome()).isEqualTo(Outcome.DONE);
     assertThat(z2.operator.move(live, "z1").outcome()).isEqualTo(Outcome.DONE);
+  }
+
+  @Test
+  void aDrainGoesOnThoughASealedJobOfThatShardFillsItsWindow() {
+    z1.operator.create(idOn(1, "big-"), "us", 600_000, PayingJob.FOR_EVER, 3 << 19).await();
+    String live = idOn(0, "live-");
+    z1.operator.create(live, "us").await();
+    awaitPayment(live);
+    Network.Tap lost = network.hold(Packet::isEnvelope);
+    z1.operator.drain(DrainPlan.newBuilder().setId("us").putLabels("region", "us").addTo("z2"));
+    until(() -> z1.view().countUnsettledTo("z2") == 1);
+    cutOffSecondShard();
+    z2.restartProcesses();
+    z2.replaceLeader();
+    lost.remove();
+
+    until(() -> z2.view().holds(live));
+  }
+
+  @Test
+  void aDrainSealsNoJobOfADeadShardAheadOfTheOthers() {
+    String dead = idOn(1, "dead-");
+    String live = idOn(0, "live-");
+    z1.operator.create(dead, "eu").await();
+    z1.operator.create(live, "eu").await();
+    cutOffSecondShard();
+    seconds(10);
+
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2"));
+
+    until(() -> z2.view().holds(live));
+    assertThat(z1.view().holds(dead)).isTrue();
+    network.heal();
+    assertThat(awaitEnd(z1, "all").getLeftJobsList()).isEmpty();
   }
 
   @Test

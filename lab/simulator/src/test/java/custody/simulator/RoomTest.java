@@ -3,6 +3,8 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import custody.api.CreateJobRequest;
 import custody.api.DrainPlan;
 import custody.api.DrainPreview;
 import custody.api.Footprint;
@@ -15,6 +17,8 @@ import custody.api.WorkerReport;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No job is sent where it could not pay, whatever has grown, been elected or restarted. */
 final class RoomTest extends Script {
@@ -49,6 +53,48 @@ final class RoomTest extends Script {
     z1.operator.drain(plan().addTo("z2")).await();
     assertThat(awaitEnd(z1, "all").getLeftJobsList()).hasSizeBetween(11, 12);
     z1.addWorker();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSealedJobKeepsItsRoomAndPaysOnceItIsReturned(boolean newLeader) {
+    replaceWorker(z1, TWENTY_JOBS);
+    List<String> own = createJobs(z1, "eu", 16, 1000);
+    createJobs(z3, "eu", 16, 1000);
+    network.cut("z1", "z2");
+    List<Call> moves = own.stream().map(job -> z1.operator.move(job, "z2")).toList();
+    until(() -> z1.view().countUnsettledTo("z2") == own.size());
+    z2.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
+    if (newLeader) {
+      z1.replaceLeader();
+    }
+    seconds(5);
+    z3.operator.drain(plan().addTo("z1")).await();
+    awaitEnd(z3, "all");
+
+    network.heal();
+
+    assertThat(moves).allMatch(move -> move.outcome() == MoveReply.Outcome.RETURNED);
+    own.forEach(this::awaitPayment);
+  }
+
+  @Test
+  void aDryRunGivesEachKindItsOwnWorkersRoom() {
+    replaceWorker(z2, TWENTY_JOBS);
+    z2.addWorker(TWENTY_JOBS);
+    worker(z2).setMistake(WorkerRanksTest::ofAnotherKind);
+    createJobs(z1, "eu", 11, 600_000);
+    List<String> others = IntStream.range(0, 12).mapToObj(i -> "other-" + i).toList();
+    for (String job : others) {
+      ByteString state = PayingJob.firstState(job, 1000, PayingJob.FOR_EVER, PayingJob.SMALL);
+      world.books.expectCreate(state);
+      var create = CreateJobRequest.newBuilder().setJob(job).setKind("other").setState(state);
+      z1.operator.call(Request.newBuilder().setCreateJob(create.setRequestId(job))).await();
+    }
+    seconds(5);
+
+    assertThat(dryRun(plan().addTo("z2")).getDestinationsMap()).containsEntry("z2", 24L);
+    others.forEach(job -> z1.operator.retire(job).await());
   }
 
   @Test

@@ -127,12 +127,7 @@ final class StalledJobsTest extends Script {
   void overAThousandKillersAreAllHeldThroughAnElection() {
     List<String> jobs = createJobs(z1, "eu", 1005, 5000);
     worker(z1).setJob(WorkersTest.job((_, _) -> null));
-    worker(z1)
-        .setMistake(report -> {
-          var changed = report.toBuilder();
-          changed.getJobsBuilderList().forEach(job -> job.setFatal(true));
-          return changed.build();
-        });
+    worker(z1).setMistake(StalledJobsTest::fatally);
     seconds(7);
     worker(z1).kill();
     z1.replaceLeader();
@@ -244,6 +239,12 @@ final class StalledJobsTest extends Script {
       world.time.runFor(100);
       assertThat(describe().getWorkersList()).allMatch(it -> it.getOverdueMs() < 1000);
     }
+  }
+
+  static WorkerReport fatally(WorkerReport report) {
+    var changed = report.toBuilder();
+    changed.getJobsBuilderList().forEach(job -> job.setFatal(true));
+    return changed.build();
   }
 
   private static WorkerReport admittingNothing(WorkerReport report) {

@@ -1,0 +1,17 @@
+# drain-sends-jobs-to-a-broken-worker
+
+**Found by** the tester of the zones' core (a model), on real processes.
+
+**How it showed.** A destination's only worker failed every step of a kind. A drain sent it 30 of 60 paying jobs, and exited with 0.
+
+**Cause.** Other zones were offered a worker's room whatever its failing kinds.
+
+**Fix.** For each such kind, a zone also tells its peers the room of its sound workers, and a drain keeps within that. One bad job on a fresh worker looks the same as a broken worker. So a drain that has nowhere else to go sends one job, and the rest follow if the suspicion ends.
+
+The Java worker changed in two ways. It forgot a failing kind after ten minutes, after which a drain would have sent everything. It now remembers while it holds a failed job of that kind. And it computes such a job's step as soon as it arrives, and takes the sink's `EARLY` as a sign that the kind runs. Otherwise an hourly job would have proved nothing before the drain gave up.
+
+**Test.** Three tests in `WorkerRanksTest`, from `aDrainPassesOverAZoneWhoseWorkerFailsTheKind` on.
+
+**Cost.** With no other destination, one job of the kind stops for each drain and each leader of it. The dry run calls those jobs blocked, though the drain may move them. A move by name goes where it is told to.
+
+No tester has tried it yet.

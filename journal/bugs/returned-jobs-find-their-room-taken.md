@@ -1,0 +1,17 @@
+# returned-jobs-find-their-room-taken
+
+**Found by** the tester of the zones' core (a model), on real processes.
+
+**How it showed.** 2,000 jobs were sealed just as a link was cut. Another zone was drained into their room, and 725 ran nowhere once they were returned.
+
+**Cause.** A zone kept room for its jobs that wait, but not for those that may come back.
+
+**Fix.** A sealed job's room is neither offered nor given to an arrival until its transfer is settled.
+
+**Test.** `RoomTest.aSealedJobKeepsItsRoomAndPaysOnceItIsReturned`, also with an election.
+
+**Cost.** Two full zones cannot swap jobs.
+
+A job that is created in the zone meanwhile can still take that room. A create is never refused for room, so one of the two must wait.
+
+No tester has tried it yet.

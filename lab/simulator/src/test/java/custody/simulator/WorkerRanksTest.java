@@ -1,0 +1,159 @@
+package custody.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.DrainPlan;
+import custody.api.Footprint;
+import custody.api.LeftJob;
+import custody.api.MoveReply;
+import custody.api.RecordType;
+import custody.api.WorkerReport;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A sound job pays whenever a sound worker could run it, whatever other jobs and workers do. */
+final class WorkerRanksTest extends Script {
+  private static final int BAD_BYTES = 99;
+
+  /** The first job that the zone's newest worker gets fails. */
+  private void failFirstJobIn(SimulatedZone zone) {
+    var picky =
+        WorkersTest.job(
+            (state, step) -> state.size() == BAD_BYTES ? null : PayingJob.next(state, step));
+    zone.workers().forEach(worker -> worker.setJob(picky));
+    zone.operator.create("bad", "eu", 1000, PayingJob.FOR_EVER, BAD_BYTES).await();
+    seconds(2);
+  }
+
+  @Test
+  void oneBadJobKeepsNoOtherOnAWorkerThatCannotPay() {
+    SimulatedWorker first = worker(z1);
+    z1.addWorker();
+    seconds(2);
+    failFirstJobIn(z1);
+
+    first.cutFromSink();
+    seconds(10);
+
+    assertPaysIn(z1);
+    long reassigns = count(RecordType.REASSIGN);
+    seconds(20);
+    assertThat(count(RecordType.REASSIGN)).as("the bad job stays put").isEqualTo(reassigns);
+    z1.operator.retire("bad").await();
+  }
+
+  /** A worker of another kind joins every two seconds, and dies. */
+  private void crashLoopFor(int seconds) {
+    for (int second = 0; second < seconds; second += 2) {
+      z1.addWorker();
+      worker(z1).setMistake(WorkerRanksTest::ofAnotherKind);
+      seconds(2);
+      worker(z1).kill();
+    }
+  }
+
+  static WorkerReport ofAnotherKind(WorkerReport report) {
+    WorkerReport.Builder changed = report.toBuilder();
+    if (report.hasInventory()) {
+      changed.getInventoryBuilder().clearKinds().addKinds("other");
+    }
+    return changed.build();
+  }
+
+  @Test
+  void norDoesAnotherWorkersCrashLoop() {
+    SimulatedWorker first = worker(z1);
+    z1.addWorker();
+    first.cutFromSink();
+
+    crashLoopFor(12);
+
+    assertThat(worker(z1).epochOf(JOB)).isPositive();
+  }
+
+  @Test
+  void norDoesItKeepJobsOnAWorkerThatTheyHaveOutgrown() {
+    worker(z1).leave();
+    z1.addWorker(5 * Footprint.of(1 << 20));
+    seconds(2);
+    List<String> jobs = IntStream.range(0, 8).mapToObj(i -> "grown-" + i).toList();
+    jobs.forEach(job -> z1.operator.create(job, "eu", 600_000, PayingJob.GROWING).await());
+    z1.addWorker();
+
+    crashLoopFor(40);
+
+    assertThat(jobs).allMatch(job -> world.books.steps(job) > 0);
+  }
+
+  private void breakWorkerOfZ2() {
+    worker(z2).setJob(WorkersTest.job((_, _) -> null));
+    z2.operator.create("first", "eu").await();
+    seconds(2);
+  }
+
+  private void mendWorkerOfZ2() {
+    worker(z2).kill();
+    z2.addWorker();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 11})
+  void aDrainPassesOverAZoneWhoseWorkerFailsTheKind(int minutesLater) {
+    createJobs(z1, "eu", 20, 600_000);
+    breakWorkerOfZ2();
+    seconds(60 * minutesLater);
+
+    z1.operator.drain(DrainPlan.newBuilder().setId("all")).await();
+
+    assertThat(awaitEnd(z1, "all").getLeftJobsList()).isEmpty();
+    assertThat(z3.view().countHeld()).isEqualTo(21);
+    mendWorkerOfZ2();
+  }
+
+  @Test
+  void withNoOtherZoneItTriesOneJobAndNamesTheRest() {
+    createJobs(z1, "eu", 20, 1000);
+    breakWorkerOfZ2();
+
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
+    seconds(120);
+
+    assertThat(awaitEnd(z1, "all").getLeftJobsList())
+        .hasSize(20)
+        .allMatch(left -> left.getReason().contains("none has paid"));
+    mendWorkerOfZ2();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 3_600_000})
+  void soOneBadJobClosesNoZone(int periodMs) {
+    createJobs(z1, "eu", 20, periodMs);
+    moveAndWait(z1, z3);
+    failFirstJobIn(z2);
+
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
+
+    assertThat(awaitEnd(z1, "all").getDrain().getMoved()).isEqualTo(20);
+    z2.operator.retire("bad").await();
+  }
+
+  @Test
+  void aJobThatIsHeldForEndingAWorkerIsNotMoved() {
+    worker(z1).setJob(WorkersTest.job((_, _) -> null));
+    worker(z1).setMistake(StalledJobsTest::fatally);
+    seconds(3);
+
+    MoveReply moved = z1.operator.move(JOB, "z2").await().getMove();
+    z1.operator.drain(DrainPlan.newBuilder().setId("all")).await();
+
+    assertThat(moved.getDetail()).contains("custody job retry");
+    assertThat(awaitEnd(z1, "all").getLeftJobsList())
+        .extracting(LeftJob::getReason)
+        .containsExactly(moved.getDetail());
+    assertThat(count(RecordType.SEAL)).isZero();
+    z1.operator.retire(JOB).await();
+  }
+}
