@@ -3,6 +3,7 @@
 // True time runs in whole units. Any of three machines may have its wall clock set, miss a unit
 // while it is suspended, or reboot. The leader compares the clocks of any majority at any time, and
 // a replica that it awaits answers in the end. One job waits for a delay or for an instant.
+// Most zones count on rightly from the time that the shard last had.
 #include "checker.h"
 
 BOUND(END, 4);       // of true time
@@ -16,9 +17,10 @@ RULE(Counts);           // time is counted on monotonic clocks, and not read fro
 RULE(PaysOn);           // a jump holds up no payment
 RULE(FollowsSmall);     // the date follows a jump within BELIEVED
 RULE(DoubtsLarge);      // and no larger one
-RULE(DoubtsOutage);     // nor is a longer outage believed
+RULE(AsksZones);        // unless most counts agree, no more time has passed than the zones say
+RULE(AsksForSurvivor);  // even if one machine has run on
 RULE(MovesBack);        // a due time moves back with the date, even to before where it began
-RULE(AwaitsReplica);    // unless most counts agree, every replica is heard
+RULE(AwaitsReplica);    // and unless they confirm a time, every replica is heard
 RULE(InstantByCount);   // an instant waits until the time to it has been counted
 RULE(InstantByDate);    // and until the date has reached it
 
@@ -33,11 +35,12 @@ struct State {
   u8 wall[3];
   u8 count[3];           // monotonic clock plus origin, or kNone
   u8 offset, noted;      // in the note
+  u8 zones;              // the count as most zones have it
   u8 doubt;              // in the leader's memory
   u8 due, begunAt;       // in the job's row: by the count, and the offset when it began
   u8 instant, paid;
   u8 rightDue;           // by true time
-  u8 mayBeEarly, mayBeLate, allRebooted;  // the exceptions that the manual makes
+  u8 mayBeLate, allRebooted;  // the exceptions that the manual makes
 };
 
 int date(const State& s, int count) { return count + s.offset - kZero; }
@@ -55,24 +58,23 @@ int settle(State& s, unsigned who, bool accepted) {
   int wall = agreed(s.wall, who), asCount = wall - s.offset + kZero;
   if (!Counts) return wall ? asCount : kNone;
   if (int most = agreed(s.count, who)) return most;
-  if (!wall || (AwaitsReplica && who != 7)) return kNone;
-  int lowest = 255;
-  for (int r = 0; r < 3; r++) {
-    if (!(who >> r & 1) || s.count[r] < s.noted) continue;
-    if (s.count[r] == asCount) return asCount;
-    lowest = std::min<int>(lowest, s.count[r]);
-  }
-  if (lowest != 255) return lowest;
-  int outage = asCount - s.noted;
-  if (std::abs(outage) > BELIEVED && DoubtsOutage && !accepted) return kNone;
-  // An operator who knows that the time has not passed postpones the steps.
-  return outage < 0 || accepted ? s.noted : asCount;
+  if (!wall) return kNone;
+  int own = 255;
+  for (int r = 0; r < 3; r++)
+    if (who >> r & 1 && s.count[r] >= s.noted && own != asCount)
+      own = s.count[r] == asCount ? asCount : std::min<int>(own, s.count[r]);
+  bool survived = own != 255;
+  if (!survived) own = asCount;
+  int zones = AsksZones && (AsksForSurvivor || !survived) ? s.zones : own;
+  if (AwaitsReplica && who != 7 && own != s.zones) return kNone;
+  if (std::abs(own - zones) > BELIEVED && !accepted) return kNone;
+  return std::max<int>(s.noted, std::min(own, zones));
 }
 
 int compare(State& s, unsigned who, bool accepted) {
   int count = settle(s, who, accepted), wall = agreed(s.wall, who);
   if (!count) return kNone;
-  s.noted = count;
+  s.noted = s.zones = count;
   for (int r = 0; r < 3; r++)
     if (who >> r & 1) s.count[r] = count;
   if (wall) {
@@ -89,8 +91,6 @@ void step(State& s, int count) {
   if (s.doubt && !PaysOn) return;
   if (!s.due) {
     s.due = count + kDelay, s.begunAt = s.offset, s.rightDue = s.now + kDelay;
-    // A silent machine counted a suspension that the others missed, and may yet stand in for one.
-    s.mayBeEarly += std::max(0, std::ranges::max(s.count) - count);
     if (!INSTANT) return;
     s.instant = s.rightDue, s.due = s.instant - s.offset + kZero;
     return;
@@ -103,14 +103,14 @@ void step(State& s, int count) {
   }
   // Nothing can save an instant from a date that was ahead both when it was named and now.
   bool wasAndIsAhead = INSTANT && s.begunAt > kZero && date(s, count) > s.now;
-  promise("NeverEarly", s.now + s.mayBeEarly >= s.rightDue || wasAndIsAhead);
+  promise("NeverEarly", s.now >= s.rightDue || wasAndIsAhead);
   PaidUnderDoubt |= s.doubt || !OPERATOR;
   PaidAfterEveryReboot |= s.allRebooted || !OPERATOR;
   s.paid = 1;
 }
 
 void tick(State& s, unsigned suspended) {
-  s.now++;
+  s.now++, s.zones++;
   for (int r = 0; r < 3; r++) s.wall[r]++, s.count[r] += s.count[r] && !(suspended >> r & 1);
 }
 
@@ -121,7 +121,6 @@ void reboot(State& s, unsigned who) {
   // counts it as rebooted too.
   if (std::ranges::max(s.count) >= s.noted) return;
   s.allRebooted = 1;
-  s.mayBeEarly += BELIEVED;
   s.mayBeLate = 2 * END + 2 * ERROR;
 }
 
@@ -173,7 +172,7 @@ int main(int count, char** arguments) {
   readArguments(count, arguments);
   needs(END + 3 * ERROR * FAULTS < kZero);
   State first{};
-  first.now = first.offset = first.noted = kZero;
+  first.now = first.offset = first.noted = first.zones = kZero;
   std::ranges::fill(first.wall, kZero);
   std::ranges::fill(first.count, kZero);
   Search<State>().run(first);

@@ -4,6 +4,9 @@ import static custody.core.sink.Clocks.TOLERANCE_MS;
 
 import custody.api.AcceptClocksReply;
 import custody.api.AcceptClocksRequest;
+import custody.api.AdvanceRequest;
+import custody.api.Caller;
+import custody.api.FinalizeRequest;
 import custody.core.Format;
 import custody.core.Host;
 import custody.core.Refused;
@@ -11,7 +14,6 @@ import custody.core.log.ClockReading;
 import custody.core.sink.ClockRounds.Reading;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /**
@@ -33,6 +35,7 @@ final class Calendar {
   private final Host host;
   private final Notebook notebook;
   private final ClockRounds rounds;
+  private final ZoneClocks zones;
   private final Timekeeper timekeeper;
   private boolean wanted;
   private boolean answered;
@@ -40,11 +43,12 @@ final class Calendar {
   private long reachedAtMs;
   private boolean agreed;
 
-  Calendar(Host host, Clocks clocks, Notebook notebook, Supplier<Format> format) {
+  Calendar(Host host, Clocks clocks, Notebook notebook, SinkState state) {
     this.host = host;
     this.notebook = notebook;
     this.rounds = new ClockRounds(host, clocks);
-    this.timekeeper = new Timekeeper(notebook, rounds, format);
+    this.zones = new ZoneClocks(state, notebook, host);
+    this.timekeeper = new Timekeeper(notebook, rounds, zones, state::format);
   }
 
   /** A date that a majority of the clocks has reached, or 0 if none is known. */
@@ -108,6 +112,23 @@ final class Calendar {
     return estimateMs() + timekeeper.setBackMs();
   }
 
+  /** The date by the monotonic clocks alone, less the offset, or 0 unless most of them agree. */
+  long countMs() {
+    Agreement now =
+        agreement(
+            dated(rounds.ofKnownAge()),
+            it -> timekeeper.countedMs(it) + host.monotonicMs() - it.heardMs());
+    return now.exists() ? now.reachedMs() - offsetMs() : 0;
+  }
+
+  /** Only a zone's own probes have a testimony. */
+  void hear(Caller caller, AdvanceRequest advance) {
+    if (advance.hasTestimony() && caller.site().equals(advance.getZone())) {
+      zones.onProbe(advance, countMs());
+      wanted |= reachedMs == 0;
+    }
+  }
+
   /** While the clocks disagree it goes by the fastest, since a worker never asks again sooner. */
   long waitMs(long dueMs) {
     if (reachedMs == 0) {
@@ -148,6 +169,15 @@ final class Calendar {
     wanted = true;
     update();
     return AcceptClocksReply.newBuilder().setAheadMs(aheadMs);
+  }
+
+  /** The command of 0.4.0 asks for format 5, which cannot keep what {@link SetBack} does. */
+  void checkFinalize(Format format, FinalizeRequest request) {
+    if (request.getFormat() == 5 && !format.has(5) && timekeeper.setBackMs() > 0) {
+      throw Refused.notNow(
+          "format 5 could pay steps early, since the shard's date was once set back. Finalize it"
+              + " with the `custody` command of the release that it runs");
+    }
   }
 
   /** Compares the newest readings again, since their processes have only now been logged. */

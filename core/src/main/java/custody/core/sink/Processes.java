@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * The processes that run the shard's replicas. Each draws a random id as it starts, and a leader
@@ -72,7 +73,14 @@ final class Processes {
             .orElse(ShardNote.Process.getDefaultInstance());
     notebook.edit().addProcesses(ofSameBoot.toBuilder().setId(id).setBoot(boot));
     if (notebook.note.getProcessesCount() > MOST_LOGGED) {
-      notebook.edit().removeProcesses(0);
+      IntStream.range(0, MOST_LOGGED)
+          .filter(oldest -> !isRunning(notebook.note.getProcesses(oldest).getId()))
+          .findFirst()
+          .ifPresent(notebook.edit()::removeProcesses);
     }
+  }
+
+  private boolean isRunning(long id) {
+    return id == clocks.process() || anyOther(answer -> answer.getProcess() == id);
   }
 }

@@ -52,6 +52,7 @@ public final class SinkLeader implements Leader {
   private final Shipper shipper;
   private final Gate gate;
   private final Calendar calendar;
+  private final DueTimeCheck dueTimeCheck;
   private final Payers payers;
   private final EarlyWrites early;
   private final Barriers barriers;
@@ -99,7 +100,7 @@ public final class SinkLeader implements Leader {
             offsiteChoice,
             host,
             secret);
-    this.calendar = new Calendar(host, clocks, notebook, state::format);
+    this.calendar = new Calendar(host, clocks, notebook, state);
     this.writeOffs = new WriteOffDesk(state, proposals, shipper::afterShipped, host);
     this.archive = new ArchiveReader(state.ledger(), files, host);
     this.watch =
@@ -114,6 +115,7 @@ public final class SinkLeader implements Leader {
             () -> database.isUnfed() ? 0 : shipper.lastPayment());
     this.paymentReads = new PaymentReads(state.ledger(), turns, archive, shipper, gate, host);
     this.payers = new Payers(state.steps(), calendar, archive, proposals, barriers, host);
+    this.dueTimeCheck = new DueTimeCheck(state, archive, calendar, proposals);
     this.early = new EarlyWrites(state.steps(), host);
     state.trust().newsIn(federation).forEach(site -> proposals.submit(learn(site)));
     // This only marks the start of the term, so it must bring no description that is not news.
@@ -195,6 +197,7 @@ public final class SinkLeader implements Leader {
     answer.attempt(() -> {
       SinkRequests.check(state.shard(), caller, marked);
       writeOffs.hear(caller, marked);
+      calendar.hear(caller, marked.getAdvance());
       updateGate();
       if (gate.hasResumed() || isWaiting()) {
         admit(caller, marked, answer);
@@ -237,6 +240,7 @@ public final class SinkLeader implements Leader {
       if (!noOffsiteLog().isEmpty()) {
         throw Refused.notNow(state.shard().site() + " " + noOffsiteLog());
       }
+      calendar.checkFinalize(state.format(), request.getFinalize());
       new Finalization(state::format, proposals, barriers).onRequest(request.getFinalize(), answer);
     } else if (request.hasAcceptClocks()) {
       Reply.Builder reply =
@@ -310,7 +314,7 @@ public final class SinkLeader implements Leader {
     for (Mark mark : Iterables.limit(probe.getHearsayList(), MAX_HEARSAY)) {
       var _ = marks.isKnown(holder, mark);
     }
-    return direct ? reply.setInquiry(gate.onCall(probe)) : reply;
+    return direct ? reply.setInquiry(gate.onCall(probe)).setCountMs(calendar.countMs()) : reply;
   }
 
   /** R12: a job's schedule begins when its Create arrives, if the time is known then. */
@@ -344,6 +348,7 @@ public final class SinkLeader implements Leader {
           .getGetSinkBuilder()
           .setClocksDisagree(calendar.doClocksDisagree())
           .setClockProblem(calendar.problem())
+          .setSetBackMs(SetBack.ms(notebook.note))
           .setAwaiting(gate.describe())
           .setNoOffsiteLog(gate.hasResumed() ? noOffsiteLog() : "")
           .addAllDeclaredLost(writeOffs.describe())
@@ -401,6 +406,7 @@ public final class SinkLeader implements Leader {
     watch.tick();
     if (gate.isOpen()) {
       writeOffs.tick();
+      dueTimeCheck.tick();
     }
     shipper.tick();
     gate.tick();

@@ -7,8 +7,6 @@ import custody.core.Format;
 import custody.core.Refused;
 import custody.core.log.ShardNote;
 import custody.core.sink.ClockRounds.Reading;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
@@ -16,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * R12: the rule for wrong clocks. The shard counts time on its machines' monotonic clocks, which
- * nobody can set. It believes their wall clocks within an hour of that count. Beyond an hour it
- * waits until they come back, or until an operator accepts them.
+ * nobody can set. If most of those lose count, only as much time has passed as its own clocks and
+ * its zones both say. Its date follows the wall clocks within an hour of that count. Beyond an hour
+ * it waits until they come back, or until an operator accepts them.
  *
  * <p>The note gives each monotonic clock an origin. The clock's reading, its origin and the shard's
  * {@link Offset} add up to the date.
@@ -26,29 +25,53 @@ final class Timekeeper {
   /** More than a reboot takes, and less than a reboot with a clock in the wrong time zone. */
   static final long BELIEVED_MS = 3_600_000;
 
-  /** How long a silent replica is awaited, if its clock could settle a doubt. */
+  /** How long it waits for silent replicas and zones, or for NTP, if they could settle a doubt. */
   static final long PATIENCE_MS = 10_000;
 
   private static final long NOTE_EVERY_MS = 60_000;
 
-  /** Wall clocks that are not believed: their date, and the date by the shard's own count. */
-  private record Doubt(long wallMs, long countedMs, boolean isOutage) {
+  /** The most that a clock gains between two notes: NTP's limit of 500 parts in a million. */
+  private static final long DRIFT_MS = NOTE_EVERY_MS / 2000;
+
+  /** The wall clocks' date, and the date by the shard's own count. */
+  private record Jump(long wallMs, long countedMs) {
     long aheadMs() {
       return wallMs - countedMs;
     }
   }
 
+  /**
+   * Readings that were all taken in the last {@code tookMs}.
+   *
+   * @param wallMs the date by their wall clocks, or 0 if those disagree
+   */
+  private record Round(List<Reading> readings, long tookMs, long wallMs) {
+    /** Even right clocks differ by the time between their readings. */
+    long slackMs() {
+      return TOLERANCE_MS + tookMs;
+    }
+  }
+
   private final Notebook notebook;
   private final ClockRounds rounds;
+  private final ZoneClocks zones;
   private final Supplier<Format> format;
-  private @Nullable Doubt doubt;
 
-  /** Since when a silent replica has been awaited, by the leader's monotonic clock. */
-  private @Nullable Long awaitedSinceMs;
+  /** A jump that the date has not followed. */
+  private @Nullable Jump doubt;
 
-  Timekeeper(Notebook notebook, ClockRounds rounds, Supplier<Format> format) {
+  /** Set while the shard does not know the date, with the round that last showed that. */
+  private @Nullable Outage outage;
+
+  private Round outageRound = new Round(List.of(), 0, 0);
+
+  /** Since when zones have told the time in this outage, by the leader's monotonic clock. */
+  private long toldSinceMs;
+
+  Timekeeper(Notebook notebook, ClockRounds rounds, ZoneClocks zones, Supplier<Format> format) {
     this.notebook = notebook;
     this.rounds = rounds;
+    this.zones = zones;
     this.format = format;
   }
 
@@ -58,7 +81,7 @@ final class Timekeeper {
 
   /** The most by which a due time that was once given out can be later than it now is. */
   long setBackMs() {
-    return Math.max(0, notebook.note.getHighestOffsetMs() - offsetMs());
+    return SetBack.ms(notebook.note);
   }
 
   /**
@@ -71,7 +94,8 @@ final class Timekeeper {
     return keptStep ? reading.wallMs() : countedMs;
   }
 
-  private long countedMs(Reading reading) {
+  /** The date by one replica's monotonic clock alone, or 0. */
+  long countedMs(Reading reading) {
     ShardNote.Process.Builder process = notebook.process(reading.process());
     return process == null || !process.hasOriginMs()
         ? 0
@@ -79,43 +103,64 @@ final class Timekeeper {
   }
 
   /** Compares the clocks that were read in this round or later. Any change is in the note. */
-  void compare(long round) {
+  void compare(long number) {
     List<Reading> readings =
-        rounds.since(round).stream().filter(it -> notebook.process(it.process()) != null).toList();
-    // Even right clocks differ by the time between their readings.
-    long tookMs = rounds.ageMs(round);
-    long slackMs = TOLERANCE_MS + tookMs;
-    long wallMs = Agreement.among(readings, Reading::wallMs, rounds.majority(), slackMs).lowestMs();
-    long nowMs = count(readings, wallMs, slackMs);
-    if (nowMs == 0) {
-      return;
+        rounds.since(number).stream().filter(it -> notebook.process(it.process()) != null).toList();
+    long tookMs = rounds.ageMs(number);
+    if (tookMs > TOLERANCE_MS) {
+      return; // An origin that is taken from another machine's clock is behind by the whole round.
     }
-    awaitedSinceMs = null;
-    noteOrigins(readings, nowMs, tookMs);
-    for (Reading reading : readings) {
-      if (reading.wallMs() == wallMs) {
-        doubt = null;
-        if (Math.abs(wallMs - nowMs) > slackMs) {
-          follow(new Doubt(wallMs, countedMs(reading), /* isOutage= */ false));
-        }
-        break;
-      }
+    Agreement walls =
+        Agreement.among(readings, Reading::wallMs, rounds.majority(), TOLERANCE_MS + tookMs);
+    var round = new Round(readings, tookMs, walls.reachedMs());
+    Agreement now = Agreement.among(readings, this::countedMs, rounds.majority(), round.slackMs());
+    if (!now.exists() && walls.exists()) {
+      now = recount(round);
+    }
+    if (now.exists()) {
+      outage = null;
+      noteOrigins(round, now);
+      followWallClocks(round, now.reachedMs());
     }
   }
 
-  /** The date by the monotonic clocks, or 0. {@code wallMs} is 0 if the wall clocks disagree. */
-  private long count(List<Reading> readings, long wallMs, long slackMs) {
-    List<Long> counts = readings.stream().map(this::countedMs).filter(it -> it > 0).toList();
-    Agreement most = Agreement.among(counts, it -> it, rounds.majority(), slackMs);
-    if (most.exists() || wallMs == 0 || awaitsReplica(readings)) {
-      return most.lowestMs();
+  /** Most machines were suspended or rebooted, so the shard cannot tell the date by itself. */
+  private Agreement recount(Round round) {
+    int known = zones.zones().size();
+    if (notebook.note.getElapsedMs() == 0) {
+      return new Agreement(round.wallMs(), round.wallMs() + TOLERANCE_MS); // The shard is new.
     }
-    // Machines were suspended or rebooted. The wall clocks pick among the counts that are left.
-    List<Long> left = counts.stream().filter(it -> it >= notedMs() - slackMs).toList();
+    long survivingMs = survivingMs(round);
+    long ownMs = survivingMs > 0 ? survivingMs : round.wallMs();
+    long[] counts = zones.timesMs(survivingMs > 0 ? survivingMs - offsetMs() : 0);
+    long shiftMs = offsetMs() - round.tookMs();
+    // Without a zone, no job can pay.
+    long zonesMs =
+        known == 0 ? ownMs : counts.length == 0 ? 0 : counts[(counts.length - 1) / 2] + shiftMs;
+    long heardMs = round.readings().stream().mapToLong(Reading::heardMs).max().orElseThrow();
+    if (outage == null || outage.zonesMs() == 0) {
+      toldSinceMs = heardMs;
+    }
+    outage = new Outage(notedMs(), ownMs, zonesMs);
+    outageRound = round;
+    boolean isConfirmed =
+        (known == 0 || 2 * counts.length > known) && Math.abs(ownMs - zonesMs) <= round.slackMs();
+    return !outage.isInDoubt() && (isConfirmed || heardMs - toldSinceMs >= PATIENCE_MS)
+        ? new Agreement(outage.agreedMs(), outage.agreedMs())
+        : new Agreement(0, 0);
+  }
+
+  /** The date by a machine that has run on, or 0. The wall clocks pick among several. */
+  private long survivingMs(Round round) {
+    List<Long> left =
+        round.readings().stream()
+            .map(this::countedMs)
+            .filter(it -> it >= notedMs() - round.slackMs())
+            .toList();
     return left.stream()
-        .filter(it -> Math.abs(it - wallMs) <= slackMs)
+        .filter(it -> Math.abs(it - round.wallMs()) <= round.slackMs())
         .findFirst()
-        .orElseGet(() -> left.isEmpty() ? afterOutage(wallMs) : Collections.min(left));
+        .orElseGet(() -> left.isEmpty() ? 0L : Collections.min(left));
   }
 
   /** A date that the shard is known to have reached. */
@@ -123,54 +168,23 @@ final class Timekeeper {
     return notebook.note.getElapsedMs() + offsetMs();
   }
 
-  private boolean awaitsReplica(List<Reading> readings) {
-    if (readings.size() == rounds.replicas() || notebook.note.getElapsedMs() == 0) {
-      return false;
-    }
-    long nowMs = readings.stream().mapToLong(Reading::heardMs).max().orElseThrow();
-    if (awaitedSinceMs == null) {
-      awaitedSinceMs = nowMs;
-    }
-    return nowMs - awaitedSinceMs < PATIENCE_MS;
-  }
-
-  /** Every machine has rebooted, so only the wall clocks can say how long that took. */
-  private long afterOutage(long wallMs) {
-    if (notebook.note.getElapsedMs() == 0) {
-      return wallMs; // The shard is new.
-    }
-    long outageMs = wallMs - notedMs();
-    if (Math.abs(outageMs) > BELIEVED_MS) {
-      doubt = new Doubt(wallMs, notedMs(), /* isOutage= */ true);
-      return 0;
-    }
-    moveDate(Math.min(0, outageMs));
-    return wallMs;
-  }
-
-  private void follow(Doubt jump) {
-    if (Math.abs(jump.aheadMs()) <= BELIEVED_MS) {
-      moveDate(jump.aheadMs());
-    } else {
-      doubt = jump;
-    }
-  }
-
-  /** Gives an origin to each clock that is new or is out. Once a minute it also takes out drift. */
-  private void noteOrigins(List<Reading> readings, long nowMs, long tookMs) {
-    boolean isTime = notebook.note.getElapsedMs() == 0 || nowMs >= notedMs() + NOTE_EVERY_MS;
-    if (isTime) {
-      notebook.edit().setElapsedMs(nowMs - offsetMs());
-    }
-    for (Reading reading : readings) {
-      if (Math.abs(reading.wallMs() - nowMs) <= TOLERANCE_MS) {
-        if (isTime || dateMs(reading) != reading.wallMs()) {
+  /** Gives an origin to each clock that is new or is out. No wall clock sets the count forward. */
+  private void noteOrigins(Round round, Agreement now) {
+    long nowMs = now.reachedMs();
+    long latestMs = Math.min(now.highestMs() + round.tookMs(), nowMs + TOLERANCE_MS);
+    for (Reading reading : round.readings()) {
+      if (reading.wallMs() >= nowMs - TOLERANCE_MS && reading.wallMs() <= latestMs) {
+        if (dateMs(reading) != reading.wallMs()) {
           noteOrigin(reading, reading.wallMs());
         }
-      } else if (Math.abs(countedMs(reading) - nowMs) > TOLERANCE_MS + tookMs) {
+      } else if (Math.abs(countedMs(reading) - nowMs) > round.slackMs()) {
         // It may have been read first, and to err behind pays nothing early.
-        noteOrigin(reading, nowMs - tookMs);
+        noteOrigin(reading, nowMs - round.tookMs());
       }
+    }
+    if (notebook.note.getElapsedMs() == 0 || nowMs >= notedMs() + NOTE_EVERY_MS) {
+      notebook.edit().setElapsedMs(nowMs - offsetMs());
+      takeOutDrift(nowMs - round.wallMs());
     }
   }
 
@@ -179,6 +193,35 @@ final class Timekeeper {
       if (process.getId() == reading.process()) {
         process.setOriginMs(dateMs - offsetMs() - reading.monotonicMs());
       }
+    }
+  }
+
+  /** Monotonic clocks that run fast would otherwise pay a little earlier each day. */
+  private void takeOutDrift(long gainedMs) {
+    if (gainedMs > 0 && gainedMs <= TOLERANCE_MS) {
+      notebook.edit().getProcessesBuilderList().stream()
+          .filter(ShardNote.Process.Builder::hasOriginMs)
+          .forEach(it -> it.setOriginMs(it.getOriginMs() - Math.min(gainedMs, DRIFT_MS)));
+    }
+  }
+
+  private void followWallClocks(Round round, long nowMs) {
+    for (Reading reading : round.readings()) {
+      if (reading.wallMs() == round.wallMs()) {
+        doubt = null;
+        if (Math.abs(round.wallMs() - nowMs) > round.slackMs()) {
+          follow(new Jump(round.wallMs(), countedMs(reading)));
+        }
+        return;
+      }
+    }
+  }
+
+  private void follow(Jump jump) {
+    if (Math.abs(jump.aheadMs()) <= BELIEVED_MS && !needsFinalizing(jump.aheadMs())) {
+      moveDate(jump.aheadMs());
+    } else {
+      doubt = jump;
     }
   }
 
@@ -193,49 +236,61 @@ final class Timekeeper {
     }
   }
 
+  /** In format 4, due times go with the date only above its highest offset: see {@link Offset}. */
+  private boolean needsFinalizing(long byMs) {
+    return !format.get().has(5) && (byMs < 0 || (byMs > 0 && setBackMs() > 0));
+  }
+
   /** The operator says that the wall clocks are right. Returns how far ahead they were, or 0. */
   long accept(OverdueSteps overdue) {
-    if (doubt == null) {
-      return 0;
+    if (outage != null) {
+      return outage.isInDoubt() ? endOutage(outage, overdue) : 0;
     }
-    if (needsFinalizing(doubt)) {
-      throw Refused.notNow("the shard " + problem());
-    }
-    long aheadMs = doubt.aheadMs();
-    boolean mayHavePassed = doubt.isOutage() && aheadMs > 0;
-    if (mayHavePassed && overdue == OverdueSteps.PAY) {
-      notebook.edit().setElapsedMs(notebook.note.getElapsedMs() + aheadMs);
-    } else if (!mayHavePassed || overdue == OverdueSteps.POSTPONE) {
-      moveDate(aheadMs);
-    } else {
-      throw Refused.invalid("the shard " + problem());
-    }
-    doubt = null;
+    long aheadMs = doubt == null ? 0 : doubt.aheadMs();
+    acceptJump(aheadMs);
     return aheadMs;
   }
 
-  /** Format 4 would delay every step by as much as the date is set back. See {@link Offset}. */
-  private boolean needsFinalizing(Doubt jump) {
-    return jump.aheadMs() < 0 && !format.get().has(5);
+  private long endOutage(Outage ended, OverdueSteps overdue) {
+    long nowMs = ended.chosenMs(overdue);
+    if (nowMs == 0) {
+      throw Refused.invalid("the shard " + problem());
+    }
+    long wallMs = outageRound.wallMs();
+    acceptJump(wallMs - nowMs);
+    noteOrigins(outageRound, new Agreement(wallMs, wallMs));
+    outage = null;
+    return wallMs - ended.notedMs();
+  }
+
+  private void acceptJump(long aheadMs) {
+    if (needsFinalizing(aheadMs)) {
+      throw Refused.notNow(
+          "the shard's format cannot set the date without moving steps. Run `custody finalize"
+              + " sink` first");
+    }
+    moveDate(aheadMs);
+    doubt = null;
   }
 
   /** What waits and what ends the wait, worded to follow "the shard". Empty if nothing does. */
   String problem() {
-    if (doubt == null) {
-      return awaitedSinceMs == null
-          ? ""
-          : "may pay nothing for up to 10 s, until a silent replica has confirmed the time";
+    if (outage != null) {
+      return outage.problem(command(Math.min(0, outageRound.wallMs() - outage.notedMs())));
     }
-    Instant wall = Instant.ofEpochMilli(doubt.wallMs()).truncatedTo(ChronoUnit.SECONDS);
-    Instant counted = Instant.ofEpochMilli(doubt.countedMs()).truncatedTo(ChronoUnit.SECONDS);
-    String first = needsFinalizing(doubt) ? "`custody finalize sink` and then " : "";
-    if (!doubt.isOutage()) {
-      return ("pays on time, but dates payments %s while its clocks say %s. Set the clocks, or"
-              + " run %s`custody clocks accept` if they are right")
-          .formatted(counted, wall, first);
-    }
-    return ("pays nothing, since it last ran at %s and after a reboot its clocks say %s. Set the"
-            + " clocks, or run %s`custody clocks accept%s` if they are right")
-        .formatted(counted, wall, first, doubt.aheadMs() > 0 ? " --overdue pay|postpone" : "");
+    return doubt == null
+        ? ""
+        : ("pays on time, but dates payments %s while its clocks say %s. Set the clocks, or run"
+                + " %s` if they are right")
+            .formatted(
+                Outage.shown(doubt.countedMs()),
+                Outage.shown(doubt.wallMs()),
+                command(doubt.aheadMs()));
+  }
+
+  /** It lacks its options and its closing quote. */
+  private String command(long aheadMs) {
+    return (needsFinalizing(aheadMs) ? "`custody finalize sink` and then " : "")
+        + "`custody clocks accept";
   }
 }

@@ -117,8 +117,6 @@ final class DueTimesTest {
     assertThat(refused.getWaitMs()).isEqualTo(1000);
     assertThat(clocksDisagree()).isTrue();
     sink.skewMs[1] = 0;
-    assertThat(sink.write(step("a", 1, DAY_MS)).getResult()).isEqualTo(EARLY);
-    sink.pass(Timekeeper.PATIENCE_MS);
     assertThat(sink.write(step("a", 1, DAY_MS)).getDueMs()).isEqualTo(sink.nowMs() + DAY_MS);
     assertThat(clocksDisagree()).isFalse();
   }

@@ -432,6 +432,7 @@ final class GateTest {
 
   private Reply probe(String caller, long testimony, Mark mark) {
     var probe = AdvanceRequest.newBuilder().setZone(ZONE).setRoster(ROSTER).setTestimony(testimony);
+    probe.setWallMs(sink.nowMs());
     var replies = new ArrayList<Reply>();
     sink.leader.onRequest(
         new Caller(caller, Caller.Role.PEER, "1"),
@@ -446,7 +447,9 @@ final class GateTest {
         .matches(".* from " + who + "(\\. .*)?");
   }
 
+  /** The probe answers no inquiry. It tells the time, which a reboot has lost. */
   private void assertPays() {
+    probe(ZONE, 0, Mark.getDefaultInstance());
     assertThat(sink.write(step("a", 1, 0)).getResult()).isEqualTo(PAID);
   }
 }

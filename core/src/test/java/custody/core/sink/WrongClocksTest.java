@@ -8,12 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.AcceptClocksRequest;
 import custody.api.AcceptClocksRequest.OverdueSteps;
-import custody.api.GetHeadsRequest;
 import custody.api.GetSinkRequest;
 import custody.api.Reply;
 import custody.api.Request;
-import custody.api.SinkInfo;
-import custody.api.SinkJob;
 import custody.api.Written;
 import custody.core.Committed;
 import custody.core.Format;
@@ -70,24 +67,6 @@ final class WrongClocksTest {
   }
 
   @Test
-  void norIfTwoAreSetAsTheyRestartAndTheThirdAnswersLate() {
-    sink.ledger.putTotals(SinkInfo.newBuilder().setJobs(1).build());
-    begin("a");
-
-    sink.skewMs[0] = sink.skewMs[1] = DAY_MS;
-    sink.down.add(2);
-    sink = sink.restartedAs(4, 5, 3);
-    sink.pass(1000);
-    sink.settle();
-    assertThat(sink.call(step("a", 2, MINUTE_MS)).hasRefusal()).isTrue();
-    sink.down.clear();
-    sink.pass(1000);
-    sink.settle();
-
-    assertThat(sink.write(step("a", 2, MINUTE_MS)).getWaitMs()).isEqualTo(MINUTE_MS - 2000);
-  }
-
-  @Test
   void norIfAllAreSetWhileStoppedAndOneMachineHasNotRebooted() {
     sink = sink.restartedAs(100, 200, 300);
     begin("a");
@@ -97,18 +76,6 @@ final class WrongClocksTest {
     sink = sink.restartedAs(400, 201, 500);
 
     assertThat(sink.write(step("a", 2, MINUTE_MS)).getWaitMs()).isEqualTo(40_000);
-  }
-
-  @Test
-  void aReplicaThatStaysSilentIsTakenToHaveStopped() {
-    begin("a");
-    sink.pass(10 * MINUTE_MS);
-    sink.down.add(2);
-    sink = sink.restartedAs(4, 5, 3);
-    assertThat(problem()).contains("silent replica");
-    sink.pass(Timekeeper.PATIENCE_MS);
-    sink.settle();
-    assertThat(sink.write(step("a", 2, MINUTE_MS)).getResult()).isEqualTo(PAID);
   }
 
   @Test
@@ -149,18 +116,6 @@ final class WrongClocksTest {
     begin("a");
     setClocks(-behindMs);
     assertPaysEachMinute("a", 2);
-  }
-
-  @Test
-  void clocksThatStartDecadesBehindPutNoJobToSleep() {
-    begin("a");
-    Arrays.fill(sink.skewMs, -20_000 * DAY_MS);
-    sink = sink.restartedAs(4, 5, 6);
-    assertThat(problem()).contains("pays nothing");
-    Arrays.fill(sink.skewMs, 0);
-    sink.pass(1000);
-    sink.settle();
-    assertThat(sink.write(step("a", 2, MINUTE_MS)).getWaitMs()).isEqualTo(MINUTE_MS - 1000);
   }
 
   @Test
@@ -257,43 +212,6 @@ final class WrongClocksTest {
   }
 
   @Test
-  void aRebootOfEveryMachineWithClocksFarAheadPaysNothingUntilTheyAreSet() {
-    begin("a");
-    Arrays.fill(sink.skewMs, DAY_MS);
-    sink = sink.restartedAs(4, 5, 6);
-
-    assertThat(sink.call(step("a", 2, MINUTE_MS)).hasRefusal()).isTrue();
-    assertThat(problem()).contains("pays nothing", "accept --overdue pay|postpone");
-
-    Arrays.fill(sink.skewMs, 0);
-    sink.pass(1000);
-    sink.settle();
-    assertThat(sink.write(step("a", 2, MINUTE_MS)).getWaitMs()).isEqualTo(MINUTE_MS - 1000);
-    assertThat(problem()).isEmpty();
-  }
-
-  @Test
-  void afterALongOutageOfEveryMachineTheOperatorHasTheOverdueStepsPaid() {
-    rebootAfterADay();
-
-    assertThat(accept(OverdueSteps.OVERDUE_STEPS_UNSPECIFIED).getRefusal().getMessage())
-        .contains("--overdue");
-    assertThat(accept(OverdueSteps.PAY).getAcceptClocks().getAheadMs()).isEqualTo(DAY_MS);
-
-    assertThat(sink.write(step("a", 2, DAY_MS)).getWaitMs()).isEqualTo(MINUTE_MS);
-  }
-
-  @Test
-  void orHasThemPostponed() {
-    rebootAfterADay();
-
-    assertThat(accept(OverdueSteps.POSTPONE).hasAcceptClocks()).isTrue();
-
-    assertPaysEachMinute("a", 2);
-    assertThat(sink.payment("a", 3).getTimeMs()).isEqualTo(sink.nowMs());
-  }
-
-  @Test
   void aMachineThatWasSuspendedForLongSetsNoScheduleBackWhenTheOthersReboot() {
     sink.open("a");
     sink.write(step("a", 1, DAY_MS + MINUTE_MS));
@@ -321,33 +239,50 @@ final class WrongClocksTest {
   }
 
   @Test
-  void format4KeepsItsShiftsAndSoDoesFinalizing() {
-    startWithFormat4();
-    long startMs = sink.nowMs();
-    begin("old");
-    setClocks(BELIEVED_MS);
-    begin("new");
-    assertThat(sink.ledger.job("new"))
-        .extracting(SinkJob::getDueMs, SinkJob::getLeaptMs)
-        .containsExactly(startMs + BELIEVED_MS + MINUTE_MS, BELIEVED_MS);
-    setClocks(0);
-
-    assertPaysEachMinute("old", 2);
-    long heldMs = BELIEVED_MS - MINUTE_MS;
-    assertThat(sink.write(step("new", 2, MINUTE_MS)).getWaitMs()).isEqualTo(heldMs);
-    var overdue = GetHeadsRequest.newBuilder().addJobs("new").setOverdueByMs(2000);
-    assertThat(ask(Request.newBuilder().setGetHeads(overdue)).getGetHeads().getJobsList())
-        .isEmpty();
-
-    var _ = sink.state.apply(new Committed(Format.NEWEST.entry(0)));
-    assertThat(sink.write(step("new", 2, MINUTE_MS)).getWaitMs()).isEqualTo(heldMs);
+  void wallClocksThatCreepAheadMakeNoStepOverASecondEarly() {
+    sink.down.add(2);
+    sink.open("a");
+    sink.write(step("a", 1, 61 * MINUTE_MS));
+    for (int minute = 1; minute <= 60; minute++) {
+      sink.pass(MINUTE_MS);
+      Arrays.fill(sink.skewMs, 700L * minute);
+      sink.settle();
+    }
+    assertThat(sink.write(step("a", 2, 0)).getWaitMs()).isBetween(MINUTE_MS - 1000, MINUTE_MS);
   }
 
   @Test
-  void format4AcceptsNoJumpBackSinceThatWouldStopEveryJob() {
+  void norIfTheMachinesRebootInTurnMeanwhile() {
+    sink.open("a");
+    sink.write(step("a", 1, 61 * MINUTE_MS));
+    for (int minute = 1; minute <= 60; minute++) {
+      sink.pass(MINUTE_MS);
+      Arrays.fill(sink.skewMs, 300L * minute);
+      sink.processes[minute % 3] = 3L + minute;
+      sink = sink.restarted();
+    }
+    assertThat(sink.write(step("a", 2, 0)).getWaitMs()).isBetween(MINUTE_MS - 1000, MINUTE_MS);
+  }
+
+  @Test
+  void oneMachineThatKeepsRebootingCostsTheOthersNoCount() {
+    begin("a");
+    setClocks(DAY_MS);
+    for (int process = 4; process < 50; process++) {
+      sink.processes[2] = process;
+      sink.pass(200);
+      sink.settle();
+    }
+    assertThat(sink.write(step("a", 2, 0)).getWaitMs()).isEqualTo(MINUTE_MS - 46 * 200L);
+    assertThat(problem()).contains("pays on time");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {BELIEVED_MS, DAY_MS})
+  void format4TakesNoJumpBackSinceThatWouldStopEveryJob(long backMs) {
     startWithFormat4();
     begin("a");
-    setClocks(-DAY_MS);
+    setClocks(-backMs);
 
     Reply refused = accept(OverdueSteps.OVERDUE_STEPS_UNSPECIFIED);
 
@@ -358,7 +293,7 @@ final class WrongClocksTest {
     var _ = sink.state.apply(new Committed(Format.NEWEST.entry(0)));
     assertThat(problem()).doesNotContain("finalize");
     assertThat(accept(OverdueSteps.OVERDUE_STEPS_UNSPECIFIED).getAcceptClocks().getAheadMs())
-        .isEqualTo(-DAY_MS);
+        .isEqualTo(-backMs);
     assertPaysEachMinute("a", 4);
   }
 
@@ -378,13 +313,6 @@ final class WrongClocksTest {
     var _ = new SinkState(Shard.WHOLE, new Ledger(rows)).apply(new Committed(Format.V4.entry(0)));
     rows.writeHeldBack();
     sink = new PayingSink(rows, new HashMap<>(), 0);
-  }
-
-  private void rebootAfterADay() {
-    begin("a");
-    sink.pass(DAY_MS);
-    sink = sink.restartedAs(4, 5, 6);
-    assertThat(sink.call(step("a", 2, MINUTE_MS)).hasRefusal()).isTrue();
   }
 
   private Reply accept(OverdueSteps overdue) {

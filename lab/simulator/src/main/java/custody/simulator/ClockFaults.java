@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * R12: sets, suspends and reboots any number of a shard's machines. It tells the {@link Timetable}
- * of each exception that the manual makes, and every other step must keep its true time.
+ * R12: sets, suspends and reboots any number of a shard's machines. No step may then be over a
+ * second early. It tells the {@link Timetable} when the manual lets steps be late.
  */
 final class ClockFaults {
   private static final long HOUR_MS = 3_600_000;
@@ -39,6 +39,7 @@ final class ClockFaults {
     return List.of(
         () -> withShard(this::setClocks),
         () -> withShard(this::setClocks),
+        () -> withShard(this::creep),
         () -> withShard(this::suspend),
         () -> withShard(this::reboot));
   }
@@ -61,6 +62,19 @@ final class ClockFaults {
     }
   }
 
+  /** Each step is too small to be taken for a jump. */
+  private void creep(SimulatedSink shard) {
+    int stepMs = dice.between(300, 950);
+    int everyMs = dice.spread(300, 30_000);
+    for (int step = 0; step < 8; step++) {
+      for (Machine machine : shard.machines) {
+        later(
+            step * everyMs,
+            () -> setUnlessRebooting(shard, machine, machine.wallAheadMs() + stepMs));
+      }
+    }
+  }
+
   private void setUnlessRebooting(SimulatedSink shard, Machine machine, long aheadMs) {
     if (!shard.isRebooting) {
       set(shard, machine, aheadMs);
@@ -71,7 +85,6 @@ final class ClockFaults {
     world.trace.note("clock %d of %s is %d ms ahead", machine.number, shard.name, aheadMs);
     long stepMs = Math.abs(aheadMs - machine.wallAheadMs());
     if (stepMs <= UNNOTICED_MS) {
-      world.timetable.excuseEarly(stepMs);
       world.timetable.excuseLate(stepMs);
     }
     machine.setWallAhead(aheadMs);
@@ -80,9 +93,6 @@ final class ClockFaults {
   private void suspend(SimulatedSink shard) {
     int durationMs = dice.spread(100, 30_000);
     world.timetable.excuseLate(durationMs);
-    if (durationMs <= UNNOTICED_MS) {
-      world.timetable.excuseEarly(durationMs);
-    }
     for (Machine machine : some(shard)) {
       world.trace.note("machine %d of %s is suspended", machine.number, shard.name);
       machine.suspend();
@@ -107,7 +117,6 @@ final class ClockFaults {
     }
     if (rebooted.size() == shard.machines.size()) {
       world.trace.reachIf(Math.abs(byMs) > HOUR_MS, Rarity.REBOOTED_WITH_WRONG_CLOCKS);
-      world.timetable.excuseEarly(byMs > 0 && byMs <= HOUR_MS ? byMs : 0);
       world.timetable.excuseLate(byMs == 0 ? 0 : NOTE_MS + 70_000);
     }
     later(outageMs, shard::elect);

@@ -1,0 +1,57 @@
+package custody.core.sink;
+
+import custody.api.AcceptClocksRequest.OverdueSteps;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+
+/**
+ * R12: what a shard knows of the date once most of its machines have lost count.
+ *
+ * @param notedMs a date that it had reached, in the last minute for which it knew the date
+ * @param ownMs the date by a machine that ran on or, failing that, by the wall clocks
+ * @param zonesMs the date that most of the answering zones have counted to, or 0 if none can tell
+ */
+record Outage(long notedMs, long ownMs, long zonesMs) {
+  /** Neither the shard's clocks nor the zones' can move this date forward alone. */
+  long agreedMs() {
+    return Math.max(notedMs, Math.min(ownMs, zonesMs));
+  }
+
+  /** Whether going on from that date could pay early, or could delay steps by over an hour. */
+  boolean isInDoubt() {
+    return zonesMs == 0 || Math.abs(ownMs - zonesMs) > Timekeeper.BELIEVED_MS;
+  }
+
+  /** The date to go on from once the operator accepts the clocks, or 0 if that needs a choice. */
+  long chosenMs(OverdueSteps overdue) {
+    return switch (overdue) {
+      case PAY -> Math.max(notedMs, ownMs);
+      case POSTPONE -> notedMs;
+      case OVERDUE_STEPS_UNSPECIFIED, UNRECOGNIZED -> needsChoice() ? 0 : agreedMs();
+    };
+  }
+
+  private boolean needsChoice() {
+    return zonesMs == 0 && ownMs > notedMs;
+  }
+
+  /** Worded to follow "the shard". {@code accept} is the command that accepts its clocks. */
+  String problem(String accept) {
+    String lost = "pays nothing, since most of its machines lost count of the time. ";
+    if (!isInDoubt()) {
+      return lost + "It is comparing its clocks with its zones', which takes up to 10 s";
+    }
+    String times =
+        "It stopped in the minute after %s. By its own clocks it is now %s"
+            .formatted(shown(notedMs), shown(ownMs));
+    return (zonesMs == 0
+            ? lost + times + ", which no zone has confirmed. Start the zones, set the clocks"
+            : lost + times + ", and by its zones' count " + shown(zonesMs) + ". Set the clocks")
+        + ", or run %s%s` if they are right"
+            .formatted(accept, needsChoice() ? " --overdue pay|postpone" : "");
+  }
+
+  static Instant shown(long dateMs) {
+    return Instant.ofEpochMilli(dateMs).truncatedTo(ChronoUnit.SECONDS);
+  }
+}

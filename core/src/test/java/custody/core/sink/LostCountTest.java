@@ -1,0 +1,351 @@
+package custody.core.sink;
+
+import static custody.api.AcceptClocksRequest.OverdueSteps.OVERDUE_STEPS_UNSPECIFIED;
+import static custody.core.sink.PayingSink.DAY_MS;
+import static custody.core.sink.PayingSink.step;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.AcceptClocksRequest;
+import custody.api.AcceptClocksRequest.OverdueSteps;
+import custody.api.AdvanceReply;
+import custody.api.AdvanceRequest;
+import custody.api.Caller;
+import custody.api.GetSinkRequest;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.Site;
+import custody.core.Committed;
+import custody.core.Format;
+import custody.core.MemoryStore;
+import custody.core.rows.TrustRow;
+import custody.lineage.Ed25519;
+import custody.lineage.NoteSigner;
+import custody.lineage.Roster;
+import java.security.KeyPair;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** R12, when most of a shard's machines lose count, and it asks its three zones for the time. */
+final class LostCountTest {
+  private static final long MINUTE_MS = 60_000;
+  private static final long DELAY_MS = 30 * DAY_MS;
+  private static final long PROBE_MS = 500;
+
+  private final class Zone {
+    final String name;
+    final NoteSigner root;
+    final String roster;
+    long wallAheadMs;
+    long countAheadMs;
+    boolean isOld;
+
+    /** The shard's count less the true time, if its leader has been told. */
+    long gapMs;
+
+    boolean isTold;
+    long testimony;
+
+    Zone(String name) {
+      KeyPair keys = Ed25519.generate();
+      this.name = name;
+      this.root = new NoteSigner(name, keys.getPrivate(), keys.getPublic());
+      this.roster = Roster.issue(name, 1, List.of(root.verifierKey()), root);
+    }
+
+    void probe() {
+      var probe = AdvanceRequest.newBuilder().setZone(name).setRoster(roster);
+      if (!isOld) {
+        probe.setWallMs(sink.nowMs() + wallAheadMs);
+        probe.setCountMs(isTold ? sink.nowMs() + gapMs + countAheadMs : 0);
+      }
+      var replies = new ArrayList<Reply>();
+      sink.leader.onRequest(
+          new Caller(name, Caller.Role.PEER, "1"),
+          Request.newBuilder().setAdvance(probe.setTestimony(testimony)).build(),
+          replies::add);
+      sink.settle();
+      AdvanceReply reply = replies.getFirst().getAdvance();
+      testimony = reply.getInquiry();
+      if (reply.getCountMs() > 0) {
+        isTold = true;
+        gapMs = reply.getCountMs() - sink.nowMs();
+      }
+    }
+  }
+
+  private final List<Zone> zones = List.of(new Zone("z01"), new Zone("z02"), new Zone("z03"));
+  private PayingSink sink = new PayingSink();
+
+  /** By the true time. */
+  private long dueMs;
+
+  @ParameterizedTest
+  @ValueSource(longs = {20_000, 3 * DAY_MS})
+  void aPowerCutAfterWhichTheClocksAreRightNeedsNobody(long outageMs) {
+    begin(Format.NEWEST);
+    zones.forEach(zone -> zone.isTold = false);
+    rebootAll(outageMs, 0);
+    run(2000);
+
+    assertOnTime();
+    assertThat(problem()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 6})
+  void clocksThatBootAheadShortenNoDelay(int format) {
+    begin(new Format(format));
+    rebootAll(20_000, 55 * MINUTE_MS);
+    run(2000);
+    assertPaysNothing("comparing its clocks with its zones'");
+
+    run(Timekeeper.PATIENCE_MS);
+    assertOnTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 6})
+  void norIfTheZonesHaveRestartedToo(int format) {
+    begin(new Format(format));
+    zones.forEach(zone -> zone.isTold = false);
+    rebootAll(20_000, 55 * MINUTE_MS);
+    run(15_000);
+    assertOnTime();
+  }
+
+  @Test
+  void norIfTheZonesWallClocksAreAsWrong() {
+    begin(Format.NEWEST);
+    zones.forEach(zone -> zone.wallAheadMs = 55 * MINUTE_MS);
+    rebootAll(20_000, 55 * MINUTE_MS);
+    run(15_000);
+    assertOnTime();
+  }
+
+  @Test
+  void norDoManyRebootsThatEachGainUnderASecond() {
+    begin(Format.NEWEST);
+    for (int i = 1; i <= 10; i++) {
+      rebootAll(20_000, 700L * i);
+      run(15_000);
+    }
+    assertThat(lateMs()).isBetween(-Clocks.TOLERANCE_MS, 0L);
+  }
+
+  @Test
+  void norDoesABlackoutThatSetsSlowClocksRight() {
+    begin(Format.NEWEST, -50 * MINUTE_MS);
+    zones.forEach(zone -> zone.isTold = false);
+    rebootAll(20_000, 0);
+    run(15_000);
+    assertOnTime();
+  }
+
+  @Test
+  void beforeFormat6ZonesThatRestartedProveNoLongOutage() {
+    begin(new Format(5), -DAY_MS);
+    zones.forEach(zone -> zone.isTold = false);
+    rebootAll(20_000, 0);
+    run(15_000);
+    assertPaysNothing("no zone has confirmed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {55 * MINUTE_MS, -55 * MINUTE_MS, -DAY_MS, Long.MAX_VALUE / 2})
+  void oneZoneThatLiesMovesNothing(long byMs) {
+    begin(Format.NEWEST);
+    zones.getFirst().countAheadMs = byMs;
+    rebootAll(20_000, 55 * MINUTE_MS);
+    run(15_000);
+    assertOnTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {10 * MINUTE_MS, -10 * MINUTE_MS})
+  void theShardKeepsUpWithZonesWhoseWallClocksAreSet(long byMs) {
+    begin(Format.NEWEST);
+    zones.forEach(zone -> zone.wallAheadMs = byMs);
+    run(15_000);
+    zones.forEach(zone -> zone.isTold = false);
+    rebootAll(20_000, 55 * MINUTE_MS);
+    run(15_000);
+    assertOnTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {DAY_MS, -20_000 * DAY_MS})
+  void clocksThatBootFarOutPayNothingUntilTheyAreSet(long aheadMs) {
+    begin(Format.NEWEST);
+    rebootAll(20_000, aheadMs);
+    run(15_000);
+    assertPaysNothing("by its zones' count");
+
+    Arrays.fill(sink.skewMs, 0);
+    run(1000);
+    assertOnTime();
+    assertThat(problem()).isEmpty();
+  }
+
+  @Test
+  void orAcceptedAndThenTheZonesSayHowLongTheOutageWas() {
+    begin(Format.NEWEST, -DAY_MS);
+    rebootAll(20_000, 0);
+    run(15_000);
+    assertPaysNothing("run `custody clocks accept` if");
+
+    assertThat(accept(OVERDUE_STEPS_UNSPECIFIED).hasAcceptClocks()).isTrue();
+    sink = sink.restarted();
+    assertOnTime();
+    assertThat(problem()).isEmpty();
+  }
+
+  @Test
+  void ifNoZoneCanTellTheOperatorHasTheOverdueStepsPaid() {
+    rebootBesideOldZones();
+    assertThat(accept(OVERDUE_STEPS_UNSPECIFIED).getRefusal().getMessage()).contains("--overdue");
+
+    assertThat(accept(OverdueSteps.PAY).getAcceptClocks().getAheadMs()).isEqualTo(36_000);
+    assertOnTime();
+  }
+
+  @Test
+  void orHasThemPostponed() {
+    rebootBesideOldZones();
+    assertThat(accept(OverdueSteps.POSTPONE).getAcceptClocks().getAheadMs()).isEqualTo(36_000);
+    assertThat(lateMs()).isEqualTo(36_000);
+    assertThat(problem()).isEmpty();
+  }
+
+  @Test
+  void aMachineThatRanOnNeedsNoZoneOfThisRelease() {
+    zones.forEach(zone -> zone.isOld = true);
+    begin(Format.NEWEST);
+    sink = sink.restartedAs(4, 5, 3);
+    run(2000);
+    assertOnTime();
+  }
+
+  @Test
+  void aReplicaThatAnswersLateGivesTheTimeThatSlowClocksWouldLose() {
+    begin(Format.NEWEST);
+    sink.down.add(2);
+    sink.pass(20 * MINUTE_MS);
+    sink.skewMs[0] = sink.skewMs[1] = -10 * MINUTE_MS;
+    sink = sink.restartedAs(4, 5, 3);
+    run(5000);
+    assertPaysNothing("up to 10 s");
+
+    sink.down.clear();
+    run(1000);
+    assertOnTime();
+  }
+
+  @Test
+  void aReplicaThatStaysSilentHoldsNothingUp() {
+    begin(Format.NEWEST);
+    sink.down.add(2);
+    sink.pass(10 * MINUTE_MS);
+    sink = sink.restartedAs(4, 5, 3);
+    run(2000);
+    assertOnTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMachineThatWasDownAsTheOthersWereSuspendedMakesNoNewJobEarly(boolean zonesRunOn) {
+    begin(Format.NEWEST);
+    sink.down.add(2);
+    sink.pass(10 * MINUTE_MS);
+    sink.monotonicSkewMs[0] = sink.monotonicSkewMs[1] = -10 * MINUTE_MS;
+    run(5000);
+    sink.open("new");
+    sink.write(step("new", 1, DELAY_MS));
+
+    zones.forEach(zone -> zone.isTold = zonesRunOn);
+    sink.down.clear();
+    sink = sink.restartedAs(4, 5, 3);
+    run(15_000);
+
+    assertThat(sink.write(step("new", 2, 0)).getWaitMs()).isEqualTo(DELAY_MS - 15_000);
+  }
+
+  private void begin(Format format) {
+    begin(format, 0);
+  }
+
+  private void begin(Format format, long aheadMs) {
+    var rows = new MemoryStore();
+    var state = new SinkState(Shard.WHOLE, new Ledger(rows));
+    var _ = state.apply(new Committed(format.entry(0)));
+    for (Zone zone : zones) {
+      var site = Site.newBuilder().setName(zone.name).setRootKey(zone.root.verifierKey());
+      state.ledger().putTrust(TrustRow.newBuilder().setSite(site).setRoster(zone.roster).build());
+    }
+    rows.writeHeldBack();
+    long[] skewMs = {aheadMs, aheadMs, aheadMs};
+    sink =
+        new PayingSink(
+            rows, new HashMap<>(), 0, skewMs, new long[3], sink.down, sink.fedBy, 1, 2, 3);
+    run(2000);
+    sink.open("a");
+    dueMs = sink.nowMs() + sink.write(step("a", 1, DELAY_MS)).getWaitMs();
+    assertThat(dueMs).isEqualTo(sink.nowMs() + DELAY_MS);
+  }
+
+  private void rebootBesideOldZones() {
+    zones.forEach(zone -> zone.isOld = true);
+    begin(Format.NEWEST);
+    rebootAll(20_000, 0);
+    run(15_000);
+    assertPaysNothing("accept --overdue pay|postpone");
+  }
+
+  private void rebootAll(long outageMs, long aheadMs) {
+    sink.pass(outageMs);
+    Arrays.fill(sink.skewMs, aheadMs);
+    sink = sink.restartedAs(Arrays.stream(sink.processes).map(id -> id + 3).toArray());
+  }
+
+  private void run(long ms) {
+    for (long passed = 0; passed < ms; passed += PROBE_MS) {
+      sink.pass(PROBE_MS);
+      sink.settle();
+      zones.forEach(Zone::probe);
+    }
+  }
+
+  private long lateMs() {
+    return sink.nowMs() + sink.write(step("a", 2, 0)).getWaitMs() - dueMs;
+  }
+
+  private void assertOnTime() {
+    assertThat(lateMs()).isZero();
+  }
+
+  private void assertPaysNothing(String why) {
+    assertThat(sink.call(step("a", 2, 0)).getRefusal().getMessage()).isEqualTo(Calendar.UNKNOWN);
+    assertThat(problem()).contains("pays nothing", why);
+  }
+
+  private Reply accept(OverdueSteps overdue) {
+    return ask(
+        Request.newBuilder().setAcceptClocks(AcceptClocksRequest.newBuilder().setOverdue(overdue)));
+  }
+
+  private String problem() {
+    return ask(Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()))
+        .getGetSink()
+        .getClockProblem();
+  }
+
+  private Reply ask(Request.Builder request) {
+    List<Reply> replies = sink.ask(request);
+    sink.settle();
+    return replies.getFirst();
+  }
+}
