@@ -49,13 +49,16 @@ class JoinedSimulationTest {
       run(replayed, System.out::println);
       return;
     }
-    Set<String> seen = new TreeSet<>();
-    for (long seed = 1; seed <= Integer.getInteger("joined.seeds", USUAL_SEEDS); seed++) {
-      seen.addAll(run(seed, null).seen());
+    Set<String> unseen = new TreeSet<>();
+    AT_ANY_SITE.forEach(what -> unseen.addAll(List.of("sink: " + what, "zone: " + what)));
+    AT_THE_SINK.forEach(what -> unseen.add("sink: " + what));
+    int seeds = Integer.getInteger("joined.seeds", USUAL_SEEDS);
+    // Any change to the protocol shifts which seeds reach a situation, so more may be needed.
+    for (long seed = 1; seed <= seeds || (seed <= 4 * USUAL_SEEDS && !unseen.isEmpty()); seed++) {
+      unseen.removeAll(run(seed, null).seen());
     }
 
-    AT_ANY_SITE.forEach(what -> assertThat(seen).contains("sink: " + what, "zone: " + what));
-    AT_THE_SINK.forEach(what -> assertThat(seen).contains("sink: " + what));
+    assertThat(unseen).isEmpty();
   }
 
   @Test
