@@ -46,7 +46,7 @@ The plan had a peer show "a newer policy". Policies are not signed, so any peer 
 
 Peers show checkpoints as well as shards do. Otherwise a zone that forgot an Admit before it reached the sink would look well, though its sender had said "done".
 
-**Retired keys are not believed.** A thief of old keys could otherwise stop a zone, though a rotation promises that old keys certify nothing new. So a zone that rotates before it hears from anyone can miss its restore. `RunbookIT` uses that to make a fork on purpose.
+**Retired keys are not believed.** A thief of old keys could otherwise stop a zone, though a rotation promises that old keys certify nothing new. So a cold zone [refuses to rotate](bugs/restored-zone-misses-its-restore.md) until it has heard from everyone. `RunbookIT` forces it, to make a fork on purpose.
 
 **A deposed leader** lacks its successor's checkpoints. So a leader that finds something missing waits for a barrier and looks again. A restored sink only shows older checkpoints, which the zone has.
 
@@ -56,18 +56,21 @@ Peers show checkpoints as well as shards do. Otherwise a zone that forgot an Adm
 | --- | --- |
 | Every new leader compares | One more round trip after each election, and no verdict while the sink is down. Turned down |
 | Log each process's id, as the sink does | Needs a new row, and so would not work before `finalize` |
-| Each process remembers which shards its zone has compared with, and the leader's roll call tells the followers | **Chosen.** It is one number in memory |
+| Each process remembers which shards and peers its zone has compared with, and the leader's roll call tells the followers | **Chosen.** It needs only memory |
 
 A follower hears within two seconds. If it is elected sooner, it compares again. A replica that outlived the restore would skip the wait, as would a snapshot of running machines. They still compare at every probe, and no payment depends on the wait.
 
-The wait covers Creates, Seals, verdicts, and sending records to the shard. Sending matters because a restored zone's new checkpoint could grow past the one that gives it away.
-Two things do not wait, though the plan said "signs and sends nothing". A checkpoint covers all shards' jobs, so a Reassign that is written meanwhile is signed, but it is not sent. And Seals from before the backup are sent to their receivers again, which is no different from a late message.
+The wait covers every record, and whatever a peer would keep: adverts and proofs of consistency. Sending matters because a restored zone's new checkpoint could grow past the one that gives it away.
+Seals from before the backup are sent to their receivers again, which is no different from a late message.
+
+Only a peer may have the proof, so the zone waits for all of them, but for only 3 s after a shard's answer. Waiting longer would let one dead zone stop every other after a blackout. A peer that comes later is compared before the zone deals with it.
+A shard that is itself waiting after a cold start may be restored too, so its answer clears nobody.
 
 An envelope can hold several shards' jobs. Refusing it whole would let a dead shard hold up the others, so the receiver judges the part that it can.
 
 ## What a restored zone still does
 
-It aborts every Seal, so that sound senders get their jobs back. It settles its old transfers, and reassigns and retires the jobs that it holds, so those that it holds rightly go on paying.
+It aborts every Seal, so that sound senders get their jobs back, and it takes the Admits of its old transfers. It [signs nothing else](bugs/true-disks-count-as-restored.md), since it cannot tell which jobs it still holds.
 A move is refused with an error and not with an outcome, since the zone may have forgotten the true one.
 
 Peers hear "restored" in each answer to a ping, and do not log it. It was first part of the advert, which [stopped the zone for good](bugs/true-disks-count-as-restored.md) even on its true disks.
@@ -78,9 +81,7 @@ My first fix raised the version only when the zone noticed. Seed 898 then had a 
 ## Z5
 
 The sink keeps only each zone's newest roster, and may never have seen the one that it needs. So the sender brings the older roster, which the root key signed. The sink judges it as an auditor would, with `Rosters.objection`.
-The first version sent rosters only after the sink had said "behind". Now they go with every Return, which is rare. Only a direct call counts, since a relay could claim to be anyone.
-
-A sender does not bring an Admit yet. The sink would take one, but that helps only once a zone can go on from a head that it has lost.
+Rosters go with each repeat of an advance, so an ordinary move carries none. From format 6 an older one counts [only for an Abort](bugs/retired-keys-forge-a-verdict.md).
 
 ## What was deleted, and what could not be
 
@@ -91,7 +92,7 @@ I had hoped to delete the handling of several branches in `Confirmations` and `A
 ## What the seeds check
 
 Before, a seed with a restored zone checked only payments. `RestoredZones` now allows just the outcomes that [the promises](../docs/promises.md#after-a-zone-is-restored) list. After the heal it restarts the restored zones' workers and rotates old keys, as the runbook says, and then every other job must pay.
-Restores are cold, of running machines, or unnoticed. They hit one zone or two, with old workers or new, before and after rotations.
+Restores are cold, of running machines, or unnoticed. They hit one zone or two, with old workers or new, before and after rotations. Operators then ask for new keys and policies, and sometimes put the true disks back. A zone that never compared on the backup must then be sound, with no alarm about it.
 
 One run of seeds 1 to 15,000 broke no promise. These many of them reached each situation:
 

@@ -17,4 +17,4 @@ A list of all that the roster signed would, but it grows with the zone's history
 The two cures that exist give up one of those conditions. `--revoke` refuses the old exports too, and `verify --ask-sink` is not offline.
 `ExportIT.aRecordBackdatedUnderRetiredKeysPassesOnlyOfflineAndUntilTheyAreRevoked` shows the forgery and both cures.
 
-The second reader found one thing to do. A rotation leaves the retired key's file beside the new one, so whoever steals a disk has both, and the manual spoke of revoking only one. It now says to delete retired keys, and to revoke all that a thief may have.
+The second reader found one thing to do. A rotation left the retired key's file beside the new one, so whoever stole a disk had both, and the manual spoke of revoking only one. Replicas now [delete retired keys](retired-keys-stay-on-disk.md), and the manual says to revoke all that a thief may have.

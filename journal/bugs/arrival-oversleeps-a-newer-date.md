@@ -1,20 +1,19 @@
-# A job that moves just after the date jumps oversleeps
+# arrival-oversleeps-a-newer-date
 
-**Found by** the simulator, in 2 of 2,500 seeds, once they moved every clock. The job slept for ten minutes in its new zone.
+**Found by** the simulator, and shown by the tester of known leads about zones (a model), on real processes.
 
-**Cause.** The date jumped forward, and the job paid and got a due time in the new date. It then moved, and started before the sink had confirmed its Admit. The receiver still had the old date, so the wait seemed longer by the whole jump.
+**How it showed.** The sink's date jumped forward, a job moved, and it slept for ten minutes in its new zone.
 
-**Fix.** The sink's confirmation brings the date. The zone then computes the wait again, and starts the job again if it would sleep over 3 s too long.
+**Cause.** It started before the sink had confirmed its Admit, when the receiver still had the old date. In 0.4.0 the leader wakes such a job once the confirmation brings the date. An election or a new stream made it forget to.
 
-**Test.** `ScheduleTest.soDoesOneThatStartsInAZoneWhichHasYetToHearThatTheyWereSetForward`, which failed before.
+**Fix.** A job that starts before it is confirmed first waits for at most 10 s. The sink then says how long is left. That needs no memory, and works with every worker. The leader still wakes the job sooner when it can.
 
-**Cost.** One number for each placed job.
+**Test.** `ScheduleTest.andOneWhoseZoneThenElectsAnotherLeader`, and the test before it.
 
-**Turned down.** A limit of 10 s on such a first wait would add an early write to most moves. Holding the Start until the confirmation would give up the early start.
+**Cost.** One early write for most moves of jobs that are not due within 10 s. It was not measured.
 
-**What remains.** A confirmation has no date while the sink's clocks are in dispute. The job may then sleep for up to ten minutes, and shows as overdue.
+**Turned down.** Holding the Start would give up the early start. Having the worker correct its wait would leave other people's workers as they were. Restarting each unconfirmed job after an election misses one that is confirmed while its worker is between streams.
 
-**Open: a second way,** in 1 of 20,000 seeds (`OpenSeedsTest`, seed 915994). The worker dials again between the Start and the confirmation. By reading, the leader then rebuilds the placement from the worker's list, and forgets when the job wakes. An election would do the same.
+Our first guess was that a relayed confirmation brings no date. A script of that guess passed with no change.
 
-Our first guess was that a relayed confirmation brings no date. We had the zone compute the wait again for each job that the sink calls overdue. The seed still failed, and a script of that guess passed without the change, so we took it out.
-A rule that needs no memory would be better: start a job again when the sink calls it overdue and its worker does not.
+No tester has tried the fix yet.

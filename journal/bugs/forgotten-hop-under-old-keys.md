@@ -1,11 +1,17 @@
 # forgotten-hop-under-old-keys
 
-**Open.** Found by the simulator, in 1 of 20,000 seeds.
+**Found by** the simulator, in 1 of 20,000 seeds, and shown by the tester of known leads about zones (a model), on real processes.
 
-**How it shows.** A job goes from z1 to z2 and back before the sink has either hop. z2 is restored to before its Admit and its Seal, and changes its keys. The job is in z1, which is sound, and never pays again. No step is paid twice.
+**How it showed.** A job went from z1 to z2 and back before the sink had either hop. z2 was restored and changed its keys. The job never paid again, in the sound z1.
 
-**Cause, from the trace.** z1 has the only copies of z2's two records, under z2's older roster. The sink takes such a record only if it is a verdict, and z1 sends older rosters only beside a Return. So the head stays at z1's first Seal, and every answer is `BEHIND`.
+**Cause.** z1 had the only copies of z2's records, under a roster that the sink had retired.
 
-**Likely fix, not tried.** One rule could replace this one's and the write-off's: a record under an older, unrevoked roster counts if a record of the zone that brings it descends from it. That would also cover [unlisted-job-of-a-lost-zone](unlisted-job-of-a-lost-zone.md), for a newer roster.
+**Fix.** z2 now [refuses that rotation](restored-zone-misses-its-restore.md). The runbook has the operator force one only once the other zones reach the sink.
 
-**Test.** `OpenSeedsTest`, seed 912057.
+**Test.** `RotationTest.aJobPaysThoughARestoredZoneForgotItsHopAndChangedKeys`.
+
+**Cost.** A forced rotation can still stop such a job, and so can one in a snapshot of running machines that has not noticed yet. The write-off then lists it.
+
+**Turned down.** This note used to propose that an old record counts if the bringer's own record descends from it. A thief of z2's retired keys could then forge a Seal to z1, and so take any job of z2. The sink cannot tell that from a forgotten hop.
+
+No tester has tried the fix yet.

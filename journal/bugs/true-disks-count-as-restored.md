@@ -1,16 +1,19 @@
-# A zone on its true disks still counts as restored
+# true-disks-count-as-restored
 
-**Found by** a tester who followed the runbook (a model), on real processes, before 0.4.0 was released.
+**Found by** a tester who followed the runbook (a model), and again by the tester of known leads about zones (a model), on real processes.
 
-**How it showed.** A zone was started on a backup, and said that it was restored. It signed no record. The operator put the true disks back, as `status` and the runbook advise.
-The zone then said that it "lacks a change of its own policy, keys or closure", and refused every create and move for good. This happened whenever the zone had a peer.
+**How it showed.** A zone and its worker ran on a backup for 10 s. On its true disks, all of its jobs were then disputed, and it counted as restored for good.
 
-**Cause.** A restored zone told its peers to send it nothing by making a new advert that said "closed". Peers log adverts, and show the newest one back as proof (Z2). The true disks lacked that advert.
-So finding a restore was itself a change that the true zone had to have. No test put the true disks back after the zone had noticed.
+**Cause.** There were two. Before 0.4.0, a restored zone closed itself by a new advert, which peers kept as proof against the true disks. In 0.4.0 it still signed a Reassign for each job, and the sink took those.
 
-**Fix.** A restored zone makes no new advert. It says "restored" in each answer to a ping, which peers keep only in memory. A zone that is not finalized now tells its peers too.
-Leaving the tag off that advert would not have been enough. Peers would have kept its higher version, and so taken the true zone for closed.
+**Fix.** It says "restored" only in its answers to pings. It signs no Reassign, Return or Retire, and neither does a cold zone before it has compared (`RestoreCheck.maySign`). It still aborts moves, so that their senders get their jobs back, but marks those checkpoints. Nobody keeps a marked one, and the true zone ignores it. Peers seal nothing to a zone that has not compared, so there are few such Aborts.
 
-**What remains.** A restored zone still signs records, so that the jobs which it rightly holds go on paying. The true disks lack those. The runbook says so.
+**Test.** `MistakenRestoreTest.itSignsNothingForANewWorkerOrAnOperator`, `norAReturn` and `norDoesAMoveThatItAborts`. The seeds now put true disks back, and allow an exposed zone no record but an Abort.
 
-**Test.** `RestoredZoneTest.aZoneIsSoundAgainOnItsTrueDisks`.
+**Cost.** A restored zone's jobs stop when their worker does, and a job whose move from it is aborted stays sealed. Both end with the true disks or the write-off.
+
+**What cannot be fixed.** A move to the restored zone must end, and only an Abort ends it. The true disks lack that record, so `audit` faults the job's lineage. If they have an Admit instead, one copy is disputed. The job pays in both cases.
+
+**Turned down.** Knowing such a checkpoint by its Abort's reason misses the old verdicts that the zone certifies again.
+
+No tester has tried the fix yet.

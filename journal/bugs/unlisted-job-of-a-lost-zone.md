@@ -1,11 +1,17 @@
 # unlisted-job-of-a-lost-zone
 
-**Open.** Found by the simulator, in 1 of 20,000 seeds.
+**Found by** the simulator, in 1 of 20,000 seeds, and shown by the tester of known leads about zones (a model), on real processes.
 
-**How it shows.** A zone is cut off from the sink. It creates a job, changes its keys, and sends the job to another zone. It is then written off. The job has never paid, and never does. It is missing from the write-off's list, and the second zone shows it as waiting for the sink for ever. `job retire` gets no answer.
+**How it showed.** A zone that was cut off from the sink created jobs, changed its keys, sent the jobs away and was written off. The jobs neither paid nor were listed. The tester of clients' records (a model) saw by reading that any job which leaves such a zone stops while that zone is dead.
 
-**Cause, from the trace.** The second zone brings the Create and the Seal, signed under a roster that the sink never got. So the sink drops them. The job has no head, and only a job with a head can be stranded or listed. The answer is always `BEHIND`.
+**Cause.** The receiver brought records under a roster that the sink never got, so the sink dropped them. The reverse could happen too: the sink heard of the new roster, the zone died, and the receiver's copies were under the old one.
 
-**Likely fix, not tried.** Let a zone bring a lost zone's newer roster with its records, since the root key signs it. The job then pays on. Separately, a reserved id of a written-off zone should be answered `STRANDED`, so that nothing can wait on it.
+**Fix.** R17. A zone brings its peers' rosters with each repeat of an advance. A shard takes records under a newer, unrevoked roster without adopting it. It adopts one only when its zone says that it has brought all earlier records, or when the old one has a revoked key. An id that a written-off zone reserved, and whose Create does not count, is answered `STRANDED`. It is on no list, since nobody heard that it was created.
 
-**Test.** `OpenSeedsTest`, seed 914349.
+**Test.** `RotationTest`.
+
+**Cost.** Format 6 at the shard. Old keys are retired at the sink about one round trip later, or once the zone reaches it. Records under a roster that the shard lacks need a second try.
+
+**Turned down.** Adopting a roster that a peer brings would void a third zone's copies under the old one. Sending rosters with every first try would add their bytes to each move. Holding the rotation until the sink has everything would block a zone that cannot sign, for which a rotation is the cure.
+
+No tester has tried the fix yet.

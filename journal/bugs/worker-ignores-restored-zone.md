@@ -1,16 +1,17 @@
-# A worker that outlives its zone's restore takes no orders (not changed)
+# worker-ignores-restored-zone
 
-**Found by** the tester of operators' procedures (a model), as a lead.
+**Found by** the tester of operators' procedures (a model), and shown by the tester of known leads about zones (a model), on real processes.
 
-**How it showed.** On real processes, a zone was restored from term 4 to a backup that elected term 2. A new job paid nothing in 20 s, and `status` failed. It paid once the worker was restarted.
+**How it showed.** A zone's backup lacked only elections, so it was sound. Its worker took no order, and a new job and an arrived one paid nothing.
 
-**Cause.** A worker ignores orders of a lower term than it has seen. That is what fences a deposed leader, and it cannot tell a restored zone from one.
+**Cause.** A worker ignores a lower term than it has seen, which fences deposed leaders. The zone was using its terms again.
 
-**Why it stays.** Nothing is paid wrongly, `status` says that the zone is failing, and a restored zone must be written off anyway. The runbook now says to restart its workers.
+**Fix.** A leader that sees a worker ahead of it first confirms that it still leads, which a deposed one cannot. It then numbers that worker's orders from the worker's term (`OrderNumbers`), with its own term in the sequence's upper half.
 
-**Why no promise covers it.** The trigger is that a majority of a zone's replicas lose data at once. [Every promise](../../docs/promises.md) assumes that this does not happen, and the runbook forbids restoring `data/`.
-For such a zone the manual [promises](../../docs/security.md#what-is-not-defended) only that no step is paid twice and no other zone's job is run, and says that it "can stall jobs". Both hold here, and the harm is such a stall.
-A rolled-back minority cannot cause it, since the majority keeps the higher term.
+**Test.** `RestoredZoneTest.aWorkerObeysAZoneThatHasLostOnlyElections`.
 
-**Why it has no `@KnownBug` test.** Ignoring a lower term is what the [worker protocol](../../docs/worker-protocol.md) demands of every worker, "on any stream", and `WorkerCoreTest.aStartThatArrivesAfterTheJobLeftRunsNothing` holds the Java worker to it.
-A restored zone's order is the same message as that test's late one, so a test that asked the worker to obey it would contradict both.
+**Cost.** One more barrier and inventory after each election, until the zone's term passes the worker's.
+
+**Turned down.** Having the worker join under a new id would need a change in every worker, and a Reassign for each job.
+
+No tester has tried the fix yet.

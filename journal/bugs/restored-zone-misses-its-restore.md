@@ -1,0 +1,17 @@
+# restored-zone-misses-its-restore
+
+**Found by** the tester of known leads about zones (a model), on real processes.
+
+**How it showed.** A restored zone rotated its keys before its links opened. It never found out, sealed a job that had left, and two zones admitted one epoch. It also admitted a job that its lost policy forbade.
+
+**Cause.** A zone believes only checkpoints under its present keys, so the rotation voided every proof. The rotation's advert also outranked the lost policy.
+
+**Fix.** A cold zone takes no new roster until every shard and every peer has shown it what they have. A restored zone takes none. `--accept-risk` overrides both, since a zone may need keys to sign at all. A cold zone also waits for its peers before it signs, and a receiver keeps the checkpoint of a Seal.
+
+**Test.** `MistakenRestoreTest.newKeysDoNotHideARestore`, `aColdZoneAdmitsNothingBeforeALatePeerHasShownItsLostPolicy` and `aReceiverShowsAZoneTheSealThatNeverReachedTheSink`.
+
+**Cost.** After a cold start, one silent site blocks a rotation, and so the last step of replacing a replica, until the operator accepts the risk. A silent peer delays the zone's first record by 3 s. Keeping a Seal's checkpoint needs format 6.
+
+**Turned down.** Believing the keys that the process began with is lost at a second restart. Believing all old keys would let their thief stop a sound zone. `--revoke` does not imply `--accept-risk`, since that would reopen the bug for a plain command.
+
+No tester has tried the fix yet.

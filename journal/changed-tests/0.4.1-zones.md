@@ -1,0 +1,13 @@
+# Tests that changed with the rules for restored zones and rosters
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `OpenSeedsTest` | Replaced by two scripts in `RotationTest` and one in `ScheduleTest`, each of which failed as its seed did | Any change of dice gave a seed another story |
+| `ScheduleTest.andOneWhoseZoneThenElectsAnotherLeader` | As an expected failure it wanted 4 steps in 5 s. It now wants 14 in 15 s | The fix bounds the delay at 10 s, where it was ten minutes. The older test beside it keeps its 5 s |
+| `WriteOffStagesTest.recordsThatOnlyTheLostZoneCouldMakeGoodDoNotHoldItUp` | The lost zone's new keys are revoked | It relied on the sink dropping records under a newer roster, which was the bug |
+| `RestoredZoneTest`, three stories with a rotation after a restore | They force the rotation. One first waits until the zone has noticed | A plain rotation is now refused there |
+| `RestoredZoneTest.anOlderRosterCountsOnly…` | It also offers an Admit, which must not count | Stricter |
+| The seeds' `RestoredZones` | An exposed zone may sign only Aborts, even after a rotation. The runbook's rotation is forced, 30 s after the heal | Stricter, and follows the new runbook |
+| `RunbookIT.aJobIsDisputed` | It forces the rotation that hides the restore | As above |
+| `ConsoleAlarmsIT.showsADisputeAnAlarmAndABrokenLineage` | The dispute and the alarm come from a second, hidden restore | A zone that notices causes neither |
+| `KeysIT` and `TokenIT` | They wait for the retired key's deletion. `KeysIT` then puts a copy back, for its check of a replica with only retired keys | Replicas now delete those files |
