@@ -17,9 +17,10 @@
 
 **Turned down.** Reading the outcome again once it is logged would mend the move and not the drain. Ignoring written-off zones' verdicts would miss a leader that hears of the stranding before the write-off.
 
-**What stays,** by reading. In each, the request has moved nothing that can pay.
+**What stays,** by reading. The request has moved nothing that can pay.
 
 - If the sink never takes a zone's last Seal, because of a forced write-off or a restore, a late copy for that very epoch hears `STRANDED` or `DISPUTED`. A copy that went to the next zone while the sink was silent may have heard a refusal.
-- A restored zone's Seal that heard `DISPUTED` hears `STRANDED` if the true branch comes there and is then stranded. The row does not say why a Seal was refused.
+
+A Seal that heard `DISPUTED` [no longer hears `STRANDED` later](disputed-move-is-made-on-a-repeat.md).
 
 **The tester of the fix** (a model) made 120 moves and 3 drains around forced write-offs, and 160 late copies. Each move had one outcome. It found [an older bug](drain-loses-count-of-stranded-jobs.md) in the other order of events.

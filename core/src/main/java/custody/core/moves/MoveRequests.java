@@ -110,7 +110,10 @@ public final class MoveRequests {
     @Override
     public void onEnd(Move ended, @Nullable MoveReply outcome) {
       move = null;
-      if (outcome != null) {
+      if (outcome != null && outcome.getOutcome() == Outcome.DISPUTED) {
+        // The true branch may yet come here, and the job's row would then give a repeat another.
+        log(this, outcome, /* ifRoom= */ false);
+      } else if (outcome != null) {
         answerOnceLogged(
             this,
             ended.run().isTimed()
