@@ -112,6 +112,7 @@ final class ClockExchange implements Clocks {
               .setProcess(PROCESS)
               .setBoot(BOOT)
               .setHasDatabase(settings.databaseUrl() != null)
+              .setGivesUpDatabase(settings.forgetsDatabase())
               .setHasOffsiteLog(settings.offsite() != null)
               .setWaivesOffsiteLog(settings.forgetsOffsite())
               .setMonotonicMs(Math.floorDiv(System.nanoTime(), 1_000_000))

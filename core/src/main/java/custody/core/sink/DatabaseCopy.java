@@ -8,7 +8,7 @@ final class DatabaseCopy implements OutsideCopy {
   private final Processes processes;
   private boolean feeds;
   private boolean compared;
-  private boolean givenUp;
+  private boolean saysNone;
 
   DatabaseCopy(Notebook notebook, Processes processes) {
     this.processes = processes;
@@ -24,14 +24,26 @@ final class DatabaseCopy implements OutsideCopy {
     remember(true);
   }
 
+  /** This replica is set to have no database. */
   void giveUp() {
-    givenUp = true;
-    remember(false);
+    saysNone = true;
+    onAnswer();
+  }
+
+  /** Call it when another replica has said what its settings are. */
+  void onAnswer() {
+    if (isGivenUp()) {
+      remember(false);
+    }
+  }
+
+  private boolean isGivenUp() {
+    return saysNone && processes.allOthers(ClockReading::getGivesUpDatabase);
   }
 
   /** Whether the shard has had a database, and this leader does not feed it. */
   boolean isUnfed() {
-    return isRemembered() && !feeds && !givenUp;
+    return isRemembered() && !feeds && !isGivenUp();
   }
 
   @Override
@@ -39,8 +51,11 @@ final class DatabaseCopy implements OutsideCopy {
     if (compared) {
       return State.COMPARED;
     }
+    // A dead replica must not keep a shard waiting for a database that is lost.
+    boolean isWaived = saysNone && !processes.anyOther(other -> !other.getGivesUpDatabase());
     // A backup may be older than the database, so the settings count as well as the data.
-    boolean exists = feeds || processes.anyOther(ClockReading::getHasDatabase) || isUnfed();
+    boolean exists =
+        feeds || processes.anyOther(ClockReading::getHasDatabase) || (isUnfed() && !isWaived);
     return exists ? State.UNCOMPARED : State.ABSENT;
   }
 

@@ -41,6 +41,13 @@ final class Processes {
     return clocks.replicas().stream().map(answers::get).filter(Objects::nonNull).anyMatch(test);
   }
 
+  /** Whether every other replica has answered, and its newest answer passes the test. */
+  boolean allOthers(Predicate<ClockReading> test) {
+    return clocks.replicas().stream()
+        .map(answers::get)
+        .allMatch(answer -> answer != null && test.test(answer));
+  }
+
   boolean areMostLogged() {
     return holdsForMost(process -> notebook.process(process) != null);
   }

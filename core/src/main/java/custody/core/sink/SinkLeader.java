@@ -385,6 +385,7 @@ public final class SinkLeader implements Leader {
 
   private void takeClock(int replica, ClockReading answer) {
     processes.onAnswer(replica, answer);
+    database.onAnswer();
     if (gate.hasResumed()) {
       processes.log();
     }

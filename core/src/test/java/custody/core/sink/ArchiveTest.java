@@ -85,6 +85,25 @@ final class ArchiveTest {
     assertThat(archive(Long.MAX_VALUE).getArchived()).isEqualTo(20 * JOBS);
   }
 
+  @Test
+  void whatTheDatabaseLacksStaysUntilEveryReplicaHasGivenItUp() {
+    sink.leader.feed(() -> 0).onCompared();
+    pay(1, 2);
+    sink = sink.restarted();
+    sink.givenUpBy.remove(2);
+    sink.pass(1000);
+    sink.settle();
+
+    sink.leader.forgetDatabase();
+
+    assertThat(archive(Long.MAX_VALUE).getArchived()).isZero();
+    assertThat(info().getDatabase().getProblem()).contains("every replica");
+    sink.givenUpBy.add(2);
+    sink.pass(1000);
+    sink.settle();
+    assertThat(archive(Long.MAX_VALUE).getArchived()).isEqualTo(2 * JOBS);
+  }
+
   /** Parsed, such a payment takes about twenty times its bytes. */
   @Test
   void payrollsThatWereReadFromTheArchiveAreKeptAsBytesAndPagedByTheirHeap() {

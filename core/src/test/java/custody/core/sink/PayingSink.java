@@ -47,6 +47,9 @@ final class PayingSink implements Host, Clocks {
   /** The followers that have the setting ledger. */
   final Set<Integer> fedBy = new HashSet<>();
 
+  /** The followers whose setting ledger is "none", unless they are in fedBy. */
+  final Set<Integer> givenUpBy = new HashSet<>(Set.of(1, 2));
+
   /** The followers that have the setting offsite. A new leader's have none. */
   final Set<Integer> shippedBy = new HashSet<>();
 
@@ -256,6 +259,7 @@ final class PayingSink implements Host, Clocks {
               .setProcess(processes[replica])
               .setBoot(processes[replica] / 100)
               .setHasDatabase(fedBy.contains(replica))
+              .setGivesUpDatabase(givenUpBy.contains(replica) && !fedBy.contains(replica))
               .setHasOffsiteLog(shippedBy.contains(replica))
               .setWaivesOffsiteLog(waivedBy.contains(replica))
               .setMonotonicMs(elapsedMs + monotonicSkewMs[replica])
