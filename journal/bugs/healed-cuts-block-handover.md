@@ -34,3 +34,9 @@ Its tester (a model) broke it twice on real processes, each time with one replic
 
 The code before the fix passes both, and they take less to happen than the bug did, so we undid it. Each form of this rule has guessed at a heal that nobody can observe, and has moved the wait to another order of events.
 What would end that is evidence: workers that must keep a standby at every replica. That changes the workers' protocol.
+
+## Standbys in every worker
+
+The workers' protocol now asks for a standby at each follower, and the Node example keeps them. A replica that gave up leading thus learns of the heal within a few seconds, and takes the lead back. The story then passes on real processes. `leader-stream.test.js` shows that a standby is dialled again until it gets through.
+
+That costs one idle connection to each follower. A worker that was written without standbys still meets the bug, so its test stays marked. No tester has tried it yet.

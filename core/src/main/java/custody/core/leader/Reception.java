@@ -35,6 +35,7 @@ final class Reception {
   private long advertised;
   private long workerChanges;
   private long comparedShards;
+  private boolean saidCongested;
   private boolean saidRestored;
 
   Reception(Term term, SinkLinks sink, RestoreCheck restores, Queries queries) {
@@ -102,7 +103,9 @@ final class Reception {
     if (advertised != term.state().advertVersion()
         || workerChanges != term.pool().changes()
         || comparedShards != restores.comparedShards()
+        || saidCongested != sink.isCongested()
         || saidRestored != isRestored) {
+      saidCongested = sink.isCongested();
       comparedShards = restores.comparedShards();
       saidRestored = isRestored;
       workerChanges = term.pool().changes();
@@ -120,6 +123,7 @@ final class Reception {
             .addAllRooms(vacancies.offer())
             .setRoomInDoubt(vacancies.areInDoubt() || vacancies.areWithheld())
             .setRestored(term.state().restoration().isRestored())
+            .setCongested(sink.isCongested())
             .setCannotSign(term.certifier().isStuck())
             .putAllKindsUnpayable(term.pool().unpayableKinds())
             .putAllSoundRoom(vacancies.soundRoom())

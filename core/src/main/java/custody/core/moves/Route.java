@@ -85,6 +85,7 @@ public final class Route {
   boolean hasRoom(Traffic traffic) {
     boolean isModest = traffic == Traffic.SMALL && stoppedJobs < Run.MAX_JOBS;
     return !all.destinations().sink().isBehind()
+        && !(traffic == Traffic.BACKLOG && neighbour.room().isCongested())
         && (isModest || all.stopped.isBelow(STOPPED_BYTES, traffic))
         && (isBelow(window.bytes(), traffic) || isTrusted(traffic));
   }
@@ -262,6 +263,9 @@ public final class Route {
   }
 
   void tick() {
+    if (neighbour.room().isCongested()) {
+      window.startOver();
+    }
     waiting.tick();
     long reclaimBeforeMs = term.nowMs() - term.setting(Setting.RECLAIM_AFTER_MS);
     while (!inTime.isEmpty() && sealedMs(inTime.getFirst()) < reclaimBeforeMs) {

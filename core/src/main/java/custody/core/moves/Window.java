@@ -23,6 +23,11 @@ final class Window {
     return (long) bytes;
   }
 
+  /** Verdicts came faster than their jobs could start to pay, so it has grown on false news. */
+  void startOver() {
+    bytes = Math.min(bytes, FIRST_BYTES);
+  }
+
   /**
    * Takes the time from a run's Stop to its last "done". In one round trip, the window becomes what
    * would have been just in time.

@@ -134,7 +134,12 @@ public final class Channel<M extends MessageLite, A> {
     return oldestSentMs() < behindIfBeforeMs(heardMs);
   }
 
-  /** The same, but for what piled up in a cut, since later calls overtake that. */
+  /** Whether more than so many bytes are unanswered, and some have been since that time. */
+  boolean hasQueue(int leastBytes, long sinceMs) {
+    return bytes > leastBytes && oldestSentMs() < sinceMs;
+  }
+
+  /** As {@link #isBehind}, but for what piled up in a cut, since later calls overtake that. */
   public boolean isBehindWithNew(long heardMs) {
     return isBehind(heardMs)
         && calls.values().stream()

@@ -16,6 +16,7 @@ public final class PeerRoom {
   private @Nullable List<Room> rooms;
   private boolean inDoubt = true;
   private boolean cannotSign;
+  private boolean congested;
   private boolean restored;
   private long uncomparedShards;
   private long unpayableShards;
@@ -29,6 +30,7 @@ public final class PeerRoom {
     rooms = pong.getRoomsList();
     inDoubt = pong.getRoomInDoubt();
     cannotSign = pong.getCannotSign();
+    congested = pong.getCongested();
     restored = pong.getRestored();
     uncomparedShards = pong.getShardsUncompared();
     unpayableShards = pong.getShardsUnpayable();
@@ -59,6 +61,7 @@ public final class PeerRoom {
   /** Whether it is worth asking again. */
   boolean isStale() {
     return inDoubt
+        || congested
         || cannotSign
         || uncomparedShards != 0
         || unpayableShards != 0
@@ -86,6 +89,11 @@ public final class PeerRoom {
   public long soundBytes(String kind) {
     Long bytes = soundRoom.get(kind);
     return bytes == null ? MOST_BYTES : Math.clamp(bytes, 0, MOST_BYTES) - spentBytes;
+  }
+
+  /** Whether its Admits are queuing for the sink. */
+  public boolean isCongested() {
+    return congested;
   }
 
   public boolean cannotSign() {

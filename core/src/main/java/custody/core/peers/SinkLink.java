@@ -23,6 +23,10 @@ import java.util.function.Predicate;
 
 /** Keeps up with one shard of the sink, and calls it directly or through a peer. */
 public final class SinkLink {
+  /** A second of 2 Mbit/s. Only a backlog makes such a queue, so it ends once backlogs wait. */
+  private static final int QUEUE_BYTES = 256 << 10;
+
+  private static final int QUEUE_MS = 600;
   private static final int IDLE_PROBE_MS = 500;
   private static final int UNREACHABLE_AFTER_MS = 1500;
   private static final String NO_RELAY = "";
@@ -150,6 +154,12 @@ public final class SinkLink {
 
   boolean isBehind() {
     return isReachable() && direct.isBehind(pulse.heardMs() - 2 * Channel.BEHIND_MS);
+  }
+
+  /** Whether advances come faster than the link or the shard takes them. */
+  boolean isCongested() {
+    long sinceMs = term.nowMs() - pulse.leastRoundTripMs() - QUEUE_MS;
+    return canAdvance() && forAdvances().hasQueue(QUEUE_BYTES, sinceMs);
   }
 
   /** Has the listener hear the replies that come after their calls have been given up. */

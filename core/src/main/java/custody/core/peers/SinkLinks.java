@@ -69,6 +69,11 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
     return true;
   }
 
+  /** Whether jobs that arrive now would wait long for some shard to hear of them. */
+  public boolean isCongested() {
+    return all.stream().anyMatch(SinkLink::isCongested);
+  }
+
   /** A bit for each shard that answers, and lets this zone's jobs pay. */
   public long reachable() {
     return all.stream().filter(SinkLink::serves).mapToLong(link -> 1L << link.shard()).sum();

@@ -110,6 +110,19 @@ final class StalledJobsTest extends Script {
   }
 
   @Test
+  void andForOneWhoseAdmitsAreQueuingForTheSink() {
+    createJobs(z1, "eu", 8000, 3_600_000);
+    Network.Tap queue = network.hold(packet -> packet.goes("z2", SINK) && packet.isAdvance());
+    z1.operator
+        .drain(DrainPlan.newBuilder().setId("all").addTo("z2").setPerMinute(120_000))
+        .await();
+    seconds(6);
+    assertThat(z2.view().countHeld()).isBetween(1, 5000);
+    queue.deliver();
+    assertThat(awaitEnd(z1, "all").getLeftJobsList()).isEmpty();
+  }
+
+  @Test
   void aWorkerThatReportsButObeysNothingShows() {
     worker(z1).ignoreOrders(true);
     z1.operator.create("late", "eu").await();
