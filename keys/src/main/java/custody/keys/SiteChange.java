@@ -90,6 +90,8 @@ public record SiteChange(Path directory, RunningSites sites) {
           "too few of the other replicas are up to run %s. See `custody status %s`",
           site.getName(), site.getName());
     }
+    // Before anything is signed, so that the operator can still take out the newcomer instead.
+    awaitRunning(only(newcomers(), member -> !numbers.contains(member.getNumber())));
     Site present = sites.description(site.getName());
     Map<Boolean, List<RunningSites.Replica>> byLeaving =
         sites.askReplicas(present).stream()
@@ -134,7 +136,11 @@ public record SiteChange(Path directory, RunningSites sites) {
   }
 
   void tellItself() {
-    Site newcomers = newcomers();
+    awaitRunning(newcomers());
+    sites.tellItself(description());
+  }
+
+  private void awaitRunning(Site newcomers) {
     String name = newcomers.getName();
     sites.await(() ->
         sites.askReplicas(newcomers).stream()
@@ -143,7 +149,6 @@ public record SiteChange(Path directory, RunningSites sites) {
             .map(replica ->
                 "replica %d is to join %s, but %s. Start it and run `custody replica apply %s`, or remove it."
                     .formatted(replica.number(), name, replica.obstacle(), name)));
-    sites.tellItself(description());
   }
 
   /** Returns the sites that were told. */

@@ -155,6 +155,21 @@ class KilledChangesTest {
   }
 
   @Test
+  void aRemovalThatIsRefusedForAnAbsentNewcomerSignsNothing() {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    SiteKeys.addReplicas(sites.zone, List.of("d:1"));
+    sites.dead = Set.of(4);
+    var change = new SiteChange(sites.zone, sites);
+
+    assertThatThrownBy(() -> change.remove(Set.of(1))).hasMessageContaining("or remove it");
+
+    var _ = change.remove(Set.of(4));
+    assertThat(sites.description("z02").getReplicasList())
+        .map(Member::getNumber)
+        .containsExactly(1, 2, 3);
+  }
+
+  @Test
   void aRotationWaitsForASlowToken() {
     var sites = new FakeSites(home.resolve("z01"), 0);
     String added = SigningKeys.add(sites.zone.resolve("replica-1"));
