@@ -8,7 +8,7 @@
 
 **Fix.** A change of the sink tells every zone that the shard itself knows. That covers `replica apply` and `replica remove` too.
 
-**Test.** The end of `ReshapeIT.aZoneJoinsTheFederation`.
+**Test.** The end of `ReshapeIT.aZoneJoinsTheFederation`, which failed without the fix.
 
 **Cost.** One more call for each change.
 

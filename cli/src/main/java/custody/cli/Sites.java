@@ -1,16 +1,21 @@
 package custody.cli;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import custody.api.Federation;
+import custody.api.LinkInfo;
 import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.api.Site;
+import custody.api.ZoneInfo;
 import custody.client.CustodyClient;
 import custody.client.CustodyException;
 import custody.transport.Directory;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -77,6 +82,36 @@ public final class Sites {
       }
     }
     leftOut.throwIfAny();
+  }
+
+  /**
+   * Like {@link #each}, for the zone that was asked for. With none it is for every zone, and then
+   * also fails if the federation file lacks one.
+   */
+  public static void eachZone(
+      CustodyClient client, @Nullable String asked, Consumer<String> action) {
+    List<String> zones = zones(client.directory(), asked);
+    each(zones, action);
+    if (asked == null) {
+      requireListed(client.directory(), ask(zones, zone -> client.zone(zone).info()).values());
+    }
+  }
+
+  /** Fails if one of these zones has a peer that the federation file lacks. */
+  public static void requireListed(Directory directory, Collection<ZoneInfo> zones) {
+    String unlisted =
+        zones.stream()
+            .flatMap(zone -> zone.getLinksList().stream())
+            .map(LinkInfo::getZone)
+            .filter(peer -> directory.site(peer) == null)
+            .distinct()
+            .collect(joining(", "));
+    if (!unlisted.isEmpty()) {
+      throw new Failure(
+          Exit.NO_ANSWER,
+          "this is incomplete, since the federation file lacks %s: get the newest file"
+              .formatted(unlisted));
+    }
   }
 
   /** Like {@link #each}, but calls the sites side by side, and gives their answers in order. */

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -51,7 +52,11 @@ public final class StatusCommand implements Callable<Integer> {
       List<SiteStatus> sites =
           answers.stream().map(it -> SiteStatus.of(it, health.of(it))).toList();
       if (site == null || sites.size() > 1) {
-        return showAll(sites, WriteOffStatus.findAll(client.directory(), answers));
+        int exitCode = showAll(sites, WriteOffStatus.findAll(client.directory(), answers));
+        Sites.requireListed(
+            client.directory(),
+            answers.stream().flatMap(it -> Stream.ofNullable(it.zone())).toList());
+        return exitCode;
       }
       return showOne(client, sites.getFirst());
     }

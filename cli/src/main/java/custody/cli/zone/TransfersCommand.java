@@ -4,7 +4,6 @@ import custody.cli.Connection;
 import custody.cli.Sites;
 import custody.cli.output.Listing;
 import custody.client.CustodyClient;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,14 +26,15 @@ public final class TransfersCommand implements Runnable {
   @Override
   public void run() {
     try (CustodyClient client = connection.open()) {
-      List<String> senders = Sites.zones(client.directory(), from);
+      String only = from == null ? null : Sites.zone(client.directory(), from);
       String receiver = to == null ? "" : Sites.zone(client.directory(), to);
       listing.print(
           "job from to epoch age_ms reason waiting_for sealed",
           "No unsettled transfers.",
           rows ->
-              Sites.each(
-                  senders,
+              Sites.eachZone(
+                  client,
+                  only,
                   sender ->
                       client
                           .zone(sender)
