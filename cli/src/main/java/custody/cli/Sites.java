@@ -102,6 +102,7 @@ public final class Sites {
     String unlisted =
         zones.stream()
             .flatMap(zone -> zone.getLinksList().stream())
+            .filter(link -> !link.getWrittenOff())
             .map(LinkInfo::getZone)
             .filter(peer -> directory.site(peer) == null)
             .distinct()
