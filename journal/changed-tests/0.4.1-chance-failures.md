@@ -17,3 +17,13 @@ All but the first were found on starved cores, or by reading, during the unrelea
 | `ExactOutputTest` | A property holds for 1,000 inputs that differ in each run | It holds for 1,000 from a fixed seed | A failure could not be repeated |
 | The outside check's `GOOD_CALL_IS_SERVED` | `ArchivePayments` is never refused | It is refused only for a replica that does not answer, during a fault of that shard | The manual says that every replica must check the file |
 | The outside check, when it grows a site amid faults | `replica add` exits with 0 | It exits with 0 once the site answers. Only the code 3 is tried again | The faults may have killed the whole site |
+
+## `RollingUpgradeIT`
+
+It failed once at 2,169 ms against 2,000, for step 14 of a job, while the first replica was upgraded. We ran it five times on two busy cores, with its logs kept. The worst delays were 801, 886, 947, 1,280 and 1,868 ms, and the last was at the same place: step 13, during the first restart.
+
+That payment waited for a move of 2,386 ms among processes of 0.4.0 alone, since the first process of the new build had yet to listen. The election had ended two seconds before. No phase waited for a timeout, and all were stretched alike: 340 ms stopping, 414 sealing, 427 signing and 1,161 for the verdict.
+Three of the run's four logged slow moves fell in those seconds. They were among the cluster's first twenty moves, so their code was interpreted, and a JVM was starting beside them. `FairClock` slowed by only a third meanwhile.
+
+So the test judged the speed of cold JVMs. It now makes 240 moves before the upgrade begins. Its limit, its cores, its restarts and its drains are the same, and every payment from the first restart on is still judged.
+The failed run kept no logs, so that it had this cause is an inference. [A real stall](../bugs/dial-answered-by-a-stopping-replica.md), which has also failed this test, is fixed.

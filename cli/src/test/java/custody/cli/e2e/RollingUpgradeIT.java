@@ -71,6 +71,7 @@ class RollingUpgradeIT {
         var older = LocalCluster.open(cluster.home(), Launcher.ofBuild(release).shortLived());
         var newer = LocalCluster.open(cluster.home(), Launcher.likeThisProcess().shortLived())) {
       builds.addAll(List.of(older, newer));
+      warmUp(client);
       awaitPaidThrough(client, System.currentTimeMillis());
       List<Node> processes = newer.nodes();
       List<Node> firstReplicas = List.of(Node.replica("z01", 1), Node.replica(SHARD, 1));
@@ -99,6 +100,18 @@ class RollingUpgradeIT {
     var script =
         new Custody(Custody.ROOT.resolve("lab/release/build"), cluster.custody().directory());
     return Path.of(given != null ? given : script.ok().out().strip());
+  }
+
+  /**
+   * A cluster that is upgraded has moved jobs before. A new one's first moves run interpreted, and
+   * take seconds while another JVM starts on the same few cores.
+   */
+  private static void warmUp(CustodyClient client) {
+    for (String zone : List.of("z02", "z01", "z02", "z01")) {
+      for (int i = 0; i < JOBS; i++) {
+        assertThat(await(client.move("job-" + i, zone, "warming up")).getZone()).isEqualTo(zone);
+      }
+    }
   }
 
   private void restartEach(CustodyClient client, List<Node> nodes, LocalCluster build, String why) {
