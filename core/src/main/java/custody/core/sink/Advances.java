@@ -124,8 +124,12 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
     Roster roster = hasFormat5() ? offered.thatSigned(certificate) : null;
     if (roster == null) {
       return _ -> false;
-    } else if (!hasFormat6() || !offered.isAhead(roster, certificate)) {
+    } else if (!hasFormat6()) {
       return record -> offered.isVerdictForCaller(roster, certificate, record);
+    } else if (!offered.isAhead(roster, certificate)) {
+      return record ->
+          record.getType() == RecordType.ABORT
+              && offered.isVerdictForCaller(roster, certificate, record);
     }
     ledger.checkpoints().keepRosterAhead(roster);
     keep(certificate);

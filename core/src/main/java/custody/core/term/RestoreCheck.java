@@ -1,7 +1,10 @@
 package custody.core.term;
 
 import custody.api.LastSeen;
+import custody.api.MoveReply;
+import custody.api.MoveRequest;
 import custody.core.log.Command;
+import custody.core.log.RefuseMove;
 import custody.core.zone.Restoration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -20,6 +23,12 @@ public final class RestoreCheck {
 
   private static final int KEY_BYTES = 32;
 
+  /**
+   * A zone below format 5 has no field for a restore. It stores one as the refusal of this request,
+   * which names no job, so no caller can make it.
+   */
+  private static final MoveRequest EVERY_MOVE = MoveRequest.getDefaultInstance();
+
   private record Waiter(BooleanSupplier isReady, Runnable action) {}
 
   private final Term term;
@@ -35,6 +44,10 @@ public final class RestoreCheck {
   public RestoreCheck(Term term) {
     this.term = term;
     this.restoration = term.state().restoration();
+    MoveReply noted = term.state().refusedMoves().find(EVERY_MOVE);
+    if (noted != null) {
+      restoration.onFound(noted.getDetail());
+    }
   }
 
   /** Whether the zone knows enough to judge that shard's jobs, and to send it records. */
@@ -148,12 +161,18 @@ public final class RestoreCheck {
     logNews();
   }
 
-  /** Logs what the zone's format has a place for. */
   private void logNews() {
-    if (logging || !term.state().format().has(5)) {
+    if (logging) {
       return;
     }
-    if (restoration.isRestored() && !restoration.isLogged()) {
+    if (!term.state().format().has(5)) {
+      if (restoration.isRestored() && term.state().refusedMoves().find(EVERY_MOVE) == null) {
+        var why = MoveReply.newBuilder().setDetail(restoration.finding());
+        log(
+            Command.newBuilder()
+                .setRefuseMove(RefuseMove.newBuilder().setRequest(EVERY_MOVE).setReply(why)));
+      }
+    } else if (restoration.isRestored() && !restoration.isLogged()) {
       log(Command.newBuilder().setNoteRestored(restoration.finding()));
     } else if (!restoration.tagsAdverts()) {
       log(Command.newBuilder().setStartAdvertTags(term.host().randomBytes(KEY_BYTES)));

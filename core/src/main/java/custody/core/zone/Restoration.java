@@ -65,7 +65,7 @@ public final class Restoration {
         "%s, so %s; see `custody status %s`".formatted(objection(), consequence, zone.name()));
   }
 
-  /** The leader acts on a finding at once. A zone that is not finalized can never log it. */
+  /** The leader acts on a finding at once, before it is logged. */
   public void onFound(String finding) {
     unlogged = finding;
   }

@@ -88,6 +88,18 @@ final class MistakenRestoreTest extends Script {
   }
 
   @Test
+  @StartsWithFormat(sites = "z1")
+  void aZoneOfFormat4StaysRestoredThoughNobodyShowsItTheProofAgain() {
+    var _ = restoreZ1ByMistake();
+    until(() -> z1.view().isRestored());
+    seconds(1);
+
+    z1.restoreUnnoticed(z1.backUp());
+
+    assertThat(z1.view().isRestored()).isTrue();
+  }
+
+  @Test
   void aColdZoneAdmitsNothingBeforeALatePeerHasShownItsLostPolicy() {
     z2.operator.create("other", "eu").await();
     SimulatedSite.Backup backup = z1.backUp();

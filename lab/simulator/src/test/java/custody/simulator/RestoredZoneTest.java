@@ -533,7 +533,7 @@ class RestoredZoneTest extends Script {
   }
 
   @Test
-  void anOlderRosterCountsOnlyForAVerdictThatItsSenderBrings() {
+  void anOlderRosterCountsOnlyForAnAbortThatItsSenderBrings() {
     world.lineages.expectForks();
     z2.operator.create("own", "eu").await();
     var _ = network.hold(Packet::isEnvelope);
@@ -548,6 +548,7 @@ class RestoredZoneTest extends Script {
 
     bringUnderOldRoster("z3", oldKeys.certify(abort));
     bringUnderOldRoster("z1", oldKeys.certify(seal));
+    bringUnderOldRoster("z1", oldKeys.verdict(z1.view().head(JOB), RecordType.ADMIT).getVerdicts());
     assertThat(headAtSink()).isEqualTo(RecordType.SEAL);
     assertThat(world.books.endedEpoch("own")).isZero();
 
