@@ -158,6 +158,7 @@ final class Engine {
     if (message.hasAppend() && message.getTerm() >= node.term()) {
       answering = message.getAppend().toBuilder().clearRecords().build();
       checkAgreement(message.getTerm(), message.getAppend());
+      node.silences.onTold(message.getAppend());
     }
     if (elections.shouldAskAgain(message)) {
       var trial = Canvass.newBuilder().setTrial(true).setLast(node.log.last());
@@ -250,7 +251,7 @@ final class Engine {
     }
   }
 
-  /** The library would pass over this, which only vouching for an old disk can bring about. */
+  /** The library would pass over this, which only a majority of old disks can bring about. */
   private void checkAgreement(long term, Append append) {
     long committed = node.committed();
     boolean agrees =
@@ -261,8 +262,10 @@ final class Engine {
     }
     checkState(
         agrees,
-        "the leader lacks entries that this replica committed, so an old disk was vouched for;"
-            + " keep a copy of this replica's data, then empty its directory");
+        "the leader lacks entries that this replica committed, so one of the two has run on"
+            + " an old disk, which was restored or vouched for. Keep this replica's data, which may"
+            + " be the only true copy. Move aside the data directory of each replica whose history"
+            + " you give up, and start them all");
   }
 
   private boolean differsFromCommitted(long term, long index) {
@@ -285,6 +288,7 @@ final class Engine {
     append.setTermStart(requireNonNull(leadership).termStart);
     append.setCommittedIfStored(leadership.committedIfStoredBy(to));
     append.setSpareThrough(leadership.spareThrough());
+    node.silences.tell(append);
     if (feed(to).takeIfNeeded(append)) {
       node.host.request(to, node.message().setAppend(append).build());
     }

@@ -10,7 +10,9 @@ import custody.replication.proto.Member;
 import custody.replication.proto.Message;
 import custody.replication.proto.Position;
 import custody.replication.proto.Standing;
+import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,12 @@ final class Gate {
 
   /** Those whose history is known to be false. Their terms are higher, so their logs would win. */
   private final Set<Member> condemned = new LinkedHashSet<>();
+
+  /** What the last survey proved. No floor is taken until an operator has chosen a history. */
+  private @Nullable Fork fork;
+
+  /** A leader has committed an entry in an earlier term than this log's last. */
+  private boolean isPastLeader;
 
   private long round;
   private int surveyTicks;
@@ -106,6 +114,7 @@ final class Gate {
       } else {
         // The log that said whom to wait for may since have lost its end.
         stalled = survey.floor();
+        fork = null;
         start();
       }
     } else if (++stuckTicks % RESURVEY_TICKS == 0) {
@@ -132,9 +141,14 @@ final class Gate {
     round = survey.round();
     Message question = node.message().setSurvey(round).build();
     survey.unanswered().forEach(member -> node.host.request(member, question));
-    if (survey.missing().isEmpty() && !survey.mostAreBlank()) {
+    if (survey.missing().isEmpty() && !isForked(survey) && !survey.mostAreBlank()) {
       take(survey.floor());
     }
+  }
+
+  private boolean isForked(Survey heard) {
+    fork = floor == null ? heard.fork().orElse(null) : null;
+    return fork != null || isPastLeader;
   }
 
   void onStanding(Member from, long startId, Standing standing) {
@@ -154,13 +168,16 @@ final class Gate {
   /** Way 2. With no floor this replica acknowledges nothing, so the majority did not count it. */
   void onFreshEntry(Floor committed) {
     if (floor == null && condemned.isEmpty()) {
-      take(committed);
+      isPastLeader = node.log.last().getTerm() > committed.getTerm();
+      if (!isPastLeader) {
+        take(committed);
+      }
     }
   }
 
   /** Way 3. The operator's word stands in for the silent replicas, not for those that answered. */
   void vouch() {
-    if (open || !condemned.isEmpty()) {
+    if (open || !condemned.isEmpty() || fork != null || (survey != null && isForked(survey))) {
       return;
     }
     vouched = true;
@@ -183,14 +200,24 @@ final class Gate {
               .formatted(floor.getIndex(), floor.getTerm());
     }
     if (!condemned.isEmpty()) {
-      return condemned.stream()
-          .map(member -> "replica " + member.getNumber())
-          .collect(
-              joining(
-                  " and ",
-                  "",
-                  " to start with an empty data directory, since a halt there would replace its own"
-                      + " data; if that was not put back from before a restore, empty this replica instead"));
+      return named(condemned)
+          + " to start with an empty data directory, since a halt there would replace its own"
+          + " data; if that was not put back from before a restore, empty this replica instead";
+    }
+    if (fork != null) {
+      return ("one of two histories to be given up: %s lacks entry %d of term %d, which %s"
+              + " committed. If only %1$s has run on a backup, stop it, move its data directory"
+              + " aside, and start it")
+          .formatted(
+              named(List.of(fork.apart())),
+              fork.entry().getIndex(),
+              fork.entry().getTerm(),
+              named(fork.others()));
+    }
+    if (isPastLeader) {
+      return "one of two histories to be given up: its log has later terms than its leader's. If"
+          + " only this replica has run on a backup, stop it, move its data directory aside, and"
+          + " start it";
     }
     if (survey == null) {
       return "its start";
@@ -203,6 +230,10 @@ final class Gate {
             .map(member -> "replica " + member.getNumber() + " at " + member.getAddress())
             .collect(joining(" and ", "an answer from ", ""))
         + ", or a leader elected without it, or an operator to vouch for its disk";
+  }
+
+  private static String named(Collection<Member> members) {
+    return members.stream().map(it -> "replica " + it.getNumber()).collect(joining(" and "));
   }
 
   private static Floor higher(Floor a, Floor b) {
@@ -225,6 +256,7 @@ final class Gate {
     // Either covers its promises, and the higher may be an entry that is about to be lost.
     floor = floor == null ? next.getPosition() : min(floor, next.getPosition(), Node.POSITIONS);
     condemned.clear();
+    fork = null;
     survey = null;
     stuckTicks = 0;
     openIfCaughtUp();

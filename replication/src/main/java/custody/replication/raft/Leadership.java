@@ -32,6 +32,9 @@ final class Leadership {
 
   private static final int OVERDUE_TICKS = 20;
 
+  /** For so many election timeouts a leader waits for a confirmation that it must have. */
+  private static final int CONFIRMATION_PATIENCE = 5;
+
   private record Barrier(long index, Runnable passed) {}
 
   final long term;
@@ -58,6 +61,7 @@ final class Leadership {
   private long spareThrough;
   private long committedLately;
   private long ticks;
+  private long confirmByTick = Long.MAX_VALUE;
   private long overdue;
   private long overdueNext;
 
@@ -138,12 +142,26 @@ final class Leadership {
   }
 
   void afterBarrier(Runnable passed) {
-    var read = new Payload(null);
     // A follower may know of a commit before its leader does.
     var barrier = new Barrier(node.log.last().getIndex(), passed);
+    afterConfirmation(() -> confirmed.add(barrier));
+  }
+
+  /** Steps down unless a majority confirms its lead. Does nothing while an earlier call waits. */
+  void requireConfirmation(Runnable passed) {
+    if (confirmByTick == Long.MAX_VALUE && !invited) {
+      confirmByTick = ticks + (long) CONFIRMATION_PATIENCE * electionTicks;
+      afterConfirmation(() -> {
+        confirmByTick = Long.MAX_VALUE;
+        passed.run();
+      });
+    }
+  }
+
+  private void afterConfirmation(Runnable passed) {
+    var read = new Payload(null);
     orStepDown(
-        library.query(read, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()),
-        () -> confirmed.add(barrier));
+        library.query(read, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()), passed);
   }
 
   /** Counts this replica's own disk, and tells the followers. */
@@ -223,7 +241,7 @@ final class Leadership {
   void tick() {
     feeds.values().forEach(Feed::tick);
     spareThrough = Entries.all(node.membership()).stream().mapToLong(this::stored).min().orElse(0);
-    if (!hearsAMajority() || (leaving && ++leavingTicks > electionTicks)) {
+    if (!hearsAMajority() || ticks > confirmByTick || (leaving && ++leavingTicks > electionTicks)) {
       library.toFollower(library.state().term());
       return;
     }

@@ -24,14 +24,17 @@ final class Node {
   final Log log;
   final Host host;
   final Fitness fitness = new Fitness();
+  final Silences silences = new Silences();
   final Recall recall = new Recall(this);
   private final Store store;
+  private final int lot;
   private final Membership configured;
   private long committed;
   private Position searched = Position.getDefaultInstance();
   private @Nullable Membership committedMembership;
 
-  Node(Member self, Set<Member> configured, Store store, Host host) {
+  Node(Member self, Set<Member> configured, Store store, Host host, int lot) {
+    this.lot = lot;
     this.self = self;
     this.configured = Membership.newBuilder().addAllVoters(configured).build();
     this.store = store;
@@ -211,6 +214,8 @@ final class Node {
     return standing
         .setTerm(term())
         .setLast(log.last())
+        .addAllTermEnds(Fork.termEnds(log))
+        .setLot(lot)
         .setBlank(isBlank())
         .setWhole(!isBlank() && !state.getRebuilding() && !standing.hasDropped())
         .setCondemned(isCondemned())

@@ -7,7 +7,9 @@ import custody.replication.proto.Membership;
 import custody.replication.proto.Message;
 import custody.replication.proto.Position;
 import custody.replication.proto.Snapshot;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +27,10 @@ public final class Raft {
   private final ElectionTimeout timeout;
   private final int suspendTicks;
   private final Random random;
+
+  /** By each member's number, the start of it whose acknowledgements count. */
+  private final Map<Integer, Long> starts = new HashMap<>();
+
   private @Nullable Engine engine;
   private long spareThrough;
   private boolean retired;
@@ -47,7 +53,7 @@ public final class Raft {
       int electionTicks,
       int suspendTicks,
       Random random) {
-    node = new Node(self, configured, store, host);
+    node = new Node(self, configured, store, host, random.nextInt(Survey.MOST_SKIPPED));
     gate = new Gate(node, this::restartEngine);
     watch = new MemberWatch(node);
     timeout = new ElectionTimeout(electionTicks, node.fitness, node.term());
@@ -268,6 +274,7 @@ public final class Raft {
     if (leading != null && Messages.isAnswer(message)) {
       leading.onAnswer(from);
     }
+    noteStart(from, startId);
     switch (message.getKindCase()) {
       case SURVEY -> sendStanding(from, message.getSurvey());
       case INQUIRY -> ifLeading(term(), it -> onInquiry(it, from, message.getInquiry()));
@@ -284,10 +291,36 @@ public final class Raft {
         node.fitness.onInvited();
         passIf(mayCampaign(), from, message);
       }
-      case APPENDED -> passIf(gate.hasFloor(), from, message);
+      case APPENDED ->
+          passIf(
+              gate.hasFloor() && (isKnown(from, startId) || message.getTerm() > term()),
+              from,
+              message);
       case VOTE -> onVote(from, message);
       case KIND_NOT_SET -> {}
     }
+  }
+
+  /**
+   * A leader counts on a member that has restarted only once a majority that has not confirms its
+   * lead. It may have been frozen while the others were restored from a backup. It then commits
+   * nothing more, and the next leader checks for a restore.
+   */
+  private void noteStart(Member member, long startId) {
+    if (isKnown(member, startId) || !isMember(member)) {
+      return;
+    }
+    Leadership leading = leadership();
+    if (leading == null || node.committed() < leading.termStart) {
+      starts.put(member.getNumber(), startId);
+    } else {
+      drive(_ -> leading.requireConfirmation(() -> starts.put(member.getNumber(), startId)));
+    }
+  }
+
+  private boolean isKnown(Member member, long startId) {
+    Long known = starts.get(member.getNumber());
+    return known != null && known == startId;
   }
 
   /** After a stall, the heartbeat that makes a trial needless may be waiting on another socket. */

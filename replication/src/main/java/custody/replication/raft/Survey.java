@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
@@ -26,6 +27,12 @@ final class Survey {
   static final Comparator<Standing> BY_LOG =
       Comparator.comparing(Survey::reach, Node.POSITIONS)
           .thenComparingLong(Standing::getSettledIndex);
+
+  /** The most terms that a restarted majority skips. */
+  static final int MOST_SKIPPED = 1 << 16;
+
+  /** Half of the library's terms. The rest are kept for elections. */
+  private static final long LAST_SKIPPED_TERM = 1 << 30;
 
   private record Answer(long start, Standing standing) {}
 
@@ -113,23 +120,43 @@ final class Survey {
             .map(Standing::getLast)
             .reduce(own.getLast(), BinaryOperator.maxBy(Node.POSITIONS));
     return Floor.newBuilder()
-        .setTerm(mustEndTerm() ? Math.max(highestTerm, own.getTerm()) + 1 : highestTerm)
+        .setTerm(haveMostRestarted() ? termAfterRestart(highest) : highestTerm)
         .setPosition(highest)
         .setFounders(longest.getFounders())
         .build();
   }
 
-  /**
-   * Whether most voters have restarted while a leader may have run on. They may have replaced that
-   * leader, and then lost all memory of it in a restore. A new term forces an election, and a new
-   * leader checks for a restore. Whoever is awaited in vain may be either restarting or leading.
-   */
-  private boolean mustEndTerm() {
+  Optional<Fork> fork() {
+    var voters = new HashMap<>(Map.of(self, own));
+    first.forEach((member, answer) -> voters.put(member, answer.standing()));
+    answers.forEach((member, answer) -> voters.put(member, answer.standing()));
+    voters.keySet().retainAll(longest.getVotersList());
+    return Fork.among(voters);
+  }
+
+  /** Whoever is awaited in vain may be restarting. */
+  private boolean haveMostRestarted() {
     List<Member> voters = longest.getVotersList();
-    long silent = missing().stream().filter(voters::contains).count();
-    long restarting = ofVoters(answers).filter(Standing::getRestarting).count();
-    boolean mayBeLed = silent > 0 || ofVoters(answers).anyMatch(Standing::getLeading);
-    return mayBeLed && 2 * (silent + restarting + (voters.contains(self) ? 1 : 0)) > voters.size();
+    long restarting = silentVoters() + ofVoters(answers).filter(Standing::getRestarting).count();
+    return 2 * (restarting + (voters.contains(self) ? 1 : 0)) > voters.size();
+  }
+
+  private long silentVoters() {
+    return missing().stream().filter(longest.getVotersList()::contains).count();
+  }
+
+  /**
+   * A majority that has restarted may have been restored, and have forgotten later terms. Logs are
+   * matched by their terms, so it skips a random number of them, which all its members work out
+   * alike. It also ends the term of a leader that may have run on, since only a new leader checks
+   * for a restore.
+   */
+  private long termAfterRestart(Position highest) {
+    boolean mayBeLed = silentVoters() > 0 || ofVoters(answers).anyMatch(Standing::getLeading);
+    long term = mayBeLed ? Math.max(highestTerm, own.getTerm()) + 1 : highestTerm;
+    long lots = own.getLot() + ofVoters(answers).mapToLong(Standing::getLot).sum();
+    long skippedTo = highest.getTerm() + Math.floorMod(lots, MOST_SKIPPED);
+    return highest.getIndex() == 0 ? term : Math.max(term, Math.min(skippedTo, LAST_SKIPPED_TERM));
   }
 
   /** Data that was given up is no loss while a voter's log goes further, as the floor then will. */

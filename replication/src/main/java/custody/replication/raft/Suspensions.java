@@ -2,9 +2,9 @@ package custody.replication.raft;
 
 import custody.replication.proto.Member;
 import custody.replication.proto.Membership;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Decides, for one leader, which voter to suspend and which to take back. A survey need not wait
@@ -15,7 +15,7 @@ final class Suspensions {
 
   private final Node node;
   private final int suspendTicks;
-  private final Map<Member, Long> answeredAt = new HashMap<>();
+  private final Set<Member> answered = new HashSet<>();
   private long now;
 
   Suspensions(Node node, int suspendTicks) {
@@ -25,10 +25,12 @@ final class Suspensions {
 
   /** Only an answer shows that messages pass both ways. */
   void onAnswer(Member member) {
-    answeredAt.put(member, now);
+    answered.add(member);
+    node.silences.onAnswer(member);
   }
 
   void tick() {
+    node.silences.tick(node.membership().getVotersList(), node.self);
     if (++now % PROBE_EVERY_TICKS == 0) {
       node.membership().getSuspendedList().forEach(node::probe);
     }
@@ -37,7 +39,7 @@ final class Suspensions {
   /** The membership to append, if one is due. At most a minority is ever suspended. */
   Optional<Membership.Builder> next(Membership current) {
     for (Member member : current.getSuspendedList()) {
-      if (member.equals(node.self) || (answeredAt.containsKey(member) && !isSilent(member))) {
+      if (member.equals(node.self) || (answered.contains(member) && !isSilent(member))) {
         return Optional.of(without(current, member));
       }
     }
@@ -58,6 +60,6 @@ final class Suspensions {
   }
 
   private boolean isSilent(Member member) {
-    return now - answeredAt.getOrDefault(member, 0L) >= suspendTicks;
+    return node.silences.ticks(member) >= suspendTicks;
   }
 }

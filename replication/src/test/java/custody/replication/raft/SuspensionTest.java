@@ -43,6 +43,29 @@ class SuspensionTest {
   }
 
   @Test
+  void electionsPutOffNoSuspension() {
+    world.crash(c.number);
+    for (int i = 0; i < 3; i++) {
+      Run leader = world.awaitLeader();
+      world.pass(SUSPEND_TICKS / 2);
+      world.isolate(leader.number);
+      world.await("it steps down", () -> !world.hasLeader());
+      world.heal();
+    }
+    assertThat(world.membership().getSuspendedList()).containsExactly(c.self);
+  }
+
+  @Test
+  void norDoesAHandover() {
+    world.crash(c.number);
+    world.pass(SUSPEND_TICKS * 2 / 3);
+    a.raft.retire();
+    world.pass(SUSPEND_TICKS * 2 / 3);
+    assertThat(b.leads()).isTrue();
+    assertThat(world.membership().getSuspendedList()).containsExactly(c.self);
+  }
+
+  @Test
   void aShortSilenceSuspendsNobody() {
     world.isolate(c.number);
     world.pass(SUSPEND_TICKS - ELECTION_TICKS);

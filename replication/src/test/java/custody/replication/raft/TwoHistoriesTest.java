@@ -1,0 +1,115 @@
+package custody.replication.raft;
+
+import static custody.replication.raft.World.ELECTION_TICKS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.replication.proto.LogRecord;
+import custody.replication.proto.Position;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A group has run on a backup. Replicas 1 and 2 then get their true disks back, and 3 does not. The
+ * seeds differ in which history has the later terms.
+ */
+@ParameterizedClass
+@ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+class TwoHistoriesTest {
+  private static final int LONG = 30 * ELECTION_TICKS;
+  private static final List<Integer> ALL = List.of(1, 2, 3);
+
+  private final World world;
+  private List<LogRecord> trueHistory = List.of();
+
+  TwoHistoriesTest(int seed) {
+    world = new World(seed, 3).calm();
+  }
+
+  @Test
+  void theThirdReplacesNothingAndEachReplicaNamesIt() {
+    putTrueDisksBack(false, 2);
+    ALL.forEach(world::start);
+    world.pass(LONG);
+    world.runs().forEach(run -> run.raft.vouch());
+    world.pass(LONG);
+
+    assertThat(world.runs())
+        .allSatisfy(run ->
+            assertThat(run.raft.waitingFor())
+                .contains("replica 3 lacks entry", "replica 1 and replica 2 committed"));
+    assertGoesOnOnceTheThirdIsEmptied();
+  }
+
+  @Test
+  void norIfItWasAwayWhileTheOthersWereVouchedFor() {
+    putTrueDisksBack(false, 2);
+    List.of(1, 2).forEach(world::start);
+    world.pass(LONG);
+    world.runs().forEach(run -> run.raft.vouch());
+    world.write();
+    long term = world.awaitLeader().raft.term();
+
+    world.start(3);
+    world.pass(LONG);
+
+    assertThat(world.awaitLeader().raft.term()).isEqualTo(term);
+    assertGoesOnOnceTheThirdIsEmptied();
+  }
+
+  /** Each history then begins with one election after the same entry. */
+  @Test
+  void noFalseEntryPassesForATrueOneIfTheBackupWasTakenDuringAStop() {
+    putTrueDisksBack(true, 1);
+
+    Position falseEnd = world.disk(3).last();
+    assertThat(world.disk(1).holds(falseEnd)).isFalse();
+    ALL.forEach(world::start);
+    world.pass(LONG);
+    assertGoesOnOnceTheThirdIsEmptied();
+  }
+
+  private void putTrueDisksBack(boolean stopsForBackup, int falseStarts) {
+    world.write();
+    Position backedUp = world.disk(1).last();
+    List<MemoryStore> backup = disks();
+    if (stopsForBackup) {
+      restartOn(disks());
+    }
+    for (int i = 0; i < 5; i++) {
+      world.write();
+    }
+    List<MemoryStore> trueDisks = disks();
+    trueHistory = List.copyOf(world.committed);
+
+    world.forgetAfter(backedUp);
+    for (int i = 0; i < falseStarts; i++) {
+      restartOn(i == 0 ? backup : disks());
+      world.write();
+    }
+
+    world.crash(3);
+    List.of(1, 2).forEach(number -> world.replaceDisk(number, trueDisks.get(number - 1)));
+    world.forgetAfter(Position.getDefaultInstance());
+    world.committed.addAll(trueHistory);
+  }
+
+  private List<MemoryStore> disks() {
+    return ALL.stream().map(number -> world.disk(number).durablePart()).toList();
+  }
+
+  private void restartOn(List<MemoryStore> disks) {
+    ALL.forEach(number -> world.replaceDisk(number, disks.get(number - 1)));
+    ALL.forEach(world::start);
+  }
+
+  /** The world checks that each replica applies only the true history. */
+  private void assertGoesOnOnceTheThirdIsEmptied() {
+    world.wipe(3);
+    world.start(3);
+    world.write();
+    world.pass(LONG);
+    assertThat(world.runs()).allMatch(run -> run.appliedIndex() > trueHistory.size());
+  }
+}
