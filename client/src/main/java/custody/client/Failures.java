@@ -25,7 +25,8 @@ final class Failures {
     if (root instanceof SSLException && String.valueOf(root.getMessage()).contains("ALERT")) {
       return Status.UNAUTHENTICATED.withDescription(
           String.valueOf(root.getMessage()).contains("CERTIFICATE_EXPIRED")
-              ? "our certificate has expired, by its clock: renew that"
+              ? "by its clock, our certificate has expired or is not valid yet: check that"
+                  + " machine's clock, and renew the certificate if the clock is right"
               : "it does not trust our certificate: renew that, or tell the site of its issuer");
     }
     if (root instanceof ConnectException && String.valueOf(root.getMessage()).contains("refused")) {

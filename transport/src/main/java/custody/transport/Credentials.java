@@ -85,7 +85,7 @@ public final class Credentials {
     if (!pair.caller().equals(caller)) {
       throw new GeneralSecurityException("the new one belongs to " + pair.caller());
     }
-    Trust.checkDates(pair.certificate(), caller);
+    Trust.checkDates(pair.certificate(), caller, Instant.now());
     var signature = Signature.getInstance("SHA256withECDSA");
     signature.initSign(pair.key());
     byte[] signed = signature.sign();

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.protobuf.ByteString;
+import com.google.common.collect.Comparators;
 import custody.api.Caller;
 import custody.api.Site;
 import custody.lineage.Descriptions;
@@ -23,8 +23,11 @@ import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Date;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -39,7 +42,10 @@ public final class Trust {
   /** When a certificate that is near its end expires. */
   public record Expiry(Caller holder, Instant time) {}
 
-  private record Issued(ByteString certificate, String authorities) {}
+  private record Issued(X509Certificate certificate, String authorities) {}
+
+  /** When a certificate was first found valid, by each clock. */
+  private record Verified(Instant time, long nanos) {}
 
   private static final Duration RENEW_WITHIN = Duration.ofDays(30);
 
@@ -48,8 +54,11 @@ public final class Trust {
 
   private final Function<String, @Nullable Site> sites;
   private final @Nullable String ownSite;
+  private final InstantSource wall;
+  private final LongSupplier nanos;
+
   // A P-256 check in Java costs more than the rest of a handshake.
-  private final Cache<Issued, Boolean> verified =
+  private final Cache<Issued, Verified> verified =
       CacheBuilder.newBuilder().maximumSize(4096).build();
 
   // An open connection's certificate is seen again every half minute.
@@ -57,6 +66,16 @@ public final class Trust {
       CacheBuilder.newBuilder().maximumSize(1024).expireAfterWrite(Duration.ofMinutes(1)).build();
 
   Trust(Function<String, @Nullable Site> sites, @Nullable String ownSite) {
+    this(sites, ownSite, InstantSource.system(), System::nanoTime);
+  }
+
+  Trust(
+      Function<String, @Nullable Site> sites,
+      @Nullable String ownSite,
+      InstantSource wall,
+      LongSupplier nanos) {
+    this.wall = wall;
+    this.nanos = nanos;
     this.ownSite = ownSite;
     this.sites = sites;
   }
@@ -161,7 +180,7 @@ public final class Trust {
       throw new CertificateException(
           "%s was removed, and is not a present member of its site: stop it".formatted(caller));
     }
-    checkDates(certificate, caller);
+    checkDates(certificate, caller, nowFor(certificate, caller));
     checkIssuer(certificate, caller, site.getTlsAuthority());
     noteIfExpiring(certificate, caller);
     return caller;
@@ -173,16 +192,36 @@ public final class Trust {
     return Descriptions.hasRemoved(site, number);
   }
 
+  /**
+   * The time by which a certificate is judged. One that was found valid ages no faster than the
+   * monotonic clock runs, and never grows younger, so setting the wall clock locks nobody out.
+   */
+  private Instant nowFor(X509Certificate certificate, Caller holder) {
+    Site site = sites.apply(holder.site());
+    Verified first =
+        site == null
+            ? null
+            : verified.getIfPresent(new Issued(certificate, site.getTlsAuthority()));
+    if (first == null) {
+      return wall.instant();
+    }
+    Instant counted = first.time().plusNanos(nanos.getAsLong() - first.nanos());
+    return wall.instant().isBefore(first.time())
+        ? counted
+        : Comparators.min(counted, wall.instant());
+  }
+
   private void noteIfExpiring(X509Certificate certificate, Caller holder) {
-    if (expiresSoon(certificate)) {
+    if (expiresSoon(certificate, nowFor(certificate, holder))) {
       expiring.put(new Expiry(holder, certificate.getNotAfter().toInstant()), true);
     }
   }
 
   /** TLS tells the far end which of these two it was. */
-  static void checkDates(X509Certificate certificate, Caller caller) throws CertificateException {
+  static void checkDates(X509Certificate certificate, Caller caller, Instant now)
+      throws CertificateException {
     try {
-      certificate.checkValidity();
+      certificate.checkValidity(Date.from(now));
     } catch (CertificateExpiredException _) {
       throw new CertificateExpiredException(
           "the certificate of %s expired at %s: renew it, or check the clock"
@@ -195,12 +234,16 @@ public final class Trust {
   }
 
   static boolean expiresSoon(X509Certificate certificate) {
-    return certificate.getNotAfter().toInstant().isBefore(Instant.now().plus(RENEW_WITHIN));
+    return expiresSoon(certificate, Instant.now());
+  }
+
+  private static boolean expiresSoon(X509Certificate certificate, Instant now) {
+    return certificate.getNotAfter().toInstant().isBefore(now.plus(RENEW_WITHIN));
   }
 
   private void checkIssuer(X509Certificate certificate, Caller caller, String authorities)
       throws CertificateException {
-    var issued = new Issued(ByteString.copyFrom(certificate.getEncoded()), authorities);
+    var issued = new Issued(certificate, authorities);
     if (verified.getIfPresent(issued) != null) {
       return;
     }
@@ -211,7 +254,7 @@ public final class Trust {
       parameters.setSigProvider(signatureProvider);
       var path = CertificateFactory.getInstance("X.509").generateCertPath(List.of(certificate));
       CertPathValidator.getInstance("PKIX").validate(path, parameters);
-      verified.put(issued, true);
+      verified.put(issued, new Verified(wall.instant(), nanos.getAsLong()));
     } catch (GeneralSecurityException e) {
       throw new CertificateException(
           ("the certificate of %s is not from an authority that the federation lists for %s:"

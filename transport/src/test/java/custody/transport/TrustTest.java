@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +40,27 @@ class TrustTest {
       fixture.issue(issuer, WORKER);
       assertThatThrownBy(() -> trust.check(fixture.credentials("z01/worker")))
           .hasMessageContaining("z01/worker/worker expired at");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, -1000})
+  void aJumpOfTheWallClockChangesNoKnownCertificatesLife(int days, @TempDir Path home)
+      throws Exception {
+    try (var fixture = new Fixture(home)) {
+      fixture.issue(fixture.replaceAuthority("z01"), WORKER);
+      Credentials worker = fixture.credentials("z01/worker");
+      var wall = new AtomicReference<>(Instant.now());
+      var nanos = new AtomicLong();
+      var trust = new Trust(fixture.directory::site, null, wall::get, nanos::get);
+      trust.check(worker);
+
+      wall.set(Instant.now().plus(Duration.ofDays(days)));
+      nanos.set(Duration.ofHours(23).toNanos());
+      assertThat(trust.accepts(worker)).isTrue();
+
+      nanos.set(Duration.ofHours(25).toNanos());
+      assertThatThrownBy(() -> trust.check(worker)).hasMessageContaining("expired at");
     }
   }
 
