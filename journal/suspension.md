@@ -26,8 +26,7 @@ the longest log decides whom to wait for.
   membership, and requests to the suspended are dropped on their way out.
 - **A replica that returned got no entries for up to a second,** since the library had been backing off from the requests
   that were dropped. The simulation's hasty leader then suspended it again, over and over. The commit of a return now ends that.
-- **Silence is counted within one term.** A new leader waits two minutes of its own. Carrying the count over would need a
-  clock or more entries, for a rare gain.
+- **Silence was first counted within one term,** so that [an election put off a suspension](bugs/blip-puts-off-a-suspension.md).
 - **Beginning afresh nearly weakened vouching.** A vouch covers the replicas that have answered, and a fresh survey has no
   answers yet. The gate keeps what the stalled one had heard.
 - **Waiting for learners made a newcomer that was never started block every restart,** since the leader added it, dropped

@@ -14,6 +14,6 @@
 
 **The model,** `lab/models/halt.cc`, was written afterwards, and broke the rule in two ways. If the condemned replica is away while the others are vouched for, it wins their votes when it returns. And if it leads, its offer of a floor can arrive before its standing does. So every message now says whether its sender is condemned, and a replica with other data ignores all but surveys, unless it was already following that leader. `StandingTest.norDoesOneThatWasAway…` and `norALeadersWhoseStandingIsSlowToCome` failed before. The model has three replicas: with five it did not finish in 100 s.
 
-**What remains.** A restored replica that never applied the halt is not marked, so the runbook still has every replica's data moved aside. A shard with no true majority left cannot go on: zones do not send confirmed records again.
+**What remains.** A restored replica that never applied the halt is not marked, and needed [another fix](waiting-false-replica-replaces-true-data.md). A shard with no true majority left cannot go on: zones do not send confirmed records again.
 
 **Cost.** A replica that was down when its shard halted waits until it is emptied.

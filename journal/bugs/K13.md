@@ -6,7 +6,7 @@
 
 **Clocks that move ahead while every replica is stopped: fixed, unless every machine reboots.** This was first recorded as impossible, which a second look (by a model) showed to be wrong: on Linux a monotonic clock counts from the boot, and so outlasts its process. Each replica now gives a hash of its boot's id with its time, and a new process takes over what the note has for that boot. `WrongClocksTest.norIfAllAreSetWhileStoppedAndOneMachineHasNotRebooted` failed before. It costs this: machines that are all suspended while the sink is stopped move the schedules, as they did while it ran.
 
-**If every machine reboots, no fix is possible** that keeps the promise that no zone's clock counts. A sink that was down for a minute and has clocks a day ahead reads exactly what one reads that was down for a day and a minute, and the second must pay a day's overdue steps. A zone that kept running could tell them apart. But then one zone that was suspended or lied, and was the only one to answer, would put off every other zone's payments.
+**If every machine reboots: [fixed](reboot-pays-an-hour-early.md).** We had thought that impossible, since one zone could then move every other zone's payments.
 
 **A delay that 0.2.0 never stored: no fix is possible.** If 0.2.0 stored the state after a job's last step, the state before it is gone, so the step cannot be run again. Two jobs whose last steps asked for a day and for a year leave the same bytes in every log and table. Any wait is early for one or late for the other. The sink waits for the longest delay that it has any sign of, which is later than 0.2.0 itself would have paid after a restart.
 

@@ -10,4 +10,18 @@
 
 **Test.** `RaftTest.andRatherThanLetOneReplaceAnEntryThatItHasApplied`, which failed before. A first attempt, with entries that the library knew to be committed, passed without the fix.
 
-**Cost.** One comparison of indexes for each entry. Two histories that have the same term at the same index still cannot be told apart.
+**Cost.** One comparison of indexes for each entry.
+
+## Two histories with the same term at the same index
+
+**How it showed.** In simulation, a backup is taken during a stop. The true history and a restored one then each begin the same term after the same entry. A replica of the second that is left beside true disks keeps its own entries, since logs are matched by term and index.
+
+**Fix.** A majority that has restarted skips up to 65,536 terms. Each replica draws a number as it starts, and all skip by the sum, so there is no extra election.
+
+**Turned down.** A hash or a nonce in each term's first entry. It needs a new format, and is gone once the log is compacted.
+
+**Test.** `TwoHistoriesTest.noFalseEntryPassesForATrueOneIfTheBackupWasTakenDuringAStop`.
+
+**Cost.** Terms are large numbers. The library has 31 bits for them, so the skipping ends after about 30,000 cold starts. Two histories still share a term about once in 65,536 times for each election that they held.
+
+**The tester of the fix.** No tester has tried it yet.

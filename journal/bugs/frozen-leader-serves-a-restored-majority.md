@@ -12,6 +12,6 @@
 
 **What failed.** Delaying only the note, and giving the reading to the calendar at once. The calendar ignores a process that is not logged, so it lost the round, and five tests of the gate and the clocks failed. Delaying the whole answer looks like a slow network, which the calendar already handles.
 
-**What is left, by reading.** An operator may vouch for the restored replicas while the leader is still silent. They then know only the backup's term. If the frozen leader was elected after the backup, its term may be higher than any that they reach, and they would follow it when it wakes.
+**What was left** became [frozen-leader-after-a-vouch](frozen-leader-after-a-vouch.md).
 
 **Tests.** `RestartedMajorityTest` and `GateTest.aNewProcessIsLoggedOnlyOnceAMajorityHasConfirmedTheLeader`. Without the first part, 7 of the 40 seeds of `JoinedSimulationTest` fail. Those 40 do not reach the second race.

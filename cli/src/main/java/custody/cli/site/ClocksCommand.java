@@ -5,12 +5,14 @@ import static custody.client.CustodyClient.await;
 import custody.api.AcceptClocksReply;
 import custody.api.AcceptClocksRequest;
 import custody.api.AcceptClocksRequest.OverdueSteps;
+import custody.api.Caller;
 import custody.cli.Connection;
 import custody.cli.Sites;
 import custody.cli.Text;
 import custody.cli.output.Output;
 import custody.client.CustodyClient;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,7 +33,7 @@ public final class ClocksCommand {
 
   @Command(
       name = "accept",
-      description = "Say that the sink's clocks are right, after they jumped by over an hour.",
+      description = "Say that the sink's clocks are right, though it doubts them.",
       footer =
           "%nCheck the time that `custody status` shows first. If it is wrong, set the clocks"
               + " instead. A shard that does not doubt its clocks is left as it is.")
@@ -44,7 +46,8 @@ public final class ClocksCommand {
         paramLabel = "pay|postpone",
         description =
             "After every machine has rebooted: pay the steps that fell due while the shard was"
-                + " down, or go on with each schedule from where it stopped.")
+                + " down, or go on with each schedule from where it stopped. By default, as"
+                + " much time has passed as the shard's clocks and its zones both say.")
     @Nullable Overdue overdue;
 
     @Mixin Connection connection = new Connection();
@@ -58,14 +61,15 @@ public final class ClocksCommand {
       }
       try (CustodyClient client = connection.open()) {
         List<String> shards = client.directory().shards().sites();
-        if (shard != null && !shards.contains(shard)) {
+        String name = Objects.requireNonNullElse(shard, Caller.SINK);
+        if (!name.equals(Caller.SINK) && !shards.contains(name)) {
           throw new IllegalArgumentException(
               "there is no shard \"%s\": the sink has %s"
                   .formatted(shard, String.join(", ", shards)));
         }
         Sites.each(
-            shard == null ? shards : List.of(shard),
-            name -> report(name, await(client.sink().shard(name).acceptClocks(request.build()))));
+            name.equals(Caller.SINK) ? shards : List.of(name),
+            it -> report(it, await(client.sink().shard(it).acceptClocks(request.build()))));
       }
     }
 

@@ -8,6 +8,7 @@ import custody.api.FinalizeRequest;
 import custody.cli.Connection;
 import custody.cli.Failure;
 import custody.cli.Sites;
+import custody.cli.Text;
 import custody.cli.output.Output;
 import custody.cli.zone.SiteReports;
 import custody.client.CustodyClient;
@@ -57,6 +58,7 @@ public final class FinalizeCommand implements Runnable {
               .map(name -> SiteReports.ask(client, Sites.site(directory, name), client.timeout()))
               .toList();
       requireReady(reports);
+      reports.forEach(FinalizeCommand::warnIfSetBack);
       Sites.each(names, name -> finalizeSite(client, name));
     }
   }
@@ -79,6 +81,16 @@ public final class FinalizeCommand implements Runnable {
     }
     if (!refusals.isEmpty()) {
       throw Failure.failed("%s%nNothing was changed.", String.join("\n", refusals));
+    }
+  }
+
+  private static void warnIfSetBack(SiteReport site) {
+    if (site.format() == 5 && site.sink() != null && site.sink().getSetBackMs() > 0) {
+      System.err.printf(
+          "custody: the date of %s was once set back by %s. In case 0.4.0 brought its due times"
+              + " forward wrongly, finalizing delays each job that has not paid since, by up to"
+              + " that much. See \"Due times and finalizing\" in docs/sink.md.%n",
+          site.name(), Text.duration(site.sink().getSetBackMs()));
     }
   }
 

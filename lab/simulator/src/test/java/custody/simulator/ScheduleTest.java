@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.MoveReply;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** R12. */
 final class ScheduleTest extends Script {
@@ -37,6 +39,43 @@ final class ScheduleTest extends Script {
     seconds(15);
 
     assertThat(world.books.steps("rent")).isEqualTo(4);
+  }
+
+  /** Such a clock agrees with the others in some rounds, by the order in which they are read. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1015, -1005, -1001, 1001, 1005, 1015})
+  void oneClockThatIsJustOverASecondOutMovesNoSchedule(int byMs) {
+    SimulatedSink sink = world.sinks.getFirst();
+    sink.setQuorumDelay(40);
+    requireNonNull(sink.leader()).setWrongClock(byMs);
+
+    seconds(100);
+
+    assertThat(world.books.steps(JOB)).isBetween(100L, 101L);
+  }
+
+  @Test
+  void aLeaderThatFreezesWhileItLearnsTwoRebootedClocksLosesNoTime() {
+    SimulatedSink sink = world.sinks.getFirst();
+    var _ = sink.setUpOffsiteLog();
+    sink.replaceLeader();
+    seconds(3);
+    sink.depose().loop().kill();
+    for (Machine machine : sink.machines.subList(0, 2)) {
+      machine.reboot();
+      machine.setWallAhead(-600_000);
+    }
+    // The cold start's check waits 10 s for z3, and so ends as the leader wakes.
+    network.cut("z3", SINK);
+    sink.elect();
+    world.time.runFor(8100);
+    requireNonNull(sink.leader()).loop().pause();
+    seconds(8);
+
+    requireNonNull(sink.leader()).loop().resume();
+    seconds(10);
+
+    assertThat(world.timetable.behindMs(JOB)).isZero();
   }
 
   @Test
