@@ -85,11 +85,11 @@ final class Timekeeper {
   }
 
   /**
-   * The date by one replica, or 0 if its monotonic clock has no origin yet. Its wall clock gives
-   * the exact date, unless that has been set.
+   * The date by one replica, or 0 if the shard has lost count or that clock has no origin yet. Its
+   * wall clock gives the exact date, unless that has been set.
    */
   long dateMs(Reading reading) {
-    long countedMs = countedMs(reading);
+    long countedMs = outage == null ? countedMs(reading) : 0;
     boolean keptStep = countedMs > 0 && Math.abs(reading.wallMs() - countedMs) <= TOLERANCE_MS;
     return keptStep ? reading.wallMs() : countedMs;
   }
@@ -143,8 +143,10 @@ final class Timekeeper {
     }
     outage = new Outage(notedMs(), ownMs, zonesMs);
     outageRound = round;
-    boolean isConfirmed =
-        (known == 0 || 2 * counts.length > known) && Math.abs(ownMs - zonesMs) <= round.slackMs();
+    // Zones that are further on are a reason to wait only if a better clock may yet be heard.
+    boolean isBest = survivingMs > 0 && round.readings().size() == rounds.replicas();
+    long aheadMs = isBest ? ownMs - zonesMs : Math.abs(ownMs - zonesMs);
+    boolean isConfirmed = (known == 0 || 2 * counts.length > known) && aheadMs <= round.slackMs();
     return !outage.isInDoubt() && (isConfirmed || heardMs - toldSinceMs >= PATIENCE_MS)
         ? new Agreement(outage.agreedMs(), outage.agreedMs())
         : new Agreement(0, 0);

@@ -274,6 +274,30 @@ final class LostCountTest {
     assertThat(sink.write(step("new", 2, 0)).getWaitMs()).isEqualTo(DELAY_MS - 15_000);
   }
 
+  @Test
+  void machinesThatWereEachSuspendedForAnotherTimeGoOnAtOnceWithTheTrueDate() {
+    begin(Format.NEWEST);
+    suspendEach();
+    run(1000);
+
+    assertThat(problem()).isEmpty();
+    assertThat(lateMs()).isEqualTo(30_000);
+  }
+
+  @Test
+  void whileTheyAwaitTheZonesNoStepIsPaidByTheirOldCounts() {
+    begin(Format.NEWEST);
+    sink = sink.restarted();
+    suspendEach();
+    assertPaysNothing("no zone has confirmed");
+  }
+
+  private void suspendEach() {
+    sink.pass(MINUTE_MS);
+    Arrays.setAll(sink.monotonicSkewMs, machine -> -10_000L * (machine + 1));
+    sink.settle();
+  }
+
   private void begin(Format format) {
     begin(format, 0);
   }

@@ -1,0 +1,14 @@
+# Tests of clocks and Raft that changed in 0.4.1
+
+No second reader has checked these yet.
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `WrongClocksTest.format4KeepsItsShiftsAndFinalizingEndsTheirHold` | Replaced by `FinalizedDueTimesTest` | It required finalizing to bring a due time forward, which is [the bug](../bugs/finalize-pays-hours-early.md) |
+| Six cases of `WrongClocksTest` in which most machines reboot | Moved to `LostCountTest`, which has zones | The rule now asks the zones. Clocks that boot far out, a late replica, a silent one, `pay` and `postpone` each still have a case. A long outage with right clocks no longer needs the operator |
+| `WrongClocksTest.format4AcceptsNoJumpBack…` | Renamed, and also run with a small jump | Stricter |
+| `DueTimesTest.ifBothClocksOfThatMachineAreWrong…` | The step is paid as soon as the clock is mended, and not 10 s later | A time that is confirmed waits for no silent replica. The due time must still be exact |
+| `GateTest.assertPays` | The zone first tells the time, in a probe that answers no inquiry | Its cold starts are reboots, after which a shard needs that |
+| `JoinedSimulationTest` | After the usual 40 seeds it runs up to 120 more, until each rare situation is reached | After a change of timing, none of the 40 had "third replica DOWN". No promise had failed |
+| The planted bugs `sink-counts-a-jump`, `sink-holds-jobs-of-fast-clocks` and `term-outlasts-a-restore` | Planted again in the new code, and caught by scripted tests | Fixed seeds shift with every change |
+| `ClockFaults` and `clocks.cc` | No early step is excused after a reboot, a suspension or a small step. Clocks also creep | Stricter |

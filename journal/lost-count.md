@@ -1,0 +1,25 @@
+# When a shard loses count of the time
+
+**Problem.** After every machine of a shard has rebooted, clocks that are an hour ahead look like an outage of an hour. 0.4.0 believed them within an hour, and so [paid early](bugs/reboot-pays-an-hour-early.md). Beyond an hour it needed a person, even with right clocks.
+
+**Rule.** Only as much time has passed as the shard's own clocks and most of its zones both say.
+
+The shard gives its count in its reply to each probe, and the zone's leader counts on from it. The count is the date less the offset, so setting the date does not disturb it.
+A zone's new leader has been told nothing. For that case the shard notes how far each zone's wall clock is from its count. Without that note, a shard whose date was behind would pay early after a blackout that left every clock right.
+The note needs format 6. Until then such a zone's wall clock is taken as it is, for an outage of up to an hour.
+
+We had [turned down asking the zones](calendar.md#one-rule-for-wrong-clocks), since one that lied would move the others' payments. Taking the lesser of the two times answers that. Zones alone make no step early. They make steps late only as a majority, and by no more than the outage and a minute, or an hour if that is less.
+
+| Turned down | Why |
+| --- | --- |
+| Always wait for the operator | Every power cut would need a person |
+| Wait unless the two times agree | It stops payments although the lesser time is safe. The shard waits only if they are over an hour apart, since going on could then move every schedule far |
+| Take the wall clocks if they are within a second of the zones | Each reboot could gain that second. The zones' count is behind by a round trip, which errs late |
+| Take the lowest zone | One zone could then delay all the others' jobs |
+| Keep the old rule while the zones run 0.4.0 | It pays early. Such a shard waits for `clocks accept` |
+
+**No fix is possible** if most zones are wrong in the same way: they restart too, and their wall clocks gain as much. Every clock then reads what it would after a longer outage.
+
+**The model** (`lab/models/clocks.cc`) found one error in the first draft. There, accepting the clocks went back to the last noted time, and lost time that both sides had counted. It now goes on from the lesser of the two. The model takes most zones to be right, and `LostCountTest` has the zones that are not.
+
+**Seeds** found another. While the shard waited for its zones, it still paid by its machines' old counts. One seed dated a payment 11 s behind, and another paid 31 ms early. It now pays nothing until it has settled on a count. It does not wait if it has heard every machine and the zones are no further behind.
