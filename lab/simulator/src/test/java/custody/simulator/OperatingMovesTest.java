@@ -173,7 +173,7 @@ class OperatingMovesTest extends Script {
     ListTransfersReply first = transfers("", 3);
     Network.Tap envelopes = network.hold(Packet::isEnvelope);
     worker(z1).setDelay(40);
-    network.heal();
+    network.heal("z1", "z2");
 
     for (boolean wasSealed = false; !wasSealed; ) {
       wasSealed = z1.view().countUnsettledTo("z2") == jobs.size();
