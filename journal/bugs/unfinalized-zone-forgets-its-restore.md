@@ -8,7 +8,7 @@
 
 **Fix.** A restored zone signs no Reassign. One below format 5 also logs the finding, as the refusal of a move that names no job. Older releases store such an entry and never read it.
 
-**Test.** `MistakenRestoreTest.aZoneOfFormat4StaysRestoredThoughNobodyShowsItTheProofAgain` and `anAbortDoesNotDisplaceTheProofOfItsRestore`.
+**Test.** `MistakenRestoreTest.aZoneOfFormat4StaysRestoredThoughNobodyShowsItTheProofAgain`.
 
 **Cost.** One row.
 

@@ -82,7 +82,7 @@ class RollbackIT {
       replicas.forEach(processes::saveDisk);
       processes.nodes("sink").forEach(processes::pause);
       replicas.forEach(processes::start);
-      String notCompared = "has not heard from the sink since it restarted";
+      String notCompared = "has not heard from the sink and its peers since it restarted";
       eventually(() -> assertThat(whyItWaits(client, "kept", ZONE, "z02")).contains(notCompared));
       // A leader that is only elected has the comparison from its predecessor.
       Node leader = processes.leader("z02");
@@ -95,7 +95,8 @@ class RollbackIT {
       cluster.ok("job", "create", "forgotten", "--zone", ZONE, "--every=1h", "--timeout=2m");
       eventually(() -> cluster.ok("status"));
 
-      processes.nodes(ZONE).forEach(processes::kill);
+      // Its worker runs on, since a restored zone gives no job to another.
+      replicas.forEach(processes::kill);
       replicas.forEach(processes::restoreDisk);
       processes.startAll();
 
