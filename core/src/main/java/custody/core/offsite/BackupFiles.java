@@ -10,6 +10,7 @@ import custody.lineage.Hashes;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * that lists them. Every method blocks.
  */
 public final class BackupFiles {
-  private static final String BACKUPS = "backups";
+  static final String BACKUPS = "backups";
   private static final int PART_BYTES = 4 << 20;
 
   /** A backup that is whole. */
@@ -33,41 +34,87 @@ public final class BackupFiles {
 
   public @Nullable Backup newest() throws IOException {
     for (long number : files.numbersIn(BACKUPS).reversed()) {
-      BackupManifest manifest = files.find(manifestOf(number), BackupManifest.parser());
-      if (manifest != null && manifest.getPartsCount() > 0) {
-        return new Backup(number, manifest);
+      Backup backup = whole(number);
+      if (backup != null) {
+        return backup;
       }
     }
     return null;
   }
 
+  /** The newest, unless a leader has begun another since. It does so only if that one is no use. */
+  public @Nullable Backup inUse() throws IOException {
+    List<Long> numbers = files.numbersIn(BACKUPS);
+    return numbers.isEmpty() ? null : whole(numbers.getLast());
+  }
+
+  private @Nullable Backup whole(long number) throws IOException {
+    try {
+      BackupManifest manifest = files.read(manifestOf(number), BackupManifest.parser());
+      return manifest.getPartsCount() > 0 ? new Backup(number, manifest) : null;
+    } catch (BadFile _) {
+      return null;
+    }
+  }
+
   /** Visits the backup's rows in the order of their keys. */
   public void read(Backup backup, BiConsumer<ByteString, ByteString> visitor) throws IOException {
-    for (int i = 0; i < backup.manifest().getPartsCount(); i++) {
-      String name = partOf(backup.number(), i + 1);
-      BackupPart part = files.read(name, BackupPart.parser());
-      if (!Hashes.sha256(part.toByteString()).equals(backup.manifest().getParts(i))) {
-        throw new IOException("its file " + name + " is of another backup");
-      }
-      part.getRowsList().forEach(row -> visitor.accept(row.getKey(), row.getValue()));
+    for (int part = 1; part <= backup.manifest().getPartsCount(); part++) {
+      read(backup, part).getRowsList().forEach(row -> visitor.accept(row.getKey(), row.getValue()));
     }
+  }
+
+  BackupPart read(Backup backup, int number) throws IOException {
+    String name = partOf(backup.number(), number);
+    BackupPart part = files.read(name, BackupPart.parser());
+    if (!Hashes.sha256(part.toByteString()).equals(backup.manifest().getParts(number - 1))) {
+      throw new BadFile(name, "is of another backup");
+    }
+    return part;
+  }
+
+  void requireManifest(Backup backup) throws IOException {
+    String name = manifestOf(backup.number());
+    if (!files.read(name, BackupManifest.parser()).equals(backup.manifest())) {
+      throw new BadFile(name, "is of another backup");
+    }
+  }
+
+  List<Long> listedParts(long number) throws IOException {
+    return files.numbersIn(folderOf(number));
   }
 
   /** Starts the next backup, and abandons the last if that is unfinished. */
   public Writer start() throws IOException {
-    List<Long> numbers = files.numbersIn(BACKUPS);
-    if (numbers.isEmpty()) {
-      return new Writer(1);
-    }
-    abandonIfUnfinished(numbers.getLast());
-    return new Writer(numbers.getLast() + 1);
+    return new Writer(abandonUnfinished());
   }
 
-  /** Its writer may still run. Taking the manifest's name keeps that from finishing. */
-  private void abandonIfUnfinished(long number) throws IOException {
+  /** Deletes the parts of the last backup, unless it is whole. Returns the next one's number. */
+  public long abandonUnfinished() throws IOException {
+    List<Long> numbers = files.numbersIn(BACKUPS);
+    long last = numbers.isEmpty() ? 1 : numbers.getLast();
+    if (storage.list(folderOf(last)).isEmpty()) {
+      return last;
+    }
+    try {
+      takeManifest(last);
+    } catch (IOException _) {
+      // These very parts may have left no room for it.
+      deleteUnlessWhole(last, listedParts(last));
+      takeManifest(last);
+    }
+    deleteUnlessWhole(last, listedParts(last));
+    return last + 1;
+  }
+
+  /** The backup's writer may still run, and this keeps it from finishing. */
+  private void takeManifest(long number) throws IOException {
     var _ = files.create(manifestOf(number), BackupManifest.getDefaultInstance());
-    if (files.read(manifestOf(number), BackupManifest.parser()).getPartsCount() == 0) {
-      for (long part : files.numbersIn(folderOf(number))) {
+  }
+
+  private void deleteUnlessWhole(long number, List<Long> parts) throws IOException {
+    if (whole(number) == null) {
+      for (long part : parts) {
         storage.delete(partOf(number, part));
       }
     }
@@ -101,6 +148,12 @@ public final class BackupFiles {
       writePart();
       requireCreated(files.create(manifestOf(number), manifest.build()));
       return new Backup(number, manifest.build());
+    }
+
+    /** Frees the room that a failed backup takes, which the log may need. */
+    public void discard() throws IOException {
+      deleteUnlessWhole(
+          number, LongStream.rangeClosed(1, manifest.getPartsCount()).boxed().toList());
     }
 
     private void writePart() throws IOException {

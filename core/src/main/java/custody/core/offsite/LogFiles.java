@@ -17,7 +17,7 @@ public final class LogFiles {
   private static final String ENTRIES = "entries";
 
   /** Half an hour of a busy shard, so that finding the last file lists few names. */
-  private static final long FILES_IN_FOLDER = 10_000;
+  static final long FILES_IN_FOLDER = 10_000;
 
   private final Storage storage;
   private final NumberedFiles files;
@@ -30,7 +30,14 @@ public final class LogFiles {
   /** Makes an empty log for a shard to begin. Returns false if there is a log already. */
   public boolean initialize(String shard, ByteString randomId) throws IOException {
     var header = OffsiteHeader.newBuilder().setVersion(VERSION).setShard(shard).setId(randomId);
-    return last() == null && files.create(HEADER, header.build());
+    if (storage.exists(HEADER)) {
+      return false;
+    }
+    if (!files.numbersIn(ENTRIES).isEmpty() || !files.numbersIn(BackupFiles.BACKUPS).isEmpty()) {
+      throw new IOException(
+          "%s has files of an earlier log. Move that whole folder aside".formatted(storage));
+    }
+    return files.create(HEADER, header.build());
   }
 
   /** The log's id, if there is a log and it is this shard's. */
@@ -47,6 +54,12 @@ public final class LogFiles {
     return header.getId();
   }
 
+  public void requireId(String shard, ByteString id) throws IOException {
+    if (!id(shard).equals(id)) {
+      throw new IOException("the log has been replaced");
+    }
+  }
+
   /** The last file that the storage lists, or null. Only an {@link #append} proves it the last. */
   public @Nullable OffsiteFile last() throws IOException {
     for (long folder : files.numbersIn(ENTRIES).reversed()) {
@@ -61,13 +74,26 @@ public final class LogFiles {
   public OffsiteFile read(long number) throws IOException {
     OffsiteFile file = files.read(nameOf(number), OffsiteFile.parser());
     if (file.getEnd().getFile() != number) {
-      throw new IOException("its file " + nameOf(number) + " belongs elsewhere");
+      throw new BadFile(nameOf(number), "belongs elsewhere");
     }
     return file;
   }
 
-  public boolean has(long number) throws IOException {
-    return storage.exists(nameOf(number));
+  /** Fails if the file was written for another log. Before format 6, files did not say. */
+  public static void requireOf(ByteString logId, OffsiteFile file) throws IOException {
+    if (!file.getLogId().isEmpty() && !file.getLogId().equals(logId)) {
+      throw new BadFile(nameOf(file.getEnd().getFile()), "is of another log");
+    }
+  }
+
+  /** Whether this file is there, and the next is not. */
+  public boolean endsWith(long number) throws IOException {
+    return storage.exists(nameOf(number)) && !storage.exists(nameOf(number + 1));
+  }
+
+  /** The numbers that the storage lists in the folder of this one. */
+  List<Long> listedBeside(long number) throws IOException {
+    return files.numbersIn(folderOf(number));
   }
 
   /** Returns false if the file's number is taken. */
@@ -76,7 +102,7 @@ public final class LogFiles {
     // The storage may have been emptied or put back since the last file, which would leave a gap.
     String before = number == 1 ? HEADER : nameOf(number - 1);
     if (!storage.exists(before)) {
-      throw NumberedFiles.missing(before);
+      throw BadFile.missing(before);
     }
     return files.create(nameOf(number), file);
   }

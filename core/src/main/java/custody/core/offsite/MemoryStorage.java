@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryStorage implements Storage {
   private final NavigableMap<String, ByteString> files = new TreeMap<>();
   private BooleanSupplier fails = () -> false;
+  private BooleanSupplier isFull = () -> false;
 
   /** Changing the map changes the storage. */
   public NavigableMap<String, ByteString> files() {
@@ -24,9 +25,16 @@ public final class MemoryStorage implements Storage {
     fails = condition;
   }
 
+  public void fullWhen(BooleanSupplier condition) {
+    isFull = condition;
+  }
+
   @Override
   public boolean create(String name, ByteString contents) throws IOException {
     mayFail();
+    if (isFull.getAsBoolean()) {
+      throw new IOException("the storage is full");
+    }
     boolean created = files.putIfAbsent(name, contents) == null;
     mayFail();
     return created;

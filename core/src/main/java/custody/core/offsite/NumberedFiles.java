@@ -49,20 +49,16 @@ record NumberedFiles(Storage storage) {
     try (var gzip = new GZIPInputStream(packed.newInput(), BUFFER_BYTES)) {
       return parser.parseFrom(gzip);
     } catch (IOException e) {
-      throw new IOException("its file %s is damaged (%s)".formatted(name, e.getMessage()), e);
+      throw new BadFile(name, "is damaged (" + e.getMessage() + ")", e);
     }
   }
 
   <V extends MessageLite> V read(String name, Parser<V> parser) throws IOException {
     V message = find(name, parser);
     if (message == null) {
-      throw missing(name);
+      throw BadFile.missing(name);
     }
     return message;
-  }
-
-  static IOException missing(String name) {
-    return new IOException("its file " + name + " is missing");
   }
 
   /** Much of the log is hashes, which no higher level shrinks. */

@@ -35,8 +35,10 @@ public record Offsite(Storage storage, Consumer<Supplier<Runnable>> threads) {
     });
   }
 
-  /** The message of a subclass is often only a path. */
+  /** The message of one of Java's subclasses is often only a path. */
   private static String reasonOf(IOException e) {
-    return e.getClass() == IOException.class ? String.valueOf(e.getMessage()) : e.toString();
+    return e.getClass() == IOException.class || e instanceof BadFile
+        ? String.valueOf(e.getMessage())
+        : e.toString();
   }
 }

@@ -29,4 +29,7 @@ public interface Storage {
 
   /** Does nothing if there is no such file. */
   void delete(String name) throws IOException;
+
+  /** Nobody awaits the calls that are open, so one that hangs may fail instead. Never blocks. */
+  default void stopWaiting() {}
 }

@@ -9,38 +9,51 @@ import custody.core.log.HistoryRow;
 import custody.core.log.OffsiteRow;
 import custody.core.offsite.BackupFiles;
 import custody.core.offsite.BackupFiles.Backup;
+import custody.core.offsite.LogCheck;
 import custody.core.offsite.LogFiles;
 import custody.core.offsite.Offsite;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sees to it that the off-site log has a backup, from which its entries can be replayed. Shipping
- * goes on meanwhile, since copying a big ledger takes hours.
+ * Sees to it that the off-site log has a backup, from which its entries can be replayed. It keeps
+ * checking those files, and takes a new backup if one is lost or damaged. Shipping goes on
+ * meanwhile, since copying a big ledger takes hours.
  */
 final class Backups {
   private static final int RETRY_MS = 10_000;
+  private static final int CHECK_MS = 2000;
+
+  private record InUse(Backup backup, LogCheck check) {}
 
   private final SinkState shard;
+  private final String site;
   private final Offsite offsite;
   private final BackupFiles files;
+  private final LogFiles log;
   private final Host host;
   private final Consumer<Runnable> afterShipped;
 
-  /** The log that {@link #newest} was looked for in. */
-  private ByteString logId = ByteString.EMPTY;
+  /** The log that the other fields are about. A backup to any other stops. */
+  private volatile ByteString logId = ByteString.EMPTY;
 
-  private @Nullable Backup newest;
+  private boolean hasLooked;
+  private @Nullable InUse inUse;
+  private @Nullable Backup useless;
   private boolean working;
   private long nextMs;
+
+  /** It stays until the log has a backup that has passed a check. */
   private String problem = "";
-  private volatile boolean closed;
 
   Backups(SinkState shard, Offsite offsite, Host host, Consumer<Runnable> afterShipped) {
     this.shard = shard;
+    this.site = shard.shard().site();
     this.offsite = offsite;
     this.files = new BackupFiles(offsite.storage());
+    this.log = new LogFiles(offsite.storage());
     this.host = host;
     this.afterShipped = afterShipped;
     nextMs = host.monotonicMs();
@@ -48,29 +61,82 @@ final class Backups {
 
   void describe(OffsiteInfo.Builder info) {
     info.setBackupProblem(problem);
-    if (newest != null && logId.equals(shard.ledger().outbox().logId())) {
-      info.setBackupTimeMs(newest.manifest().getTimeMs());
+    if (inUse != null && logId.equals(shard.ledger().outbox().logId())) {
+      info.setBackupTimeMs(inUse.backup().manifest().getTimeMs());
     }
   }
 
-  /** Call it only while the shard serves, and ships to its log. */
-  void flush() {
+  /** Call it only while the shard serves, and ships to its log, which ends with this file. */
+  void flush(long lastFile) {
+    ByteString current = shard.ledger().outbox().logId();
+    if (!current.equals(logId)) {
+      logId = current;
+      hasLooked = working = false;
+      inUse = null;
+      nextMs = host.monotonicMs();
+    }
     if (working || host.monotonicMs() < nextMs) {
       return;
     }
-    ByteString current = shard.ledger().outbox().logId();
-    if (!current.equals(logId)) {
-      working = true;
-      offsite.<@Nullable Backup>run(
-          files::newest, found -> onNewest(current, found), this::onFailed);
-    } else if (newest == null) {
+    if (inUse != null) {
+      InUse checked = inUse;
+      run(() -> checked.check().step(lastFile), flaw -> onChecked(checked.backup(), flaw));
+    } else if (hasLooked) {
       backUp(current);
+    } else {
+      this.<@Nullable Backup>run(files::inUse, this::onFound);
     }
   }
 
   /** Stops a backup that is being written. */
   void close() {
-    closed = true;
+    logId = ByteString.EMPTY;
+  }
+
+  /** Whatever comes of work on a log that has since been replaced is dropped. */
+  private <T extends @Nullable Object> void run(Offsite.Work<T> work, Consumer<T> done) {
+    ByteString ofLog = logId;
+    working = true;
+    offsite.run(
+        work,
+        result -> onEnded(ofLog, () -> done.accept(result)),
+        reason -> onEnded(ofLog, () -> onFailed(reason)));
+  }
+
+  private void onEnded(ByteString ofLog, Runnable next) {
+    if (ofLog.equals(logId)) {
+      working = false;
+      next.run();
+    }
+  }
+
+  private void onFound(@Nullable Backup backup) {
+    hasLooked = true;
+    if (backup != null && !backup.equals(useless)) {
+      inUse =
+          new InUse(backup, new LogCheck(offsite.storage(), site, logId, backup, host.wallMs()));
+    } else if (problem.isEmpty()) {
+      problem = "its backup is not whole yet";
+    }
+  }
+
+  private void onChecked(Backup backup, String flaw) {
+    if (flaw.isEmpty()) {
+      problem = "";
+      nextMs = host.monotonicMs() + CHECK_MS;
+    } else {
+      problem = flaw + ", so the shard is taking a new backup";
+      // Storage that spoils every file must not be filled with backups at full speed.
+      nextMs = host.monotonicMs() + (useless == null ? 0 : RETRY_MS);
+      useless = backup;
+      inUse = null;
+    }
+  }
+
+  private void onFailed(String reason) {
+    hasLooked = false;
+    problem = reason;
+    nextMs = host.monotonicMs() + (inUse == null ? RETRY_MS : CHECK_MS);
   }
 
   private void backUp(ByteString toLog) {
@@ -78,24 +144,37 @@ final class Backups {
     if (rows == null) {
       return;
     }
-    working = true;
-    long timeMs = host.wallMs();
-    // A backup must not count before the log has reached it, or no replay could follow it.
-    offsite.run(
-        () -> write(rows, timeMs),
-        writer ->
-            afterShipped.accept(() ->
-                offsite.run(
-                    () -> finish(writer, toLog), made -> onNewest(toLog, made), this::onFailed)),
-        this::onFailed);
+    BackupManifest about =
+        BackupManifest.newBuilder()
+            .setTimeMs(host.wallMs())
+            .setLogId(shard.format().has(6) ? toLog : ByteString.EMPTY)
+            .build();
+    run(
+        () -> {
+          BackupFiles.Writer writer = files.start();
+          return orDiscard(writer, toLog, () -> write(rows, writer, about, toLog));
+        },
+        writer -> finishOnceShipped(writer, toLog));
   }
 
-  private BackupFiles.Writer write(Store.Copy rows, long timeMs) throws IOException {
-    BackupFiles.Writer writer = files.start();
-    BackupManifest.Builder manifest = writer.manifest().setTimeMs(timeMs);
+  /** A backup must not count before the log has reached it, or no replay could follow it. */
+  private void finishOnceShipped(BackupFiles.Writer writer, ByteString toLog) {
+    Offsite.Work<Backup> finish =
+        () -> {
+          log.requireId(site, toLog);
+          return orDiscard(writer, toLog, writer::finish);
+        };
+    working = true;
+    afterShipped.accept(() -> onEnded(toLog, () -> run(finish, this::onFound)));
+  }
+
+  private BackupFiles.Writer write(
+      Store.Copy rows, BackupFiles.Writer writer, BackupManifest about, ByteString toLog)
+      throws IOException {
+    BackupManifest.Builder manifest = writer.manifest().mergeFrom(about);
     rows.forEach((key, value) -> {
-      if (closed) {
-        throw new IOException("the term has ended");
+      if (!toLog.equals(logId)) {
+        throw new IOException("the term has ended, or the log has been replaced");
       } else if (key.equals(History.END)) {
         manifest.setPosition(HistoryRow.parseFrom(value).getPosition());
       } else if (key.equals(Outbox.STATE)) {
@@ -106,24 +185,15 @@ final class Backups {
     return writer;
   }
 
-  private Backup finish(BackupFiles.Writer writer, ByteString toLog) throws IOException {
-    if (!new LogFiles(offsite.storage()).id(shard.shard().site()).equals(toLog)) {
-      throw new IOException("the log was replaced during the backup");
+  private <T> T orDiscard(BackupFiles.Writer writer, ByteString toLog, Offsite.Work<T> work)
+      throws IOException {
+    try {
+      return work.run();
+    } catch (IOException | UncheckedIOException e) {
+      // Another log has parts of the same names.
+      log.requireId(site, toLog);
+      writer.discard();
+      throw e;
     }
-    return writer.finish();
-  }
-
-  private void onNewest(ByteString ofLog, @Nullable Backup backup) {
-    working = false;
-    logId = ofLog;
-    newest = backup;
-    problem = "";
-  }
-
-  private void onFailed(String reason) {
-    working = false;
-    logId = ByteString.EMPTY;
-    problem = reason;
-    nextMs = host.monotonicMs() + RETRY_MS;
   }
 }

@@ -12,8 +12,11 @@ import custody.core.log.Command;
 import custody.core.log.OffsiteEnd;
 import custody.core.log.OffsiteFile;
 import custody.core.log.OutboxRow;
+import custody.core.offsite.BackupFiles;
 import custody.core.offsite.LogFiles;
 import custody.core.offsite.Offsite;
+import custody.core.offsite.Storage;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -39,7 +42,7 @@ final class Shipper implements OutsideCopy {
   private static final int FILE_ENTRIES = 2048;
   private static final int RETRY_MS = 500;
 
-  /** A shard that has nothing to ship looks this often whether its log is still there. */
+  /** A shard that has nothing to ship looks this often whether its log still ends where it did. */
   private static final int IDLE_CHECK_MS = 2000;
 
   private static final int SILENT_MS = 5000;
@@ -249,13 +252,16 @@ final class Shipper implements OutsideCopy {
       work(offsite);
     }
     if (backups != null && compared && hasPassed.getAsBoolean()) {
-      backups.flush();
+      backups.flush(shipped.getFile());
     }
   }
 
   void close() {
     if (backups != null) {
       backups.close();
+    }
+    if (offsite != null) {
+      offsite.storage().stopWaiting();
     }
   }
 
@@ -317,21 +323,52 @@ final class Shipper implements OutsideCopy {
   private void work(Offsite to) {
     var files = new LogFiles(to.storage());
     if (end == null) {
-      String site = shard.shard().site();
-      run(to, () -> new Found(files.id(site), files.last()), this::onFound);
+      run(to, () -> find(files), this::onFound);
     } else if (!compared || (isBehind(end) && hasPassed.getAsBoolean())) {
-      ship(to, files, end);
+      ship(to, end);
     } else if (host.monotonicMs() >= nextCheckMs) {
       long last = end.getFile();
       run(
           to,
-          () -> files.has(last),
-          isThere -> {
-            if (!isThere) {
+          () -> files.endsWith(last),
+          isSame -> {
+            if (!isSame) {
               startOver("", 0);
             }
           });
     }
+  }
+
+  private Found find(LogFiles files) throws IOException {
+    ByteString logId = files.id(shard.shard().site());
+    OffsiteFile last = files.last();
+    if (last != null) {
+      LogFiles.requireOf(logId, last);
+    }
+    return new Found(logId, last);
+  }
+
+  /**
+   * A file that went into another log, or into none, does not count as shipped.
+   *
+   * @param makesRoom whether a failure ends any unfinished backup, which may have filled the
+   *     storage
+   */
+  private boolean append(Storage storage, OffsiteFile file, ByteString logId, boolean makesRoom)
+      throws IOException {
+    var files = new LogFiles(storage);
+    files.requireId(shard.shard().site(), logId);
+    boolean created;
+    try {
+      created = files.append(file);
+    } catch (IOException e) {
+      if (makesRoom) {
+        var _ = new BackupFiles(storage).abandonUnfinished();
+      }
+      throw e;
+    }
+    files.requireId(shard.shard().site(), logId);
+    return created;
   }
 
   private <T> void run(Offsite to, Offsite.Work<T> work, Consumer<T> done) {
@@ -379,14 +416,16 @@ final class Shipper implements OutsideCopy {
     }
   }
 
-  private void ship(Offsite to, LogFiles files, OffsiteEnd after) {
+  private void ship(Offsite to, OffsiteEnd after) {
     long through = hasPassed.getAsBoolean() ? dueAfter(after) : after.getPosition();
     OffsiteFile file = gather(after, through);
     boolean hasAll = !isBehind(file.getEnd());
     long gatheredMs = host.monotonicMs();
+    ByteString logId = outbox.logId();
+    boolean makesRoom = gatheredMs - workedMs >= SILENT_MS;
     run(
         to,
-        () -> files.append(file),
+        () -> append(to.storage(), file, logId, makesRoom),
         created -> {
           if (!created) {
             startOver(failure, RETRY_MS / 10);
@@ -405,6 +444,9 @@ final class Shipper implements OutsideCopy {
 
   private OffsiteFile gather(OffsiteEnd after, long through) {
     var file = OffsiteFile.newBuilder();
+    if (shard.format().has(6)) {
+      file.setLogId(outbox.logId());
+    }
     OffsiteEnd.Builder next = after.toBuilder().setFile(after.getFile() + 1);
     long last = Math.min(through, after.getPosition() + FILE_ENTRIES);
     for (int bytes = 0; bytes < FILE_BYTES && next.getPosition() < last; ) {

@@ -26,6 +26,7 @@ import custody.core.offsite.MemoryStorage;
 import custody.core.offsite.Offsite;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -47,6 +48,8 @@ final class ShipperTest {
     final PayingSink sink;
     final Queue<Supplier<Runnable>> calls = new ArrayDeque<>();
 
+    Runnable afterEachCall = () -> {};
+
     Copy(PayingSink sink) {
       this.sink = sink;
       sink.leader.shipTo(new Offsite(storage, calls::add));
@@ -64,6 +67,7 @@ final class ShipperTest {
         while (!calls.isEmpty()) {
           calls.remove().get().run();
           sink.settle();
+          afterEachCall.run();
         }
       }
     }
@@ -218,6 +222,130 @@ final class ShipperTest {
                 .getPaymentsList())
         .hasSize(10);
     assertRebuilds();
+  }
+
+  @Test
+  void anIdleCopyHaltsOnceTheOtherHasShippedADecision() {
+    Copy idle = shard.next();
+    idle.pass(1000);
+    shard.pay(3);
+    shard.pass(1000);
+
+    idle.pass(3000);
+
+    assertThat(idle.call(listing("", 0)).getRefusal().getMessage()).contains("has halted");
+  }
+
+  @Test
+  void anyFileThatIsLostOrDamagedIsNamedUntilANewBackupMakesItNeedless() throws IOException {
+    for (int file = 0; file < 3; file++) {
+      shard.pay(1);
+      shard.pass(1500);
+    }
+    PayingSink before = shard.sink;
+    var whole = new TreeMap<>(storage.files());
+    // A leader needs the header and the last file to ship at all.
+    for (String name : whole.headMap(whole.lowerKey("header")).keySet()) {
+      for (boolean isLost : List.of(true, false)) {
+        storage = new MemoryStorage();
+        storage.files().putAll(whole);
+        shard = new Copy(before.restarted());
+        shard.pass(1000);
+        storage.files().compute(name, (_, bytes) -> isLost ? null : bytes.substring(1));
+
+        var problems = new HashSet<String>();
+        shard.afterEachCall = () -> problems.add(shard.log().getBackupProblem());
+        shard.pass(5000);
+
+        assertThat(problems).anyMatch(problem -> problem.contains(name));
+        assertThat(shard.log().getBackupProblem()).isEmpty();
+        assertRebuilds();
+      }
+    }
+  }
+
+  @Test
+  void storageThatIsUnmountedForAMomentCausesNoNewBackup() {
+    long backupMs = shard.log().getBackupTimeMs();
+    for (int unmountedFor = 0; unmountedFor < 20; unmountedFor++) {
+      var whole = new TreeMap<>(storage.files());
+      var callsLeft = new AtomicInteger(unmountedFor);
+      storage.files().clear();
+      storage.failWhen(() -> {
+        if (callsLeft.getAndDecrement() == 0) {
+          storage.files().putAll(whole);
+        }
+        return false;
+      });
+      shard.pass(15_050);
+    }
+
+    assertThat(shard.log().getBackupTimeMs()).isEqualTo(backupMs);
+  }
+
+  @Test
+  void aNewLogDoesNotTakeTheOldOnesBackup() throws IOException {
+    storage.files().keySet().removeIf(name -> !name.startsWith("backups"));
+    var oldBackup = new TreeMap<>(storage.files());
+    shard.pay(3);
+    assertThatIOException().isThrownBy(() -> initialize("second")).withMessageContaining("aside");
+
+    storage.files().clear();
+    initialize("second");
+    storage.files().putAll(oldBackup);
+
+    assertRebuilds();
+  }
+
+  @Test
+  void aFileThatLandsInTheNextLogReleasesNothing() throws IOException {
+    var replacement = new MemoryStorage();
+    var _ = new LogFiles(replacement).initialize(Shard.WHOLE.site(), ByteString.copyFromUtf8("b"));
+    int files = storage.files().size();
+    storage.failWhen(() -> {
+      if (storage.files().size() > files) {
+        storage.files().headMap(storage.files().lowerKey("header")).clear();
+        storage.files().putAll(replacement.files());
+      }
+      return false;
+    });
+
+    shard.pay(1);
+    shard.pass(3000);
+
+    assertThat(shard.log().getSequence()).isEqualTo(10);
+    assertThat(shard.log().getProblem()).contains("is of another log");
+  }
+
+  @Test
+  void aBackupThatDoesNotFitLeavesItsRoomToTheLogAndIsReportedThroughout() throws IOException {
+    shard.pay(100, "x".repeat(60_000));
+    shard.pass(2000);
+    storage.files().clear();
+    initialize("second");
+    // One part fills the storage.
+    storage.fullWhen(
+        () -> storage.files().keySet().stream().anyMatch(it -> it.matches("backups/.*/0.*")));
+    shard.pass(5000);
+
+    shard.afterEachCall = () -> assertThat(shard.log().getBackupProblem()).isNotEmpty();
+    for (int round = 0; round < 10; round++) {
+      shard.pay(1);
+      shard.pass(7000);
+      assertThat(shard.log().getSequence()).isEqualTo(shard.info().getPayments());
+    }
+  }
+
+  @Test
+  void soDoesOneWhoseLeaderDiedWithTheStorageFull() {
+    String part = "backups/0000000000000002/0000000000000001.pb.gz";
+    storage.files().put(part, ByteString.EMPTY);
+    storage.fullWhen(() -> storage.files().containsKey(part));
+
+    shard = new Copy(shard.sink.restartedAs(11, 12, 13));
+    shard.pass(7000);
+
+    assertThat(shard.call(listing("", 0)).getListPayments().getPaymentsCount()).isEqualTo(10);
   }
 
   @Test

@@ -38,6 +38,7 @@ final class Faults {
         this::setWrongClock,
         this::stopSinkFollower,
         this::disturbOffsiteLog,
+        () -> dice.pick(world.sinks).replaceOffsiteLog(dice.spread(1, 5000)),
         this::reconnect,
         this::killWorker,
         this::restartWorker,
@@ -180,9 +181,11 @@ final class Faults {
   private void disturbOffsiteLog() {
     SimulatedOffsite offsite = dice.pick(world.sinks).offsite;
     if (offsite != null) {
-      switch (dice.between(0, 2)) {
+      switch (dice.between(0, 4)) {
         case 0 -> offsite.fail(100);
         case 1 -> offsite.fail(dice.spread(5, 50));
+        case 2 -> offsite.hang();
+        case 3 -> offsite.spoilAFile();
         default -> offsite.slowDown(dice.spread(50, 5000));
       }
       later(duration(), offsite::heal);

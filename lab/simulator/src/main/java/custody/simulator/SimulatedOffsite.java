@@ -19,15 +19,28 @@ import custody.promises.Promise;
 import custody.promises.Violation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The storage of one shard's off-site log. It outlasts whatever happens to the shard. */
 final class SimulatedOffsite {
   private static final int USUAL_DELAY_MS = 10;
 
+  /** The real storage makes a call that hangs again after so long. */
+  private static final int REPEAT_MS = 20_000;
+
   private final World world;
   private final Shard shard;
   private final MemoryStorage storage = new MemoryStorage();
+  private final List<Runnable> hungCalls = new ArrayList<>();
+  private boolean hangs;
+  private ByteString logId = ByteString.EMPTY;
+  private int logsMade;
+
+  /** How far the logs that were moved aside had got. */
+  private long paidInEarlierLogs;
+
   private int failurePercent;
   private int delayMs = USUAL_DELAY_MS;
 
@@ -41,26 +54,67 @@ final class SimulatedOffsite {
     this.world = world;
     this.shard = shard;
     storage.failWhen(() -> serving && world.dice.percent(failurePercent));
+    // A real leader never makes the log's folder.
+    storage.fullWhen(() -> serving && logId.isEmpty());
+    initialize();
+  }
+
+  /** Makes an empty log, unless there is a log. */
+  void initialize() {
+    ByteString next = ByteString.copyFromUtf8("log " + ++logsMade);
     try {
-      var _ = new LogFiles(storage).initialize(shard.site(), ByteString.copyFromUtf8("log"));
+      logId = new LogFiles(storage).initialize(shard.site(), next) ? next : logId;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
+  /** Empty while there is no log. */
+  ByteString logId() {
+    return logId;
+  }
+
+  void moveAside() {
+    world.trace.note("the off-site log of %s is moved aside", shard.site());
+    paidInEarlierLogs = lastShipped();
+    logId = ByteString.EMPTY;
+    storage.files().clear();
+  }
+
+  /** Any file but the header and the last, without which an operator must make a new log. */
+  void spoilAFile() {
+    String last = storage.files().lowerKey("header");
+    List<String> names =
+        last == null ? List.of() : List.copyOf(storage.files().headMap(last).keySet());
+    if (!names.isEmpty()) {
+      String name = world.dice.pick(names);
+      boolean isLost = world.dice.percent(50);
+      world.trace.note("%s of %s is %s", name, shard.site(), isLost ? "lost" : "damaged");
+      storage.files().compute(name, (_, _) -> isLost ? null : ByteString.copyFromUtf8("noise"));
+    }
+  }
+
+  void hang() {
+    world.trace.note("the off-site log of %s hangs", shard.site());
+    hangs = true;
+  }
+
   /** Work reaches the storage even if its leader has died since. */
   Offsite reachedFrom(Loop loop) {
     return new Offsite(
-        storage,
-        work ->
-            world.time.after(
-                world.dice.between(0, delayMs),
-                () -> {
-                  serving = true;
-                  Runnable then = work.get();
-                  serving = false;
-                  world.time.after(world.dice.between(0, delayMs), () -> loop.run(then));
-                }));
+        storage, work -> world.time.after(world.dice.between(0, delayMs), () -> serve(work, loop)));
+  }
+
+  private void serve(Supplier<Runnable> work, Loop loop) {
+    if (hangs) {
+      world.trace.reach(Rarity.STORAGE_HUNG);
+      hungCalls.add(() -> serve(work, loop));
+      return;
+    }
+    serving = true;
+    Runnable then = work.get();
+    serving = false;
+    world.time.after(world.dice.between(0, delayMs), () -> loop.run(then));
   }
 
   /** So many calls fail, some of them after they have had their effect. */
@@ -75,6 +129,9 @@ final class SimulatedOffsite {
   }
 
   void heal() {
+    hangs = false;
+    hungCalls.forEach(call -> world.time.after(world.dice.spread(1, REPEAT_MS), call));
+    hungCalls.clear();
     failurePercent = 0;
     delayMs = USUAL_DELAY_MS;
   }
@@ -98,10 +155,23 @@ final class SimulatedOffsite {
   /** Checks a payment that is leaving the shard, for a database or a reader. */
   void onReleased(long sequence) {
     Promise.SHIPPED_BEFORE_SEEN.require(
-        sequence <= paidBeforeLog || sequence <= lastFile().getEnd().getPayments(),
+        sequence <= paidBeforeLog || sequence <= lastShipped(),
         "%s gave out payment %d, which is not in its off-site log",
         shard.site(),
         sequence);
+  }
+
+  private long lastShipped() {
+    return Math.max(paidInEarlierLogs, lastFile().getEnd().getPayments());
+  }
+
+  boolean rebuilds() {
+    try {
+      var _ = Rebuild.from(storage, shard, new MemoryStore());
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   boolean hasBackup() {

@@ -35,6 +35,9 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
   /** Null unless {@link #setUpOffsiteLog} was called. It survives a restore. */
   @Nullable SimulatedOffsite offsite;
 
+  /** Whether later leaders that have no log are started with {@code offsite=none}. */
+  boolean waivesOffsiteLog = true;
+
   final List<Machine> machines;
 
   /** Some have rebooted, and the shard has yet to note their clocks. */
@@ -165,7 +168,46 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
   /** Makes an empty off-site log, and gives the setting to every later leader. */
   SimulatedOffsite setUpOffsiteLog() {
     offsite = new SimulatedOffsite(world, shard);
+    excuseEarlierLogUntilBegun(offsite);
     return offsite;
+  }
+
+  /** As the runbook says, the operator does this only for a shard that was not restored. */
+  void replaceOffsiteLog(int takesMs) {
+    SimulatedOffsite log = offsite;
+    if (log != null && !hasLostData) {
+      log.moveAside();
+      world.time.after(
+          takesMs,
+          () -> {
+            log.initialize();
+            excuseEarlierLogUntilBegun(log);
+          });
+    }
+  }
+
+  private void excuseEarlierLogUntilBegun(SimulatedOffsite log) {
+    var excuse = ExcuseZonesRequest.newBuilder().setEarlierLog(true);
+    Request request = Request.newBuilder().setExcuseZones(excuse).build();
+    Consumer<Reply> onReply =
+        it ->
+            world.trace.reachIf(
+                it.getExcuseZones().getExcusedEarlierLog(), Rarity.EARLIER_LOG_EXCUSED);
+    world.time.after(
+        1000,
+        () -> {
+          if (log.lastFile().hasEnd()) {
+            return;
+          }
+          if (!hasLostData) {
+            deliver(term -> term.leader().onRequest(operator(), request, onReply));
+          }
+          excuseEarlierLogUntilBegun(log);
+        });
+  }
+
+  private Caller operator() {
+    return new Caller(name, Caller.Role.OPERATOR, "admin");
   }
 
   boolean hasBeenRestored() {
@@ -179,7 +221,9 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
   @Override
   void checkReplay() {
     super.checkReplay();
-    if (offsite != null && offsite.hasBackup() && ledger().history().halted().isEmpty()) {
+    if (offsite != null && offsite.lastFile().hasEnd() && !hasHalted()) {
+      // The shard may yet have to find a gap, and to take a new backup.
+      var _ = world.time.runUntil(offsite::rebuilds, 5000, 120_000);
       offsite.checkRebuild(store(), ledger().history().position(), backUp().log());
     }
   }
@@ -187,8 +231,7 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
   /** The operator ends the shard's wait for these zones after a cold start. */
   Call excuse(String... zones) {
     var excuse = ExcuseZonesRequest.newBuilder().addAllZones(List.of(zones));
-    var operator = new Caller(name, Caller.Role.OPERATOR, "admin");
-    return new Call(world, this, operator, Request.newBuilder().setExcuseZones(excuse).build());
+    return new Call(world, this, operator(), Request.newBuilder().setExcuseZones(excuse).build());
   }
 
   /** From now on its clocks agree, and it has no reason to doubt them. */
@@ -256,6 +299,13 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
   @Override
   void onReply(Reply reply) {
     reply.getListPayments().getPaymentsList().forEach(it -> onReleased(it.getSequence()));
+    Promise.LEDGER_ONLY_GROWS.require(
+        !hasLostData
+            || !reply.hasListPayments()
+            || ledger().totals().getJobs() > 0
+            || hasDeposedLeader(),
+        "the restored %s passed for an empty one",
+        name);
     if (hasLostData && reply.hasMark() && !hasDeposedLeader()) {
       // The run has failed. It goes on through the forks that follow, to show any double payment.
       world.books.onBackupServing();

@@ -2,14 +2,21 @@ package custody.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import custody.api.Caller;
 import custody.api.ExcuseZonesRequest;
 import custody.api.Request;
 import custody.api.WriteOffRequest;
+import custody.core.Format;
 import custody.core.Key;
 import custody.core.MemoryStore;
 import custody.core.log.HistoryRow;
+import custody.core.log.OffsiteRow;
+import custody.core.sink.Ledger;
+import custody.core.sink.Shard;
+import custody.core.sink.SinkState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -21,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * not halt.
  *
  * <p>The gate promises that only if someone whom it awaits without a time limit has a mark that the
- * backup lacks. Where nobody has, the shard starts cold on its true data instead.
+ * backup lacks, or if it must wait for its operator. Otherwise the shard starts cold on its true
+ * data instead. Some backups are of empty disks.
  */
 final class SinkRestores {
   private final World world;
@@ -57,7 +65,8 @@ final class SinkRestores {
   }
 
   private void backUp(Set<String> unaware) {
-    SimulatedSite.Backup backup = sink.backUp();
+    SimulatedSite.Backup backup =
+        dice.percent(15) ? new SimulatedSite.Backup(new HashMap<>(), List.of(), 0) : sink.backUp();
     if (dice.percent(30)) {
       // As 0.3.0 left it, with no note of its processes.
       backup.rows().remove(Key.of('w'));
@@ -87,14 +96,24 @@ final class SinkRestores {
             .toList();
     SimulatedDatabase database = sink.database();
     SimulatedOffsite log = sink.offsite;
+    // With no setting it must serve nothing, so it is safe even if every zone is excused.
+    boolean lacksSetting = log == null && formatOf(backup).has(6) && dice.percent(25);
+    ByteString ownLog = logOf(backup);
+    boolean hasOtherLog = log != null && !ownLog.isEmpty() && !ownLog.equals(log.logId());
     boolean isExposed =
-        (database != null && database.mark().getPosition() > position)
+        lacksSetting
+            || hasOtherLog
+            || (database != null && database.mark().getPosition() > position)
             || (log == null ? !aware.isEmpty() : log.lastFile().getMark().getPosition() > position);
     SimulatedSite.Backup present = sink.backUp();
     trueData = isExposed ? present : null;
+    sink.waivesOffsiteLog = !lacksSetting;
     sink.restore(isExposed ? backup : present, /* isTrueData= */ !isExposed);
     world.trace.reachIf(isExposed && log == null, Rarity.SINK_RESTORED);
     world.trace.reachIf(isExposed && log != null, Rarity.SINK_RESTORED_BEHIND_ITS_LOG);
+    world.trace.reachIf(hasOtherLog, Rarity.SINK_RESTORED_BESIDE_ANOTHER_LOG);
+    world.trace.reachIf(lacksSetting, Rarity.SINK_RESTORED_WITH_NO_SETTING);
+    world.trace.reachIf(isExposed && backup.rows().isEmpty(), Rarity.SINK_WIPED);
 
     endSilences();
     silence(
@@ -104,17 +123,32 @@ final class SinkRestores {
             .collect(Collectors.toSet()));
     addMishaps();
     for (SimulatedZone zone : world.zones()) {
-      later(dice.spread(100, 5000), () -> actOn(zone, aware.contains(zone.name), job));
+      boolean isNeeded = aware.contains(zone.name) && !lacksSetting && !hasOtherLog;
+      later(dice.spread(100, 5000), () -> actOn(zone, isNeeded, job));
     }
     int silentMs = dice.spread(2000, 30_000);
     later(silentMs, this::endSilences);
     later(dice.between(silentMs / 2, silentMs + 10_000), this::putTrueDataBack);
   }
 
-  private static long positionOf(SimulatedSite.Backup backup) {
+  private static MemoryStore rowsOf(SimulatedSite.Backup backup) {
     var rows = new MemoryStore();
     rows.rows().putAll(backup.rows());
-    return requireNonNull(rows.get(Key.of('e'), HistoryRow.parser())).getPosition();
+    return rows;
+  }
+
+  private static long positionOf(SimulatedSite.Backup backup) {
+    HistoryRow end = rowsOf(backup).get(Key.of('e'), HistoryRow.parser());
+    return end == null ? 0 : end.getPosition();
+  }
+
+  private static ByteString logOf(SimulatedSite.Backup backup) {
+    OffsiteRow row = rowsOf(backup).get(Key.of('t'), OffsiteRow.parser());
+    return row == null ? ByteString.EMPTY : row.getLogId();
+  }
+
+  private static Format formatOf(SimulatedSite.Backup backup) {
+    return new SinkState(Shard.WHOLE, new Ledger(rowsOf(backup))).format();
   }
 
   private void addMishaps() {
@@ -140,13 +174,13 @@ final class SinkRestores {
   }
 
   /** What an operator may try meanwhile. Only excusing a zone that knows better is unsafe. */
-  private void actOn(SimulatedZone zone, boolean isAware, String job) {
+  private void actOn(SimulatedZone zone, boolean isNeeded, String job) {
     zone.operator.create(job, "eu", 500, PayingJob.FOR_EVER);
     if (dice.percent(90)) {
       var dryRun = WriteOffRequest.newBuilder().setZone(zone.name).setDryRun(true);
       askOnce(Request.newBuilder().setWriteOff(dryRun));
     }
-    if (!isAware && dice.percent(50)) {
+    if (!isNeeded && dice.percent(80)) {
       askOnce(
           Request.newBuilder().setExcuseZones(ExcuseZonesRequest.newBuilder().addZones(zone.name)));
     }
@@ -164,6 +198,7 @@ final class SinkRestores {
   private void putTrueDataBack() {
     if (trueData != null) {
       world.trace.reachIf(sink.hasHalted(), Rarity.RESTORED_SINK_HALTED);
+      sink.waivesOffsiteLog = true;
       sink.restore(trueData, /* isTrueData= */ true);
       trueData = null;
     }

@@ -46,7 +46,7 @@ class SinkTerm extends Term implements Clocks {
     leader.setWriteOffSilenceMs(Setting.WRITE_OFF_SILENCE_MS.in(world.settings));
     if (site.offsite != null) {
       leader.shipTo(site.offsite.reachedFrom(loop()));
-    } else {
+    } else if (site.waivesOffsiteLog) {
       leader.forgetOffsiteLog();
     }
   }

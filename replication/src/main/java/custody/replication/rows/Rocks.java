@@ -87,6 +87,17 @@ final class Rocks implements AutoCloseable {
 
   Rocks(Path directory, long cacheBytes, Consumer<CorruptionException> onDamage)
       throws IOException {
+    this(directory, cacheBytes, onDamage, /* compacts= */ true);
+  }
+
+  /** Opens a copy to read it. Its tables may be hard links, which a compaction would duplicate. */
+  static Rocks ofCopy(Path directory) throws IOException {
+    return new Rocks(directory, 1 << 20, _ -> {}, /* compacts= */ false);
+  }
+
+  private Rocks(
+      Path directory, long cacheBytes, Consumer<CorruptionException> onDamage, boolean compacts)
+      throws IOException {
     RocksLibrary.load();
     String path = nativePath(directory.toAbsolutePath().toString());
     this.directory = directory;
@@ -101,7 +112,7 @@ final class Rocks implements AutoCloseable {
             .setExclusiveManualCompaction(false)
             .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
     try {
-      db = own(RocksDB.open(options(cacheBytes), path));
+      db = own(RocksDB.open(options(cacheBytes).setDisableAutoCompactions(!compacts), path));
     } catch (RocksDBException e) {
       release();
       throw translate(e, onDamage);

@@ -91,8 +91,9 @@ public final class RowStore implements AutoCloseable {
 
   /** Visits the rows from a key on, through hard links so that closing need not wait. Slow. */
   void scanCopy(byte[] from, BiConsumer<byte[], byte[]> visitor) throws IOException {
+    Rocks copied = rocks;
     Path links = checkpoint();
-    try (var copy = new Rocks(links, 1 << 20, _ -> {})) {
+    try (var copy = Rocks.ofCopy(links)) {
       copy.scan(
           from,
           null,
@@ -101,6 +102,9 @@ public final class RowStore implements AutoCloseable {
             return true;
           });
     } catch (CorruptionException e) {
+      if (isLive(copied)) {
+        onDamage.accept(e);
+      }
       throw new IOException(e.getMessage(), e);
     } finally {
       Durable.delete(links);
@@ -109,7 +113,7 @@ public final class RowStore implements AutoCloseable {
 
   /** Checks every byte of a copy, and says how far it has got. */
   Snapshot verify(Path copy) throws IOException {
-    try (var candidate = new Rocks(copy, 1 << 20, _ -> {})) {
+    try (var candidate = Rocks.ofCopy(copy)) {
       candidate.verify();
       return WriteBehind.stored(candidate);
     }

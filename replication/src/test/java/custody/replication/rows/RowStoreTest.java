@@ -79,6 +79,18 @@ class RowStoreTest {
     }
   }
 
+  @Test
+  void damageThatABackupMeetsIsReported(@TempDir Path root) throws IOException {
+    var reported = new ArrayList<CorruptionException>();
+    try (var store = new RowStore(root, 1 << 20)) {
+      store.onDamage(reported::add);
+      write(store.view(Runnable::run));
+      spoil(tables(root).getFirst(), Damage.FLIP_A_BIT, 0);
+
+      assertThatThrownBy(() -> store.scanCopy(new byte[0], (_, _) -> {})).cause().isIn(reported);
+    }
+  }
+
   /** The version is in each table's footer, before the magic number. */
   @Test
   void tablesHaveTheFormatThatEveryReleaseReads(@TempDir Path root) throws IOException {

@@ -37,7 +37,7 @@ final class OffsiteProblems {
     } else if (!log.getBackupProblem().isEmpty()) {
       problems.add(
           BACKUP_FAILING.saying(
-              "it cannot back up to its off-site log: %s", log.getBackupProblem()));
+              "its ledger could not be rebuilt from its off-site log: %s", log.getBackupProblem()));
     }
   }
 }

@@ -2,15 +2,18 @@ package custody.server.offsite;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import custody.core.offsite.Storage;
 import custody.replication.disk.Durable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -44,23 +47,47 @@ public final class DirectoryStorage implements Storage {
     makeFolder(folder);
     Path draft = newDraft();
     try {
-      Files.write(draft, contents.toByteArray());
+      // No copy is made of the contents, since a call that hangs would keep it.
+      try (OutputStream out = Files.newOutputStream(draft, StandardOpenOption.WRITE)) {
+        ByteStreams.copy(contents.newInput(), out);
+      }
       Durable.sync(draft);
-      Files.createLink(file, draft);
+      link(file, draft);
       Durable.sync(folder);
       return true;
     } catch (FileAlreadyExistsException _) {
-      // NFS also says this if it repeats a request that had worked. Callers then find their file.
       return false;
     } finally {
       Files.deleteIfExists(draft);
     }
   }
 
+  /** NFS says that the name is taken if it repeats a request that had worked. See link(2). */
+  static void link(Path file, Path draft) throws IOException {
+    try {
+      Files.createLink(file, draft);
+    } catch (FileAlreadyExistsException e) {
+      if (!Files.isSameFile(file, draft)) {
+        throw e;
+      }
+    }
+  }
+
+  /**
+   * NFS caches whether a name exists until it sees the folder change, and opening the folder makes
+   * it ask the server. See nfs(5).
+   */
+  private Path uncached(String name) throws IOException {
+    Path file = root.resolve(name);
+    try (var _ = Files.newDirectoryStream(requireNonNull(file.getParent()))) {
+      return file;
+    }
+  }
+
   @Override
   public boolean exists(String name) throws IOException {
     try {
-      return Files.size(root.resolve(name)) >= 0;
+      return Files.size(uncached(name)) >= 0;
     } catch (NoSuchFileException _) {
       return false;
     }
@@ -69,7 +96,7 @@ public final class DirectoryStorage implements Storage {
   @Override
   public @Nullable ByteString read(String name) throws IOException {
     try {
-      return UnsafeByteOperations.unsafeWrap(Files.readAllBytes(root.resolve(name)));
+      return UnsafeByteOperations.unsafeWrap(Files.readAllBytes(uncached(name)));
     } catch (NoSuchFileException _) {
       return null;
     }

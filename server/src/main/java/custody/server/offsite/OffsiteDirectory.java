@@ -9,15 +9,27 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /** Where one shard's off-site log is, in the directory that the setting {@code offsite} names. */
 public record OffsiteDirectory(Path root, String shard) {
-  /** A leader has two calls open at most, but one that hangs keeps its thread. */
-  private static final Executor THREADS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("offsite").daemon().factory());
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+  /** A call that hangs keeps its thread. A leader needs about three hours to use so many. */
+  private static final int MOST_CALLS = 1000;
+
+  private static final ThreadFactory DAEMONS =
+      Thread.ofPlatform().name("offsite").daemon().factory();
+  private static final Executor THREADS = Executors.newCachedThreadPool(DAEMONS);
+  private static final Executor CALLS =
+      new ThreadPoolExecutor(0, MOST_CALLS, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), DAEMONS);
 
   private static final int ID_BYTES = 16;
 
@@ -43,7 +55,7 @@ public record OffsiteDirectory(Path root, String shard) {
   /** For one term, whose loop this is. */
   public Offsite forTerm(Executor loop) {
     return new Offsite(
-        storage(),
+        new RepeatingStorage(storage(), CALLS, PATIENCE),
         work -> {
           var done = CompletableFuture.supplyAsync(work, THREADS);
           var _ = done.whenComplete((_, _) -> loop.execute(() -> done.join().run()));

@@ -2,6 +2,7 @@ package custody.server.offsite;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.protobuf.ByteString;
 import custody.core.log.OffsiteEnd;
@@ -82,7 +83,18 @@ final class DirectoryStorageTest {
     assertThatIOException().isThrownBy(() -> log.append(file(4))).withMessageContaining("missing");
 
     Files.delete(directory.log().resolve("header.pb.gz"));
-    assertThat(directory.initialize()).as("no new header for old files").isFalse();
+    assertThatIOException().as("no new header for old files").isThrownBy(directory::initialize);
+    assertThat(directory.log().resolve("header.pb.gz")).doesNotExist();
+  }
+
+  @Test
+  void aLinkThatIsRepeatedHasWorked() throws IOException {
+    Path draft = Files.createFile(root.resolve("draft"));
+    Path file = Files.createLink(root.resolve("file"), draft);
+    Path alike = Files.createFile(root.resolve("alike"));
+
+    assertThatNoException().isThrownBy(() -> DirectoryStorage.link(file, draft));
+    assertThatIOException().isThrownBy(() -> DirectoryStorage.link(file, alike));
   }
 
   private static OffsiteFile file(long number) {
