@@ -54,6 +54,7 @@ export class Cluster {
     this.sites = [...ZONES, ...this.shards];
     mkdirSync(`${dir}/logs`);
     mkdirSync(`${dir}/archive`);
+    mkdirSync(`${dir}/offsite`);
   }
 
   get processes(): Process[] {
@@ -69,6 +70,7 @@ export class Cluster {
       'add',
       ...this.sites.map((site) => `${this.home}/${site}/site.json`),
     );
+    await this.succeed('ledger', 'init-offsite', `${this.dir}/offsite`);
     for (const site of this.sites) await this.startReplicas(site);
     for (const [index, zone] of [...ZONES, ZONES[0]].entries()) {
       const jar = `--jobs=${checkout}lab/outside-check/build/job.jar`;
@@ -221,7 +223,7 @@ export class Cluster {
         dir,
         dir,
         this.shards.includes(name)
-          ? ['sink', '--set=offsite=none', `--set=archive=${this.dir}/archive`]
+          ? ['sink', `--set=offsite=${this.dir}/offsite`, `--set=archive=${this.dir}/archive`]
           : NODE,
         address,
       );
