@@ -90,6 +90,7 @@ final class ClockExchange implements Clocks {
             .setTerm(term)
             .setRound(round)
             .setAskedByNewBuild(true)
+            .setChecksOffsiteLog(true)
             .setWaiting(leader != null && leader.isWaiting())
             .build();
     shardWaits = question.getWaiting();

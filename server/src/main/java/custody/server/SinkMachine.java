@@ -11,6 +11,7 @@ import custody.core.Leader;
 import custody.core.Setting;
 import custody.core.Store;
 import custody.core.Trust;
+import custody.core.log.ClockReading;
 import custody.core.log.Command;
 import custody.core.log.SinkMessage;
 import custody.core.sink.Ledger;
@@ -19,6 +20,7 @@ import custody.core.sink.SinkLeader;
 import custody.core.sink.SinkState;
 import custody.server.archive.SharedArchive;
 import custody.server.offsite.OffsiteDirectory;
+import custody.server.offsite.UnbegunLog;
 import custody.server.postgres.Connector;
 import custody.server.postgres.FeedingLeader;
 import java.security.SecureRandom;
@@ -37,6 +39,7 @@ public final class SinkMachine implements Machine {
   private final SharedArchive archive;
   private final @Nullable Connector database;
   private final SinkSettings settings;
+  private final @Nullable UnbegunLog unbegunLog;
   private int writeOffSilenceMs = Setting.WRITE_OFF_SILENCE_MS.in(Map.of());
   private @Nullable SinkState state;
   private volatile boolean halted;
@@ -55,6 +58,12 @@ public final class SinkMachine implements Machine {
     this.clocks = new ClockExchange(siblings, settings);
     this.archive =
         new SharedArchive(settings.archive(), settings.offsite(), shard.site(), siblings);
+    this.unbegunLog =
+        settings.offsite() == null
+            ? null
+            : new UnbegunLog(
+                new OffsiteDirectory(settings.offsite(), shard.site()).forTerm(Runnable::run),
+                shard.site());
     this.shard = shard;
     this.cacheBytes = cacheBytes;
     this.federation = federation;
@@ -174,6 +183,15 @@ public final class SinkMachine implements Machine {
     clocks.onDeposed();
   }
 
+  /** A leader that checks no off-site log pays nothing while most replicas keep their clocks from it. */
+  private boolean mayHelpRestoredCopy(ClockReading question) {
+    return !question.getChecksOffsiteLog()
+        && unbegunLog != null
+        && !halted
+        && (state == null || !state.format().has(5))
+        && !unbegunLog.isShown();
+  }
+
   @Override
   public void onMessage(int from, ByteString bytes) {
     SinkMessage message;
@@ -182,7 +200,7 @@ public final class SinkMachine implements Machine {
     } catch (InvalidProtocolBufferException _) {
       return;
     }
-    if (message.hasClock()) {
+    if (message.hasClock() && !mayHelpRestoredCopy(message.getClock())) {
       clocks.onMessage(from, message.getClock());
     } else if (message.hasArchive()) {
       archive.onMessage(from, message.getArchive());

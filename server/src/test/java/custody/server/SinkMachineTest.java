@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.Federation;
 import custody.core.Committed;
+import custody.core.Format;
 import custody.core.Key;
 import custody.core.MemoryStore;
 import custody.core.Setting;
@@ -11,11 +12,18 @@ import custody.core.log.ClockReading;
 import custody.core.log.Command;
 import custody.core.log.HistoryRow;
 import custody.core.log.JudgeMark;
+import custody.core.log.OffsiteEnd;
+import custody.core.log.OffsiteFile;
 import custody.core.log.ShardNote;
 import custody.core.log.SinkMessage;
+import custody.core.offsite.LogFiles;
+import custody.core.offsite.Offsite;
 import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
 import custody.server.migration.MigratingSink;
+import custody.server.offsite.OffsiteDirectory;
+import custody.server.offsite.UnbegunLog;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -106,6 +114,30 @@ final class SinkMachineTest {
   }
 
   @Test
+  void oldDataBesideALogThatHasBegunGivesItsClockOnlyToALeaderThatChecksTheLog(@TempDir Path root)
+      throws IOException {
+    var directory = new OffsiteDirectory(root, Shard.WHOLE.site());
+    var first = OffsiteFile.newBuilder().setEnd(OffsiteEnd.newBuilder().setFile(1)).build();
+    var atOnce = new Offsite(directory.storage(), work -> work.get().run());
+    var unbegun = new UnbegunLog(atOnce, directory.shard());
+    assertThat(unbegun.isShown()).as("while the storage is not mounted").isFalse();
+    assertThat(directory.initialize()).isTrue();
+    assertThat(unbegun.isShown()).isTrue();
+    assertThat(new LogFiles(directory.storage()).append(first)).isTrue();
+    assertThat(new UnbegunLog(atOnce, directory.shard()).isShown()).isFalse();
+
+    var siblings = new NoSiblings();
+    SinkMachine machine = machine(Map.of(Setting.OFFSITE, root.toString()), siblings);
+    machine.load(new MemoryStore());
+    machine.follow(new Committed(Format.V4.entry(0)));
+    for (boolean checks : List.of(false, true)) {
+      var question = ClockReading.newBuilder().setChecksOffsiteLog(checks);
+      machine.onMessage(2, SinkMessage.newBuilder().setClock(question).build().toByteString());
+      assertThat(siblings.hasTold()).isEqualTo(checks);
+    }
+  }
+
+  @Test
   void norAfterAHalt() {
     var rows = new MemoryStore();
     SinkMachine machine = machine(null, null);
@@ -136,11 +168,15 @@ final class SinkMachineTest {
   }
 
   private static SinkMachine machine(Map<String, String> settings) {
+    return machine(settings, new NoSiblings());
+  }
+
+  private static SinkMachine machine(Map<String, String> settings, Siblings siblings) {
     return new SinkMachine(
         Shard.WHOLE,
         Federation.getDefaultInstance(),
         Ledger.TINY_CACHE_BYTES,
         SinkSettings.of(settings),
-        new NoSiblings());
+        siblings);
   }
 }
