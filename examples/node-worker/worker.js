@@ -193,7 +193,11 @@ function isLive(run) {
  * @param {T.JobReport} details
  */
 function report({ job, epoch }, event, details = {}) {
-  zone.send({ jobs: [{ job, epoch, event, ...details }] });
+  zone.send({ jobs: [{ job, epoch, event, ...details }], marks: details.state ? allMarks() : [] });
+}
+
+function allMarks() {
+  return Array.from(marks, (mark) => mark ?? {});
 }
 
 /**
@@ -219,7 +223,7 @@ function reportInventory(complete, inPages = false) {
     unreachableShardBits: String(silent.reduce((bits, bit) => bits | bit, 0n)),
   };
   const self = { worker, protocol: 1, kinds: [job.kind], overdueMs, ...unreachable };
-  const held = { count: runs.size, complete, jobs, marks: Array.from(marks, (mark) => mark ?? {}) };
+  const held = { count: runs.size, complete, jobs, marks: allMarks() };
   zone.send({ inventory: { ...self, ...newest, ...held } });
 }
 

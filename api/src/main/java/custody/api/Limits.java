@@ -23,6 +23,11 @@ public final class Limits {
   public static final int EFFECTS_PER_STEP = 1000;
   public static final int EFFECT_BYTES_PER_STEP = 64 << 10;
 
+  /**
+   * The marks that a zone shows for others: one for each worker or relay, and its own if relayed.
+   */
+  public static final int HEARSAY_MARKS = 65;
+
   private Limits() {}
 
   public static boolean isName(String text) {

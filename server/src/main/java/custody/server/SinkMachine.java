@@ -183,7 +183,10 @@ public final class SinkMachine implements Machine {
     clocks.onDeposed();
   }
 
-  /** A leader that checks no off-site log pays nothing while most replicas keep their clocks from it. */
+  /**
+   * A leader that checks no off-site log pays nothing while most replicas keep their clocks from
+   * it.
+   */
   private boolean mayHelpRestoredCopy(ClockReading question) {
     return !question.getChecksOffsiteLog()
         && unbegunLog != null

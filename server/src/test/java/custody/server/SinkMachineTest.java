@@ -127,7 +127,7 @@ final class SinkMachineTest {
     assertThat(new UnbegunLog(atOnce, directory.shard()).isShown()).isFalse();
 
     var siblings = new NoSiblings();
-    SinkMachine machine = machine(Map.of(Setting.OFFSITE, root.toString()), siblings);
+    SinkMachine machine = machineAmong(Map.of(Setting.OFFSITE, root.toString()), siblings);
     machine.load(new MemoryStore());
     machine.follow(new Committed(Format.V4.entry(0)));
     for (boolean checks : List.of(false, true)) {
@@ -168,10 +168,10 @@ final class SinkMachineTest {
   }
 
   private static SinkMachine machine(Map<String, String> settings) {
-    return machine(settings, new NoSiblings());
+    return machineAmong(settings, new NoSiblings());
   }
 
-  private static SinkMachine machine(Map<String, String> settings, Siblings siblings) {
+  private static SinkMachine machineAmong(Map<String, String> settings, Siblings siblings) {
     return new SinkMachine(
         Shard.WHOLE,
         Federation.getDefaultInstance(),

@@ -14,6 +14,7 @@ import custody.api.Footprint;
 import custody.api.Inventory;
 import custody.api.JobReport;
 import custody.api.Limits;
+import custody.api.Mark;
 import custody.api.Order;
 import custody.api.Replies;
 import custody.api.Reply;
@@ -229,7 +230,11 @@ public final class WorkerCore {
       }
     }
     var output =
-        new Output(zone.poll(nowMs, () -> inventory(nowMs), runs.values()), toSink, tasks, ready);
+        new Output(
+            zone.poll(nowMs, () -> inventory(nowMs), this::marks, runs.values()),
+            toSink,
+            tasks,
+            ready);
     tasks = new ArrayList<>();
     ready = new ArrayList<>();
     return output;
@@ -582,6 +587,10 @@ public final class WorkerCore {
     return sinks.get(run.shard);
   }
 
+  private List<Mark> marks() {
+    return sinks.stream().map(SinkWrites::mark).toList();
+  }
+
   private Inventory.Builder inventory(long nowMs) {
     WorkerStatus status = status(nowMs);
     return Inventory.newBuilder()
@@ -596,7 +605,7 @@ public final class WorkerCore {
         .setProtocol(PROTOCOL)
         .addAllKinds(kinds)
         .addAllFailingKinds(failingKinds.list(nowMs, runs.values()))
-        .addAllMarks(sinks.stream().map(SinkWrites::mark).toList())
+        .addAllMarks(marks())
         .setTerm(term)
         .setSequence(sequence);
   }

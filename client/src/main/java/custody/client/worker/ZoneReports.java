@@ -6,6 +6,7 @@ import custody.api.HeldJob;
 import custody.api.Inventory;
 import custody.api.JobReport;
 import custody.api.Limits;
+import custody.api.Mark;
 import custody.api.WorkerReport;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -67,13 +68,21 @@ final class ZoneReports {
     }
   }
 
-  List<WorkerReport> poll(long nowMs, Supplier<Inventory.Builder> heading, Collection<Run> runs) {
+  List<WorkerReport> poll(
+      long nowMs,
+      Supplier<Inventory.Builder> heading,
+      Supplier<List<Mark>> marks,
+      Collection<Run> runs) {
     var out = new ArrayList<WorkerReport>();
     if (!connected) {
       return out;
     }
     for (List<JobReport> reports : split(waiting, MESSAGE_BYTES)) {
-      out.add(WorkerReport.newBuilder().addAllJobs(reports).build());
+      var message = WorkerReport.newBuilder().addAllJobs(reports);
+      if (reports.stream().anyMatch(JobReport::hasState)) {
+        message.addAllMarks(marks.get());
+      }
+      out.add(message.build());
     }
     waiting.clear();
     if (completeWanted || !introduced || nowMs >= inventoryAtMs) {

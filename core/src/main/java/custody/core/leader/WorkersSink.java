@@ -71,6 +71,21 @@ final class WorkersSink implements SinkView {
   }
 
   @Override
+  public void keep(String worker, List<Mark> marks) {
+    sink.onMarksOfStates(worker, marks);
+  }
+
+  @Override
+  public long inquiries() {
+    return sink.inquiries();
+  }
+
+  @Override
+  public void onAnswered(String worker) {
+    sink.onAnswered(worker);
+  }
+
+  @Override
   public void getHeads(Collection<String> all, Consumer<SinkJob> onAnswer) {
     Multimaps.index(all, sink::of)
         .asMap()

@@ -1,5 +1,6 @@
 package custody.core.peers;
 
+import custody.api.Limits;
 import custody.api.Mark;
 import custody.api.NewestMark;
 import custody.api.Reply;
@@ -7,33 +8,32 @@ import custody.api.Request;
 import custody.core.log.Command;
 import custody.core.log.KeepMark;
 import custody.core.term.Term;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Keeps one shard's newest mark in the zone's log, and shows it with every request (R14). */
 final class MarkKeeper {
   /**
-   * The newest mark that the zone has from others of one kind. They may have made it up, so it
-   * never stands for the zone's own, and is dropped once the shard has seen it and given a mark in
-   * return.
+   * The newest mark that the zone has from one worker or relay. That may have made it up, so it
+   * never stands for the zone's own or for another's, and is dropped once the shard has seen it and
+   * given a mark in return.
    */
   private final class Hearsay {
     /** Its place among the zone's logged marks, after those of the 64 shards. */
     final int slot;
 
+    /** Empty if an earlier leader logged it. */
+    String source = "";
+
     Mark mark;
     Mark logged;
 
-    Hearsay(int kind) {
-      slot = 64 * kind + shard;
+    Hearsay(int number) {
+      slot = 64 * number + shard;
       mark = logged = term.state().sinkMarks().of(slot);
-    }
-
-    void hear(Mark heard) {
-      if (heard.getPosition() > Math.max(mark.getPosition(), newest.get().getPosition())
-          && heard.getSerializedSize() <= MAX_BYTES) {
-        mark = heard;
-      }
     }
 
     void log(boolean isUrgent) {
@@ -49,8 +49,7 @@ final class MarkKeeper {
   private final Term term;
   private final int shard;
   private final NewestMark newest = new NewestMark();
-  private final Hearsay ofWorkers;
-  private final Hearsay ofRelays;
+  private final List<Hearsay> others;
   private long loggedPosition;
 
   /** Of the newest mark that did not wait for another entry to ride in. */
@@ -63,19 +62,18 @@ final class MarkKeeper {
     this.shard = shard;
     newest.hear(term.state().sinkMarks().of(shard));
     loggedPosition = hurriedPosition = newest.get().getPosition();
-    ofWorkers = new Hearsay(1);
-    ofRelays = new Hearsay(2);
+    others = IntStream.range(1, Limits.HEARSAY_MARKS).mapToObj(Hearsay::new).toList();
   }
 
   List<Mark> hearsay() {
-    return Stream.of(ofWorkers.mark, ofRelays.mark).filter(it -> it.getPosition() > 0).toList();
+    return others.stream().map(it -> it.mark).filter(it -> it.getPosition() > 0).toList();
   }
 
   /** While the shard answers, this probe will bring a mark as new as any that the zone has. */
   void onProbing() {
     if (awaitsProbe) {
       logOwnNow();
-      ofWorkers.log(/* isUrgent= */ true);
+      others.forEach(it -> it.log(/* isUrgent= */ true));
     }
     awaitsProbe = true;
   }
@@ -84,7 +82,7 @@ final class MarkKeeper {
   void onShown(List<Mark> shown) {
     awaitsProbe = false;
     logOwnNow();
-    for (Hearsay hearsay : List.of(ofWorkers, ofRelays)) {
+    for (Hearsay hearsay : others) {
       if (shown.contains(hearsay.mark)
           || hearsay.mark.getPosition() <= newest.get().getPosition()) {
         hearsay.mark = Mark.getDefaultInstance();
@@ -92,14 +90,37 @@ final class MarkKeeper {
     }
   }
 
-  void onWorkersMark(Mark mark) {
-    ofWorkers.hear(mark);
+  void onWorkersMark(String worker, Mark mark) {
+    var _ = hear("worker " + worker, mark);
+  }
+
+  /**
+   * Call before storing a state that the mark covers, so that the zone never has only the state.
+   */
+  void onMarkOfState(String worker, Mark mark) {
+    hear("worker " + worker, mark).ifPresent(it -> it.log(/* isUrgent= */ false));
+    logOwn();
   }
 
   /** Call before acting on the reply, which may confirm records that are then never sent again. */
-  void onRelayed(Reply reply) {
-    ofRelays.hear(reply.getMark());
-    ofRelays.log(/* isUrgent= */ false);
+  void onRelayed(String peer, Reply reply) {
+    hear("relay " + peer, reply.getMark()).ifPresent(it -> it.log(/* isUrgent= */ false));
+  }
+
+  /** Returns the source's place, unless the zone's own mark is as new. The lowest gives way. */
+  private Optional<Hearsay> hear(String source, Mark mark) {
+    if (mark.getPosition() <= newest.get().getPosition() || mark.getSerializedSize() > MAX_BYTES) {
+      return Optional.empty();
+    }
+    Hearsay place =
+        Collections.min(
+            term.state().format().has(6) ? others : others.subList(0, 2),
+            Comparator.comparingLong(it -> it.source.equals(source) ? -1 : it.mark.getPosition()));
+    if (mark.getPosition() > place.mark.getPosition()) {
+      place.mark = mark;
+      place.source = source;
+    }
+    return Optional.of(place);
   }
 
   Mark newest() {
@@ -116,12 +137,18 @@ final class MarkKeeper {
    */
   void onReply(Reply reply) {
     newest.hear(reply.getMark());
-    Mark mark = newest.get();
     boolean causesEntry =
         reply.hasReserve()
             || reply.getAdvance().hasHeads()
             || reply.getAdvance().getJobsCount() > 0;
-    if (causesEntry && mark.getPosition() > loggedPosition) {
+    if (causesEntry) {
+      logOwn();
+    }
+  }
+
+  private void logOwn() {
+    Mark mark = newest.get();
+    if (mark.getPosition() > loggedPosition) {
       loggedPosition = mark.getPosition();
       keep(shard, mark, /* isUrgent= */ false);
     }

@@ -368,9 +368,18 @@ public final class SinkLink {
 
   void onInventory(Inventory inventory) {
     if (shard < inventory.getMarksCount()) {
-      marks.onWorkersMark(inventory.getMarks(shard));
+      marks.onWorkersMark(inventory.getWorker(), inventory.getMarks(shard));
     }
-    testimony.onHeard(inventory.getWorker());
+  }
+
+  void onMarksOfStates(String worker, List<Mark> ofEachShard) {
+    if (shard < ofEachShard.size()) {
+      marks.onMarkOfState(worker, ofEachShard.get(shard));
+    }
+  }
+
+  Testimony testimony() {
+    return testimony;
   }
 
   public void onRelayed(String peer, Reply reply) {
@@ -380,7 +389,7 @@ public final class SinkLink {
     hearCalendar(reply);
     Probe probe = probes.get(reply.getId());
     if (probe == null) {
-      marks.onRelayed(reply);
+      marks.onRelayed(peer, reply);
       answer(relayed.computeIfAbsent(peer, this::channelThrough), new Said(reply, true));
       return;
     }
@@ -431,7 +440,7 @@ public final class SinkLink {
                 relay(),
                 Request.newBuilder()
                     .setId(lastProbeId)
-                    .setAdvance(probe.clone().addHearsay(mark())));
+                    .setAdvance(probe.clone().addHearsay(0, mark())));
       }
       probe.setTestimony(testimony.given());
       probe.addAllCaughtUpWith(caughtUpWith);

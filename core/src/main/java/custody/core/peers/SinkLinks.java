@@ -1,6 +1,7 @@
 package custody.core.peers;
 
 import custody.api.Inventory;
+import custody.api.Mark;
 import custody.api.Shards;
 import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
@@ -32,6 +33,25 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
   /** R14: takes the marks of a worker. */
   public void onInventory(Inventory inventory) {
     all.forEach(link -> link.onInventory(inventory));
+  }
+
+  /** R14: takes the marks that came with a worker's states. Call it before storing those. */
+  public void onMarksOfStates(String worker, List<Mark> marks) {
+    all.forEach(link -> link.onMarksOfStates(worker, marks));
+  }
+
+  /** R14: how often a shard that has started cold has asked this leader for marks. */
+  public long inquiries() {
+    long count = 0;
+    for (SinkLink link : all) {
+      count += link.testimony().inquiries();
+    }
+    return count;
+  }
+
+  /** R14: the worker's last inventory was made after every one of those inquiries. */
+  public void onAnswered(String worker) {
+    all.forEach(link -> link.testimony().onHeard(worker));
   }
 
   /** Z2: whether the zone has compared its history with every shard's. */

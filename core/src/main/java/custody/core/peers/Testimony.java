@@ -6,8 +6,8 @@ import java.util.Set;
 
 /**
  * R14: a zone's answer to a shard that has started cold. The zone first hears again from each of
- * its workers, whose marks may be newer than its own. Its leader also confirms that it still leads,
- * since a later one would have newer marks.
+ * its workers, whose marks may be newer than its own, in a report that was made after the inquiry.
+ * Its leader also confirms that it still leads, since a later one would have newer marks.
  */
 final class Testimony {
   private final Term term;
@@ -15,6 +15,7 @@ final class Testimony {
   private long inquiry;
   private long ledThrough;
   private long given;
+  private long inquiries;
 
   Testimony(Term term) {
     this.term = term;
@@ -25,9 +26,15 @@ final class Testimony {
     return given;
   }
 
+  /** How many this leader has had. */
+  long inquiries() {
+    return inquiries;
+  }
+
   void onInquiry(long asked) {
     if (asked != 0 && asked != inquiry) {
       inquiry = asked;
+      inquiries++;
       unheardWorkers.clear();
       term.state().workers().all().forEach(worker -> unheardWorkers.add(worker.getId()));
       term.barriers().after(() -> ledThrough = asked);

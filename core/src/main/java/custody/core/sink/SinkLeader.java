@@ -8,6 +8,7 @@ import custody.api.ArchivePaymentsRequest;
 import custody.api.Caller;
 import custody.api.Federation;
 import custody.api.HeadsReply;
+import custody.api.Limits;
 import custody.api.Mark;
 import custody.api.Reply;
 import custody.api.Request;
@@ -38,7 +39,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Orders the sink's calls into its log, with advances ahead of queued payments. */
 public final class SinkLeader implements Leader {
-  private static final int MAX_HEARSAY = 8;
   private static final String WAITING = "calls are waiting at the sink";
   private static final String NO_SETTING =
       "its leader lacks the setting ledger. Start every replica with it, or with ledger=none to give the database up";
@@ -311,7 +311,7 @@ public final class SinkLeader implements Leader {
     AdvanceReply.Builder reply = state.advances().emptyReply(probe);
     boolean direct = caller.site().equals(probe.getZone());
     String holder = (direct ? "a worker or relay of " : "a relay of ") + probe.getZone();
-    for (Mark mark : Iterables.limit(probe.getHearsayList(), MAX_HEARSAY)) {
+    for (Mark mark : Iterables.limit(probe.getHearsayList(), Limits.HEARSAY_MARKS)) {
       var _ = marks.isKnown(holder, mark);
     }
     return direct ? reply.setInquiry(gate.onCall(probe)).setCountMs(calendar.countMs()) : reply;

@@ -30,6 +30,15 @@ public interface SinkView {
   /** R14: the zone's newest of each shard. */
   List<Mark> marks();
 
+  /** R14: logs the marks that came with a worker's states. */
+  void keep(String worker, List<Mark> marks);
+
+  /** R14: how often a shard that has started cold has asked for marks. */
+  long inquiries();
+
+  /** R14: the worker's last inventory was made after every one of those inquiries. */
+  void onAnswered(String worker);
+
   /** Asks what the ledger has of these jobs. Any answer may be lost. */
   void getHeads(Collection<String> jobs, Consumer<SinkJob> onAnswer);
 

@@ -27,7 +27,7 @@ final class WorkerLink {
   /** Inventories come twice in this time. */
   private static final int DOUBT_AFTER_MS = 1000;
 
-  private record Sent(long sequence, int bytes) {}
+  private record Sent(long sequence, int bytes, long inquiries) {}
 
   final String id;
 
@@ -82,6 +82,14 @@ final class WorkerLink {
   /** R14: a new worker has seen nothing, and would pay a restored sink's lost steps again. */
   private boolean marksWanted;
 
+  /**
+   * R14: how many of the sink's inquiries came before its last orders, and before the last that it
+   * has obeyed. A report that obeys no later order may be older than the sink's restart.
+   */
+  private long inquiriesSent;
+
+  private long inquiriesAnswered;
+
   private int protocol;
   private int unreachableShards;
   private long unreachableBits;
@@ -127,6 +135,10 @@ final class WorkerLink {
 
   long unobeyedBytes() {
     return unobeyedBytes;
+  }
+
+  boolean hasAnswered(long inquiries) {
+    return inquiriesAnswered == inquiries;
   }
 
   boolean answersTrials() {
@@ -199,6 +211,7 @@ final class WorkerLink {
     pages.clear();
     orders.clear();
     unobeyed.clear();
+    inquiriesSent = inquiriesAnswered;
     unobeyedBytes = 0;
   }
 
@@ -251,6 +264,7 @@ final class WorkerLink {
         && !unobeyed.isEmpty()
         && unobeyed.element().sequence() <= inventory.getSequence()) {
       unobeyedMs = unobeyed.element().bytes() > 0 ? 0 : unobeyedMs;
+      inquiriesAnswered = unobeyed.element().inquiries();
       unobeyedBytes -= unobeyed.remove().bytes();
     }
     if (!orders.isEmpty() || !unobeyed.isEmpty()) {
@@ -269,7 +283,9 @@ final class WorkerLink {
   }
 
   void flush(long term, LongSupplier nextSequence, SinkView sink, long nowMs) {
-    while (stream != null && (inventoryWanted || dismissalWanted || !orders.isEmpty())) {
+    long inquiries = sink.inquiries();
+    while (stream != null
+        && (inventoryWanted || dismissalWanted || inquiriesSent < inquiries || !orders.isEmpty())) {
       var message =
           WorkerOrders.newBuilder()
               .setTerm(numbers.term(term))
@@ -291,7 +307,8 @@ final class WorkerLink {
       }
       inventoryWanted = false;
       dismissalWanted = false;
-      unobeyed.add(new Sent(message.getSequence(), bytes));
+      inquiriesSent = inquiries;
+      unobeyed.add(new Sent(message.getSequence(), bytes, inquiries));
       stream.accept(message.build());
     }
   }

@@ -125,6 +125,7 @@ public final class Workers {
     if (worker != null) {
       worker.silentMs = 0;
       worker.onPage(report.getPageList(), state.jobs().activeJobs().size() + MOST_STALE_JOBS);
+      sink.keep(worker.id, report.getMarksList());
       report.getJobsList().forEach(job -> onReport(worker, job));
     }
   }
@@ -245,6 +246,9 @@ public final class Workers {
       onListed(worker, stream, whole);
     } else {
       worker.onCount(stream, inventory, term);
+    }
+    if (worker.hasAnswered(sink.inquiries())) {
+      sink.onAnswered(worker.id);
     }
     scheduler.trials.onInventory(worker, whole);
     Set<String> failingKinds = Set.copyOf(inventory.getFailingKindsList());

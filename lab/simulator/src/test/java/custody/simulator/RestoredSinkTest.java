@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import custody.api.AdvanceRequest;
 import custody.api.Caller;
 import custody.api.GetSinkRequest;
+import custody.api.JobReport;
 import custody.api.Mark;
 import custody.api.Reply;
 import custody.api.Request;
@@ -199,6 +200,75 @@ final class RestoredSinkTest extends Script {
     assertThat(info().getAwaiting()).contains("z1");
 
     assertHaltsThoughZ1LosesItsLeaderAndWorker(old);
+  }
+
+  @Test
+  void andOneThatIsLowerThanAnotherWorkersMadeUpMark() {
+    z1.addWorker();
+    SimulatedWorker liar = worker(z1);
+    Mark madeUp = Mark.newBuilder().setPosition(1L << 40).build();
+    seconds(1);
+    Network.Tap allButWrites = letOnlyWorkersReachTheSink();
+    liar.hear(madeUp);
+    seconds(1);
+    SimulatedSite.Backup old = sink.backUp();
+    awaitPayment(JOB);
+    seconds(2);
+    liar.kill();
+    allButWrites.remove();
+
+    assertHaltsThoughZ1LosesItsLeaderAndWorker(old);
+  }
+
+  @Test
+  void andOneWithEachStateThatItStores() {
+    Network.Tap allButWrites = letOnlyWorkersReachTheSink();
+    SimulatedSite.Backup old = sink.backUp();
+    long paid = world.books.steps(JOB);
+    var reports = new ArrayList<JobReport>();
+    // It dies before an inventory has brought its marks.
+    worker(z1)
+        .setMistake(report -> {
+          reports.addAll(report.getJobsList());
+          return report.hasInventory()
+              ? report.toBuilder()
+                  .setInventory(report.getInventory().toBuilder().clearMarks())
+                  .build()
+              : report;
+        });
+    within(600_000, () -> reports.stream().anyMatch(it -> it.hasState() && it.getStep() > paid));
+    world.time.runFor(100);
+    allButWrites.remove();
+
+    assertHaltsThoughZ1LosesItsLeaderAndWorker(old);
+  }
+
+  @Test
+  void aWorkersReportFromBeforeTheRestoreIsNotItsAnswer() {
+    for (int delayMs = 500; delayMs <= 8000; delayMs += 500) {
+      worker(z1).setDelay(delayMs);
+      seconds(1);
+    }
+    Network.Tap allButWrites = letOnlyWorkersReachTheSink();
+    SimulatedSite.Backup old = sink.backUp();
+    awaitPayment(JOB);
+    seconds(1);
+    network.hold(it -> it.body() instanceof Request request && request.hasWrite());
+    world.time.runFor(200);
+    SimulatedSite.Backup whole = sink.backUp();
+
+    sink.restore(old, /* isTrueData= */ false);
+    allButWrites.remove();
+
+    until(sink::hasHalted);
+    sink.restore(whole, /* isTrueData= */ true);
+  }
+
+  private Network.Tap letOnlyWorkersReachTheSink() {
+    Network.Tap tap =
+        network.hold(it -> it.body() instanceof Request request && !request.hasWrite());
+    seconds(1);
+    return tap;
   }
 
   private long newestMark() {
