@@ -122,7 +122,9 @@ export interface Evidence {
   exported: string;
   /** The lines of `custody lineage departures` for one zone, in all and in a period, and of `where` for one time. */
   departures: { zone: string; from: number; until: number; lines: string }[];
-  whereabouts: { at: number; jobs: string[]; lines: string };
+  whereabouts: { at: number; jobs: string[]; lines: string; code: number };
+  /** The lines of `custody lineage visits` for the same jobs. */
+  visits: string;
 }
 
 /** All that the checks may look at. */

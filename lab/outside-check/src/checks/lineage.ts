@@ -177,18 +177,53 @@ export const lineage: Check[] = [
 
       const places = jsonLines<Record<string, string>>(whereabouts.lines);
       for (const job of whereabouts.jobs) {
-        const place = places.find((line) => line.job === job);
-        const chain = view.chain(job);
-        const later = chain.findIndex(({ timeMs }) => timeMs > whereabouts.at);
-        const last = (later < 0 ? chain : chain.slice(0, later)).at(-1);
-        const state = last ? (STATE_AFTER[last.type] ?? 'HELD') : 'NOT_CREATED';
-        const zone = last?.type === 'ABORT' ? last.peer : (last?.zone ?? '');
-        if (place?.state !== state || place.zone !== zone)
-          yield `${job} was ${state} in ${zone}, not ${quote({ place })}`;
+        const told = places
+          .filter((line) => line.job === job)
+          .map(({ state, zone }) => [state, zone]);
+        // Where dates run backwards, the time falls between more than one pair of records.
+        const due = view
+          .chain(job)
+          .filter(
+            (link) =>
+              link.timeMs <= whereabouts.at !==
+              (view.after(link)?.timeMs ?? Infinity) <= whereabouts.at,
+          )
+          .map(({ type, zone, peer }) => [
+            STATE_AFTER[type] ?? 'HELD',
+            type === 'ABORT' ? peer : zone,
+          ]);
+        if (told.join() !== (due.join() || 'NOT_CREATED,'))
+          yield `${job} was ${quote(due)}, not ${quote(told)}`;
       }
+      if (whereabouts.code !== (places.length > whereabouts.jobs.length ? 3 : 0))
+        yield `where exited with ${whereabouts.code}, and gave ${places.length} places`;
     },
     doctor({ history: { departures } }) {
       departures[1].lines = departures[1].lines.replace('ADMITTED', 'ABORTED');
+    },
+  },
+  {
+    name: 'EVERY_VISIT_IS_TOLD',
+    *run(view) {
+      const rows = jsonLines<Record<string, string>>(view.history.visits);
+      for (const job of view.history.whereabouts.jobs) {
+        const told = rows
+          .filter((row) => row.job === job)
+          .map(({ zone, outcome, came_from }) => `${came_from}>${zone} ${outcome}`);
+        const chain = view.chain(job);
+        const last = chain.filter(({ type }) => type === 'CREATE' || type === 'ADMIT').at(-1);
+        const end = chain.at(-1)?.type === 'RETIRE' ? 'RETIRED' : 'STILL_THERE';
+        const due = chain
+          .filter(({ type }) => ['CREATE', 'ADMIT', 'ABORT'].includes(type))
+          .map((link) => {
+            const outcome = link.type === 'ABORT' ? 'REFUSED' : link === last ? end : 'MOVED';
+            return `${link.peer}>${link.zone} ${outcome}`;
+          });
+        if (told.join() !== due.join()) yield `${job} made ${quote(due)}, not ${quote(told)}`;
+      }
+    },
+    doctor({ history }) {
+      history.visits = history.visits.replace(/^.*\n/, '');
     },
   },
   {

@@ -45,9 +45,10 @@ export async function audit(stage: Stage) {
     (third) => times[Math.floor((third * times.length) / 3)],
   );
   const iso = (ms: number) => new Date(ms).toISOString();
-  const [some, where] = await Promise.all([
+  const [some, where, visits] = await Promise.all([
     ask('departures', zone, '--from', iso(from), '--until', iso(until)),
-    ask('where', ...jobs, '--at', iso(at)),
+    stage.cluster.command('lineage', 'where', ...jobs, '--at', iso(at), '--json'),
+    ask('visits', ...jobs),
     client.expectExit(CHECK, 0, 'audit'),
   ]);
   await Promise.all([
@@ -75,7 +76,8 @@ export async function audit(stage: Stage) {
       { zone, from: 0, until: Number.MAX_SAFE_INTEGER, lines: all },
       { zone, from, until, lines: some },
     ],
-    whereabouts: { at, jobs, lines: where },
+    whereabouts: { at, jobs, lines: where.out, code: where.code },
+    visits,
   };
 }
 
