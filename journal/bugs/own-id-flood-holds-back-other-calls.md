@@ -1,0 +1,17 @@
+# own-id-flood-holds-back-other-calls
+
+**Found by** the tester of load (a model), on real processes.
+
+**How it showed.** Beside 60,000 moves with the caller's own ids, moves to another zone took 39 s.
+
+**Cause.** Each such move read its job's records with a call of its own, and all of those shared one line at the zone.
+
+**Fix.** `RecordBatches` keeps one read open for each zone and destination, with up to 1,000 jobs.
+
+**Test.** `MoverTest.aFloodWithOwnIds…` failed before the fix.
+
+**Cost.** A move may wait for one earlier read of its destination.
+
+**Turned down.** A bound on open reads alone would be fair, but would leave the flood as slow, so that its end still timed out.
+
+No tester has tried the fix yet.

@@ -1,0 +1,10 @@
+# Tests that changed with the fixes to write-offs and answers
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `WriteOffTest.aTransferToItClosesAsStranded…` | Requires `retired` to be false | True was the bug. It still requires the state to be erased |
+| `ShardsIT.aWriteOffSucceedsOnlyOnce…` | The first command has `--force`, and must declare the loss at the live shard | It used to change nothing, and the test then made that state by a forced call of its own |
+| `LedgerConformance.largePaymentsArePagedBySize` | Pages of 53 and 47, and not 70 and 30 | A page of 70 was over 4 MiB |
+| `VisitTest.aSlowClock…` | Requires the dates as signed, and that both visits match the true time | Raising dates was the bug |
+| The outside check's `HISTORY_IS_TOLD_TRULY` | Requires exactly the places between whose dates the time falls, and exit 3 if a job has several | The same. With dates in order it is the old check, and now also rejects extra rows |
+| `MoverTest`, `CustodyClientTest` | Their scripted sinks set `guarded` | A present shard does |
