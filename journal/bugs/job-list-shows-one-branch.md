@@ -10,6 +10,10 @@
 
 **Test.** `RunbookIT.aJobIsDisputed`, which saw one row of three before the fix.
 
-**Cost.** An id can be on several rows, all but one of them disputed. A false branch that the sink has yet to judge can still stand for the job.
+**Cost.** An id can be on several rows, all but one of them disputed.
+
+**A second fix.** A false branch that the sink had yet to judge still stood for the job. The tester of restored zones (a model) showed that on real processes, with a restored zone that was cut off from the sink.
+A zone's row now counts only if the sink's head gives that zone a part in the job. Otherwise the job is looked up from the head, which costs one more lookup for a job that moves during the list.
+The three tests of `JobListTest` fail if every row counts. No tester has tried it yet.
 
 **A lead that was not real.** `job list --zone` was thought to list another zone's jobs during a drain. It reads only that zone's pages, and looks no job up. The fixer of the commands (a model) ran it six times beside a drain of 1,500 jobs, and all 2,220 rows named that zone. A job that is leaving stays there as `SEALED` until its old epoch has ended.

@@ -20,3 +20,13 @@ The Java client's streams have no such rule. A program that follows the ledger g
 Its sink counted calls, though the client repeats a call after a silent second: it now answers a repeat as it did the first. It freed its port before it listened there. And a starved JVM could outlast the command's 30 s.
 
 **The tester of the fix** (a model) got exit 0 from all of 95 listings of a sound ledger, through nine faults of the sink's leader and archiving, and found the rewritten test as strict.
+
+## A second fix
+
+The tester of the sink (a model) showed the first of those cases in 0.4.0, on real processes. Every site was restored under a slow reader, and paid on past its place. The list joined two histories and exited with 0, since only a sequence joined one page to the next.
+
+`OneHistory` now begins each page with the last payment of the one before, and fails with `DATA_LOSS` if that has changed. So one payment a page is read twice. `ShardedSinkTest.orHasBeenReplacedByALongerOne` failed before. No tester has tried it yet.
+
+**Turned down.** Showing the first page's mark would let a reader of a false copy halt the true data.
+
+**What remains.** Two separate calls of `paymentsAfter` are still joined by a sequence. With an off-site log, no payment that was listed is ever replaced.
