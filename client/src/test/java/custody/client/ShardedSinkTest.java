@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
@@ -148,7 +149,8 @@ class ShardedSinkTest {
 
     sites.directory.learn(Descriptions.writtenOff(sites.directory.zones().getLast()));
 
-    assertThat(auditor.audit(null, (_, _) -> {}).unreachable()).containsOnlyKeys("z02");
+    assertThat(auditor.audit(null, (_, _) -> {}).unreachable())
+        .isEqualTo(Map.of("z02", "z02 is written off"));
   }
 
   @Test
