@@ -83,8 +83,24 @@ public record Visit(
         end == null ? Outcome.STILL_THERE : ended,
         begin.getPeer(),
         wentTo,
-        Dates.of(
+        datesOf(
             chain.subList(Math.max(0, first - 1), Math.min(chain.size(), last + 1)), end == null));
+  }
+
+  /** No other zone dates a Create or a Retire, so each may be off by as much as dates run back. */
+  private static Dates datesOf(List<CustodyRecord> stay, boolean goesOn) {
+    long backMs = 0;
+    for (int i = 1; i < stay.size(); i++) {
+      backMs = Math.max(backMs, stay.get(i - 1).getTimeMs() - stay.get(i).getTimeMs());
+    }
+    var dated = new ArrayList<>(stay);
+    for (CustodyRecord record : stay) {
+      if (record.getType() == CREATE || record.getType() == RETIRE) {
+        long errorMs = record.getType() == CREATE ? -backMs : backMs;
+        dated.add(record.toBuilder().setTimeMs(record.getTimeMs() + errorMs).build());
+      }
+    }
+    return Dates.of(dated, goesOn);
   }
 
   private static Visit offer(CustodyRecord seal, @Nullable CustodyRecord abort) {

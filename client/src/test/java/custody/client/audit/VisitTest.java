@@ -45,6 +45,19 @@ class VisitTest {
   }
 
   @Test
+  void aCreateAndARetireMayBeAsWrongAsAMoveShowsTheirClocksToBe() {
+    add(1010, CREATE, "fast", "");
+    add(1500, SEAL, "fast", "right");
+    add(500, ADMIT, "right", "fast");
+    add(600, SEAL, "right", "slow");
+    add(100, ADMIT, "slow", "right");
+    add(400, RETIRE, "slow", "");
+
+    assertThat(Visit.along(chain).getFirst().dates().earliest()).isEqualTo(at(10));
+    assertThat(Visit.along(chain).getLast().dates().latest()).isEqualTo(at(900));
+  }
+
+  @Test
   void aPeriodIncludesItsStartAndNotItsEnd() {
     add(10, CREATE, "a", "");
     add(20, RETIRE, "a", "");
