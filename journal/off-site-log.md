@@ -41,7 +41,7 @@ Wrong guess: a change of `Trust.revision()` was taken for a change of a site, wh
 ## Starting a log
 
 An unmounted directory is empty, so an empty directory must never be a new log. A call to the leader could start one, but a new shard would then wait for a call that needs it to serve, and `up` would need a second phase.
-So `ledger init-offsite` writes a header with a random id, with no replica involved. A header with no entries shows nothing, and the gate is then as strict as with no log. The shard begins the log once it serves and is finalized. The same act replaces a lost log.
+So `ledger init-offsite` writes a header with a random id, with no replica involved. A header with no entries shows nothing, and the gate is then [stricter than with no log](what-a-log-proves.md#an-empty-log). The shard begins the log once it serves and is finalized. The same act replaces a lost log.
 
 ## The backup
 

@@ -42,4 +42,4 @@ A snapshot of running machines brings back the processes too, and so is taken fo
 
 Later ones found [unmarked confirmations](waiting-sink-confirms-without-marks.md), [a database that was not awaited](restored-sink-skips-a-later-database.md), [a zone that could not answer](unsigned-record-stops-zone-after-cold-start.md) and [a drain into an awaited zone](drain-sends-jobs-to-awaited-zone.md). The model found that [a move escaped the wait](restored-sink-repays-a-drained-job.md), and a tester that [a create did](restored-sink-creates-a-paid-job-again.md).
 
-The model takes a worker's report to be no older than the restart. One that spends longer on its link than the whole restore takes, while the zone keeps the worker, would lack the newest mark. That was not tried.
+The model takes a worker's report to be no older than the restart. One that spends longer on its link than the whole restore takes, while the zone keeps the worker, would lack the newest mark, and [no longer counts](stale-worker-report-answers-the-check.md).

@@ -8,4 +8,4 @@
 
 **Test.** `GateTest.evenIfItHasNoJob`.
 
-**Left.** A copy of the disks from before the very first start is a new shard. Zones that hold its marks are refused, and an off-site log or a database keeps it shut.
+A copy of the disks from before the very first start needed [another fix](wiped-sink-reads-as-empty.md).

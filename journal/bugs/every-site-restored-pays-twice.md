@@ -10,4 +10,4 @@
 
 **Test.** `OffsiteLogIT.restoringEverySiteFromOlderDisksPaysNoStepTwiceAndSaysWhy`, and `OffsiteLogTest` in the simulator. The planted bugs `offsite-log-not-compared` and `payment-listed-before-shipped` each take one half of the fix out, and are caught.
 
-**Left.** A sink with no log and no database still has this fault. So has one whose log is restored with it.
+**Left.** A sink with `offsite=none` and no database still has this fault, but that is [no longer the default](default-sink-pays-twice-after-restore.md). So has one whose log is restored with it.

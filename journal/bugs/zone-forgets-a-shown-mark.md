@@ -10,6 +10,6 @@
 
 **Test.** `RestoredSinkTest.andKeepsItThoughASinkThatGivesNoMarkYetHasSeenIt`, in the simulator, broke `LEDGER_ONLY_GROWS` before the fix. The models were not changed.
 
-**Cost.** While a sink awaits a zone, a made-up mark stays, and hides any lower one from another worker or relay. Whoever made it up could already do that by repeating it.
+**Cost.** While a sink awaits a zone, a made-up mark stays, and hides any lower one from another worker or relay. That was [fixed later](made-up-mark-hides-a-real-one.md).
 
 **The tester of the fix** found nothing worse, and that a mark which comes during such a wait [was not stored](awaited-zone-stores-no-mark.md).

@@ -17,4 +17,4 @@ So it did not take a quick kill. A sink that stopped just after a payment, a dea
 
 **What remains.** Only the sink and the worker know of a payment until the next probe, half a second later at most, and its commit in the zone. If the sink stops first, it takes the worker's next inventory and an unanswered probe, about a second. When the worker and the zone's leader both die in that time, and no database or other zone has a mark, no survivor has one. Shorter periods would narrow that and not close it: the sink pays before anyone hears of it. A note made before the payment could not tell a restore from a crash just ahead of it, and would halt a sound sink.
 
-A state that the worker handed to its zone in that time is no mark, and halts nothing. By reading, its job goes on from there, and fails with a step that is out of order.
+That now needs `offsite=none`. With a log, which is [the default](default-sink-pays-twice-after-restore.md), no reader has had such a payment. A state that the worker hands to its zone [brings a mark](state-ahead-of-a-restored-sink.md).

@@ -1,0 +1,19 @@
+# A restore from the middle of an upgrade pays twice
+
+**Found by** a tester (a model), on real processes.
+
+**How it showed.** Every machine was put back from a backup in which one replica still ran 0.3.1. That one led for 15 s, and 122 steps reached the reader twice, though the log was whole.
+
+**Cause.** Only the leader compares the shard with its log, and 0.3.1 knows of none.
+
+**Fix.** A replica with the setting `offsite` and data of format 4 gives its clock to such a leader only once it has seen that the log is empty. No true shard of format 4 has begun one. Without a majority of clocks, the leader calls no step due.
+
+**Test.** `SinkMachineTest.oldDataBesideALogThatHasBegun…` fails without the fix.
+
+**Cost.** An upgraded replica that cannot read the log does not help an old leader to pay, until the lead is handed over.
+
+**What remains.** If most replicas are restored to 0.3.1, no code of this release has a say.
+
+**Turned down.** Refusing to vote for an old replica. It may have the longest log, and then nobody could lead.
+
+**The tester of the fix.** No tester has tried it yet.

@@ -1,0 +1,17 @@
+# A sink on empty disks passes for a new one
+
+**Found by** the tester of the sink's known leads (a model), on real processes.
+
+**How it showed.** With `offsite=none`, the sink came back from images made before its first start. `payments` listed 0 of 21 at exit 0, and an import into a zone with no mark paid all 21 again.
+
+**Cause.** A shard with no key and no job asked no zone.
+
+**Fix.** It asks every zone in its federation file, unless it finds a log that no shard has begun. A zone that has a mark of the old data is refused, so it never answers.
+
+**Test.** `GateTest.aShardOnEmptyDisksAsksItsZonesLikeAnyOther` fails without the fix. The seeds catch the planted `wiped-sink-asks-no-zone`.
+
+**Cost.** Founding a sink with `offsite=none` needs every zone of the file up, or excused.
+
+**What remains.** Empty disks beside a log that an operator has just replaced by an empty one are, byte for byte, a new sink. It serves until a zone shows it a mark.
+
+**The tester of the fix.** No tester has tried it yet.

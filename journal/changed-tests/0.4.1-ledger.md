@@ -1,0 +1,13 @@
+# Tests changed for the safe default
+
+No limit or timing was changed. [The rules](../what-a-log-proves.md) changed these set-ups.
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `PayingSink`, `SinkLeaderTest`, `SinkTerm`, `OnlyMember`, `TestSink`, `Custody.serve`, `SinkBenchmark` | A sink with no log has `offsite=none` | It would serve nothing otherwise. `GateTest` and the seeds cover a sink with no setting |
+| `TestSink` | Its first leader on empty rows has both zones excused | Such a shard now asks its zones, and these are only notaries |
+| The outside check | Its sink has a real log | The manual deploys it so |
+| `DirectoryStorageTest.theLastFileIsFound…` | `initialize` beside old files throws, where it returned false. The test also requires that no header is made | The error now says what to move |
+| `UpgradeIT` | Finalizing gives format 6 | That is this release's |
+| `GateTest` | Its shard has format 6 | Its set-up had erased the format, which then read as 4 |
+| The seeds | They also replace logs, spoil files, hang the storage, wipe a shard and restore one with no setting. A log must now rebuild if it has any file, and not only if it has a backup | New faults move every seed's dice. Seed 377 then failed with `TRUE_DATES`, a fault of the clocks. It passed with the same dice once that was fixed |
