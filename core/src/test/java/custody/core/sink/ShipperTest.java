@@ -318,14 +318,30 @@ final class ShipperTest {
   }
 
   @Test
-  void aBackupThatDoesNotFitLeavesItsRoomToTheLogAndIsReportedThroughout() throws IOException {
-    shard.pay(100, "x".repeat(60_000));
+  void aBackupThatFailsDeletesItsPartsAtOnce() throws IOException {
+    beginALogWhereOnePartFillsTheStorage(200);
+
+    shard.pass(3000);
+
+    assertThat(shard.log().getBackupProblem()).contains("full");
+    assertThat(hasAPart()).isFalse();
+  }
+
+  private void beginALogWhereOnePartFillsTheStorage(int bigPayments) throws IOException {
+    shard.pay(bigPayments, "x".repeat(60_000));
     shard.pass(2000);
     storage.files().clear();
     initialize("second");
-    // One part fills the storage.
-    storage.fullWhen(
-        () -> storage.files().keySet().stream().anyMatch(it -> it.matches("backups/.*/0.*")));
+    storage.fullWhen(this::hasAPart);
+  }
+
+  private boolean hasAPart() {
+    return storage.files().keySet().stream().anyMatch(it -> it.matches("backups/.*/0.*"));
+  }
+
+  @Test
+  void aBackupThatDoesNotFitLeavesItsRoomToTheLogAndIsReportedThroughout() throws IOException {
+    beginALogWhereOnePartFillsTheStorage(100);
     shard.pass(5000);
 
     shard.afterEachCall = () -> assertThat(shard.log().getBackupProblem()).isNotEmpty();
