@@ -24,6 +24,7 @@ import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -93,8 +94,10 @@ public final class DrainCommand implements Callable<Integer> {
         output.show(preview, () -> Previews.print(preview));
         return Exit.OK;
       }
+      // The start's own reply cannot tell, since it may answer a repeat after this drain has ended.
+      boolean hadEnded = id != null && find(source, id).filter(Drains::hasEnded).isPresent();
       DrainInfo drain = await(source.startDrain(id == null ? sameUnderWay(source, plan) : plan));
-      if (Drains.hasEnded(drain)) {
+      if (hadEnded) {
         requireNothingToDo(source, drain);
       }
       var watch = new DrainWatch(zone, source, output);
@@ -157,13 +160,14 @@ public final class DrainCommand implements Callable<Integer> {
       @Mixin Connection connection,
       @Mixin Listing listing) {
     try (CustodyClient client = connection.open()) {
-      List<String> zones = Sites.zones(client.directory(), zone);
+      String only = zone == null ? null : Sites.zone(client.directory(), zone);
       listing.print(
           "zone id state total moved left per_minute started reason",
           "No drains.",
           rows ->
-              Sites.each(
-                  zones,
+              Sites.eachZone(
+                  client,
+                  only,
                   name -> {
                     for (DrainInfo it : await(client.zone(name).info()).getDrainsList()) {
                       DrainPlan plan = it.getPlan();
@@ -230,10 +234,11 @@ public final class DrainCommand implements Callable<Integer> {
   /** Asks each zone for that drain, since a zone's status lists only its recent ones. */
   private static String zoneOf(CustodyClient client, String id) {
     var found = new ArrayList<String>();
-    Sites.each(
-        Sites.zones(client.directory(), null),
+    Sites.eachZone(
+        client,
+        null,
         name -> {
-          if (hasDrain(client.zone(name), id)) {
+          if (find(client.zone(name), id).isPresent()) {
             found.add(name);
           }
         });
@@ -246,13 +251,12 @@ public final class DrainCommand implements Callable<Integer> {
     return found.getFirst();
   }
 
-  private static boolean hasDrain(ZoneClient zone, String id) {
+  private static Optional<DrainInfo> find(ZoneClient zone, String id) {
     try {
-      var _ = await(zone.drain(id));
-      return true;
+      return Optional.of(await(zone.drain(id)));
     } catch (CustodyException e) {
       if (e.code() == Status.Code.NOT_FOUND) {
-        return false;
+        return Optional.empty();
       }
       throw e;
     }

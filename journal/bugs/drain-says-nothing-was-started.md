@@ -1,0 +1,15 @@
+# drain-says-nothing-was-started
+
+**Found by** the tester of clients (a model), on real processes.
+
+**How it showed.** The answer to `custody drain` was lost in a cut. Its repeat found the drain ended, and the command said that nothing was started, though it had moved 100 jobs.
+
+**Cause.** Any ended drain in the reply was taken for an earlier command's.
+
+**Fix.** The command asks whether the id names an ended drain before it sends its request.
+
+**Test.** Only the tester's script, with a firewall between real processes. No test in CI shows it.
+
+**Cost.** One more call with `--id`.
+
+No tester has tried it yet.
