@@ -14,7 +14,8 @@
 | A last such row is also doubted for their mean or count, if no other row has that number | Averages and counts |
 | A numbering is doubted if its first two rows are both sums | `Total-Q1`, `Total-Q2` |
 | A last id that counts the rows is doubted unless it goes on from the id above | `2;700` below `1002` |
-| One row alone has the cell `job` | A second header with unknown columns |
+| A last id is the only number or date among the ids | The date of an export |
+| One row alone has the cell `job`, or one in which that follows a digit | A second header with unknown columns, and `loan-2job` from files that were joined |
 | Two or more digits lie past the 15th, and all are zeros | Rounded ids |
 | A quoted cell that spans lines begins and ends where a cell would end | Ditto marks |
 | The last row has as many cells as all above it | A Markdown table that was cut |

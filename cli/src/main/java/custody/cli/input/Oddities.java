@@ -2,6 +2,7 @@ package custody.cli.input;
 
 import com.google.common.base.CharMatcher;
 import custody.cli.input.CsvLines.Line;
+import java.util.regex.Pattern;
 
 /** Finds what is harmless in a row, and shows as a flaw only beside all the others. */
 final class Oddities {
@@ -9,6 +10,10 @@ final class Oddities {
   private static final int KEPT_DIGITS = 15;
 
   private final String key;
+
+  /** A file with no final line break joins its last cell to the next file's first heading. */
+  private final Pattern heading;
+
   private long rowsWithKey;
   private long lineWithKey;
   private long zerosPastKept;
@@ -17,10 +22,11 @@ final class Oddities {
 
   Oddities(String key) {
     this.key = key;
+    this.heading = Pattern.compile("(?is)(.*[\\d\ufeff])?" + Pattern.quote(key));
   }
 
   void add(Line row, String id) {
-    if (row.cells().stream().anyMatch(cell -> Columns.trim(cell).equalsIgnoreCase(key))) {
+    if (row.cells().stream().anyMatch(cell -> heading.matcher(Columns.trim(cell)).matches())) {
       rowsWithKey++;
       lineWithKey = row.number();
     }

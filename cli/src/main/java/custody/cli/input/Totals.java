@@ -35,10 +35,17 @@ final class Totals {
   private enum Shape {
     WORDS,
     NUMBER,
+    /** Digits and punctuation, as in a date. */
+    FIGURES,
     MIXED;
 
     static Shape of(String id) {
-      return DIGIT.matchesNoneOf(id) ? WORDS : DIGIT.matchesAllOf(id) ? NUMBER : MIXED;
+      if (DIGIT.matchesNoneOf(id)) {
+        return WORDS;
+      }
+      return DIGIT.matchesAllOf(id)
+          ? NUMBER
+          : id.chars().anyMatch(Character::isLetter) ? MIXED : FIGURES;
     }
   }
 
@@ -228,8 +235,9 @@ final class Totals {
 
   /**
    * Whether the last row is a trailer. Ids without digits, such as "Average" and "EOF", are
-   * trailers if they all follow a table of at least as many rows. So is a count of the rows, which
-   * may include the header and itself, unless it goes on from the numbers above it.
+   * trailers if they all follow a table of at least as many rows. So is the only number or date
+   * among the ids, and a count of the rows, which may include the header and itself, unless it goes
+   * on from the numbers above it.
    */
   private boolean isTrailer(String id, Shape shape) {
     int alike = shapes.count(shape);
@@ -237,6 +245,12 @@ final class Totals {
       return alike == wordsInARow && alike <= shapes.size() - alike;
     }
     int others = shapes.size() - 1;
+    if (alike == 1
+        && shape != Shape.MIXED
+        && others > 1
+        && shapes.count(Shape.of(idAbove)) == others) {
+      return true;
+    }
     Integer count = Ints.tryParse(id);
     return others > 0
         && count != null
