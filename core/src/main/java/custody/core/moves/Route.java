@@ -96,11 +96,7 @@ public final class Route {
    */
   private boolean isTrusted(Traffic traffic) {
     boolean isLate = neighbour.channel(traffic.lane()).isBehindWithNew(neighbour.pulse().heardMs());
-    return switch (traffic) {
-      case SMALL -> !isLate;
-      case MEDIUM, HUGE -> !isLate && isBelow(Window.FIRST_BYTES, traffic);
-      case BACKLOG -> false;
-    };
+    return traffic != Traffic.BACKLOG && !isLate && isBelow(Window.FIRST_BYTES, traffic);
   }
 
   /** Whether a drain can send no more until a verdict comes, and none has for long. */

@@ -102,6 +102,19 @@ class RunsTest extends Script {
   }
 
   @Test
+  void aBurstOfSmallStatesIsNotSealedFasterThanTheLinkTakesIt() {
+    List<String> jobs = createWithStates("small-", 1500, 6000);
+    Network.Tap narrow = network.hold(Packet::isEnvelope);
+
+    List<Call> moves = jobs.stream().map(job -> z1.operator.move(job, "z2")).toList();
+    seconds(3);
+
+    assertThat(z1.view().countUnsettledTo("z2")).isBetween(1, 750);
+    narrow.deliver();
+    assertThat(moves).allMatch(move -> move.outcome() == DONE);
+  }
+
+  @Test
   void eachJobOfARunHasItsOwnEnd() {
     String admitted = createJobs(z1, "eu", 1, 1000).getFirst();
     List<String> others = createJobs(z1, "us", 2, 1000);
