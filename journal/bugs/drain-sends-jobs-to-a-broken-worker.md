@@ -12,6 +12,16 @@ The Java worker changed in two ways. It forgot a failing kind after ten minutes,
 
 **Test.** Three tests in `WorkerRanksTest`, from `aDrainPassesOverAZoneWhoseWorkerFailsTheKind` on.
 
-**Cost.** With no other destination, one job of the kind stops for each drain and each leader of it. The dry run calls those jobs blocked, though the drain may move them. A move by name goes where it is told to.
+**Cost.** With no other destination, one job of the kind stops for each leader of the sender. Until that trial has failed, a dry run calls the jobs movable. A move by name goes where it is told to.
 
-No tester has tried it yet.
+**The tester of the fix** (a model) found three bugs that it caused. In each, a bad job closed a sound zone after all.
+
+| Find | Cause | Now |
+| --- | --- | --- |
+| one-bad-job-blocks-an-eviction | An eviction that had ended never started again, so it never sent its trial | The sender remembers trials, and not the drain. A suspicion is an obstacle only after one |
+| dry-run-blocks-all-for-one-bad-job | The dry run knew nothing of the trial | The same |
+| drain-tries-only-a-bad-job | The trial was spent on a job that had failed at home | Such a job goes freely, and is no trial |
+
+`WorkerRanksTest.norDoesItKeepAnEvictionFromStartingAgain` and `norDoTheDrainsOwnBadJobs` show them.
+
+**What remains.** A worker of 0.4.0 computes the trial's step only when it is due, so a drain may give up first. Such a worker forgets the failure after ten minutes, and the drain can then be run again.

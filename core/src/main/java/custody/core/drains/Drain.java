@@ -19,6 +19,7 @@ import custody.core.moves.Moves;
 import custody.core.moves.Outcomes;
 import custody.core.moves.Route;
 import custody.core.peers.Outbox;
+import custody.core.peers.PeerRoom;
 import custody.core.queries.Previews;
 import custody.core.rows.DrainRow;
 import custody.core.rows.JobRow;
@@ -32,12 +33,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -75,9 +74,6 @@ final class Drain implements Move.Listener {
    */
   private record Abort(String reason, long advertVersion) {}
 
-  /** One job is sent to where its kind fails, since a bad job may have been the only cause. */
-  private record Trial(String zone, String kind) {}
-
   private final Term term;
   private final Moves moves;
   private final Destinations zones;
@@ -94,7 +90,6 @@ final class Drain implements Move.Listener {
   private final Map<String, String> blocked = new LinkedHashMap<>();
   private final Map<String, LeftJob> ruleFailed = new LinkedHashMap<>();
   private final Map<String, Map<String, Abort>> aborts = new HashMap<>();
-  private final Set<Trial> trials = new HashSet<>();
   private final Deque<Runnable> awaitingNames = new ArrayDeque<>();
   private Stage stage = Stage.MOVING;
   private int sitesRevision = -1;
@@ -352,18 +347,19 @@ final class Drain implements Move.Listener {
     return true;
   }
 
-  /** If that job runs, the suspicion ends and the rest follow. */
+  /** If this job runs where its kind has failed, the suspicion ends and the rest follow. */
   private boolean offerOnTrial(Move move) {
     Job job = move.job();
     for (Loading to : spread.all()) {
-      var trial = new Trial(to.route().zone(), job.kind());
+      PeerRoom room = to.route().neighbour().room();
       if (isSuspect(job, to.route())
-          && !trials.contains(trial)
+          && !room.wasTried(job.kind())
           && routes()
               .allMatch(
                   it -> isSuspect(job, it) || isSilent(it) || objection(job, it.zone()) != null)
           && spread.offer(move, todo.size(), it -> it.equals(to) && mayGo(job, it))) {
-        return trials.add(trial);
+        room.onTried(job.kind());
+        return true;
       }
     }
     return false;

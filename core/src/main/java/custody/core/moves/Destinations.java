@@ -69,15 +69,15 @@ public record Destinations(
     }
     String notYet =
         neighbours.get(to).isSilent() ? to + " is silent" : whyNotYetInDrain(job, to, aheadBytes);
-    return notYet != null ? notYet : suspicion(find(job), to, aheadBytes);
+    return notYet != null || !neighbours.get(to).room().wasTried(job.getKind())
+        ? notYet
+        : suspicion(find(job), to, aheadBytes);
   }
 
-  /**
-   * Why the job might fail there. One whose kind fails on its present worker has nothing to lose.
-   */
+  /** Why the job might fail there. One that is failing here has nothing to lose. */
   public @Nullable String suspicion(Job job, String to, long aheadBytes) {
     long soundBytes = neighbours.get(to).room().soundBytes(job.kind()) - aheadBytes;
-    return soundBytes >= term.pool().footprints().of(job) || term.pool().failsKindOf(job)
+    return soundBytes >= term.pool().footprints().of(job) || term.pool().isFailing(job)
         ? null
         : "a job of the kind "
             + job.kind()

@@ -3,8 +3,10 @@ package custody.core.peers;
 import custody.api.Pong;
 import custody.api.Room;
 import custody.core.term.RestoreCheck;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What another zone's workers can still take: what it last said, less what has been sent since. */
@@ -22,6 +24,7 @@ public final class PeerRoom {
   private long unpayableShards;
   private Map<String, Long> unpayableKinds = Map.of();
   private Map<String, Long> soundRoom = Map.of();
+  private final Set<String> triedKinds = new HashSet<>();
   private long onTheWayBytes;
   private long spentBytes;
 
@@ -36,6 +39,7 @@ public final class PeerRoom {
     unpayableShards = pong.getShardsUnpayable();
     unpayableKinds = pong.getKindsUnpayableMap();
     soundRoom = pong.getSoundRoomMap();
+    triedKinds.retainAll(soundRoom.keySet());
     spentBytes = onTheWayBytes;
   }
 
@@ -89,6 +93,16 @@ public final class PeerRoom {
   public long soundBytes(String kind) {
     Long bytes = soundRoom.get(kind);
     return bytes == null ? MOST_BYTES : Math.clamp(bytes, 0, MOST_BYTES) - spentBytes;
+  }
+
+  /** One job is sent to where its kind fails, since a bad job may have been the only cause. */
+  public void onTried(String kind) {
+    triedKinds.add(kind);
+  }
+
+  /** Whether the kind still fails there, though such a job has been sent. */
+  public boolean wasTried(String kind) {
+    return triedKinds.contains(kind);
   }
 
   /** Whether its Admits are queuing for the sink. */

@@ -2,6 +2,7 @@ package custody.core.workers;
 
 /** A job that the log gives to a live worker, whose room it takes whether or not it has started. */
 final class Placement {
+  final String job;
   final WorkerLink worker;
   final long epoch;
   long bytes;
@@ -17,7 +18,8 @@ final class Placement {
 
   String publicProblem = "";
 
-  Placement(WorkerLink worker, long epoch, long bytes) {
+  Placement(String job, WorkerLink worker, long epoch, long bytes) {
+    this.job = job;
     this.worker = worker;
     this.epoch = epoch;
     this.bytes = bytes;

@@ -40,7 +40,7 @@ final class Placements {
   }
 
   Placement add(Job job, WorkerLink worker, long bytes) {
-    var placement = new Placement(worker, job.epoch(), bytes);
+    var placement = new Placement(job.id(), worker, job.epoch(), bytes);
     uncount(byJob.get(job));
     byJob.set(job, placement);
     worker.placed++;
@@ -60,7 +60,7 @@ final class Placements {
   }
 
   void fail(Placement placement, String problem, String publicProblem) {
-    placement.worker.failed += placement.hasFailed() ? 0 : 1;
+    placement.worker.failed.add(placement.job);
     placement.problem = problem.isEmpty() ? "failed" : problem;
     placement.publicProblem = publicProblem;
   }
@@ -76,7 +76,7 @@ final class Placements {
     if (placement != null) {
       placement.worker.placed--;
       placement.worker.jobs -= placement.started ? 1 : 0;
-      placement.worker.failed -= placement.hasFailed() ? 1 : 0;
+      placement.worker.failed.remove(placement.job);
       placement.worker.load.onRemoved(placement.bytes, placement.started);
     }
   }

@@ -39,6 +39,7 @@ final class Scheduler {
    */
   private static final int LONGEST_UNCONFIRMED_WAIT_MS = 10_000;
 
+  private static final int MOST_TRIED_JOBS = 16;
   private static final int LOOK_FOR_ROOM_MS = 500;
   private static final int LOOK_FOR_ROOM_JOBS = 1024;
 
@@ -176,10 +177,7 @@ final class Scheduler {
     }
   }
 
-  /**
-   * Gives a failed job to another worker, on which its kind does not fail, and which ranks no
-   * worse. False if there is none.
-   */
+  /** Gives a failed job to another worker that ranks no worse. False if there is none. */
   boolean tryElsewhere(Job job, Placement failed) {
     long shard = shardBitOf(job.id());
     WorkerLink other =
@@ -189,20 +187,31 @@ final class Scheduler {
             it ->
                 !it.equals(failed.worker)
                     && it.isReady()
-                    && !it.failingKinds.contains(job.kind())
+                    && mayTry(it, job)
                     && it.rank(job.kind(), shard) <= failed.worker.rank(job.kind(), shard));
     if (other == null || !hasRoom(job)) {
       return false;
+    }
+    for (WorkerLink worker : List.of(failed.worker, other)) {
+      if (worker.failingKinds.contains(job.kind()) && mayTry(worker, job)) {
+        worker.tried.put(job.kind(), job.id());
+      }
     }
     other.load.promise(failed.bytes);
     decide(job, assignment(job.row(), other.id, "failed its step"));
     return true;
   }
 
+  /** One on which the kind fails gets a few, since it may only have met a bad job. */
+  private static boolean mayTry(WorkerLink worker, Job job) {
+    Set<String> tried = worker.tried.get(job.kind());
+    return tried.size() < MOST_TRIED_JOBS && !tried.contains(job.id());
+  }
+
   /** Call this when a worker's rank may have changed. */
   void reviewFailed() {
     for (WorkerLink worker : pool.all()) {
-      if (worker.failed > 0 && !worker.failingKinds.isEmpty()) {
+      if (!worker.failed.isEmpty() && !worker.failingKinds.isEmpty()) {
         placements.jobsOf(worker).forEach(this::review);
       }
     }

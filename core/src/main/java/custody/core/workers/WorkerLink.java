@@ -1,5 +1,7 @@
 package custody.core.workers;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import custody.api.HeldJob;
 import custody.api.Inventory;
@@ -9,6 +11,7 @@ import custody.api.WorkerInfo;
 import custody.api.WorkerOrders;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -42,10 +45,13 @@ final class WorkerLink {
   /** The kinds that it may be unable to run: they fail there, and none has ever paid there. */
   Set<String> failingKinds = Set.of();
 
-  /** How many jobs it has started, and how many of those have failed. */
+  /** How many jobs it has started, and those of them that have failed. */
   int jobs;
 
-  int failed;
+  final Set<String> failed = new HashSet<>();
+
+  /** By failing kind, the first few failed jobs that it has given up, or been given to try. */
+  final SetMultimap<String, String> tried = HashMultimap.create();
 
   /** How many jobs take its room, started or not. */
   int placed;
@@ -191,7 +197,7 @@ final class WorkerLink {
 
   WorkerInfo.Builder describe(WorkerInfo logged) {
     return logged.toBuilder()
-        .setRunning(jobs - failed)
+        .setRunning(jobs - failed.size())
         .setUsedBytes(load.usedBytes())
         .setRoomBytes(load.roomBytes())
         .setUnreachableShards(unreachableShards)

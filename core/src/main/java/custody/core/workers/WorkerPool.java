@@ -136,9 +136,11 @@ public final class WorkerPool {
     return worker == null || worker.isHeard() || !isLive(worker);
   }
 
-  public boolean failsKindOf(Job job) {
+  /** Whether the job has failed, or its kind fails on its worker. */
+  public boolean isFailing(Job job) {
     WorkerLink worker = links.get(job.worker());
-    return worker != null && worker.failingKinds.contains(job.kind());
+    return worker != null
+        && (worker.failed.contains(job.id()) || worker.failingKinds.contains(job.kind()));
   }
 
   /** Whether a worker here has the job's kind, or had it so lately that it may be restarting. */

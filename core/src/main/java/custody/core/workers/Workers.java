@@ -209,7 +209,7 @@ public final class Workers {
               : worker.describe(logged).addAllAvoidedKinds(pool.avoidedKinds(worker)).build();
       zone.addWorkers(info)
           .setRunning(zone.getRunning() + info.getRunning())
-          .setFailed(zone.getFailed() + (worker == null ? 0 : worker.failed));
+          .setFailed(zone.getFailed() + (worker == null ? 0 : worker.failed.size()));
     }
     arrears.describe(zone);
     // With no worker at all, a new leader has reviewed no job.
@@ -255,6 +255,7 @@ public final class Workers {
     boolean kindsChanged = !failingKinds.equals(worker.failingKinds);
     if (kindsChanged) {
       worker.failingKinds = failingKinds;
+      worker.tried.keySet().retainAll(failingKinds);
       pool.onFailingKindsChanged();
     }
     if (kindsChanged || unreachableBits != worker.unreachableBits() || inventory.getComplete()) {

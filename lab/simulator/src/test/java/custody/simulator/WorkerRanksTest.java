@@ -2,28 +2,35 @@ package custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import custody.api.DrainPlan;
 import custody.api.Footprint;
 import custody.api.LeftJob;
 import custody.api.MoveReply;
+import custody.api.Policy;
 import custody.api.RecordType;
 import custody.api.WorkerReport;
+import custody.client.worker.Job;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sound job pays whenever a sound worker could run it, whatever other jobs and workers do. */
 final class WorkerRanksTest extends Script {
   private static final int BAD_BYTES = 99;
+  private static final Job BROKEN = WorkersTest.job((_, _) -> null);
+  private static final Job PICKY =
+      WorkersTest.job(
+          (state, step) -> state.size() == BAD_BYTES ? null : PayingJob.next(state, step));
 
   /** The first job that the zone's newest worker gets fails. */
   private void failFirstJobIn(SimulatedZone zone) {
-    var picky =
-        WorkersTest.job(
-            (state, step) -> state.size() == BAD_BYTES ? null : PayingJob.next(state, step));
-    zone.workers().forEach(worker -> worker.setJob(picky));
+    zone.workers().forEach(worker -> worker.setJob(PICKY));
     zone.operator.create("bad", "eu", 1000, PayingJob.FOR_EVER, BAD_BYTES).await();
     seconds(2);
   }
@@ -88,8 +95,50 @@ final class WorkerRanksTest extends Script {
     assertThat(jobs).allMatch(job -> world.books.steps(job) > 0);
   }
 
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("workers.seeds", 40));
+  }
+
+  /** One worker is spared, though bad jobs may reach it. The faults of the others never end. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everySoundJobPaysSoonAfterAnyFaultsOfOtherWorkers(int seed) {
+    var dice = new Dice(seed);
+    List<String> sound = createJobs(z1, "eu", dice.between(1, 10), 1000);
+    var others = new ArrayList<>(z1.workers());
+    var bad = new ArrayList<String>();
+    z1.addWorker();
+    z1.workers().forEach(worker -> worker.setJob(PICKY));
+    List<Runnable> faults =
+        List.of(
+            () -> dice.pick(others).cutFromSink(),
+            () -> dice.pick(others).kill(),
+            () -> {
+              z1.addWorker(dice.spread(1, 100) * Footprint.of(BAD_BYTES));
+              worker(z1).setJob(dice.percent(50) ? PICKY : BROKEN);
+              others.add(worker(z1));
+            },
+            () -> {
+              bad.add("bad-" + bad.size());
+              z1.operator.create(bad.getLast(), "eu", 1000, PayingJob.FOR_EVER, BAD_BYTES).await();
+            });
+
+    for (int round = 0; round < 3; round++) {
+      for (int left = dice.between(1, 6); left > 0; left--) {
+        dice.pick(faults).run();
+        world.time.runFor(dice.spread(10, 3000));
+      }
+      crashLoopFor(26);
+      Map<String, Long> before = Maps.toMap(sound, world.books::steps);
+      crashLoopFor(4);
+      assertThat(sound).allMatch(job -> world.books.steps(job) > before.getOrDefault(job, 0L));
+    }
+    others.forEach(SimulatedWorker::kill);
+    bad.forEach(job -> z1.operator.retire(job).await());
+  }
+
   private void breakWorkerOfZ2() {
-    worker(z2).setJob(WorkersTest.job((_, _) -> null));
+    worker(z2).setJob(BROKEN);
     z2.operator.create("first", "eu").await();
     seconds(2);
   }
@@ -141,8 +190,38 @@ final class WorkerRanksTest extends Script {
   }
 
   @Test
+  void norDoesItKeepAnEvictionFromStartingAgain() {
+    createJobs(z1, "us", 20, 1000);
+    failFirstJobIn(z2);
+    z2.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
+    z3.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
+    z1.operator.setPolicy(Policy.newBuilder().setStay("labels.region == 'eu'")).await();
+    assertThat(awaitEnd(z1, "policy-1").getLeftJobsList()).hasSize(20);
+
+    z2.operator.setPolicy(Policy.newBuilder()).await();
+
+    until(() -> z1.view().countHeld() == 1);
+    z2.operator.retire("bad").await();
+  }
+
+  @Test
+  void norDoTheDrainsOwnBadJobs() {
+    moveAndWait(z1, z3);
+    worker(z1).setJob(PICKY);
+    worker(z2).setJob(PICKY);
+    List<String> bad = List.of("bad-1", "bad-2");
+    bad.forEach(job -> z1.operator.create(job, "eu", 1000, PayingJob.FOR_EVER, BAD_BYTES).await());
+    createJobs(z1, "eu", 5, 3_600_000);
+
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2").setPerMinute(60)).await();
+
+    assertThat(awaitEnd(z1, "all").getDrain().getMoved()).isEqualTo(7);
+    bad.forEach(job -> z2.operator.retire(job).await());
+  }
+
+  @Test
   void aJobThatIsHeldForEndingAWorkerIsNotMoved() {
-    worker(z1).setJob(WorkersTest.job((_, _) -> null));
+    worker(z1).setJob(BROKEN);
     worker(z1).setMistake(StalledJobsTest::fatally);
     seconds(3);
 
