@@ -22,7 +22,7 @@ final class OldSegments {
   /** One for each member that may be catching up. */
   private static final int MAX_OPEN = 4;
 
-  private record Old(long last, long bytes, Instant written) {}
+  private record Old(long last, long bytes, FileAge age) {}
 
   private final Path directory;
   private final NavigableMap<Long, Old> byFirst = new TreeMap<>();
@@ -34,8 +34,7 @@ final class OldSegments {
 
   void add(long first, long last) throws IOException {
     Path file = Segment.file(directory, first);
-    byFirst.put(
-        first, new Old(last, Files.size(file), Files.getLastModifiedTime(file).toInstant()));
+    byFirst.put(first, new Old(last, Files.size(file), new FileAge(file)));
   }
 
   long bytes() {
@@ -60,7 +59,7 @@ final class OldSegments {
       boolean isWanted =
           (old.last > spareThrough && bytes <= roomBytes / 4)
               || (old.last > pinnedAfter && bytes <= roomBytes / 4 * 3);
-      if (isWanted && old.written.isAfter(oldest)) {
+      if (isWanted && Instant.now().minus(old.age.get()).isAfter(oldest)) {
         break;
       }
       last = old.last;

@@ -2,6 +2,7 @@ package custody.replication.rows;
 
 import custody.replication.disk.CorruptionException;
 import custody.replication.disk.Durable;
+import custody.replication.disk.FileAge;
 import custody.replication.proto.Snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,6 +26,7 @@ public final class RowStore implements AutoCloseable {
   private final Path next;
   private final Path scratch;
   private final Path purged;
+  private volatile FileAge purgedAge;
   private final long cacheBytes;
   private final AtomicInteger scratchNames = new AtomicInteger();
   private volatile Rocks rocks;
@@ -42,6 +44,7 @@ public final class RowStore implements AutoCloseable {
     if (!Files.exists(purged)) {
       Files.createFile(purged);
     }
+    purgedAge = new FileAge(purged);
     rocks = open();
     try {
       if (rocks.fileBytes() <= VERIFY_AT_START_BYTES) {
@@ -138,9 +141,13 @@ public final class RowStore implements AutoCloseable {
   public synchronized List<Path> tablesUncheckedSince(Instant time) {
     return closed
         ? List.of()
-        : rocks.tables().stream()
-            .filter(table -> table.toFile().lastModified() < time.toEpochMilli())
-            .toList();
+        : rocks.tables().stream().filter(table -> !wasCheckedSince(table, time)).toList();
+  }
+
+  /** A time in the future is from before the clock was set back. */
+  private static boolean wasCheckedSince(Path table, Instant time) {
+    long checkedMs = table.toFile().lastModified();
+    return checkedMs >= time.toEpochMilli() && checkedMs <= System.currentTimeMillis();
   }
 
   /** Checks every byte of a table, unless compaction has removed it. Returns how many it read. */
@@ -168,6 +175,7 @@ public final class RowStore implements AutoCloseable {
   public synchronized void adopt(Path copy, Instant copyPurged) throws IOException {
     if (!closed) {
       Files.setLastModifiedTime(purged, FileTime.from(copyPurged));
+      purgedAge = new FileAge(purged);
       Durable.rename(copy, next);
       rocks.close();
       rocks = open();
@@ -176,7 +184,7 @@ public final class RowStore implements AutoCloseable {
 
   /** Counts across restarts, so that restarting often does not put off the purge. */
   public Duration sincePurge() throws IOException {
-    return Duration.between(Files.getLastModifiedTime(purged).toInstant(), Instant.now()).abs();
+    return purgedAge.get();
   }
 
   public synchronized boolean isPurgeDue(Duration period) throws IOException {
@@ -205,6 +213,7 @@ public final class RowStore implements AutoCloseable {
   private synchronized void onPurged(Rocks done) throws IOException {
     if (isLive(done)) {
       Durable.replace(purged, new byte[0]);
+      purgedAge = new FileAge(purged);
     }
   }
 

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -230,6 +232,18 @@ class SegmentLogTest {
     assertThat(old.lastToGo(0, 15, Instant.EPOCH, 400)).as("pinned").isEqualTo(10);
     assertThat(old.lastToGo(0, 15, Instant.EPOCH, 396)).as("pinned, on a full disk").isEqualTo(20);
     assertThat(old.lastToGo(0, 15, Instant.MAX, 4 * 400)).as("pinned, but too old").isEqualTo(40);
+  }
+
+  @Test
+  void aSegmentFromBeforeTheClockWasSetBackIsKeptNoLonger(@TempDir Path directory)
+      throws IOException {
+    Path file = Files.write(Segment.file(directory, 1), new byte[100]);
+    Files.setLastModifiedTime(file, FileTime.from(Instant.now().plus(Duration.ofDays(2))));
+    var old = new OldSegments(directory);
+    old.add(1, 10);
+
+    Instant oldest = Instant.now().minus(Duration.ofDays(1));
+    assertThat(old.lastToGo(0, Long.MAX_VALUE, oldest, 4 * 400)).isEqualTo(10);
   }
 
   @Test
