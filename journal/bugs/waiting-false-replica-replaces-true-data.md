@@ -17,6 +17,6 @@
 
 **Cost.** The site waits until one side is emptied. Replicas of 0.4.0 list no terms, and prove nothing.
 
-**What remains.** There is no proof if only one true disk is left, or if the false history has run on and compacted its log past the end of the true one. So the runbook still has every replica's data moved aside.
+**What remains.** There is no proof if only one true disk answers, if the two histories have different members, or if the false history has run on and compacted its log past the end of the true one. So the runbook still has every replica's data moved aside.
 
-**The tester of the fix.** No tester has tried it yet.
+**The tester of the fix.** It (a model) found [suspension-hides-two-histories](suspension-hides-two-histories.md).

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Proof that a group's disks hold two histories, as when true data is put back beside a replica
@@ -69,8 +70,8 @@ record Fork(Member apart, List<Member> others, Position entry) {
         // One that has been in a later term may have got the entry from that term's leader.
         .filter(it -> it.getValue().getTerm() <= partedIn && holds(it.getValue(), entry))
         // A majority of other members could have elected that leader.
-        .filter(it -> it.getValue().getSettledIndex() == highest.getSettledIndex())
-        .filter(it -> it.getValue().getVotersList().equals(highest.getVotersList()))
+        .filter(it ->
+            Set.copyOf(it.getValue().getVotersList()).equals(Set.copyOf(highest.getVotersList())))
         .map(Map.Entry::getKey)
         .sorted(comparingInt(Member::getNumber))
         .toList();

@@ -21,6 +21,7 @@ class TwoHistoriesTest {
   private static final List<Integer> ALL = List.of(1, 2, 3);
 
   private final World world;
+  private Runnable afterBackup = () -> {};
   private List<LogRecord> trueHistory = List.of();
 
   TwoHistoriesTest(int seed) {
@@ -29,7 +30,11 @@ class TwoHistoriesTest {
 
   @Test
   void theThirdReplacesNothingAndEachReplicaNamesIt() {
-    putTrueDisksBack(false, 2);
+    assertTheThirdIsNamed();
+  }
+
+  private void assertTheThirdIsNamed() {
+    putTrueDisksBack(2);
     ALL.forEach(world::start);
     world.pass(LONG);
     world.runs().forEach(run -> run.raft.vouch());
@@ -43,8 +48,21 @@ class TwoHistoriesTest {
   }
 
   @Test
+  void norIfAReplicaWasSuspendedAndHasReturnedSinceTheBackup() {
+    afterBackup =
+        () -> {
+          world.isolate(world.followers().getFirst().number);
+          world.pass(World.SUSPEND_TICKS + LONG);
+          world.heal();
+          world.pass(LONG);
+          assertThat(world.seen).contains("suspension", "return");
+        };
+    assertTheThirdIsNamed();
+  }
+
+  @Test
   void norIfItWasAwayWhileTheOthersWereVouchedFor() {
-    putTrueDisksBack(false, 2);
+    putTrueDisksBack(2);
     List.of(1, 2).forEach(world::start);
     world.pass(LONG);
     world.runs().forEach(run -> run.raft.vouch());
@@ -61,7 +79,8 @@ class TwoHistoriesTest {
   /** Each history then begins with one election after the same entry. */
   @Test
   void noFalseEntryPassesForATrueOneIfTheBackupWasTakenDuringAStop() {
-    putTrueDisksBack(true, 1);
+    afterBackup = () -> restartOn(disks());
+    putTrueDisksBack(1);
 
     Position falseEnd = world.disk(3).last();
     assertThat(world.disk(1).holds(falseEnd)).isFalse();
@@ -70,13 +89,11 @@ class TwoHistoriesTest {
     assertGoesOnOnceTheThirdIsEmptied();
   }
 
-  private void putTrueDisksBack(boolean stopsForBackup, int falseStarts) {
+  private void putTrueDisksBack(int falseStarts) {
     world.write();
     Position backedUp = world.disk(1).last();
     List<MemoryStore> backup = disks();
-    if (stopsForBackup) {
-      restartOn(disks());
-    }
+    afterBackup.run();
     for (int i = 0; i < 5; i++) {
       world.write();
     }
