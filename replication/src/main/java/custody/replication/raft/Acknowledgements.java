@@ -57,6 +57,7 @@ final class Acknowledgements {
       }
     }
     if (leader != null) {
+      node.silences.report(merged);
       node.host.reply(leader, node.message().setAppended(merged).build());
     }
   }

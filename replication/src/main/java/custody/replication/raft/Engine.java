@@ -135,6 +135,8 @@ final class Engine {
     acknowledgements.tick();
     if (leadership != null) {
       leadership.tick();
+    } else if (leader() != null) {
+      node.silences.askTheSilent(node);
     }
   }
 
@@ -213,7 +215,7 @@ final class Engine {
       return message;
     }
     feed.behind = message.getAppended().getBehind();
-    requireNonNull(leadership).onReport(from, message.getAppended().getCondition());
+    requireNonNull(leadership).onReport(from, message.getAppended());
     if (!message.getAppended().hasGap()) {
       feed.onStored(message.getAppended().getStored());
       return message;

@@ -3,7 +3,7 @@ package custody.replication.raft;
 import static java.util.Comparator.comparingDouble;
 
 import com.google.protobuf.ByteString;
-import custody.replication.proto.Condition;
+import custody.replication.proto.Appended;
 import custody.replication.proto.Floor;
 import custody.replication.proto.Member;
 import custody.replication.proto.Membership;
@@ -229,8 +229,9 @@ final class Leadership {
     }
   }
 
-  void onReport(Member member, Condition condition) {
-    heirs.onReport(member, condition);
+  void onReport(Member member, Appended answer) {
+    heirs.onReport(member, answer.getCondition());
+    answer.getHeardList().forEach(suspensions::onAnswer);
   }
 
   /** Takes no more proposals, and hands over once those taken are committed. */

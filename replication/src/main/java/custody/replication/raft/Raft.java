@@ -279,6 +279,7 @@ public final class Raft {
       case SURVEY -> sendStanding(from, message.getSurvey());
       case INQUIRY -> ifLeading(term(), it -> onInquiry(it, from, message.getInquiry()));
       case STANDING -> {
+        node.silences.onStanding(from);
         watch.onStanding(message.getStanding());
         node.recall.onStanding(from, message.getStanding());
         gate.onStanding(from, startId, message.getStanding());

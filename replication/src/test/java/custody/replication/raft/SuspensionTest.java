@@ -65,6 +65,20 @@ class SuspensionTest {
     assertThat(world.membership().getSuspendedList()).containsExactly(c.self);
   }
 
+  @ParameterizedTest(name = "suspended before: {0}")
+  @ValueSource(booleans = {false, true})
+  void oneThatOnlyTheLeaderCannotReachStandsInForIt(boolean wasSuspended) {
+    if (wasSuspended) {
+      suspendC();
+    }
+    world.cut = packet -> !packet.from().equals(b) && !packet.to().equals(b);
+    world.pass(3 * SUSPEND_TICKS);
+
+    world.crash(a.number);
+    world.write();
+    assertThat(world.membership().getSuspendedList()).isEmpty();
+  }
+
   @Test
   void aShortSilenceSuspendsNobody() {
     world.isolate(c.number);
