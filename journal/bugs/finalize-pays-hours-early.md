@@ -16,12 +16,11 @@
 | --- | --- |
 | Format 4's rule for every row, with no visit | A row that was written since looks like an old one. Every job of a shard whose date was once set back by a year would stop for a year |
 | The last payment's due time alone | It is a year ahead if the clocks were |
-| An option to decline | Waiting until each job has paid once does the same |
 
 **What cannot be mended.** A job that has paid since 0.4.0 finalized its shard keeps the earlier schedule. Its payments look the same as after an honest setting back. If the date has moved forward since, that much less is given back.
 
 **Tests.** `FinalizedDueTimesTest` compares every due time for formats 1, 3, 4 and 5, after three jumps in every mix of directions. It logs the jumps as those releases did, and does not run them.
 
-**Cost.** Format 6. A job that 0.3.1 began under fast clocks stays as late as it was: finalizing no longer frees it. A job that had not paid since an honest setting back becomes later by that much. `finalize` warns of that, also in a dry run.
+**Cost.** Format 6. A job that 0.3.1 began under fast clocks stays as late as it was: finalizing no longer frees it. If the operator asks for the repair, a job that had not paid since an honest setting back becomes later by that much.
 
-**The tester of the fix.** No tester has tried it yet.
+**The tester of the fix.** It (a model) found [finalize-delays-a-sound-schedule](finalize-delays-a-sound-schedule.md).

@@ -11,16 +11,21 @@ import java.util.function.Supplier;
  */
 public record Finalization(Supplier<Format> logged, Proposals<?> proposals, Barriers barriers) {
   public void onRequest(FinalizeRequest request, Answer answer) {
+    onRequest(request, answer, () -> {});
+  }
+
+  /** What {@code alongside} submits follows the change of format at once, if there is one. */
+  public void onRequest(FinalizeRequest request, Answer answer, Runnable alongside) {
     if (Integer.compareUnsigned(request.getFormat(), Committed.FORMAT) > 0) {
       throw Refused.notNow(
           "the leader reads only up to format %d. Upgrade every replica first"
               .formatted(Committed.FORMAT));
     }
     Format wanted = request.getFormat() == 0 ? Format.NEWEST : new Format(request.getFormat());
-    barriers.after(answer, () -> raiseTo(wanted, request.getDryRun(), answer));
+    barriers.after(answer, () -> raiseTo(wanted, request.getDryRun(), answer, alongside));
   }
 
-  private void raiseTo(Format wanted, boolean dryRun, Answer answer) {
+  private void raiseTo(Format wanted, boolean dryRun, Answer answer, Runnable alongside) {
     Format before = logged.get();
     Reply.Builder reply =
         Reply.newBuilder()
@@ -32,6 +37,7 @@ public record Finalization(Supplier<Format> logged, Proposals<?> proposals, Barr
       answer.send(reply);
     } else {
       proposals.submit(wanted.command(), _ -> answer.send(reply));
+      alongside.run();
     }
   }
 }

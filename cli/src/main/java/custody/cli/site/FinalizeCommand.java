@@ -8,7 +8,6 @@ import custody.api.FinalizeRequest;
 import custody.cli.Connection;
 import custody.cli.Failure;
 import custody.cli.Sites;
-import custody.cli.Text;
 import custody.cli.output.Output;
 import custody.cli.zone.SiteReports;
 import custody.client.CustodyClient;
@@ -19,6 +18,7 @@ import custody.transport.Directory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,6 +43,19 @@ public final class FinalizeCommand implements Runnable {
   @Option(names = "--dry-run", description = "Check, and change nothing.")
   boolean dryRun;
 
+  enum DueTimes {
+    KEEP,
+    REPAIR
+  }
+
+  @Option(
+      names = "--due-times",
+      paramLabel = "keep|repair",
+      description =
+          "If a shard asks for it: keep every due time, or delay the jobs that 0.4.0 may have"
+              + " brought forward.")
+  @Nullable DueTimes dueTimes;
+
   @Mixin Connection connection = new Connection();
   @Mixin Output output = new Output();
 
@@ -58,7 +71,6 @@ public final class FinalizeCommand implements Runnable {
               .map(name -> SiteReports.ask(client, Sites.site(directory, name), client.timeout()))
               .toList();
       requireReady(reports);
-      reports.forEach(FinalizeCommand::warnIfSetBack);
       Sites.each(names, name -> finalizeSite(client, name));
     }
   }
@@ -84,19 +96,12 @@ public final class FinalizeCommand implements Runnable {
     }
   }
 
-  private static void warnIfSetBack(SiteReport site) {
-    if (site.format() == 5 && site.sink() != null && site.sink().getSetBackMs() > 0) {
-      System.err.printf(
-          "custody: the date of %s was once set back by %s. In case 0.4.0 brought its due times"
-              + " forward wrongly, finalizing delays each job that has not paid since, by up to"
-              + " that much. See \"Due times and finalizing\" in docs/sink.md.%n",
-          site.name(), Text.duration(site.sink().getSetBackMs()));
-    }
-  }
-
   private void finalizeSite(CustodyClient client, String site) {
-    var request = FinalizeRequest.newBuilder().setFormat(FORMAT).setDryRun(dryRun).build();
-    FinalizeReply reply = await(client.finalizeSite(site, request));
+    var request = FinalizeRequest.newBuilder().setFormat(FORMAT).setDryRun(dryRun);
+    if (dueTimes != null) {
+      request.setRepairDueTimes(dueTimes == DueTimes.REPAIR);
+    }
+    FinalizeReply reply = await(client.finalizeSite(site, request.build()));
     var result = new Finalized(site, reply.getFormatBefore(), reply.getFormat(), dryRun);
     output.say(result, describe(result));
   }

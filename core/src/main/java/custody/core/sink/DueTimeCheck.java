@@ -1,19 +1,23 @@
 package custody.core.sink;
 
+import custody.api.FinalizeRequest;
 import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.SinkJob;
+import custody.core.Committed;
 import custody.core.Proposals;
+import custody.core.Refused;
 import custody.core.log.Command;
 import custody.core.log.DueTimesChecked;
+import custody.core.log.ShardNote;
 
 /**
  * R12: gives back the delays that 0.4.0 may have taken from jobs. As it finalized a shard, it moved
  * every schedule back by as much as 0.3.1 had set the date back, rightly or not.
  *
- * <p>The rows do not say which, so the check errs late. It visits each job once, when a shard whose
- * date is set back goes from format 5 to 6. A next step is then due no sooner than format 4 would
- * have it, or than the job's last payment said if that is sooner.
+ * <p>The rows do not say which, so the operator chooses, and the check errs late. It visits each
+ * job once, when a shard whose date is set back goes from format 5 to 6. A next step is then due no
+ * sooner than format 4 would have it, or than the job's last payment said if that is sooner.
  */
 final class DueTimeCheck {
   private static final int PAGE_JOBS = 1000;
@@ -37,6 +41,30 @@ final class DueTimeCheck {
     this.archive = archive;
     this.calendar = calendar;
     this.proposals = proposals;
+  }
+
+  /** Refuses a request that could move due times unasked. Returns what must be logged with it. */
+  Runnable chosenIn(FinalizeRequest request) {
+    ShardNote note = state.ledger().note();
+    long setBackMs = note == null ? 0 : SetBack.ms(note);
+    int wanted = request.getFormat() == 0 ? Committed.FORMAT : request.getFormat();
+    if (setBackMs > 0 && wanted == 5 && !state.format().has(5)) {
+      throw Refused.notNow(
+          "format 5 could pay steps early, since the shard's date was once set back. Finalize it"
+              + " with the `custody` command of the release that it runs");
+    }
+    if (state.format().number() != 5 || wanted < 6 || request.getRepairDueTimes()) {
+      return () -> {};
+    }
+    if (setBackMs > 0 && !request.hasRepairDueTimes()) {
+      throw Refused.notNow(
+          ("the shard's date was once set back by %d s. If that was before 0.4.0 finalized it, or"
+                  + " you cannot tell, add `--due-times repair`, which delays older jobs by up to"
+                  + " that much. Otherwise add `--due-times keep`")
+              .formatted(Math.ceilDiv(setBackMs, 1000)));
+    }
+    return () ->
+        proposals.submit(Command.newBuilder().setDueTimesChecked(DueTimesChecked.newBuilder()));
   }
 
   void tick() {

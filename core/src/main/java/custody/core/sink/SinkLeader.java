@@ -240,8 +240,9 @@ public final class SinkLeader implements Leader {
       if (!noOffsiteLog().isEmpty()) {
         throw Refused.notNow(state.shard().site() + " " + noOffsiteLog());
       }
-      calendar.checkFinalize(state.format(), request.getFinalize());
-      new Finalization(state::format, proposals, barriers).onRequest(request.getFinalize(), answer);
+      Runnable choice = dueTimeCheck.chosenIn(request.getFinalize());
+      new Finalization(state::format, proposals, barriers)
+          .onRequest(request.getFinalize(), answer, choice);
     } else if (request.hasAcceptClocks()) {
       Reply.Builder reply =
           Reply.newBuilder().setAcceptClocks(calendar.accept(request.getAcceptClocks()));

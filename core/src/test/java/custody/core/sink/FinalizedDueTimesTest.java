@@ -106,7 +106,22 @@ final class FinalizedDueTimesTest {
   }
 
   @Test
-  void untilThenAJumpForwardShortensNoDelay() {
+  void aShardOfFormat5WhoseDateWasSetBackMovesNoDueTimeUnasked() {
+    startWith(5);
+    create("sound");
+    logJump(-HOUR_MS / 2);
+    Map<String, Long> before = waits();
+
+    Reply refused = finalizeBy(FinalizeRequest.newBuilder());
+    assertThat(refused.getRefusal().getMessage()).contains("1800 s", "--due-times keep");
+
+    Reply kept = finalizeBy(FinalizeRequest.newBuilder().setRepairDueTimes(false));
+    assertThat(kept.getFinalize().getFormat()).isEqualTo(6);
+    assertThat(waits()).isEqualTo(before);
+  }
+
+  @Test
+  void inFormat4AJumpForwardShortensNoDelay() {
     setBackUnderFormat4();
     Map<String, Long> before = waits();
     Arrays.fill(sink.skewMs, sink.skewMs[0] + HOUR_MS / 2);
@@ -192,8 +207,11 @@ final class FinalizedDueTimesTest {
   }
 
   private Reply finalizeTo(int format) {
-    Reply reply =
-        ask(Request.newBuilder().setFinalize(FinalizeRequest.newBuilder().setFormat(format)));
+    return finalizeBy(FinalizeRequest.newBuilder().setFormat(format).setRepairDueTimes(true));
+  }
+
+  private Reply finalizeBy(FinalizeRequest.Builder request) {
+    Reply reply = ask(Request.newBuilder().setFinalize(request));
     for (int tick = 0; tick < 1000; tick++) {
       // The archive's pace goes by the leader's monotonic clock, which the other two outvote.
       sink.monotonicSkewMs[0] += 2000;
