@@ -6,6 +6,7 @@
 
 The shard gives its count in its reply to each probe, and the zone's leader counts on from it. The count is the date less the offset, so setting the date does not disturb it.
 A zone's new leader has been told nothing. For that case the shard notes how far each zone's wall clock is from its count. Without that note, a shard whose date was behind would pay early after a blackout that left every clock right.
+Such a clock [only confirms a time](bugs/one-zone-clock-delays-every-job.md), since it may be the wrong one.
 The note needs format 6. Until then such a zone's wall clock is taken as it is, for an outage of up to an hour.
 
 We had [turned down asking the zones](calendar.md#one-rule-for-wrong-clocks), since one that lied would move the others' payments. Taking the lesser of the two times answers that. Zones alone make no step early. They make steps late only as a majority, and by no more than the outage and a minute, or an hour if that is less.
@@ -13,7 +14,7 @@ We had [turned down asking the zones](calendar.md#one-rule-for-wrong-clocks), si
 | Turned down | Why |
 | --- | --- |
 | Always wait for the operator | Every power cut would need a person |
-| Wait unless the two times agree | It stops payments although the lesser time is safe. The shard waits only if they are over an hour apart, since going on could then move every schedule far |
+| Wait unless the zones' counts agree with the shard's clocks | It stops payments although the lesser time is safe. The shard waits only if they are over an hour apart, since going on could then move every schedule far |
 | Take the wall clocks if they are within a second of the zones | Each reboot could gain that second. The zones' count is behind by a round trip, which errs late |
 | Take the lowest zone | One zone could then delay all the others' jobs |
 | Keep the old rule while the zones run 0.4.0 | It pays early. Such a shard waits for `clocks accept` |

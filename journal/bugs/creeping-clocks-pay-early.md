@@ -8,6 +8,8 @@
 
 **Fix.** No wall clock sets the count forward. A running machine keeps its origin, and a new one gets none that is ahead of the others'. Small steps add up to a jump, which moves only the date. Drift is still taken out if the count is *ahead*, by at most 500 parts in a million.
 
+**What seeds then found.** A wall clock within a second of the count gives the date. A schedule that began under slow ones was paid under fast ones, 1.09 s early. A schedule now begins no earlier than the count.
+
 **Tests.** `WrongClocksTest.wallClocksThatCreepAheadMakeNoStepOverASecondEarly` and `norIfTheMachinesRebootInTurnMeanwhile`. The simulator has the fault, and no longer excuses small steps.
 
 **Cost.** None where NTP slews the clock, since Linux slews the monotonic clock with it. Where it only steps the clock, a slow oscillator makes schedules later by its drift, which is up to some seconds a day.

@@ -6,7 +6,7 @@
 
 **A leader that freezes while it learns two rebooted clocks.** Such a clock gets its origin from another, less the length of the round, and the round had lasted as long as the freeze. Clocks are now compared only in a round of at most a second.
 
-**Tests.** `ScheduleTest.oneClockThatIsJustOverASecondOutMovesNoSchedule` and `aLeaderThatFreezesWhileItLearnsTwoRebootedClocksLosesNoTime`.
+**Tests.** `ScheduleTest.oneClockThatIsJustOverASecondOutMovesNoSchedule` and `WrongClocksTest.aLeaderThatFreezesWhileItLearnsRebootedClocksLosesNoTime`.
 
 **Cost.** A shard whose replicas never answer within a second learns no new clock.
 

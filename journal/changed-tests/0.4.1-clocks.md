@@ -12,3 +12,4 @@ No second reader has checked these yet.
 | `JoinedSimulationTest` | After the usual 40 seeds it runs up to 120 more, until each rare situation is reached | After a change of timing, none of the 40 had "third replica DOWN". No promise had failed |
 | The planted bugs `sink-counts-a-jump`, `sink-holds-jobs-of-fast-clocks` and `term-outlasts-a-restore` | Planted again in the new code, and caught by scripted tests | Fixed seeds shift with every change |
 | `ClockFaults` and `clocks.cc` | No early step is excused after a reboot, a suspension or a small step. Clocks also creep | Stricter |
+| The operator in `ClockFaults` | It follows the runbook, and no longer always postpones | A shard now doubts its clocks while its zones are silent, so postponing blindly made a seed late. No excuse was added |

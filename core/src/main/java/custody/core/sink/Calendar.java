@@ -6,8 +6,6 @@ import custody.api.AcceptClocksReply;
 import custody.api.AcceptClocksRequest;
 import custody.api.AdvanceRequest;
 import custody.api.Caller;
-import custody.api.FinalizeRequest;
-import custody.core.Format;
 import custody.core.Host;
 import custody.core.Refused;
 import custody.core.log.ClockReading;
@@ -89,7 +87,7 @@ final class Calendar {
    * in this round or later. Returns 0 if there is no such majority.
    */
   long anchorMs(long round) {
-    return agreement(rounds.since(round), timekeeper::dateMs).highestMs();
+    return agreement(rounds.since(round), timekeeper::anchorMs).highestMs();
   }
 
   /**
@@ -98,7 +96,7 @@ final class Calendar {
    */
   long anchorNowMs() {
     return agreement(
-            dated(rounds.ofKnownAge()), it -> timekeeper.dateMs(it) + rounds.ageMs(it.round()))
+            dated(rounds.ofKnownAge()), it -> timekeeper.anchorMs(it) + rounds.ageMs(it.round()))
         .highestMs();
   }
 
@@ -169,15 +167,6 @@ final class Calendar {
     wanted = true;
     update();
     return AcceptClocksReply.newBuilder().setAheadMs(aheadMs);
-  }
-
-  /** The command of 0.4.0 asks for format 5, which cannot keep what {@link SetBack} does. */
-  void checkFinalize(Format format, FinalizeRequest request) {
-    if (request.getFormat() == 5 && !format.has(5) && timekeeper.setBackMs() > 0) {
-      throw Refused.notNow(
-          "format 5 could pay steps early, since the shard's date was once set back. Finalize it"
-              + " with the `custody` command of the release that it runs");
-    }
   }
 
   /** Compares the newest readings again, since their processes have only now been logged. */

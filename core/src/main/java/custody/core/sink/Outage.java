@@ -36,7 +36,7 @@ record Outage(long notedMs, long ownMs, long zonesMs) {
   }
 
   /** Worded to follow "the shard". {@code accept} is the command that accepts its clocks. */
-  String problem(String accept) {
+  String problem(String zonesSay, String accept) {
     String lost = "pays nothing, since most of its machines lost count of the time. ";
     if (!isInDoubt()) {
       return lost + "It is comparing its clocks with its zones', which takes up to 10 s";
@@ -45,9 +45,10 @@ record Outage(long notedMs, long ownMs, long zonesMs) {
         "It stopped in the minute after %s. By its own clocks it is now %s"
             .formatted(shown(notedMs), shown(ownMs));
     return (zonesMs == 0
-            ? lost + times + ", which no zone has confirmed. Start the zones, set the clocks"
-            : lost + times + ", and by its zones' count " + shown(zonesMs) + ". Set the clocks")
-        + ", or run %s%s` if they are right"
+            ? lost + times + ", which its zones have not confirmed"
+            : lost + times + ", and by its zones' count " + shown(zonesMs))
+        + " (%s). Start or upgrade those zones, set the wrong clocks".formatted(zonesSay)
+        + ", or run %s%s` if its own are right"
             .formatted(accept, needsChoice() ? " --overdue pay|postpone" : "");
   }
 

@@ -7,6 +7,7 @@ import custody.core.Format;
 import custody.core.Refused;
 import custody.core.log.ShardNote;
 import custody.core.sink.ClockRounds.Reading;
+import custody.core.sink.ZoneClocks.Claim;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
@@ -94,6 +95,14 @@ final class Timekeeper {
     return keptStep ? reading.wallMs() : countedMs;
   }
 
+  /**
+   * The same, for a schedule's beginning. A slow wall clock would add its error to a fast one's.
+   */
+  long anchorMs(Reading reading) {
+    long dateMs = dateMs(reading);
+    return dateMs == 0 ? 0 : Math.max(dateMs, countedMs(reading));
+  }
+
   /** The date by one replica's monotonic clock alone, or 0. */
   long countedMs(Reading reading) {
     ShardNote.Process.Builder process = notebook.process(reading.process());
@@ -126,17 +135,18 @@ final class Timekeeper {
 
   /** Most machines were suspended or rebooted, so the shard cannot tell the date by itself. */
   private Agreement recount(Round round) {
-    int known = zones.zones().size();
     if (notebook.note.getElapsedMs() == 0) {
       return new Agreement(round.wallMs(), round.wallMs() + TOLERANCE_MS); // The shard is new.
     }
     long survivingMs = survivingMs(round);
     long ownMs = survivingMs > 0 ? survivingMs : round.wallMs();
-    long[] counts = zones.timesMs(survivingMs > 0 ? survivingMs - offsetMs() : 0);
+    boolean isByWallClocks = Math.abs(ownMs - round.wallMs()) <= round.slackMs();
+    // The zones' times are as of now, and the shard's may be from the start of the round.
     long shiftMs = offsetMs() - round.tookMs();
+    long toldMs = zones.reachedMs(new Claim(ownMs - shiftMs, survivingMs > 0, isByWallClocks));
     // Without a zone, no job can pay.
-    long zonesMs =
-        known == 0 ? ownMs : counts.length == 0 ? 0 : counts[(counts.length - 1) / 2] + shiftMs;
+    boolean hasNoZone = zones.zones().isEmpty();
+    long zonesMs = hasNoZone ? ownMs : toldMs == 0 ? 0 : toldMs + shiftMs;
     long heardMs = round.readings().stream().mapToLong(Reading::heardMs).max().orElseThrow();
     if (outage == null || outage.zonesMs() == 0) {
       toldSinceMs = heardMs;
@@ -146,7 +156,7 @@ final class Timekeeper {
     // Zones that are further on are a reason to wait only if a better clock may yet be heard.
     boolean isBest = survivingMs > 0 && round.readings().size() == rounds.replicas();
     long aheadMs = isBest ? ownMs - zonesMs : Math.abs(ownMs - zonesMs);
-    boolean isConfirmed = (known == 0 || 2 * counts.length > known) && aheadMs <= round.slackMs();
+    boolean isConfirmed = (hasNoZone || zones.haveMostAnswered()) && aheadMs <= round.slackMs();
     return !outage.isInDoubt() && (isConfirmed || heardMs - toldSinceMs >= PATIENCE_MS)
         ? new Agreement(outage.agreedMs(), outage.agreedMs())
         : new Agreement(0, 0);
@@ -278,7 +288,8 @@ final class Timekeeper {
   /** What waits and what ends the wait, worded to follow "the shard". Empty if nothing does. */
   String problem() {
     if (outage != null) {
-      return outage.problem(command(Math.min(0, outageRound.wallMs() - outage.notedMs())));
+      return outage.problem(
+          zones.describe(), command(Math.min(0, outageRound.wallMs() - outage.notedMs())));
     }
     return doubt == null
         ? ""

@@ -7,6 +7,7 @@ import custody.api.Shards;
 import custody.api.Site;
 import custody.core.Host;
 import custody.core.log.ZoneClock;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,19 @@ final class ZoneClocks {
 
   /** No clock says more, and sums of such times cannot overflow. */
   private static final long LATEST_MS = 1L << 50;
+
+  /** How far a zone's machines may differ, and so delay steps, before the shard rather waits. */
+  private static final long SKEW_MS = 10_000;
+
+  private static final int MOST_NAMED = 3;
+
+  /**
+   * The time by the shard's own clocks.
+   *
+   * @param isCounted whether one of its machines has run on, and counted to it
+   * @param isByWallClocks whether its wall clocks say so
+   */
+  record Claim(long timeMs, boolean isCounted, boolean isByWallClocks) {}
 
   private record Heard(String zone, long wallMs, long countMs, long atMs) {}
 
@@ -86,33 +100,76 @@ final class ZoneClocks {
         .toList();
   }
 
-  /**
-   * The time by each answering zone that can tell, the earliest first.
-   *
-   * @param survivingMs the count of a machine of the shard that has run on, or 0
-   */
-  long[] timesMs(long survivingMs) {
-    return answering().stream()
-        .mapToLong(it -> timeMs(it, survivingMs))
-        .filter(it -> it > 0)
-        .sorted()
-        .toArray();
+  /** Whether more than half of all the zones are answering. */
+  boolean haveMostAnswered() {
+    return 2 * answering().size() > zones().size();
   }
 
-  private long timeMs(Heard zone, long survivingMs) {
+  /**
+   * The time that more than half of the answering zones have reached, or 0. Half of them will do if
+   * they have counted to it, since nobody can set a count forward.
+   */
+  long reachedMs(Claim claim) {
+    List<Heard> voters =
+        answering().stream()
+            .filter(it -> it.wallMs() > 0 || claim.isCounted())
+            .sorted(Comparator.comparingLong(it -> voteMs(it, claim)))
+            .toList();
+    if (voters.isEmpty()) {
+      return 0;
+    }
+    List<Heard> later = voters.subList(voters.size() / 2, voters.size());
+    boolean haveCounted = later.stream().allMatch(it -> it.countMs() > 0);
+    long byMostMs = voteMs(voters.get((voters.size() - 1) / 2), claim);
+    return haveCounted
+        ? Math.clamp(claim.timeMs(), byMostMs, Math.max(byMostMs, timeMs(later.getFirst())))
+        : byMostMs;
+  }
+
+  /** A wall clock may be the wrong one, so it can withhold its consent, and not set the time. */
+  private long voteMs(Heard zone, Claim claim) {
+    long timeMs = timeMs(zone);
+    if (zone.countMs() > 0) {
+      return timeMs;
+    }
+    boolean isMeasured = zone.wallMs() > 0 && noted(zone) != null;
+    if (claim.isCounted() && (claim.isByWallClocks() || !isMeasured)) {
+      return claim.timeMs();
+    }
+    // The shard's date may have been behind an unmeasured clock by any amount.
+    boolean isTooLong =
+        !isMeasured && timeMs - notebook.note.getElapsedMs() > Timekeeper.BELIEVED_MS;
+    return isTooLong || timeMs < claim.timeMs() - SKEW_MS ? 0 : timeMs;
+  }
+
+  private long timeMs(Heard zone) {
     if (zone.countMs() > 0) {
       return zone.countMs() + ageMs(zone);
     }
     ZoneClock.Builder noted = noted(zone);
-    if (noted != null && zone.wallMs() > 0) {
-      return zone.wallMs() + ageMs(zone) + noted.getOriginMs();
-    }
-    if (survivingMs > 0 || zone.wallMs() == 0) {
-      return survivingMs; // It has measured nothing that could overrule a count.
-    }
-    // The shard's date may have been behind this clock by any amount, so it proves no long outage.
-    long timeMs = zone.wallMs() + ageMs(zone) - notebook.note.getHighestOffsetMs();
-    return timeMs - notebook.note.getElapsedMs() > Timekeeper.BELIEVED_MS ? 0 : timeMs;
+    long originMs = noted == null ? -notebook.note.getHighestOffsetMs() : noted.getOriginMs();
+    return zone.wallMs() + ageMs(zone) + originMs;
+  }
+
+  /** For the operator: what the zones that are furthest behind say. */
+  String describe() {
+    List<String> said =
+        answering().stream()
+            .sorted(Comparator.comparingLong(this::timeMs))
+            .limit(MOST_NAMED)
+            .map(this::describe)
+            .toList();
+    return said.isEmpty() ? "no zone answers" : String.join("; ", said);
+  }
+
+  private String describe(Heard zone) {
+    return zone.wallMs() == 0
+        ? zone.zone() + " runs an earlier release, which cannot tell the time"
+        : "by the %s of %s, %d s have passed"
+            .formatted(
+                zone.countMs() > 0 ? "count" : "wall clock",
+                zone.zone(),
+                (timeMs(zone) - notebook.note.getElapsedMs()) / 1000);
   }
 
   private List<Heard> answering() {

@@ -78,7 +78,7 @@ final class LostCountTest {
     }
   }
 
-  private final List<Zone> zones = List.of(new Zone("z01"), new Zone("z02"), new Zone("z03"));
+  private List<Zone> zones = List.of(new Zone("z01"), new Zone("z02"), new Zone("z03"));
   private PayingSink sink = new PayingSink();
 
   /** By the true time. */
@@ -115,6 +115,10 @@ final class LostCountTest {
     zones.forEach(zone -> zone.isTold = false);
     rebootAll(20_000, 55 * MINUTE_MS);
     run(15_000);
+    assertPaysNothing("have not confirmed");
+
+    Arrays.fill(sink.skewMs, 0);
+    run(1000);
     assertOnTime();
   }
 
@@ -143,7 +147,7 @@ final class LostCountTest {
     zones.forEach(zone -> zone.isTold = false);
     rebootAll(20_000, 0);
     run(15_000);
-    assertOnTime();
+    assertPaysNothing("by the wall clock of z01, 36 s have passed");
   }
 
   @Test
@@ -152,7 +156,7 @@ final class LostCountTest {
     zones.forEach(zone -> zone.isTold = false);
     rebootAll(20_000, 0);
     run(15_000);
-    assertPaysNothing("no zone has confirmed");
+    assertPaysNothing("have not confirmed");
   }
 
   @ParameterizedTest
@@ -172,8 +176,12 @@ final class LostCountTest {
     zones.forEach(zone -> zone.wallAheadMs = byMs);
     run(15_000);
     zones.forEach(zone -> zone.isTold = false);
-    rebootAll(20_000, 55 * MINUTE_MS);
+    rebootAll(20_000, 10 * MINUTE_MS);
     run(15_000);
+    assertPaysNothing("have not confirmed");
+
+    Arrays.fill(sink.skewMs, 0);
+    run(1000);
     assertOnTime();
   }
 
@@ -274,6 +282,60 @@ final class LostCountTest {
     assertThat(sink.write(step("new", 2, 0)).getWaitMs()).isEqualTo(DELAY_MS - 15_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {5 * MINUTE_MS, 120 * MINUTE_MS, -120 * MINUTE_MS})
+  void oneOfTwoZonesDelaysNothingHoweverWrongEitherOfItsClocksIs(long slowMs) {
+    zones = zones.subList(0, 2);
+    begin(Format.NEWEST);
+    for (boolean runsOn : List.of(false, true)) {
+      zones.getLast().isTold = runsOn;
+      zones.getLast().wallAheadMs = zones.getLast().countAheadMs = -slowMs;
+      rebootAll(20_000, 0);
+      run(15_000);
+      assertOnTime();
+    }
+  }
+
+  @Test
+  void norDoesItsWallClockConfirmTheShardsWrongOnes() {
+    zones = zones.subList(0, 2);
+    begin(Format.NEWEST);
+    zones.getLast().isTold = false;
+    zones.getLast().wallAheadMs = 55 * MINUTE_MS;
+    rebootAll(20_000, 55 * MINUTE_MS);
+    run(15_000);
+    assertOnTime();
+  }
+
+  @Test
+  void noZonesWallClockOverrulesAMachineThatRanOnAndAgreesWithItsOwn() {
+    begin(Format.NEWEST);
+    restartZonesWithSlowClocks();
+    sink = sink.restartedAs(4, 5, 3);
+    run(2000);
+    assertOnTime();
+  }
+
+  @Test
+  void ifOnlyWallClocksAreLeftAndTheyDifferTheShardWaitsUntilOneSideIsSet() {
+    begin(Format.NEWEST);
+    restartZonesWithSlowClocks();
+    rebootAll(20_000, 0);
+    run(15_000);
+    assertPaysNothing("by the wall clock of z01");
+
+    zones.forEach(zone -> zone.wallAheadMs = 0);
+    run(1000);
+    assertOnTime();
+  }
+
+  private void restartZonesWithSlowClocks() {
+    for (Zone zone : zones) {
+      zone.isTold = false;
+      zone.wallAheadMs = -5 * MINUTE_MS;
+    }
+  }
+
   @Test
   void machinesThatWereEachSuspendedForAnotherTimeGoOnAtOnceWithTheTrueDate() {
     begin(Format.NEWEST);
@@ -289,7 +351,7 @@ final class LostCountTest {
     begin(Format.NEWEST);
     sink = sink.restarted();
     suspendEach();
-    assertPaysNothing("no zone has confirmed");
+    assertPaysNothing("have not confirmed");
   }
 
   private void suspendEach() {
@@ -327,6 +389,7 @@ final class LostCountTest {
     rebootAll(20_000, 0);
     run(15_000);
     assertPaysNothing("accept --overdue pay|postpone");
+    assertThat(problem()).contains("z01 runs an earlier release");
   }
 
   private void rebootAll(long outageMs, long aheadMs) {

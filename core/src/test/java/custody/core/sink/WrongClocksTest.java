@@ -252,6 +252,14 @@ final class WrongClocksTest {
   }
 
   @Test
+  void norIfTheyWereALittleBehindAsTheScheduleBegan() {
+    setClocks(-900);
+    begin("a");
+    setClocks(900);
+    assertThat(sink.write(step("a", 2, 0)).getWaitMs()).isBetween(MINUTE_MS - 1000, MINUTE_MS);
+  }
+
+  @Test
   void norIfTheMachinesRebootInTurnMeanwhile() {
     sink.open("a");
     sink.write(step("a", 1, 61 * MINUTE_MS));
@@ -262,6 +270,20 @@ final class WrongClocksTest {
       sink = sink.restarted();
     }
     assertThat(sink.write(step("a", 2, 0)).getWaitMs()).isBetween(MINUTE_MS - 1000, MINUTE_MS);
+  }
+
+  @Test
+  void aLeaderThatFreezesWhileItLearnsRebootedClocksLosesNoTime() {
+    begin("a");
+    setClocks(DAY_MS);
+    sink.processes[1] = 4;
+    sink.processes[2] = 5;
+    sink.pass(1000);
+    sink.leader.flush();
+    sink.pass(5000);
+    sink.settle();
+
+    assertThat(sink.write(step("a", 2, 0)).getWaitMs()).isEqualTo(MINUTE_MS - 6000);
   }
 
   @Test

@@ -8,7 +8,9 @@ import custody.core.Key;
 import custody.core.log.ShardNote;
 import custody.core.sink.Clocks;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -26,6 +28,10 @@ final class ClockFaults {
 
   private final World world;
   private final Dice dice;
+
+  /** The shards whose clocks all moved in their last reboot, so that they misjudge the outage. */
+  private final Set<SimulatedSink> misled = new HashSet<>();
+
   private boolean healed;
 
   ClockFaults(World world) {
@@ -119,6 +125,11 @@ final class ClockFaults {
       world.trace.reachIf(Math.abs(byMs) > HOUR_MS, Rarity.REBOOTED_WITH_WRONG_CLOCKS);
       world.timetable.excuseLate(byMs == 0 ? 0 : NOTE_MS + 70_000);
     }
+    if (byMs != 0 && rebooted.size() == shard.machines.size()) {
+      misled.add(shard);
+    } else {
+      misled.remove(shard);
+    }
     later(outageMs, shard::elect);
     if (dice.percent(75)) {
       long boots = bootsOf(shard);
@@ -180,17 +191,20 @@ final class ClockFaults {
         set(shard, machine, agreedMs);
       }
       shard.isRebooting = false;
-      world.time.after(2000, () -> accept(shard));
+      world.time.after(2000, () -> accept(shard, OverdueSteps.OVERDUE_STEPS_UNSPECIFIED));
     }
   }
 
-  private void accept(SimulatedSink shard) {
-    var request = AcceptClocksRequest.newBuilder().setOverdue(OverdueSteps.POSTPONE);
+  /** As the runbook says: the operator chooses only if the shard asks for that. */
+  private void accept(SimulatedSink shard, OverdueSteps overdue) {
+    var request = AcceptClocksRequest.newBuilder().setOverdue(overdue);
     var operator = new Caller(shard.name, Caller.Role.OPERATOR, "ada");
     new Call(world, shard, operator, Request.newBuilder().setAcceptClocks(request).build())
         .then(reply -> {
-          if (reply.hasRefusal()) {
-            world.time.after(500, () -> accept(shard));
+          if (reply.getRefusal().getMessage().contains("--overdue")) {
+            accept(shard, misled.contains(shard) ? OverdueSteps.POSTPONE : OverdueSteps.PAY);
+          } else if (reply.hasRefusal()) {
+            world.time.after(500, () -> accept(shard, overdue));
           } else {
             world.trace.reachIf(reply.getAcceptClocks().getAheadMs() != 0, Rarity.CLOCKS_ACCEPTED);
             world.time.after(2000, shard::expectRightDates);

@@ -55,30 +55,6 @@ final class ScheduleTest extends Script {
   }
 
   @Test
-  void aLeaderThatFreezesWhileItLearnsTwoRebootedClocksLosesNoTime() {
-    SimulatedSink sink = world.sinks.getFirst();
-    var _ = sink.setUpOffsiteLog();
-    sink.replaceLeader();
-    seconds(3);
-    sink.depose().loop().kill();
-    for (Machine machine : sink.machines.subList(0, 2)) {
-      machine.reboot();
-      machine.setWallAhead(-600_000);
-    }
-    // The cold start's check waits 10 s for z3, and so ends as the leader wakes.
-    network.cut("z3", SINK);
-    sink.elect();
-    world.time.runFor(8100);
-    requireNonNull(sink.leader()).loop().pause();
-    seconds(8);
-
-    requireNonNull(sink.leader()).loop().resume();
-    seconds(10);
-
-    assertThat(world.timetable.behindMs(JOB)).isZero();
-  }
-
-  @Test
   void aJobThatMovesJustAfterTheClocksAreSetBackPaysOnTime() {
     String job = createJobs(z1, "us", 1, 20_000).getFirst();
     SinkTerm sink = requireNonNull(world.sinks.getFirst().leader());
