@@ -134,8 +134,7 @@ final class WriteOffDesk {
         """
         the sink %2$s. To stop waiting for %1$s, \
         run `custody federation excuse %1$s --accept-risk`. If the sink was restored from a backup, \
-        the list will then lack payments that only %1$s knew of, and you would pay those again. \
-        A sink with an off-site log needs no excuse\
+        the list will then lack payments that only %1$s knew of, and you would pay those again\
         """
             .formatted(zone, awaiting));
   }

@@ -261,13 +261,16 @@ public final class Health {
     }
     OffsiteProblems.check(sink, problems);
     long lag = sink.getPayments() - sink.getDatabase().getSequence();
+    String stops = sink.getHalted() + sink.getAwaiting() + sink.getClockProblem();
     if (!sink.getDatabase().getProblem().isEmpty()) {
       problems.add(
           DATABASE_BEHIND.saying(
               "it %scannot feed its database: %s",
-              sink.getAwaiting().isEmpty() ? "pays, but " : "", sink.getDatabase().getProblem()));
+              stops.isEmpty() ? "pays, but " : "", sink.getDatabase().getProblem()));
     } else if (sink.hasDatabase() && lag > DATABASE_LAG_PAYMENTS) {
-      problems.add(DATABASE_BEHIND.saying("it pays, but its database is %d payments behind", lag));
+      problems.add(
+          DATABASE_BEHIND.saying(
+              "%sits database is %d payments behind", stops.isEmpty() ? "it pays, but " : "", lag));
     }
   }
 
