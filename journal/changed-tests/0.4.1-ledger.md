@@ -6,6 +6,7 @@ No limit or timing was changed. [The rules](../what-a-log-proves.md) changed the
 | --- | --- | --- |
 | `PayingSink`, `SinkLeaderTest`, `SinkTerm`, `OnlyMember`, `TestSink`, `Custody.serve`, `SinkBenchmark` | A sink with no log has `offsite=none` | It would serve nothing otherwise. `GateTest` and the seeds cover a sink with no setting |
 | `TestSink` | Its first leader on empty rows has both zones excused | Such a shard now asks its zones, and these are only notaries |
+| `Calls.answerInquiry` | Its probe tells the zone's time, as a real zone's does | A shard that has lost count [asks its zones](../lost-count.md), and two cases of `PostgresFaultTest` waited for that |
 | The outside check | Its sink has a real log | The manual deploys it so |
 | `DirectoryStorageTest.theLastFileIsFound…` | `initialize` beside old files throws, where it returned false. The test also requires that no header is made | The error now says what to move |
 | `UpgradeIT` | Finalizing gives format 6 | That is this release's |

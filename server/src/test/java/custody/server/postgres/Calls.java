@@ -84,7 +84,7 @@ record Calls(TestSink.Term term) {
   /** Answers a shard that has started cold, as a zone with no mark and no worker does. */
   void answerInquiry(String zone) {
     var caller = new Caller(zone, Caller.Role.PEER, "replica-1");
-    var probe = AdvanceRequest.newBuilder().setZone(zone);
+    var probe = AdvanceRequest.newBuilder().setZone(zone).setWallMs(TIME_MS);
     long inquiry = call(caller, Request.newBuilder().setAdvance(probe)).getAdvance().getInquiry();
     call(caller, Request.newBuilder().setAdvance(probe.setTestimony(inquiry)));
   }
