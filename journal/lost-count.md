@@ -24,3 +24,12 @@ We had [turned down asking the zones](calendar.md#one-rule-for-wrong-clocks), si
 **The model** (`lab/models/clocks.cc`) found one error in the first draft. There, accepting the clocks went back to the last noted time, and lost time that both sides had counted. It now goes on from the lesser of the two. The model takes most zones to be right, and `LostCountTest` has the zones that are not.
 
 **Seeds** found another. While the shard waited for its zones, it still paid by its machines' old counts. One seed dated a payment 11 s behind, and another paid 31 ms early. It now pays nothing until it has settled on a count. It does not wait if it has heard every machine and the zones are no further behind.
+
+Seeds are tied to a commit, and later changes shift their dice. So each cause has a scripted test.
+
+| Seed | Broke | Cause |
+| --- | --- | --- |
+| 377, 5000609 | `TRUE_DATES`, `NEVER_EARLY` | The old counts, above |
+| 5202228, 5301167 | `NEVER_EARLY` | [A schedule that began under slow clocks](bugs/creeping-clocks-pay-early.md). The second was not read |
+| 5003512 | `NEVER_EARLY` | [One count outvoted another](bugs/one-zone-clock-delays-every-job.md) |
+| 5102176, 5201560, 5307463 | `ON_TIME_AGAIN`, `SETTLES` | Two machines rebooted. Probably [a zone's wall clock overruled the third](bugs/one-zone-clock-delays-every-job.md), but that was not traced |

@@ -6,9 +6,11 @@
 
 **Cause.** The time that more than half of two zones have reached is the lower one. And a new leader's wall clock weighed as much as a count.
 
-**Fix.** Half of the zones are enough if they have counted. A zone's wall clock can only confirm the shard's time or withhold that, and it does not overrule a machine that ran on and agrees with the shard's wall clocks. `status` names the zones that are furthest behind.
+**Fix.** Half of the zones are enough if they have counted, and only wall clocks say otherwise. A zone's wall clock can only confirm the shard's time or withhold that, and it does not overrule a machine that ran on and agrees with the shard's wall clocks. `status` names the zones that are furthest behind.
 
-**Tests.** `LostCountTest.oneOfTwoZonesDelaysNothingHoweverSlowEitherOfItsClocksIs`, and the three that follow it.
+**What failed.** Letting one of two counts outvote the other. A seed then paid 1.6 s early, by a count that had jumped. Of two counts the lower stands, so one of two zones that is suspended or lies can still delay steps by the outage.
+
+**Tests.** `LostCountTest.theWallClockOfOneOfTwoZonesDelaysNothing`, and the four that follow it.
 
 **Cost.** If only wall clocks are left and the zones' are over 10 s behind, the shard waits until one side is set or the operator chooses.
 

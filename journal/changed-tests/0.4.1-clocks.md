@@ -10,6 +10,6 @@ No second reader has checked these yet.
 | `DueTimesTest.ifBothClocksOfThatMachineAreWrong…` | The step is paid as soon as the clock is mended, and not 10 s later | A time that is confirmed waits for no silent replica. The due time must still be exact |
 | `GateTest.assertPays` | The zone first tells the time, in a probe that answers no inquiry | Its cold starts are reboots, after which a shard needs that |
 | `JoinedSimulationTest` | After the usual 40 seeds it runs up to 120 more, until each rare situation is reached | After a change of timing, none of the 40 had "third replica DOWN". No promise had failed |
-| The planted bugs `sink-counts-a-jump`, `sink-holds-jobs-of-fast-clocks` and `term-outlasts-a-restore` | Planted again in the new code, and caught by scripted tests | Fixed seeds shift with every change |
+| The planted bugs `sink-counts-a-jump`, `sink-holds-jobs-of-fast-clocks` and `term-outlasts-a-restore` | Planted again in the new code, and caught by scripted tests. The third is now another bug, since the leader's new rule covers the one that it took out | Fixed seeds shift with every change |
 | `ClockFaults` and `clocks.cc` | No early step is excused after a reboot, a suspension or a small step. Clocks also creep | Stricter |
-| The operator in `ClockFaults` | It follows the runbook, and no longer always postpones | A shard now doubts its clocks while its zones are silent, so postponing blindly made a seed late. No excuse was added |
+| The operator in `ClockFaults` | It follows the runbook, and no longer always postpones | A shard now doubts its clocks while its zones are silent, so postponing blindly can make jobs late. Seed 5201560 led to this. It knows from the simulator whether the clocks moved in the reboot, as the runbook's operator knows when the shard really stopped. No excuse was added |

@@ -107,7 +107,7 @@ final class ZoneClocks {
 
   /**
    * The time that more than half of the answering zones have reached, or 0. Half of them will do if
-   * they have counted to it, since nobody can set a count forward.
+   * they have counted, and only wall clocks say otherwise.
    */
   long reachedMs(Claim claim) {
     List<Heard> voters =
@@ -119,7 +119,8 @@ final class ZoneClocks {
       return 0;
     }
     List<Heard> later = voters.subList(voters.size() / 2, voters.size());
-    boolean haveCounted = later.stream().allMatch(it -> it.countMs() > 0);
+    boolean haveCounted =
+        voters.stream().allMatch(it -> later.contains(it) ? hasKeptStep(it) : it.countMs() == 0);
     long byMostMs = voteMs(voters.get((voters.size() - 1) / 2), claim);
     return haveCounted
         ? Math.clamp(claim.timeMs(), byMostMs, Math.max(byMostMs, timeMs(later.getFirst())))
@@ -143,9 +144,15 @@ final class ZoneClocks {
   }
 
   private long timeMs(Heard zone) {
-    if (zone.countMs() > 0) {
-      return zone.countMs() + ageMs(zone);
-    }
+    return zone.countMs() > 0 ? zone.countMs() + ageMs(zone) : byWallClockMs(zone);
+  }
+
+  /** Whether it has a count, and its wall clock bears that out. */
+  private boolean hasKeptStep(Heard zone) {
+    return zone.countMs() > 0 && Math.abs(timeMs(zone) - byWallClockMs(zone)) <= SKEW_MS;
+  }
+
+  private long byWallClockMs(Heard zone) {
     ZoneClock.Builder noted = noted(zone);
     long originMs = noted == null ? -notebook.note.getHighestOffsetMs() : noted.getOriginMs();
     return zone.wallMs() + ageMs(zone) + originMs;

@@ -284,16 +284,14 @@ final class LostCountTest {
 
   @ParameterizedTest
   @ValueSource(longs = {5 * MINUTE_MS, 120 * MINUTE_MS, -120 * MINUTE_MS})
-  void oneOfTwoZonesDelaysNothingHoweverWrongEitherOfItsClocksIs(long slowMs) {
+  void theWallClockOfOneOfTwoZonesDelaysNothing(long slowMs) {
     zones = zones.subList(0, 2);
     begin(Format.NEWEST);
-    for (boolean runsOn : List.of(false, true)) {
-      zones.getLast().isTold = runsOn;
-      zones.getLast().wallAheadMs = zones.getLast().countAheadMs = -slowMs;
-      rebootAll(20_000, 0);
-      run(15_000);
-      assertOnTime();
-    }
+    zones.getLast().isTold = false;
+    zones.getLast().wallAheadMs = -slowMs;
+    rebootAll(20_000, 0);
+    run(15_000);
+    assertOnTime();
   }
 
   @Test
@@ -326,6 +324,20 @@ final class LostCountTest {
 
     zones.forEach(zone -> zone.wallAheadMs = 0);
     run(1000);
+    assertOnTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCountThatRunsAheadInOneOfTwoZonesConfirmsNothing(boolean otherRunsOn) {
+    zones = zones.subList(0, 2);
+    begin(Format.NEWEST);
+    zones.getFirst().isTold = otherRunsOn;
+    zones.getLast().countAheadMs = 55 * MINUTE_MS;
+    rebootAll(20_000, 55 * MINUTE_MS);
+    run(15_000);
+    Arrays.fill(sink.skewMs, 0);
+    run(2000);
     assertOnTime();
   }
 
