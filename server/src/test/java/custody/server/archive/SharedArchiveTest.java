@@ -2,6 +2,7 @@ package custody.server.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -11,6 +12,7 @@ import custody.api.Payment;
 import custody.core.log.ArchiveFile;
 import custody.core.log.SinkMessage;
 import custody.core.sink.ArchiveFiles;
+import custody.knownbug.KnownBug;
 import custody.lineage.Hashes;
 import custody.server.Siblings;
 import custody.server.offsite.OffsiteDirectory;
@@ -108,6 +110,13 @@ final class SharedArchiveTest {
 
     assertThat(new OffsiteDirectory(shared, "sink").initialize()).isTrue();
     write(start(shared, shared), PAYMENTS);
+  }
+
+  @Test
+  @KnownBug(value = "archive-dir-not-mounted", failsWith = "under the mount point")
+  void norIsTheFirstFileOfAnArchiveThatHasItsOwn() {
+    var _ = catchThrowable(() -> write(start(shared, shared), PAYMENTS));
+    assertThat(shared).as("under the mount point").isEmptyDirectory();
   }
 
   @Test
