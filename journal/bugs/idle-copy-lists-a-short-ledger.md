@@ -12,6 +12,6 @@
 
 **Cost.** Two idle copies now each write an empty file every 2 s, to prove where the log ends.
 
-**What remains.** The copy lists short for up to 2 s, and for as long as it cannot reach the storage, when `status` fails. Asking the storage at each read would close that, but then no head could be read while the storage is away.
+**What remains.** The copy lists short for up to 2 s, and for as long as it cannot reach the storage, when `status` fails. Asking the storage at each read would close that, but then no head could be read while the storage is away. `ShipperTest.norDoesItListWhile…` is expected to fail.
 
 **The tester of the fix.** No tester has tried it yet.

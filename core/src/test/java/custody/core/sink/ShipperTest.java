@@ -24,6 +24,7 @@ import custody.core.MemoryStore;
 import custody.core.offsite.LogFiles;
 import custody.core.offsite.MemoryStorage;
 import custody.core.offsite.Offsite;
+import custody.knownbug.KnownBug;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -234,6 +235,20 @@ final class ShipperTest {
     idle.pass(3000);
 
     assertThat(idle.call(listing("", 0)).getRefusal().getMessage()).contains("has halted");
+  }
+
+  @Test
+  @KnownBug(value = "idle-copy-lists-a-short-ledger", failsWith = "refuses to list")
+  void norDoesItListWhileItCannotReachTheStorage() {
+    Copy idle = shard.next();
+    idle.pass(1000);
+    shard.pay(3);
+    shard.pass(1000);
+    storage.failWhen(() -> true);
+
+    idle.pass(30_000);
+
+    assertThat(idle.call(listing("", 0)).hasRefusal()).as("refuses to list").isTrue();
   }
 
   @Test
