@@ -10,7 +10,7 @@
 
 **Test.** `RotationTest.aJobPaysThoughARestoredZoneForgotItsHopAndChangedKeys`.
 
-**Cost.** A forced rotation can still stop such a job, and so can one in a snapshot of running machines that has not noticed yet. The write-off then lists it.
+**Still open.** A forced rotation can still stop such a job, and so can one in a snapshot of running machines that has not noticed yet. The write-off then lists it. `RotationTest.orHadNewKeysForcedOnIt` is expected to fail. An untried cure for a zone that knows of its restore is never to let a shard retire its old roster, unless that is revoked.
 
 **Turned down.** This note used to propose that an old record counts if the bringer's own record descends from it. A thief of z2's retired keys could then forge a Seal to z1, and so take any job of z2. The sink cannot tell that from a forgotten hop.
 

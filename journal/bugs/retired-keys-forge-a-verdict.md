@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**What remains.** The forged Abort lets a lying sender take back its own job before the Admit reaches the sink, until the keys are revoked. The sink cannot tell it from a forgotten Abort, since the forgers choose both dates. Taking one only while the receiver says that it is restored would stop the job of a receiver that misses its restore.
+**What remains.** The forged Abort lets a lying sender take back its own job before the Admit reaches the sink, until the keys are revoked. The sink cannot tell it from a forgotten Abort, since the forgers choose both dates. Taking one only while the receiver says that it is restored would stop the job of a receiver that misses its restore. `RestoredZoneTest.retiredKeysAbortNoMove` is expected to fail.
 
 No tester has tried the fix yet.

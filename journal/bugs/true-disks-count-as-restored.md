@@ -12,7 +12,7 @@
 
 **Cost.** A restored zone's jobs stop when their worker does, and a job whose move from it is aborted stays sealed. Both end with the true disks or the write-off.
 
-**What cannot be fixed.** A move to the restored zone must end, and only an Abort ends it. The true disks lack that record, so `audit` faults the job's lineage. If they have an Admit instead, one copy is disputed. The job pays in both cases.
+**Still open.** A move to the restored zone must end, and only an Abort ends it. The true disks lack that record, so `audit` faults the job's lineage. If they have an Admit instead, one copy is disputed. The job pays in both cases. `MistakenRestoreTest.norOneThatItsTrueDisksHadAdmitted` is expected to fail. An untried cure for the dispute is to have the sender close a move as admitted when the sink has its Admit.
 
 **Turned down.** Knowing such a checkpoint by its Abort's reason misses the old verdicts that the zone certifies again.
 

@@ -8,6 +8,7 @@ import custody.api.MoveReply.Outcome;
 import custody.api.Policy;
 import custody.api.RecordType;
 import custody.api.Request;
+import custody.knownbug.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -200,6 +201,24 @@ final class MistakenRestoreTest extends Script {
     assertThat(move.outcome()).isEqualTo(Outcome.RETURNED);
     assertIsSoundAfter(putTrueDisksBack);
     assertThat(z2.operator.move("other", "z1").outcome()).isEqualTo(Outcome.DONE);
+  }
+
+  @Test
+  @KnownBug(value = "true-disks-count-as-restored", failsWith = "disputed copies in z1")
+  void norOneThatItsTrueDisksHadAdmitted() {
+    SimulatedSite.Backup backup = z2.backUp();
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    z1.operator.move(JOB, "z2");
+    seconds(2);
+    Runnable putTrueDisksBack = z2.restoreByMistake(backup);
+    verdicts.remove();
+    seconds(10);
+
+    putTrueDisksBack.run();
+    seconds(10);
+
+    assertPaysIn(z2);
+    assertThat(z1.view().countDisputed()).as("disputed copies in z1").isZero();
   }
 
   @Test

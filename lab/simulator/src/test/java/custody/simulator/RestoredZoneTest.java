@@ -25,6 +25,7 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SetSiteRequest;
 import custody.api.ZoneInfo;
+import custody.knownbug.KnownBug;
 import custody.lineage.HashedRecord;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -554,6 +555,24 @@ class RestoredZoneTest extends Script {
 
     bringUnderOldRoster("z1", oldKeys.certify(abort));
     assertThat(headAtSink()).isEqualTo(RecordType.ABORT);
+  }
+
+  @Test
+  @KnownBug(value = "retired-keys-forge-a-verdict", failsWith = "the head after a forgery")
+  void retiredKeysAbortNoMove() {
+    world.lineages.expectForks();
+    z2.operator.rotateKeys().await();
+    seconds(2);
+    var _ = network.hold(Packet::isEnvelope);
+    z1.operator.move(JOB, "z2");
+    until(() -> headAtSink() == RecordType.SEAL);
+    var thief = new Forger("z2", z2.keys);
+    var abort = thief.after(z1.view().head(JOB), RecordType.ABORT).setPeer("z1");
+    world.lineages.onCommitted(HashedRecord.of(abort.build()));
+
+    bringUnderOldRoster("z1", thief.certify(abort));
+
+    assertThat(headAtSink()).as("the head after a forgery").isEqualTo(RecordType.SEAL);
   }
 
   /** The request says that it is z1's, whoever the caller is. */

@@ -6,6 +6,7 @@ import custody.api.Caller;
 import custody.api.Request;
 import custody.api.SetSiteRequest;
 import custody.api.WriteOffRequest;
+import custody.knownbug.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,16 @@ final class RotationTest extends Script {
 
   @Test
   void aJobPaysThoughARestoredZoneForgotItsHopAndChangedKeys() {
+    assertPaysAfterAForgottenHop(z2.operator::rotateKeys);
+  }
+
+  @Test
+  @KnownBug(value = "forgotten-hop-under-old-keys", failsWith = "steps of job")
+  void orHadNewKeysForcedOnIt() {
+    assertPaysAfterAForgottenHop(z2.operator::forceNewKeys);
+  }
+
+  private void assertPaysAfterAForgottenHop(Runnable rotation) {
     seconds(2);
     SimulatedSite.Backup backup = z2.backUp();
     cutOffTheSink();
@@ -65,7 +76,7 @@ final class RotationTest extends Script {
     until(() -> holds(z1));
 
     z2.restore(backup);
-    z2.operator.rotateKeys();
+    rotation.run();
     seconds(2);
     network.cut("z1", "z2");
     network.heal("z2", SINK);
