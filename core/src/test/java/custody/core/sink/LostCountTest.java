@@ -18,6 +18,7 @@ import custody.core.Committed;
 import custody.core.Format;
 import custody.core.MemoryStore;
 import custody.core.rows.TrustRow;
+import custody.knownbug.KnownBug;
 import custody.lineage.Ed25519;
 import custody.lineage.NoteSigner;
 import custody.lineage.Roster;
@@ -339,6 +340,27 @@ final class LostCountTest {
     Arrays.fill(sink.skewMs, 0);
     run(2000);
     assertOnTime();
+  }
+
+  @Test
+  @KnownBug(value = "one-zone-clock-delays-every-job", failsWith = "lateness")
+  void oneOfTwoZonesThatWasSuspendedDelaysNothing() {
+    zones = zones.subList(0, 2);
+    begin(Format.NEWEST);
+    zones.getLast().countAheadMs = -20_000;
+    rebootAll(20_000, 0);
+    run(15_000);
+    assertThat(lateMs()).as("lateness").isZero();
+  }
+
+  @Test
+  @KnownBug(value = "reboot-beside-old-zones-stops-the-sink", failsWith = "earlier release")
+  void aPowerCutBesideZonesOfAnEarlierReleaseNeedsNobody() {
+    zones.forEach(zone -> zone.isOld = true);
+    begin(new Format(5));
+    rebootAll(20_000, 0);
+    run(15_000);
+    assertThat(problem()).isEmpty();
   }
 
   private void restartZonesWithSlowClocks() {
