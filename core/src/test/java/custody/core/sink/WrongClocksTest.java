@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -278,9 +279,13 @@ final class WrongClocksTest {
     setClocks(DAY_MS);
     sink.processes[1] = 4;
     sink.processes[2] = 5;
+    sink.down.addAll(List.of(1, 2));
     sink.pass(1000);
-    sink.leader.flush();
+    sink.settle();
+    // The round's question leaves only as the leader wakes. It ignores answers to earlier rounds.
     sink.pass(5000);
+    sink.down.clear();
+    LongStream.rangeClosed(1, 20).forEach(sink::ask);
     sink.settle();
 
     assertThat(sink.write(step("a", 2, 0)).getWaitMs()).isEqualTo(MINUTE_MS - 6000);
