@@ -12,4 +12,4 @@
 
 **Cost.** A new sink needs shared storage, or a typed waiver. `custody up` gives a local cluster from before 0.4.0 that waiver by itself.
 
-**The tester of the fix.** No tester has tried it yet.
+**The tester of the fix.** The tester of the sink's fixes (a model) saw `status` advise `offsite=none` at a shard of format 4 whose storage was only unmounted. It no longer does (`ShipperTest.anOlderShardWhoseFirstLog…`).

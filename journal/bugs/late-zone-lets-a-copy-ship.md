@@ -14,4 +14,4 @@
 
 **What remains,** and why a stop of the running shard was turned down, is in [the design](../what-a-log-proves.md#a-log-that-was-behind).
 
-**The tester of the fix.** No tester has tried it yet.
+**The tester of the fix.** The tester of the sink's fixes (a model) tried cold starts with the storage away, and with one zone down. None needed a person. After a reboot beside a dead zone, payments resumed in 22 s, since the clocks' wait follows the gate's.

@@ -12,4 +12,4 @@
 
 **Cost.** A cold start between making a log and beginning it needs a person. There is no new format: both commands are in format 5, and 0.4.0 applies them alike.
 
-**The tester of the fix.** No tester has tried it yet.
+**The tester of the fix.** The tester of the sink's fixes (a model) replaced the log under load while its leader was killed or frozen, also beside replicas of 0.4.0. The reader's list equalled the ledger.

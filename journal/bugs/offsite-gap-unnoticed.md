@@ -12,4 +12,4 @@
 
 **Cost.** The leader reads up to about 4 MiB a second from the storage. A busy shard writes nearly as much, so damage in a log of a week can take about a week to find. A second backup needs room, and nothing deletes the first.
 
-**The tester of the fix.** No tester has tried it yet.
+**The tester of the fix.** The tester of the sink's fixes (a model) removed a file, emptied one of the backup and damaged the last. Each brought a new backup in 1 to 11 s, and 150 brief unmounts brought none.

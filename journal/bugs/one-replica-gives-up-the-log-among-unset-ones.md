@@ -6,10 +6,10 @@
 
 **Cause.** A replica told the leader only whether it named a directory.
 
-**Fix.** It also tells whether it has `none`, and every replica that the leader hears must.
+**Fix.** It also tells whether it has `none`, and every replica must.
 
 **Test.** `ShipperTest.oneReplicaCannotGiveTheLogUp…` fails without the fix.
 
-**Cost.** A replica of 0.4.0 does not say so. Under a leader of this release, a log can therefore be given up only once every replica is upgraded.
+**Cost.** A replica of 0.4.0 does not say so. Under a leader of this release, a log can therefore be given up only once every replica is upgraded and up. A new log needs neither.
 
-**The tester of the fix.** No tester has tried it yet.
+**The tester of the fix.** The tester of the sink's fixes (a model) read that the first version counted only the replicas that had answered, so two of three sufficed. `norCanTwoWhileTheThirdIsSilent` now covers that.

@@ -16,4 +16,4 @@
 
 **Turned down.** Refusing to vote for an old replica. It may have the longest log, and then nobody could lead.
 
-**The tester of the fix.** No tester has tried it yet.
+**The tester of the fix.** The tester of the sink's fixes (a model) upgraded from 0.3.1 with the storage unmounted, and saw no pause after the second replica. By its reading, a leader of 0.4.0 in format 4 is taken for an old one too.

@@ -14,4 +14,4 @@
 
 **What remains.** Empty disks beside a log that an operator has just replaced by an empty one are, byte for byte, a new sink. It serves until a zone shows it a mark.
 
-**The tester of the fix.** No tester has tried it yet.
+**The tester of the fix.** The tester of the sink's fixes (a model) only read it, and named the case that remains.

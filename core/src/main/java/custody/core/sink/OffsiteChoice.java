@@ -43,6 +43,6 @@ final class OffsiteChoice {
   }
 
   private boolean allSayNone() {
-    return saysNone && !processes.anyOther(other -> !other.getWaivesOffsiteLog());
+    return saysNone && processes.allOthers(ClockReading::getWaivesOffsiteLog);
   }
 }

@@ -351,7 +351,7 @@ public final class SinkLeader implements Leader {
           .setClockProblem(calendar.problem())
           .setSetBackMs(SetBack.ms(notebook.note))
           .setAwaiting(gate.describe())
-          .setNoOffsiteLog(gate.hasResumed() ? noOffsiteLog() : "")
+          .setNoOffsiteLog(gate.hasResumed() && !offsiteChoice.expectsLog() ? noOffsiteLog() : "")
           .addAllDeclaredLost(writeOffs.describe())
           .addAllAwaitedZones(gate.awaitedZones())
           .setArchiveProblem(watch.problem().isEmpty() ? archive.problem() : watch.problem());

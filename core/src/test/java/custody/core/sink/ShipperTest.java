@@ -501,6 +501,31 @@ final class ShipperTest {
   }
 
   @Test
+  void norCanTwoWhileTheThirdIsSilent() {
+    shard.sink.down.add(2);
+    PayingSink sink = shard.sink.restarted();
+
+    sink.leader.forgetOffsiteLog();
+    sink.settle();
+
+    assertThat(sink.ledger.outbox().hasLog()).isTrue();
+  }
+
+  @Test
+  void anOlderShardWhoseFirstLogIsNotMountedIsNotToldToChooseOne() {
+    var old = new PayingSink();
+    old.ledger.putTotals(SinkInfo.newBuilder().setFormat(4).build());
+    storage.files().clear();
+
+    shard = new Copy(old.restarted());
+    shard.sink.waivedBy.clear();
+    shard.pass(1000);
+
+    assertThat(shard.log().getProblem()).contains("no log is there");
+    assertThat(shard.info().getNoOffsiteLog()).isEmpty();
+  }
+
+  @Test
   void aNewLogReleasesWhatTheOldOneLackedOnlyOnceItHasThat() throws IOException {
     storage.files().clear();
     shard.pay(3);
