@@ -30,6 +30,6 @@ Seeds are tied to a commit, and later changes shift their dice. So each cause ha
 | Seed | Broke | Cause |
 | --- | --- | --- |
 | 377, 5000609 | `TRUE_DATES`, `NEVER_EARLY` | The old counts, above |
-| 5202228, 5301167 | `NEVER_EARLY` | [A schedule that began under slow clocks](bugs/creeping-clocks-pay-early.md). The second was not read |
+| 5202228, 5301167, 5116253 | `NEVER_EARLY` | [A schedule that began under slow clocks](bugs/creeping-clocks-pay-early.md). Only the first was read |
 | 5003512 | `NEVER_EARLY` | [One count outvoted another](bugs/one-zone-clock-delays-every-job.md) |
 | 5102176, 5201560, 5307463 | `ON_TIME_AGAIN`, `SETTLES` | Two machines rebooted. Probably [a zone's wall clock overruled the third](bugs/one-zone-clock-delays-every-job.md), but that was not traced |

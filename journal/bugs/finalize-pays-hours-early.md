@@ -23,4 +23,4 @@
 
 **Cost.** Format 6. A job that 0.3.1 began under fast clocks stays as late as it was: finalizing no longer frees it. If the operator asks for the repair, a job that had not paid since an honest setting back becomes later by that much.
 
-**The tester of the fix.** It (a model) found [finalize-delays-a-sound-schedule](finalize-delays-a-sound-schedule.md).
+**The tester of the fix.** It (a model) found [finalize-delays-a-sound-schedule](finalize-delays-a-sound-schedule.md). It only read the way from format 4. By its reading, the repair waits at an archive file that cannot be read, and so do the jobs after that one.

@@ -14,4 +14,4 @@
 
 **Cost.** If only wall clocks are left and the zones' are over 10 s behind, the shard waits until one side is set or the operator chooses.
 
-**The tester of the fix.** No tester has tried it yet.
+**The tester of the fix.** The finder ran its script again, once, and it passed. Nobody else has read the fix.

@@ -14,4 +14,4 @@
 
 **The runbook's choice of `--overdue`.** The tester of the sink (a model) found that it nearly always led to `postpone`, since the time shown was up to a minute before the shard stopped. `status` now says so, and shows the zones' time. The option is needed only if no zone can tell. `clocks accept sink` now names every shard.
 
-**The tester of the fix.** It (a model) found [one-zone-clock-delays-every-job](one-zone-clock-delays-every-job.md) and [reboot-beside-old-zones-stops-the-sink](reboot-beside-old-zones-stops-the-sink.md).
+**The tester of the fix.** It (a model) found [one-zone-clock-delays-every-job](one-zone-clock-delays-every-job.md) and [reboot-beside-old-zones-stops-the-sink](reboot-beside-old-zones-stops-the-sink.md). Reboots of one, two and three machines under load moved no schedule, in formats 5 and 6, also with every zone restarted. With one of two zones down, payments resumed after 22 s.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**The tester of the fix.** No tester has tried it yet.
+**The tester of the fix.** The finder ran its script again, once, and it passed. Nobody else has read the fix.

@@ -19,4 +19,4 @@
 
 **What remains.** There is no proof if only one true disk answers, if the two histories have different members, or if the false history has run on and compacted its log past the end of the true one. So the runbook still has every replica's data moved aside.
 
-**The tester of the fix.** It (a model) found [suspension-hides-two-histories](suspension-hides-two-histories.md).
+**The tester of the fix.** It (a model) found [suspension-hides-two-histories](suspension-hides-two-histories.md). No false proof blocked a restart in its runs of random faults.
