@@ -128,6 +128,9 @@ class ConsoleAlarmsIT {
       }
 
       cluster.ok("federation", "write-off", "z02");
+      assertThat(cluster.ok("lineage", "visits", "loan-1", "--json").jsonLines())
+          .map(row -> row.get("stranded_by").getAsString())
+          .containsExactly("", "z02");
       try (var console = cluster.custody().start("console", "--no-browser")) {
         assertThat(browser.errors()).allMatch(error -> error.contains("ERR_CONNECTION"));
         browser.driver.get(Browser.linkOf(console) + "&site=z02");

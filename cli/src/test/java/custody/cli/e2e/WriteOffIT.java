@@ -93,6 +93,11 @@ class WriteOffIT {
       assertThat(client.sink().writeOff("z02", _ -> {}).complete(false))
           .extracting(SinkJob::getJob)
           .containsExactly("held");
+      Path unwritable = Files.copy(old, cluster.file("unwritable.json"));
+      Files.createDirectory(cluster.file(".unwritable.json.lock"));
+      Result unnoted =
+          cluster.run("federation", "write-off", "z02", "--json", "--federation", unwritable);
+      assertThat(unnoted.exits(3).says("the list is whole").jsonLines()).isEqualTo(stranded);
       Result status = cluster.run("status", "z02", "--federation", old).exits(1);
       assertThat(status.out())
           .contains("written off")
