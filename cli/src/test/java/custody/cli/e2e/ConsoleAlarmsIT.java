@@ -128,7 +128,7 @@ class ConsoleAlarmsIT {
       }
 
       cluster.ok("federation", "write-off", "z02");
-      assertThat(cluster.ok("lineage", "visits", "loan-1", "--json").jsonLines())
+      assertThat(cluster.run("lineage", "visits", "loan-1", "--json").exits(3).jsonLines())
           .map(row -> row.get("stranded_by").getAsString())
           .containsExactly("", "z02");
       try (var console = cluster.custody().start("console", "--no-browser")) {

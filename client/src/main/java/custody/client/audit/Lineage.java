@@ -125,6 +125,11 @@ public record Lineage(
    */
   public List<Whereabouts> during(Instant start, Instant end) {
     requireKnownUntil(end);
+    return knownDuring(start, end);
+  }
+
+  /** Those of the places that were found, as with {@link #knownVisits}. */
+  public List<Whereabouts> knownDuring(Instant start, Instant end) {
     List<CustodyRecord> chain = chain();
     var places = new ArrayList<Whereabouts>();
     for (int i = 0; i < chain.size(); i++) {

@@ -124,7 +124,7 @@ final class Trail {
         return record.record().getZone() + " has given it two branches";
       }
     }
-    return end.getType() == RecordType.RETIRE || !strandedBy.isEmpty()
+    return end.getType() == RecordType.RETIRE
         ? ""
         : inquiry.whyNoWitness(Succession.nextWriter(end));
   }

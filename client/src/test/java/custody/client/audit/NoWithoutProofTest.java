@@ -112,6 +112,14 @@ class NoWithoutProofTest {
   }
 
   @Test
+  void andAWriteOffIsNoNewEvidence() {
+    movedToZ2();
+    atSink.setStrandedBy("z2");
+
+    assertThatThrownBy(auditor.lineage("a")::visits).hasMessageContaining("z2 is written off");
+  }
+
+  @Test
   void aSearchPassesOverAReservedIdButNotAJobWhoseCreateTheSinkLacks() {
     var found = new ArrayList<Lineage>();
     auditor.lineagesWith(Map.of(), found::add);
