@@ -14,4 +14,4 @@
 
 **What remains.** A silent sender still ends the rows with the same destination and shard. They are reported as not tried, with exit 3.
 
-No tester has tried the fix yet.
+**The tester of the fix** (a model) saw 10,241 jobs sealed at once on a narrow uplink, against 4,000 before. The destinations now share those 4,000, with at least 500 each, so a file that sends most jobs to one of many zones has fewer open. `BulkTest.moreDestinations…` failed before that change, which no tester has tried.

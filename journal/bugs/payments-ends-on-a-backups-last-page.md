@@ -25,7 +25,7 @@ Its sink counted calls, though the client repeats a call after a silent second: 
 
 The tester of the sink (a model) showed the first of those cases in 0.4.0, on real processes. Every site was restored under a slow reader, and paid on past its place. The list joined two histories and exited with 0, since only a sequence joined one page to the next.
 
-`OneHistory` now begins each page with the last payment of the one before, and fails with `DATA_LOSS` if that has changed. So one payment a page is read twice. `ShardedSinkTest.orHasBeenReplacedByALongerOne` failed before. No tester has tried it yet.
+`OneHistory` now begins each page with the last payment of the one before, and fails with `DATA_LOSS` if that has changed. So one payment a page is read twice. `ShardedSinkTest.orHasBeenReplacedByALongerOne` failed before. Its tester (a model) got each of 4,710 payments once from a sink of 0.4.0, and tried no restore.
 
 **Turned down.** Showing the first page's mark would let a reader of a false copy halt the true data.
 

@@ -12,4 +12,4 @@
 
 **Cost.** `visits`, and `where` about the present, exit with 3 while the job's last holder is silent or restored.
 
-No tester has tried the fix yet.
+**The tester of the fix** (a model) saw `visits` follow an Admit that the sink lacked, also after one write-off, and found [a gap](visits-says-never-for-a-stranded-job.md) after two.

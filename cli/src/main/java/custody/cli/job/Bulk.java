@@ -27,7 +27,7 @@ import java.util.function.Function;
 /** Makes one call for each of many jobs, a window at a time, and accounts for every one. */
 final class Bulk {
   // Each zone has its own window, so a file that is sorted by zone keeps them all busy.
-  private static final int WINDOW = 4000;
+  static final int WINDOW = 4000;
   private static final int ALL_WINDOWS = 32_000;
 
   /** Room for the heaviest item. */
@@ -44,6 +44,11 @@ final class Bulk {
     /** The zone that it puts the job in, or "" if there is none. */
     default String zone() {
       return "";
+    }
+
+    /** What the windows of all zones share. */
+    default int allWindows() {
+      return ALL_WINDOWS;
     }
 
     /** How much of the window its call takes. */
@@ -91,7 +96,10 @@ final class Bulk {
       String label, Shards shards, List<T> items, Function<T, CompletableFuture<Outcome>> call) {
     var bulk = new Bulk(items.size(), shards);
     Collection<List<T>> byZone = items.stream().collect(groupingBy(Item::zone)).values();
-    int window = Math.clamp(ALL_WINDOWS / Math.max(1, byZone.size()), LEAST_WINDOW, WINDOW);
+    int window =
+        items.isEmpty()
+            ? 0
+            : Math.clamp(items.getFirst().allWindows() / byZone.size(), LEAST_WINDOW, WINDOW);
     try (var progress = new Progress(label, items.size())) {
       byZone.stream()
           .map(some ->

@@ -58,6 +58,12 @@ public final class MoveCommand implements Callable<Integer> {
     public String zone() {
       return to;
     }
+
+    /** A sealed job pays nothing, and the moves to all zones may share their sender's link. */
+    @Override
+    public int allWindows() {
+      return Bulk.WINDOW;
+    }
   }
 
   @Override

@@ -1,6 +1,7 @@
 package custody.cli.job;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.Shards;
@@ -64,6 +65,30 @@ class BulkTest {
             });
 
     assertThat(done).hasValue(10);
+  }
+
+  @Test
+  void moreDestinationsOpenNoMoreMovesAtOnce() {
+    List<MoveCommand.Move> moves =
+        IntStream.range(0, 8000)
+            .mapToObj(i -> new MoveCommand.Move(i, "job-" + i, "z" + i % 4, ""))
+            .toList();
+    var open = new AtomicInteger();
+    var most = new AtomicInteger();
+
+    var _ =
+        Bulk.run(
+            "Moving",
+            Shards.ONE,
+            moves,
+            _ -> {
+              most.accumulateAndGet(open.incrementAndGet(), Math::max);
+              return new CompletableFuture<Bulk.Outcome>()
+                  .completeOnTimeout(Bulk.Outcome.good("done"), 1, SECONDS)
+                  .whenComplete((_, _) -> open.decrementAndGet());
+            });
+
+    assertThat(most).hasValueLessThanOrEqualTo(4000);
   }
 
   @Test
