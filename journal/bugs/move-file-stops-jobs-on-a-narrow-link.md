@@ -6,10 +6,10 @@
 
 **Cause.** Requested moves of states up to 8 KiB passed the window, with no limit in bytes, until a call was a second late.
 
-**Fix.** They have the limit that bigger states had: 4 MiB, or four windows if that is more.
+**Fix.** They are limited to 2 MiB, or two windows if that is more. The longest stop is then 24 s. With the 4 MiB of bigger states it was still 43 s.
 
 **Test.** `RunsTest.aBurstOfSmallStatesIsNotSealedFasterThanTheLinkTakesIt`.
 
-**Cost.** Past 4 MiB in flight, which is some 14,000 tiny jobs, a move waits unsealed. The first 4 MiB still take 17 s at 2 Mbit/s.
+**Cost.** Past 2 MiB in flight, which is some 7,000 tiny jobs, a move waits unsealed. On such a link the command runs out of time with most rows unmoved, and must be run again.
 
 No tester has tried it yet.

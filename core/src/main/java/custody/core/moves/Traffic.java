@@ -19,6 +19,9 @@ enum Traffic {
    */
   private static final int REQUESTS_SHARE = 4;
 
+  /** The same bytes of small states stop far more jobs. */
+  private static final int SMALL_SHARE = 2;
+
   static Traffic of(int stateBytes) {
     return isSmall(stateBytes) ? SMALL : stateBytes <= MEDIUM_BYTES ? MEDIUM : HUGE;
   }
@@ -28,7 +31,11 @@ enum Traffic {
   }
 
   int share() {
-    return this == BACKLOG ? 1 : REQUESTS_SHARE;
+    return switch (this) {
+      case BACKLOG -> 1;
+      case SMALL -> SMALL_SHARE;
+      case MEDIUM, HUGE -> REQUESTS_SHARE;
+    };
   }
 
   Lane lane() {

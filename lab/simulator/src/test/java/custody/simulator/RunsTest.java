@@ -109,7 +109,7 @@ class RunsTest extends Script {
     List<Call> moves = jobs.stream().map(job -> z1.operator.move(job, "z2")).toList();
     seconds(3);
 
-    assertThat(z1.view().countUnsettledTo("z2")).isBetween(1, 750);
+    assertThat(z1.view().countUnsettledTo("z2")).isBetween(1, 400);
     narrow.deliver();
     assertThat(moves).allMatch(move -> move.outcome() == DONE);
   }

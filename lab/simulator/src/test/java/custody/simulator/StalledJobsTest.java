@@ -12,6 +12,7 @@ import custody.api.Request;
 import custody.api.RetryJobRequest;
 import custody.api.WorkerReport;
 import custody.api.ZoneInfo;
+import custody.knownbug.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -120,6 +121,25 @@ final class StalledJobsTest extends Script {
     assertThat(z2.view().countHeld()).isBetween(1, 5000);
     queue.deliver();
     assertThat(awaitEnd(z1, "all").getLeftJobsList()).isEmpty();
+  }
+
+  /** On a narrow link, such writes from a whole zone's jobs keep out the payments that are due. */
+  @Test
+  @KnownBug(
+      value = "drain-outruns-a-narrow-link-to-the-sink",
+      failsWith = "writes of steps that are not due")
+  void drainedJobsThatAreNotDueSendTheSinkNothing() {
+    createJobs(z1, "us", 20, 3_600_000);
+    Network.Tap writes =
+        network.record(
+            packet -> packet.goes("z2", SINK) && packet.body().toString().contains("state_hash"));
+
+    z1.operator
+        .drain(DrainPlan.newBuilder().setId("us").putLabels("region", "us").addTo("z2"))
+        .await();
+    seconds(20);
+
+    assertThat(writes.packets().size()).as("writes of steps that are not due").isZero();
   }
 
   @Test
