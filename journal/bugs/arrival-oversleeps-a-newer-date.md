@@ -10,7 +10,7 @@
 
 **Test.** `ScheduleTest.andOneWhoseZoneThenElectsAnotherLeader`, and the test before it.
 
-**Cost.** One early write for most moves of jobs that are not due within 10 s. It was not measured.
+**Cost.** One early write for most moves of jobs that are not due within 10 s. It was not measured. Those writes are suspected of stalling payments in a [drain over a narrow link to the sink](drain-outruns-a-narrow-link-to-the-sink.md). If so, have the Java worker correct its own wait, and cap only other workers.
 
 **Turned down.** Holding the Start would give up the early start. Having the worker correct its wait would leave other people's workers as they were. Restarting each unconfirmed job after an election misses one that is confirmed while its worker is between streams.
 
