@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import custody.api.Bundle;
 import custody.api.CustodyRecord;
 import custody.api.GetJobRequest;
+import custody.api.GetRecordsRequest;
 import custody.api.Head;
 import custody.api.HeadsReply;
 import custody.api.JobInfo;
@@ -27,10 +28,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -133,20 +133,29 @@ class MoverTest {
   @Test
   void aNewLeaderIsToldOnlyThePatienceThatIsLeft() throws InterruptedException {
     serveAll();
-    var patiences = new LinkedBlockingQueue<Integer>();
-    ScriptedSites.Script waiting =
-        request -> {
-          patiences.add(request.getMove().getPatienceMs());
-          return null;
-        };
-    sites.serve("z02", waiting);
+    CompletableFuture<Integer> ofFirstLeader = patienceAtANewLeader();
     var _ = client.move("j", "z01", "");
-    int first = patiences.take();
+    int first = ofFirstLeader.join();
 
     Thread.sleep(50);
-    sites.serve("z02", waiting);
 
-    assertThat(patiences.take()).isLessThanOrEqualTo(first - 50);
+    assertThat(patienceAtANewLeader().join()).isLessThanOrEqualTo(first - 50);
+  }
+
+  private CompletableFuture<Integer> patienceAtANewLeader() {
+    var patience = new CompletableFuture<Integer>();
+    sites.serve(
+        "z02",
+        request -> {
+          patience.complete(request.getMove().getPatienceMs());
+          return null;
+        });
+    return patience;
+  }
+
+  /** A search for a job gives the sink only 3 s, which a handshake on a busy machine can take. */
+  private void connectToSink() {
+    var _ = await(client.sink().heads(List.of("j")));
   }
 
   @Test
@@ -179,7 +188,7 @@ class MoverTest {
   void aFloodWithOwnIdsKeepsOneReadOpenAndHoldsBackNoOtherDestination() throws Exception {
     serveAll();
     int flood = 300;
-    var located = new CountDownLatch(flood);
+    var located = new CountDownLatch(1 + flood);
     sites.serve(
         "sink",
         _ -> {
@@ -187,12 +196,16 @@ class MoverTest {
           return Reply.newBuilder()
               .setGetHeads(HeadsReply.newBuilder().setGuarded(true).addJobs(atSink));
         });
-    var open = new Semaphore(0);
+    connectToSink();
+    var open = new CountDownLatch(1);
+    // A client that dials again sends its open read again.
+    var reads = ConcurrentHashMap.<GetRecordsRequest>newKeySet();
     sites.serve(
         "z02",
         request -> {
           if (request.hasGetRecords() && !request.getGetRecords().getJobsList().contains("j")) {
-            open.release();
+            reads.add(request.getGetRecords());
+            open.countDown();
             return null;
           }
           return answer("z02", JobInfo.Status.RUNNING, request);
@@ -201,16 +214,17 @@ class MoverTest {
       var _ = client.move(DAY.toBuilder().setJob("flood-" + i).build());
     }
     located.await();
-    open.acquire();
+    open.await();
 
     assertThat(await(client.move(DAY.toBuilder().setTo("z02").build())).getZone()).isEqualTo("z02");
-    assertThat(open.availablePermits()).as("further reads of the flood").isZero();
+    assertThat(reads).as("reads of the flood").hasSize(1);
   }
 
   @Test
   void nothingWaitsForAZoneThatIsDeclaredLost() {
     atSink = head("z02", 3).setDeclaredLost("z02").build();
     serveSink();
+    connectToSink();
 
     assertThat(failure(client.locate("j"))).hasMessageContaining("declared lost");
   }
@@ -232,6 +246,8 @@ class MoverTest {
 
     for (var status : List.of(JobInfo.Status.DISPUTED, JobInfo.Status.WAITING)) {
       serve("z01", status);
+      // The search for a copy passes over a zone that takes 3 s to connect.
+      var _ = await(client.zone("z01").job("j"));
       assertThat(failure(client.retire("j", ""))).hasMessageContaining("z01 has a false copy");
     }
     assertThat(failure(client.retireIn("z01", "j", ""))).hasMessageContaining("is in z02");

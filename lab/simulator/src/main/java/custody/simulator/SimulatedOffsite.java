@@ -35,6 +35,7 @@ final class SimulatedOffsite {
   private final MemoryStorage storage = new MemoryStorage();
   private final List<Runnable> hungCalls = new ArrayList<>();
   private boolean hangs;
+  private boolean wasSpoilt;
   private ByteString logId = ByteString.EMPTY;
   private int logsMade;
 
@@ -88,6 +89,7 @@ final class SimulatedOffsite {
         last == null ? List.of() : List.copyOf(storage.files().headMap(last).keySet());
     if (!names.isEmpty()) {
       String name = world.dice.pick(names);
+      wasSpoilt = true;
       boolean isLost = world.dice.percent(50);
       world.trace.note("%s of %s is %s", name, shard.site(), isLost ? "lost" : "damaged");
       storage.files().compute(name, (_, _) -> isLost ? null : ByteString.copyFromUtf8("noise"));
@@ -165,7 +167,12 @@ final class SimulatedOffsite {
     return Math.max(paidInEarlierLogs, lastFile().getEnd().getPayments());
   }
 
-  boolean rebuilds() {
+  /** Only a file that was spoilt here excuses a gap. One that the shard made must show. */
+  boolean hasWholeBackup() {
+    return wasSpoilt ? rebuilds() : hasBackup();
+  }
+
+  private boolean rebuilds() {
     try {
       var _ = Rebuild.from(storage, shard, new MemoryStore());
       return true;

@@ -222,8 +222,7 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
   void checkReplay() {
     super.checkReplay();
     if (offsite != null && offsite.lastFile().hasEnd() && !hasHalted()) {
-      // The shard may yet have to find a gap, and to take a new backup.
-      var _ = world.time.runUntil(offsite::rebuilds, 5000, 120_000);
+      var _ = world.time.runUntil(offsite::hasWholeBackup, 5000, 120_000);
       offsite.checkRebuild(store(), ledger().history().position(), backUp().log());
     }
   }
