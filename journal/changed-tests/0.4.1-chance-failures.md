@@ -27,3 +27,8 @@ Three of the run's four logged slow moves fell in those seconds. They were among
 
 So the test judged the speed of cold JVMs. It now makes 240 moves before the upgrade begins. Its limit, its cores, its restarts and its drains are the same, and every payment from the first restart on is still judged.
 The failed run kept no logs, so that it had this cause is an inference. [A real stall](../bugs/dial-answered-by-a-stopping-replica.md), which has also failed this test, is fixed.
+After the change, the worst delays of three such runs were 687, 688 and 832 ms.
+
+## `RepeatsTest`
+
+This was no chance failure. Two tests fill a zone's room for refusals with one forged entry, whose request named no job. No caller can make that request, so a restored zone of format 4 now uses it as its note. The filler now names a job, and no claim has changed.

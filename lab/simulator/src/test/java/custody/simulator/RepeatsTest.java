@@ -218,7 +218,8 @@ class RepeatsTest extends Script {
   private void fillTheRoomForRefusals() {
     // One stands in for half a million.
     var huge = MoveReply.newBuilder().setDetail("x".repeat((64 << 20) - 1000));
-    var refuse = RefuseMove.newBuilder().setReply(huge).setIfRoom(true);
+    var request = MoveRequest.newBuilder().setJob("filler");
+    var refuse = RefuseMove.newBuilder().setRequest(request).setReply(huge).setIfRoom(true);
     List<Command> commands = List.of(Command.newBuilder().setRefuseMove(refuse).build());
     z1.depose().loop().kill();
     z1.commit(Committed.entry(1, commands), z1.restart(z1.store().rows()));
