@@ -33,3 +33,5 @@ Seeds are tied to a commit, and later changes shift their dice. So each cause ha
 | 5202228, 5301167, 5116253 | `NEVER_EARLY` | [A schedule that began under slow clocks](bugs/creeping-clocks-pay-early.md). Only the first was read |
 | 5003512 | `NEVER_EARLY` | [One count outvoted another](bugs/one-zone-clock-delays-every-job.md) |
 | 5102176, 5201560, 5307463 | `ON_TIME_AGAIN`, `SETTLES` | Two machines rebooted. Probably [a zone's wall clock overruled the third](bugs/one-zone-clock-delays-every-job.md), but that was not traced |
+| 5308361, 5309822, 5314312, 5315730 | `NEVER_EARLY`, by up to 1.4 s | Not read. They ran before a schedule had to begin at the count |
+| 5414038, at bf176079 | `NEVER_EARLY`, by 1.2 s | **Open.** The shard rebooted far ahead, zone leaders' monotonic clocks jumped ahead too, and the operator accepted. Both sides were wrong, which the rule cannot survive, and the simulator has no excuse for that. The 14,000 seeds before it passed |
