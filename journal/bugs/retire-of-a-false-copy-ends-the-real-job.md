@@ -12,6 +12,6 @@
 
 **Cost.** A retirement reads once from each other zone, and waits up to 3 s for a silent one.
 
-**What remains.** A copy in a zone that does not answer in that time is not seen. Requiring every zone would let any one outage stop all retirements.
+**What remains.** A copy in a zone that does not answer in that time is not seen. Requiring every zone would let any one outage stop all retirements. A tester (a model) noted this by reading, and `MoverTest.aJobIsNotRetiredUnnamed…` shows it as a known bug. An untried fix is for the sink to flag each job of which it has refused a fork, and for only those to need every zone.
 
-No tester has tried the fix yet.
+No tester has run the fix yet.

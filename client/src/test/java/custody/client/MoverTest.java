@@ -22,6 +22,7 @@ import custody.api.Request;
 import custody.api.RetireJobReply;
 import custody.api.SinkJob;
 import custody.api.Site;
+import custody.knownbug.KnownBug;
 import io.grpc.Status;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -227,6 +228,21 @@ class MoverTest {
     connectToSink();
 
     assertThat(failure(client.locate("j"))).hasMessageContaining("declared lost");
+  }
+
+  @Test
+  @KnownBug(
+      value = "retire-of-a-false-copy-ends-the-real-job",
+      failsWith = "the real job was ended")
+  void aJobIsNotRetiredUnnamedWhileAZoneThatMayHaveAFalseCopyCannotSay() {
+    serveAll();
+    sites.serve("z01", _ -> refusing(Refusal.Code.FAILED_PRECONDITION));
+    var retired = Reply.newBuilder().setRetireJob(RetireJobReply.newBuilder().setRetired(true));
+    serve("z02", JobInfo.Status.RUNNING, request -> request.hasRetireJob() ? retired : null);
+
+    assertThat(client.retire("j", "").handle((reply, _) -> reply != null).join())
+        .as("the real job was ended")
+        .isFalse();
   }
 
   @Test
