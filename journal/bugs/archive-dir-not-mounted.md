@@ -14,4 +14,4 @@
 
 **What remains.** The very first file of an archive that has a directory of its own. An empty mount point and a new archive are the same bytes. Only a marker that the operator makes could tell them apart, and requiring one would break every set-up that follows the manual. On separate machines the other replicas cannot read that file, so nothing is freed unless each has led a run with the storage away.
 
-No tester has tried it yet.
+**The tester of the fix** (a model) showed the cost on real processes, as lost-archive-blocks-archiving-for-good: once the last file is lost for good, nothing can be archived again. That is open. It needs a way for the operator to accept the loss.

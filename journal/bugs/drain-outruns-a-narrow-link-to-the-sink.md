@@ -14,4 +14,8 @@
 
 **Turned down.** Going by the wait alone. Where the sink is always slow, moves by name would then keep every drain waiting for good.
 
+**Still open.** Under 10,000 Admits now wait, but jobs stopped for 106 s. The second cause is the fix of [arrival-oversleeps-a-newer-date](arrival-oversleeps-a-newer-date.md): every job that arrives asks the sink after 10 s, due or not, and those writes fill the link. With that wait set to ten minutes, the longest stop was 9 s. `StalledJobsTest.drainedJobsThatAreNotDueSendTheSinkNothing` is marked as a known bug.
+
+Leaving the link idle after each queue, for as long as it had lasted, did not help (104 s).
+
 No tester has tried it yet.

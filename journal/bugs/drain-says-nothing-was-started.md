@@ -10,6 +10,8 @@
 
 **Test.** Only the tester's script, with a firewall between real processes. No test in CI shows it.
 
+The same change has `drain list` and `drain jobs` fail if the federation file lacks a zone, which a tester (a model) reported as drain-list-omits-a-new-zone. It is the mistake of [transfers-omits-a-new-zone](transfers-omits-a-new-zone.md).
+
 **Cost.** One more call with `--id`.
 
 No tester has tried it yet.

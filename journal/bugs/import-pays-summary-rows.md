@@ -31,4 +31,4 @@
 
 **What no rule can tell.** A cut inside the last cell, a one-word note with no numbers among one-word ids, and one rounded id. Each is, byte for byte, a good list of other jobs.
 
-No tester has tried it yet.
+**The tester of the fix** (a model) gave 6,960 made-up files to the reader. All 1,200 with a total were refused. So were 85 of the 5,760 good ones, against 27 in 0.4.0: unsorted numeric ids whose last is near the count of rows, a date that is the mean of the others, and small numbers beside UUIDs.

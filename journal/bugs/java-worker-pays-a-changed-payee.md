@@ -14,4 +14,4 @@
 
 **Turned down.** Checking every step. A job that paid one under an earlier release would then fail each replay. `ReplayTest.halfACharacterInAStepThatWasPaidFailsNoReplay` guards that.
 
-No tester has tried it yet.
+**The tester of the fix** (a model) saw that half of a character is not paid, and that a whole one is.

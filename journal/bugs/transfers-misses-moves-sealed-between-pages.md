@@ -16,4 +16,4 @@ A fresh seed crashed the first draft, which took every unconfirmed Seal for the 
 
 A request that has no Seal lives only in its leader's memory. After an election it is listed again once its caller repeats it.
 
-No tester has tried it yet.
+**The tester of the fix** (a model) got all 429 open moves during a one-way cut.

@@ -14,4 +14,4 @@
 
 **Turned down.** Keeping the state `RUNNING` in every call until then. `custody drain` would never give up on a dead destination, and the zone could start no other drain of those jobs.
 
-No tester has tried it yet.
+**The tester of the fix** (a model) paused a drain during a one-way cut. The undo file waited, and had all 1,437 jobs. A zone that still runs 0.4.0 gives a short list, even to the new command.
