@@ -117,6 +117,24 @@ class StorageTest {
   }
 
   @Test
+  void norDoesOneThatLeftJustAsTheLogWasCompacted(@TempDir Path root) throws IOException {
+    try (var group = new Group(root, 3, Group.BRIEF).startAll()) {
+      group.write(3);
+      group.awaitAgreement();
+      awaitCompacted(group);
+      group.crash(3);
+      Path log = group.directory(1).resolve("replica/log");
+      while (requireNonNull(log.toFile().list()).length < 8) {
+        group.write(1, 2000);
+      }
+      group.crash(1);
+      group.crash(2);
+      group.startAll().awaitAgreement();
+      assertThat(group.node(3).book().loads).as("its rows were not copied").isEqualTo(1);
+    }
+  }
+
+  @Test
   void dataOfAnotherOwnerIsRefusedAndLeftWhole(@TempDir Path root) throws IOException {
     try (var group = new Group(root, 1).startAll()) {
       group.write(3);

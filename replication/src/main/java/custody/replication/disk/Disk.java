@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A replica's log and hard state. */
 public final class Disk implements Store, AutoCloseable {
@@ -33,7 +34,19 @@ public final class Disk implements Store, AutoCloseable {
     file = directory.state();
     foundingMarker = directory.founding();
     founding = Files.exists(foundingMarker);
-    log = new SegmentLog(directory.replica().resolve("log"), applied);
+    Path baseFile = directory.replica().resolve("log-base");
+    log =
+        new SegmentLog(
+            directory.replica().resolve("log"),
+            applied,
+            readBase(baseFile),
+            base -> Durable.replace(baseFile, withChecksum(base.toByteArray())));
+  }
+
+  /** Null if it is missing or damaged, which costs the log only its oldest entry. */
+  private static @Nullable Position readBase(Path file) throws IOException {
+    byte[] body = Files.exists(file) ? readChecked(file) : null;
+    return body == null ? null : Position.parseFrom(body);
   }
 
   /** Reads or creates the hard state. It comes first, since its format covers everything else. */
@@ -107,7 +120,8 @@ public final class Disk implements Store, AutoCloseable {
     log.close();
   }
 
-  private static HardState read(Path file, int newestFormat) throws IOException {
+  /** Null if it fails its checksum. */
+  private static byte @Nullable [] readChecked(Path file) throws IOException {
     byte[] bytes;
     try {
       bytes = Files.readAllBytes(file);
@@ -115,7 +129,12 @@ public final class Disk implements Store, AutoCloseable {
       throw new IOException("cannot read " + file + ": " + e.getMessage(), e);
     }
     byte[] body = Arrays.copyOf(bytes, Math.max(0, bytes.length - CHECKSUM_BYTES));
-    if (body.length == 0 || !Arrays.equals(bytes, withChecksum(body))) {
+    return body.length > 0 && Arrays.equals(bytes, withChecksum(body)) ? body : null;
+  }
+
+  private static HardState read(Path file, int newestFormat) throws IOException {
+    byte[] body = readChecked(file);
+    if (body == null) {
       throw new CorruptionException(file + " fails its checksum");
     }
     HardState state = HardState.parseFrom(body);

@@ -31,7 +31,13 @@ public final class SegmentLog implements Log, AutoCloseable {
   /** Held while files change. This object's lock is taken after it, and never held for a sync. */
   private final Object writing = new Object();
 
+  /** Keeps the position of the entry before the log, whose term is in none of the log's files. */
+  interface BaseKeeper {
+    void keep(Position base) throws IOException;
+  }
+
   private final Path directory;
+  private final BaseKeeper keeper;
   private final List<Segment> segments = new ArrayList<>();
   private final OldSegments old;
 
@@ -53,15 +59,26 @@ public final class SegmentLog implements Log, AutoCloseable {
   private long recentBytes;
   private long unsyncedBytes;
 
-  /** Opens the log, and empties it unless it holds the rows' last entry or follows straight on. */
+  /** A log whose base nobody keeps. */
   SegmentLog(Path directory, Position applied) throws IOException {
+    this(directory, applied, null, _ -> {});
+  }
+
+  /**
+   * Opens the log, and empties it unless it holds the rows' last entry or follows straight on.
+   *
+   * @param keptBase what the keeper was given last, though a crash may have left an earlier one
+   */
+  SegmentLog(Path directory, Position applied, @Nullable Position keptBase, BaseKeeper keeper)
+      throws IOException {
+    this.keeper = keeper;
     this.directory = directory;
     old = new OldSegments(directory);
     base = applied;
     last = applied;
     Durable.createDirectory(directory);
     try {
-      recover(applied);
+      recover(applied, keptBase);
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -202,6 +219,7 @@ public final class SegmentLog implements Log, AutoCloseable {
         last = newBase;
         synced = newBase.getIndex();
         addSegment(synced + 1);
+        keepBase();
       }
     });
   }
@@ -232,6 +250,7 @@ public final class SegmentLog implements Log, AutoCloseable {
    * the slow part: deleting their files.
    */
   public synchronized Runnable discard(long spareThrough, long pinnedAfter, Instant oldest) {
+    Position before = base;
     attempt(() -> {
       long room = directory.toFile().getUsableSpace() + old.bytes();
       long index = old.lastToGo(spareThrough, pinnedAfter, oldest, room);
@@ -243,7 +262,21 @@ public final class SegmentLog implements Log, AutoCloseable {
     memberships.headMap(base.getIndex(), true).clear();
     Long oldestTerm = terms.floorKey(base.getIndex());
     terms.headMap(oldestTerm == null ? 0 : oldestTerm).clear();
-    return () -> attempt(this::deleteDiscarded);
+    boolean hasMoved = !base.equals(before);
+    return () -> {
+      attempt(this::deleteDiscarded);
+      if (hasMoved) {
+        attempt(this::keepBase);
+      }
+    };
+  }
+
+  private void keepBase() throws IOException {
+    synchronized (discarded) {
+      if (base.getIndex() > 0) {
+        keeper.keep(base);
+      }
+    }
   }
 
   @Override
@@ -263,7 +296,7 @@ public final class SegmentLog implements Log, AutoCloseable {
   }
 
   /** Reads through only the segments that the rows still need, so a start never replays history. */
-  private void recover(Position applied) throws IOException {
+  private void recover(Position applied, @Nullable Position keptBase) throws IOException {
     List<Long> firsts = listSegments();
     long oldest = firsts.isEmpty() ? 0 : firsts.getFirst();
     while (firsts.size() > 1 && firsts.get(1) <= applied.getIndex() + 1) {
@@ -283,8 +316,10 @@ public final class SegmentLog implements Log, AutoCloseable {
       restartAfter(applied);
       return;
     }
-    if (oldest <= applied.getIndex()) {
-      // No file has the term of the entry before the oldest, so the oldest becomes the base.
+    if (oldest <= applied.getIndex() && keptBase != null && keptBase.getIndex() == oldest - 1) {
+      base = keptBase;
+    } else if (oldest <= applied.getIndex()) {
+      // The term of the entry before the oldest is not known, so the oldest becomes the base.
       base = Position.getDefaultInstance();
       base = positionAt(oldest);
     }
