@@ -14,4 +14,6 @@
 
 **Turned down.** A bound on open reads alone would be fair, but would leave the flood as slow, so that its end still timed out.
 
+**What remains.** With the whole cluster and the client on three cores, the other moves now took 3.7 s at the median. With drawn ids for the flood they took 14 and 18 s there, and 13 s with 0.4.0. By reading, every move's `GetHeads` still shares one line at the sink. Batching those by destination is untried.
+
 No tester has tried the fix yet.
