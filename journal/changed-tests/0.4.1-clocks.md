@@ -1,6 +1,6 @@
 # Tests of clocks and Raft that changed in 0.4.1
 
-No second reader has checked these yet.
+[A second reader](0.4.1-second-reading.md) has checked these.
 
 | Test | Change | Why |
 | --- | --- | --- |
