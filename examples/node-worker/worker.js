@@ -16,6 +16,8 @@ const INVENTORY_MS = 500;
 const REPEAT_MS = 1000;
 const CHECKPOINT_STEPS = 100;
 const LONGEST_SLEEP_MS = 600_000;
+// A Start's wait is too long if the zone has yet to hear that the sink's date has jumped.
+const LONGEST_FIRST_SLEEP_MS = 10_000;
 const SHORTEST_DELAY_MS = 100;
 /** So many fit in a message, even if each has the longest problem. */
 const PAGE_JOBS = 1000;
@@ -91,7 +93,8 @@ function stop(order) {
  * @param {T.Run} run
  */
 async function execute(run) {
-  let { state, step, waitMs } = run;
+  let { state, step } = run;
+  let waitMs = Math.min(run.waitMs, LONGEST_FIRST_SLEEP_MS);
   /** @type {number | undefined} */
   let previousDelayMs;
   let notYetMs = 0;

@@ -40,6 +40,14 @@ final class Alarms {
     slot.runs.add(run);
   }
 
+  /** Has a sleeping run wake after at most this long. */
+  void shorten(Run run, long nowMs, long waitMs) {
+    if (run.alarm != null && run.alarm.dueMs > nowMs + waitMs) {
+      cancel(run);
+      set(run, nowMs, waitMs);
+    }
+  }
+
   void cancel(Run run) {
     Slot slot = run.alarm;
     if (slot == null) {

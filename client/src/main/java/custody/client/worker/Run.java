@@ -49,6 +49,9 @@ final class Run {
 
   long dueMs;
 
+  /** The due time in its Start, until it first wakes. Otherwise 0. */
+  long firstDueMs;
+
   /** The delay after {@link #step}, if this run computed it, and otherwise negative. */
   long delayMs = -1;
 
@@ -129,6 +132,7 @@ final class Run {
     this.reportedBytes = Math.max(checkpointedBytes, start.getFootprintBytes());
     this.lastStep = start.getLastStep();
     this.onTrial = start.getTrial();
+    this.firstDueMs = start.getDueMs();
   }
 
   ByteString opening() {

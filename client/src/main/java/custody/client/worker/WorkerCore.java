@@ -89,6 +89,7 @@ public final class WorkerCore {
   private final List<String> kinds;
   private final Map<String, Run> runs = new HashMap<>();
   private final Alarms alarms = new Alarms();
+  private final FirstWaits firstWaits;
   private final Stalls stalls = new Stalls();
   private final Lateness lateness = new Lateness();
   private final FailingKinds failingKinds = new FailingKinds();
@@ -120,6 +121,7 @@ public final class WorkerCore {
     this.worker = worker;
     this.kinds = List.copyOf(kinds);
     this.shards = shards;
+    this.firstWaits = new FirstWaits(shards.count(), alarms);
     this.sinks = Stream.generate(() -> new SinkWrites(worker)).limit(shards.count()).toList();
   }
 
@@ -215,6 +217,7 @@ public final class WorkerCore {
       sinks
           .get(shard)
           .onReply(reply, nowMs, (stepped, results) -> onWritten(stepped, results, nowMs));
+      firstWaits.onDate(shard, reply.getWrite().getTimeMs(), nowMs, runs.values());
     }
   }
 
@@ -302,7 +305,9 @@ public final class WorkerCore {
       // A drain may be waiting to learn whether the kind runs here. The sink pays nothing early.
       goOn(run, 0, nowMs);
     } else {
-      goOn(run, Math.clamp(start.getWaitMs() - heldUpMs, 0, LONGEST_FIRST_WAIT_MS), nowMs);
+      long waitMs = Math.clamp(start.getWaitMs() - heldUpMs, 0, LONGEST_FIRST_WAIT_MS);
+      goOn(run, waitMs, nowMs);
+      firstWaits.onStart(run, nowMs + waitMs);
     }
   }
 
@@ -515,6 +520,7 @@ public final class WorkerCore {
   }
 
   private void compute(Run run, long nowMs) {
+    run.firstDueMs = 0;
     run.phase = Phase.COMPUTING;
     if (run.step >= run.lastStep) {
       lateness.onDue(run, nowMs);

@@ -141,6 +141,9 @@ final class Screening {
       complete(item, written);
       reply.addResults(written);
     }
+    if (calendar.isAgreed()) {
+      reply.setTimeMs(calendar.estimateForZonesMs());
+    }
     return Reply.newBuilder().setWrite(reply);
   }
 

@@ -32,13 +32,6 @@ final class Scheduler {
   /** More than two answers of the sink differ about the time, unless its date was set. */
   private static final int OVERSLEEP_MS = 3000;
 
-  /**
-   * R12: until the sink confirms a job, the zone's date may be older than the job's due time. The
-   * job then asks the sink after this long, since an election or a new stream may keep the zone
-   * from waking it.
-   */
-  private static final int LONGEST_UNCONFIRMED_WAIT_MS = 10_000;
-
   private static final int MOST_TRIED_JOBS = 16;
   private static final int LOOK_FOR_ROOM_MS = 500;
   private static final int LOOK_FOR_ROOM_JOBS = 1024;
@@ -367,8 +360,7 @@ final class Scheduler {
     }
     String id = job.id();
     Stay stay = job.stay();
-    long longestWaitMs = sink.hasAllOf(job) ? Long.MAX_VALUE : LONGEST_UNCONFIRMED_WAIT_MS;
-    long waitMs = Math.min(sink.waitMs(id, stay.getDueMs()), longestWaitMs);
+    long waitMs = sink.waitMs(id, stay.getDueMs());
     boolean trial = trials.isSuspect(id) && worker.answersTrials();
     if (stay.getSalt().isEmpty()) {
       decide(job, salting(job));
@@ -391,6 +383,7 @@ final class Scheduler {
                       .setLastStep(sink.lastStep(job))
                       .setSalt(stay.getSalt())
                       .setWaitMs(waitMs)
+                      .setDueMs(stay.getDueMs())
                       .setFootprintBytes(placement.bytes)
                       .setTrial(trial)));
       unobeyedBytes += worker.unobeyedBytes();

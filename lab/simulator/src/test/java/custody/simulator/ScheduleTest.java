@@ -77,7 +77,7 @@ final class ScheduleTest extends Script {
 
   @Test
   void andOneWhoseZoneThenElectsAnotherLeader() {
-    assertPaysOnTimeWithin(15, z2::replaceLeader);
+    assertPaysOnTimeWithin(5, z2::replaceLeader);
   }
 
   private void assertPaysOnTimeWithin(int limitSeconds, Runnable afterItsStart) {

@@ -12,7 +12,6 @@ import custody.api.Request;
 import custody.api.RetryJobRequest;
 import custody.api.WorkerReport;
 import custody.api.ZoneInfo;
-import custody.knownbug.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -125,9 +124,6 @@ final class StalledJobsTest extends Script {
 
   /** On a narrow link, such writes from a whole zone's jobs keep out the payments that are due. */
   @Test
-  @KnownBug(
-      value = "drain-outruns-a-narrow-link-to-the-sink",
-      failsWith = "writes of steps that are not due")
   void drainedJobsThatAreNotDueSendTheSinkNothing() {
     createJobs(z1, "us", 20, 3_600_000);
     Network.Tap writes =
