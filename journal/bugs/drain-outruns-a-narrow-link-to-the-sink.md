@@ -14,7 +14,7 @@
 
 **Turned down.** Going by the wait alone. Where the sink is always slow, moves by name would then keep every drain waiting for good.
 
-**Still open.** Under 10,000 Admits now wait, but jobs stopped for 106 s. The second cause is the fix of [arrival-oversleeps-a-newer-date](arrival-oversleeps-a-newer-date.md): every job that arrives asks the sink after 10 s, due or not, and those writes fill the link. With that wait set to ten minutes, the longest stop was 9 s. `StalledJobsTest.drainedJobsThatAreNotDueSendTheSinkNothing` is marked as a known bug.
+**A second cause was our own.** With that fix under 10,000 Admits waited, but jobs stopped for 106 s. The first fix of [arrival-oversleeps-a-newer-date](arrival-oversleeps-a-newer-date.md) had every job that arrived ask the sink after 10 s, due or not, and those writes filled the link. That fix is replaced. `StalledJobsTest.drainedJobsThatAreNotDueSendTheSinkNothing` failed with it.
 
 Leaving the link idle after each queue, for as long as it had lasted, did not help (104 s).
 

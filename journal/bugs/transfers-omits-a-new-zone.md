@@ -13,4 +13,4 @@ The zones are asked, and not the sink, so that these commands still work while t
 
 **Cost.** One more call to each zone.
 
-**Its tester.** No tester has tried it yet.
+**Its tester.** `transfers` and `status` held, but [`drain list` did not](drain-list-omits-a-new-zone.md).

@@ -3,7 +3,6 @@
 | Test | Change | Why |
 | --- | --- | --- |
 | `OpenSeedsTest` | Replaced by two scripts in `RotationTest` and one in `ScheduleTest`, each of which showed its bug | Any change of dice gave a seed another story |
-| `ScheduleTest.andOneWhoseZoneThenElectsAnotherLeader` | As an expected failure it wanted 4 steps in 5 s. It now wants 14 in 15 s | The fix bounds the delay at 10 s, where it was ten minutes. The older test beside it keeps its 5 s |
 | `WriteOffStagesTest.recordsThatOnlyTheLostZoneCouldMakeGoodDoNotHoldItUp` | The lost zone's new keys are revoked | It relied on the sink dropping records under a newer roster, which was the bug |
 | `RestoredZoneTest`, three stories with a rotation after a restore | They force the rotation. One first waits until the zone has noticed | A plain rotation is now refused there |
 | `RestoredZoneTest.anOlderRosterCountsOnly…` | It also offers an Admit, which must not count | Stricter |

@@ -193,6 +193,7 @@ class JobsIT {
 
     cluster.run("job", "list", "-l", "test=unlisted", "--federation", older).exits(3).says("z03");
     cluster.run("transfers", "--federation", older).exits(3).says("lacks z03");
+    cluster.run("drain", "list", "--federation", older).exits(3).says("lacks z03");
     cluster.run("status", "--federation", older).exits(3).says("lacks z03");
     cluster.ok("transfers", "--from", "z01", "--federation", older);
     cluster.ok("job", "retire", "unlisted", "--timeout=999999d");
