@@ -183,10 +183,12 @@ final class Locator {
           heard.stream()
               .filter(info -> info.getStatus() != JobInfo.Status.DEPARTED)
               .max(Comparator.comparingLong(JobInfo::getEpoch));
+      if (inDoubt.isEmpty() || inDoubt.get().getZoneRestored()) {
+        answers.forEach(CustodyClient::await); // A zone that did not answer may hold it.
+      }
       if (inDoubt.isPresent()) {
         return inDoubt.get();
       }
-      answers.forEach(CustodyClient::await); // A zone that did not answer may hold it.
       if (heard.stream().allMatch(info -> info.getDestination().isEmpty())) {
         break;
       }
@@ -203,7 +205,9 @@ final class Locator {
     var holder = new CompletableFuture<@Nullable JobInfo>();
     var checked =
         answers.stream()
-            .map(answer -> answer.thenApply(info -> isSettled(info) && holder.complete(info)))
+            .map(answer ->
+                answer.thenApply(
+                    info -> isSettled(info) && !info.getZoneRestored() && holder.complete(info)))
             .toArray(CompletableFuture[]::new);
     var _ = CompletableFuture.allOf(checked).handle((_, _) -> holder.complete(null));
     return holder.join();

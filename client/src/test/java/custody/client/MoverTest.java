@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -357,6 +358,20 @@ class MoverTest {
     serve("z01", JobInfo.Status.DEPARTED);
     serve("z02", JobInfo.Status.RUNNING);
 
+    assertThat(client.locate("j").join().getZone()).isEqualTo("z02");
+  }
+
+  @Test
+  void aRestoredZonesCopyCountsOnlyOnceEveryZoneHasAnswered() {
+    sites.serve("sink", _ -> refusing(Refusal.Code.DATA_LOSS));
+    var copy = JobInfo.newBuilder().setZone("z01").setEpoch(1).setZoneRestored(true);
+    sites.serve("z01", _ -> Reply.newBuilder().setGetJob(copy.setStatus(JobInfo.Status.WAITING)));
+    var isUp = new AtomicBoolean();
+    serve("z02", JobInfo.Status.RUNNING, _ -> isUp.get() ? null : refusing(Refusal.Code.DATA_LOSS));
+
+    assertThat(failure(client.locate("j")).code()).isEqualTo(Status.Code.DATA_LOSS);
+
+    isUp.set(true);
     assertThat(client.locate("j").join().getZone()).isEqualTo("z02");
   }
 

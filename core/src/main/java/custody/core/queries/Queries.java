@@ -154,6 +154,9 @@ public final class Queries {
 
   private JobInfo describe(GetJobRequest asked, boolean ownSite) {
     JobInfo job = leader.describe(asked.getJob(), ownSite);
+    if (state.restoration().isRestored()) {
+      job = job.toBuilder().setZoneRestored(true).build();
+    }
     if (!asked.hasMove()) {
       return job;
     }

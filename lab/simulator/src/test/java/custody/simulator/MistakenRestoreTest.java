@@ -248,6 +248,34 @@ final class MistakenRestoreTest extends Script {
     assertThat(z2.view().alarms()).hasSize(forks ? 1 : 0);
   }
 
+  @Test
+  void aRestoredZoneSaysSoWithEachJobThatItDescribes() {
+    assertThat(z1.operator.getJob(JOB).await().getGetJob().getZoneRestored()).isFalse();
+    var _ = restoreZ1ByMistake();
+    until(() -> z1.view().isRestored());
+
+    assertThat(z1.operator.getJob(JOB).await().getGetJob().getZoneRestored()).isTrue();
+  }
+
+  @Test
+  @KnownBug(value = "cut-peers-let-a-backup-spoil-true-disks", failsWith = "the true disks count")
+  void aBackupThatIsCutOffFromThePeersWithProofSpoilsNothing() {
+    SimulatedSite.Backup backup = z1.backUp();
+    forbidArrivals();
+    network.cut("z1", "z2");
+    network.cut("z1", "z3");
+    Runnable putTrueDisksBack = z1.restoreByMistake(backup);
+    restartWorker();
+    seconds(20);
+    network.heal();
+    until(() -> z1.view().isRestored());
+
+    putTrueDisksBack.run();
+    seconds(10);
+
+    assertThat(z1.view().isRestored()).as("the true disks count as restored").isFalse();
+  }
+
   private SimulatedSite.Backup backUpAndGrowWitnessed() {
     SimulatedSite.Backup backup = z1.backUp();
     z1.operator.create("later", "eu").await();
