@@ -1,88 +1,107 @@
-# Status of 0.4.0
+# Status of 0.4.1
 
-This file says, for each open piece of work, what has landed, what was measured, what was missed and what comes next.
+This release only fixes bugs. This file says what is fixed, what is open, and what has been run. All testers and second readers are models.
+
+## Counts
+
+| Bugs | How many | Outcome |
+| --- | --- | --- |
+| Known in 0.4.0, with a script | 72 | Each has a fix. At least eight are fixed only in part |
+| Found by the first three testers | 17 | 16 are fixed, and one in part |
+| Found by the four testers of the fixes | 13 | Seven are fixed, two in part, and four are open. Our own fixes caused eight |
+
+The latest testers still found new bugs, so the work is not done.
 
 ## Do first
 
-Three seeds show open bugs. Each has a `@KnownBug` test in `OpenSeedsTest`, which any change to the simulator's random choices will upset. So fix them before other work on the protocol, and before any speed work is merged.
+The README's known issues have the triggers and tests. These lose data or answer wrongly, and have a fix left to try:
 
-1. [unlisted-job-of-a-lost-zone](bugs/unlisted-job-of-a-lost-zone.md): a write-off's list lacks a job. This is a wrong answer.
-2. [forgotten-hop-under-old-keys](bugs/forgotten-hop-under-old-keys.md): a job stops in a sound zone. One rule about rosters may close both.
-3. [arrival-oversleeps-a-newer-date](bugs/arrival-oversleeps-a-newer-date.md): a payment is up to ten minutes late.
+1. [A retire can still end the real job](bugs/retire-of-a-false-copy-ends-the-real-job.md) while the false copy's zone is silent. The runbook stops that zone.
+2. [A backup that is cut off from its peers spoils the true disks](bugs/cut-peers-let-a-backup-spoil-true-disks.md).
+3. [An archive's first file can go under a mount point](bugs/archive-dir-not-mounted.md). A marker would end that, and [the block after a lost file](bugs/lost-archive-blocks-archiving-for-good.md).
+4. [A late copy can outwait a move that was run again](bugs/late-copy-outwaits-a-rerun-move.md).
+5. Seed 5414038 at bf176079 pays a step 1.2 s early. The sink's clocks and the zones' are both ahead there. Only about 14,000 seeds ran before it, and [not every earlier failure was traced](lost-count.md).
+6. By reading, and with no test: a wiped shard beside a new, empty log asks no zone. NTP can slew the monotonic clock, and clones share a boot id.
 
-These false or unsafe answers are known too, and have no test:
+Then:
 
-- After a restored zone's true disks are put back, its peer's alarm stays, so `status` and `audit` fail ([record](promises/restored-zones-and-write-offs.md)).
-- By reading, a vouch for two restored replicas beside a frozen leader can skip the cold start's check ([account](bugs/frozen-leader-serves-a-restored-majority.md)).
-- Without an off-site log, a restored sink paid steps again in one run, in which the zone was killed just after the first lost payments. That fits the manual's limit on marks, but nobody inspected the mark ([record](promises/last-fixes.md)).
-- A file that is missing from the middle of the off-site log goes unnoticed ([record](promises/gate-and-off-site-log.md)).
-- A zone that has just been restored signs records by itself, and its true disks may then count as restored too.
-- By reading, the write-off command does nothing while any shard is down, so the lost zone's workers pay on at the others.
-- This release's client cannot see a halted shard of 0.3.1 through `ListHeads`.
-- `custody up` can return before the sink's check has ended, and an immediate `status` then fails.
+- **Restore what the fixes narrowed.** A restored zone's jobs now stop with their worker. A shard whose machines all reboot now depends on its zones' clocks. [The second reading](changed-tests/0.4.1-second-reading.md) lists these.
+- **The import refuses 85 of a tester's 5,760 good files,** where 0.4.0 refused 27.
+- **Promise 4:** K17, K20, K21, K26 and the needless detour are untouched, and `bad-day` has not run.
+- **Open with no test:** lost-archive-blocks-archiving-for-good, the rest of drain-tries-only-a-bad-job and of own-id-flood-holds-back-other-calls, and most open rows below.
+- **Fixed with no test of its own:** drain-says-nothing-was-started, dry-run-blocks-all-for-one-bad-job, and the changes for NFS's cache and RocksDB's checkpoints. Some tests of the console, of `custody up` and of PostgreSQL's reader were not run on the old code.
+- **Fixed, but the script has no result:** suspended-sound-replica-blocks-failover and clock-set-back-keeps-erased-states.
+- Most of the 29 tests that 0.4.0 weakened are still weak. The manual's 23 contradictions have not been gone through.
+- No test in CI rolls from 0.3.1, or finalizes data that old releases really wrote after a jump. The outside check does not judge `transfers` or undo files.
 
-## No wrong answer after a restore, a write-off or a wrong clock (37)
+## Fixes that no tester has tried
 
-All seven parts have landed. It stays open for the list above.
+The console, disputed moves, the Node worker, slow tokens, TLS revocations, `replica remove`, the late copy of `Finalize`, the drain's flow control, hung or full storage, finalizing from format 4, a worker's first wait, and the log's base. Nor has any tried the second fixes, which answered testers' finds.
 
-| Part | Decision | Rules, before and after | Misses |
-| --- | --- | --- | --- |
-| Formats and `finalize` | [formats.md](formats.md) | | `SimulationTest`'s seeds all start finalized. Only the joined simulation starts some unfinalized |
-| Off-site log | [off-site-log.md](off-site-log.md) | | It shares the archive's directory, and not its files. Nothing trims it |
-| Gate, and safeguards in replies | [cold-start-gate.md](cold-start-gate.md) | 20, 7 | Only 45 lines fewer. An election forgets excuses |
-| Restored zones | [restored-zones.md](restored-zones.md) | No fewer | A restored zone cannot be drained until `zone recover` exists |
-| Write-offs | [deciding-a-write-off.md](deciding-a-write-off.md) | 12, 8 | 515 lines became about 830. Three checks are in the Java client, and not in the bare API |
-| Clocks | [calendar.md](calendar.md) | 14, 12 | 420 lines became 632. A step can be an hour early if every machine reboots with its clock ahead |
-| Imports, drains' lists, certificates, libraries | `bugs/` | | A total with a numeric id among numeric ids is still read as a job |
+## Leads that nobody has tried
 
-| Must show | Result |
+- With a separate off-site log on each machine, a new leader begins its own, and `status` is well. It was seen once, on 0.4.0.
+- An idle sink that is restored from before `finalize` may halt for good.
+- `OpenCalls` joins by content, so policies X, Y and X that are sent without waiting may end on Y.
+- `Mover.pinOf` follows only one Seal. `replica apply` drops the list of replicas that could not sign.
+- A drain's window never shrinks, and each new leader sends one more trial to a broken worker.
+- `Mender` and `DueTimeCheck` wait for ever at an archive file that cannot be read.
+- The advice to rotate with `--accept-risk` omits the caller's `--revoke`.
+- A replica that is killed during a QUIC handshake holds up its caller for 10 s.
+- After every process was killed on three cores, three jobs took 30.2 to 31.4 s to pay again. That was not repeated.
+
+## Whole runs of the tests
+
+| Commit | Cores | Result |
+| --- | --- | --- |
+| 5fe4210f | 8, beside other work | 4 tests failed, each on every run. `OperatingMovesTest`'s new case let go of envelopes too soon. `RollbackIT` expected a message that had changed. `PostgresFaultTest`'s stand-in zones told the sink no time |
+| 3d6be6ee | 23, beside other work | All 3,029 passed, in 884 s |
+
+Partial runs also failed for a file's formatting, for a planted bug that a shifted seed no longer caught, and for [a clash in `RepeatsTest`](changed-tests/0.4.1-chance-failures.md). Three more failed since two runs shared a checkout. No failure by chance was seen.
+
+These are the tests that used to fail by chance. They ran on two or three busy cores, at several commits.
+
+| Test | Passed | Cause |
+| --- | --- | --- |
+| `SharedConnectionTest` | 20 of 20 | [A dead peer was not missed](bugs/a-dead-peer-is-not-missed-after-a-reply.md) |
+| `DrillIT`'s ill leader | 15 of 15 | [The test was wrong](changed-tests/0.4.1-chance-failures.md) |
+| `RollingUpgradeIT` | 9 of 9, four of them with its warm-up | Probably [cold JVMs](changed-tests/0.4.1-chance-failures.md#rollingupgradeit) |
+| `TokenIT` | 6 of 6 | [A slow token](bugs/slow-token-is-called-dead.md) |
+| The outside check | 11 of 11 | **Not found.** Its one failure, in d0b71365, was a stall of 31.5 s. In the ten of these runs that we read, the longest were 8 to 16 s |
+
+## The scripts
+
+@SCRIPTS@
+
+## What the fixes cost
+
+Each bug's account has its cost in availability. `cold-drain --seed 9101` ran alternately on 32 cores. It took 3.0, 7.2 and 3.0 s at 5cd2c71e, and 6.8, 6.1 and 7.2 s at 4baef1c1.
+The host starved all four slow runs, whose cores waited for 288 to 494 s in all, against 8 and 123. So that neither shows a cost nor rules one out. The whole drill's CPU was 369 to 419 s before, and 405 to 415 s after. Repeat it. `peak` and `drain-storm` have not run.
+
+## The unreleased work
+
+Commit d0b71365 has the work on takeovers, recovery, live jobs and speed that CI refused, and edcbe941 puts the tree back to 5cd2c71e. Its own status is in that commit's copy of this file.
+
+- **Brought over, or fixed afresh:** lost-handshake, dial-answered-by-a-stopping-replica, a-dead-peer-is-not-missed-after-a-reply, a-worker-waits-longer-than-its-zone, the slow token, restart-forgets-the-logs-base, up-returns-before-the-sink-resumes, halted-sink-said-to-pay, one-slow-clock-drags-every-schedule, alarm-outlasts-true-disks, write-off-waits-for-every-shard, disputed-move-is-made-on-a-repeat, restored-zone-forks-lineages, restored-zone-denies-its-history, export-waits-for-a-restored-zone, new-keys-hide-behind-a-forgotten-version, missing-offsite-file-goes-unnoticed and the three open seeds.
+- **May be in 0.4.0, and not brought over:** forgotten-seal-is-sent-for-ever, refused-create-stays-disputed, sending-starves-reading, erasure-had-no-slack, and half of workers-blamed-for-a-waiting-sink.
+
+## The faults that 0.4.0 recorded
+
+These are the 118 bugs, limits and leads in its journal and manual. A row is open until we have shown something else, even if its account calls it inherent.
+
+| Judgement | Rows |
 | --- | --- |
-| The scripts | [All 124 runs](promises/scripts.md) were made at 15d365b2, before the testers' fixes. Seven scripts assume a replaced rule, and pass as changed copies. Two failed on starved cores, and passed on quieter ones. The 15 scripts of wrong answers ran again at 786fd480 |
-| Every site restored | `OffsiteLogIT` |
-| 20,000 seeds | **Missed.** Seeds 900001 to 920000 at 9aca68e5 found the three bugs above, and no step paid twice. The seeds catch both double payments when they are planted |
-| Rolling upgrade | `RollingUpgradeIT`. The latest payment was 415 to 985 ms late. Its clock slows on a starved machine, which loosens the 2 s there |
-| Fewer rules | See the table above. Not for restored zones |
-| The main job | `demo` passes, and so does `drain-storm` at 9aca68e5: 150,818 jobs in 302 s, with a p99 of 392 ms and every promise kept |
-
-Many of the gate's and the write-off's new tests were never run against the old code. Planted bugs stand in for that.
-
-## Fast tests and the drill (38)
-
-All six parts have landed: [fast-tests.md](fast-tests.md), [measuring-evacuations.md](measuring-evacuations.md), [joined-simulation.md](joined-simulation.md).
-
-- A whole run in a fresh clone passed 2,655 tests in 543 s on 32 cores, where it took 47 minutes. It used 13,622 s of CPU. The run before it took 618 s beside other load, and failed only the model of clocks, which was [wrong](changed-tests/clocks.md). **Five passes in a row have not been run.**
-- **It has not run on 2 cores. By its CPU it would take two hours there, which is over CI's limit.** Two thirds of that is clusters, so share more of them.
-- `./test quick` took 292 s on 8 busy cores, and has not been timed on 32.
-- `DrillIT` no longer notices a move that takes a minute to get round a fault.
-- The drill's lateness equals the independent script's, and a cap of 1 Gbit/s delivers 1,000.0 Mbit/s. The proxy needs a core of its own for that.
-
-## Evacuation (39)
-
-Part 1, the workers that stop paying, has landed. Nothing else has begun. [The baseline](measuring-evacuations.md#the-baseline) fills 31 to 38% of the uplink, against a floor of 70%. It misses every other floor too, but for the sick zone's share.
-
-Next: one design for the job table, the store of states and assigning jobs in groups. It should replace the paged list of a worker's jobs, which a new leader still visits in one turn.
-
-## The cost of a move (40)
-
-Not begun. The off-site log raised the sink's CPU for a payment from 13.3 to 15.8 µs, in one run. Full size has not been measured since these changes.
-
-## Takeovers (41)
-
-Not begun. What it must know:
-
-- An Abort is still the sink's head until its Return, but another verdict may replace it (`Advances.replacesAbort`). So such a head is not final.
-- A write-off goes from declared to final by itself. A takeover's condition belongs in `WriteOffDesk.tick`.
-- `Shipper.afterShipped` acknowledges only what is off-site. Anything new needs `format().has(5)`.
-
-## Losing the sink (42)
-
-Not begun, but for the drill's `spread_ms` and `sink_replicas`. `Rebuild.from` rebuilds a shard's rows from a backup and the log, and `Backups.backUp` needs only a schedule. S3 storage would implement `Storage`.
-For `zone recover`: noticing a restore must create nothing that peers or shards keep as proof.
-
-## Live jobs (43)
-
-Not begun. [calendar.md](calendar.md) has the rule for instants, which is modelled and not built.
-
-## The manual and the regulator's questions (44)
-
-Part 3 has landed as `custody lineage visits`. It has not been timed on a large federation. The console's nine faults are mended, but for blaming workers while the sink recovers. The manual's new structure has not begun, and `docs/performance.md` still has older releases' figures.
+| Fixed (32) | unlisted-job-of-a-lost-zone, import-pays-two-summary-rows, reboot-pays-an-hour-early, suspension-pays-early, creeping-clocks-pay-early, offsite-gap-unnoticed, write-off-lists-a-retired-job, retired-keys-stay-on-disk, frozen-leader-serves-a-restored-majority, new-client-believes-a-halted-old-sink, write-off-checks-only-in-client, write-off-list-grows-after-final, audit-misses-a-restore-during-it, payments-ends-on-a-backups-last-page, stale-worker-report-answers-the-check, made-up-mark-hides-a-real-one, feed-misses-deleted-rows, job-list-shows-one-branch, arrival-oversleeps-a-newer-date, lost-handshake, alarm-outlasts-true-disks, worker-ignores-restored-zone, unfinalized-shard-clocks-back, long-outage-needs-an-operator, dead-shard-stalls-a-drain, write-off-blocked-by-one-shard, state-ahead-of-a-restored-sink, up-returns-before-the-check, job-show-waits-for-a-lost-zone, undo-file-is-refused, write-off-silence-affects-safety, transfers-omits-a-move-that-awaits-the-sink |
+| Fixed in part. Its account says what is left (17) | true-disks-count-as-restored, archive-written-under-the-mount-point, retire-of-a-false-copy-ends-the-real-job, restored-zone-misses-its-restore, retired-keys-forge-a-verdict, restored-copy-ships-its-elections, data-only-restore-skips-rows, waiting-false-replica-replaces-true-data, empty-old-backup-is-taken-for-a-new-shard, import-reads-what-no-rule-can-see, follower-keeps-an-entry-that-was-replaced, late-copy-hears-stranded, forgotten-hop-under-old-keys, healed-cuts-block-handover, elections-put-off-a-write-off, status-blames-workers-for-the-sink, departures-go-by-the-zones-word |
+| Closed by the default. With `offsite=none` [no fix exists](what-a-log-proves.md), since a restore has the same bytes as a restart (4) | zone-loses-a-mark-with-its-leader, every-site-restored-pays-twice, snapshot-skips-the-gate, third-zone-stalls-a-move |
+| Cannot be fixed: a file with no final line break is ordinary (1) | import-takes-a-cut-file |
+| Cannot be fixed: 0.2.0 never stored the fact (2) | drain-jobs-lists-other-moves, first-step-after-0-2-0-is-early |
+| Cannot be fixed: only the silent zone has the fact (3) | write-off-of-a-zone-that-is-only-cut-off, write-off-needs-every-zone, repeat-loses-its-first-outcome |
+| Cannot be fixed: a majority's data is gone (1) | restored-receiver-loses-a-done-move |
+| Cannot be fixed while a repeated create is compared for ever (1) | first-state-can-be-guessed |
+| Needs `zone recover` (2) | restored-zone-stops-jobs-that-never-left, restored-zone-cannot-be-drained |
+| Needs takeovers (1) | lost-zone-strands-its-jobs |
+| Needs a recovery of the sink, or trimming of its log (2) | halted-sink-ends-the-federation, offsite-log-grows-for-ever |
+| Open, of rank 1 (4) | wrong-vouch-loses-done-moves, torn-or-damaged-last-batch, upgrade-adopts-a-failed-back-database, removed-replica-of-0-2-0-is-a-newcomer |
+| Open, of rank 2 (27) | K20, leader-cut-from-workers-keeps-leading, K17, K21, K26-start, udp-policer-holds-a-link, starved-cpu-is-taken-for-a-slow-link, drain-makes-payments-late, cold-start-waits-for-storage, site-waits-for-every-replica, leader-cut-from-clients-keeps-leading, unanswered-create-holds-its-id, zone-that-cannot-sign-stops-jobs, job-ends-four-workers, admin-log-drops-lines, forbidden-state-reaches-the-leader, flood-crowds-out-handshakes, last-carrier-can-still-go, costly-rules-stall-the-leader, drain-fills-cut-off-worker-of-two-kinds, drain-drops-a-stranded-job-that-came-back, half-a-cancel-leaves-names, deposed-leader-holds-an-id, native-steps-fail-as-hung, root-backup-dies-with-its-authority, copy-restarts-its-comparison, leader-cut-from-database-stops-payments |
+| Open, of rank 3 (21) | K26-parity, K26-slow-refusals, offsite-lag-restarts-at-election, lost-zone-leaves-creates-unanswered, restored-zones-old-roster-is-unnamed, restored-old-sink-blames-its-database, locale-fails-a-replay, K24, restored-home-reuses-a-number, sealed-job-pays-until-the-fence, audit-passes-a-written-off-fork, wrong-clocks-date-payments, failing-stay-rule-never-evicts, going-back-needs-extra-steps, plain-data-at-rest, workers-of-0-2-0-are-refused, stopped-job-unseen, trial-of-grpc-is-unfair, hung-token-blocks-a-new-one, small-faults-of-leadership, quic-keys-never-renew |

@@ -19,4 +19,4 @@
 
 **Left.** A stream that runs over a connection which the far end dialled has no such check. By reading, it is between two replicas, and finds a dead leader by asking the followers.
 
-**Its tester.** No tester has tried it yet.
+**Its tester.** The tester of the record (a model) made one run with lost handshakes, dark connections and restarts. It found no bug here, but its bound was 30 s.

@@ -12,4 +12,4 @@
 
 **Test.** `HeartbeatsTest.aStreamThatKeepsGoingDarkWaitsNoLongerThanItsOwnerAllows` failed while the bound was ignored. The fix was not tried with a dark connection between real processes.
 
-**Its tester.** No tester has tried it yet.
+**Its tester.** The tester of the record (a model) made one run with lost handshakes, dark connections and restarts. It found no bug here, but its bound was 30 s.

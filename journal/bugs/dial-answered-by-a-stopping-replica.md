@@ -22,4 +22,4 @@ We have no trace of the packets, so this is inferred from the logs. That worker 
 | A shorter life for a dial that has been answered | Processes that start together can need 8 s for a handshake |
 | An answered dial repeats its hello too, and starts again if another process answers | This would also cover a kill, and is the better rule. It was too large a change for the last hour before a release |
 
-**Its tester.** No tester has tried it yet.
+**Its tester.** The tester of the record (a model) made one run with lost handshakes, dark connections and restarts. It found no bug here, but its bound was 30 s.

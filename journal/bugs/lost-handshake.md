@@ -31,4 +31,4 @@ If only half of a long hello arrives, QUIC sends the other half again under the 
 
 On that unreleased build we ran the trickle of 64 kbit/s eight times, with TCP cut and two replicas down. The stream opened within about 5 s of the cut's end in seven runs, and after about 12 s in one. That depends on chance, so it is not a test.
 
-**Its tester.** No tester has tried it yet.
+**Its tester.** The tester of the record (a model) made one run with lost handshakes, dark connections and restarts. It found no bug here, but its bound was 30 s.

@@ -21,4 +21,4 @@ Refused moves were not remembered at all, since the log has their outcome. But t
 
 **Left.** A second run with other arguments is another call, so the first may still take effect, as its error says.
 
-**Its tester.** No tester has tried it yet.
+**Its tester.** The tester of the record (a model) found [a gap](late-copy-outwaits-a-rerun-move.md).

@@ -14,4 +14,4 @@
 
 **What remains.** A copy in a zone that does not answer in that time is not seen. Requiring every zone would let any one outage stop all retirements. A tester (a model) noted this by reading, and `MoverTest.aJobIsNotRetiredUnnamed…` shows it as a known bug. An untried fix is for the sink to flag each job of which it has refused a fork, and for only those to need every zone.
 
-No tester has run the fix yet.
+The tester of these fixes (a model) was refused while the copy's zone answered, and ended the real job once that zone was stopped.

@@ -12,4 +12,4 @@
 
 **Cost.** A replica whose directory is read-only logs a warning instead. A key in a token is not destroyed.
 
-No tester has tried the fix yet.
+The tester of these fixes (a model) restored a zone to before a rotation. It had no signer until a rotation with `--accept-risk`, and then aborted its open move.

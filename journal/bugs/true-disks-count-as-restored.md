@@ -16,4 +16,4 @@
 
 **Turned down.** Knowing such a checkpoint by its Abort's reason misses the old verdicts that the zone certifies again.
 
-No tester has tried the fix yet.
+The tester of these fixes (a model) put true disks back after a restore across a rotation, and every job paid. It also found [a gap](cut-peers-let-a-backup-spoil-true-disks.md) and [a regression](false-copy-answers-for-the-real-job.md).

@@ -14,4 +14,4 @@
 
 **Turned down.** Adopting a roster that a peer brings would void a third zone's copies under the old one. Sending rosters with every first try would add their bytes to each move. Holding the rotation until the sink has everything would block a zone that cannot sign, for which a rotation is the cure.
 
-No tester has tried the fix yet.
+The tester of these fixes (a model) made three rotations under moves, elections and a cut from the sink, and killed a zone in the middle of one. In that one run, only listed jobs stopped.

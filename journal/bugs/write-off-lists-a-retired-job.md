@@ -14,4 +14,4 @@
 
 **Turned down.** Letting the sink take the Retire would change a list after it was given, perhaps after the job had been created again.
 
-No tester has tried the fix yet.
+The tester of these fixes (a model) got an exact list of 18 jobs in 45, and could not retire a stranded one.

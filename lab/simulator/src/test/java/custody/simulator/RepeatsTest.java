@@ -21,6 +21,7 @@ import custody.api.WatchDrainRequest;
 import custody.core.Committed;
 import custody.core.log.Command;
 import custody.core.log.RefuseMove;
+import custody.knownbug.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -213,6 +214,25 @@ class RepeatsTest extends Script {
     z2.operator.setPolicy(Policy.newBuilder()).await();
     z1.replaceLeader();
     assertThat(forbidden.again().outcome()).isEqualTo(MoveReply.Outcome.FORBIDDEN);
+  }
+
+  /** Each run of a command draws its own request id. */
+  @Test
+  @KnownBug(value = "late-copy-outwaits-a-rerun-move", failsWith = "the job after its move gave up")
+  void aFirstRunsCopyThatArrivesWhileTheSecondWaitsEndsWithIt() {
+    z2.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
+    seconds(2);
+    network.cut("z1", "z2");
+    z2.operator.setPolicy(Policy.newBuilder()).await();
+    Call secondRun = z1.operator.move(JOB, 1, "z2", 20_000);
+    seconds(15);
+    z1.operator.move(JOB, 1, "z2", 20_000);
+    assertThat(secondRun.outcome()).isEqualTo(MoveReply.Outcome.GAVE_UP);
+
+    network.heal();
+    seconds(20);
+
+    assertThat(lineage()).as("the job after its move gave up").isEqualTo("z1 CREATE");
   }
 
   private void fillTheRoomForRefusals() {
