@@ -10,6 +10,8 @@
 
 **Test.** `WriteOffClientTest.itWaitsOnWhenANewLeader…` failed before the fix.
 
+**That fix had a race,** which a second run of the script showed. If the command asked the new leader before any zone had found it, it heard that the shard might be cut off, and ended. For its first 10 s, such a leader now has the caller wait on too. `SilenceTest` fails without that.
+
 **Cost.** None.
 
 **What remains.** A shard that never keeps a leader for the whole silence needs `--force`. Neither the zones' reports nor a logged count shows that the last leader did not hear the zone just before it fell.

@@ -10,7 +10,7 @@ import java.util.Queue;
 public final class ScriptedHost implements Host {
   final List<Entry> proposed = new ArrayList<>();
   final Queue<Runnable> barriers = new ArrayDeque<>();
-  long nowMs;
+  public long nowMs;
 
   @Override
   public long monotonicMs() {

@@ -17,6 +17,9 @@ final class Silence {
   /** A zone calls at least twice a second. */
   private static final int IN_TOUCH_MS = 1500;
 
+  /** Zones find a new leader within this time, unless it is cut off. */
+  private static final int FINDING_MS = 10_000;
+
   private static final int RECOUNT_MS = 100;
   private static final long NEVER = Long.MIN_VALUE / 2;
 
@@ -25,6 +28,7 @@ final class Silence {
   private final String shard;
   private final Supplier<List<String>> zonesInService;
   private final Host host;
+  private final long ledSinceMs;
   private final Map<String, Long> calledMs = new HashMap<>();
   private final Map<String, Heard> lastHeard = new HashMap<>();
 
@@ -37,7 +41,8 @@ final class Silence {
     this.shard = shard;
     this.zonesInService = zonesInService;
     this.host = host;
-    this.countedMs = host.monotonicMs();
+    this.ledSinceMs = host.monotonicMs();
+    this.countedMs = ledSinceMs;
   }
 
   /** A zone's leader has called the shard. */
@@ -62,6 +67,7 @@ final class Silence {
     if (inTouchUntilMs() < countedMs) {
       reply
           .setWaitMs(silenceMs)
+          .setUnheard(heard == null && countedMs - ledSinceMs < FINDING_MS)
           .setObstacle(
               shard + " hears fewer than half of the other zones, so it may be cut off itself");
     } else if (silentMs < silenceMs) {
