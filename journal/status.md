@@ -71,7 +71,12 @@ These are the tests that used to fail by chance. They ran on two or three busy c
 
 ## The scripts
 
-@SCRIPTS@
+At 18902c50, 70 of the 72 scripts passed. Their sinks got `offsite=none` where they had no such setting, except in default-sink-pays-twice-after-restore.
+
+- elections-put-off-a-write-off showed [a race in its fix](bugs/elections-put-off-a-write-off.md). That is mended, and the script and its control then passed.
+- **returned-jobs-find-their-room-taken fails in its set-up.** It needs 1,500 jobs to be sealed towards a cut link, and only 279 were. The likely cause is the later [fix that seals fewer at once](bugs/move-file-stops-jobs-on-a-narrow-link.md). It passed at its own fix. A copy that accepts 200 passes, but may be too weak, so it needs a replacement.
+
+The other controls ran only at each fix's commit. All passed but that of own-id-flood-holds-back-other-calls, which fails on three cores with 0.4.0 too. The scripts of earlier releases have not run. `custody demo` passes.
 
 ## What the fixes cost
 
