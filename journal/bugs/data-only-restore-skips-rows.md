@@ -6,15 +6,17 @@
 
 **Cause.** A step may have no effect, so nothing in the tables showed that one was missing.
 
-**Fix.** Each row of `steps` has `lines`, the number of its effects. The query returns a page only if every step from the reader's own through the page's last is there, with all its lines. The feed adds the column to older tables, and `Mender` fills it in.
+**Fix.** Each row of `steps` has `lines`, the number of its effects. The query returns a page only if every step from the reader's own through the page's last is there, with all its lines. A step whose `lines` is null never passes, so the query is safe whenever the steps were counted.
+`LineCounter` adds the column to older tables and fills it in from the ledger. It takes the newest 100,000 steps first, and does not pause while it finds any to count.
 
-**Tests.** `PostgresFaultTest.norWhileItLoadsOnlyData` fails with the old query when `steps` is first. `theStepsOfAnEarlierRelease…` covers the upgrade.
+**Tests.** In `PostgresFaultTest`, `norWhileItLoadsOnlyData` fails with the query of 0.4.0, and `theReaderPassesNoStep…` with one that lets a null pass. `theNewestStepsAreCountedFirst` and `theStepsOfAnEarlierRelease…` cover the counting.
 
-**Cost.** Four bytes a step, and a count for each step of a page. Adding the column needs the table's owner and a moment's lock, so a dump that is running holds the feed up once. Rows of earlier releases are counted at 1,000 a second, and are guarded only as before until then.
-The column does not wait for format 6. Earlier releases name the columns that they insert, so they can still feed the table.
+**Cost.** Four bytes a step, and a count for each step of a page. Adding the column needs the table's owner. The new query waits while an earlier release leads, and at older steps until they are counted, at up to 1,000 in each of the feed's turns. If the archive has lost uncounted steps, the owner must count them with the manual's statement.
+The column does not wait for format 6, since earlier releases name the columns that they insert.
 
-**Turned down.** Having the query wait at a step whose `lines` is null. Every reader would then stop at the upgrade, until the round reached its place, which takes up to 28 hours for 100 million steps.
+| Tried or weighed | Why not |
+| --- | --- |
+| Letting a null pass until a slow round had counted it | That was the first fix. A dump from before the count still let a reader skip |
+| Trusting a null in a row whose `xmin` is older than the column | Transaction ids wrap, and a restore can begin before the column is added |
 
-**What is left.** A reader can still pass effects of such steps, if a dump of `INSERT` statements from before they were counted is loaded with both `--data-only` and `--jobs`. Counting the newest steps first, and then dropping the query's `coalesce`, might close that. It has not been tried.
-
-A tester (a model) ran the new column and query through one run of 22 faults, which passed, but restored no dump.
+A tester (a model) ran the first fix through one run of 22 faults, which passed, but restored no dump.

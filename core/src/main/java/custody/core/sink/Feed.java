@@ -73,9 +73,11 @@ public final class Feed {
         : List.of();
   }
 
-  /** The last payment of an unreadable part of the archive that follows this one, or 0. */
-  public long unreadableAfter(long sequence) {
-    return archive.unreadableThrough(sequence + 1);
+  /**
+   * The last payment of an unreadable part of the archive that follows this one, or else this one.
+   */
+  public long skipUnreadable(long sequence) {
+    return Math.max(sequence, archive.unreadableThrough(sequence + 1));
   }
 
   /** For a database that has payments but no mark: refuses it unless its last is the ledger's. */

@@ -27,9 +27,14 @@ final class Feeder implements AutoCloseable {
 
   private static final int IDLE_MS = 50;
 
+  private interface Turn {
+    void take(Tables tables, long fed) throws InterruptedException;
+  }
+
   private final Feed feed;
   private final Errand errand;
   private final Mender mender;
+  private final LineCounter counter;
   private final TransactionSize size = new TransactionSize(1 << 20);
   private volatile long sequence;
   private @Nullable Ends left;
@@ -38,6 +43,7 @@ final class Feeder implements AutoCloseable {
     errand = new Errand(connector, loop, this::run);
     feed = leader.feed(() -> errand.problem().isEmpty() ? sequence : 0);
     mender = new Mender(feed, errand);
+    counter = new LineCounter(feed, errand, Mender.STEPS_AT_ONCE);
     errand.start();
   }
 
@@ -75,6 +81,7 @@ final class Feeder implements AutoCloseable {
       tables.holdForWriting();
       if (changed) {
         sequence = tables.lastCounted(found);
+        counter.startOver();
       }
       var payments = new ArrayList<Payment>();
       var from = new Cursor(sequence, found.cursor().mark());
@@ -84,7 +91,10 @@ final class Feeder implements AutoCloseable {
       left = leaving;
       sequence = to.sequence();
       if (mender.isDue()) {
-        mend(sql, tables, leaving);
+        mend(sql, tables, leaving, mender::takeTurn);
+      }
+      if (counter.isDue()) {
+        mend(sql, tables, leaving, counter::takeTurn);
       }
       errand.onProgress();
       if (payments.size() < FEW_PAYMENTS) {
@@ -95,12 +105,12 @@ final class Feeder implements AutoCloseable {
   }
 
   /** It has a transaction of its own, so that its failure keeps no new payment out. */
-  private void mend(Sql sql, Tables tables, Ends expected) throws InterruptedException {
+  private void mend(Sql sql, Tables tables, Ends expected, Turn turn) throws InterruptedException {
     configure(sql);
     tables.hold();
     tables.holdForWriting();
     if (tables.ends().equals(expected)) {
-      mender.takeTurn(tables, sequence);
+      turn.take(tables, sequence);
     }
     sql.commit();
   }

@@ -13,8 +13,8 @@ import java.util.concurrent.ThreadLocalRandom;
  * the table itself, so that round is quick. A missing effect shows only beside the ledger.
  */
 final class Mender {
-  private static final Duration EVERY = Duration.ofSeconds(1);
-  private static final int STEPS_AT_ONCE = 100_000;
+  static final Duration EVERY = Duration.ofSeconds(1);
+  static final int STEPS_AT_ONCE = 100_000;
 
   private final Feed feed;
   private final Errand errand;
@@ -74,10 +74,8 @@ final class Mender {
   private long mendPage(Tables tables, long after, long fed) throws InterruptedException {
     List<Payment> page = errand.onLoop(done -> done.accept(feed.atHand(after, fed)));
     if (page.isEmpty()) {
-      long unreadable = errand.<Long>onLoop(done -> done.accept(feed.unreadableAfter(after)));
-      return Math.max(after, unreadable);
+      return errand.<Long>onLoop(done -> done.accept(feed.skipUnreadable(after)));
     }
-    tables.countLines(page);
     List<Payment> missing = tables.lacking(page);
     var some = new ArrayList<Payment>();
     int bytes = 0;

@@ -83,15 +83,33 @@ public final class Tables {
   /** Call it before {@link #append}. Tables that refuse it can still be compared. */
   void holdForWriting() {
     lock("ROW EXCLUSIVE");
-    // Earlier releases made no such column, and leave it null. The wait for the lock is shorter
-    // than
-    // the server's check for deadlocks, which could end a restore.
-    if (sql.query(
+  }
+
+  /** Earlier releases made no such column. */
+  private boolean hasLines() {
+    return !sql.query(
             "SELECT FROM pg_attribute WHERE attrelid = 'custody.steps'::regclass AND attname = 'lines'",
             _ -> true)
-        .isEmpty()) {
-      sql.execute("SET LOCAL lock_timeout = '500ms'; ALTER TABLE custody.steps ADD lines integer");
+        .isEmpty();
+  }
+
+  /**
+   * Returns whether the table now has that column. A dump keeps it out for as long as it runs. The
+   * wait for the lock is short, since the feed and the table's readers wait behind it.
+   */
+  boolean tryToAddLines() {
+    if (hasLines()) {
+      return true;
     }
+    sql.execute(
+        """
+        DO $$ BEGIN
+          SET LOCAL lock_timeout = '200ms';
+          ALTER TABLE custody.steps ADD lines integer;
+        EXCEPTION WHEN lock_not_available THEN NULL;
+        END $$
+        """);
+    return hasLines();
   }
 
   private void lock(String mode) {
@@ -212,6 +230,9 @@ public final class Tables {
    * would need the archive, which may have lost them.
    */
   long lastCounted(Ends ends) {
+    if (!hasLines()) {
+      return ends.whole();
+    }
     long through =
         Math.min(Math.min(ends.cursor().sequence(), ends.steps()), ends.whole() + MOST_COUNTED);
     return sql.query(
@@ -242,6 +263,20 @@ public final class Tables {
         paid.numbers(Payment::getEffectsCount));
   }
 
+  /** The sequence before the first step in this range whose lines are null, or else its end. */
+  long lastBeforeUncounted(long after, long through) {
+    return sql.query(
+            """
+            SELECT coalesce(min(sequence) - 1, ?) FROM custody.steps
+            WHERE sequence > ? AND sequence <= ? AND lines IS NULL
+            """,
+            row -> row.getLong(1),
+            through,
+            after,
+            through)
+        .getFirst();
+  }
+
   /** Completes the steps that an earlier release fed. Takes payments that follow one another. */
   void countLines(List<Payment> payments) {
     var paid = new Columns<>(payments);
@@ -257,19 +292,23 @@ public final class Tables {
         payments.getLast().getSequence());
   }
 
-  /** Rows that are there already stay. */
+  /** Rows that are there already stay, but a step whose lines are null gets their number. */
   void addPayments(Collection<Payment> payments) {
+    boolean counts = hasLines();
     var steps = new Columns<>(payments);
     sql.execute(
         """
-        INSERT INTO custody.steps (sequence, previous_sequence, job, step, epoch, zone, worker, lines, paid_at)
-        SELECT sequence, previous, job, step, epoch, zone, worker, lines,
+        INSERT INTO custody.steps (sequence, previous_sequence, job, step, epoch, zone, worker, %1$s paid_at)
+        SELECT sequence, previous, job, step, epoch, zone, worker, %1$s
           to_timestamp(0) + ms * interval '1 millisecond'
         FROM unnest(?::bigint[], ?::bigint[], ?::text[], ?::bigint[], ?::bigint[],
           ?::text[], ?::text[], ?::bigint[], ?::bigint[])
           AS paid (sequence, previous, job, step, epoch, zone, worker, lines, ms)
-        ON CONFLICT (sequence) DO NOTHING
-        """,
+        ON CONFLICT (sequence) DO %2$s
+        """
+            .formatted(
+                counts ? "lines," : "",
+                counts ? "UPDATE SET lines = excluded.lines WHERE steps.lines IS NULL" : "NOTHING"),
         steps.numbers(Payment::getSequence),
         steps.numbers(Payment::getPreviousSequence),
         steps.text(Payment::getJob),

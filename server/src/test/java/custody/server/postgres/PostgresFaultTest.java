@@ -313,6 +313,74 @@ final class PostgresFaultTest {
         .until(() -> sql("SELECT sequence FROM custody.steps WHERE lines = 1").size() == 3);
   }
 
+  @Test
+  void aDumpThatKeepsThatColumnOutHoldsUpNoPayment() throws SQLException {
+    payAndCatchUp(2);
+    calls.term().depose();
+    sql("ALTER TABLE custody.steps DROP lines");
+    try (Connection dump = DriverManager.getConnection(url);
+        var statement = dump.createStatement()) {
+      statement.execute("BEGIN; LOCK custody.steps IN ACCESS SHARE MODE");
+      elect(url);
+      payAndCatchUp(1);
+      await()
+          .atMost(PATIENCE)
+          .pollInterval(Duration.ofMillis(10))
+          .until(() -> !sql("SELECT pid FROM pg_locks WHERE NOT granted").isEmpty());
+      payAndCatchUp(1);
+    }
+    await()
+        .atMost(PATIENCE)
+        .ignoreException(IllegalStateException.class)
+        .until(() -> sql("SELECT sequence FROM custody.steps WHERE lines = 1").size() == 4);
+  }
+
+  @Test
+  void theReaderPassesNoStepOfAnEarlierReleasesDumpUntilItIsCounted()
+      throws IOException, SQLException {
+    payAndCatchUp(3);
+    calls.term().depose();
+    sql("UPDATE custody.steps SET lines = NULL; DELETE FROM custody.payments WHERE sequence = 2");
+    var seen = new ArrayList<Long>();
+    try (Connection connection = DriverManager.getConnection(url);
+        PreparedStatement reader = connection.prepareStatement(manualsQuery())) {
+      readOn(reader, seen);
+      elect(url);
+      await()
+          .atMost(PATIENCE)
+          .pollInSameThread()
+          .until(() -> {
+            readOn(reader, seen);
+            return seen.contains(3L);
+          });
+    }
+
+    assertThat(seen).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void theNewestStepsAreCountedFirst() throws InterruptedException {
+    payAndCatchUp(5);
+    elect("none");
+    var _ = calls.info();
+    sql("UPDATE custody.steps SET lines = NULL");
+    var database = new Connector(url);
+    LineCounter counter = calls.term().counter(database, 2);
+
+    try (Sql sql = database.connect()) {
+      for (String counted : List.of("{4,5}", "{2,3,4,5}", "{1,2,3,4,5}")) {
+        assertThat(counter.isDue()).isTrue();
+        sql.begin("test");
+        counter.takeTurn(new Tables(sql), 5);
+        sql.commit();
+        assertThat(
+                sql(
+                    "SELECT array_agg(sequence ORDER BY sequence) FROM custody.steps WHERE lines = 1"))
+            .containsExactly(counted);
+      }
+    }
+  }
+
   /** Such a restore leaves the keys in place. With several jobs, either table may be first. */
   @ParameterizedTest
   @CsvSource({"payments, steps", "steps, payments"})

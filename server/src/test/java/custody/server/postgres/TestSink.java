@@ -18,6 +18,7 @@ import custody.core.MemoryStore;
 import custody.core.Setting;
 import custody.core.log.Entry;
 import custody.core.log.ShardNote;
+import custody.core.sink.Feed;
 import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
 import custody.core.sink.SinkLeader;
@@ -148,8 +149,15 @@ final class TestSink implements AutoCloseable {
 
     /** For a leader that feeds no database, so that the test takes the turns. */
     Mender mender(Connector database) {
-      var feed = CompletableFuture.supplyAsync(() -> ((SinkLeader) leader).feed(() -> 0), loop);
-      return new Mender(feed.join(), new Errand(database, this::run, _ -> {}));
+      return new Mender(feed(), new Errand(database, this::run, _ -> {}));
+    }
+
+    LineCounter counter(Connector database, int span) {
+      return new LineCounter(feed(), new Errand(database, this::run, _ -> {}), span);
+    }
+
+    private Feed feed() {
+      return CompletableFuture.supplyAsync(() -> ((SinkLeader) leader).feed(() -> 0), loop).join();
     }
 
     /** From now on its entries never commit, though it still thinks that it leads. */

@@ -1,0 +1,67 @@
+package custody.server.postgres;
+
+import com.google.common.base.Stopwatch;
+import custody.api.Payment;
+import custody.core.sink.Feed;
+import java.util.List;
+
+/**
+ * Fills in the number of lines of each step that an earlier release fed. A reader waits at such a
+ * step, and most readers are near the end. So it goes round the table in spans, from the newest to
+ * the oldest, and pauses only after one that needed nothing.
+ */
+final class LineCounter {
+  private final Feed feed;
+  private final Errand errand;
+  private final int span;
+  private final Stopwatch sinceTurn = Stopwatch.createStarted();
+
+  /** The present span follows {@code start}, and is done through {@code reached}. */
+  private long start;
+
+  private long reached;
+  private long end;
+  private boolean isBusy = true;
+
+  LineCounter(Feed feed, Errand errand, int span) {
+    this.feed = feed;
+    this.errand = errand;
+    this.span = span;
+  }
+
+  /** Call it when something else has changed the tables, as a restore does. */
+  void startOver() {
+    start = reached = end = 0;
+    isBusy = true;
+  }
+
+  boolean isDue() {
+    return isBusy || sinceTurn.elapsed().compareTo(Mender.EVERY) >= 0;
+  }
+
+  /** {@code fed} is the last payment that the tables should have. */
+  void takeTurn(Tables tables, long fed) throws InterruptedException {
+    sinceTurn.reset().start();
+    if (!tables.tryToAddLines()) {
+      isBusy = false;
+      return;
+    }
+    if (reached >= end) {
+      end = start > 0 ? start : fed;
+      start = reached = Math.max(0, end - span);
+    }
+    long after = tables.lastBeforeUncounted(reached, end);
+    reached = after < end ? countPage(tables, after, end) : end;
+    isBusy = after < end;
+  }
+
+  /** Returns how far it got. It passes over what the archive cannot give, until the next round. */
+  private long countPage(Tables tables, long after, long through) throws InterruptedException {
+    List<Payment> page = errand.onLoop(done -> done.accept(feed.atHand(after, through)));
+    if (page.isEmpty()) {
+      return errand.<Long>onLoop(done -> done.accept(feed.skipUnreadable(after)));
+    }
+    tables.countLines(page);
+    return page.getLast().getSequence();
+  }
+}
