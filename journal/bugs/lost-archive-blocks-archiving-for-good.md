@@ -6,11 +6,11 @@
 
 **Cause.** The archive is known by its last file, and a lost file looks like storage that is not mounted.
 
-**Fix.** Only the operator can tell the two apart, so the refusal names `--accept-lost-files`. That lets one file be written, by which the archive is known afterwards. It cannot be combined with `--every`.
+**Fix.** Only the operator can tell the two apart, so the refusal names `--accept-lost-files`. That has a new label written, by which the archive is known afterwards. It cannot be combined with `--every`.
 A file could also be lost after an interrupted run had freed only part of it, which blocked 0.4.0 too. The option then writes the rest into a new file (format 6), so it frees nothing that is not archived.
 
 **Tests.** `ArchiveTest.theOperatorCanGiveUp…` and `aFileThatIsLostBeforeItIsFreedWhole…` fail without the fix.
 
-**Cost.** One option. `status` goes on naming the lost file, since its payments really cannot be listed.
+**Cost.** One option. Its first form had [faults of its own](accepted-loss-hides-the-next.md).
 
 **The tester of the fix** (a model) found [lost-file-stops-other-shards-archive](lost-file-stops-other-shards-archive.md).

@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**What is left.** A file that is lost for good keeps `status` failing and the command exiting with 1. The leader's check stays at that file, so it names no later loss.
+That a lost file kept `status` failing is [accepted-loss-hides-the-next](accepted-loss-hides-the-next.md).
 
 No tester has tried it yet.

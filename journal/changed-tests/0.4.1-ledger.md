@@ -22,3 +22,14 @@ No limit or timing was changed. [The rules](../what-a-log-proves.md) changed the
 | `JoinedSimulationTest` | Half of its seeds have an off-site log, with faults. True disks are vouched for. It runs 80 seeds, and not 40 | As many seeds as before have no log. With one, both zones are held to starve a check |
 | `TwoHistoriesTest.norIfItWasAway…` and `noFalseEntryPasses…` | The false replica may now exit, if its terms are the earlier ones | The leader must still keep its term, and the group its true history. The false log must now be left whole too |
 | The seeds' `SinkRestores` | Some restores leave one process running. A restore beside an empty log is also played if a zone knows better | More restores are played, under the same checks |
+
+## The archive's label and lost files
+
+These need a second reader too.
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| `ArchiveTest.aCrashLeavesNoSpareFile…` and `nothingIsFreedThatTheDatabaseLost…` | They look at the archive's files without its label | A label is now written before the first file. They still crash, or lose the database, just as that file appears |
+| `SharedArchiveTest.anArchiveThatHasItsOwnDirectory…` | Its third replica has the archive too | Every replica must now read a label. The assertions are the same |
+| `ArchiveIT.aShardThatHasLostAFile…` | The run that reports the loss and goes on to the second shard has no `--accept-lost-files`, and nothing old enough to archive | With the option the loss is no longer reported. The run must say the same, and three more check the option |
+| `PayingSink` | A follower that names a log does not also say "none" | No real replica says both. Its `ledger` already had this rule |

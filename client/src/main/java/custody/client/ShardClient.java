@@ -104,8 +104,8 @@ public final class ShardClient {
   }
 
   /**
-   * The same. Accept lost files only if the archive's storage is mounted, and its last file is lost
-   * for good.
+   * The same. Accept lost files only if the archive's storage is mounted, and the files that cannot
+   * be read are lost for good.
    */
   public CompletableFuture<ArchivePaymentsReply> archivePayments(
       Instant before, Duration age, boolean acceptLostFiles) {

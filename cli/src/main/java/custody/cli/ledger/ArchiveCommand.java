@@ -5,6 +5,7 @@ import static custody.client.CustodyClient.await;
 import com.google.common.util.concurrent.Uninterruptibles;
 import custody.api.ArchivePaymentsReply;
 import custody.api.ArchivePaymentsReply.Next;
+import custody.api.Caller;
 import custody.cli.Connection;
 import custody.cli.Errors;
 import custody.cli.Exit;
@@ -52,9 +53,13 @@ final class ArchiveCommand implements Runnable {
 
   @Option(
       names = "--accept-lost-files",
+      paramLabel = "SHARD",
+      arity = "0..1",
+      fallbackValue = Caller.SINK,
       description =
-          "Go on though the archive's last file or label is lost for good. First make sure that its storage is mounted.")
-  boolean acceptLostFiles;
+          "Give up the files that this shard cannot read, and go on. First make sure that its storage is mounted."
+              + " A sink of one shard needs no name.")
+  @Nullable String lostAt;
 
   @Mixin Connection connection = new Connection();
   @Mixin Output output = new Output();
@@ -65,7 +70,7 @@ final class ArchiveCommand implements Runnable {
       archive();
       return;
     }
-    if (acceptLostFiles) {
+    if (lostAt != null) {
       throw Failure.badInput(
           "--accept-lost-files is for one run, since the storage may be away at the next. Leave out --every");
     }
@@ -89,8 +94,14 @@ final class ArchiveCommand implements Runnable {
     List<String> behind = new ArrayList<>();
     List<String> failures = new ArrayList<>();
     try (CustodyClient client = connection.open(TIMEOUT)) {
+      List<String> shards = client.directory().shards().sites();
+      if (lostAt != null && !shards.contains(lostAt)) {
+        throw Failure.badInput(
+            "name the one shard whose files are lost, with --accept-lost-files=SHARD. The federation has %s",
+            String.join(", ", shards));
+      }
       Sites.each(
-          client.directory().shards().sites(),
+          shards,
           shard -> {
             if (archive(client.sink().shard(shard), before) == Next.UNDELIVERED) {
               behind.add(shard);
@@ -112,15 +123,25 @@ final class ArchiveCommand implements Runnable {
   }
 
   private Next archive(ShardClient shard, Instant before) {
-    ArchivePaymentsReply reply = await(shard.archivePayments(before, age, acceptLostFiles));
+    ArchivePaymentsReply reply =
+        await(shard.archivePayments(before, age, shard.name().equals(lostAt)));
     while (reply.getNext() == Next.MORE) {
       reply = await(shard.archivePayments(before, age));
     }
     output.say(
         reply,
-        "%s has %s in its archive.%s"
-            .formatted(shard.name(), Text.count(reply.getArchived(), "payment"), nextDate(reply)));
+        "%s has %s in its archive%s.%s"
+            .formatted(
+                shard.name(),
+                Text.count(reply.getArchived(), "payment"),
+                lost(reply),
+                nextDate(reply)));
     return reply.getNext();
+  }
+
+  private static String lost(ArchivePaymentsReply reply) {
+    long lost = reply.getLost();
+    return lost == 0 ? "" : ", counting %s in lost files".formatted(Text.count(lost, "payment"));
   }
 
   private static String nextDate(ArchivePaymentsReply reply) {

@@ -105,9 +105,21 @@ class ArchiveIT {
 
       eventually(() ->
           cluster
-              .run("ledger", "archive", "--older-than=1s", "--accept-lost-files")
+              .run("ledger", "archive", "--older-than=1d")
               .exits(1)
               .says(first + " cannot read all of them", "sink-2-of-2 has"));
+
+      cluster
+          .run("ledger", "archive", "--older-than=1s", "--accept-lost-files")
+          .exits(2)
+          .says("name the one shard");
+      cluster
+          .run("ledger", "archive", "--older-than=1s", "--accept-lost-files=sink-2-of-2")
+          .exits(1);
+      assertThat(archive.resolve(first)).doesNotExist();
+      cluster
+          .ok("ledger", "archive", "--older-than=1s", "--accept-lost-files=" + first)
+          .says("in lost files");
     }
   }
 

@@ -47,11 +47,6 @@ public interface ArchiveFiles {
     return false;
   }
 
-  /** Writes a file of one block, which holds no payment. No other replica is asked. */
-  default void label(ArchiveFile label, ByteString block, Runnable done, Consumer<Refused> failed) {
-    failed.accept(unset());
-  }
-
   static Refused unset() {
     return Refused.notNow(
         "a replica of the sink has no archive; start each with --set archive=DIRECTORY, or with an off-site log");

@@ -5,12 +5,17 @@ import custody.api.ListPaymentsReply;
 import custody.core.Refused;
 import custody.core.log.ArchiveFile;
 import custody.lineage.Hashes;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the archive from any other directory, such as its empty mount point. It is known by its
- * last file. Before the first, it is known by a label, which the shard writes when it first serves
- * with the setting.
+ * Tells the archive from any other directory, such as its empty mount point. It is known by the
+ * last thing that was put there, which is a file or a label. The shard writes a label when it first
+ * serves with the setting, and when an operator accepts lost files.
+ *
+ * <p>A label holds a random number, and counts only once every replica has read it. That proves
+ * that they share the directory. A file does not, since each leader in turn may write the same one.
  */
 final class ArchiveIdentity {
   private final SinkState state;
@@ -18,23 +23,32 @@ final class ArchiveIdentity {
   private final Notebook notebook;
   private final ArchiveFiles files;
 
-  /** All that this leader's label would hold: a page with no payment, and a random number. */
-  private final ByteString block;
+  /** What the next label holds. A repeat keeps it, and so leaves no other file behind. */
+  private long random;
+
+  private boolean isLabelling;
+
+  /** Two writes at once would remove each other's drafts. Only the archiver ever waits here. */
+  private @Nullable Runnable afterLabelling;
 
   ArchiveIdentity(SinkState state, Notebook notebook, ArchiveFiles files, long random) {
     this.state = state;
     this.payments = state.ledger().payments();
     this.notebook = notebook;
     this.files = files;
-    this.block = ListPaymentsReply.newBuilder().setNext(random).build().toByteString();
+    this.random = random;
   }
 
-  /** Goes on unless the directory lacks the file that the archive is known by. */
+  /** Goes on unless the directory lacks what the archive is known by, or cannot be labelled. */
   void require(Runnable next, Consumer<Refused> failed) {
-    if (payments.archived() > 0) {
-      require("last file", payments.fileOf(payments.archived()), next, failed);
+    if (isLabelling) {
+      afterLabelling = () -> require(next, failed);
     } else if (isKnownByLabel()) {
       require("label", notebook.note.getArchiveLabel(), next, failed);
+    } else if (payments.archived() > 0) {
+      require("last file", payments.fileOf(payments.archived()), next, failed);
+    } else if (lacksLabel()) {
+      label(next, failed);
     } else {
       next.run();
     }
@@ -44,46 +58,70 @@ final class ArchiveIdentity {
     files.read(file, 0, _ -> next.run(), refused -> failed.accept(lacking(what, refused)));
   }
 
-  static Refused lacking(String what, Refused why) {
+  Refused lacking(String what, Refused why) {
     return Refused.notNow(
         ("nothing is archived until the archive's %s can be read, so mount its storage or restore that"
                 + " file. If the storage is mounted and the file is lost for good, run `custody ledger"
-                + " archive` once with --accept-lost-files: %s")
-            .formatted(what, why.reason()));
+                + " archive` once with --accept-lost-files=%s: %s")
+            .formatted(what, state.shard().site(), why.reason()));
   }
 
-  boolean isKnownByLabel() {
-    return needsLabel() && notebook.note.hasArchiveLabel();
-  }
-
-  private boolean needsLabel() {
-    return files.needsLabel() && payments.archived() == 0 && state.format().has(6);
+  private boolean isKnownByLabel() {
+    return notebook.note.hasArchiveLabel()
+        && notebook.note.getArchivedAtLabel() == payments.archived()
+        && (payments.archived() > 0 || files.needsLabel());
   }
 
   boolean lacksLabel() {
-    return needsLabel() && !notebook.note.hasArchiveLabel();
+    return files.needsLabel()
+        && payments.archived() == 0
+        && state.format().has(6)
+        && !notebook.note.hasArchiveLabel();
   }
 
-  /** Goes on whether or not that works, since the directory need not exist yet. */
-  void label(Runnable next) {
+  boolean isLabelling() {
+    return isLabelling;
+  }
+
+  /** The label that the archive is known by, if it is known by one. */
+  @Nullable ArchiveFile currentLabel() {
+    return isKnownByLabel() ? notebook.note.getArchiveLabel() : null;
+  }
+
+  /** The operator says that the directory is the archive, whatever it lacks. */
+  void relabel(Runnable next, Consumer<Refused> failed) {
+    if (isLabelling) {
+      afterLabelling = () -> relabel(next, failed);
+    } else {
+      random++;
+      label(next, failed);
+    }
+  }
+
+  private void label(Runnable next, Consumer<Refused> failed) {
+    ByteString block = ListPaymentsReply.newBuilder().setNext(random).build().toByteString();
     ArchiveFile label =
         ArchiveFile.newBuilder()
             .addBlocks(ArchiveFile.Block.newBuilder().setHash(Hashes.sha256(block)))
             .build();
-    files.label(
+    isLabelling = true;
+    files.write(
         label,
-        block,
+        List.of(block),
         () -> {
-          notebook.edit().setArchiveLabel(label);
-          next.run();
+          notebook.edit().setArchiveLabel(label).setArchivedAtLabel(payments.archived());
+          onLabelled(next);
         },
-        _ -> next.run());
+        refused -> onLabelled(() -> failed.accept(refused)));
   }
 
-  /** The operator says that the directory is the archive, whatever it lacks. */
-  void forgetLabel() {
-    if (notebook.note.hasArchiveLabel()) {
-      notebook.edit().clearArchiveLabel();
+  private void onLabelled(Runnable next) {
+    Runnable waiting = afterLabelling;
+    isLabelling = false;
+    afterLabelling = null;
+    next.run();
+    if (waiting != null) {
+      waiting.run();
     }
   }
 }

@@ -53,6 +53,7 @@ final class ArchiveReader {
 
   private final Payments payments;
   private final ArchiveFiles files;
+  private final LostFiles lost;
   private final Host host;
   private final Map<Start, Fetch> fetches = new HashMap<>();
 
@@ -75,7 +76,13 @@ final class ArchiveReader {
   private String problem = "";
   private long problemAtMs;
 
-  ArchiveReader(Ledger ledger, ArchiveFiles files, Host host) {
+  /** The payment that the problem is about, or 0 if a job waits, which no accepted loss excuses. */
+  private long problemOf;
+
+  private long failedAtMs;
+
+  ArchiveReader(Ledger ledger, ArchiveFiles files, LostFiles lost, Host host) {
+    this.lost = lost;
     this.payments = ledger.payments();
     this.files = files;
     this.host = host;
@@ -83,7 +90,17 @@ final class ArchiveReader {
 
   /** Why a read has lately failed, or empty. */
   String problem() {
-    return host.monotonicMs() - problemAtMs < PROBLEM_MS ? problem : "";
+    return isRecent(problemAtMs) && !lost.has(problemOf) ? problem : "";
+  }
+
+  private boolean isRecent(long timeMs) {
+    return host.monotonicMs() - timeMs < PROBLEM_MS;
+  }
+
+  private void report(Refused why, long sequence) {
+    problem = why.reason();
+    problemAtMs = host.monotonicMs();
+    problemOf = sequence;
   }
 
   /**
@@ -91,7 +108,7 @@ final class ArchiveReader {
    */
   long unreadableThrough(long sequence) {
     Map.Entry<Long, Long> block = unreadable.floorEntry(sequence);
-    return block == null || block.getValue() < sequence || problem().isEmpty()
+    return block == null || block.getValue() < sequence || !isRecent(failedAtMs)
         ? 0
         : block.getValue();
   }
@@ -117,7 +134,8 @@ final class ArchiveReader {
     if (hasRoomBeside(latelyBytes) && !fetches.containsKey(new Start(wanted.sequence(), false))) {
       fetch(
           wanted,
-          _ -> {
+          failure -> {
+            failure.ifPresent(why -> report(why, 0));
             lately.add(new Brought(host.monotonicMs(), walkBytes));
             latelyBytes += walkBytes;
           });
@@ -174,12 +192,15 @@ final class ArchiveReader {
             onRead(first, last, fetch -> walk(fetch, read));
           },
           refused -> {
-            if (problem().isEmpty()) {
+            if (!isRecent(failedAtMs)) {
               unreadable.clear();
             }
             unreadable.put(first, last);
-            problem = refused.reason();
-            problemAtMs = host.monotonicMs();
+            failedAtMs = host.monotonicMs();
+            lost.suspect(file);
+            if (!lost.has(sequence)) {
+              report(refused, sequence);
+            }
             onRead(first, last, fetch -> end(fetch, Optional.of(refused)));
           });
     }

@@ -2,11 +2,13 @@ package custody.core.sink;
 
 import custody.core.Host;
 import custody.core.log.ArchiveFile;
+import java.util.function.BooleanSupplier;
 
 /**
  * Reads a block of each archived file in turn, so that a lost file, mount or setting is reported
- * before a job needs it. It stays at one that fails, and takes each file's next block on each pass.
- * Each leader begins at a place of its own, since a whole round can take longer than a term.
+ * before a job needs it. It stays at one that fails until that loss is accepted, and takes each
+ * file's next block on each pass. Each leader begins at a place of its own, since a whole round can
+ * take longer than a term.
  */
 final class ArchiveWatch {
   private static final int EVERY_MS = 1000;
@@ -14,18 +16,25 @@ final class ArchiveWatch {
   private final Payments payments;
   private final ArchiveFiles files;
   private final ArchiveIdentity identity;
+  private final LostFiles lost;
   private final Host host;
   private long checkedThrough;
   private long pass;
   private long nextMs;
   private String problem = "";
 
-  /** Whether the last check was of the label, which the operator may have given up since. */
-  private boolean isOfLabel;
+  /** Whether an operator has since given up what the last check could not read. */
+  private BooleanSupplier isGivenUp = () -> false;
 
   ArchiveWatch(
-      Ledger ledger, ArchiveFiles files, ArchiveIdentity identity, Host host, long random) {
+      Ledger ledger,
+      ArchiveFiles files,
+      ArchiveIdentity identity,
+      LostFiles lost,
+      Host host,
+      long random) {
     this.identity = identity;
+    this.lost = lost;
     this.payments = ledger.payments();
     this.files = files;
     this.host = host;
@@ -35,43 +44,64 @@ final class ArchiveWatch {
   }
 
   String problem() {
-    return isOfLabel && !identity.isKnownByLabel() ? "" : problem;
+    return isGivenUp.getAsBoolean() ? "" : problem;
   }
 
   void tick(boolean isServing) {
-    if (host.monotonicMs() < nextMs) {
+    if (host.monotonicMs() < nextMs || identity.isLabelling()) {
       return;
     }
     nextMs = Long.MAX_VALUE;
-    problem = problem();
-    isOfLabel = payments.archived() == 0;
-    if (!isOfLabel) {
-      checkNextFile();
+    ArchiveFile label = identity.currentLabel();
+    if (label != null) {
+      identity.require(
+          this::checkNextFile,
+          refused -> onChecked(refused.reason(), () -> !label.equals(identity.currentLabel())));
     } else if (isServing && identity.lacksLabel()) {
-      identity.label(() -> onChecked(""));
+      // The directory need not exist yet.
+      identity.require(this::onPassed, _ -> onPassed());
     } else {
-      identity.require(() -> onChecked(""), refused -> onChecked(refused.reason()));
+      checkNextFile();
     }
   }
 
   private void checkNextFile() {
+    if (payments.archived() == 0) {
+      onPassed();
+      return;
+    }
     if (checkedThrough == payments.archived()) {
       checkedThrough = 0;
       pass++;
     }
-    ArchiveFile file = payments.fileOf(checkedThrough + 1);
+    long first = checkedThrough + 1;
+    Runnable goOn =
+        () -> {
+          checkedThrough = payments.lastInFileOf(first);
+          onPassed();
+        };
+    if (lost.has(first)) {
+      lost.recheck(first, goOn);
+      return;
+    }
+    ArchiveFile file = payments.fileOf(first);
     files.read(
         file,
         (int) (pass % file.getBlocksCount()),
-        _ -> {
-          checkedThrough = file.getLast();
-          onChecked("");
-        },
-        refused -> onChecked(refused.reason()));
+        _ -> goOn.run(),
+        refused -> {
+          lost.suspect(file);
+          onChecked(refused.reason(), () -> lost.has(first));
+        });
   }
 
-  private void onChecked(String found) {
+  private void onPassed() {
+    onChecked("", () -> false);
+  }
+
+  private void onChecked(String found, BooleanSupplier isAccepted) {
     problem = found;
+    isGivenUp = isAccepted;
     nextMs = host.monotonicMs() + EVERY_MS;
   }
 }

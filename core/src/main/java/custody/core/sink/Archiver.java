@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import com.google.common.collect.RangeSet;
 import com.google.protobuf.ByteString;
 import custody.api.ArchivePaymentsReply;
 import custody.api.ArchivePaymentsReply.Next;
@@ -16,6 +17,7 @@ import custody.core.log.Command;
 import custody.lineage.Hashes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ final class Archiver {
     final List<ByteString> blocks = new ArrayList<>();
     long bytes;
     boolean acceptsLostFiles;
+    boolean isSurveying;
 
     /** The last payment of the file that every replica has read during this call, or 0. */
     long checkedThrough;
@@ -61,6 +64,7 @@ final class Archiver {
   private final Ledger ledger;
   private final ArchiveFiles files;
   private final ArchiveIdentity identity;
+  private final LostFiles lost;
   private final Proposals<Reply.Builder> proposals;
   private final Host host;
   private LongSupplier delivered;
@@ -70,6 +74,7 @@ final class Archiver {
       SinkState state,
       ArchiveFiles files,
       ArchiveIdentity identity,
+      LostFiles lost,
       Proposals<Reply.Builder> proposals,
       Host host,
       LongSupplier delivered) {
@@ -78,6 +83,7 @@ final class Archiver {
     this.ledger = state.ledger();
     this.files = files;
     this.identity = identity;
+    this.lost = lost;
     this.proposals = proposals;
     this.host = host;
   }
@@ -92,6 +98,11 @@ final class Archiver {
     if (call != null) {
       throw Refused.unavailable("the sink is archiving for an earlier call; try again shortly");
     }
+    if (acceptsLostFiles && !state.format().has(6)) {
+      throw Refused.notNow(
+          "%1$s cannot accept lost files until its upgrade is finished with `custody finalize %1$s`"
+              .formatted(state.shard().site()));
+    }
     call =
         new Call(
             beforeMs,
@@ -100,10 +111,30 @@ final class Archiver {
             answer);
     call.acceptsLostFiles = acceptsLostFiles;
     if (acceptsLostFiles) {
-      identity.forgetLabel();
+      acceptLostFiles(call);
+    } else {
+      begin(call);
     }
+  }
+
+  /** The label is read again after the survey, since the storage may have gone away during it. */
+  private void acceptLostFiles(Call current) {
+    current.isSurveying = true;
+    Consumer<RangeSet<Long>> onSurveyed =
+        found ->
+            requireArchive(
+                current,
+                () -> {
+                  lost.accept(found);
+                  current.isSurveying = false;
+                  begin(current);
+                });
+    identity.relabel(() -> lost.survey(onSurveyed), refused -> end(current, refused.reply()));
+  }
+
+  private void begin(Call current) {
     if (ledger.payments().freed() < ledger.payments().archived()) {
-      resume(call);
+      resume(current);
     }
   }
 
@@ -120,12 +151,12 @@ final class Archiver {
 
   /** What has not been freed of a lost file is gathered for another. */
   private void onLost(Call current, Refused why) {
-    if (current.acceptsLostFiles && state.format().has(6)) {
+    if (current.acceptsLostFiles) {
       long freed = ledger.payments().freed();
       current.file.setFirst(freed + 1).setLast(freed);
       current.next = null;
     } else {
-      end(current, ArchiveIdentity.lacking("last file", why).reply());
+      end(current, identity.lacking("last file", why).reply());
     }
   }
 
@@ -137,7 +168,7 @@ final class Archiver {
 
   /** Gathers one block a turn, so that other calls wait for little. */
   void flush() {
-    if (call != null && call.next == null) {
+    if (call != null && call.next == null && !call.isSurveying) {
       gatherBlock(call);
       if (call.next != null) {
         plan(call);
@@ -202,11 +233,7 @@ final class Archiver {
 
   /** Call it before and after a write, since the storage may go away in between. */
   private void requireArchive(Call current, Runnable next) {
-    if (current.acceptsLostFiles) {
-      next.run();
-    } else {
-      identity.require(next, refused -> end(current, refused.reply()));
-    }
+    identity.require(next, refused -> end(current, refused.reply()));
   }
 
   private void add(Call current, ArchiveFile file) {
@@ -235,6 +262,7 @@ final class Archiver {
             var reply =
                 ArchivePaymentsReply.newBuilder()
                     .setArchived(payments.freed())
+                    .setLost(lost.count())
                     .setNext(current.next)
                     .setNextTimeMs(current.nextTimeMs);
             end(current, Reply.newBuilder().setArchivePayments(reply));

@@ -38,6 +38,14 @@ final class OffsiteChoice {
         || (outbox.hasLog() && !allSayNone());
   }
 
+  /**
+   * Whether every replica that has answered says "none". That ends a cold wait for the log, which
+   * may be lost. Readers still wait for the log until the dead replicas have given it up too.
+   */
+  boolean isWaived() {
+    return saysNone && !processes.anyOther(other -> !other.getWaivesOffsiteLog());
+  }
+
   /** Whether the shard has no log, and no operator has said that it may go without one. */
   boolean lacksLog() {
     return !outbox.hasLog() && !saysNone && !processes.anyOther(ClockReading::getWaivesOffsiteLog);

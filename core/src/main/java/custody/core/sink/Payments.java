@@ -12,6 +12,7 @@ import custody.core.log.PaymentsRow;
 import custody.core.migration.Format1Ledger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -154,13 +155,22 @@ public final class Payments {
 
   /** Of a payment that is in the archive. */
   ArchiveFile fileOf(long sequence) {
-    var found = new ArrayList<ArchiveFile>();
+    return rowOf(sequence).getValue();
+  }
+
+  /** The last payment that is read from the same file. Another may have replaced the file's end. */
+  long lastInFileOf(long sequence) {
+    return rowOf(sequence).getKey().substring(1).asReadOnlyByteBuffer().getLong();
+  }
+
+  private Map.Entry<ByteString, ArchiveFile> rowOf(long sequence) {
+    var found = new ArrayList<Map.Entry<ByteString, ArchiveFile>>();
     store.scan(
         Key.of(FILES),
         Key.of(FILES, sequence),
         ArchiveFile.parser(),
-        (_, file) -> {
-          found.add(file);
+        (key, file) -> {
+          found.add(Map.entry(key, file));
           return false;
         });
     return found.getFirst();

@@ -143,7 +143,7 @@ final class Shipper implements OutsideCopy {
 
   @Override
   public State state() {
-    if (!choice.expectsLog() || unusedLog != null) {
+    if (!choice.expectsLog() || choice.isWaived() || unusedLog != null) {
       return State.ABSENT;
     }
     return compared ? State.COMPARED : State.UNCOMPARED;

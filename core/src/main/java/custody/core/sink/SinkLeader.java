@@ -109,15 +109,17 @@ public final class SinkLeader implements Leader {
             shipper::afterShipped,
             host,
             new Silence.Log(notebook, clocks.process()));
-    this.archive = new ArchiveReader(state.ledger(), files, host);
+    var lost = new LostFiles(state.ledger().payments(), notebook, files);
+    this.archive = new ArchiveReader(state.ledger(), files, lost, host);
     long random = Hashes.sha256(secret).asReadOnlyByteBuffer().getLong();
     var identity = new ArchiveIdentity(state, notebook, files, random);
-    this.watch = new ArchiveWatch(state.ledger(), files, identity, host, random);
+    this.watch = new ArchiveWatch(state.ledger(), files, identity, lost, host, random);
     this.archiver =
         new Archiver(
             state,
             files,
             identity,
+            lost,
             proposals,
             host,
             () -> database.isUnfed() ? 0 : shipper.lastPayment());

@@ -29,12 +29,15 @@ import custody.api.Write;
 import custody.core.Committed;
 import custody.core.Key;
 import custody.core.MemoryStore;
+import custody.core.log.ArchiveFile;
 import custody.core.log.Command;
+import custody.knownbug.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class ArchiveTest {
@@ -116,6 +119,131 @@ final class ArchiveTest {
 
       assertThat(archiveAfterLoss(Long.MAX_VALUE).getArchived()).isEqualTo((long) step * JOBS);
     }
+  }
+
+  @Test
+  void aLossThatIsAcceptedIsNoLongerAProblemButTheNextOneIs() {
+    pay(1, 4);
+    IntStream.rangeClosed(1, 3).forEach(ms -> archive(START_MS + ms));
+    sink.archived.remove(fileOfStep(1));
+    idle();
+    assertThat(call(listing("", 0)).getRefusal().getMessage()).contains("missing");
+
+    archiveAfterLoss(Long.MAX_VALUE);
+
+    assertThat(info().getArchiveProblem()).isEmpty();
+    sink = sink.restarted();
+    idle();
+    assertThat(call(listing("", 0)).getRefusal().getMessage()).contains("missing");
+    assertThat(info().getArchiveProblem()).isEmpty();
+    assertThat(archive(0).getLost()).isEqualTo(JOBS);
+
+    sink.archived.put(fileOfStep(2), List.of(ByteString.EMPTY));
+    idle();
+    assertThat(info().getArchiveProblem()).contains("damaged");
+  }
+
+  @Test
+  void soIsAJobThatWaitsForSuchAFileOrItsLossOnceItWasBack() {
+    pay(1, 1);
+    archive(Long.MAX_VALUE);
+    List<ByteString> blocks = sink.archived.remove(fileOfStep(1));
+    idle();
+    archiveAfterLoss(0);
+    assertThat(info().getArchiveProblem()).isEmpty();
+
+    assertThat(results(sink.call(step("j1", 1, 0)))).containsExactly(NOT_YET);
+    assertThat(info().getArchiveProblem()).contains("missing");
+
+    sink.archived.put(fileOfStep(1), blocks);
+    sink.pass(60_000);
+    idle();
+    assertThat(info().getArchiveProblem()).isEmpty();
+    sink.archived.remove(fileOfStep(1));
+    idle();
+    assertThat(info().getArchiveProblem()).contains("missing");
+  }
+
+  @Test
+  void damageToALateBlockCanBeAcceptedToo() {
+    pay(1, 41);
+    archive(START_MS + 40);
+    archive(Long.MAX_VALUE);
+    ByteString sound = requireNonNull(sink.archived.get(fileOfStep(1))).getFirst();
+    sink.archived.put(fileOfStep(1), List.of(sound, ByteString.EMPTY));
+    idle();
+    assertThat(info().getArchiveProblem()).contains("damaged");
+
+    archiveAfterLoss(0);
+
+    idle();
+    assertThat(info().getArchiveProblem()).isEmpty();
+  }
+
+  @Test
+  void anArchiveWhoseFilesAreAllGivenUpIsKnownByANewLabel() {
+    pay(1, 2);
+    archive(START_MS + 1);
+    sink.archived.clear();
+    archiveAfterLoss(0);
+    var mounted = new HashMap<>(sink.archived);
+
+    sink.archived.clear();
+    idle();
+    assertThat(info().getArchiveProblem()).contains("label");
+    assertThat(call(archiving(Long.MAX_VALUE)).getRefusal().getMessage()).contains("label");
+
+    sink.archived.putAll(mounted);
+    assertThat(archive(Long.MAX_VALUE).getArchived()).isEqualTo(2 * JOBS);
+  }
+
+  /** Each leader writes the same file, so in the end every replica can read one. */
+  @Test
+  void nothingIsFreedIntoDirectoriesThatEachReplicaHasToItself() {
+    pay(1, 1);
+    var own = Stream.generate(HashMap<ArchiveFile, List<ByteString>>::new).limit(3).toList();
+
+    for (int term = 0; term < 6; term++) {
+      sink = new PayingSink(sink.restarted().rows, own.get(term % 3), 1 + term);
+      sink.otherArchives.addAll(own);
+      archive(Long.MAX_VALUE);
+      archiveAfterLoss(Long.MAX_VALUE);
+    }
+
+    assertThat(sink.ledger.payments().freed()).isZero();
+  }
+
+  @Test
+  void norDoesALabelCountThatOnlyItsWriterSees() {
+    pay(1, 1);
+    sink.otherArchives.add(new HashMap<>());
+    idle();
+
+    sink.archived.clear();
+    sink.otherArchives.clear();
+
+    assertThat(archive(Long.MAX_VALUE).getArchived()).isEqualTo(JOBS);
+  }
+
+  /** The replicas share a machine, and so the directory under the mount point. */
+  @Test
+  @KnownBug(value = "archive-dir-not-mounted", failsWith = "the file is missing")
+  void paymentsOutliveAFirstMountThatComesAfterTheFirstFile() {
+    pay(1, 1);
+    archive(Long.MAX_VALUE);
+
+    sink.archived.clear();
+
+    assertThat(payments("")).hasSize(JOBS);
+  }
+
+  private ArchiveFile fileOfStep(int step) {
+    return sink.ledger.payments().fileOf((long) step * JOBS);
+  }
+
+  /** All but the labels. */
+  private List<ArchiveFile> files() {
+    return sink.archived.keySet().stream().filter(it -> it.getLast() > 0).toList();
   }
 
   @Test
@@ -236,7 +364,7 @@ final class ArchiveTest {
       before.archived.clear();
       sink = before.restarted();
       var _ = sink.ask(archiving(START_MS + 30));
-      while (sink.archived.isEmpty()) {
+      while (files().isEmpty()) {
         sink.step();
       }
       sink = sink.restarted();
@@ -248,10 +376,7 @@ final class ArchiveTest {
       long archived = archive(beforeMs).getArchived();
 
       assertThat(archived).isEqualTo(Math.max(30, beforeMs - START_MS) * JOBS);
-      assertThat(
-              sink.archived.keySet().stream()
-                  .mapToLong(it -> it.getLast() - it.getFirst() + 1)
-                  .sum())
+      assertThat(files().stream().mapToLong(it -> it.getLast() - it.getFirst() + 1).sum())
           .isEqualTo(archived);
     }
   }
@@ -325,7 +450,7 @@ final class ArchiveTest {
   @Test
   void nothingIsFreedThatTheDatabaseLostWhileItsFileWasWritten() {
     pay(1, 2);
-    var _ = sink.leader.feed(() -> sink.archived.isEmpty() ? 100 : 10);
+    var _ = sink.leader.feed(() -> files().isEmpty() ? 100 : 10);
     ArchivePaymentsReply reply = archive(Long.MAX_VALUE);
     assertThat(reply.getArchived()).isEqualTo(10);
     assertThat(reply.getNext()).isEqualTo(Next.UNDELIVERED);

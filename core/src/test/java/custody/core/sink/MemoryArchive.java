@@ -15,25 +15,24 @@ import java.util.function.Consumer;
 /**
  * An archive whose every step waits in a test's queue, so that a crash can come between any two.
  */
-record MemoryArchive(Map<ArchiveFile, List<ByteString>> files, Queue<Runnable> pending)
+record MemoryArchive(
+    Map<ArchiveFile, List<ByteString>> files,
+    List<Map<ArchiveFile, List<ByteString>>> others,
+    Queue<Runnable> pending)
     implements ArchiveFiles {
   @Override
   public void write(
       ArchiveFile file, List<ByteString> blocks, Runnable done, Consumer<Refused> failed) {
     pending.add(() -> {
       files.put(file, blocks);
-      pending.add(done);
+      boolean isShared = others.stream().allMatch(other -> other.containsKey(file));
+      pending.add(isShared ? done : () -> failed.accept(Refused.notNow("a replica lacks it")));
     });
   }
 
   @Override
   public boolean needsLabel() {
     return true;
-  }
-
-  @Override
-  public void label(ArchiveFile label, ByteString block, Runnable done, Consumer<Refused> failed) {
-    write(label, List.of(block), done, failed);
   }
 
   @Override

@@ -57,11 +57,17 @@ final class PayingSink implements Host, Clocks {
   /** The followers that have the setting offsite. A new leader's have none. */
   final Set<Integer> shippedBy = new HashSet<>();
 
-  /** The followers whose setting offsite is "none". A new leader's both have it. */
+  /**
+   * The followers whose setting offsite is "none", unless they are in shippedBy. A new leader's
+   * both have it.
+   */
   final Set<Integer> waivedBy = new HashSet<>(Set.of(1, 2));
 
   /** The off-site log that each follower sees. The others do not say, like those of 0.4.0. */
   final Map<Integer, String> logSeenBy = new HashMap<>();
+
+  /** What followers have in place of the leader's archive. A new leader's all share it. */
+  final List<Map<ArchiveFile, List<ByteString>>> otherArchives = new ArrayList<>();
 
   final List<Entry> log = new ArrayList<>();
   final MemoryStore rows;
@@ -136,7 +142,7 @@ final class PayingSink implements Host, Clocks {
             federation.build(),
             this,
             this,
-            new MemoryArchive(archived, pending),
+            new MemoryArchive(archived, otherArchives, pending),
             hash("secret" + elapsedMs));
     settle();
     log.clear();
@@ -292,7 +298,7 @@ final class PayingSink implements Host, Clocks {
               .setHasDatabase(fedBy.contains(replica))
               .setGivesUpDatabase(givenUpBy.contains(replica) && !fedBy.contains(replica))
               .setHasOffsiteLog(shippedBy.contains(replica))
-              .setWaivesOffsiteLog(waivedBy.contains(replica))
+              .setWaivesOffsiteLog(waivedBy.contains(replica) && !shippedBy.contains(replica))
               .setMonotonicMs(elapsedMs + monotonicSkewMs[replica])
               .setAdjustments(adjustments(replica));
       if (logSeenBy.containsKey(replica)) {

@@ -636,6 +636,26 @@ final class ShipperTest {
   }
 
   @Test
+  void aDeadReplicaKeepsTheLogButNoColdShardWaitingForIt() {
+    PayingSink sink = shard.sink;
+    sink.down.add(2);
+    sink = sink.restartedAs(7, 8, 9);
+    assertThat(sink.leader.isWaiting()).isTrue();
+
+    sink.leader.forgetOffsiteLog();
+    sink.settle();
+
+    assertThat(sink.leader.isWaiting()).isFalse();
+    sink.pass(11_000);
+    assertThat(sink.write(step(JOB, 11, 0)).getResult()).isEqualTo(PAID);
+    assertThat(fed(sink)).as("what the log has").hasSize(10);
+    sink.down.clear();
+    sink.pass(1000);
+    sink.settle();
+    assertThat(fed(sink)).hasSize(11);
+  }
+
+  @Test
   void aRunningLeaderBeginsTheLogThatReplacesALostOne() throws IOException {
     storage.files().clear();
     shard.pay(3);

@@ -110,12 +110,6 @@ public final class SharedArchive {
       }
 
       @Override
-      public void label(
-          ArchiveFile label, ByteString block, Runnable done, Consumer<Refused> failed) {
-        report(writeAndCheck(label, List.of(block)), loop, _ -> done.run(), failed);
-      }
-
-      @Override
       public void check(ArchiveFile file, Runnable done, Consumer<Refused> failed) {
         report(thenAskOthers(readAll(file), file), loop, _ -> done.run(), failed);
       }

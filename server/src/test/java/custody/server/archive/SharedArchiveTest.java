@@ -115,10 +115,14 @@ final class SharedArchiveTest {
     ByteString block = ListPaymentsReply.newBuilder().setNext(7).build().toByteString();
     var label = ArchiveFile.newBuilder();
     label.addBlocksBuilder().setHash(Hashes.sha256(block));
-    ArchiveFiles files = start(shared, null);
+    ArchiveFiles files = start(shared, shared);
     assertThat(files.needsLabel()).isTrue();
     var written = new CompletableFuture<Boolean>();
-    files.label(label.build(), block, () -> written.complete(true), written::completeExceptionally);
+    files.write(
+        label.build(),
+        List.of(block),
+        () -> written.complete(true),
+        written::completeExceptionally);
     written.join();
 
     var mounted = new CompletableFuture<List<Payment>>();
