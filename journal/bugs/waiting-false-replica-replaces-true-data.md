@@ -20,11 +20,20 @@
 **The rest of its kind.** That proof failed if only one true disk answered, if the histories had different members, or if the false log was compacted past the end of the true one. Raft may forget the two facts that those cases need, so format 6 stores them (`Past`).
 
 - Each command's record has its leader's commit index. A restarted replica so knows what it had committed, and exits rather than give that up. Before, it knew that only up to its last flush of rows.
-- The file `state` keeps where the last 64 terms ended, also once they are compacted. Surveys use that, and so does a replica that is told to copy its leader's rows.
+- The file `state` keeps where the newest terms ended, also once they are compacted. Surveys use that, and so does a replica that is told to copy its leader's rows.
 
 `norIfTheFalseLogIsCompacted…`, `oneTrueDiskIsNotOverwritten…` and `norReplacedByACopy…` each failed on all eight seeds before. No test has different members, but the first rule does not look at them.
 This costs about five bytes an entry, and one more synced write in each term. A replica cannot know which history is true, so one false replica beside a working true pair now exits too, where it used to be overwritten.
 
-**What is left.** A log's last entries, after which no command was logged, look like any that a deposed leader left uncommitted, and Raft must be free to replace those. A leader that has been through 64 terms since the histories parted, or got its rows by a copy since, has no proof either. So the runbook still has every replica's data moved aside.
+**The third fix.** A replica still took a copy unless it could prove the leader false. It could not after 64 terms, or if the leader had got its own rows by a copy. Reading the rule showed a third way: the false history could stay in lower terms for a while, and only then pass the true one's.
+
+The burden of proof is now the leader's (`Past.isInCopy`). Its list must hold the replica's last committed entry. So that honest leaders always can show that, a replica inherits its leader's list before a copy, and adopts no rows that the list does not reach.
+`norAfterManyTerms…`, `norIfTheyGotThoseRowsByCopies` and `norIfTheirTermsPassed…` each failed on all eight seeds before. `aReplicaThatWasOnlyAway…` guards against a false alarm, as do 14,400 runs of `RaftSimulationTest`.
+
+The first draft inherited the terms up to the library's commit index. In about 1 seed of 500 that index was behind the leader's own rows, so no copy was ever adopted. The offer now carries the replica's own index.
+
+The list has up to 1,024 terms, or about 12 KB, and each heartbeat carries it during a copy. A replica that has missed more elections than that needs its data moved aside.
+
+**What no fix can remove.** A log's last entries, after which no command was logged, look like any that a deposed leader left uncommitted, and Raft must be free to replace those. And format 5 did not store the terms that it compacted, so histories that parted before `finalize` may have no proof. So the runbook still has every replica's data moved aside.
 
 **The tester of the fix.** It (a model) found [suspension-hides-two-histories](suspension-hides-two-histories.md). No false proof blocked a restart in its runs of random faults.

@@ -16,6 +16,7 @@ import custody.replication.proto.ReplicationGrpc;
 import custody.replication.proto.ScrubRequest;
 import custody.replication.proto.Snapshot;
 import custody.replication.proto.Spans;
+import custody.replication.raft.Past;
 import custody.replication.rows.Incoming;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
@@ -190,7 +191,7 @@ final class RowCopier {
       boolean isComplete = receive(source, rows);
       eraseIfOverdue(rows, ByteString.EMPTY);
       rows.flush();
-      if (isComplete) {
+      if (isComplete && Past.leadsUpTo(storage.disk().state(), rows.snapshot().getPosition())) {
         adopt(rows);
         return;
       }

@@ -261,17 +261,18 @@ final class Engine {
     boolean agrees =
         !differsFromCommitted(append.getPrevious().getTerm(), append.getPrevious().getIndex())
             && (committed < append.getTermStart() || node.log.termAt(committed) == term)
-            && !(append.getCompacted()
-                && Fork.lacks(append.getTermEndsList(), node.log.positionAt(committed)));
+            && (!append.getCompacted()
+                || node.past.isInCopy(node.log.positionAt(committed), term, append));
     for (LogRecord record : append.getRecordsList()) {
       agrees &= !differsFromCommitted(record.getTerm(), record.getIndex());
     }
     checkState(
         agrees && node.tags.adopt(append),
         "the leader lacks entries that this replica committed, so one of the two has run on"
-            + " an old disk, which was restored or vouched for. Keep this replica's data, which may"
-            + " be the only true copy. Move aside the data directory of each replica whose history"
-            + " you give up, and start them all");
+            + " an old disk, which was restored or vouched for, unless this one has missed over"
+            + " 1,000 elections. Keep this replica's data, which may be the only true copy. Move"
+            + " aside the data directory of each replica whose history you give up, and start them"
+            + " all");
   }
 
   private long everCommitted() {
@@ -299,7 +300,8 @@ final class Engine {
     append.setCommittedIfStored(leadership.committedIfStoredBy(to));
     append.setSpareThrough(leadership.spareThrough());
     if (append.getCompacted()) {
-      append.addAllTermEnds(node.past.termEnds());
+      // The library's commit index can be behind the rows, whose terms the follower must inherit.
+      append.addAllTermEnds(node.past.termEnds()).setCommitted(node.committed());
     }
     node.silences.tell(append);
     node.tags.tell(append);
@@ -324,6 +326,7 @@ final class Engine {
   private void answer(Member leader, Message.Builder message) {
     Appended.Builder answer = message.getAppendedBuilder();
     if (answer.hasGap() && answering.getCompacted()) {
+      node.past.inherit(answering);
       node.host.copyRows(leader);
       node.host.reply(leader, message.setCopying(true).build());
       return;

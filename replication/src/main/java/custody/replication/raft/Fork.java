@@ -21,11 +21,6 @@ import java.util.Set;
  * @param others the voters that have the entry
  */
 record Fork(Member apart, List<Member> others, Position entry) {
-  /** Whether a history whose terms end so has gone on without the entry. */
-  static boolean lacks(List<Position> termEnds, Position entry) {
-    return termWithout(entry, termEnds) >= 0;
-  }
-
   static Optional<Fork> among(Map<Member, Standing> voters) {
     if (voters.isEmpty()) {
       return Optional.empty();
@@ -47,7 +42,9 @@ record Fork(Member apart, List<Member> others, Position entry) {
     long partedIn = termWithout(entry, highest.getTermEndsList());
     return voters.entrySet().stream()
         // One that has been in a later term may have got the entry from that term's leader.
-        .filter(it -> it.getValue().getTerm() <= partedIn && holds(it.getValue(), entry))
+        .filter(it ->
+            it.getValue().getTerm() <= partedIn
+                && Past.holds(it.getValue().getTermEndsList(), entry))
         // A majority of other members could have elected that leader.
         .filter(it ->
             Set.copyOf(it.getValue().getVotersList()).equals(Set.copyOf(highest.getVotersList())))
@@ -68,10 +65,5 @@ record Fork(Member apart, List<Member> others, Position entry) {
       }
     }
     return -1;
-  }
-
-  private static boolean holds(Standing standing, Position entry) {
-    return standing.getTermEndsList().stream()
-        .anyMatch(end -> end.getTerm() == entry.getTerm() && end.getIndex() >= entry.getIndex());
   }
 }

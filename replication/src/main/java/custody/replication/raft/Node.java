@@ -229,7 +229,7 @@ final class Node {
     return standing
         .setTerm(term())
         .setLast(log.last())
-        .addAllTermEnds(past.termEnds())
+        .addAllTermEnds(past.surveyedTermEnds())
         .setLot(lot)
         .setBlank(isBlank())
         .setWhole(!isBlank() && !state.getRebuilding() && !standing.hasDropped())

@@ -1,5 +1,7 @@
 package custody.replication.raft;
 
+import custody.replication.proto.Append;
+import custody.replication.proto.HardState;
 import custody.replication.proto.LogRecord;
 import custody.replication.proto.Position;
 import java.util.ArrayList;
@@ -9,9 +11,12 @@ import java.util.List;
  * What a replica stores only to tell its history from one that has run on a backup. Raft itself may
  * forget the commit index at a restart, and the terms of the entries that it compacts.
  */
-final class Past {
+public final class Past {
   private static final int FORMAT = 6;
-  private static final int MOST_TERMS = 64;
+  private static final int MOST_TERMS = 1024;
+
+  /** Standings are sent often, and a fork that they miss only goes unnamed. */
+  private static final int SURVEYED_TERMS = 64;
 
   private final Store store;
   private final Log log;
@@ -42,26 +47,75 @@ final class Past {
   /** Call it before the entry can be compacted. */
   void onCommitted(long index) {
     long term = log.termAt(index);
-    if (isStored() && term > newestStoredTerm()) {
-      List<Position> ends = termEnds().stream().filter(end -> end.getTerm() <= term).toList();
-      store.save(store.state().toBuilder().clearTermEnds().addAllTermEnds(ends).build());
+    if (isStored() && term > newestTerm(store.state())) {
+      keep(termEnds().stream().filter(end -> end.getTerm() <= term).toList());
     }
+  }
+
+  /** Whether a leader that offers a copy of its rows shows that they hold this committed entry. */
+  boolean isInCopy(Position entry, long leadersTerm, Append offer) {
+    List<Position> ends = offer.getTermEndsList();
+    // The leader's own term may have grown since it spoke. Releases before format 6 list nothing.
+    if (entry.getIndex() == 0 || entry.getTerm() == leadersTerm || ends.isEmpty()) {
+      return true;
+    }
+    Position oldest = ends.getFirst();
+    if (oldest.getTerm() <= entry.getTerm()) {
+      return holds(ends, entry);
+    }
+    // No list reaches back before format 6, but it must reach every term since then.
+    long own = newestTerm(store.state());
+    return oldest.getIndex() > entry.getIndex() && (own == 0 || oldest.getTerm() <= own);
+  }
+
+  /** Takes the leader's list of committed terms, which a copy of the rows is about to skip. */
+  void inherit(Append offer) {
+    var ends = new ArrayList<Position>();
+    for (Position end : offer.getTermEndsList()) {
+      ends.add(end);
+      if (end.getIndex() >= offer.getCommitted()) {
+        break;
+      }
+    }
+    // An empty replica has yet to learn the format, but only a leader of format 6 tags its terms.
+    if ((isStored() || offer.getTermTagsCount() > 0)
+        && !ends.isEmpty()
+        && ends.getLast().getTerm() > newestTerm(store.state())) {
+      keep(ends);
+    }
+  }
+
+  /** Whether a copy that ends here would leave no gap in the list. A later heartbeat mends that. */
+  public static boolean leadsUpTo(HardState state, Position copied) {
+    return state.getVersion() < FORMAT || newestTerm(state) >= copied.getTerm();
+  }
+
+  static boolean holds(List<Position> termEnds, Position entry) {
+    return termEnds.stream()
+        .anyMatch(end -> end.getTerm() == entry.getTerm() && end.getIndex() >= entry.getIndex());
+  }
+
+  List<Position> surveyedTermEnds() {
+    return newest(SURVEYED_TERMS, termEnds());
   }
 
   /** The last entry of each of the newest terms, oldest first, after the oldest entry known. */
   List<Position> termEnds() {
     var ends = new ArrayList<Position>();
     long firstInLog = log.base().getTerm();
-    // A copy of the rows may have skipped terms, and the list must have no gap.
-    if (newestStoredTerm() >= firstInLog) {
+    // The list must have no gap.
+    if (newestTerm(store.state()) >= firstInLog) {
       ends.addAll(store.state().getTermEndsList());
       ends.removeIf(end -> end.getTerm() >= firstInLog);
     }
+    if (ends.isEmpty()) {
+      ends.add(log.base());
+    }
     ends.addAll(endsInLog());
-    return ends.subList(Math.max(0, ends.size() - MOST_TERMS), ends.size());
+    return newest(MOST_TERMS, ends);
   }
 
-  /** The last entry of each of the log's newest terms, oldest first, after its base. */
+  /** The last entry of each of the log's newest terms, oldest first. */
   private List<Position> endsInLog() {
     var ends = new ArrayList<Position>();
     long base = log.base().getIndex();
@@ -78,14 +132,19 @@ final class Past {
       }
       end = before;
     }
-    if (ends.size() < MOST_TERMS) {
-      ends.add(log.base());
-    }
     return ends.reversed();
   }
 
-  private long newestStoredTerm() {
-    List<Position> stored = store.state().getTermEndsList();
+  private void keep(List<Position> ends) {
+    store.save(store.state().toBuilder().clearTermEnds().addAllTermEnds(ends).build());
+  }
+
+  private static List<Position> newest(int count, List<Position> ends) {
+    return ends.subList(Math.max(0, ends.size() - count), ends.size());
+  }
+
+  private static long newestTerm(HardState state) {
+    List<Position> stored = state.getTermEndsList();
     return stored.isEmpty() ? 0 : stored.getLast().getTerm();
   }
 

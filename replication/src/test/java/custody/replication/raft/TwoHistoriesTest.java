@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import custody.replication.proto.LogRecord;
 import custody.replication.proto.Position;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -157,6 +158,86 @@ class TwoHistoriesTest {
   void norReplacedByACopyOfTheirRows() {
     onBackup = this::runOnAndCompact;
     assertOneTrueDiskIsKept();
+  }
+
+  /** In one seed, they are more than a replica keeps. */
+  @Test
+  void norAfterManyTermsOfTheirs() {
+    onBackup =
+        () -> {
+          elect(seed == 1 ? 1100 : 70);
+          runOnAndCompact();
+        };
+    assertOneTrueDiskIsKept();
+  }
+
+  @Test
+  void norIfTheyGotThoseRowsByCopies() {
+    onBackup =
+        () -> {
+          runOnAndCompact();
+          elect(1);
+          runOnAndCompact();
+          List.of(2, 3).forEach(this::rebuild);
+        };
+    assertOneTrueDiskIsKept();
+  }
+
+  @Test
+  void norIfTheirTermsPassedItsOwnOnlyLater() {
+    var trueTerm = new AtomicLong();
+    afterBackup =
+        () -> {
+          restartPast(2L * Survey.MOST_SKIPPED + 100);
+          trueTerm.set(world.awaitLeader().raft.term());
+        };
+    onBackup =
+        () -> {
+          for (int i = 0; i < trueHistory.size(); i++) {
+            world.write();
+          }
+          restartPast(trueTerm.get());
+          runOnAndCompact();
+        };
+    assertOneTrueDiskIsKept();
+  }
+
+  @Test
+  void aReplicaThatWasOnlyAwayTakesACopyFromOnesThatWereRebuiltMeanwhile() {
+    world.write();
+    world.crash(1);
+    world.pass(World.SUSPEND_TICKS + LONG);
+    elect(70);
+    runOnAndCompact();
+    List.of(2, 3).forEach(this::rebuild);
+    int missed = world.committed.size();
+
+    world.start(1);
+
+    world.await("it catches up", () -> world.run(1).appliedIndex() >= missed);
+  }
+
+  private void elect(int times) {
+    for (int i = 0; i < times; i++) {
+      int leader = world.awaitLeader().number;
+      world.crash(leader);
+      world.start(leader);
+      world.write();
+    }
+  }
+
+  private void rebuild(int number) {
+    world.wipe(number);
+    world.start(number);
+    world.pass(LONG);
+    assertThat(world.disk(number).base().getIndex()).as("its copy").isPositive();
+  }
+
+  private void restartPast(long term) {
+    while (world.awaitLeader().raft.term() <= term) {
+      restartOn(disks());
+      world.write();
+    }
   }
 
   private void runOnAndCompact() {

@@ -452,7 +452,11 @@ final class World {
     void finishCopy() {
       Run source = find(copySource);
       copySource = 0;
-      if (copiesFinish && source != null && source.appliedIndex() > appliedIndex() && !leads()) {
+      if (copiesFinish
+          && source != null
+          && source.appliedIndex() > appliedIndex()
+          && !leads()
+          && Past.leadsUpTo(disk.state(), source.applied.getPosition())) {
         seen.add("copy");
         disk.contents = source.application.rows();
         application.load(disk.contents);
