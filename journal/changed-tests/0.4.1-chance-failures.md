@@ -32,3 +32,9 @@ After the change, the worst delays of three such runs were 687, 688 and 832 ms.
 ## `RepeatsTest`
 
 This was no chance failure. Two tests fill a zone's room for refusals with one forged entry, whose request named no job. No caller can make that request, so a restored zone of format 4 now uses it as its note. The filler now names a job, and no claim has changed.
+
+## KeysIT
+
+`noChangeIsReportedUntilItIsTrueEverywhere` pauses the sink, and expects `keys revoke-old-tls --timeout=15s` to say "not in force". At a load of 15 a core, the 15 s once ran out at z01 itself, and the command rightly said that instead. So the test judged z01's speed.
+
+It now runs the command until it gets as far as the sink. Every run must exit with 3, and the last must say "not in force". The old test passed its one run beside 14 busy loops a core, so the failure was not repeated.

@@ -21,6 +21,8 @@ import custody.drill.job.SettlementJob;
 import custody.server.Server;
 import custody.server.ServerConfig;
 import custody.transport.Route;
+import java.io.BufferedReader;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -33,7 +35,9 @@ import org.slf4j.LoggerFactory;
  * process. The launcher runs it with a directory, and then the command line of a {@link Rehearsal}.
  */
 final class WarmUp {
-  private static final Duration LIMIT = Duration.ofMinutes(2);
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private static final Watchdog WATCHDOG = new Watchdog();
 
   private static final List<Integer> STATE_BYTES = List.of(256, 64 << 10);
   private static final int HOPS = 40;
@@ -50,7 +54,7 @@ final class WarmUp {
   public static void main(String[] args) throws Exception {
     new Preload("node").await();
     Thread.startVirtualThread(() -> {
-      Uninterruptibles.sleepUninterruptibly(LIMIT);
+      WATCHDOG.awaitStall(PATIENCE, Uninterruptibles::sleepUninterruptibly);
       ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly);
       Runtime.getRuntime().halt(Exit.NO_ANSWER);
     });
@@ -60,18 +64,33 @@ final class WarmUp {
             home, ClusterPlan.ofZones(2).withoutOffsiteLog(), Launcher.likeThisProcess())) {
       for (Node node : cluster.nodes()) {
         start(node, cluster.layout());
+        WATCHDOG.onProgress();
       }
       cluster.awaitReady();
+      WATCHDOG.onProgress();
       // Otherwise a replica's own practice would undo code that was compiled by this profile.
       var _ = Practice.run();
       moveJobs(cluster.layout());
-      var rehearsal = new ProcessBuilder(List.of(args).subList(1, args.length)).inheritIO();
-      var _ = rehearsal.start().waitFor();
+      var rehearsal = new ProcessBuilder(List.of(args).subList(1, args.length));
+      follow(rehearsal.redirectErrorStream(true).start());
       var _ = Main.run("status", "--home=" + home);
     }
     Logging.asJsonLines("warm-up");
     LoggerFactory.getLogger(WarmUp.class).info("Done");
     System.exit(Main.run("--help"));
+  }
+
+  private static void follow(Process rehearsal) throws IOException, InterruptedException {
+    rehearsal.getOutputStream().close();
+    try (BufferedReader output = rehearsal.inputReader()) {
+      output
+          .lines()
+          .forEach(line -> {
+            System.out.println(line);
+            WATCHDOG.onProgress();
+          });
+    }
+    var _ = rehearsal.waitFor();
   }
 
   /** Often enough that the cache lists a move's methods, which a server then compiles sooner. */
@@ -92,6 +111,7 @@ final class WarmUp {
                 SettlementJob.initialState(job, bytes, 100)));
         for (int hop = 1; hop <= HOPS; hop++) {
           await(client.move(job, ClusterPlan.zoneName(1 + hop % 2), "warm-up"));
+          WATCHDOG.onProgress();
         }
         await(client.retire(job, "warm-up"));
       }
@@ -116,6 +136,7 @@ final class WarmUp {
                   SettlementJob.initialState(job, 256, STEP_MS)))
           .toList()
           .forEach(CustodyClient::await);
+      WATCHDOG.onProgress();
     }
   }
 
@@ -127,6 +148,7 @@ final class WarmUp {
       news = await(zone.watchDrain("warm-up", news.getCursor()));
     } while (news.getDrain().getState() == DrainInfo.State.RUNNING);
     var _ = await(zone.reopen());
+    WATCHDOG.onProgress();
   }
 
   private static void start(Node node, ClusterLayout layout) throws Exception {

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 
 /** {@code custody demo}. */
@@ -17,6 +18,8 @@ import picocli.CommandLine.Command;
     name = "demo",
     description = "Watch paying jobs move between zones, through a cut link and a killed leader.")
 public final class DemoCommand implements Runnable {
+  private volatile boolean hasFailed;
+
   @Override
   public void run() {
     Path directory = temporaryDirectory();
@@ -27,6 +30,9 @@ public final class DemoCommand implements Runnable {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> erase(cluster)));
       cluster.routeBy(node -> network.route(node.site(), node.name(), false));
       new Demo(cluster, network).run();
+    } catch (RuntimeException e) {
+      hasFailed = true;
+      throw e;
     }
   }
 
@@ -38,8 +44,19 @@ public final class DemoCommand implements Runnable {
     }
   }
 
-  private static void erase(LocalCluster cluster) {
+  /** A failure's message points to the logs, so those then stay. */
+  private void erase(LocalCluster cluster) {
+    // After Ctrl-C, stopping the processes makes the demo fail too.
+    boolean keepsLogs = hasFailed;
     cluster.stopAll();
-    Directories.delete(cluster.layout().directory());
+    if (!keepsLogs) {
+      Directories.delete(cluster.layout().directory());
+      return;
+    }
+    try (Stream<Path> files = Files.list(cluster.layout().directory())) {
+      files.filter(file -> !file.equals(cluster.layout().logs())).forEach(Directories::delete);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

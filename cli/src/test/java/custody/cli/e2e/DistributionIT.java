@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +39,23 @@ class DistributionIT {
           .as(() -> contentOf(unpacked.resolve("lib/cache.log").toFile()))
           .isDirectoryContaining(file ->
               file.toString().matches(".*/" + cache + "[^/]*\\.aot") && file.toFile().length() > 0);
+    }
+  }
+
+  @Test
+  void aDemoThatFailsKeepsItsLogsButNoKeys(@TempDir Path temporary) throws IOException {
+    // This is over the limit of a zone's heap, so no zone starts.
+    new Custody(Path.of("env"), directory)
+        .run(
+            "CUSTODY_AOT=off",
+            "CUSTODY_JAVA_OPTS=-Xms2g -Djava.io.tmpdir=" + temporary,
+            unpacked.resolve("bin/custody"),
+            "demo")
+        .exits(1)
+        .says(temporary + "/custody-demo");
+
+    try (Stream<Path> left = Files.walk(temporary).filter(Files::isRegularFile)) {
+      assertThat(left).isNotEmpty().allMatch(file -> file.getParent().endsWith("logs"));
     }
   }
 

@@ -12,6 +12,7 @@ import custody.lineage.Descriptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -132,7 +133,13 @@ class KeysIT {
       Path stolen = Files.move(cluster.home().resolve("z01/alice"), cluster.file("stolen"));
       cluster.ok("keys", "rotate-tls", "z01");
       processes.nodes("sink").forEach(processes::pause);
-      cluster.run("keys", "revoke-old-tls", "z01", "--timeout=15s").exits(3).says("not in force");
+      // On a starved machine the time can run out at z01, before the sink is asked.
+      var runs = new ArrayList<Result>();
+      Cluster.eventually(() -> {
+        runs.add(cluster.run("keys", "revoke-old-tls", "z01", "--timeout=15s"));
+        runs.getLast().says("not in force");
+      });
+      runs.forEach(run -> run.exits(3));
       processes.nodes("sink").forEach(processes::resume);
       Cluster.eventually(() -> cluster.run("status").exits(1).says("federation announce z01"));
       cluster.ok("keys", "revoke-old-tls", "z01");
