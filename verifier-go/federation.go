@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"strings"
 )
 
 // A site is all that the verifier takes on trust about one zone.
@@ -16,6 +17,28 @@ type site struct {
 		TimeMs  uint64 `json:",string"`
 	}
 	TLSAuthority, Replicas, Version, WrittenOff, HighestNumber json.RawMessage
+}
+
+// revokes also honours an entry that was copied badly, unless a longer one shows what it meant.
+func (s site) revokes(key string) bool {
+	parts := strings.SplitN(key, "+", 3)
+	for _, entry := range s.RevokedKeys {
+		entry = strings.TrimSpace(entry)
+		mayMean := strings.Contains(key, entry) || strings.Contains(entry, parts[1]) || strings.Contains(entry, parts[2])
+		if mayMean && !s.completes(entry) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s site) completes(part string) bool {
+	for _, entry := range s.RevokedKeys {
+		if entry = strings.TrimSpace(entry); entry != part && strings.Contains(entry, part) {
+			return true
+		}
+	}
+	return false
 }
 
 func readFederation(path string) (map[string]site, error) {

@@ -25,6 +25,7 @@ type roster struct {
 	rosterID
 	site   site
 	keys   []note.Verifier
+	texts  []string
 	quorum int
 }
 
@@ -55,6 +56,7 @@ func openRoster(signed string, zones map[string]site) (*roster, error) {
 			return nil, err
 		}
 		r.keys = append(r.keys, key)
+		r.texts = append(r.texts, strings.TrimPrefix(line, "key "))
 		publicKeys[strings.SplitN(line, "+", 3)[2]] = true
 	}
 	if len(publicKeys) != len(r.keys) || r.quorum != len(r.keys)/2+1 {
@@ -70,8 +72,9 @@ func (r *roster) certifies(checkpoint string, timeMs uint64) error {
 		return err
 	}
 	for _, signature := range opened.Sigs {
-		for _, revoked := range r.site.RevokedKeys {
-			if strings.HasPrefix(revoked, fmt.Sprintf("%s+%08x+", signature.Name, signature.Hash)) {
+		signer := fmt.Sprintf("%s+%08x+", signature.Name, signature.Hash)
+		for _, key := range r.texts {
+			if strings.HasPrefix(key, signer) && r.site.revokes(key) {
 				return fmt.Errorf("revoked key: %s", signature.Name)
 			}
 		}

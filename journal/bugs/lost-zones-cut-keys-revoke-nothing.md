@@ -10,6 +10,16 @@
 
 **Test.** `RootSigningTest.aRevokedKeyThatIsCutShortIsRefusedUntilTheWholeOneIsListed`.
 
-**Cost.** None. A cut key that was signed before this fix still revokes nothing in `custody verify`, though the Go verifier honours it.
+## Entries that an earlier release signed
+
+That left descriptions which were signed already. `custody verify` accepted a key that was cut short. The Go verifier refused it only if its start was whole. Such an entry also made every later change of the zone's roster fail, since that parsed each one.
+
+**Fix.** `RevokedKeys` is the one reader of the list, for auditors, zones, the sink and changes of roster. The Go verifier has the same rule. An entry revokes each key of which it is a part, or whose id or public key it holds. A longer entry that contains it takes its place, so that `z01/replica-1` need not revoke that replica's later keys.
+
+**Tests.** `ExportIT.rejectARevokedKeyThatWasCopiedBadly` runs both verifiers. It and `KilledChangesTest.soDoesOneThatAnEarlierReleaseListedCutShort` failed without the fix.
+
+**Cost.** A very short entry, or an empty one, revokes every key that fits it until a whole one is listed. The sink goes by whole keys until format 6, so that its earlier logs replay alike.
+
+**Turned down.** Exiting with 3 for any entry that is no key. No entry can be taken back, so nothing of that zone would ever verify again.
 
 No tester has tried the fix yet.

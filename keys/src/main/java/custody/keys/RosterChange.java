@@ -5,6 +5,7 @@ import custody.api.RetiredRoster;
 import custody.api.Site;
 import custody.keys.RunningSites.Replica;
 import custody.lineage.LineageException;
+import custody.lineage.RevokedKeys;
 import custody.lineage.Roster;
 import custody.lineage.VerifierKey;
 import java.security.PublicKey;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,8 +60,9 @@ public record RosterChange(SiteChange change, boolean acceptsRisk) {
       }
     }
     checkDistinct(keys);
-    Stream.concat(zone.getRevokedKeysList().stream(), revoked.stream())
-        .forEach(key -> checkRevocable(zone, key, keys, obstacleByKey.get(key)));
+    revoked.forEach(key -> checkOwner(zone, key));
+    Site revoking = zone.toBuilder().addAllRevokedKeys(revoked).build();
+    keys.forEach(key -> checkNotRevoked(revoking, key, obstacleByKey.get(key)));
     // A roster that was signed but never installed is superseded too.
     Roster roster =
         keys.equals(before.keys()) && lastSigned == before.version()
@@ -89,7 +90,7 @@ public record RosterChange(SiteChange change, boolean acceptsRisk) {
   private static List<String> retiredKeys(Site zone, List<Roster> history, Roster inForce) {
     return history.stream()
         .flatMap(roster -> roster.keys().stream())
-        .filter(key -> !inForce.keys().contains(key) && !zone.getRevokedKeysList().contains(key))
+        .filter(key -> !inForce.keys().contains(key) && !RevokedKeys.include(zone, key))
         .toList();
   }
 
@@ -136,16 +137,20 @@ public record RosterChange(SiteChange change, boolean acceptsRisk) {
     }
   }
 
-  private static void checkRevocable(
-      Site zone, String key, List<String> staying, @Nullable String obstacle) {
+  private static void checkOwner(Site zone, String key) {
     if (!ownerOf(key).startsWith(zone.getName() + "/")) {
       throw new IllegalArgumentException(
           "%s is not a key of %s. See `custody keys list`".formatted(key, zone.getName()));
-    } else if (obstacle != null) {
+    }
+  }
+
+  private static void checkNotRevoked(Site zone, String key, @Nullable String obstacle) {
+    boolean isRevoked = RevokedKeys.include(zone, key);
+    if (isRevoked && obstacle != null) {
       throw new ChangeException(
           "%s, so its key cannot be replaced, and nothing was revoked. Mend or replace it, then run this again",
           obstacle);
-    } else if (staying.contains(key)) {
+    } else if (isRevoked) {
       throw new IllegalArgumentException(
           ownerOf(key)
               + " has no newer key than a revoked one. Make one with `custody keys add-signing`, or replace the replica");

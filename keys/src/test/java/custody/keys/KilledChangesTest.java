@@ -70,6 +70,20 @@ class KilledChangesTest {
   }
 
   @Test
+  void soDoesOneThatAnEarlierReleaseListedCutShort() {
+    atEveryPoint(sites -> {
+      String old = sites.roster.keys().getFirst();
+      var keys = new SiteDirectory(sites.zone);
+      var _ = keys.publish(keys.site().toBuilder().addRevokedKeys(old.substring(0, 40)));
+      String added = SigningKeys.add(sites.zone.resolve("replica-1"));
+
+      sites.run(change -> new RosterChange(change).apply(List.of()));
+
+      assertThat(sites.roster.keys()).contains(added).doesNotContain(old);
+    });
+  }
+
+  @Test
   void aReplacementEndsInTheRosterAndKnownEverywhere() {
     atEveryPoint(sites -> {
       SiteKeys.addReplicas(sites.zone, List.of("d:1"));

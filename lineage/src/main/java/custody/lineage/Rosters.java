@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The rosters that a federation file vouches for, and how far. Thread-safe. */
@@ -20,7 +21,14 @@ public final class Rosters {
   /** Holds only what root keys have signed, so it grows by one with each rotation. */
   private final Map<String, Roster> byNote = new ConcurrentHashMap<>();
 
+  private final BiPredicate<Site, String> isRevoked;
+
   public Rosters(Federation federation) {
+    this(federation, RevokedKeys::include);
+  }
+
+  public Rosters(Federation federation, BiPredicate<Site, String> isRevoked) {
+    this.isRevoked = isRevoked;
     for (Site zone : federation.getZonesList()) {
       zones.put(zone.getName(), zone);
     }
@@ -39,7 +47,7 @@ public final class Rosters {
   public @Nullable String objection(Roster roster, Certificate certificate, CustodyRecord record) {
     Site zone = zones.getOrDefault(roster.zone(), Site.getDefaultInstance());
     for (Cosignature cosignature : certificate.getSignaturesList()) {
-      if (zone.getRevokedKeysList().contains(roster.keys().get(cosignature.getKeyIndex()))) {
+      if (isRevoked.test(zone, roster.keys().get(cosignature.getKeyIndex()))) {
         return "revoked key: %s certifies nothing; a new export has the zone's present keys"
             .formatted(roster.signerOf(cosignature).name());
       }

@@ -270,6 +270,26 @@ class ExportIT {
     rejected(SEAL - 1, "revoked key");
   }
 
+  @Test
+  void rejectARevokedKeyThatWasCopiedBadly() throws IOException {
+    forge(seal(), replica(1), replica(2));
+    String key = replica(1).verifierKey();
+    String cut = key.substring(0, key.length() - 1);
+    for (String entry :
+        List.of(cut, key.substring(1), " " + cut, "z02 " + key.split("\\+", 3)[2], "replica-1")) {
+      z02().clearRevokedKeys().addRevokedKeys(entry);
+      verify(text()).forEach(result -> result.exits(1).says("revoked key"));
+    }
+  }
+
+  @Test
+  void aPartOfARevokedKeyMeansNoOtherOnceTheWholeIsListed() throws IOException {
+    KeyPair pair = Ed25519.generate();
+    String old = new NoteSigner("z02/replica-1", pair.getPrivate(), pair.getPublic()).verifierKey();
+    z02().addAllRevokedKeys(List.of("z02/replica-", old));
+    verify(text()).forEach(result -> result.exits(0));
+  }
+
   private Site.Builder z02() {
     return federation.getZonesBuilder(1);
   }

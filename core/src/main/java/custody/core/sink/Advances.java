@@ -107,7 +107,7 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
 
   AdvanceReply.Builder apply(SinkCall call, Committed entry) {
     AdvanceRequest request = call.getRequest().getAdvance();
-    var offered = new OfferedRosters(trust, call);
+    var offered = new OfferedRosters(trust, call, hasFormat6());
     if (offersRoster(request)) {
       trust.learn(request.getZone(), request.getRoster());
     }

@@ -8,15 +8,15 @@ import custody.api.Site;
 import custody.core.Trust;
 import custody.core.log.SinkCall;
 import custody.lineage.LineageException;
+import custody.lineage.RevokedKeys;
 import custody.lineage.Roster;
 import custody.lineage.Rosters;
 import custody.lineage.Succession;
-import java.util.Collections;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What counts under the rosters that come with an advance, if the shard has adopted others. */
-record OfferedRosters(Trust trust, SinkCall call) {
+record OfferedRosters(Trust trust, SinkCall call, boolean hasFormat6) {
   /**
    * R17: a shard retires a zone's roster only once the zone has brought all that it signed under
    * it. If the zone died before that, its peers would have the only copies, under the old keys.
@@ -27,7 +27,7 @@ record OfferedRosters(Trust trust, SinkCall call) {
     return !request.getOwesEarlierRecords()
         || zone == null
         || adopted == null
-        || !Collections.disjoint(adopted.keys(), zone.getRevokedKeysList());
+        || adopted.keys().stream().anyMatch(key -> RevokedKeys.include(zone, key));
   }
 
   /** Null unless its zone's root key signed the roster, and a quorum of it the certificate. */
@@ -71,7 +71,10 @@ record OfferedRosters(Trust trust, SinkCall call) {
     return call.getRequest().getAdvance();
   }
 
+  /** Earlier formats take only a whole key for revoked, and their logs must replay alike. */
   private Rosters rosters() {
-    return new Rosters(Shards.federationOf(trust.sites()));
+    return new Rosters(
+        Shards.federationOf(trust.sites()),
+        hasFormat6 ? RevokedKeys::include : (zone, key) -> zone.getRevokedKeysList().contains(key));
   }
 }

@@ -12,10 +12,10 @@ import custody.core.rows.Stay;
 import custody.core.rows.ZoneRow;
 import custody.lineage.LineageException;
 import custody.lineage.MerkleTree;
+import custody.lineage.RevokedKeys;
 import custody.lineage.Roster;
 import custody.lineage.Succession;
 import java.security.MessageDigest;
-import java.util.Collections;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -165,7 +165,7 @@ public final class Restoration {
       Roster roster = open(note);
       roster.check(checkpoint);
       return note.equals(zone.roster().note())
-          || Collections.disjoint(roster.keys(), site().getRevokedKeysList());
+          || roster.keys().stream().noneMatch(key -> RevokedKeys.include(site(), key));
     } catch (LineageException _) {
       return false;
     }

@@ -7,6 +7,7 @@ import custody.keys.SiteDirectory;
 import custody.keys.SiteKeys;
 import custody.lineage.Descriptions;
 import custody.lineage.LineageException;
+import custody.lineage.RevokedKeys;
 import custody.lineage.VerifierKey;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,7 +52,7 @@ public final class RootSigning {
     List<String> whole =
         site.getRevokedKeysList().stream().filter(key -> isKeyOf(site, key)).toList();
     for (String key : site.getRevokedKeysList()) {
-      if (whole.stream().noneMatch(it -> it.contains(key))) {
+      if (whole.stream().noneMatch(it -> RevokedKeys.mayMean(key, it))) {
         throw new IllegalArgumentException(
             "%s revokes \"%s\", which is not a signing key of %s. Copy a whole one from `custody keys list`"
                 .formatted(file, key, site.getName()));
