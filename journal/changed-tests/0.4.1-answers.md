@@ -18,3 +18,4 @@
 | `MoverTest.aFloodWithOwnIds…` | It counts the jobs that the sink is asked about, and not the calls | Heads are now read in batches. Its assertions are the same |
 | `MoverTest.aJobIsNotRetiredUnnamed…`, `RepeatsTest.aFirstRunsCopy…` | No longer `@KnownBug` | They pass |
 | The outside check's `HISTORY_IS_TOLD_TRULY` | It expects the second dates of Creates, Retires and Seals | It still requires exactly the rows that the manual describes |
+| `MoverTest.aZoneThatTheJobHasLeftHears…` | Replaced by `aRetryAndARetirementNameTheEpoch…`, and by `FinalAnswersTest.aLateRetirementDoesNotEndIt` | It required a call that only [the first fix](../bugs/late-retire-outlives-its-refused-rerun.md) made. The new ones require that the late copy ends nothing. `aJobWithAFalseCopy…` still requires the refusal |

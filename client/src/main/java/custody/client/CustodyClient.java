@@ -222,13 +222,14 @@ public final class CustodyClient implements AutoCloseable {
 
   /** Starts a failed job again, wherever it is. */
   public CompletableFuture<RetryJobReply> retry(String job) {
-    var request =
-        Request.newBuilder().setRetryJob(RetryJobRequest.newBuilder().setJob(job)).build();
     return locate(job)
-        .thenCompose(at ->
-            isWrittenOff(at.getZone())
-                ? CompletableFuture.completedFuture(RetryJobReply.getDefaultInstance())
-                : call(at.getZone(), request).thenApply(Reply::getRetryJob));
+        .thenCompose(at -> {
+          var retry = RetryJobRequest.newBuilder().setJob(job).setEpoch(at.getEpoch());
+          return isWrittenOff(at.getZone())
+              ? CompletableFuture.completedFuture(RetryJobReply.getDefaultInstance())
+              : call(at.getZone(), Request.newBuilder().setRetryJob(retry).build())
+                  .thenApply(Reply::getRetryJob);
+        });
   }
 
   /** Asks one replica about itself, whether or not it leads. */

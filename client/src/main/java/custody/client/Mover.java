@@ -219,7 +219,6 @@ final class Mover {
   /** {@code holder} is the zone in which the caller means the job to end, or null for any. */
   RetireJobReply retire(String job, @Nullable String holder, String reason) {
     var retire = RetireJobRequest.newBuilder().setJob(job).setReason(reason);
-    var request = Request.newBuilder().setRetireJob(retire).build();
     RetireJobReply reply =
         Polling.until(
             () -> {
@@ -228,8 +227,12 @@ final class Mover {
               if (!hasEnded && holder == null) {
                 requireNoFalseCopy(at);
               } else if (!hasEnded && holder != null && !holder.equals(at.getZone())) {
-                return retireIfBackIn(holder, at, request);
+                requireOnItsWay(at, holder);
+                return RetireJobReply.newBuilder().setJob(at).build();
               }
+              // With its epoch, a late copy cannot end the job once that has left and come back.
+              var request =
+                  Request.newBuilder().setRetireJob(retire.setEpoch(at.getEpoch())).build();
               return hasEnded || client.isWrittenOff(at.getZone())
                   ? RetireJobReply.newBuilder()
                       .setJob(at)
@@ -248,42 +251,37 @@ final class Mover {
         "the job \"" + job + "\" is in a move that has not settled: retire it afterwards");
   }
 
-  /** A caller that saw a false copy in a zone's list may mean that, and not the real job. */
+  /**
+   * A caller that saw a false copy in a zone's list may mean that, and not the real job. No zone
+   * hears this call, so an earlier copy of it could still act, and this is no refusal.
+   */
   private void requireNoFalseCopy(JobInfo real) {
     if (real.getStatus() != JobInfo.Status.STRANDED) {
       String doubt = falseCopies.doubtAbout(real);
       if (!doubt.isEmpty()) {
-        throw CustodyException.refused(
+        throw CustodyException.unanswered(
             Status.Code.FAILED_PRECONDITION,
-            "%s, which pays nothing and needs no retiring. To end the real job, name the zone that holds it: `custody job retire %s --zone %s`"
+            "%s, which pays nothing and needs no retiring. Nothing was sent. To end the real job, name the zone that holds it: `custody job retire %s --zone %s`"
                 .formatted(doubt, real.getJob(), real.getZone()));
       }
     }
   }
 
-  /**
-   * The real job is elsewhere. A zone that it has left must still hear the call, or it would obey a
-   * late copy of it once the job is back.
-   */
-  private RetireJobReply retireIfBackIn(String zone, JobInfo real, Request retire) {
-    if (!client.isWrittenOff(zone)) {
-      JobInfo there = await(client.zone(zone).job(real.getJob()));
-      if (!there.getDestination().isEmpty()) {
-        RetireJobReply reply = await(client.call(zone, retire)).getRetireJob();
-        if (reply.getRetired()) {
-          return reply;
-        }
-      }
+  private static void requireOnItsWay(JobInfo job, String zone) {
+    if (!isOnItsWay(job, zone)) {
+      throw CustodyException.refused(
+          Status.Code.FAILED_PRECONDITION,
+          "the job \"%s\" is in %s, and not in %s".formatted(job.getJob(), job.getZone(), zone));
     }
-    throw CustodyException.refused(
-        Status.Code.FAILED_PRECONDITION,
-        "the job \"%s\" is in %s, and not in %s".formatted(real.getJob(), real.getZone(), zone));
   }
 
+  /** A job that is held and was not retired has a new epoch. */
   private static boolean isSettled(RetireJobReply reply) {
-    var status = reply.getJob().getStatus();
     return reply.getRetired()
-        || (status != JobInfo.Status.SEALED && status != JobInfo.Status.DEPARTED);
+        || switch (reply.getJob().getStatus()) {
+          case SEALED, DEPARTED, WAITING, RUNNING, FAILED -> false;
+          default -> true;
+        };
   }
 
   private Pin pin(MoveRequest request) {

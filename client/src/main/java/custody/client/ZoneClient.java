@@ -92,7 +92,13 @@ public final class ZoneClient {
   }
 
   public CompletableFuture<AbortReply> abort(String job) {
-    return call(request().setAbort(AbortRequest.newBuilder().setJob(job)), Reply::getAbort);
+    return abort(job, 0);
+  }
+
+  /** Unless the epoch is 0, it does nothing to the job at another. */
+  public CompletableFuture<AbortReply> abort(String job, long epoch) {
+    var abort = AbortRequest.newBuilder().setJob(job).setEpoch(epoch);
+    return call(request().setAbort(abort), Reply::getAbort);
   }
 
   public CompletableFuture<Policy> policy() {

@@ -21,6 +21,7 @@ import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.RetireJobReply;
+import custody.api.RetryJobReply;
 import custody.api.SinkJob;
 import custody.api.Site;
 import io.grpc.Status;
@@ -285,22 +286,49 @@ class MoverTest {
   }
 
   @Test
-  void aZoneThatTheJobHasLeftHearsTheRetirementThatIsRefusedInItsName() {
+  void aRetryAndARetirementNameTheEpochAtWhichTheJobWasFound() {
     serveAll();
-    var calls = new CopyOnWriteArrayList<Request.CallCase>();
-    var left =
-        JobInfo.newBuilder().setStatus(JobInfo.Status.DEPARTED).setDestination("z02").build();
-    sites.serve(
-        "z01",
+    var epochs = new CopyOnWriteArrayList<Long>();
+    serve(
+        "z02",
+        JobInfo.Status.FAILED,
         request -> {
-          calls.add(request.getCallCase());
-          return request.hasGetJob()
-              ? Reply.newBuilder().setGetJob(left)
-              : Reply.newBuilder().setRetireJob(RetireJobReply.newBuilder().setJob(left));
+          if (request.hasRetryJob()) {
+            epochs.add(request.getRetryJob().getEpoch());
+            return Reply.newBuilder().setRetryJob(RetryJobReply.newBuilder().setRetried(true));
+          } else if (request.hasRetireJob()) {
+            epochs.add(request.getRetireJob().getEpoch());
+            return Reply.newBuilder().setRetireJob(RetireJobReply.newBuilder().setRetired(true));
+          }
+          return null;
         });
 
-    assertThat(failure(client.retireIn("z01", "j", ""))).hasMessageContaining("is in z02");
-    assertThat(calls).contains(Request.CallCase.RETIRE_JOB);
+    await(client.retry("j"));
+    await(client.retire("j", ""));
+    await(client.retireIn("z02", "j", ""));
+
+    assertThat(epochs).hasSizeGreaterThanOrEqualTo(3).containsOnly(3L);
+  }
+
+  @Test
+  void aRetirementThatMeetsANewEpochIsSentAgain() {
+    serveAll();
+    var epoch = new AtomicLong(3);
+    serve(
+        "z02",
+        JobInfo.Status.RUNNING,
+        request -> {
+          var job = JobInfo.newBuilder().setZone("z02").setStatus(JobInfo.Status.RUNNING);
+          if (!request.hasRetireJob()) {
+            return Reply.newBuilder().setGetJob(job.setEpoch(epoch.get()));
+          }
+          epoch.set(4);
+          var reply = RetireJobReply.newBuilder().setJob(job.setEpoch(4));
+          return Reply.newBuilder()
+              .setRetireJob(reply.setRetired(request.getRetireJob().getEpoch() == 4));
+        });
+
+    assertThat(await(client.retireIn("z02", "j", "")).getRetired()).isTrue();
   }
 
   @Test
@@ -408,7 +436,9 @@ class MoverTest {
       serve("z01", status);
       // The search for a copy passes over a zone that takes 3 s to connect.
       var _ = await(client.zone("z01").job("j"));
-      assertThat(failure(client.retire("j", ""))).hasMessageContaining("z01 has a false copy");
+      assertThat(failure(client.retire("j", "")))
+          .hasMessageContaining("z01 has a false copy")
+          .matches(it -> !it.isRefusal());
     }
     assertThat(failure(client.retireIn("z01", "j", ""))).hasMessageContaining("is in z02");
     assertThat(retired).hasValue(0);

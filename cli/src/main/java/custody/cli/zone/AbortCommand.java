@@ -38,8 +38,10 @@ public final class AbortCommand implements Runnable {
   @Override
   public void run() {
     try (CustodyClient client = connection.open()) {
-      String sender = from == null ? holder(client) : Sites.zone(client.directory(), from);
-      AbortReply reply = await(client.zone(sender).abort(job));
+      // A rerun may find the job in another zone, so this call must die with the job's epoch.
+      JobInfo found = from == null ? locate(client) : JobInfo.getDefaultInstance();
+      String sender = from == null ? found.getZone() : Sites.zone(client.directory(), from);
+      AbortReply reply = await(client.zone(sender).abort(job, found.getEpoch()));
       if (reply.getCalledOff() && !reply.getReclaiming()) {
         output.say(reply, "The move of %s has ended. It stays in %s.".formatted(job, sender));
         return;
@@ -55,11 +57,11 @@ public final class AbortCommand implements Runnable {
     }
   }
 
-  private String holder(CustodyClient client) {
+  private JobInfo locate(CustodyClient client) {
     JobInfo found = await(client.locate(job));
     if (found.getStatus() == JobInfo.Status.STRANDED) {
       throw Failure.failed("%s is stranded: %s", job, found.getProblem());
     }
-    return found.getZone();
+    return found;
   }
 }

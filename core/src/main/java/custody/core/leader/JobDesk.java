@@ -266,7 +266,21 @@ final class JobDesk {
     if (term.proposals().isBacklogged()) {
       throw Refused.overloaded("commands are waiting");
     }
-    retire(retire.build(), answer);
+    if (isForAnotherEpoch(request)) {
+      Reply.Builder no = retired(job, /* already= */ false);
+      term.barriers().after(answer, () -> answer.send(no));
+    } else {
+      retire(retire.build(), answer);
+    }
+  }
+
+  /** A job that has ended has no later epoch to spare. */
+  private boolean isForAnotherEpoch(RetireJobRequest request) {
+    var job = term.state().jobs().find(request.getJob());
+    return request.getEpoch() != 0
+        && !job.holds(request.getEpoch())
+        && job.standing() != JobRow.Standing.RETIRED
+        && job.standing() != JobRow.Standing.STRANDED;
   }
 
   /** A later command of the entry may bring the job here, after the Retire has passed it over. */

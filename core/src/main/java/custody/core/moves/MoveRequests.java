@@ -204,7 +204,14 @@ public final class MoveRequests {
     if (term.proposals().isBacklogged()) {
       throw Refused.overloaded("commands are waiting");
     }
-    abort(Inputs.name("the job's id", request.getJob()), 0, /* endedOne= */ false, answer);
+    String job = Inputs.name("the job's id", request.getJob());
+    Job found = term.state().jobs().find(job);
+    if (request.getEpoch() == 0 || found.holdsOrSeals(request.getEpoch())) {
+      abort(job, 0, /* endedOne= */ false, answer);
+    } else {
+      var none = Reply.newBuilder().setAbort(AbortReply.getDefaultInstance());
+      term.barriers().after(answer, () -> answer.send(none));
+    }
   }
 
   /**

@@ -102,6 +102,10 @@ public final class Workers {
   /** Starts a failed job again from its stored state, on another worker if one can have it. */
   public void retry(RetryJobRequest request, Answer answer) {
     Job job = state.jobs().find(Inputs.name("the job's id", request.getJob()));
+    if (request.getEpoch() != 0 && !job.holds(request.getEpoch())) {
+      answer.send(Reply.newBuilder().setRetryJob(RetryJobReply.getDefaultInstance()));
+      return;
+    }
     Placement placement = placements.get(job);
     boolean quarantined = scheduler.quarantineOf(job.id()) != null;
     boolean failed = quarantined || (placement != null && placement.hasFailed());

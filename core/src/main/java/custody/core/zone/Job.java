@@ -288,6 +288,10 @@ public final class Job {
     return standing == Standing.HELD && this.epoch == epoch;
   }
 
+  public boolean holdsOrSeals(long epoch) {
+    return holds(epoch) || (standing == Standing.SEALED && this.epoch == epoch);
+  }
+
   /** R5: whether its opening record is known to be the sink's head. */
   public boolean mayRun() {
     return standing == Standing.HELD && unconfirmed.isEmpty();
