@@ -9,6 +9,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import custody.api.AbortRequest;
 import custody.api.Caller;
 import custody.api.CloseRequest;
 import custody.api.CreateJobRequest;
@@ -171,6 +172,56 @@ class FinalAnswersTest extends Script {
     seconds(2);
 
     assertThat(replies).isEmpty();
+  }
+
+  private void leaveAndComeBack() {
+    assertThat(z1.operator.move(JOB, "z2").outcome()).isEqualTo(DONE);
+    assertThat(z2.operator.move(JOB, "z1").outcome()).isEqualTo(DONE);
+  }
+
+  @Test
+  void aLateAbortSparesTheMoveOfAJobThatHasComeBack() {
+    leaveAndComeBack();
+    network.cut("z1", "z2");
+    seconds(5);
+    Call move = z1.operator.move(JOB, "z2");
+    seconds(1);
+    var abort = AbortRequest.newBuilder().setJob(JOB);
+
+    Reply late = await(once(Request.newBuilder().setAbort(abort.setEpoch(1))));
+    Reply timely = await(once(Request.newBuilder().setAbort(abort.setEpoch(3))));
+    network.heal();
+
+    assertThat(late.getAbort().getCalledOff()).isFalse();
+    assertThat(timely.getAbort().getCalledOff()).isTrue();
+    assertThat(move.outcome()).isEqualTo(GAVE_UP);
+  }
+
+  @Test
+  void aLateRetryDoesNotStartIt() {
+    leaveAndComeBack();
+    worker(z1).setJob(WorkersTest.job((_, _) -> null));
+    until(() -> z1.operator.getJob(JOB).await().getGetJob().getStatus() == JobInfo.Status.FAILED);
+    worker(z1).setJob(new PayingJob());
+    var retry = RetryJobRequest.newBuilder().setJob(JOB);
+
+    Reply late = await(once(Request.newBuilder().setRetryJob(retry.setEpoch(1))));
+    Reply timely = await(once(Request.newBuilder().setRetryJob(retry.setEpoch(3))));
+
+    assertThat(late.getRetryJob().getRetried()).isFalse();
+    assertThat(timely.getRetryJob().getRetried()).isTrue();
+  }
+
+  @Test
+  void aLateRetirementDoesNotEndIt() {
+    leaveAndComeBack();
+    var retire = RetireJobRequest.newBuilder().setJob(JOB);
+
+    Reply late = await(once(Request.newBuilder().setRetireJob(retire.setEpoch(1))));
+    Reply timely = await(once(Request.newBuilder().setRetireJob(retire.setEpoch(3))));
+
+    assertThat(late.getRetireJob().getRetired()).isFalse();
+    assertThat(timely.getRetireJob().getRetired()).isTrue();
   }
 
   private boolean isArrivingIn(SimulatedZone zone) {
