@@ -84,26 +84,25 @@ final class Survey {
 
   /**
    * Listed replicas that may have joined unknown to every log so far. A majority of the old voters
-   * would have stored that, so each of those must have lost its data. Only a minority may, apart
-   * from those that were removed and then emptied.
+   * would have stored that, so each of those must have lost its data. Only a minority of the grown
+   * group may, apart from those that were removed and then emptied.
    */
   private Set<Member> newcomers() {
-    long emptied =
-        longest.getAwaitedList().stream()
-            .filter(it ->
-                !listed.contains(it)
-                    && answers.containsKey(it)
-                    && !answers.get(it).standing().getWhole())
-            .count();
-    if (emptied + (listed.size() - 1) / 2 <= longest.getVotersCount() / 2) {
-      return Set.of();
-    }
     int highest =
         named(longest).stream().mapToInt(Member::getNumber).reduce(highestLogged, Math::max);
-    return listed.stream()
-        .filter(it -> it.getNumber() > highest)
-        .sorted(Comparator.comparingInt(Member::getNumber))
-        .collect(toCollection(LinkedHashSet::new));
+    Set<Member> newcomers =
+        listed.stream()
+            .filter(it -> it.getNumber() > highest)
+            .sorted(Comparator.comparingInt(Member::getNumber))
+            .collect(toCollection(LinkedHashSet::new));
+    int voters = longest.getVotersCount();
+    long emptied = longest.getAwaitedList().stream().filter(this::mayHaveBeenEmptied).count();
+    return emptied + (voters + newcomers.size() - 1) / 2 > voters / 2 ? newcomers : Set.of();
+  }
+
+  private boolean mayHaveBeenEmptied(Member member) {
+    Answer answer = member.equals(self) ? new Answer(0, own) : answers.get(member);
+    return !listed.contains(member) && answer != null && !answer.standing().getWhole();
   }
 
   /** Those to ask. A suspended voter is among them, since it may have the longest log. */

@@ -4,6 +4,7 @@ import static custody.replication.raft.World.ELECTION_TICKS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,56 @@ class GrownGroupTest {
   }
 
   @Test
+  void soDoTheyIfTheGroupHadFiveOnlyOnItsWayToOtherThree() {
+    world.crash(3);
+    List<MemoryStore> old = List.of(world.disk(1).durablePart(), world.disk(2).durablePart());
+    List.of(4, 5).forEach(world::start);
+    changeTo(5);
+    world.listed = World.members(IntStream.of(1, 4, 5));
+
+    List.of(4, 5).forEach(world::crash);
+    List.of(1, 2).forEach(number -> world.replaceDisk(number, old.get(number - 1)));
+    List.of(1, 2, 3).forEach(world::start);
+
+    assertAllWaitFor(4, 5);
+  }
+
+  /** Replica 2 missed the change, and of the two that stored it only one is still a member. */
+  @Test
+  void oneOldDiskAndARemovedReplicaThatWasEmptiedWaitForItsSuccessor() {
+    world.crash(2);
+    MemoryStore old = world.disk(1).durablePart();
+    world.start(4);
+    changeTo(IntStream.of(1, 2, 4));
+    world.write();
+
+    world.crash(4);
+    world.replaceDisk(1, old);
+    world.wipe(3);
+    List.of(1, 2, 3).forEach(world::start);
+
+    assertAllWaitFor(4);
+  }
+
+  private void assertAllWaitFor(int... newcomers) {
+    int entries = world.committed.size();
+    world.pass(LONG);
+    assertThat(List.of(1, 2, 3))
+        .allSatisfy(it -> assertThat(world.run(it).raft.waitingFor()).contains("replica 4"));
+
+    IntStream.of(newcomers).forEach(world::start);
+    world.write();
+    world.await("it has caught up", () -> world.run(1).appliedIndex() > entries);
+  }
+
+  @Test
+  void theSuccessorOfAReplicaThatIsStillWholeHoldsUpNoStart() {
+    world.listed = World.members(IntStream.of(1, 2, 4));
+    restartThree();
+    world.write();
+  }
+
+  @Test
   void oneNewcomerThatWasNeverStartedHoldsUpNoStart() {
     world.listed = World.members(IntStream.rangeClosed(1, 4));
     restartThree();
@@ -71,13 +122,17 @@ class GrownGroupTest {
   }
 
   private void changeTo(int size) {
-    world.listed = World.members(IntStream.rangeClosed(1, size));
+    changeTo(IntStream.rangeClosed(1, size));
+  }
+
+  private void changeTo(IntStream numbers) {
+    world.listed = World.members(numbers);
     world.await(
         "the members have changed",
         () -> {
           world.awaitLeader().raft.changeMembers(world.listed, new CompletableFuture<>());
           world.pass(ELECTION_TICKS);
-          return world.membership().getVotersCount() == size;
+          return Set.copyOf(world.membership().getVotersList()).equals(world.listed);
         });
   }
 }
