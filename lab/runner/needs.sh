@@ -7,6 +7,7 @@ needs=(
   "git git build"
   "ip iproute2 build"
   "shellcheck shellcheck shellcheck"
+  "gcc gcc gcc"
   "gcc gcc spin"
   "g++ g++ spin"
   "spin spin spin"

@@ -1,18 +1,13 @@
 package custody.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
-import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import custody.core.log.ClockReading;
 import custody.core.log.SinkMessage;
 import custody.core.sink.Clocks;
 import custody.core.sink.SinkLeader;
 import custody.server.offsite.SeenLog;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -34,7 +29,7 @@ final class ClockExchange implements Clocks {
   private static final Duration WARN_AFTER = Duration.ofSeconds(30);
 
   private static final long PROCESS = new SecureRandom().nextLong() | 1;
-  private static final long BOOT = readBoot();
+  private static final long BOOT = KernelClocks.boot(Path.of("/proc"));
 
   private final Siblings siblings;
   private final SinkSettings settings;
@@ -81,18 +76,6 @@ final class ClockExchange implements Clocks {
   @Override
   public long boot() {
     return BOOT;
-  }
-
-  /** On Linux, {@link System#nanoTime} counts from the boot, plus a container's own offset. */
-  private static long readBoot() {
-    Path offsets = Path.of("/proc/self/timens_offsets");
-    try {
-      String boot = Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
-      String clock = Files.exists(offsets) ? boot + Files.readString(offsets) : boot;
-      return Hashing.sha256().hashString(clock, UTF_8).asLong();
-    } catch (IOException _) {
-      return 0;
-    }
   }
 
   @Override

@@ -2,12 +2,17 @@ package custody.server;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import custody.core.log.ClockAdjustments;
+import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +47,21 @@ final class KernelClocks {
             .setSuspendedMs((sinceBoot - monotonic) / MS)
             .build();
       }
+    }
+  }
+
+  /**
+   * Names the monotonic clock, which counts from the boot plus a container's own offset. Returns 0
+   * if the boot is unknown, as where a container masks its id with an empty file.
+   */
+  static long boot(Path proc) {
+    Path offsets = proc.resolve("self/timens_offsets");
+    try {
+      String boot = Files.readString(proc.resolve("sys/kernel/random/boot_id"));
+      String clock = Files.exists(offsets) ? boot + Files.readString(offsets) : boot;
+      return boot.isBlank() ? 0 : Hashing.sha256().hashString(clock, UTF_8).asLong();
+    } catch (IOException _) {
+      return 0;
     }
   }
 
