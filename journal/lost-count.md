@@ -8,7 +8,7 @@ The shard gives its count in its reply to each probe, and the zone's leader coun
 A zone's new leader has been told nothing. For that case the shard notes how far each zone's wall clock is from its count. Without that note, a shard whose date was behind would pay early after a blackout that left every clock right.
 Such a clock [only confirms a time](bugs/one-zone-clock-delays-every-job.md), since it may be the wrong one.
 A count stands only if [another clock bears it out](bugs/lone-count-sets-the-time.md).
-The note needs format 6. Until then such a zone's wall clock is taken as it is, for an outage of up to an hour.
+The note needs format 6. Until then such a zone [cannot tell the time](bugs/unconfirmed-time-pays-early.md).
 
 We had [turned down asking the zones](calendar.md#one-rule-for-wrong-clocks), since one that lied would move the others' payments. Taking the lesser of the two times answers that. Zones alone make no step early. They make steps late only as a majority, and by no more than the outage and a minute, or an hour if that is less.
 
@@ -22,7 +22,7 @@ We had [turned down asking the zones](calendar.md#one-rule-for-wrong-clocks), si
 
 **No fix is possible** if most zones are wrong in the same way: they restart too, and their wall clocks gain as much. Every clock then reads what it would after a longer outage.
 
-**The model** (`lab/models/clocks.cc`) found one error in the first draft. There, accepting the clocks went back to the last noted time, and lost time that both sides had counted. It now goes on from the lesser of the two. The model takes most zones to be right, and `LostCountTest` has the zones that are not.
+**The model** (`lab/models/clocks.cc`) found one error in the first draft. There, accepting the clocks went back to the last noted time, and lost time that both sides had counted. It now goes on from the lesser of the two. The model takes most zones to be right, and `recount.cc` has the zones that are not. That one found [two more errors](bugs/unconfirmed-time-pays-early.md), at four and five faults.
 
 **Seeds** found another. While the shard waited for its zones, it still paid by its machines' old counts. One seed dated a payment 11 s behind, and another paid 31 ms early. It now pays nothing until it has settled on a count. It does not wait if it has heard every machine and the zones are no further behind.
 
@@ -38,6 +38,8 @@ Seeds are tied to a commit, and later changes shift their dice. So each cause ha
 | 5414038, at bf176079 | `NEVER_EARLY`, by 1.2 s | [A count that no other clock bore out](bugs/lone-count-sets-the-time.md) |
 | 7117203, at aeeffe1a | `NEVER_EARLY`, by 1.4 s | [Zones that had yet to be told](bugs/untold-zones-confirm-lost-time.md) |
 | 7126296, at 75684818, and 8800930, at 5062e6b4 | `NEVER_EARLY` | [An operator was asked about a suspension](bugs/suspension-delays-every-job.md) |
+
+A seed of format 5 broke `ON_TIME_AGAIN`, since `clocks accept` went by a round that lacked the one machine that had run on. It now waits for a whole round (`LostCountTest.norByAnOperator…`).
 
 With the rules of aac3ed21, we ran those of the seeds 7116000 to 7137999 that move several clocks, which is about a third. All passed. The first 6,000 had also run while those rules were written.
 

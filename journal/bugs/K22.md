@@ -16,6 +16,7 @@ A source of 0.3.0 does not know the call, and the copy then begins again as befo
 **Longer cuts.** A cut of over 30 s still cost a new comparison. The 30 s now run only while another source could be tried, and the source waits for as long as it can remember what was written: 32 MiB of keys. A new copy may take the place of one that has waited a minute. `CopyCallTest` has the caller's side. No tester has tried this.
 
 **What remains.** A zone waits only 75 s, since rows that were compared may hold states that must be erased. A source that has forgotten writes must compare again. What was fetched is kept.
+So a replica never catches up if such cuts come more often than one comparison takes. Ending that needs a feature, **stored hashes of key ranges**, with which a comparison reads only what differs. A source that waits longer only moves the limit, since its memory of writes is bounded.
 
 **A replica drops its data with no check that the copy can finish.** Its entries are safe: it drops only once a majority without it has stored an entry that comes after all of its own, and the copy keeps links to the same files.
 The harm was that the drop [closed its gate](slow-copy-turns-one-crash-into-outage.md), [freed no room](copy-fills-disk-with-erased-rows.md) and [hid who the members were](dropped-log-hides-a-return.md), and all three are fixed. Keeping the data would keep erased states without limit.

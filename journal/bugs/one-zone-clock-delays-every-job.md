@@ -6,15 +6,20 @@
 
 **Cause.** The time that more than half of two zones have reached is the lower one. And a new leader's wall clock weighed as much as a count.
 
-**Fix.** Half of the zones are enough if they have counted, and only wall clocks say otherwise. A zone's wall clock can only confirm the shard's time or withhold that, and it does not overrule a machine that ran on and agrees with the shard's wall clocks. `status` names the zones that are furthest behind.
+**Fix.** A zone's wall clock can only confirm the shard's time or withhold that. More than half of the zones must have reached a time. If exactly half have, and the rest are over 10 s behind, the shard waits, and `status` names the zones that are furthest behind. It goes on with no schedule moved once the wrong clock is set, or the operator chooses.
 
-**What failed.** Letting one of two counts outvote the other whenever it was the later. A seed then paid 1.6 s early, by a count that had jumped.
+**What failed.** Three rules broke that tie, and each paid early.
 
-**The second fix.** So the lower count stood, and one of two zones that was suspended or lied still delayed every step. The other now prevails if both its clocks have kept step, and its count is within a second of the shard's own time.
+| The later half prevails | What it paid early |
+| --- | --- |
+| Always | 1.6 s in a seed, by a count that had jumped |
+| If it has counted, and the rest have only wall clocks | Any amount, if one zone of two echoed a sink that had booted ahead |
+| Also against a count, if it agrees with the shard's clocks | Up to an hour, in the same way |
 
-**Tests.** `LostCountTest.theWallClockOfOneOfTwoZonesDelaysNothing`, and the seven that follow it.
+No rule can break it. Right clocks beside a zone that is behind read exactly as fast clocks do beside a zone that echoes them.
 
-**Cost.** If only wall clocks are left and the zones' are over 10 s behind, the shard waits until one side is set or the operator chooses.
-With two zones, right clocks beside a zone that lies behind look like fast clocks beside one that echoes them. We now survive the first, which is one fault. In the second, which is two, steps are early by up to an hour, as they were in 0.4.0 with no liar.
+**Tests.** `LostCountTest.aWrongWallClockInOneOfTwoZonesMovesNoSchedule`, and the eight that follow it. `recount.cc` breaks without `MostZones`, `WaitsOnTie` or `WallConfirms`.
 
-**The tester of the fix.** The finder ran its script after the first fix, and it passed. A tester (a model) later read the code at 96f75302, but ran only reboots with right clocks.
+**Cost.** With two zones, one that is wrong or lies can keep a shard waiting after most of its machines reboot, until the operator runs `clocks accept`. With three zones it cannot.
+
+**The tester of the fix.** The finder ran its script after the first fix, and it passed. A tester (a model) later read the code at 96f75302, but ran only reboots with right clocks. Both saw the earlier rules.

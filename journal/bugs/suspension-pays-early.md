@@ -12,6 +12,6 @@
 
 **Tests.** `LostCountTest.aMachineThatWasDownAsTheOthersWereSuspendedMakesNoNewJobEarly`. The model fails without the rule `AsksForSurvivor`.
 
-**Cost.** After most machines reboot, the shard waits for its zones' next probes. Zones of 0.4.0 confirm any count, so the fix is whole once most zones are upgraded.
+**Cost.** After most machines reboot, the shard waits for its zones' next probes. The first fix [left holes](unconfirmed-time-pays-early.md).
 
 **The tester of the fix.** No tester has tried it yet.

@@ -25,3 +25,14 @@ Nobody else has checked these later changes.
 | `ClockFaults` | A reboot excuses late steps by the leap that a zone has yet to be told of | [That cannot be told from a suspension](../bugs/untold-zones-confirm-lost-time.md). No early step is excused |
 | The simulator's `Loop` | A leader stays stopped while its machine is suspended, even if a pause ends | In seed 6004063 it took a job while its clocks stood still |
 | Raft's `MemoryStore` | It has format 6 | So that every simulation has tags |
+
+These came with the rule that [a tie of the zones waits](../bugs/one-zone-clock-delays-every-job.md).
+
+| Test | Change | Why |
+| --- | --- | --- |
+| Six cases of `LostCountTest`: five in which one zone of two is wrong, and one in which a machine ran on beside slow zones | The shard must pay nothing, and then keep the exact due time once the clock is set or accepted. Five had required it to go on at once | Going on pays early in a run that looks the same |
+| `LostCountTest.aMachineThatRanOnNeedsNoZone…`, and `norIfTheZonesHaveRestartedToo` in formats 4 and 5 | The step may be late by the outage. Each now also plays the run that looks the same | [That run paid early](../bugs/unconfirmed-time-pays-early.md) |
+| `WrongClocksTest.clocksThatNtpSlews…`, backwards | The step must be late by exactly the slew | [Otherwise fast oscillators pay early](../bugs/fast-oscillators-pay-early.md) |
+| `Simulation` and `ClockFaults` | Old formats get the faults of many clocks, and a third of the slewing goes back | Stricter. What NTP adds to an unfinalized shard with no leader is [excused](../bugs/unfinalized-shard-pays-early.md) |
+| `KernelClocksTest` | It compares with a C program, and not with `/proc/uptime`. It checks the raw clock too | Some containers fake that file |
+| `RollingUpgradeIT` | It also runs from 0.3.1 | The manual promises that |

@@ -22,6 +22,15 @@ public final class Adjustments {
 
   /** What NTP added beyond any oscillator's drift. That set the clock, and no such time passed. */
   public static long gainedMs(ClockAdjustments then, ClockAdjustments now) {
+    return Math.max(0, beyondDriftMs(then, now));
+  }
+
+  /** What NTP took away beyond that. It is not counted, since the oscillator may be that fast. */
+  public static long mayHaveLostMs(ClockAdjustments then, ClockAdjustments now) {
+    return Math.max(0, -beyondDriftMs(then, now));
+  }
+
+  private static long beyondDriftMs(ClockAdjustments then, ClockAdjustments now) {
     long slewedMs = now.getSlewedMs() - then.getSlewedMs();
     long driftMs = Math.abs(now.getMonotonicMs() - then.getMonotonicMs()) / DRIFT_PARTS;
     return slewedMs - Math.clamp(slewedMs, -driftMs, driftMs);

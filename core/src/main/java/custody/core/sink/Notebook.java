@@ -1,9 +1,11 @@
 package custody.core.sink;
 
 import custody.api.Reply;
+import custody.core.Format;
 import custody.core.Proposals;
 import custody.core.log.Command;
 import custody.core.log.ShardNote;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +16,15 @@ final class Notebook {
   final ShardNote.Builder note;
 
   private final Proposals<Reply.Builder> proposals;
+  private final Supplier<Format> format;
   private boolean changed;
 
-  Notebook(@Nullable ShardNote logged, Proposals<Reply.Builder> proposals) {
+  /** Whether the last note was logged without the fields of format 6. */
+  private boolean abridged;
+
+  Notebook(
+      @Nullable ShardNote logged, Proposals<Reply.Builder> proposals, Supplier<Format> format) {
+    this.format = format;
     this.note = logged == null ? ShardNote.newBuilder() : logged.toBuilder();
     this.proposals = proposals;
   }
@@ -37,9 +45,19 @@ final class Notebook {
 
   /** Call it before any write or record is decided. */
   void flush() {
-    if (changed) {
+    if (changed || (abridged && format.get().has(6))) {
       changed = false;
-      proposals.submit(Command.newBuilder().setNoteShard(note));
+      abridged = !format.get().has(6);
+      proposals.submit(Command.newBuilder().setNoteShard(loggable()));
     }
+  }
+
+  /** Until format 6, only this leader knows what it has measured of the kernels and the zones. */
+  ShardNote loggable() {
+    ShardNote.Builder copy = note.clone();
+    if (!format.get().has(6)) {
+      copy.clearZoneClocks().getProcessesBuilderList().forEach(it -> it.clearAdjustments());
+    }
+    return copy.build();
   }
 }

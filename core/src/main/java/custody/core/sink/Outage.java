@@ -18,7 +18,14 @@ record Outage(long notedMs, long ownMs, long zonesMs, boolean hasOnlySlept) {
     return Math.max(notedMs, Math.min(ownMs, zonesMs));
   }
 
-  /** Whether going on from that date could pay early, or could delay steps by over an hour. */
+  /** How much more time may have passed than this date allows for. */
+  long leftOutMs(long dateMs) {
+    return Math.max(ownMs, zonesMs) - dateMs;
+  }
+
+  /**
+   * Whether going on from the agreed date could pay early, or could delay steps by over an hour.
+   */
   boolean isInDoubt() {
     return zonesMs == 0 || Math.abs(ownMs - zonesMs) > Timekeeper.BELIEVED_MS;
   }

@@ -3,6 +3,8 @@ package custody.core.sink;
 import custody.core.Format;
 import custody.core.log.ClockReading;
 import custody.core.log.ShardNote;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -88,13 +90,21 @@ final class Processes {
 
   /**
    * A monotonic clock outlasts its processes, and so shows a leap while all were stopped. Clones of
-   * a running machine share its boot, but each has a clock of its own.
+   * a running machine share its boot, but each has a clock of its own. If the note does not say
+   * whose each origin is, the lowest pays nothing early.
    */
   private ShardNote.Process withSameClock(int replica, long boot) {
-    return notebook.note.getProcessesList().reversed().stream()
-        .filter(it -> boot != 0 && it.getBoot() == boot)
-        .filter(it -> !it.hasReplica() || it.getReplica() == replica)
-        .reduce((newer, older) -> newer.hasReplica() || !older.hasReplica() ? newer : older)
+    List<ShardNote.Process> ofBoot =
+        notebook.note.getProcessesList().reversed().stream()
+            .filter(it -> boot != 0 && it.getBoot() == boot)
+            .toList();
+    return ofBoot.stream()
+        .filter(it -> it.hasReplica() && it.getReplica() == replica)
+        .findFirst()
+        .or(() ->
+            ofBoot.stream()
+                .filter(it -> !it.hasReplica() && it.hasOriginMs())
+                .min(Comparator.comparingLong(ShardNote.Process::getOriginMs)))
         .orElse(ShardNote.Process.getDefaultInstance());
   }
 

@@ -83,7 +83,7 @@ public final class SinkLeader implements Leader {
     this.barriers = new Barriers(host);
     this.reservationNews = new ReservationNews(state.ledger());
     this.turns = new Turns(host, barriers, state.ledger().store());
-    this.notebook = new Notebook(state.ledger().note(), proposals);
+    this.notebook = new Notebook(state.ledger().note(), proposals, state::format);
     this.processes = new Processes(notebook, clocks, state::format);
     this.database = new DatabaseCopy(notebook, processes);
     this.marks = new MarkDesk(state.ledger().history(), proposals, host, secret, this::hasResumed);
@@ -268,7 +268,8 @@ public final class SinkLeader implements Leader {
     } else if (request.hasAcceptClocks()) {
       Reply.Builder reply =
           Reply.newBuilder().setAcceptClocks(calendar.accept(request.getAcceptClocks()));
-      proposals.submit(Command.newBuilder().setNoteShard(notebook.note), _ -> answer.send(reply));
+      proposals.submit(
+          Command.newBuilder().setNoteShard(notebook.loggable()), _ -> answer.send(reply));
     } else if (request.hasWriteOff()) {
       ifStillServing(answer, () -> writeOffs.onRequest(caller, request.getWriteOff(), answer));
     } else if (request.hasArchivePayments()) {

@@ -6,6 +6,7 @@ import custody.api.AcceptClocksRequest.OverdueSteps;
 import custody.core.Adjustments;
 import custody.core.Format;
 import custody.core.Refused;
+import custody.core.log.ClockAdjustments;
 import custody.core.log.ShardNote;
 import custody.core.sink.ClockRounds.Reading;
 import custody.core.sink.ZoneClocks.Claim;
@@ -35,6 +36,8 @@ final class Timekeeper {
 
   static final long NOTE_EVERY_MS = 60_000;
 
+  private static final long NOTED_SLEW_MS = 100;
+
   /** The most that a clock gains between two notes. */
   private static final long DRIFT_MS = NOTE_EVERY_MS / Adjustments.DRIFT_PARTS;
 
@@ -50,7 +53,7 @@ final class Timekeeper {
    *
    * @param wallMs the date by their wall clocks, or 0 if those disagree
    */
-  private record Round(List<Reading> readings, long tookMs, long wallMs) {
+  private record Round(List<Reading> readings, long tookMs, long wallMs, boolean isComplete) {
     /** Even right clocks differ by the time between their readings. */
     long slackMs() {
       return TOLERANCE_MS + tookMs;
@@ -71,7 +74,7 @@ final class Timekeeper {
   /** Set while the shard does not know the date, with the round that last showed that. */
   private @Nullable Outage outage;
 
-  private Round outageRound = new Round(List.of(), 0, 0);
+  private Round outageRound = new Round(List.of(), 0, 0, false);
 
   /** When this outage was first seen, by the leader's monotonic clock. */
   private long lostSinceMs;
@@ -155,11 +158,14 @@ final class Timekeeper {
     }
     Agreement walls =
         Agreement.among(readings, Reading::wallMs, rounds.majority(), TOLERANCE_MS + tookMs);
-    var round = new Round(readings, tookMs, walls.reachedMs());
+    var round = new Round(readings, tookMs, walls.reachedMs(), isComplete(number));
     Agreement now = Agreement.among(readings, this::countedMs, rounds.majority(), round.slackMs());
-    if (!now.exists() && (outage == null || isComplete(number))) {
+    if (!now.exists() && (outage == null || round.isComplete())) {
       Agreement recounted = walls.exists() ? recount(round) : withoutSleep(round);
-      now = isComplete(number) || notebook.note.getElapsedMs() == 0 ? recounted : now;
+      now = round.isComplete() || notebook.note.getElapsedMs() == 0 ? recounted : now;
+      if (now.exists() && outage != null) {
+        zones.onRecount(now.reachedMs() - offsetMs(), outage.leftOutMs(now.reachedMs()));
+      }
     }
     if (now.exists()) {
       outage = null;
@@ -194,12 +200,9 @@ final class Timekeeper {
     }
     long survivingMs = survivingMs(round);
     long ownMs = survivingMs > 0 ? survivingMs : round.wallMs();
-    boolean isByWallClocks = Math.abs(ownMs - round.wallMs()) <= round.slackMs();
     // The zones' times are as of now, and the shard's may be from the start of the round.
     long shiftMs = offsetMs() - round.tookMs();
-    long toldMs =
-        zones.reachedMs(
-            new Claim(ownMs - shiftMs, survivingMs > 0, isByWallClocks, round.wallMs()));
+    long toldMs = zones.reachedMs(new Claim(ownMs - shiftMs, round.wallMs()));
     // Without a zone, no job can pay.
     boolean hasNoZone = zones.zones().isEmpty();
     long zonesMs = hasNoZone ? ownMs : toldMs == 0 ? 0 : toldMs + shiftMs;
@@ -275,9 +278,7 @@ final class Timekeeper {
         // It may have been read first, and to err behind pays nothing early.
         noteOrigin(reading, nowMs - round.tookMs());
       }
-      if (areAdjustmentsDue(reading)) {
-        noteOrigin(reading, countedMs(reading));
-      }
+      noteAdjustments(reading);
     }
     if (notebook.note.getElapsedMs() == 0 || nowMs >= notedMs() + NOTE_EVERY_MS) {
       notebook.edit().setElapsedMs(nowMs - offsetMs());
@@ -285,21 +286,34 @@ final class Timekeeper {
     }
   }
 
-  /** They are noted each minute, so that a clock cannot save up its allowance for drift. */
-  private boolean areAdjustmentsDue(Reading reading) {
+  /**
+   * They are noted each minute, so that a clock cannot save up its allowance for drift. Slewing is
+   * put into the origin sooner, since before format 6 a new leader learns of it only from that.
+   */
+  private void noteAdjustments(Reading reading) {
     ShardNote.Process.Builder process = notebook.process(reading.process());
-    return process != null
-        && reading.adjustments() != null
-        && format.get().has(6)
-        && (!process.hasAdjustments()
-            || reading.monotonicMs() >= process.getAdjustments().getMonotonicMs() + NOTE_EVERY_MS);
+    ClockAdjustments now = reading.adjustments();
+    if (process == null || now == null) {
+      return;
+    }
+    if (process.hasAdjustments()) {
+      ClockAdjustments then = process.getAdjustments();
+      long lostMs = Adjustments.mayHaveLostMs(then, now);
+      if (lostMs + Adjustments.gainedMs(then, now) < NOTED_SLEW_MS
+          && reading.monotonicMs() < then.getMonotonicMs() + NOTE_EVERY_MS) {
+        return;
+      }
+      // The count falls behind only as far as most machines do, and each of those adds its share.
+      zones.onMayHaveLost(lostMs / rounds.majority());
+    }
+    noteOrigin(reading, countedMs(reading));
   }
 
   private void noteOrigin(Reading reading, long dateMs) {
     for (ShardNote.Process.Builder process : notebook.edit().getProcessesBuilderList()) {
       if (process.getId() == reading.process()) {
         process.setOriginMs(dateMs - offsetMs() - reading.monotonicMs()).clearAdjustments();
-        if (reading.adjustments() != null && format.get().has(6)) {
+        if (reading.adjustments() != null) {
           process.setAdjustments(reading.adjustments());
         }
       }
@@ -354,7 +368,9 @@ final class Timekeeper {
   /** The operator says that the wall clocks are right. Returns how far ahead they were, or 0. */
   long accept(OverdueSteps overdue) {
     if (outage != null) {
-      if (!outage.needsOperator()) {
+      if (!outageRound.isComplete()) {
+        throw Refused.unavailable("the shard is still comparing its clocks");
+      } else if (!outage.needsOperator()) {
         throw Refused.unavailable("the shard " + problem());
       }
       return endOutage(outage, overdue);
@@ -371,6 +387,7 @@ final class Timekeeper {
     }
     long wallMs = outageRound.wallMs();
     acceptJump(wallMs - nowMs);
+    zones.onRecount(wallMs - offsetMs(), ended.leftOutMs(nowMs));
     noteOrigins(outageRound, new Agreement(wallMs, wallMs));
     outage = null;
     return wallMs - ended.notedMs();

@@ -39,14 +39,8 @@ final class ZoneClocks {
 
   private static final int MOST_NAMED = 3;
 
-  /**
-   * The time by the shard's own clocks.
-   *
-   * @param isCounted whether one of its machines has run on, and counted to it
-   * @param isByWallClocks whether its wall clocks say so
-   * @param wallMs the date by its wall clocks
-   */
-  record Claim(long timeMs, boolean isCounted, boolean isByWallClocks, long wallMs) {}
+  /** The time by the shard's own clocks, and the date by its wall clocks. */
+  record Claim(long timeMs, long wallMs) {}
 
   private record Heard(String zone, long wallMs, long countMs, long atMs) {}
 
@@ -72,7 +66,7 @@ final class ZoneClocks {
     long countMs = Math.clamp(probe.getCountMs(), 0, LATEST_MS);
     var zone = new Heard(probe.getZone(), wallMs, countMs, host.monotonicMs());
     heard.put(zone.zone(), zone);
-    if (nowMs > 0 && wallMs > 0 && state.format().has(6)) {
+    if (nowMs > 0 && wallMs > 0) {
       noteOrigin(zone, nowMs - wallMs);
       if (untoldMs(zone) > 0 && zone.atMs() >= freshFromMs && countMs <= nowMs + PRECISION_MS) {
         notebook.edit();
@@ -83,8 +77,20 @@ final class ZoneClocks {
 
   /** The shard may have gone on without this much time. Zones count it until they are told. */
   void onMayHaveLost(long ms) {
-    freshFromMs = host.monotonicMs() + TOLERANCE_MS;
-    for (ZoneClock.Builder zone : notebook.note.getZoneClocksBuilderList()) {
+    notebook.note.getZoneClocksBuilderList().forEach(zone -> addUntold(zone, ms));
+  }
+
+  /** The shard goes on from this time after an outage, and may have left that much of it out. */
+  void onRecount(long nowMs, long leftOutMs) {
+    onMayHaveLost(leftOutMs);
+    for (Heard zone : answering()) {
+      addUntold(noted(zone), timeMs(zone) - nowMs);
+    }
+  }
+
+  private void addUntold(ZoneClock.@Nullable Builder zone, long ms) {
+    if (zone != null && ms > 0) {
+      freshFromMs = host.monotonicMs() + TOLERANCE_MS;
       notebook.edit();
       zone.setUntoldMs(Math.min(zone.getUntoldMs() + ms, LATEST_MS));
     }
@@ -129,45 +135,38 @@ final class ZoneClocks {
     return 2 * answering().size() > zones().size();
   }
 
-  /** Whether every zone answers, and none is of a release that tells the time. */
+  /** Whether every zone answers, and none can tell the time. */
   boolean canNoneTell() {
-    return answering().stream().filter(it -> it.wallMs() == 0).count() == zones().size();
+    return answering().stream().filter(it -> !canTell(it)).count() == zones().size();
   }
 
-  /** The time that more than half of the answering zones have reached, or 0. */
-  long reachedMs(Claim claim) {
-    // Each vote is taken once, since the clock moves on while they are sorted.
-    List<Heard> voters =
-        answering().stream()
-            .filter(it -> it.wallMs() > 0 || claim.isCounted())
-            .map(it -> Map.entry(it, voteMs(it, claim)))
-            .sorted(Map.Entry.comparingByValue())
-            .map(Map.Entry::getKey)
-            .toList();
-    if (voters.isEmpty()) {
-      boolean isShort = Math.abs(claim.timeMs() - stoppedMs()) <= Timekeeper.BELIEVED_MS;
-      return isShort && !answering().isEmpty() ? stoppedMs() : 0;
-    }
-    long byMostMs = voteMs(voters.get((voters.size() - 1) / 2), claim);
-    return Math.max(byMostMs, breakTieMs(voters, claim, byMostMs));
+  private boolean canTell(Heard zone) {
+    return zone.countMs() > 0 || isMeasured(zone);
+  }
+
+  /** The shard's date may have been behind an unmeasured wall clock by any amount. */
+  private boolean isMeasured(Heard zone) {
+    return zone.wallMs() > 0 && noted(zone) != null;
   }
 
   /**
-   * The later half of the zones prevails if it has counted, and either the rest have not or it
-   * confirms the shard's clocks. Against a count, that may add an hour at most. Otherwise it is 0.
+   * The time that more than half of the zones that tell it have reached, or 0. If exactly half bear
+   * out much more of the claim, either half may be the wrong one, so it is 0 too.
    */
-  private long breakTieMs(List<Heard> voters, Claim claim, long byMostMs) {
-    List<Heard> earlier = voters.subList(0, voters.size() / 2);
-    List<Heard> later = voters.subList(earlier.size(), voters.size());
-    long countMs = timeMs(later.getFirst());
-    long addedMs = countMs - Math.max(byMostMs, notebook.note.getElapsedMs());
-    boolean prevails =
-        agree(countMs, claim.timeMs())
-            ? addedMs <= Timekeeper.BELIEVED_MS || earlier.stream().noneMatch(this::hasKeptStep)
-            : earlier.stream().allMatch(it -> it.countMs() == 0);
-    return prevails && later.stream().allMatch(this::hasKeptStep)
-        ? Math.min(countMs, claim.timeMs())
-        : 0;
+  long reachedMs(Claim claim) {
+    long[] votesMs =
+        answering().stream()
+            .filter(this::canTell)
+            .mapToLong(it -> voteMs(it, claim))
+            .sorted()
+            .toArray();
+    if (votesMs.length == 0) {
+      boolean isShort = Math.abs(claim.timeMs() - stoppedMs()) <= Timekeeper.BELIEVED_MS;
+      return isShort && !answering().isEmpty() ? stoppedMs() : 0;
+    }
+    long byMostMs = votesMs[(votesMs.length - 1) / 2];
+    long byHalfMs = Math.min(votesMs[votesMs.length / 2], claim.timeMs());
+    return byHalfMs - byMostMs > SKEW_MS ? 0 : byMostMs;
   }
 
   /** A time that the shard had reached as it stopped. A payment may be dated ahead of the count. */
@@ -198,21 +197,16 @@ final class ZoneClocks {
   /** A wall clock may be the wrong one, so it can withhold its consent, and not set the time. */
   private long voteByWallClockMs(Heard zone, Claim claim) {
     long timeMs = byWallClockMs(zone);
-    boolean isMeasured = zone.wallMs() > 0 && noted(zone) != null;
-    if (claim.isCounted() && (claim.isByWallClocks() || !isMeasured)) {
-      return claim.timeMs() - untoldMs(zone);
-    }
-    // The shard's date may have been behind an unmeasured clock by any amount.
-    boolean isTooLong =
-        !isMeasured && timeMs - notebook.note.getElapsedMs() > Timekeeper.BELIEVED_MS;
     long earlierMs = Math.min(claim.timeMs(), claim.wallMs() - notebook.note.getOffsetMs());
-    if (isTooLong || timeMs < earlierMs - SKEW_MS) {
+    if (!isMeasured(zone) || timeMs < earlierMs - SKEW_MS) {
       return 0;
+    } else if (timeMs < claim.timeMs() - SKEW_MS) {
+      return Math.min(timeMs, earlierMs);
     } else if (Math.abs(zone.wallMs() + ageMs(zone) - claim.wallMs()) <= SKEW_MS) {
       return Math.min(timeMs, claim.timeMs()); // If it has gained, it was slow before.
     }
     boolean isBorneOut = timeMs <= claim.timeMs() + SKEW_MS || doesAnotherSay(timeMs, zone);
-    return isBorneOut || claim.isCounted() ? timeMs : 0;
+    return isBorneOut ? timeMs : 0;
   }
 
   private boolean doesAnotherSay(long timeMs, Heard zone) {
@@ -225,11 +219,6 @@ final class ZoneClocks {
 
   private long timeMs(Heard zone) {
     return zone.countMs() > 0 ? zone.countMs() + ageMs(zone) - untoldMs(zone) : byWallClockMs(zone);
-  }
-
-  /** Whether it has a count, and its wall clock is near that. */
-  private boolean hasKeptStep(Heard zone) {
-    return zone.countMs() > 0 && Math.abs(timeMs(zone) - byWallClockMs(zone)) <= SKEW_MS;
   }
 
   private long byWallClockMs(Heard zone) {

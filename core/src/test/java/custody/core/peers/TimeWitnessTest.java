@@ -25,6 +25,13 @@ final class TimeWitnessTest {
   }
 
   @Test
+  void itDoesNotAddBackWhatNtpTookAway() {
+    host.nowMs = 60_000;
+    host.slewedMs = -5000;
+    assertThat(countMs()).isEqualTo(TOLD_MS + 60_000);
+  }
+
+  @Test
   void afterASuspensionItHasNoCount() {
     host.suspendedMs = 5000;
     assertThat(countMs()).isZero();

@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** R12, when most of a shard's machines lose count, and it asks its three zones for the time. */
@@ -81,7 +82,9 @@ final class LostCountTest {
   private List<Zone> zones = List.of(new Zone("z01"), new Zone("z02"), new Zone("z03"));
   private PayingSink sink = new PayingSink();
 
-  /** By the true time. */
+  private String job = "";
+
+  /** When its second step falls due, by the true time. */
   private long dueMs;
 
   @ParameterizedTest
@@ -108,10 +111,21 @@ final class LostCountTest {
     assertOnTime();
   }
 
+  /** Nothing says how far the date was from the zones' wall clocks, so the outage is left out. */
   @ParameterizedTest
-  @ValueSource(ints = {4, 5, 6})
-  void norIfTheZonesHaveRestartedToo(int format) {
-    begin(new Format(format));
+  @CsvSource({"4, 0, 55", "5, 0, 55", "5, -50, 0", "5, 0, 0"})
+  void norDoesABlackoutOfEverySiteBeforeFormat6(int format, long minutesBefore, long minutesAfter) {
+    begin(new Format(format), minutesBefore * MINUTE_MS);
+    zones.forEach(zone -> zone.isTold = false);
+    rebootAll(20_000, minutesAfter * MINUTE_MS);
+    run(1500);
+    assertThat(problem()).isEmpty();
+    assertThat(lateMs()).isBetween(20_000L, 23_500L);
+  }
+
+  @Test
+  void norIfTheZonesHaveRestartedToo() {
+    begin(Format.NEWEST);
     zones.forEach(zone -> zone.isTold = false);
     rebootAll(20_000, 55 * MINUTE_MS);
     run(15_000);
@@ -148,6 +162,16 @@ final class LostCountTest {
     rebootAll(20_000, 0);
     run(15_000);
     assertPaysNothing("by the wall clock of z01, 36 s have passed");
+  }
+
+  @Test
+  void norIfTheShardHasNeverMeasuredItsZonesClocks() {
+    zones.forEach(zone -> zone.isOld = true);
+    begin(Format.NEWEST, -50 * MINUTE_MS);
+    zones.forEach(zone -> zone.isOld = zone.isTold = false);
+    rebootAll(20_000, 0);
+    run(1500);
+    assertThat(lateMs()).isBetween(20_000L, 23_500L);
   }
 
   @Test
@@ -230,12 +254,94 @@ final class LostCountTest {
     assertThat(problem()).isEmpty();
   }
 
-  @Test
-  void aMachineThatRanOnNeedsNoZoneOfThisRelease() {
+  /** The others may have been stopped while it was down, and have begun a schedule since. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 10 * MINUTE_MS})
+  void aMachineThatRanOnBesideOldZonesNeedsNobodyAndPaysNothingEarly(long stoppedMs) {
     zones.forEach(zone -> zone.isOld = true);
     begin(Format.NEWEST);
+    stopTwoUnnoticedAndBeginAJob(stoppedMs);
+    rebootTwo();
+    run(1500);
+    assertThat(problem()).isEmpty();
+    assertThat(lateMs()).isBetween(0L, 3500L);
+  }
+
+  @Test
+  void norDoesItOverruleTheWallClocksOfNewZoneLeaders() {
+    begin(Format.NEWEST);
+    stopTwoUnnoticedAndBeginAJob(10 * MINUTE_MS);
+    zones.forEach(zone -> zone.isTold = false);
+    rebootTwo();
+    run(15_000);
+    assertPaysNothing("have not confirmed");
+  }
+
+  @Test
+  void norDoTheySetATimeBetweenItsCountAndTheShardsWallClocks() {
+    begin(Format.NEWEST);
+    stopTwoUnnoticedAndBeginAJob(10 * MINUTE_MS);
+    zones.forEach(zone -> zone.isTold = false);
+    zones.forEach(zone -> zone.wallAheadMs = 5 * MINUTE_MS);
+    sink.down.clear();
     sink = sink.restartedAs(4, 5, 3);
+    run(15_000);
+    assertOnTime();
+  }
+
+  private void stopTwoUnnoticedAndBeginAJob(long stoppedMs) {
+    sink.down.add(2);
+    sink.pass(stoppedMs);
+    sink.skewMs[0] = sink.skewMs[1] = -stoppedMs;
+    sink.monotonicSkewMs[0] = sink.monotonicSkewMs[1] = -stoppedMs;
+    run(5000);
+    beginJob("new");
+  }
+
+  private void rebootTwo() {
+    sink.down.clear();
+    Arrays.fill(sink.skewMs, 0);
+    sink = sink.restartedAs(4, 5, 3);
+  }
+
+  @Test
+  void zonesThatWereCutOffWhileNtpSlowedTheCountConfirmNoneOfThatTime() {
+    begin(Format.NEWEST);
+    for (long lostMs = 50; lostMs <= 8000; lostMs += 50) {
+      sink.pass(600);
+      Arrays.fill(sink.skewMs, -lostMs);
+      Arrays.fill(sink.monotonicSkewMs, -lostMs);
+      sink.adjusted.setSlewedMs(-lostMs);
+      sink.settle();
+    }
+    beginJob("new");
+    rebootAll(20_000, 0);
+    run(15_000);
+    assertThat(lateMs()).isBetween(-Clocks.TOLERANCE_MS, 8000L);
+  }
+
+  @Test
+  void norDoZonesConfirmTimeThatTheShardWentWithoutAfterItsLastReboot() {
+    begin(Format.NEWEST);
+    rebootAll(DAY_MS, -DAY_MS);
     run(2000);
+    assertThat(accept(OVERDUE_STEPS_UNSPECIFIED).hasAcceptClocks()).isTrue();
+    beginJob("new");
+    rebootAll(20_000, 0);
+    run(15_000);
+    assertPaysNothing("by its zones' count");
+  }
+
+  @Test
+  void evenIfItWentOnByItself() {
+    begin(Format.NEWEST);
+    rebootAll(20 * MINUTE_MS, -10 * MINUTE_MS);
+    run(Timekeeper.PATIENCE_MS);
+    sink.pass(1000);
+    sink.settle();
+    beginJob("new");
+    rebootAll(20_000, 0);
+    run(15_000);
     assertOnTime();
   }
 
@@ -263,6 +369,21 @@ final class LostCountTest {
     sink = sink.restartedAs(4, 5, 3);
     run(15_000);
     assertThat(lateMs()).isEqualTo(2000);
+  }
+
+  @Test
+  void norByAnOperatorWhoAcceptsTheClocksJustAsOneOfItsAnswersIsLost() {
+    begin(Format.NEWEST);
+    sink.pass(20 * MINUTE_MS);
+    Arrays.fill(sink.skewMs, -DAY_MS);
+    sink = sink.restartedAs(4, 5, 3);
+    sink.down.add(2);
+    run(1500);
+    assertThat(accept(OVERDUE_STEPS_UNSPECIFIED).hasRefusal()).isTrue();
+
+    sink.down.clear();
+    run(1000);
+    assertOnTime();
   }
 
   @Test
@@ -333,34 +454,31 @@ final class LostCountTest {
 
   @ParameterizedTest
   @ValueSource(longs = {5 * MINUTE_MS, 120 * MINUTE_MS, -120 * MINUTE_MS})
-  void theWallClockOfOneOfTwoZonesDelaysNothing(long slowMs) {
+  void aWrongWallClockInOneOfTwoZonesMovesNoSchedule(long slowMs) {
     zones = zones.subList(0, 2);
     begin(Format.NEWEST);
     zones.getLast().isTold = false;
     zones.getLast().wallAheadMs = -slowMs;
     rebootAll(20_000, 0);
-    run(15_000);
-    assertOnTime();
+    assertWaitsUntilEveryClockIsRight("by the wall clock of z02");
   }
 
   @Test
-  void norDoesItsWallClockConfirmTheShardsWrongOnes() {
+  void norDoesItConfirmTheShardsWrongOnes() {
     zones = zones.subList(0, 2);
     begin(Format.NEWEST);
     zones.getLast().isTold = false;
     zones.getLast().wallAheadMs = 55 * MINUTE_MS;
     rebootAll(20_000, 55 * MINUTE_MS);
-    run(15_000);
-    assertOnTime();
+    assertWaitsUntilEveryClockIsRight("have not confirmed");
   }
 
   @Test
-  void noZonesWallClockOverrulesAMachineThatRanOnAndAgreesWithItsOwn() {
+  void slowWallClocksOfZonesCostAMachineThatRanOnNoTime() {
     begin(Format.NEWEST);
     restartZonesWithSlowClocks();
-    sink = sink.restartedAs(4, 5, 3);
-    run(2000);
-    assertOnTime();
+    rebootTwo();
+    assertWaitsUntilEveryClockIsRight("by the wall clock of z01");
   }
 
   @Test
@@ -392,33 +510,46 @@ final class LostCountTest {
 
   @ParameterizedTest
   @ValueSource(longs = {20_000, DAY_MS})
-  void oneOfTwoZonesThatWasSuspendedDelaysNothing(long outageMs) {
+  void ifOneOfTwoZonesWasSuspendedTheOperatorDecides(long outageMs) {
     zones = zones.subList(0, 2);
     begin(Format.NEWEST);
     zones.getLast().countAheadMs = -outageMs;
     rebootAll(outageMs, 0);
     run(15_000);
+    assertPaysNothing("by the count of z02");
+
+    assertThat(accept(OverdueSteps.PAY).hasAcceptClocks()).isTrue();
     assertOnTime();
   }
 
   @Test
-  void norDoesOneThatLiesAboutBothItsClocks() {
+  void oneThatLiesAboutBothItsClocksMovesNoSchedule() {
     zones = zones.subList(0, 2);
     begin(Format.NEWEST);
     zones.getLast().countAheadMs = zones.getLast().wallAheadMs = -DAY_MS;
     rebootAll(20_000, 0);
-    run(15_000);
-    assertOnTime();
+    assertWaitsUntilEveryClockIsRight("by the count of z02");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"55, true", "55, false", "1440, true", "1440, false"})
+  void norDoesOneThatEchoesTheShardsWrongClocks(long minutes, boolean otherRunsOn) {
+    zones = zones.subList(0, 2);
+    begin(Format.NEWEST);
+    zones.getFirst().isTold = otherRunsOn;
+    zones.getLast().countAheadMs = zones.getLast().wallAheadMs = minutes * MINUTE_MS;
+    rebootAll(20_000, minutes * MINUTE_MS);
+    assertWaitsUntilEveryClockIsRight("have not confirmed");
   }
 
   @Test
-  void oneOfTwoZonesThatEchoesTheShardsWrongClocksProvesNoLongOutage() {
+  void twoZonesThatDifferByAFewSecondsNeedNobody() {
     zones = zones.subList(0, 2);
     begin(Format.NEWEST);
-    zones.getLast().countAheadMs = zones.getLast().wallAheadMs = DAY_MS;
-    rebootAll(20_000, DAY_MS);
+    zones.getLast().countAheadMs = zones.getLast().wallAheadMs = 5000;
+    rebootAll(20_000, 5000);
     run(15_000);
-    assertPaysNothing("by its zones' count");
+    assertOnTime();
   }
 
   @ParameterizedTest
@@ -566,8 +697,13 @@ final class LostCountTest {
         new PayingSink(
             rows, new HashMap<>(), 0, skewMs, new long[3], sink.down, sink.fedBy, 1, 2, 3);
     run(2000);
-    sink.open("a");
-    dueMs = sink.nowMs() + sink.write(step("a", 1, DELAY_MS)).getWaitMs();
+    beginJob("a");
+  }
+
+  private void beginJob(String id) {
+    job = id;
+    sink.open(job);
+    dueMs = sink.nowMs() + sink.write(step(job, 1, DELAY_MS)).getWaitMs();
     assertThat(dueMs).isEqualTo(sink.nowMs() + DELAY_MS);
   }
 
@@ -595,15 +731,25 @@ final class LostCountTest {
   }
 
   private long lateMs() {
-    return sink.nowMs() + sink.write(step("a", 2, 0)).getWaitMs() - dueMs;
+    return sink.nowMs() + sink.write(step(job, 2, 0)).getWaitMs() - dueMs;
   }
 
   private void assertOnTime() {
     assertThat(lateMs()).isZero();
   }
 
+  private void assertWaitsUntilEveryClockIsRight(String why) {
+    run(15_000);
+    assertPaysNothing(why);
+
+    Arrays.fill(sink.skewMs, 0);
+    zones.forEach(zone -> zone.countAheadMs = zone.wallAheadMs = 0);
+    run(1000);
+    assertOnTime();
+  }
+
   private void assertPaysNothing(String why) {
-    assertThat(sink.call(step("a", 2, 0)).getRefusal().getMessage()).isEqualTo(Calendar.UNKNOWN);
+    assertThat(sink.call(step(job, 2, 0)).getRefusal().getMessage()).isEqualTo(Calendar.UNKNOWN);
     assertThat(problem()).contains("pays nothing", why);
   }
 

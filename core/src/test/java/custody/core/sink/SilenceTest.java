@@ -17,7 +17,8 @@ class SilenceTest {
   private final Notebook notebook =
       new Notebook(
           ShardNote.newBuilder().addProcesses(ShardNote.Process.newBuilder().setId(RAN_ON)).build(),
-          new Proposals<>(host, () -> Format.NEWEST));
+          new Proposals<>(host, () -> Format.NEWEST),
+          () -> Format.NEWEST);
   private Silence silence = ledBy(RAN_ON);
 
   @Test

@@ -16,6 +16,7 @@ import custody.api.Written;
 import custody.core.Committed;
 import custody.core.Format;
 import custody.core.MemoryStore;
+import custody.knownbug.KnownBug;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -275,9 +276,18 @@ final class WrongClocksTest {
   }
 
   /** That is chrony's limit of a twelfth. Each minute, 30 ms pass for an oscillator's drift. */
-  @ParameterizedTest
-  @ValueSource(longs = {5000, -5000})
-  void clocksThatNtpSlewsMoveAStepByNoMoreThanAnOscillatorDrifts(long eachMinuteMs) {
+  @Test
+  void clocksThatNtpSpeedsUpMoveAStepByNoMoreThanAnOscillatorDrifts() {
+    assertThat(lateMsAfterSlewing(5000)).isBetween(-700L, 700L);
+  }
+
+  /** They read as fast oscillators do under a time server that is right. */
+  @Test
+  void thoseThatItSlowsDownDelayAStepByAsMuch() {
+    assertThat(lateMsAfterSlewing(-5000)).isEqualTo(20 * 5000);
+  }
+
+  private long lateMsAfterSlewing(long eachMinuteMs) {
     sink = sink.restartedAs(100, 200, 300);
     sink.pass(30 * DAY_MS);
     sink.open("a");
@@ -289,7 +299,52 @@ final class WrongClocksTest {
       sink.adjusted.setSlewedMs(eachMinuteMs * minute);
       sink = sink.restartedAs(100L + minute / 5, 200L + minute / 5, 300L + minute / 5);
     }
-    assertThat(sink.write(step("a", 2, 0)).getWaitMs()).isBetween(MINUTE_MS - 700, MINUTE_MS + 700);
+    return sink.write(step("a", 2, 0)).getWaitMs() - MINUTE_MS;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 6})
+  void noFormatLetsSlewingAddUpAcrossElections(int format) {
+    startWith(new Format(format));
+    sink.open("a");
+    sink.write(step("a", 1, 4 * MINUTE_MS));
+    for (int round = 1; round <= 300; round++) {
+      slewAheadFor(600);
+      sink.settle();
+      sink = round % 75 == 0 ? sink.restarted() : sink;
+    }
+    assertThat(sink.write(step("a", 2, 0)).getWaitMs()).isBetween(MINUTE_MS - 700, MINUTE_MS);
+  }
+
+  @Test
+  void slewingWhileAShardHasNoLeaderMakesNoStepEarlyFromTheMomentItIsFinalized() {
+    startWith(new Format(5));
+    var _ = sink.state.apply(new Committed(Format.NEWEST.entry(0)));
+    assertOnTimeAfterSlewingWithNoLeader();
+  }
+
+  @Test
+  @KnownBug(value = "unfinalized-shard-pays-early", failsWith = "the wait after slewing")
+  void norBeforeThat() {
+    startWith(new Format(5));
+    assertOnTimeAfterSlewingWithNoLeader();
+  }
+
+  private void assertOnTimeAfterSlewingWithNoLeader() {
+    begin("a");
+    slewAheadFor(36_000);
+    sink = sink.restarted();
+    assertThat(sink.write(step("a", 2, 0)).getWaitMs())
+        .as("the wait after slewing")
+        .isBetween(23_900L, 24_000L);
+  }
+
+  private void slewAheadFor(long ms) {
+    sink.pass(ms);
+    long slewedMs = sink.adjusted.getSlewedMs() + ms / 12;
+    Arrays.fill(sink.skewMs, slewedMs);
+    Arrays.fill(sink.monotonicSkewMs, slewedMs);
+    sink.adjusted.setSlewedMs(slewedMs);
   }
 
   @Test
@@ -305,11 +360,32 @@ final class WrongClocksTest {
   }
 
   @Test
+  void fastOscillatorsThatNtpCorrectsMakeNoStepEarly() {
+    sink.open("a");
+    sink.write(step("a", 1, 61 * MINUTE_MS));
+    for (int minute = 1; minute <= 60; minute++) {
+      sink.pass(MINUTE_MS);
+      sink.adjusted.setSlewedMs(-600L * minute);
+      sink.settle();
+    }
+    assertThat(sink.write(step("a", 2, 0)).getWaitMs()).isEqualTo(MINUTE_MS);
+  }
+
+  @Test
   void clonesOfOneRunningMachineDoNotShareAnOrigin() {
+    assertThat(lateMsAfterRestartingClones(Format.NEWEST)).isZero();
+  }
+
+  @Test
+  void beforeFormat6TheyShareTheOneThatPaysNothingEarly() {
+    assertThat(lateMsAfterRestartingClones(new Format(5))).isBetween(0L, 30_000L);
+  }
+
+  private long lateMsAfterRestartingClones(Format format) {
     long[] sinceCloningMs = {30_000, 30_000, 0};
     sink =
         new PayingSink(
-            new MemoryStore(),
+            rowsOf(format),
             sink.archived,
             0,
             new long[3],
@@ -321,8 +397,7 @@ final class WrongClocksTest {
             103);
     begin("a");
     sink = sink.restartedAs(104, 105, 103);
-
-    assertThat(sink.write(step("a", 2, 0)).getWaitMs()).isEqualTo(MINUTE_MS);
+    return sink.write(step("a", 2, 0)).getWaitMs() - MINUTE_MS;
   }
 
   @Test
@@ -373,7 +448,7 @@ final class WrongClocksTest {
   @ParameterizedTest
   @ValueSource(longs = {BELIEVED_MS, DAY_MS})
   void format4TakesNoJumpBackSinceThatWouldStopEveryJob(long backMs) {
-    startWithFormat4();
+    startWith(Format.V4);
     begin("a");
     setClocks(-backMs);
 
@@ -392,7 +467,7 @@ final class WrongClocksTest {
 
   @Test
   void format4AcceptsAJumpAhead() {
-    startWithFormat4();
+    startWith(Format.V4);
     begin("a");
     setClocks(DAY_MS);
 
@@ -401,11 +476,15 @@ final class WrongClocksTest {
     assertPaysEachMinute("a", 2);
   }
 
-  private void startWithFormat4() {
+  private void startWith(Format format) {
+    sink = new PayingSink(rowsOf(format), new HashMap<>(), 0);
+  }
+
+  private static MemoryStore rowsOf(Format format) {
     var rows = new MemoryStore();
-    var _ = new SinkState(Shard.WHOLE, new Ledger(rows)).apply(new Committed(Format.V4.entry(0)));
+    var _ = new SinkState(Shard.WHOLE, new Ledger(rows)).apply(new Committed(format.entry(0)));
     rows.writeHeldBack();
-    sink = new PayingSink(rows, new HashMap<>(), 0);
+    return rows;
   }
 
   private Reply accept(OverdueSteps overdue) {

@@ -73,12 +73,14 @@ final class ClockFaults {
     }
   }
 
-  /** Each step is too small to be taken for a jump. Half the time NTP slews the clocks as far. */
+  /**
+   * Each step is too small to be taken for a jump. Half the time NTP slews as far, ahead or back.
+   */
   private void creep(SimulatedSink shard) {
     int stepMs = dice.between(300, 950);
     int everyMs = dice.spread(300, 30_000);
-    if (stepMs % 2 == 0 && notesSlewing(shard)) {
-      slew(shard, 8 * stepMs);
+    if (stepMs % 2 == 0) {
+      slew(shard, 8 * stepMs, stepMs % 6 == 0 ? -SLEW_STEP_MS : SLEW_STEP_MS);
       return;
     }
     for (int step = 0; step < 8; step++) {
@@ -90,9 +92,15 @@ final class ClockFaults {
     }
   }
 
-  /** That needs format 6. */
-  private static boolean notesSlewing(SimulatedSink shard) {
-    return noteOf(shard).getProcessesList().stream().anyMatch(ShardNote.Process::hasAdjustments);
+  /** Before format 6 that takes a leader: see journal/bugs/unfinalized-shard-pays-early.md. */
+  private boolean seesSlewing(SimulatedSink shard) {
+    return !world.startingFormats.containsKey(shard.name)
+        || noteOf(shard).getProcessesList().stream().anyMatch(ShardNote.Process::hasAdjustments)
+        || (shard.leader() != null && hasEveryOrigin(shard));
+  }
+
+  private static boolean hasEveryOrigin(SimulatedSink shard) {
+    return shard.machines.stream().allMatch(it -> countedMs(shard, it) != 0);
   }
 
   private static ShardNote noteOf(SimulatedSink shard) {
@@ -101,13 +109,16 @@ final class ClockFaults {
   }
 
   /** By a twelfth, which is as fast as chrony goes. */
-  private void slew(SimulatedSink shard, int leftMs) {
+  private void slew(SimulatedSink shard, int leftMs, int stepMs) {
     if (leftMs > 0 && !shard.isRebooting) {
-      for (Machine machine : shard.machines) {
-        set(shard, machine, machine.wallAheadMs() + SLEW_STEP_MS);
-        machine.slewMonotonic(SLEW_STEP_MS);
+      if (stepMs > 0 && !seesSlewing(shard)) {
+        world.timetable.excuseEarly(stepMs);
       }
-      later(12 * SLEW_STEP_MS, () -> slew(shard, leftMs - SLEW_STEP_MS));
+      for (Machine machine : shard.machines) {
+        set(shard, machine, machine.wallAheadMs() + stepMs);
+        machine.slewMonotonic(stepMs);
+      }
+      later(12 * SLEW_STEP_MS, () -> slew(shard, leftMs - SLEW_STEP_MS, stepMs));
     }
   }
 
@@ -198,7 +209,7 @@ final class ClockFaults {
     later(
         500,
         () -> {
-          shard.isRebooting = !shard.machines.stream().allMatch(it -> countedMs(shard, it) != 0);
+          shard.isRebooting = !hasEveryOrigin(shard);
           if (shard.isRebooting) {
             awaitEveryClock(shard);
           }

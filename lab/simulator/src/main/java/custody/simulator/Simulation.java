@@ -126,8 +126,7 @@ public final class Simulation {
           durationMs,
           List.of(faults::restoreFromBackup, faults::restoreAfterAborts, faults::restoreByMistake));
     }
-    // Below format 6, these faults can make a step early by more than the check allows.
-    if (dice.percent(35) && world.startingFormats.isEmpty()) {
+    if (dice.percent(35)) {
       scatter(dice.spread(1, 12), durationMs, someOf(faults.ofManyClocks()));
     }
     if (forks) {
