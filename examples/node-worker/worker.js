@@ -40,6 +40,9 @@ const unanswered = [];
 let newest = { term: 0, sequence: 0 };
 /** @type {T.Mark[]} The newest from each shard. */
 const marks = [];
+/** Whether a step has succeeded here since one last failed. */
+let isProven = false;
+let rehearsed = 0;
 
 /** The sink's objection to a step. Its text holds nothing of the state. */
 class Refused extends Error {}
@@ -60,8 +63,20 @@ function obey({ term, sequence, orders, sendInventory, sendPages, marks: ofZone 
   for (const order of orders) {
     if (order.start) start(order.start);
     if (order.stop) stop(order.stop);
+    if (order.rehearse) rehearse(order.rehearse);
   }
   if (sendInventory) reportInventory(true, sendPages);
+  else if (orders.some((order) => order.rehearse)) reportInventory(false);
+}
+
+/** @param {T.Rehearse} order */
+function rehearse({ state, step }) {
+  rehearsed++;
+  try {
+    isProven = checked(job.step, state, step + 1).effects.every((it) => Number(it.amount) >= 0);
+  } catch {
+    isProven = false;
+  }
 }
 
 /** @param {T.Run} run */
@@ -70,6 +85,7 @@ function start(run) {
   runs.set(run.job, run);
   execute(run).catch((error) => {
     if (!isLive(run)) return;
+    isProven = false;
     // An error's text may quote the state, so other sites hear only its name.
     const failed = `step ${run.computing} failed: `;
     run.failure = {
@@ -132,6 +148,7 @@ async function execute(run) {
       if (written.lastStep > step + 1) throw new Refused('it ends the job, but later steps paid');
       return finish(run);
     } else {
+      isProven = true;
       state = next.state;
       step++;
       previousDelayMs = Math.ceil(next.delayMs);
@@ -227,7 +244,8 @@ function reportInventory(complete, inPages = false) {
   };
   const self = { worker, protocol: 1, kinds: [job.kind], overdueMs, ...unreachable };
   const held = { count: runs.size, complete, jobs, marks: allMarks() };
-  zone.send({ inventory: { ...self, ...newest, ...held } });
+  const unprovenKinds = isProven ? {} : { [job.kind]: rehearsed };
+  zone.send({ inventory: { ...self, ...newest, ...held, unprovenKinds } });
 }
 
 /** @returns {{ zones: T.Site[], sinks: T.Site[] }} */

@@ -79,6 +79,18 @@ function answer({ id }, result, problem = '') {
 zone.onConnected();
 assert.equal(inventory.unreachableShardBits, '1');
 
+// A rehearsal writes nothing, and only one that passes proves the kind.
+/** @param {unknown} everyMs */
+function rehearse(everyMs) {
+  const state = Buffer.from(JSON.stringify({ owed: 9, instalment: 1, everyMs }));
+  const orders = [{ rehearse: { state, step: 0 } }];
+  zone.onMessage({ term: 1, sequence: ++sequence, marks: [], orders });
+  return Object.values(inventory.unprovenKinds);
+}
+assert.deepEqual(rehearse('12'), [1]);
+assert.deepEqual(rehearse(12), []);
+assert.deepEqual(requests, []);
+
 // A step that cannot be encoded fails, and none of it is sent.
 start('flawed', '12');
 assert.deepEqual(requests, []);

@@ -17,6 +17,18 @@ Had the first replica's cut healed meanwhile, every replica would have seen just
 
 The lengths of the cuts are the same. All three cases fail on the code before the fix.
 
+## `WorkerRanksTest`: no job is sacrificed
+
+A drain used to stop one job on a broken worker, and [now stops none](../bugs/drain-fills-an-untried-broken-worker.md). Each change is stricter.
+
+| Test | Before | Now |
+| --- | --- | --- |
+| `withNoOtherZoneItTriesOneJob…` | 20 of 21 jobs are left | 21, and still 20 with a worker that cannot rehearse |
+| `noNewLeaderOrOtherZoneTriesASecond` | One job arrives | None |
+| `aDrainStopsOnlyOneJob…`, a known bug | One job arrives | `aDrainStopsNoJob…`: none, under five faults |
+| `norDoesOneWhoseWorkerHasDied`, a known bug | One bad job | `norDoThoseWhoseWorkerHasDied…`: also 200, and also not yet due |
+| `aWorkerThatListsAKindUntilAStepIsPaid…` | Imitates 0.4.0's list | Also imitates its lack of rehearsals |
+
 ## The script returned-jobs-find-their-room-taken
 
 **What was wrong.** Its set-up needs 1,500 jobs of 8 KiB, which is 12 MB, to be sealed towards a cut link. Since [a later fix](../bugs/move-file-stops-jobs-on-a-narrow-link.md), a zone starts no batch of small states past 2 MiB. That is nine batches of 31 such jobs, or just the 279 that it got.

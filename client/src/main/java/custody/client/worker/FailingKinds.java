@@ -1,16 +1,16 @@
 package custody.client.worker;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /**
  * The kinds that this worker may be unable to run, as when it lacks a library. A job of such a kind
- * has failed here, and the sink has confirmed no step of that kind for this process.
+ * has failed here, and no step of it has succeeded since the process began or a rehearsal failed.
  */
 final class FailingKinds {
   /** The job itself may have been at fault, so the worker gets another chance after this long. */
@@ -18,24 +18,36 @@ final class FailingKinds {
 
   private final Set<String> confirmed = new HashSet<>();
   private final Set<String> newlyFailed = new HashSet<>();
-  private final Set<String> broken = new TreeSet<>();
+
+  /** Those of which a step has failed since one last succeeded. */
+  private final Set<String> doubted = new HashSet<>();
+
+  private final Map<String, Long> rehearsed = new HashMap<>();
   private final Map<String, Long> lastFailureMs = new TreeMap<>();
 
   boolean has(String kind) {
     return lastFailureMs.containsKey(kind) && !confirmed.contains(kind);
   }
 
-  /** The sink has taken a step of the kind, or has objected only that it is early. */
+  /** The sink has taken a step of the kind or called it early, or a rehearsal has passed. */
   void onConfirmed(String kind) {
     confirmed.add(kind);
+    doubted.remove(kind);
+  }
+
+  void onRehearsed(String kind, boolean hasPassed) {
+    rehearsed.merge(kind, 1L, Long::sum);
+    if (hasPassed) {
+      onConfirmed(kind);
+    } else {
+      confirmed.remove(kind);
+      onFailed(kind);
+    }
   }
 
   /** Returns whether the kind was not failing before, and now is. */
-  boolean onFailed(Run run) {
-    String kind = run.kind;
-    if (run.testsKind) {
-      broken.add(kind);
-    }
+  boolean onFailed(String kind) {
+    doubted.add(kind);
     return !confirmed.contains(kind) && newlyFailed.add(kind) && !lastFailureMs.containsKey(kind);
   }
 
@@ -49,13 +61,18 @@ final class FailingKinds {
     lastFailureMs.replaceAll(
         (kind, thenMs) -> nowMs - thenMs >= FORGET_MS && hasFailedJob(kind, runs) ? nowMs : thenMs);
     lastFailureMs.values().removeIf(thenMs -> nowMs - thenMs >= FORGET_MS);
-    broken.retainAll(lastFailureMs.keySet());
     return List.copyOf(lastFailureMs.keySet());
   }
 
-  /** Those of the last list of which a job has failed that could pay elsewhere. */
-  Set<String> broken() {
-    return broken;
+  /** Those of the kinds that need a rehearsal, each with how many it has had. */
+  Map<String, Long> unproven(List<String> kinds) {
+    var unproven = new TreeMap<String, Long>();
+    for (String kind : kinds) {
+      if (!confirmed.contains(kind) || doubted.contains(kind)) {
+        unproven.put(kind, rehearsed.getOrDefault(kind, 0L));
+      }
+    }
+    return unproven;
   }
 
   private static boolean hasFailedJob(String kind, Collection<Run> runs) {

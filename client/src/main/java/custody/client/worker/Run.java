@@ -83,9 +83,6 @@ final class Run {
   /** Whether the zone waits to hear that its next step does not end the process. */
   boolean onTrial;
 
-  /** Whether its failure shows that the fault is the worker's. */
-  final boolean testsKind;
-
   /** When its step fell due, if {@link Lateness} counts it. */
   long dueSinceMs;
 
@@ -135,7 +132,6 @@ final class Run {
     this.reportedBytes = Math.max(checkpointedBytes, start.getFootprintBytes());
     this.lastStep = start.getLastStep();
     this.onTrial = start.getTrial();
-    this.testsKind = start.getTestsKind();
     this.firstDueMs = start.getDueMs();
   }
 

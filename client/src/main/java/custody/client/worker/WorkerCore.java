@@ -93,6 +93,7 @@ public final class WorkerCore {
   private final Stalls stalls = new Stalls();
   private final Lateness lateness = new Lateness();
   private final FailingKinds failingKinds = new FailingKinds();
+  private final Rehearsals rehearsals;
   private final ZoneReports zone = new ZoneReports();
   private final Checkpoints checkpoints = new Checkpoints();
   private final Map<WindowKey, StepWindow> windows = new LinkedHashMap<>();
@@ -117,6 +118,7 @@ public final class WorkerCore {
    */
   public WorkerCore(String worker, Collection<String> kinds, Shards shards, long roomBytes) {
     this.room = new Room(roomBytes);
+    this.rehearsals = new Rehearsals(room, failingKinds);
     this.slowSteps = new StepWindow(roomBytes / 8);
     this.worker = worker;
     this.kinds = List.copyOf(kinds);
@@ -161,6 +163,7 @@ public final class WorkerCore {
       switch (order.getOrderCase()) {
         case START -> start(order.getStart(), heldUpMs < Alarms.SLOT_MS ? 0 : heldUpMs, nowMs);
         case STOP -> stop(order.getStop());
+        case REHEARSE -> tasks.add(rehearsals.begin(order.getRehearse()));
         case ORDER_NOT_SET -> {}
       }
     }
@@ -183,6 +186,11 @@ public final class WorkerCore {
 
   public void onComputed(Computed computed, long nowMs) {
     Run run = computed.task().run;
+    if (rehearsals.has(run)) {
+      rehearsals.onComputed(computed);
+      zone.sendInventory();
+      return;
+    }
     if (run.phase != Phase.COMPUTING) {
       return;
     }
@@ -419,9 +427,7 @@ public final class WorkerCore {
     } else {
       lateness.clear(run);
     }
-    if (!run.hasPaid) {
-      failingKinds.onConfirmed(run.kind);
-    }
+    failingKinds.onConfirmed(run.kind);
     if (written.getResult() == Written.Result.PAID) {
       paidSteps++;
       run.hasPaid = true;
@@ -560,7 +566,7 @@ public final class WorkerCore {
     room.resize(run, Footprint.of(run.state.size()));
     lateness.clear(run);
     failedJobs++;
-    if (failingKinds.onFailed(run)) {
+    if (failingKinds.onFailed(run.kind)) {
       zone.sendInventory();
     }
     run.phase = Phase.FAILED;
@@ -611,7 +617,7 @@ public final class WorkerCore {
         .setProtocol(PROTOCOL)
         .addAllKinds(kinds)
         .addAllFailingKinds(failingKinds.list(nowMs, runs.values()))
-        .addAllBrokenKinds(failingKinds.broken())
+        .putAllUnprovenKinds(failingKinds.unproven(kinds))
         .addAllThreadlessKinds(stalls.threadlessKinds(nowMs))
         .addAllStalledJobs(stalls.nextJobs())
         .addAllMarks(marks())

@@ -37,6 +37,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -72,7 +73,12 @@ final class Drain implements Move.Listener {
   /**
    * A destination's Abort. It holds while that zone's advert is the one that the job was sent by.
    */
-  private record Abort(String reason, long advertVersion) {}
+  private record Abort(String reason, long advertVersion) {
+    boolean blamesWorkers(String zone, String kind) {
+      return reason.equals(WorkerPool.fullMessage(zone))
+          || reason.equals(WorkerPool.unsoundMessage(zone, kind));
+    }
+  }
 
   private static final int IDLE_STEP_MS = 5000;
 
@@ -99,6 +105,7 @@ final class Drain implements Move.Listener {
   private Stage stage = Stage.MOVING;
   private int sitesRevision = -1;
   private int underWay;
+  private int jobsBeforeTrial;
   private int pagesInFlight;
   private double slotMs;
   private long retriedMs;
@@ -368,7 +375,10 @@ final class Drain implements Move.Listener {
     return true;
   }
 
-  /** If this job runs where its kind has failed, the suspicion ends and the rest follow. */
+  /**
+   * If this job runs where its kind has failed, the suspicion ends and the rest follow. Bad jobs
+   * are often neighbours, so each next one is taken from anywhere in the line.
+   */
   private boolean offerOnTrial(Move move) {
     Job job = move.job();
     for (Loading to : spread.all()) {
@@ -376,8 +386,10 @@ final class Drain implements Move.Listener {
       if (isSuspect(job, to.route())
           && room.wantsTest(job.kind())
           && !isOnlyFull(job)
+          && --jobsBeforeTrial < 0
           && spread.offer(move, todo.size(), it -> it.equals(to) && mayGo(job, it))) {
         room.onTestSent(job.kind());
+        jobsBeforeTrial = new SplittableRandom(term.nowMs()).nextInt(todo.size() + later.size());
         return true;
       }
     }
@@ -466,14 +478,11 @@ final class Drain implements Move.Listener {
     if (--refreshing == 0) {
       blocked.keySet().stream().map(term.state().jobs()::find).forEach(todo::add);
       blocked.clear();
-      // Room is not in an advert, and the destinations have just said how much they have.
-      aborts
-          .values()
-          .forEach(byZone ->
-              byZone
-                  .entrySet()
-                  .removeIf(
-                      it -> it.getValue().reason().equals(WorkerPool.fullMessage(it.getKey()))));
+      // Workers are not in an advert, and the destinations have just said what theirs can take.
+      aborts.forEach((job, byZone) -> {
+        String kind = term.state().jobs().find(job).kind();
+        byZone.entrySet().removeIf(it -> it.getValue().blamesWorkers(it.getKey(), kind));
+      });
     }
   }
 

@@ -1,5 +1,6 @@
 package custody.core.moves;
 
+import com.google.protobuf.ByteString;
 import custody.api.Bundle;
 import custody.api.Envelopes;
 import custody.api.Limits;
@@ -12,10 +13,12 @@ import custody.core.peers.SinkLinks;
 import custody.core.term.Logged;
 import custody.core.term.Rulings;
 import custody.core.term.Term;
+import custody.core.workers.AwaitedRehearsals;
 import custody.core.zone.Applied;
 import custody.lineage.OpenBundle;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Queue;
@@ -40,7 +43,12 @@ public final class Arrivals {
 
   /** A peer's call, numbered in order of arrival. */
   private record Call(
-      long number, String zone, Envelopes envelopes, Rulings rulings, Answerer answerer) {
+      long number,
+      String zone,
+      Envelopes envelopes,
+      Rulings rulings,
+      AwaitedRehearsals rehearsals,
+      Answerer answerer) {
     int bytes() {
       return envelopes.getSerializedSize() + BYTES_BESIDE_HELD;
     }
@@ -101,12 +109,19 @@ public final class Arrivals {
     }
     Envelopes.Builder part = envelopes.toBuilder().setSeals(seals.select(offsets)).clearParcels();
     Arrays.stream(offsets).mapToObj(envelopes::getParcels).forEach(part::addParcels);
-    accept(zone, part.build(), answerer);
+    BitSet paying = BitSet.valueOf(envelopes.getPaying().asReadOnlyByteBuffer());
+    var payingInPart = new BitSet();
+    IntStream.range(0, offsets.length)
+        .filter(i -> paying.get(offsets[i]))
+        .forEach(payingInPart::set);
+    accept(zone, part.setPaying(ByteString.copyFrom(payingInPart.toByteArray())).build(), answerer);
   }
 
   private void accept(String zone, Envelopes envelopes, Answerer answerer) {
     unanswered.add(++calls);
-    var call = new Call(calls, zone, envelopes, new Rulings(term.state(), envelopes), answerer);
+    var rulings = new Rulings(term.state(), envelopes);
+    var call =
+        new Call(calls, zone, envelopes, rulings, new AwaitedRehearsals(term.pool()), answerer);
     // A deposed leader would write the states to its disk by a policy that may have been replaced.
     putOff(call, term.barriers()::after);
   }
@@ -219,13 +234,15 @@ public final class Arrivals {
     }
     Command.Builder command;
     try {
-      command = term.decide().receive(call.envelopes(), call.rulings());
+      command = term.decide().receive(call.envelopes(), call.rulings(), call.rehearsals());
     } catch (Refused notYet) {
       refuse(call, notYet);
       return;
     }
     if (command == null) {
       refuse(call, malformed());
+    } else if (call.rehearsals().arePending()) {
+      putOff(call, call.rehearsals()::whenOver);
     } else if (urgent) {
       proposals.submit(command, applied -> onApplied(call, applied));
     } else {

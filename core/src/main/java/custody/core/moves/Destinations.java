@@ -79,11 +79,7 @@ public record Destinations(
     long soundBytes = neighbours.get(to).room().soundBytes(job.kind()) - aheadBytes;
     return soundBytes >= term.pool().footprints().of(job) || term.pool().isFailing(job)
         ? null
-        : "each worker in "
-            + to
-            + " that has room for the kind "
-            + job.kind()
-            + " keeps dying, has no thread for it, or has failed a job of it while none has paid";
+        : WorkerPool.unsoundMessage(to, job.kind());
   }
 
   /** A drain also waits while the job could pay here and not there. */

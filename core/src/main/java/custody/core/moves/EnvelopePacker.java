@@ -11,6 +11,7 @@ import custody.api.Parcel;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
 import custody.core.peers.Outbox;
+import custody.core.peers.PeerRoom;
 import custody.core.term.Term;
 import custody.core.zone.Archive;
 import custody.core.zone.Transfer;
@@ -25,7 +26,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Packs sealed moves for one destination, once a certificate covers them. */
-record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, PeerCall, PeerAnswer> {
+record EnvelopePacker(Term term, String zone, PeerRoom room)
+    implements Outbox.Packer<Move, PeerCall, PeerAnswer> {
   @Override
   public Outbox.@Nullable Letter<Move, PeerCall, PeerAnswer> pack(SequencedCollection<Move> line) {
     Certificate certificate = term.certifier().newest();
@@ -44,7 +46,7 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
     long[] leaves = new long[moves.size()];
     var paying = new BitSet();
     for (int i = 0; i < leaves.length; i++) {
-      paying.set(i, moves.get(i).wasPaying);
+      paying.set(i, mustPay(moves.get(i)));
       leaves[i] = transfer(moves.get(i)).leaf();
       envelopes.addParcels(ship(moves.get(i), shipment, refused.contains(moves.get(i))));
     }
@@ -58,6 +60,13 @@ record EnvelopePacker(Term term, String zone) implements Outbox.Packer<Move, Pee
         PeerCall.newBuilder().setEnvelopes(envelopes).build(),
         moves,
         _ -> moves.stream().noneMatch(Move::awaitsVerdict));
+  }
+
+  /** Whether a drain sends the job only so that it pays there. No zone may run it, though. */
+  private boolean mustPay(Move move) {
+    return !move.run().cause.drain().isEmpty()
+        && !move.hadFailed
+        && (term.pool().runs(move.job) || room.runs(move.job.kind()));
   }
 
   /** Rules see only a job's kind and labels. */

@@ -73,7 +73,7 @@ public final class Loading {
     if (run == null) {
       return false;
     }
-    move.wasPaying = !term.pool().isFailing(move.job);
+    move.hadFailed = term.pool().isFailing(move.job);
     vacancies--;
     spareBytes -= move.footprint;
     route.admit(run, move);

@@ -69,8 +69,8 @@ public final class Move {
   /** Whether the log is about to close its transfer as stranded, whatever verdict may yet come. */
   boolean stranded;
 
-  /** Whether a drain took the job while it could pay. */
-  boolean wasPaying;
+  /** Whether a drain took it after it had failed, so that it has nothing to lose. */
+  boolean hadFailed;
 
   boolean reclaiming;
   boolean answered;

@@ -54,7 +54,7 @@ public final class Route {
     this.all = all;
     this.neighbour = neighbour;
     this.waiting = new Waiting(term, all, this);
-    var packer = new EnvelopePacker(term, neighbour.zone());
+    var packer = new EnvelopePacker(term, neighbour.zone(), neighbour.room());
     this.express = new Outbox<>(term.host(), () -> neighbour.channel(Lane.EXPRESS), packer);
     this.bulk = new Outbox<>(term.host(), () -> neighbour.channel(Lane.BULK), packer);
   }

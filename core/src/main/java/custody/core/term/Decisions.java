@@ -19,6 +19,7 @@ import custody.core.log.Command;
 import custody.core.log.CreateJob;
 import custody.core.log.ReceiveJobs;
 import custody.core.log.SettleJobs;
+import custody.core.workers.AwaitedRehearsals;
 import custody.core.workers.Footprints;
 import custody.core.workers.Vacancies;
 import custody.core.workers.WorkerPool;
@@ -53,11 +54,13 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
   }
 
   /**
-   * Null if the envelopes are malformed. Each replica checks that they are certified.
+   * Null if the envelopes are malformed. Each replica checks that they are certified. The command
+   * is void if it leaves rehearsals pending.
    *
    * @throws Refused if it is not yet known whether there is room for them
    */
-  public Command.@Nullable Builder receive(Envelopes envelopes, Rulings rulings) {
+  public Command.@Nullable Builder receive(
+      Envelopes envelopes, Rulings rulings, AwaitedRehearsals rehearsals) {
     if (envelopes.getParcelsCount() != envelopes.getSeals().getRecordsCount()) {
       return null;
     }
@@ -68,7 +71,7 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
             .setIfOtherBranch("this zone has another branch of the job's chain")
             .setIfWrongState("the state does not match its seal");
     try {
-      judge(envelopes, rulings, run);
+      judge(envelopes, rulings, rehearsals, run);
     } catch (LineageException | InvalidProtocolBufferException _) {
       return null;
     }
@@ -76,7 +79,8 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
   }
 
   /** Rules see only a job's kind, labels and sender, which neighbours in a run mostly share. */
-  private void judge(Envelopes envelopes, Rulings rulings, ReceiveJobs.Builder run)
+  private void judge(
+      Envelopes envelopes, Rulings rulings, AwaitedRehearsals rehearsals, ReceiveJobs.Builder run)
       throws InvalidProtocolBufferException {
     Head like = null;
     String byRule = null;
@@ -96,20 +100,37 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
         }
       }
       long footprint = Footprints.toStart(parcel.getState().size(), parcel.getFootprintBytes());
-      String worker =
-          byRule == null
-              ? vacancies.choose(seal.getJob(), like.getKind(), footprint, paying.get(offset))
-              : "";
-      boolean isFull = byRule == null && worker.isEmpty() && workers.has(like.getKind());
-      if (isFull && vacancies.areWorthWaitingFor()) {
-        vacancies.cancel();
-        throw Refused.unavailable(zone.name() + " has yet to hear how much room its workers have");
+      String kind = like.getKind();
+      boolean isPaying = paying.get(offset);
+      String worker = "";
+      if (byRule == null) {
+        worker =
+            isPaying
+                ? vacancies.chooseForPaying(seal, parcel.getState(), footprint, rehearsals)
+                : vacancies.choose(seal.getJob(), kind, footprint);
       }
-      String refusal = isFull ? WorkerPool.fullMessage(zone.name()) : byRule;
+      String refusal = byRule;
+      if (byRule == null && worker.isEmpty() && (isPaying || workers.has(kind))) {
+        // A rehearsal with no answer may have ended its worker, and a repeat would end the next.
+        if (!rehearsals.areGivenUp()
+            && !rehearsals.arePending()
+            && vacancies.areWorthWaitingFor()) {
+          vacancies.cancel();
+          throw Refused.unavailable(
+              zone.name() + " has yet to hear how much room its workers have");
+        }
+        refusal =
+            isPaying && vacancies.includeUnsound(kind, footprint)
+                ? WorkerPool.unsoundMessage(zone.name(), kind)
+                : WorkerPool.fullMessage(zone.name());
+      }
       run.addRefusals(Objects.requireNonNullElse(refusal, "")).addWorkers(worker);
       if (refusal != null) {
         run.getEnvelopesBuilder().setParcels(offset, Parcel.getDefaultInstance());
       }
+    }
+    if (rehearsals.arePending()) {
+      vacancies.cancel();
     }
   }
 

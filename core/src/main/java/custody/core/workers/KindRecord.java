@@ -2,17 +2,18 @@ package custody.core.workers;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
 import custody.api.Inventory;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What is known of whether one worker can run each kind. A kind that has only ever failed there may
- * just have met bad jobs. One job that could pay elsewhere tests that.
+ * just have met bad jobs. The worker settles that by rehearsing a step of a job that a drain
+ * brings. One that cannot rehearse is given such a job as a test.
  */
 final class KindRecord {
   /** The sink may still object to a step that was computed. This gives it three seconds. */
@@ -20,6 +21,9 @@ final class KindRecord {
 
   /** A job that is chosen may never be admitted. */
   private static final int INVENTORIES_TO_START = 6;
+
+  /** Each failed rehearsal returns a job, so the next waits for about a second. */
+  private static final int INVENTORIES_TO_REST = 3;
 
   private static final class Test {
     final String job;
@@ -31,6 +35,18 @@ final class KindRecord {
       this.job = job;
     }
   }
+
+  /** One that has passed is forgotten at once. */
+  static final class Rehearsal {
+    boolean isAnswered;
+    boolean isLate;
+    private int inventories;
+  }
+
+  /** The kinds that it offers to rehearse, each with how many rehearsals have ended. */
+  private Map<String, Long> unproven = Map.of();
+
+  private final Map<String, Rehearsal> rehearsals = new HashMap<>();
 
   /** The kinds that it lists as failing. All that follows is only of those. */
   private Set<String> failing = Set.of();
@@ -53,8 +69,7 @@ final class KindRecord {
     broken.retainAll(failing);
     passed.retainAll(failing);
     tried.keySet().retainAll(failing);
-    changed |=
-        broken.addAll(Sets.intersection(failing, Set.copyOf(inventory.getBrokenKindsList())));
+    changed |= hearRehearsals(inventory.getUnprovenKindsMap());
     for (var each : tests.entrySet()) {
       Test test = each.getValue();
       if (test.isComputed
@@ -68,12 +83,50 @@ final class KindRecord {
     return changed;
   }
 
+  private boolean hearRehearsals(Map<String, Long> listed) {
+    boolean changed = false;
+    for (var each : rehearsals.entrySet()) {
+      if (!Objects.equals(listed.get(each.getKey()), unproven.get(each.getKey()))) {
+        each.getValue().isAnswered = true;
+        changed = true;
+      }
+    }
+    unproven = listed;
+    rehearsals.keySet().retainAll(listed.keySet());
+    changed |=
+        rehearsals
+            .values()
+            .removeIf(it -> it.isAnswered && ++it.inventories >= INVENTORIES_TO_REST);
+    return changed;
+  }
+
+  boolean isUnproven(String kind) {
+    return unproven.containsKey(kind);
+  }
+
+  /** The rehearsal that is under way. If there is none, it has one ordered. */
+  Rehearsal rehearsal(String kind, Runnable order) {
+    if (!rehearsals.containsKey(kind)) {
+      order.run();
+    }
+    return rehearsals.computeIfAbsent(kind, _ -> new Rehearsal());
+  }
+
+  void onOrdersLost() {
+    rehearsals.clear();
+  }
+
   boolean isSuspected(String kind) {
-    return failing.contains(kind) && (broken.contains(kind) || !passed.contains(kind));
+    Rehearsal last = rehearsals.get(kind);
+    return (last != null && (last.isAnswered || last.isLate))
+        || (failing.contains(kind) && (broken.contains(kind) || !passed.contains(kind)));
   }
 
   boolean needsTest(String kind) {
-    return isSuspected(kind) && !broken.contains(kind) && !tests.containsKey(kind);
+    return isSuspected(kind)
+        && !broken.contains(kind)
+        && !tests.containsKey(kind)
+        && !rehearsals.containsKey(kind);
   }
 
   void beginTest(String kind, String job) {

@@ -392,7 +392,6 @@ final class Scheduler {
                       .setWaitMs(waitMs)
                       .setDueMs(stay.getDueMs())
                       .setFootprintBytes(placement.bytes)
-                      .setTestsKind(isTest)
                       .setTrial(trial || (isTest && worker.answersTrials()))));
       unobeyedBytes += worker.unobeyedBytes();
     }

@@ -1,5 +1,8 @@
 package custody.core.workers;
 
+import com.google.protobuf.ByteString;
+import custody.api.CustodyRecord;
+import custody.api.Rehearse;
 import custody.api.Room;
 import custody.api.WorkerInfo;
 import java.util.ArrayList;
@@ -127,39 +130,66 @@ public final class Vacancies {
         : spareBytes(workers, kinds, OFFERED_PERCENT, it -> notOutdone(it, kinds).equals(some));
   }
 
+  /** The worker for a job that arrives, or "" if none can have it. The job takes its room. */
+  public String choose(String job, String kind, long bytes) {
+    WorkerLink best = pool.best(kind, pool.shardBitOf(job), bytes, _ -> true);
+    return best != null && promise(best, job, kind, bytes) ? best.id : "";
+  }
+
   /**
-   * The worker for a job that arrives, or "" if none can have it. The job takes its room.
-   *
-   * @param isPaying whether a drain took it from where it could pay
+   * The same for a job that a drain took from where it could pay. The choice stands only if it
+   * leaves no rehearsal pending.
    */
-  public String choose(String job, String kind, long bytes, boolean isPaying) {
+  public String chooseForPaying(
+      CustodyRecord seal, ByteString state, long bytes, AwaitedRehearsals rehearsals) {
+    String job = seal.getJob();
+    String kind = seal.getKind();
     long shard = pool.shardBitOf(job);
-    WorkerLink best = pool.best(kind, shard, bytes, _ -> true);
-    if (isPaying && best != null && (best.rank(kind, shard) > 0 || !offers(best, bytes))) {
-      best = bestForPayingJob(kind, shard, bytes);
+    Predicate<WorkerLink> eligible = it -> !(rehearsals.areGivenUp() && it.record.isUnproven(kind));
+    WorkerLink best = pool.best(kind, shard, bytes, eligible);
+    if (best != null && (best.rank(kind, shard) > 0 || !offers(best, bytes))) {
+      best = bestForPayingJob(kind, shard, bytes, eligible);
     }
-    if (best == null || !leavesEnough(best, kind, bytes)) {
+    if (best == null || !promise(best, job, kind, bytes)) {
       return "";
     }
-    best.load.promise(bytes);
-    promises.add(new Promise(job, best, bytes));
-    if (isPaying && best.needsTest(kind)) {
+    if (best.record.isUnproven(kind)) {
+      rehearsals.add(
+          best,
+          Rehearse.newBuilder().setJob(job).setKind(kind).setState(state).setStep(seal.getStep()));
+    } else if (best.needsTest(kind)) {
       best.record.beginTest(kind, job);
       pool.onRanksChanged();
     }
     return best.id;
   }
 
+  private boolean promise(WorkerLink worker, String job, String kind, long bytes) {
+    if (!leavesEnough(worker, kind, bytes)) {
+      return false;
+    }
+    worker.load.promise(bytes);
+    promises.add(new Promise(job, worker, bytes));
+    return true;
+  }
+
+  /** Whether a worker that may be unable to run the kind has so much room. */
+  public boolean includeUnsound(String kind, long bytes) {
+    return pool.best(kind, 0, bytes, it -> !it.isSoundFor(kind)) != null;
+  }
+
   /**
    * A sound worker, or one that the job can test. The sender has used up the sound ones' offer when
    * it sends a test, so that comes before the rest of their room.
    */
-  private @Nullable WorkerLink bestForPayingJob(String kind, long shard, long bytes) {
+  private @Nullable WorkerLink bestForPayingJob(
+      String kind, long shard, long bytes, Predicate<WorkerLink> eligible) {
     boolean isReached = staying(kind).stream().anyMatch(it -> it.reaches(shard));
     return Stream.<Predicate<WorkerLink>>of(
             it -> it.isSoundFor(kind) && offers(it, bytes),
             it -> it.needsTest(kind),
             it -> it.isSoundFor(kind))
+        .map(eligible::and)
         .map(fit -> pool.best(kind, shard, bytes, fit.and(it -> it.reaches(shard) || !isReached)))
         .filter(Objects::nonNull)
         .findFirst()

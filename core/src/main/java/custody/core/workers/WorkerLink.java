@@ -252,6 +252,7 @@ final class WorkerLink {
     ready = next != null;
     inventoryWanted = false;
     dismissed = false;
+    record.onOrdersLost();
     pages.clear();
     orders.clear();
     unobeyed.clear();

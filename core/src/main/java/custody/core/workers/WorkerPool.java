@@ -12,11 +12,13 @@ import custody.core.log.Command;
 import custody.core.zone.Applied;
 import custody.core.zone.Job;
 import custody.core.zone.ZoneState;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -55,6 +57,8 @@ public final class WorkerPool {
 
   /** These may come back, so no new job, or other zone's, gets their room. */
   final Unplaced sealed = new Unplaced();
+
+  final Queue<AwaitedRehearsals> rehearsing = new ArrayDeque<>();
 
   private final Footprints footprints;
 
@@ -142,6 +146,14 @@ public final class WorkerPool {
     return zone + "'s workers have no room";
   }
 
+  public static String unsoundMessage(String zone, String kind) {
+    return "each worker in "
+        + zone
+        + " that has room for the kind "
+        + kind
+        + " keeps dying, has no thread for it, or has failed a job of it while none has paid";
+  }
+
   public Footprints footprints() {
     return footprints;
   }
@@ -167,9 +179,13 @@ public final class WorkerPool {
     return 1L << shards.indexOf(job);
   }
 
+  /** The zone's own jobs have their room, so arrivals that have waited may be judged again. */
   void onPlaced() {
     changes += unsettled ? 1 : 0;
     unsettled = false;
+    for (int left = rehearsing.size(); left > 0; left--) {
+      rehearsing.remove().poll();
+    }
   }
 
   /** Whether every live worker has told this leader how big its jobs are. */
@@ -313,7 +329,7 @@ public final class WorkerPool {
     if (!Limits.isName(id)
         || inventory.getKindsCount() > MAX_KINDS
         || inventory.getFailingKindsCount() > MAX_KINDS
-        || inventory.getBrokenKindsCount() > MAX_KINDS
+        || inventory.getUnprovenKindsCount() > MAX_KINDS
         || inventory.getThreadlessKindsCount() > MAX_KINDS
         || !inventory.getKindsList().stream().allMatch(Limits::isName)
         || (links.size() >= MAX_WORKERS && !links.containsKey(id))) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import custody.api.DrainPlan;
+import custody.api.Effect;
 import custody.api.Footprint;
 import custody.api.LeftJob;
 import custody.api.MoveReply;
@@ -14,13 +15,15 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.WorkerReport;
 import custody.client.worker.Job;
-import custody.knownbug.KnownBug;
+import custody.client.worker.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -29,6 +32,9 @@ final class WorkerRanksTest extends Script {
   private static final int BAD_BYTES = 99;
   private static final long SMALL = Footprint.of(PayingJob.SMALL);
   private static final Job BROKEN = WorkersTest.job((_, _) -> null);
+  private static final Job REFUNDING =
+      WorkersTest.job(
+          (_, _) -> new Step.Finish(List.of(Effect.newBuilder().setAmount(-1).build())));
   private static final Job PICKY =
       WorkersTest.job(
           (state, step) -> state.size() == BAD_BYTES ? null : PayingJob.next(state, step));
@@ -249,7 +255,7 @@ final class WorkerRanksTest extends Script {
   }
 
   private void mendWorkerOfZ2() {
-    worker(z2).kill();
+    z2.workers().forEach(SimulatedWorker::kill);
     z2.addWorker();
   }
 
@@ -267,32 +273,116 @@ final class WorkerRanksTest extends Script {
     mendWorkerOfZ2();
   }
 
-  @Test
-  void withNoOtherZoneItTriesOneJobAndNamesTheRest() {
+  /** As a worker of 0.4.0, which only a job that is admitted can test. */
+  private static WorkerReport withoutRehearsals(WorkerReport report) {
+    WorkerReport.Builder changed = report.toBuilder();
+    if (report.hasInventory()) {
+      changed.getInventoryBuilder().clearUnprovenKinds();
+    }
+    return changed.build();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void withNoOtherZoneItTriesOneJobAndNamesTheRest(boolean rehearses) {
     createJobs(z1, "eu", 20, 1000);
+    worker(z2).setMistake(report -> rehearses ? report : withoutRehearsals(report));
     breakWorkerOfZ2();
 
     z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
     seconds(120);
 
     assertThat(awaitEnd(z1, "all").getLeftJobsList())
-        .hasSize(20)
+        .hasSize(rehearses ? 21 : 20)
         .allMatch(left -> left.getReason().contains("none has paid"));
     mendWorkerOfZ2();
   }
 
-  @Test
-  @KnownBug(value = "drain-fills-an-untried-broken-worker", failsWith = "jobs on the broken worker")
-  void aDrainStopsOnlyOneJobOnABrokenWorkerThatHasHadNone() {
-    createJobs(z1, "eu", 20, 1000);
-    worker(z2).setJob(BROKEN);
+  enum Fault {
+    FAILS,
+    FAILS_AFTER_PAYING,
+    PAYS_WHAT_THE_SINK_REFUSES,
+    HANGS,
+    DIES
+  }
 
+  @ParameterizedTest
+  @EnumSource
+  void aDrainStopsNoJobOnAWorkerThatIsNotYetKnownToBeBroken(Fault fault) {
+    List<String> jobs = createJobs(z1, "eu", 20, 1000);
+    switch (fault) {
+      case FAILS -> worker(z2).setJob(BROKEN);
+      case FAILS_AFTER_PAYING -> {
+        createJobs(z2, "eu", 1, 1000);
+        worker(z2).setJob(BROKEN);
+      }
+      case PAYS_WHAT_THE_SINK_REFUSES -> worker(z2).setJob(REFUNDING);
+      case HANGS -> worker(z2).slowDown(JOB, 600_000);
+      case DIES -> worker(z2).dieOf(JOB);
+    }
+    seconds(2);
     z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
     seconds(5);
+    Map<String, Long> before = Maps.toMap(jobs, world.books::steps);
+    seconds(2);
 
-    int arrived = z2.view().countHeld();
+    assertThat(count(RecordType.ADMIT)).isZero();
+    assertThat(jobs).allMatch(job -> world.books.steps(job) > before.getOrDefault(job, 0L));
     mendWorkerOfZ2();
-    assertThat(arrived).as("jobs on the broken worker").isOne();
+  }
+
+  @Test
+  void aDrainFindsTheOneSoundWorkerAmongNewOnes() {
+    List<String> jobs = createJobs(z1, "eu", 20, 3_600_000);
+    for (int broken = 0; broken < 3; broken++) {
+      worker(z2).setJob(BROKEN);
+      z2.addWorker();
+    }
+    seconds(2);
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
+
+    assertThat(awaitEnd(z1, "all").getDrain().getMoved()).isEqualTo(21);
+    seconds(1);
+    assertThat(jobs).allMatch(job -> worker(z2).epochOf(job) > 0);
+    assertThat(count(RecordType.ABORT)).isZero();
+  }
+
+  @Test
+  void aWorkerThatIsOnlySlowGetsTheJobsInTheEnd() {
+    createJobs(z1, "eu", 20, 1000);
+    worker(z2).slowDown(JOB, 8000);
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
+
+    assertThat(awaitEnd(z1, "all").getDrain().getMoved()).isEqualTo(21);
+    worker(z2).slowDown(JOB, 0);
+  }
+
+  @Test
+  void norDoesOneWhoseNextLeaderSendsTheEnvelopes() {
+    worker(z2).setJob(BROKEN);
+    Network.Tap lost = network.hold(Packet::isEnvelope);
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
+    awaitPacket(lost);
+    z1.replaceLeader();
+    lost.remove();
+    seconds(10);
+
+    assertThat(count(RecordType.ADMIT)).isZero();
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void norOneWhoseDestinationLosesItsWorkerMeanwhile() {
+    Network.Tap late = network.hold(Packet::isEnvelope);
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
+    awaitPacket(late);
+    worker(z2).kill();
+    seconds(5);
+    late.deliver();
+    seconds(1);
+
+    assertThat(count(RecordType.ADMIT)).isZero();
+    assertPaysIn(z1);
   }
 
   @Test
@@ -309,7 +399,7 @@ final class WorkerRanksTest extends Script {
     }
     seconds(5);
 
-    assertThat(z2.view().countHeld()).isEqualTo(2);
+    assertThat(z2.view().countHeld()).isOne();
     mendWorkerOfZ2();
   }
 
@@ -389,7 +479,7 @@ final class WorkerRanksTest extends Script {
           if (report.hasInventory()) {
             changed.getInventoryBuilder().addFailingKinds(PayingJob.KIND);
           }
-          return changed.build();
+          return withoutRehearsals(changed.build());
         });
 
     z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
@@ -494,28 +584,29 @@ final class WorkerRanksTest extends Script {
     bad.forEach(job -> z2.operator.retire(job).await());
   }
 
-  @Test
-  @KnownBug(
-      value = "dead-workers-bad-job-blocks-every-drain",
-      failsWith = "jobs moved to the sound worker")
-  void norDoesOneWhoseWorkerHasDied() {
+  @ParameterizedTest
+  @CsvSource({"1, true", "1, false", "200, true", "200, false"})
+  void norDoThoseWhoseWorkerHasDiedOrThatAreNotYetDue(int count, boolean hasDied) {
     moveAndWait(z1, z3);
     failFirstJobIn(z2);
-    worker(z1).setJob(PICKY);
-    z1.operator.create("also-bad", "eu", 1000, PayingJob.FOR_EVER, BAD_BYTES).await();
-    createJobs(z1, "eu", 20, 1000);
+    if (hasDied) {
+      worker(z1).setJob(PICKY);
+    }
+    List<String> bad = IntStream.range(0, count).mapToObj(i -> "bad-" + i).toList();
+    bad.forEach(
+        job -> z1.operator.create(job, "eu", 3_600_000, PayingJob.FOR_EVER, BAD_BYTES).await());
+    int sound = createJobs(z1, "eu", Math.max(20, count), 1000).size();
     seconds(2);
-    worker(z1).kill();
+    if (hasDied) {
+      worker(z1).kill();
+    }
     seconds(10);
-
     z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
-    seconds(120);
 
-    long moved = awaitEnd(z1, "all").getDrain().getMoved();
+    assertThat(awaitEnd(z1, "all").getDrain().getMoved()).isEqualTo(sound + count);
     z1.addWorker();
     z2.operator.retire("bad").await();
-    z2.operator.retire("also-bad").await();
-    assertThat(moved).as("jobs moved to the sound worker").isEqualTo(21);
+    bad.forEach(job -> z2.operator.retire(job).await());
   }
 
   @Test
