@@ -36,9 +36,9 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /**
- * The procedures of docs/upgrading.md, on a cluster of the last release that drains and pays
- * throughout. It fails if this build writes anything that the last release cannot apply before its
- * site is finalized.
+ * The procedures of docs/upgrading.md, on a cluster of an earlier release that drains and pays
+ * throughout. It fails if this build writes anything that that release cannot apply before its site
+ * is finalized.
  */
 class RollingUpgradeIT {
   private static final int JOBS = 60;
@@ -56,15 +56,30 @@ class RollingUpgradeIT {
 
   RollingUpgradeIT() throws IOException {}
 
+  /** {@code shown} is what this build calls it. */
+  private record Release(String shown, int format, String commit, String variable) {}
+
   @Test
-  void aClusterIsUpgradedTakenBackUpgradedAgainAndFinalized() throws IOException {
-    Path release = lastRelease();
+  void from040() throws IOException {
+    upgradeGoBackUpgradeAgainAndFinalize(new Release("0.4.0", 5, "5cd2c71e", "CUSTODY_0_4_0"));
+  }
+
+  @Test
+  void from031() throws IOException {
+    upgradeGoBackUpgradeAgainAndFinalize(
+        new Release("0.3.1 or earlier", 4, "b6e5f822", "CUSTODY_0_3_1"));
+  }
+
+  private void upgradeGoBackUpgradeAgainAndFinalize(Release old) throws IOException {
+    Path release = checkoutOf(old);
     var oldCommand = new Custody(release.resolve("custody"), cluster.custody().directory());
     oldCommand.ok("up", "--zones=2", "--shards=2", "--workers=2");
     Stream<String> ids = IntStream.range(0, JOBS).mapToObj(i -> "job-" + i);
     Files.write(cluster.file("jobs.csv"), Stream.concat(Stream.of("job"), ids).toList());
     oldCommand.ok("job", "import", "jobs.csv", "--zone=z01", "--every=1s");
-    cluster.run("status").says("The release is 0.4.0, and the format is 5");
+    cluster
+        .run("status")
+        .says("The release is %s, and the format is %d".formatted(old.shown(), old.format()));
 
     try (var clock = new FairClock(cluster.file("clock"));
         CustodyClient client = cluster.client();
@@ -78,28 +93,31 @@ class RollingUpgradeIT {
       List<Node> others = processes.stream().filter(it -> !firstReplicas.contains(it)).toList();
 
       restartEach(client, firstReplicas, newer, "upgrading");
-      checkFinalizeNamesTheOthers();
+      checkFinalizeNamesTheOthers(old);
       restartEach(client, others, newer, "upgrading");
-      cluster.ok("finalize", "sink", "z01", "--dry-run").says("z01 can go from format 5 to 6");
+      cluster
+          .ok("finalize", "sink", "z01", "--dry-run")
+          .says("z01 can go from format " + old.format() + " to 6");
       restartEach(client, processes.reversed(), older, "taking back");
       oldCommand.ok("audit");
       restartEach(client, processes, newer, "upgrading again");
       List<Node> followers = List.of(follower(newer, "z02"), follower(newer, SHARD));
-      followers.forEach(replica -> checkOneReplicaHoldsItsSiteBack(client, replica, older, newer));
-      finalizeAll(client);
+      followers.forEach(
+          replica -> checkOneReplicaHoldsItsSiteBack(client, replica, old, older, newer));
+      finalizeAll(client, old);
       checkPayments(client, clock);
 
-      followers.forEach(replica -> checkTheLastReleaseRefuses(client, replica, older, newer));
+      followers.forEach(replica -> checkTheOldReleaseRefuses(client, replica, old, older, newer));
       cluster.ok("audit");
     }
   }
 
-  /** Builds it from this repository's history, unless CUSTODY_0_4_0 names a built checkout. */
-  private Path lastRelease() {
-    String given = System.getenv("CUSTODY_0_4_0");
+  /** Builds it from this repository's history, unless its variable names a built checkout. */
+  private Path checkoutOf(Release old) {
+    String given = System.getenv(old.variable());
     var script =
         new Custody(Custody.ROOT.resolve("lab/release/build"), cluster.custody().directory());
-    return Path.of(given != null ? given : script.ok().out().strip());
+    return Path.of(given != null ? given : script.ok(old.commit()).out().strip());
   }
 
   /**
@@ -169,17 +187,17 @@ class RollingUpgradeIT {
     drains++;
   }
 
-  private void checkFinalizeNamesTheOthers() {
+  private void checkFinalizeNamesTheOthers(Release old) {
     cluster
         .run("finalize", "z01", "sink")
         .exits(1)
         .says("z01 cannot take format 6")
-        .says("replica 2 runs 0.4.0; replica 3 runs 0.4.0");
+        .says("replica 2 runs %s; replica 3 runs %s".formatted(old.shown(), old.shown()));
     cluster.run("status").says("upgrade or start its other replicas");
   }
 
   private void checkOneReplicaHoldsItsSiteBack(
-      CustodyClient client, Node replica, LocalCluster older, LocalCluster newer) {
+      CustodyClient client, Node replica, Release old, LocalCluster older, LocalCluster newer) {
     story.put(System.currentTimeMillis(), "holding back " + replica);
     stop(replica);
     newer.saveDisk(replica);
@@ -188,16 +206,18 @@ class RollingUpgradeIT {
     awaitWell(client, older, replica.site());
     // An old replica that happened to lead would not know the call.
     if (!older.leader(replica.site()).equals(replica)) {
-      checkTheLeaderRefuses(client, replica, "runs 0.4.0");
+      checkTheLeaderRefuses(client, replica, "runs " + old.shown());
     }
     restartEach(client, List.of(replica), newer, "upgrading once more");
   }
 
-  private void finalizeAll(CustodyClient client) {
+  private void finalizeAll(CustodyClient client, Release old) {
     story.put(System.currentTimeMillis(), "finalizing");
     cluster.run("status").says("`custody finalize " + SHARD + "`");
     // A zone may go first or last.
-    cluster.ok("finalize", "z01", "sink").says(SHARD + " has gone from format 5 to 6");
+    cluster
+        .ok("finalize", "z01", "sink")
+        .says(SHARD + " has gone from format " + old.format() + " to 6");
     keepDraining(client);
     awaitPaidThrough(client, System.currentTimeMillis() + 1000);
     cluster.ok("finalize", "z01", "z02").says("z01 already has format 6");
@@ -251,10 +271,10 @@ class RollingUpgradeIT {
   }
 
   /** An old disk stands for a replica that went back just before the entry reached it. */
-  private void checkTheLastReleaseRefuses(
-      CustodyClient client, Node replica, LocalCluster older, LocalCluster newer) {
+  private void checkTheOldReleaseRefuses(
+      CustodyClient client, Node replica, Release old, LocalCluster older, LocalCluster newer) {
     stop(replica);
-    checkEnds(replica, older, "has format 6 and this release reads up to 5");
+    checkEnds(replica, older, "has format 6 and this release reads up to " + old.format());
     newer.restoreDisk(replica);
     checkEnds(replica, older, "the log has entries of format 6; run a newer release");
     newer.start(replica);
