@@ -6,6 +6,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { loadSync } from '@grpc/proto-loader';
 import crc32 from 'crc-32';
 import { checked, wellFormed } from './checked.js';
+import { doze } from './doze.js';
 import * as job from './job.js';
 import { LeaderStream } from './leader-stream.js';
 import { Writes } from './writes.js';
@@ -118,7 +119,7 @@ async function execute(run) {
   for (;;) {
     if (waitMs > 0) run.dueAtMs = performance.now() + waitMs;
     // If a sleep is cut short, the sink says how long is left.
-    if (waitMs > 0) await sleep(Math.min(waitMs, LONGEST_SLEEP_MS));
+    if (waitMs > 0) await doze(Math.min(waitMs, LONGEST_SLEEP_MS));
     if (!isLive(run)) return;
     run.computing = step + 1;
     const next = checked(job.step, state, step + 1);

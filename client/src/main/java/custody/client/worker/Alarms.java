@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Wakes runs once they are due, a slot's worth at a time, so that their payments travel together.
@@ -16,9 +17,12 @@ final class Alarms {
    */
   static final long WIDE_SLOT_MS = 250;
 
+  /** More than two readings of the clocks differ by chance. */
+  private static final long LEAP_MS = 1000;
+
   /** A list, and not a set, so that a sleep allocates nothing that lasts. */
   static final class Slot {
-    private final long dueMs;
+    private long dueMs;
     private final List<Run> runs = new ArrayList<>();
 
     private Slot(long dueMs) {
@@ -27,6 +31,26 @@ final class Alarms {
   }
 
   private final TreeMap<Long, Slot> slots = new TreeMap<>();
+
+  /** How far the wall clock was ahead of the monotonic one, when both were last read. */
+  private @Nullable Long wallAheadMs;
+
+  /**
+   * The monotonic clock stands still while its machine is suspended, and the wall clock then leaps.
+   * If that was only set, runs wake too soon, and the sink says how long is left.
+   */
+  void onWallClock(long wallMs, long nowMs) {
+    long leaptMs = wallAheadMs == null ? 0 : wallMs - nowMs - wallAheadMs;
+    wallAheadMs = wallMs - nowMs;
+    if (leaptMs > LEAP_MS) {
+      List<Slot> all = List.copyOf(slots.values());
+      slots.clear();
+      for (Slot slot : all) {
+        slot.dueMs -= leaptMs;
+        slots.put(slot.dueMs, slot);
+      }
+    }
+  }
 
   void set(Run run, long nowMs, long waitMs) {
     long slotMs = waitMs >= 100 * WIDE_SLOT_MS ? WIDE_SLOT_MS : SLOT_MS;

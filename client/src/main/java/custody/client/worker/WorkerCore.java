@@ -229,6 +229,11 @@ public final class WorkerCore {
     }
   }
 
+  /** Call it before each poll, so that no job oversleeps a suspension. */
+  void onWallClock(long wallMs, long nowMs) {
+    alarms.onWallClock(wallMs, nowMs);
+  }
+
   /** Lets time pass, and takes all that has become due since the last call. */
   public Output poll(long nowMs) {
     alarms.ring(nowMs, run -> wake(run, nowMs));

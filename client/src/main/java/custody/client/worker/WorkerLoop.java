@@ -222,6 +222,7 @@ final class WorkerLoop {
   /** Does what the core asks, and returns when to ask it again. */
   private long carryOut() {
     long nowMs = nowMs();
+    core.onWallClock(System.currentTimeMillis(), nowMs);
     WorkerCore.Output output = core.poll(nowMs);
     if (nowMs >= statusAtMs) {
       status = core.status(nowMs);

@@ -14,12 +14,16 @@ final class Bench {
   static final long ROOM_BYTES = 1 << 30;
 
   final WorkerCore core;
-  final ModelSink sink = new ModelSink(() -> this.nowMs);
+  final ModelSink sink = new ModelSink(() -> this.nowMs + this.suspendedMs);
   final List<WorkerReport> toZone = new ArrayList<>();
   final List<Requests> toSink = new ArrayList<>();
   final List<Task> tasks = new ArrayList<>();
   final List<WorkerCore.Ready> ready = new ArrayList<>();
   long nowMs;
+
+  /** Time that has passed for the sink, and not on the core's clock. */
+  long suspendedMs;
+
   boolean answersProbes = true;
   Job job;
 

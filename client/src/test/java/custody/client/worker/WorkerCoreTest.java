@@ -71,6 +71,22 @@ class WorkerCoreTest {
     return Order.newBuilder().setStart(order.getStart().toBuilder().setWaitMs(waitMs)).build();
   }
 
+  @ParameterizedTest(name = "the machine was suspended: {0}")
+  @ValueSource(booleans = {true, false})
+  void afterItsWallClockLeapsAJobPaysWhenDue(boolean wasSuspended) {
+    var hourly = new Bench(Counter.every(3_600_000));
+    hourly.create("j");
+    hourly.runFor(0);
+    hourly.core.onWallClock(0, hourly.nowMs);
+    hourly.suspendedMs = wasSuspended ? 3_000_000 : 0;
+    hourly.core.onWallClock(3_000_000, hourly.nowMs);
+
+    hourly.runFor(3_599_999 - hourly.suspendedMs);
+    assertThat(hourly.sink.lastStep("j")).isEqualTo(1);
+    hourly.runFor(1);
+    assertThat(hourly.sink.lastStep("j")).isEqualTo(2);
+  }
+
   @Test
   void theLongestDelayDoesNotOverflow() {
     var patient = new Bench(new Counter(Duration.ofSeconds(Long.MAX_VALUE), 3));

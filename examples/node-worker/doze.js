@@ -1,0 +1,17 @@
+import { setTimeout as sleep } from 'node:timers/promises';
+
+const LOOK_EVERY_MS = 1000;
+
+/**
+ * Sleeps until this long has passed by either clock. Timers alone would miss the time for which
+ * the machine is suspended.
+ * @param {number} ms
+ */
+export async function doze(ms) {
+  const wallEndMs = Date.now() + ms;
+  const endMs = performance.now() + ms;
+  for (let leftMs = ms; leftMs > 0; ) {
+    await sleep(Math.min(leftMs, LOOK_EVERY_MS));
+    leftMs = Math.min(endMs - performance.now(), wallEndMs - Date.now());
+  }
+}
