@@ -14,6 +14,8 @@
 **Cost.** Four bytes a step, and a count for each step of a page. Adding the column needs the table's owner. The new query waits while an earlier release leads, and at older steps until they are counted, at up to 1,000 in each of the feed's turns. If the archive has lost uncounted steps, the owner must count them with the manual's statement.
 The column does not wait for format 6, since earlier releases name the columns that they insert.
 
+**On real processes,** 0.4.0 fed a table with the column, both beside an upgraded replica and after all had gone back. A dump with its rows was then loaded, with the steps first and the payments out of order. The first fix's query skipped 20 of 3,900 effects, and the present one none.
+
 | Tried or weighed | Why not |
 | --- | --- |
 | Letting a null pass until a slow round had counted it | That was the first fix. A dump from before the count still let a reader skip |

@@ -10,7 +10,7 @@
 
 **Tests.** `PostgresFaultTest.aLeaderThatKeepsFailingToFeed…` and `aReplicaThatCouldNotReachTheDatabase…` failed before the fix.
 
-**Cost.** A database that fails for every replica now causes up to one handover for each replica in five minutes. If it comes back just when the one replica that cannot reach it leads, the next try may be five minutes away.
+**Cost.** A database that failed for every replica [used up their turns](shared-outage-uses-up-turns.md), until followers began to try it first.
 
 **Turned down.** A follower that remembers its failure would never be tried again after an outage that all had shared.
 

@@ -33,3 +33,51 @@ These need a second reader too.
 | `SharedArchiveTest.anArchiveThatHasItsOwnDirectory…` | Its third replica has the archive too | Every replica must now read a label. The assertions are the same |
 | `ArchiveIT.aShardThatHasLostAFile…` | The run that reports the loss and goes on to the second shard has no `--accept-lost-files`, and nothing old enough to archive | With the option the loss is no longer reported. The run must say the same, and three more check the option |
 | `PayingSink` | A follower that names a log does not also say "none" | No real replica says both. Its `ledger` already had this rule |
+
+## The script restored-sink-spoils-the-true-data
+
+The script needs z02 to have a Reassign that the sink has not seen. It got one by starting z02 cold while the sink was down, but a cold zone now signs nothing until it has heard the sink. In the replacement, z02 keeps running, is cut off, and loses its worker. Its limits and its verdict are unchanged.
+
+On 0.3.1 it fails with "the sink has halted again", and its control passes. On this release both pass.
+
+```diff
+@@ -3 +3 @@
+-Trigger: z02 has been down since before the sink's backup. The sink is restored by mistake. z02 is the first zone to reach it, and z01 halts it within the 10 s of grace,
++Trigger: z02 has been cut off since before the sink's backup, and gives its job to a new worker. The sink is restored by mistake. z02 is the first zone to reach it, and z01 halts it within the 10 s of grace,
+@@ -6,0 +7,14 @@
++import contextlib
++
++
++def isolate(zone):
++    for other in {'sink', 'z01', 'z02'} - {zone}: mute(zone, other); mute(other, zone)
++
++
++@contextlib.contextmanager
++def frozen(zone):
++    """So that nothing of the zone's slips through while the cuts change."""
++    names = [*of(zone), zone + '-w1']
++    for name in names: procs[name].send_signal(signal.SIGSTOP)
++    yield
++    for name in names: procs[name].send_signal(signal.SIGCONT)
+@@ -11 +25 @@
+-    assert until(lambda: last_step('b'), 30); stop('z02'); time.sleep(1)
++    assert until(lambda: last_step('b'), 30); isolate('z02'); time.sleep(1)
+@@ -17,2 +31,5 @@
+-    restore('sink'); mute('z01', 'sink'); mute('z01', 'z02')
+-    if not CONTROL: start('z02'); assert until(lambda: job('z02', 'b').get('epoch') == '2', 60)  # Its new worker is given the job.
++    restore('sink')
++    with frozen('z01'):
++        if not CONTROL: unmute()
++        mute('z01', 'sink'); mute('z01', 'z02')
++    if not CONTROL: kill('z02-w1'); worker('z02'); assert until(lambda: job('z02', 'b').get('epoch') == '2', 60)  # Its new worker is given the job.
+@@ -21 +38,5 @@
+-    say('the sink', awaiting()); unmute(); assert until(lambda: call('sink', 'GetSink').get('halted'), 30)
++    say('the sink', awaiting())
++    with frozen('z02'):
++        unmute()
++        if CONTROL: isolate('z02')
++    assert until(lambda: call('sink', 'GetSink').get('halted'), 30)
+@@ -23 +44 @@
+-    if CONTROL: start('z02')
++    if CONTROL: unmute(); kill('z02-w1'); worker('z02')
+```

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,7 @@ final class ClockExchange implements Clocks {
   private final Map<Integer, Long> apartSinceNanos = new HashMap<>();
 
   private @Nullable SinkLeader leader;
+  private BooleanSupplier feedFails = () -> false;
   private long term;
   private volatile boolean shardWaits;
 
@@ -53,8 +55,13 @@ final class ClockExchange implements Clocks {
     leader = newLeader;
   }
 
+  void onFeeding(BooleanSupplier fails) {
+    feedFails = fails;
+  }
+
   void onDeposed() {
     leader = null;
+    feedFails = () -> false;
     apartSinceNanos.clear();
   }
 
@@ -87,6 +94,8 @@ final class ClockExchange implements Clocks {
             .setAskedByNewBuild(true)
             .setChecksOffsiteLog(true)
             .setWantsOffsiteLog(leader != null && leader.hasFoundEmptyLog())
+            .setFeedFails(feedFails.getAsBoolean())
+            .setShippingFails(leader != null && leader.failsToShip())
             .setWaiting(leader != null && leader.isWaiting())
             .build();
     shardWaits = question.getWaiting();

@@ -14,6 +14,7 @@ import custody.core.Trust;
 import custody.core.log.ClockReading;
 import custody.core.log.Command;
 import custody.core.log.SinkMessage;
+import custody.core.offsite.LogFiles;
 import custody.core.offsite.Offsite;
 import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
@@ -28,6 +29,7 @@ import custody.server.postgres.FeedingLeader;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,8 @@ public final class SinkMachine implements Machine {
   private final @Nullable Connector database;
   private final SinkSettings settings;
   private final @Nullable UnbegunLog unbegunLog;
+  private final Probe databaseProbe;
+  private final Probe logProbe;
   private int writeOffSilenceMs = Setting.WRITE_OFF_SILENCE_MS.in(Map.of());
   private @Nullable SinkState state;
   private volatile boolean halted;
@@ -67,6 +71,10 @@ public final class SinkMachine implements Machine {
     this.archive =
         new SharedArchive(settings.archive(), settings.offsite(), shard.site(), siblings);
     this.unbegunLog = offsite == null ? null : new UnbegunLog(offsite, shard.site());
+    this.databaseProbe =
+        new Probe(Executors.callable(() -> requireNonNull(database).connect().close()));
+    this.logProbe =
+        new Probe(() -> new LogFiles(requireNonNull(offsite).storage()).id(shard.site()));
     this.shard = shard;
     this.cacheBytes = cacheBytes;
     this.federation = federation;
@@ -144,24 +152,27 @@ public final class SinkMachine implements Machine {
     }
     var feeds = new FeedingLeader(leader, database, host, loop);
     feeding = feeds;
+    clocks.onFeeding(feeds::isFailing);
     return feeds;
   }
 
   /**
    * Without the off-site log, no reader gets a payment. Without the database, nothing may pay after
    * a cold start. Without the archive, only replays wait. A setting that fails still counts for
-   * more than none, whose replica might give the log or the database up.
+   * more than none, whose replica might give the log or the database up. A follower's fails if it
+   * cannot reach what its leader cannot use.
    */
   @Override
   public int equipment() {
     FeedingLeader leader = feeding;
-    return equipment(leader != null && leader.keepsFailing());
+    return equipment(leader == null ? databaseProbe.fails() : leader.keepsFailing());
   }
 
   public int equipment(boolean databaseFails) {
     int feed = databaseFails && !halted ? 2 : 4;
     SinkLeader shipping = leading;
-    int log = shipping != null && shipping.keepsFailingToShip() && !halted ? 8 : 16;
+    boolean logFails = shipping == null ? logProbe.fails() : shipping.keepsFailingToShip();
+    int log = logFails && !halted ? 8 : 16;
     return (settings.offsite() == null ? 0 : log)
         + (database == null ? 0 : feed)
         + (settings.archive() == null ? 0 : 1);
@@ -188,6 +199,12 @@ public final class SinkMachine implements Machine {
     leading = null;
     feeding = null;
     clocks.onDeposed();
+    probe(ClockReading.getDefaultInstance());
+  }
+
+  private void probe(ClockReading question) {
+    databaseProbe.want(question.getFeedFails() && database != null);
+    logProbe.want(question.getShippingFails() && settings.offsite() != null);
   }
 
   /**
@@ -209,6 +226,9 @@ public final class SinkMachine implements Machine {
       message = SinkMessage.parseFrom(bytes);
     } catch (InvalidProtocolBufferException _) {
       return;
+    }
+    if (message.hasClock() && !message.getClock().hasTimeMs()) {
+      probe(message.getClock());
     }
     if (message.hasClock() && !mayHelpRestoredCopy(message.getClock())) {
       clocks.onMessage(from, message.getClock());

@@ -1,6 +1,7 @@
 package custody.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import custody.api.Federation;
@@ -27,10 +28,12 @@ import custody.server.offsite.SeenLog;
 import custody.server.offsite.UnbegunLog;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +51,24 @@ final class SinkMachineTest {
 
     assertThat(machine(Map.of("offsite", "/offsite")).equipment())
         .isGreaterThan(machine(allElse).equipment());
+  }
+
+  @Test
+  void aFollowerIsBetterThanAFailingLeaderOnlyIfItReachesWhatFails(@TempDir Path root)
+      throws Exception {
+    SinkMachine machine = machine(Map.of(Setting.OFFSITE, root.toString()));
+    int well = machine.equipment();
+    var question = ClockReading.newBuilder().setChecksOffsiteLog(true).setShippingFails(true);
+    Callable<Integer> whenAsked =
+        () -> {
+          machine.onMessage(2, SinkMessage.newBuilder().setClock(question).build().toByteString());
+          return machine.equipment();
+        };
+
+    assertThat(whenAsked.call()).isLessThan(well);
+
+    assertThat(new OffsiteDirectory(root, Shard.WHOLE.site()).initialize()).isTrue();
+    await().atMost(Duration.ofMinutes(2)).until(() -> whenAsked.call() == well);
   }
 
   @Test

@@ -43,6 +43,7 @@ final class Backups {
   private @Nullable InUse inUse;
   private @Nullable Backup useless;
   private boolean working;
+  private boolean isWriting;
   private long nextMs;
 
   /** It stays until the log has a backup that has passed a check. */
@@ -71,7 +72,7 @@ final class Backups {
     ByteString current = shard.ledger().outbox().logId();
     if (!current.equals(logId)) {
       logId = current;
-      hasLooked = working = false;
+      hasLooked = working = isWriting = false;
       inUse = null;
       nextMs = host.monotonicMs();
     }
@@ -86,6 +87,11 @@ final class Backups {
     } else {
       this.<@Nullable Backup>run(files::inUse, this::onFound);
     }
+  }
+
+  /** Whether a backup has begun, and has neither failed nor become whole. */
+  boolean isWriting() {
+    return isWriting;
   }
 
   /** Stops a backup that is being written. */
@@ -112,6 +118,7 @@ final class Backups {
 
   private void onFound(@Nullable Backup backup) {
     hasLooked = true;
+    isWriting = false;
     if (backup != null && !backup.equals(useless)) {
       inUse =
           new InUse(backup, new LogCheck(offsite.storage(), site, logId, backup, host.wallMs()));
@@ -134,7 +141,7 @@ final class Backups {
   }
 
   private void onFailed(String reason) {
-    hasLooked = false;
+    hasLooked = isWriting = false;
     problem = reason;
     nextMs = host.monotonicMs() + (inUse == null ? RETRY_MS : CHECK_MS);
   }
@@ -144,6 +151,7 @@ final class Backups {
     if (rows == null) {
       return;
     }
+    isWriting = true;
     BackupManifest about =
         BackupManifest.newBuilder()
             .setTimeMs(host.wallMs())

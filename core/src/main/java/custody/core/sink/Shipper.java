@@ -255,6 +255,10 @@ final class Shipper implements OutsideCopy {
     return keepsFailing;
   }
 
+  boolean isBackingUp() {
+    return backups != null && backups.isWriting();
+  }
+
   /** Whether decisions are piling up that the log cannot show to a restored copy. */
   boolean isFallingBehind() {
     return !problem().isEmpty() || lagMs() >= SILENT_MS;

@@ -168,6 +168,14 @@ public final class SinkLeader implements Leader {
     return shipper.keepsFailing();
   }
 
+  public boolean failsToShip() {
+    return !shipper.problem().isEmpty();
+  }
+
+  public boolean isBackingUp() {
+    return shipper.isBackingUp();
+  }
+
   /** Whether it has found an empty log, which it begins only if most replicas see it too. */
   public boolean hasFoundEmptyLog() {
     return shipper.hasFoundEmptyLog();

@@ -32,6 +32,7 @@ public final class Errand implements AutoCloseable {
   private volatile String problem = "";
   private @Nullable Long workedMs;
   private volatile boolean keepsFailing;
+  private volatile boolean connects;
 
   public Errand(Connector connector, Executor loop, Work work) {
     this.loop = loop;
@@ -58,6 +59,11 @@ public final class Errand implements AutoCloseable {
   /** Whether it has failed for so long that another replica should try. For any thread. */
   public boolean keepsFailing() {
     return keepsFailing;
+  }
+
+  /** Whether its last attempt to connect worked. */
+  boolean connects() {
+    return connects;
   }
 
   public void onProgress() {
@@ -104,10 +110,13 @@ public final class Errand implements AutoCloseable {
   }
 
   private boolean attempt(Connector connector, Work work) throws InterruptedException {
+    boolean connected = false;
     try (Sql sql = connector.connect()) {
+      connects = connected = true;
       work.run(sql);
       return true;
     } catch (DatabaseFailure | Refused failure) {
+      connects = connected;
       String reason = String.valueOf(failure.getMessage());
       if (!reason.equals(problem)) {
         LOG.warn("Cannot use the database, and will keep trying: {}", reason);

@@ -15,6 +15,7 @@ public final class FeedingLeader implements Leader {
   private final SinkLeader leader;
   private final Host host;
   private final Feeder feeder;
+  private volatile boolean givesWay;
 
   public FeedingLeader(SinkLeader leader, Connector connector, Host host, Executor loop) {
     this.host = host;
@@ -24,7 +25,11 @@ public final class FeedingLeader implements Leader {
 
   /** Whether the feed has failed for so long that another replica should try. For any thread. */
   public boolean keepsFailing() {
-    return feeder.errand().keepsFailing();
+    return givesWay;
+  }
+
+  public boolean isFailing() {
+    return !feeder.errand().problem().isEmpty();
   }
 
   @Override
@@ -47,7 +52,10 @@ public final class FeedingLeader implements Leader {
   @Override
   public void tick() {
     leader.tick();
-    feeder.errand().tick(host.monotonicMs());
+    Errand errand = feeder.errand();
+    errand.tick(host.monotonicMs());
+    // Each leader starts the backup again. If the database answers, the next would likely fail too.
+    givesWay = errand.keepsFailing() && !(errand.connects() && leader.isBackingUp());
   }
 
   @Override

@@ -14,9 +14,12 @@ import custody.api.ArchivePaymentsRequest;
 import custody.api.Effect;
 import custody.api.Request;
 import custody.api.Write;
+import custody.core.log.ClockReading;
+import custody.core.log.SinkMessage;
 import custody.drill.LocalPostgres;
 import custody.drill.Signals;
 import custody.lineage.HashedRecord;
+import custody.server.offsite.OffsiteDirectory;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,6 +33,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -110,6 +114,68 @@ final class PostgresFaultTest {
 
     calls.term().machine.onDeposed();
     assertThat(calls.term().machine.equipment()).isEqualTo(well);
+  }
+
+  @Test
+  void butNotWhileItsLeaderFailsAndItCannotConnectEither() {
+    elect(DATABASES.server.url("later"));
+    var follower = calls.term().machine;
+    calls.term().depose();
+    calls.term().pass(0);
+    follower.onDeposed();
+    int well = follower.equipment();
+    ByteString question =
+        SinkMessage.newBuilder()
+            .setClock(ClockReading.newBuilder().setFeedFails(true))
+            .build()
+            .toByteString();
+
+    follower.onMessage(2, question);
+    assertThat(follower.equipment()).isLessThan(well);
+
+    sql("CREATE DATABASE later");
+    await()
+        .atMost(PATIENCE)
+        .until(() -> {
+          follower.onMessage(2, question);
+          return follower.equipment() == well;
+        });
+  }
+
+  @Test
+  void aLeaderThatReachesTheDatabaseFinishesItsBackupBeforeItGivesWay(@TempDir Path offsite)
+      throws IOException {
+    payAndCatchUp(1);
+    sql("ALTER TABLE custody.payments ADD CONSTRAINT closed CHECK (step < 2)");
+    pay(1);
+    assertThat(new OffsiteDirectory(offsite, "sink").initialize()).isTrue();
+    sink.offsite = offsite;
+    sink.backupsEnd = new CompletableFuture<>();
+    elect(url);
+    TestSink.Term term = calls.term();
+    int well = term.machine.equipment();
+    passUntil(term, () -> sink.backupsEnd.getNumberOfDependents() > 0);
+    awaitProblem(calls, "closed");
+
+    for (int half = 0; half < 2; half++) {
+      term.pass(11_000);
+      // A call to the log's storage that was under way must not seem to hang for as long.
+      await().atMost(PATIENCE).until(() -> calls.info().getOffsite().getProblem().isEmpty());
+    }
+    assertThat(term.machine.equipment()).isEqualTo(well);
+
+    sink.backupsEnd.complete(true);
+    passUntil(term, () -> term.machine.equipment() < well);
+    assertThat(calls.info().getOffsite().getBackupTimeMs()).isPositive();
+  }
+
+  private static void passUntil(TestSink.Term term, Callable<Boolean> condition) {
+    await()
+        .atMost(PATIENCE)
+        .until(() -> {
+          term.pass(100);
+          return condition.call();
+        });
   }
 
   @Test

@@ -3,6 +3,7 @@ package custody.server.postgres;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import custody.api.Caller;
 import custody.api.ExcuseZonesRequest;
@@ -16,6 +17,7 @@ import custody.core.Key;
 import custody.core.Leader;
 import custody.core.MemoryStore;
 import custody.core.Setting;
+import custody.core.Store;
 import custody.core.log.Entry;
 import custody.core.log.ShardNote;
 import custody.core.sink.Feed;
@@ -45,6 +47,11 @@ final class TestSink implements AutoCloseable {
   final Notary z2 = new Notary("z02");
   final MemoryStore rows = new MemoryStore();
   @Nullable Path archive;
+  @Nullable Path offsite;
+
+  /** A backup of the rows lasts until this is done. */
+  CompletableFuture<Boolean> backupsEnd = CompletableFuture.completedFuture(true);
+
   private final Federation federation =
       Federation.newBuilder()
           .addZones(z1.site())
@@ -98,9 +105,24 @@ final class TestSink implements AutoCloseable {
   private SinkSettings settings(@Nullable String url) {
     var given = new HashMap<String, String>();
     given.put(Setting.LEDGER, url);
-    given.put(Setting.OFFSITE, "none");
+    given.put(Setting.OFFSITE, Objects.toString(offsite, "none"));
     given.put(Setting.ARCHIVE, Objects.toString(archive, null));
     return SinkSettings.of(given);
+  }
+
+  private Store withSlowBackups() {
+    return Reflection.newProxy(
+        Store.class,
+        (_, method, arguments) -> {
+          Object result = method.invoke(rows, arguments);
+          return result instanceof Store.Copy copy
+              ? (Store.Copy)
+                  visitor -> {
+                    backupsEnd.join();
+                    copy.forEach(visitor);
+                  }
+              : result;
+        });
   }
 
   final class Term implements Host {
@@ -123,7 +145,7 @@ final class TestSink implements AutoCloseable {
                   settings(url),
                   new NoSiblings()));
       rows.writeHeldBack();
-      machine.load(rows);
+      machine.load(offsite == null ? rows : withSlowBackups());
       leader = machine.lead(number, this, this::run);
     }
 
