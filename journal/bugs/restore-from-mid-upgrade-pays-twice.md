@@ -15,6 +15,13 @@
 **Why the rest cannot be fixed.** If most machines are restored with 0.3.1 on them, they elect a leader and commit by themselves. No code of this release runs there, and nothing that it wrote later is on their disks. An upgraded third replica cannot stop them, since Raft is built to go on without one. The witnesses that 0.3.1 does ask, the zones and the database, still halt it unless they were restored too.
 That is 0.3.1 keeping its own weaker promise. This release's promise holds for any data, of any age, that this release is started on. So the manual says to upgrade such machines before starting them.
 
-**Turned down.** Refusing to vote for an old replica. It may have the longest log, and then nobody could lead.
+Compare that restore with a power cut at the moment of the backup, after which the shard must pay. Every site has the same bytes in both. Only the log's directory differs, and no process that decides ever reads it.
+
+| Turned down | Why |
+| --- | --- |
+| Refusing to vote for an old replica | It may have the longest log, and then nobody could lead |
+| Having zones or clients remember that the sink had a log | They are restored too. One that is not has a mark, which already halts 0.3.1 |
+| Having upgraded zones refuse a sink of 0.3.1 that has started cold | That stops every job after the power cut too, and the zones may be back on 0.3.1 themselves |
+| Having an upgraded third replica show the log's mark to the old leader | The leader does not wait for it, and it may be down or not exist. That would shorten some repeats, and prevent none for sure |
 
 **The tester of the fix.** The tester of the sink's fixes (a model) upgraded from 0.3.1 with the storage unmounted, and saw no pause after the second replica. By its reading, a leader of 0.4.0 in format 4 is taken for an old one too.

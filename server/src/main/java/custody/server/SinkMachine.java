@@ -209,13 +209,13 @@ public final class SinkMachine implements Machine {
 
   /**
    * A leader that checks no off-site log pays nothing while most replicas keep their clocks from
-   * it.
+   * it. A process that is in the log was put there by a leader that had passed the check.
    */
   private boolean mayHelpRestoredCopy(ClockReading question) {
     return !question.getChecksOffsiteLog()
         && unbegunLog != null
         && !halted
-        && (state == null || !state.format().has(5))
+        && (state == null || (unnoted && !state.format().has(5)))
         && !unbegunLog.isShown();
   }
 

@@ -161,6 +161,23 @@ final class SinkMachineTest {
   }
 
   @Test
+  void butAProcessThatIsInTheLogGivesItThoughTheStorageIsAway(@TempDir Path mountPoint) {
+    var siblings = new NoSiblings();
+    long own = new ClockExchange(siblings, SinkSettings.of(Map.of()), null).process();
+    SinkMachine machine = machineAmong(Map.of(Setting.OFFSITE, mountPoint.toString()), siblings);
+    machine.load(new MemoryStore());
+    var question = SinkMessage.newBuilder().setClock(ClockReading.getDefaultInstance());
+
+    for (long logged : List.of(own + 1, own)) {
+      Command note = Command.newBuilder().setNoteShard(noteOf(logged)).build();
+      machine.follow(new Committed(Committed.entry(Format.V4, 0, List.of(note))));
+      machine.onApplied();
+      machine.onMessage(2, question.build().toByteString());
+      assertThat(siblings.hasTold()).isEqualTo(logged == own);
+    }
+  }
+
+  @Test
   void aReplicaTellsItsLeaderWhichLogItSees(@TempDir Path root) throws IOException {
     var directory = new OffsiteDirectory(root, Shard.WHOLE.site());
     var atOnce = new Offsite(directory.storage(), work -> work.get().run());
