@@ -1,6 +1,6 @@
 # Restored zones
 
-The rules are Z1, Z2, Z3, Z5 and Z6 in [the manual](../docs/protocol.md#restored-zones). This note says why they have that form.
+The rules are Z1, Z2, Z3, Z5, Z6 and Z7 in [the manual](../docs/protocol.md#restored-zones). This note says why they have that form.
 
 ## The problem
 
@@ -38,7 +38,7 @@ A zone that takes itself for restored stops for good, so nobody else's word may 
 
 | Proof | Shown by | Why it cannot be made up |
 | --- | --- | --- |
-| A checkpoint that is not in the zone's tree | Shards, and peers that have verdicts or a witnessed checkpoint | The zone's present keys signed it |
+| A checkpoint that is not in the zone's tree | Shards, and peers that have verdicts or a witnessed checkpoint | The zone's present keys signed it, or it has [a tag](bugs/forgotten-hop-under-old-keys.md) |
 | A newer roster | Shards | The root key signed it |
 | A newer advert | Shards and peers | It has a tag, an HMAC under a key in the zone's log |
 
@@ -46,7 +46,7 @@ The plan had a peer show "a newer policy". Policies are not signed, so any peer 
 
 Peers show checkpoints as well as shards do. Otherwise a zone that forgot an Admit before it reached the sink would look well, though its sender had said "done".
 
-**Retired keys are not believed.** A thief of old keys could otherwise stop a zone, though a rotation promises that old keys certify nothing new. So a cold zone [refuses to rotate](bugs/restored-zone-misses-its-restore.md) until it has heard from everyone. If it is forced to, it believes the old keys until then. `RunbookIT` also revokes one, to make a fork on purpose.
+**Retired keys alone are not believed.** A thief of old keys could otherwise stop a zone, though a rotation promises that old keys certify nothing new. So a cold zone [refuses to rotate](bugs/restored-zone-misses-its-restore.md) until it has heard from everyone. If it is forced to, it believes the old keys until then. `RunbookIT` also revokes one, and replaces the key for tags on the disks, to make a fork on purpose.
 
 **A deposed leader** lacks its successor's checkpoints. So a leader that finds something missing waits for a barrier and looks again. A restored sink only shows older checkpoints, which the zone has.
 
@@ -107,7 +107,7 @@ The 500 fixed seeds catch the planted bugs `abort-is-final` (Z1), `restore-not-c
 At first only a few of them did, and a change of dice lost Z2 and Z3 altogether. So after that run a restore was made to bring its own work: a job to forget, a repeat of its create, and moves while the sink's answers are late. Then 18, 10 and 18 of the 500 seeds caught the three bugs.
 One failure was the simulator's own: a zone that was shown nothing also dropped the proof from the answers that it relayed. A real relay could do that only by lying.
 
-After a restore, the seeds also require that drains end, and that calls are answered, [except those about a stopped job](changed-tests/0.4.1-strict.md#what-the-stricter-tests-showed).
+After a restore, the seeds also require that drains end, and that calls are answered, [except a restored zone's own aborted moves](bugs/true-disks-count-as-restored.md).
 
 ## Left for later
 

@@ -12,9 +12,18 @@
 
 **Cost.** After a forced rotation, a silent peer keeps the old keys in force at the sink, until it is back or written off, or a key is revoked. The command fails meanwhile. The zone needs format 6.
 
-**Still open.** A snapshot of running machines may rotate with no force, before anyone has shown it its loss. The job then stops until the write-off lists it. Seed 7136404 shows this at 0141b219, and `RotationTest.orWasASnapshotThatChangedThemBeforeItNoticed` is expected to fail.
-An untried way to narrow it is for every rotation to wait, for a bounded time, for the peers that answer. With the only witness cut off, the zone looks like a sound one beside a dead peer.
-Having every rotation wait for every peer would close that, but any lying zone could then keep another's retired keys in force.
+**A snapshot of running machines** may rotate with no force, before anyone has shown it its loss. Seed 7136404 showed that at 0141b219. Rule Z7 covers it:
+
+- Each checkpoint has a tag, an HMAC under the key in the zone's log. The zone believes a tagged checkpoint whatever has become of its signing keys.
+- When the sink refuses a job for a gap, the zone that has the copies shows them to their writer (`ForgottenAborts`).
+- The writer then knows of its restore. It appends those very records to its tree, and brings them to the sink under its present keys (`LostRecords`). The sink's rules are unchanged.
+- If the writer still holds the job, it keeps it by a Reassign, so the sink refuses the other branch and its calls end.
+
+So retired keys alone get nothing signed. A thief who also has the zone's disk, and a lying zone, still takes no job that the zone holds. That thief could forge the verdict of an open move until the keys are revoked, and the zone would then say that it was restored, as the same disk could already make it say.
+`RotationTest.orWasASnapshotThatChangedThemBeforeItNoticed` and `aSnapshotKeepsAJobWhoseSealItForgot…` fail without the rule, and `aThiefOfRetiredKeysGetsNothingSignedAgain` without the tag's check.
+It costs 18 bytes in each certificate. The job waits until its zone reaches the restored one, and that reaches the sink. The records must have been signed at format 6, by keys that are not revoked.
+
+**Built and dropped.** Having every rotation wait for every peer mended the same test. But a silent or lying zone could then keep another's retired keys in force.
 
 **Not enough.** Holding the old roster only in a zone that knows of its restore. Keys are often forced on it before it can know.
 

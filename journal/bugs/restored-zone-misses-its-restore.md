@@ -16,6 +16,8 @@
 
 **`--accept-risk` still hid a restore,** as the seeds showed once they forced keys early. The zone now logs which roster it had, and believes that too until it has compared with every site. The sink [takes those keys for as long](forgotten-hop-under-old-keys.md), so their thief gains nothing by it. `MistakenRestoreTest.norDoKeysThatAreForcedOnIt` checks it.
 
-**What remains** is a restore of which nobody in reach has proof, which has the same bytes as a restart, and one whose only proof is under keys that are then revoked. The sink [now has proof of lost policies too](cut-peers-let-a-backup-spoil-true-disks.md).
+**Revoking those keys hid it too,** and so did a snapshot's plain rotation. A checkpoint now has [a tag](forgotten-hop-under-old-keys.md) that outlasts its keys. `MistakenRestoreTest.norDoesRevokingTheKeysOfItsProof` and `RotationTest.aSnapshotThatChangesItsKeys…` fail without it.
+
+**What cannot be fixed** is the time before any proof arrives. Take a zone that crashed at the moment of the backup, beside a dead peer, and one that was restored while that peer, its only witness, is cut off. Their disks and messages are the same, and the first must go on. So does the second, until the peer is back. A snapshot of running machines likewise looks like a pause, until its next probe is answered. The sink [now has proof of lost policies too](cut-peers-let-a-backup-spoil-true-disks.md).
 
 The tester of the fix (a model) saw a restored zone refuse a plain rotation. By reading, it found that the refusal's advice dropped the caller's `--revoke`, which is mended.

@@ -4,12 +4,13 @@
 
 **How it showed.** A zone aborted a move on a backup, got its true disks back, and later revoked those keys. `audit` then waited 31 s, and blamed the sound zone for a lost record.
 
-**Cause.** The auditor drops a copy under revoked keys, so it no longer saw why the record was missing.
+**Cause.** Only the sender had the Abort, under keys that were now void. So the job could not be exported either.
 
-**Fix.** The lineage is now incomplete, and says why. The audit blames nobody, and exits with 3.
+**Fix.** A shard keeps each marked Abort that has got its Return, and gives them to their zone in its answers to probes. A zone that is not restored checks that one of its own rosters signed each, and appends it to its tree (rule Z7, `AbortsAtShard`). Its present keys then certify it like any other record, even if the old ones were revoked first.
+The auditor reads the mark from the sender's copy, so the true disks' other verdict is still no fault. Until the zone has the Abort, the lineage is incomplete, and says why.
 
-**Test.** `NoWithoutProofTest.theTrueDisksAreNotBlamedForItEither`, which failed before the fix.
+**Tests.** `MistakenRestoreTest.theTrueDisksSignSuchAnAbortAgainOnce`, and `NoWithoutProofTest.thatJobCanStillBeExported…` and `theTrueDisksAreNotBlamedForItEither`. Each fails without its part of the fix.
 
-**What remains.** That job cannot be exported, since its Abort's only proof is void. So the tester's script, which wants an export, still fails, and `thatJobCanStillBeExported…` is expected to. The true zone would have to sign the lost Abort again, which needs a new call between zones.
+**Cost.** The shard keeps about a kilobyte for each such Abort, for ever. It must have had format 6 at the Return, and the zone needs that too.
 
-No tester has tried it yet.
+**Turned down.** Having the sender hand the Abort over, since a lying sender with the revoked keys could make one up. Letting a Return vouch for its Abort, which would change what an export proves.

@@ -23,7 +23,11 @@
 A move to a restored zone now ends only while its sender reaches the sink directly. The third case needs format 6 at the shard and the zone.
 Its two signed verdicts cannot be avoided, since the move must end while the only copy of the Admit is on disks that are switched off.
 
-By reading, a dispute can still remain if the job had also gone on from the true zone, or been retired there, before the sink heard of its Admit. That takes an outage of the sink as well, or a request within one round trip of the start.
+A dispute still lasted if the job had gone on from the true zone, or been retired there, before the sink heard of its Admit. Only a copy that was held was erased. The fixer (a model) found a fourth case beside it: the true Admit reaches the sink just before the Return, and the sender is left with the disputed copy.
+Now the sink overrules whichever of the two verdicts it refuses. Any zone whose copy follows from that one drops it, and closes its transfers. Their callers hear `DISPUTED`.
+`evenIfTheyLetGoOfTheJob…` and `orIfThatAdmitReachesTheSinkJustBeforeTheReturn` fail without that. The seeds now allow no dispute and no spare state once the true disks are back. A dropped copy also read as having departed in its false epoch, and now has no epoch.
+
+**A restored zone's own move** still has no answer if it is aborted. A Return would be a record that the true disks lack, and the zone cannot know whether they exist. Only its operator does, so ending that needs `zone recover`. The seeds excuse no other call.
 
 The mark is not signed. So a lying receiver can have its second verdict reported apart, and not as a fault. That branch still cannot pay.
 A tester (a model) ran all three cases of Z6, and found [departures-calls-a-done-move-aborted](departures-calls-a-done-move-aborted.md) and [revoke-breaks-a-lineage-with-a-backups-abort](revoke-breaks-a-lineage-with-a-backups-abort.md).

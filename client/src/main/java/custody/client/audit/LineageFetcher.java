@@ -101,7 +101,9 @@ final class LineageFetcher {
   /** A trail for each job that has a head. */
   Map<String, Trail> trace(List<SinkJob> jobs) {
     var trails = new LinkedHashMap<String, Trail>();
-    jobs.stream().filter(SinkJob::hasHead).forEach(job -> trails.put(job.getJob(), new Trail(job)));
+    jobs.stream()
+        .filter(SinkJob::hasHead)
+        .forEach(job -> trails.put(job.getJob(), new Trail(job, inquiry.voidedAborts)));
     followLeads(trails);
     // A new leader serves a record only once it has a certificate of its own that covers it.
     var _ = inquiry.persist(() -> fillGaps(trails));

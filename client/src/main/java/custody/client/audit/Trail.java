@@ -35,7 +35,13 @@ final class Trail {
   /** Those of them that have come only as copies, which say nothing of what their writers keep. */
   private final Map<ByteString, CustodyRecord> onlyCopied = new HashMap<>();
 
-  /** Those of them that lead to the head with no gap. */
+  /** For each Abort that is marked as signed on a backup, whether only its copies say so. */
+  private final Map<ByteString, Boolean> isMarkedOnlyInCopies = new HashMap<>();
+
+  /** Marked copies of any job's Aborts, under keys that count for nothing now. */
+  private final Set<ByteString> voidedAborts;
+
+  /** Those that are found, and lead to the head with no gap. */
   private final Set<ByteString> traced = new HashSet<>();
 
   /** The records above the head, by the hash that each cites, and then by its own. */
@@ -65,7 +71,8 @@ final class Trail {
     }
   }
 
-  Trail(SinkJob job) {
+  Trail(SinkJob job, Set<ByteString> voidedAborts) {
+    this.voidedAborts = voidedAborts;
     head = job.getHead();
     end = head;
     strandedBy = job.getStrandedBy();
@@ -100,6 +107,9 @@ final class Trail {
       onlyCopied.remove(hash);
     } else if (isNew) {
       onlyCopied.put(hash, record);
+    }
+    if (ZoneRecords.isAbortOnBackup(certified)) {
+      isMarkedOnlyInCopies.merge(hash, !sentBy.equals(record.getZone()), Boolean::logicalAnd);
     }
     name(record.getPeer());
     while (wanted != null && found.containsKey(wanted.hash())) {
@@ -143,11 +153,19 @@ final class Trail {
     falseEvidence = problem;
   }
 
-  /** Whether there is a gap that copies might fill. It says so once. */
+  /** Whether copies might fill a gap, or excuse a fork. It says so once. */
   boolean takeNeedOfCopies() {
-    boolean needed = wanted != null && falseEvidence == null && !hasSoughtCopies;
+    boolean needed =
+        (wanted != null || mayForkAtAnAbort()) && falseEvidence == null && !hasSoughtCopies;
     hasSoughtCopies |= needed;
     return needed;
+  }
+
+  private boolean mayForkAtAnAbort() {
+    return found.size() > traced.size()
+        && found.values().stream()
+            .map(it -> it.record().getType())
+            .anyMatch(RecordType.RETURN::equals);
   }
 
   /** For each zone that answers, the position of a record that it wrote and has not given. */
@@ -234,14 +252,13 @@ final class Trail {
 
   /**
    * A zone that runs on a backup aborts the moves to it, and marks their certificates. Once it is
-   * back on its true disks, only the senders have those Aborts.
+   * back on its true disks, only the senders' copies have the mark.
    */
   private Stream<CertifiedRecord> abortsOnBackups() {
     return found.values().stream()
         .filter(it ->
-            ZoneRecords.isAbortOnBackup(it)
-                && onlyCopied.containsKey(it.hashed().hash())
-                && traced.contains(it.hashed().hash()));
+            isMarkedOnlyInCopies.getOrDefault(
+                it.hashed().hash(), voidedAborts.contains(it.hashed().hash())));
   }
 
   /** Whether it has a second branch, even one that is no fault any more. */
@@ -250,7 +267,8 @@ final class Trail {
   }
 
   /**
-   * It leaves out the true disks' verdict in the place of such an Abort, and all that follows it.
+   * Of such an Abort and the true disks' verdict, it leaves out the one that the sink refused, and
+   * all that follows it.
    */
   private List<CertifiedRecord> records() {
     var overruled = new HashSet<ByteString>();

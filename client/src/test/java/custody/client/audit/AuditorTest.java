@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -161,7 +162,8 @@ class AuditorTest {
       HashedRecord admit =
           HashedRecord.of(trueAdmit.record().toBuilder().setTimeMs(timeMs).build());
       HashedRecord seal = HashedRecord.of(onwards.record().toBuilder().setTimeMs(timeMs).build());
-      var trail = new Trail(SinkJob.newBuilder().setHead(head.setHash(admit.hash())).build());
+      var trail =
+          new Trail(SinkJob.newBuilder().setHead(head.setHash(admit.hash())).build(), Set.of());
       Stream.of(falseAdmit, seal, admit)
           .forEach(found -> trail.add(certified(found), found.record().getZone()));
 

@@ -24,7 +24,6 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkJob;
 import custody.api.Site;
-import custody.knownbug.KnownBug;
 import custody.lineage.Ed25519;
 import custody.lineage.HashedRecord;
 import custody.lineage.NoteSigner;
@@ -50,6 +49,9 @@ class NoWithoutProofTest {
   private static final long DAY = 86_400_000;
 
   private final Map<String, NoteSigner> keys = new HashMap<>();
+
+  /** With these, a zone that is back on its true disks certifies its own records. */
+  private final Map<String, NoteSigner> newKeys = new HashMap<>();
 
   /** By zone, its own records and its copies. */
   private final ListMultimap<String, HashedRecord> kept = ArrayListMultimap.create();
@@ -271,10 +273,20 @@ class NoWithoutProofTest {
     federation.getZonesBuilder(1).addRevokedKeys(federation.getZones(1).getRootKey());
   }
 
-  @Test
-  @KnownBug(value = "revoke-breaks-a-lineage-with-a-backups-abort", failsWith = "can be exported")
-  void thatJobCanStillBeExportedOnceThoseKeysAreRevoked() {
+  /** Z7: the true disks have signed the Abort again, as MistakenRestoreTest shows. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thatJobCanStillBeExportedOnceThoseKeysAreRevoked(boolean hadAdmitted) {
     abortOnABackupAndRevokeItsKeys();
+    KeyPair pair = Ed25519.generate();
+    newKeys.put("z2", new NoteSigner("z2", pair.getPrivate(), pair.getPublic()));
+    CustodyRecord abort = signedOnBackups.iterator().next();
+    kept.put("z2", HashedRecord.of(abort));
+    if (hadAdmitted) {
+      kept.put("z2", HashedRecord.of(abort.toBuilder().setType(ADMIT).setEpoch(2).build()));
+    }
+
+    assertThat(newAuditor().audit(null, (_, _) -> {}).findings()).isEmpty();
 
     assertThat(newAuditor().lineage("a").isVerified()).as("can be exported").isTrue();
   }
@@ -388,25 +400,30 @@ class NoWithoutProofTest {
         boolean withCopies = request.getGetRecords().getWithCopies();
         kept.get(site).stream()
             .filter(it -> withCopies || it.record().getZone().equals(site))
-            .forEach(it -> certify(it, reply.getGetRecordsBuilder()));
+            .forEach(it -> certify(site, it, reply.getGetRecordsBuilder()));
       }
       case LIST_RECORDS ->
-          certify(kept.get(site).get(1), reply.getListRecordsBuilder().setSize(1).setNextIndex(1));
+          certify(
+              site,
+              kept.get(site).get(1),
+              reply.getListRecordsBuilder().setSize(1).setNextIndex(1));
       default -> {}
     }
     return reply;
   }
 
   /** As the only leaf of a tree. */
-  private void certify(HashedRecord record, RecordsReply.Builder reply) {
+  private void certify(String keeper, HashedRecord record, RecordsReply.Builder reply) {
     String zone = record.record().getZone();
-    NoteSigner key = requireNonNull(keys.get(zone));
+    NoteSigner root = requireNonNull(keys.get(zone));
+    NoteSigner key = zone.equals(keeper) ? newKeys.getOrDefault(zone, root) : root;
+    int version = key.equals(root) ? 1 : 2;
     var signature =
         Cosignature.newBuilder().setSignature(key.signCheckpoint(zone, 1, record.hash()));
-    var certificate = Certificate.newBuilder().setZone(zone).setRosterVersion(1).setSize(1);
-    certificate.setByRestoredZone(signedOnBackups.contains(record.record()));
+    var certificate = Certificate.newBuilder().setZone(zone).setRosterVersion(version).setSize(1);
+    certificate.setByRestoredZone(version == 1 && signedOnBackups.contains(record.record()));
     reply
-        .addRosters(Roster.issue(zone, 1, List.of(key.verifierKey()), key))
+        .addRosters(Roster.issue(zone, version, List.of(key.verifierKey()), root))
         .addBundlesBuilder()
         .setCertificate(certificate.setRoot(record.hash()).addSignatures(signature))
         .addIndexes(0)

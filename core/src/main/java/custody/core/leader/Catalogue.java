@@ -76,7 +76,8 @@ record Catalogue(
                   .setForkedBy(writeOffs.forkedBy(logged));
           case STRANDED ->
               info.setStatus(Status.STRANDED).setProblem(Outcomes.stranded().getDetail());
-          case STRANGER, UNRECOGNIZED -> info.setStatus(Status.DEPARTED);
+          // Z6: any head that it has is of a copy which the sink has overruled.
+          case STRANGER, UNRECOGNIZED -> info.setStatus(Status.DEPARTED).clearEpoch();
         })
         .build();
   }

@@ -22,6 +22,7 @@ import custody.core.Refused;
 import custody.core.drains.DrainDesk;
 import custody.core.log.Command;
 import custody.core.moves.Arrivals;
+import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
 import custody.core.queries.Queries;
 import custody.core.term.RestoreCheck;
@@ -30,6 +31,7 @@ import custody.core.zone.Governance;
 import custody.core.zone.Rules;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +45,8 @@ record GovernanceDesk(
     RestoreCheck restores) {
   private static final int MAX_SITE_BYTES = 64 << 10;
 
-  /** A rotation that comes just after a cold start waits this long for the other sites. */
-  private static final int ROTATION_WAIT_MS = 4000;
+  /** A change that comes just after a cold start waits this long for the other sites. */
+  private static final int COMPARISON_WAIT_MS = 4000;
 
   /** Logs what the replica's configuration says and the log does not, and then opens the zone. */
   void found(Federation federation, String roster, Runnable open) {
@@ -89,10 +91,31 @@ record GovernanceDesk(
       term.barriers().after(answer, () -> preview(caller, asked, answer));
       return;
     }
+    SetPolicyRequest change = request.toBuilder().setPolicy(asked).build();
+    awaitComparison(
+        this::hasComparedWithAShard,
+        () -> answer.attempt(() -> replaceIfSound(caller, change, answer)));
+  }
+
+  private void awaitComparison(BooleanSupplier hasCompared, Runnable action) {
+    long deadlineMs = term.nowMs() + COMPARISON_WAIT_MS;
+    restores.once(() -> hasCompared.getAsBoolean() || term.nowMs() >= deadlineMs, action);
+  }
+
+  private boolean hasComparedWithAShard() {
+    return sink.all().stream().anyMatch(SinkLink::hasCompared);
+  }
+
+  /** Z2: a policy that a backup confirmed would be lost when the true disks are put back. */
+  private void replaceIfSound(Caller caller, SetPolicyRequest change, Answer answer) {
     if (term.state().restoration().isRestored()) {
       throw term.state().restoration().refusal("its policy cannot be changed");
+    } else if (!hasComparedWithAShard()) {
+      throw Refused.notNow(
+          "%s has not heard from the sink since it restarted, and may be running on a backup; set the policy again once it has"
+              .formatted(term.state().name()));
     }
-    SetPolicyRequest change = request.toBuilder().setPolicy(asked).build();
+    Policy asked = change.getPolicy();
     if (asked.getStay().isEmpty() || asked.getStay().equals(term.state().policy().getStay())) {
       replace(change, 0, answer);
     } else {
@@ -216,15 +239,12 @@ record GovernanceDesk(
       install(request, answer);
       return;
     }
-    long deadlineMs = term.nowMs() + ROTATION_WAIT_MS;
-    restores.once(
-        () -> uncomparedSites().isEmpty() || term.nowMs() >= deadlineMs,
+    awaitComparison(
+        () -> uncomparedSites().isEmpty(),
         () -> term.barriers().after(answer, () -> installIfSound(request, answer)));
   }
 
-  /**
-   * Z2: the zone believes only its present keys, so new ones would void every proof of a restore.
-   */
+  /** Z2: new keys on a backup would condemn the true disks, and void any proof with no tag. */
   private void installIfSound(SetRosterRequest request, Answer answer) {
     String zone = term.state().name();
     String force =

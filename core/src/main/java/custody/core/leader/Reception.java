@@ -31,6 +31,7 @@ final class Reception {
   private final RestoreCheck restores;
   private final Queries queries;
   private final Arrivals arrivals;
+  private final LostRecords lostRecords;
   private final Map<String, Listener> listeners = new TreeMap<>();
   private long advertised;
   private long workerChanges;
@@ -44,6 +45,7 @@ final class Reception {
     this.sink = sink;
     this.queries = queries;
     this.arrivals = new Arrivals(term, sink);
+    this.lostRecords = new LostRecords(term, sink, restores);
   }
 
   Arrivals arrivals() {
@@ -73,6 +75,7 @@ final class Reception {
         }
       }
       case WITNESS -> witness(zone, call.getWitness(), reply);
+      case LOST_RECORDS -> lostRecords.onShown(zone, call.getLostRecords());
       case CALL_NOT_SET -> {}
     }
   }
@@ -130,7 +133,7 @@ final class Reception {
             .addAllKindsToTest(vacancies.kindsToTest())
             .setShardsUnpayable(term.pool().unpayableShards());
     if (pong.getRestored()) {
-      pong.setAdvert(underKnownVersion(listener.ping()));
+      pong.setAdvert(underKnownVersion(listener.ping())).setMarksVerdicts(true);
     } else if (!restores.mayPublishTo(listener.zone())) {
       pong.setShardsUncompared(RestoreCheck.NOTHING_COMPARED);
     } else {

@@ -1,11 +1,15 @@
 package custody.core.leader;
 
+import custody.api.CustodyRecord;
 import custody.api.Ping;
+import custody.api.RecordType;
 import custody.core.log.Command;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
 import custody.core.term.Term;
 import custody.core.zone.Job;
+import custody.core.zone.Unconfirmed;
+import custody.core.zone.ZoneState;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,10 +37,24 @@ final class Rotations {
     this.sink = sink;
   }
 
-  /** The shard has seen all of the job's records, and cannot take them. */
+  /**
+   * The shard lacks an earlier record of the job, which may yet come. Any peer can send such a job,
+   * so it holds up the keys only if this zone has chosen to pass it on.
+   */
   void onBehind(Job job) {
     CatchUp catchUp = owed.get(sink.of(job.id()));
-    if (catchUp != null) {
+    if (catchUp == null) {
+      return;
+    }
+    ZoneState zone = term.state();
+    boolean wasPassedOn = false;
+    boolean passedLostZone = false;
+    for (Unconfirmed each : job.unconfirmed()) {
+      CustodyRecord record = zone.archive().record(each.place());
+      wasPassedOn |= each.isOwn() && record.getType() == RecordType.SEAL;
+      passedLostZone |= zone.trust().isWrittenOff(record.getZone());
+    }
+    if (!wasPassedOn || passedLostZone) {
       catchUp.giveUp(job);
     }
   }

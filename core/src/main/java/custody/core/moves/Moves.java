@@ -306,11 +306,13 @@ public final class Moves {
 
   /** A certified Admit is final, so a drain goes on without waiting for this zone's log. */
   private void take(String zone, Verdicts heard) {
-    if (!term.state().trust().certifies(heard.bundle.bundle().getCertificate())) {
+    Certificate certificate = heard.bundle.bundle().getCertificate();
+    if (!term.state().trust().certifies(certificate)
+        || neighbours.get(zone).room().mayHaveLost(certificate)) {
       neighbours.get(zone).askForNews();
       return;
     }
-    boolean isRestored = heard.bundle.bundle().getCertificate().getByRestoredZone();
+    boolean isRestored = certificate.getByRestoredZone();
     take(heard, _ -> !isRestored);
     var putOff = new ArrayList<Transfer>();
     for (HashedRecord abort : heard.aborts()) {

@@ -8,22 +8,27 @@ import custody.api.Parcel;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
 import custody.api.RecordType;
-import custody.api.Request;
 import custody.core.Committed;
 import custody.core.rows.Episode;
+import custody.core.rows.Place;
 import custody.core.term.Lane;
 import custody.core.term.Term;
 import custody.core.zone.Archive;
 import custody.core.zone.Job;
 import custody.core.zone.Unconfirmed;
 import custody.lineage.OpenBundle;
+import custody.lineage.Roster;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
- * Z5: under retired keys, the sink takes an Abort only in place of another. A restored receiver may
- * have forgotten the move, and so never gives that other. The sender therefore reclaims the job
+ * Gets a job going whose records the sink refuses, because a peer has retired the keys of some.
+ *
+ * <p>Z7: each such record is shown to its writer, which signs it again if it has lost it.
+ *
+ * <p>Z5: under retired keys, the sink takes an Abort only in place of another. A restored receiver
+ * may have forgotten the move, and so never gives that other. The sender therefore reclaims the job
  * again, and takes the answer to the sink.
  */
 public final class ForgottenAborts {
@@ -49,11 +54,32 @@ public final class ForgottenAborts {
     }
     Certificate certificate = term.certifier().newest();
     if (certificate != null && asked.add(job.id())) {
+      showToWriters(job, certificate);
       term.jobs().unconfirmed(job).stream()
           .filter(Unconfirmed::isOwn)
           .map(own -> term.state().archive().record(own.index()))
           .filter(record -> record.getType() == RecordType.RETURN)
           .forEach(back -> reclaimIfRetired(back, certificate));
+    }
+  }
+
+  private void showToWriters(Job job, Certificate certificate) {
+    List<Place> copies =
+        term.jobs().unconfirmed(job).stream()
+            .filter(it -> !it.isOwn())
+            .map(Unconfirmed::place)
+            .toList();
+    for (Bundle bundle : term.state().archive().prove(certificate, copies)) {
+      Certificate signed = bundle.getCertificate();
+      Roster present = term.state().trust().roster(signed.getZone());
+      if (present != null
+          && present.version() > signed.getRosterVersion()
+          && !signed.getTag().isEmpty()
+          && !signed.getZone().equals(term.state().name())) {
+        term.host()
+            .toPeer(
+                signed.getZone(), Lane.BULK, PeerCall.newBuilder().setLostRecords(bundle).build());
+      }
     }
   }
 
@@ -86,8 +112,7 @@ public final class ForgottenAborts {
       if (verdicts != null
           && verdicts.records().stream()
               .allMatch(it -> it.record().getType() == RecordType.ABORT)) {
-        var advance = shard.emptyAdvance().addBundles(answer.getVerdicts());
-        shard.ask(Request.newBuilder().setAdvance(advance).build(), _ -> {}, () -> {});
+        shard.bring(answer.getVerdicts());
       }
     }
 

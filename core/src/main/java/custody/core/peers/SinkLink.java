@@ -3,6 +3,7 @@ package custody.core.peers;
 import com.google.common.collect.Iterables;
 import custody.api.AdvanceReply;
 import custody.api.AdvanceRequest;
+import custody.api.Bundle;
 import custody.api.GetHeadsRequest;
 import custody.api.Inventory;
 import custody.api.LastSeen;
@@ -41,7 +42,7 @@ public final class SinkLink {
   /** The shard's reply, or what a peer says that it was. */
   public record Said(Reply reply, boolean relayed) {}
 
-  private record Probe(long sentMs, List<Mark> hearsay) {}
+  private record Probe(long sentMs, List<Mark> hearsay, long abortsAdopted) {}
 
   private final Term term;
   private final Neighbours neighbours;
@@ -53,6 +54,7 @@ public final class SinkLink {
   private final Stoppage stoppage = new Stoppage();
   private final TimeWitness time;
   private final AdvertAtShard advert;
+  private final AbortsAtShard aborts;
   private final Channel<Request, Said> direct;
 
   /** One for each peer, since a fence through another says nothing of the calls before it. */
@@ -94,6 +96,7 @@ public final class SinkLink {
     this.neighbours = neighbours;
     this.marks = new MarkKeeper(term, shard);
     this.advert = new AdvertAtShard(term.state());
+    this.aborts = new AbortsAtShard(term, shard);
     this.time = new TimeWitness(term.host());
     this.pulse = new Pulse(term::nowMs, () -> UNREACHABLE_AFTER_MS);
     this.direct =
@@ -141,11 +144,14 @@ public final class SinkLink {
     return restores.maySign(shard);
   }
 
-  private void compare(Reply toProbe) {
+  private boolean compare(Reply toProbe) {
     LastSeen seen = toProbe.getAdvance().getLastSeen();
-    if (toProbe.hasAdvance() && restores.onShownByShard(shard, seen, toProbe.hasMark())) {
+    boolean lacksNothing =
+        toProbe.hasAdvance() && restores.onShownByShard(shard, seen, toProbe.hasMark());
+    if (lacksNothing) {
       advert.onShown(seen);
     }
+    return lacksNothing;
   }
 
   public Pulse pulse() {
@@ -328,6 +334,14 @@ public final class SinkLink {
     }
   }
 
+  /** Sends records that are not among the zone's unconfirmed ones, once. */
+  public void bring(Bundle records) {
+    ask(
+        Request.newBuilder().setAdvance(emptyAdvance().addBundles(records)).build(),
+        _ -> {},
+        () -> {});
+  }
+
   /** As {@link #ask}, for the heads of up to a page of jobs. A refusal counts as a loss. */
   public void askHeads(List<String> jobs, Consumer<List<SinkJob>> onHeads, Runnable onLost) {
     ask(
@@ -381,7 +395,9 @@ public final class SinkLink {
     pulse.onEcho(probe.sentMs());
     stoppage.onProbeAnswered(reply, term.nowMs());
     time.onReply(reply.getAdvance(), term.nowMs() - probe.sentMs());
-    compare(reply);
+    if (compare(reply)) {
+      aborts.onPage(probe.abortsAdopted(), reply.getAdvance().getAbortsOnBackupsList());
+    }
     if (reply.hasAdvance()) {
       // A shard that is waiting gives no mark, so for the marks that is no answer.
       if (reply.hasMark()) {
@@ -429,7 +445,7 @@ public final class SinkLink {
       answer(relayed.computeIfAbsent(peer, this::channelThrough), new Said(reply, true));
       return;
     }
-    compare(reply);
+    var _ = compare(reply);
     if (reply.hasAdvance() && probe.sentMs() >= rumouredMs) {
       // The shard leaves out a view that the zone has.
       rumoured =
@@ -466,11 +482,12 @@ public final class SinkLink {
       marks.onProbing();
       lastProbeId += Channel.ID_STEP;
       List<Mark> hearsay = marks.hearsay();
-      probes.put(lastProbeId, new Probe(probedMs, hearsay));
+      probes.put(lastProbeId, new Probe(probedMs, hearsay, aborts.adopted()));
       var probe = emptyAdvance().addAllHearsay(hearsay);
       probe.addAllHeard(neighbours.heardSince(term.nowMs() - 2 * IDLE_PROBE_MS));
       if (maySign()) {
         advert.tell(probe);
+        aborts.askFor(probe);
       }
       if (!isReachable()) {
         // A relay shows its own mark with the request.

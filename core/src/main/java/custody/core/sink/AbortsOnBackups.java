@@ -1,14 +1,51 @@
 package custody.core.sink;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.BytesValue;
+import com.google.protobuf.UInt64Value;
+import custody.api.Bundle;
 import custody.api.CustodyRecord;
 import custody.core.Key;
 import custody.core.Store;
+import custody.lineage.OpenBundle;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Z6: the Aborts in the shard's chains that their zones brought while they ran on a backup. */
 record AbortsOnBackups(Store store) {
   /** By job and position: the hash of the Seal. */
   private static final char TABLE = 'B';
+
+  /** By zone: how many have their Returns. By zone and number, from 0: the Bundle of each. */
+  private static final char FINAL = 'O';
+
+  private static final int PAGE_BYTES = 32 << 10;
+
+  /** The Abort at this offset has got its Return. */
+  void addFinal(OpenBundle bundle, int offset) {
+    String zone = bundle.bundle().getCertificate().getZone();
+    long count = countFinal(zone);
+    store.put(Key.of(FINAL, zone, count), bundle.select(new int[] {offset}));
+    store.put(Key.of(FINAL, zone), UInt64Value.of(count + 1));
+  }
+
+  private long countFinal(String zone) {
+    UInt64Value count = store.get(Key.of(FINAL, zone), UInt64Value.parser());
+    return count == null ? 0 : count.getValue();
+  }
+
+  /** Z7: a page of them, for the zone's true disks. */
+  List<Bundle> finalAfter(String zone, long adopted) {
+    var page = new ArrayList<Bundle>();
+    long count = countFinal(zone);
+    int bytes = 0;
+    for (long next = adopted; next >= 0 && next < count && bytes < PAGE_BYTES; next++) {
+      page.add(requireNonNull(store.get(Key.of(FINAL, zone, next), Bundle.parser())));
+      bytes += page.getLast().getSerializedSize();
+    }
+    return page;
+  }
 
   void add(CustodyRecord abort) {
     store.put(

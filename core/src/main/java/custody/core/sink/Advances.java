@@ -39,9 +39,21 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
   private static final long NO_LEAF = -1;
 
   /** A certified record. It has a leaf if its caller may be answered by that. */
-  private record Sent(HashedRecord record, long leaf, Certificate certificate) {
+  private record Sent(OpenBundle bundle, int offset, long leaf) {
+    HashedRecord record() {
+      return bundle.records().get(offset);
+    }
+
+    Certificate certificate() {
+      return bundle.bundle().getCertificate();
+    }
+
+    boolean isAbortOnBackup() {
+      return certificate().getByRestoredZone() && record().record().getType() == RecordType.ABORT;
+    }
+
     long position() {
-      return record.record().getPosition();
+      return record().record().getPosition();
     }
   }
 
@@ -63,6 +75,10 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
     int stages = ledger.lostZones().all().size() + view.getWrittenOffCount();
     view.setVersion(1 + zones + stages + view.getFormat());
     var reply = AdvanceReply.newBuilder().setLastSeen(lastSeen(request));
+    if (request.hasAbortsAdopted()) {
+      reply.addAllAbortsOnBackups(
+          abortsOnBackups().finalAfter(request.getZone(), request.getAbortsAdopted()));
+    }
     return view.getVersion() == request.getViewVersion() ? reply : reply.setView(view);
   }
 
@@ -130,7 +146,7 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
       for (int i = 0; i < open.records().size(); i++) {
         if (counts.test(open.records().get(i).record())) {
           long leaf = byLeaf ? bundle.getIndexes(i) : NO_LEAF;
-          sort(new Sent(open.records().get(i), leaf, bundle.getCertificate()), byJob);
+          sort(new Sent(open, i, leaf), byJob);
         }
       }
     }
@@ -204,6 +220,12 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
           job.beginSchedule(call.getAnchorMs(), ledger.offset(call.getOffsetMs()));
         }
         append(id, job, last, job.headNumber());
+        if (i > 0
+            && records.get(i - 1).isAbortOnBackup()
+            && job.type() == RecordType.RETURN
+            && hasFormat6()) {
+          abortsOnBackups().addFinal(records.get(i - 1).bundle(), records.get(i - 1).offset());
+        }
       }
     }
     if (job.headNumber() != headNumber) {
@@ -236,7 +258,8 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
                   result == Result.BEHIND && ledger.lostZones().writeNextRecordOf(job))
               .setOverruled(
                   result == Result.FORKED
-                      && new AbortsOnBackups(ledger.store()).overrule(last.record().record()))
+                      && (last.isAbortOnBackup()
+                          || abortsOnBackups().overrule(last.record().record())))
               .setPosition(last.position())
               .setHash(last.record().hash())
               .setHeadPosition(job.position())
@@ -254,9 +277,13 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
   private void append(String id, Job job, Sent sent, long previousNumber) {
     HashedRecord record = sent.record();
     job.extend(record, ledger.addRecordHash(id, sent.position(), record.hash(), previousNumber));
-    if (sent.certificate().getByRestoredZone() && job.type() == RecordType.ABORT && hasFormat6()) {
-      new AbortsOnBackups(ledger.store()).add(record.record());
+    if (sent.isAbortOnBackup() && hasFormat6()) {
+      abortsOnBackups().add(record.record());
     }
+  }
+
+  private AbortsOnBackups abortsOnBackups() {
+    return new AbortsOnBackups(ledger.store());
   }
 
   private boolean isUnderRetiredKeys(Sent sent) {

@@ -105,7 +105,7 @@ public final class Certifier {
     }
     partlySigned.put(size, certificate.addSignatures(cosignature));
     if (certificate.getSignaturesCount() == roster.quorum()) {
-      newest = certificate.build();
+      newest = certificate.setTag(state.restoration().tag(certificate)).build();
       leastSize = size + 1;
       partlySigned.headMap(leastSize).clear();
     } else if (partlySigned.size() > MAX_PARTLY_SIGNED) {

@@ -103,7 +103,7 @@ public final class JobView {
         job,
         () -> {
           JobRow row = get(job);
-          boolean over = hasEnded(row) || row.getStanding() == JobRow.Standing.DISPUTED;
+          boolean over = hasEnded(row) || row.getStanding() != JobRow.Standing.RETIRED;
           if (over) {
             action.accept(row);
           }

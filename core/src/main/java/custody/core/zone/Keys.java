@@ -62,6 +62,9 @@ final class Keys {
   /** By shard: Mark. */
   static final char SINK_MARKS = 'M';
 
+  /** By shard: AbortsAdopted. */
+  static final char ABORTS_ADOPTED = 'B';
+
   /** By version: AdvertStep. */
   static final char ADVERT_STEPS = 'V';
 

@@ -1,14 +1,20 @@
 package custody.core.zone;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import custody.api.Certificate;
+import custody.api.CertificateOrBuilder;
 import custody.api.Head;
 import custody.api.LastSeen;
 import custody.api.Site;
+import custody.core.Key;
 import custody.core.Refused;
+import custody.core.log.AbortsAdopted;
 import custody.core.rows.JobRow.Standing;
-import custody.core.rows.Stay;
 import custody.core.rows.ZoneRow;
 import custody.lineage.LineageException;
 import custody.lineage.MerkleTree;
@@ -23,9 +29,14 @@ import org.jspecify.annotations.Nullable;
  * Z2: whether the zone was restored from a backup, and what proves that.
  *
  * <p>The zone believes only what it made itself: a checkpoint that its replicas signed, a roster
- * that its root key signed, or the tag of one of its adverts.
+ * that its root key signed, or the tag of one of its adverts or checkpoints.
  */
 public final class Restoration {
+  private static final int CHECKPOINT_TAG_BYTES = 16;
+
+  /** So that no advert's tag is also a checkpoint's. */
+  private static final byte[] CHECKPOINT = "checkpoint".getBytes(UTF_8);
+
   private final ZoneState zone;
   private final ZoneRow.Builder row;
   private final AdvertVersions adverts;
@@ -85,25 +96,22 @@ public final class Restoration {
   }
 
   /**
-   * Z6: the zone admitted the job, and then aborted that move while it ran on a backup. The job has
-   * gone back, so its copy here needs nobody's attention.
-   */
-  void dropOverruled(Job job) {
-    if (job.standing == Standing.DISPUTED && job.transfers.isEmpty()) {
-      zone.states().erase(job);
-      job.setStay(Stay.getDefaultInstance());
-      job.standing = Standing.STRANGER;
-      job.forkedBy = "";
-      job.worker = "";
-    }
-  }
-
-  /**
    * R17: above 0 from a forced rotation until every site has caught up. It is one more than the
    * version of the roster before.
    */
   public long forcedRoster() {
     return row.getForcedRoster();
+  }
+
+  /** Z7: how many of its Aborts on backups the zone has had from that shard. */
+  public long abortsAdopted(int shard) {
+    AbortsAdopted noted =
+        zone.store().get(Key.of(Keys.ABORTS_ADOPTED, shard), AbortsAdopted.parser());
+    return noted == null ? 0 : noted.getCount();
+  }
+
+  void note(AbortsAdopted adopted) {
+    zone.store().put(Key.of(Keys.ABORTS_ADOPTED, adopted.getShard()), adopted);
   }
 
   public boolean tagsAdverts() {
@@ -118,11 +126,50 @@ public final class Restoration {
 
   /** Empty until the zone has logged a key. */
   public ByteString tag(long advertVersion) {
-    if (!tagsAdverts()) {
+    return tagsAdverts()
+        ? ByteString.copyFrom(hmac().hashLong(advertVersion).asBytes())
+        : ByteString.EMPTY;
+  }
+
+  /** Empty until the zone has a key and format 6. */
+  public ByteString tag(CertificateOrBuilder checkpoint) {
+    if (!tagsAdverts() || !zone.format().has(6)) {
       return ByteString.EMPTY;
     }
-    byte[] key = row.getAdvertTagKey().toByteArray();
-    return ByteString.copyFrom(Hashing.hmacSha256(key).hashLong(advertVersion).asBytes());
+    HashCode tag =
+        hmac()
+            .newHasher()
+            .putBytes(CHECKPOINT)
+            .putLong(checkpoint.getSize())
+            .putBytes(checkpoint.getRoot().toByteArray())
+            .hash();
+    return ByteString.copyFrom(tag.asBytes(), 0, CHECKPOINT_TAG_BYTES);
+  }
+
+  private HashFunction hmac() {
+    return Hashing.hmacSha256(row.getAdvertTagKey().toByteArray());
+  }
+
+  private static boolean matches(ByteString ownTag, ByteString shown) {
+    return !ownTag.isEmpty() && MessageDigest.isEqual(ownTag.toByteArray(), shown.toByteArray());
+  }
+
+  private boolean isTagged(Certificate checkpoint) {
+    return matches(tag(checkpoint), checkpoint.getTag());
+  }
+
+  /**
+   * Z7: whether the zone has lost this checkpoint, and retired its keys. A thief of those keys
+   * cannot make its tag.
+   */
+  public boolean mustSignAgain(Certificate checkpoint) {
+    if (checkpoint.getRosterVersion() >= oldestBelievedRoster()
+        || !isTagged(checkpoint)
+        || !lacks(checkpoint)) {
+      return false;
+    }
+    Roster roster = ownRosterOf(checkpoint);
+    return roster != null && !isRevoked(roster);
   }
 
   /**
@@ -145,7 +192,7 @@ public final class Restoration {
         && !checkpoint.getByRestoredZone()
         && checkpoint.getZone().equals(zone.name())
         && (size > tree.size() || !tree.root(size).equals(checkpoint.getRoot()))
-        && believes(checkpoint);
+        && (isTagged(checkpoint) || believes(checkpoint));
   }
 
   /**
@@ -157,17 +204,27 @@ public final class Restoration {
   }
 
   private boolean believes(Certificate checkpoint) {
+    Roster roster =
+        checkpoint.getRosterVersion() < oldestBelievedRoster() ? null : ownRosterOf(checkpoint);
+    return roster != null && (roster.note().equals(zone.roster().note()) || !isRevoked(roster));
+  }
+
+  private boolean isRevoked(Roster roster) {
+    return roster.keys().stream().anyMatch(key -> RevokedKeys.include(site(), key));
+  }
+
+  /** Null unless a roster that this zone has had signed the checkpoint. */
+  @Nullable Roster ownRosterOf(Certificate checkpoint) {
     String note = zone.rosterOf(checkpoint);
-    if (note == null || checkpoint.getRosterVersion() < oldestBelievedRoster()) {
-      return false;
+    if (note == null) {
+      return null;
     }
     try {
       Roster roster = open(note);
       roster.check(checkpoint);
-      return note.equals(zone.roster().note())
-          || roster.keys().stream().noneMatch(key -> RevokedKeys.include(site(), key));
+      return roster;
     } catch (LineageException _) {
-      return false;
+      return null;
     }
   }
 
@@ -192,8 +249,6 @@ public final class Restoration {
 
   private boolean lacksAdvert(LastSeen seen) {
     return adverts.lack(seen.getAdvertVersion())
-        && tagsAdverts()
-        && MessageDigest.isEqual(
-            tag(seen.getAdvertVersion()).toByteArray(), seen.getAdvertTag().toByteArray());
+        && matches(tag(seen.getAdvertVersion()), seen.getAdvertTag());
   }
 }

@@ -187,6 +187,27 @@ record Sender(ZoneState zone, Scribe scribe) {
     scribe.save(job);
   }
 
+  /**
+   * Z6: a zone gave one verdict on a backup and another on its true disks, and this copy follows
+   * from the one that the sink has refused. The job goes on elsewhere, so nothing of it is kept.
+   */
+  void dropOverruled(Job job) {
+    for (Transfer transfer : job.transfers) {
+      if (job.wasRefusedAt(transfer.leaf())) {
+        zone.states().erase(transfer.sealed);
+        file(job, transfer, RecordType.ABORT);
+        close(job, transfer);
+      }
+    }
+    if (job.hasStay()) {
+      zone.states().erase(job);
+      job.setStay(Stay.getDefaultInstance());
+    }
+    job.standing = Standing.STRANGER;
+    job.forkedBy = "";
+    job.worker = "";
+  }
+
   /** Whether the job's last record here is a Seal or a Retire, after which no state is kept. */
   private boolean hasLetGo(Job job) {
     return job.standing == Standing.DEPARTED

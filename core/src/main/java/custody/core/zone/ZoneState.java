@@ -256,6 +256,10 @@ public final class ZoneState {
       case NOTE_RESTORED -> row.setRestored(command.getNoteRestored());
       case START_ADVERT_TAGS -> restoration.startTags(command.getStartAdvertTags());
       case NOTE_FORCED_ROSTER -> row.setForcedRoster(command.getNoteForcedRoster());
+      case ADOPT_RECORDS -> {
+        return new Applied(null, new Adoption(this).adopt(command.getAdoptRecords()));
+      }
+      case NOTE_ABORTS_ADOPTED -> restoration.note(command.getNoteAbortsAdopted());
       case DISPUTE -> holder.dispute(command.getDispute());
       case KEEP_MARK -> sinkMarks().keep(command.getKeepMark());
       case SINK_CALL,
@@ -294,7 +298,7 @@ public final class ZoneState {
     if (answer.getResult() == Advanced.Result.STRANDED) {
       sender.strand(answer);
     } else if (job != null && !job.unconfirmed.isEmpty()) {
-      boolean wasHeld = job.standing == Standing.HELD;
+      boolean wasDisputed = job.standing == Standing.DISPUTED;
       if (answer.getResult() == Advanced.Result.FORKED && format().has(6)) {
         Confirmations.dropCopiesBefore(answer.getHash(), job);
       }
@@ -306,8 +310,11 @@ public final class ZoneState {
         Confirmations.takeIn(job, answer);
       }
       drains.onForked(job, admitted, entryTimeMs);
-      if (wasHeld && answer.getOverruled() && format().has(6)) {
-        restoration.dropOverruled(job);
+      if (!wasDisputed
+          && job.standing == Standing.DISPUTED
+          && answer.getOverruled()
+          && format().has(6)) {
+        sender.dropOverruled(job);
       }
       drains.countEnded(job);
       jobs.save(job);

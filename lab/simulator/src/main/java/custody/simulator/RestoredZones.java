@@ -171,8 +171,24 @@ final class RestoredZones {
       Promise.SETTLES.require(isAtRest, "after a restore, these do not pay: %s", stopped());
       new Settling(world).checkWorkEnds(this::mayStayOpen);
       done.forEach(this::checkKept);
+      if (soundAgain.equals(restored) && world.startingFormats.isEmpty()) {
+        checkNothingIsSpoiled();
+      }
     }
     world.zones().forEach(this::checkBlame);
+  }
+
+  /** Once the true disks are back, no false copy or state is left anywhere. */
+  private void checkNothingIsSpoiled() {
+    var _ =
+        world.time.runUntil(
+            () ->
+                world.remainingZones().stream()
+                    .allMatch(it ->
+                        it.view().countUnconfirmed() == 0 && it.view().unsettledSeals().isEmpty()),
+            STEP_MS,
+            REST_MS);
+    world.remainingZones().forEach(new Settling(world)::checkAtRest);
   }
 
   private void followRunbook(SimulatedZone zone) {
@@ -232,17 +248,16 @@ final class RestoredZones {
   }
 
   /**
-   * A move or a retire has no outcome while its job stays stopped. Nor has a restored zone's
-   * aborted move, since that zone writes no Return.
+   * A restored zone's own move has no outcome if it is aborted, since that zone writes no Return.
    */
   private boolean mayStayOpen(Call call) {
     Request request = call.request();
-    if (!request.hasMove() && !request.hasRetireJob()) {
+    if (!request.hasMove()) {
       return false;
     }
-    String job = request.hasMove() ? request.getMove().getJob() : request.getRetireJob().getJob();
+    String job = request.getMove().getJob();
     ZoneView asked = world.zone(call.siteName()).view();
-    return (!pays(job) && mayStayStopped(job)) || (asked.isRestored() && asked.isUnsettled(job));
+    return asked.isRestored() && asked.isUnsettled(job);
   }
 
   private boolean mayStayUnsettled(String job, String from, String to) {

@@ -190,7 +190,7 @@ final class Settling {
     return world.timetable.promisedMs(job) + PROMISED_MS < world.time.nowMs();
   }
 
-  private void checkAtRest(SimulatedZone zone) {
+  void checkAtRest(SimulatedZone zone) {
     Promise.NO_FALSE_ALARM.require(
         zone.view().countDisputed() == 0 && zone.view().alarms().isEmpty(),
         "%s suspects an honest peer",

@@ -278,6 +278,10 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   }
 
   private void onRecord(HashedRecord hashed) {
+    if (restores > 0 && world.lineages.withHash(hashed.hash()) != null) {
+      // Z7: it has signed a lost record again, which was checked when it was first written.
+      return;
+    }
     CustodyRecord record = hashed.record();
     world.lineages.onCommitted(hashed);
     world.restoredZones.onCommitted(this, hashed);

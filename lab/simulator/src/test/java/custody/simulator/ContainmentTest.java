@@ -575,7 +575,10 @@ class ContainmentTest extends Script {
     assertThat(z2.view().head(JOB).getEpoch()).isEqualTo(falseSeal.getEpoch());
     seconds(2);
 
-    z2.hearAnswer("z3", liar.verdict(falseSeal, RecordType.ADMIT));
+    // The forgery has made z3 take itself for restored, so only a marked verdict counts.
+    var admit = liar.verdict(falseSeal, RecordType.ADMIT).toBuilder();
+    admit.getVerdictsBuilder().getCertificateBuilder().setByRestoredZone(true);
+    z2.hearAnswer("z3", admit.build());
     moveAndWait(z2, z1);
 
     assertPaysIn(z1);

@@ -3,12 +3,19 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import custody.api.Bundle;
 import custody.api.CloseRequest;
+import custody.api.GetRecordsRequest;
 import custody.api.JobInfo;
 import custody.api.MoveReply.Outcome;
+import custody.api.PeerAnswer;
 import custody.api.Policy;
 import custody.api.RecordType;
 import custody.api.Request;
+import custody.api.SetSiteRequest;
+import custody.lineage.HashedRecord;
+import custody.lineage.OpenBundle;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +51,24 @@ final class MistakenRestoreTest extends Script {
     }
     z1.restartProcesses();
     z1.replaceLeader();
+    network.heal();
+
+    assertThat(z1.operator.move(JOB, "z3").await().getRefusal().getMessage()).contains("restored");
+    assertThat(count(RecordType.ADMIT)).isOne();
+  }
+
+  @Test
+  void norDoesRevokingTheKeysOfItsProof() {
+    seconds(2);
+    SimulatedSite.Backup backup = z1.backUp();
+    moveAndWait(z1, z2);
+    isolateZ1();
+    z1.restore(backup);
+    z1.operator.forceNewKeys().await();
+    var revoke = SetSiteRequest.newBuilder().setSite(z1.keys.revoking(1));
+    assertThat(z1.operator.call(Request.newBuilder().setSetSite(revoke)).await().hasSetSite())
+        .isTrue();
+
     network.heal();
 
     assertThat(z1.operator.move(JOB, "z3").await().getRefusal().getMessage()).contains("restored");
@@ -199,6 +224,50 @@ final class MistakenRestoreTest extends Script {
   }
 
   @Test
+  void aColdZoneConfirmsNoPolicyThatItsTrueDisksWouldLack() {
+    Runnable putTrueDisksBack = restoreZ1ByMistake();
+    isolateZ1();
+
+    Call change = z1.operator.setPolicy(Policy.newBuilder().setEnter("false"));
+
+    assertThat(change.await().getRefusal().getMessage()).contains("has not heard from the sink");
+    network.heal();
+    assertIsSoundAfter(putTrueDisksBack);
+  }
+
+  @Test
+  void aSoundOneTakesItAsSoonAsItHasCompared() {
+    z1.restartProcesses();
+    z1.replaceLeader();
+
+    Call change = z1.operator.setPolicy(Policy.newBuilder().setEnter("false"));
+
+    assertThat(change.await().hasSetPolicy()).isTrue();
+  }
+
+  @Test
+  void aSenderThatKnowsOfTheRestoreTakesNoLateAdmitFromBeforeIt() {
+    SimulatedSite.Backup backup = z2.backUp();
+    z2.operator.create("later", "eu").await();
+    Network.Tap lost = network.hold(it -> it.from().equals("z2") && it.isAdvance());
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    Call move = z1.operator.move(JOB, "z2");
+    awaitPacket(verdicts);
+    seconds(1);
+    z2.restore(backup);
+    lost.remove();
+    until(() -> z2.view().isRestored());
+    seconds(2);
+
+    z1.hearAnswer("z2", (PeerAnswer) verdicts.packets().getFirst().body());
+    seconds(1);
+    verdicts.deliver();
+
+    assertThat(move.outcome()).isEqualTo(Outcome.RETURNED);
+    assertPaysIn(z1);
+  }
+
+  @Test
   void closingItDoesNotSpoilItsTrueDisks() {
     Runnable putTrueDisksBack = restoreZ1ByMistake();
 
@@ -272,6 +341,96 @@ final class MistakenRestoreTest extends Script {
     assertPaysIn(z1);
     moveAndWait(z1, z2);
     assertPaysIn(z2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"retired", "sealed", "admitted"})
+  void evenIfTheyLetGoOfTheJobBeforeTheSinkHearsOfThatAdmit(String end) {
+    Runnable putTrueDisksBack = abortOnABackupWhatZ2HasAdmitted();
+    assertPaysIn(z1);
+    Network.Tap late = network.hold(Packet::isAdvance);
+    Network.Tap envelopes = network.hold(it -> it.isEnvelope() && end.equals("sealed"));
+    putTrueDisksBack.run();
+    seconds(1);
+    Call call = end.equals("retired") ? z2.operator.retire(JOB) : z2.operator.move(JOB, "z3");
+    until(() -> !holds(z2));
+    seconds(2);
+    assertThat(holds(z3)).isEqualTo(end.equals("admitted"));
+
+    late.deliver();
+    seconds(2);
+    envelopes.deliver();
+
+    assertNoCopyBeside(z1);
+    assertThat(call.await().getRetireJob().getRetired()).isFalse();
+    assertThat(call.await().getMove().getOutcome()).isNotEqualTo(Outcome.DONE);
+    moveAndWait(z1, z2);
+    moveAndWait(z2, z3);
+    assertPaysIn(z3);
+  }
+
+  @Test
+  void orIfThatAdmitReachesTheSinkJustBeforeTheReturn() {
+    Network.Tap back = network.hold(it -> it.isAdvance() && it.from().equals("z1") && holds(z1));
+    abortOnABackupWhatZ2HasAdmitted().run();
+    assertPaysIn(z2);
+
+    back.deliver();
+
+    assertNoCopyBeside(z2);
+    moveAndWait(z2, z1);
+    assertPaysIn(z1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theTrueDisksSignSuchAnAbortAgainOnce(boolean revokesFirst) {
+    Runnable putTrueDisksBack = abortOnABackupWhatZ2HasAdmitted();
+    assertPaysIn(z1);
+    ByteString abort = requireNonNull(world.books.head(JOB)).getPrevious();
+    world.sites().forEach(site -> network.cut("z2", site.name));
+    putTrueDisksBack.run();
+    if (revokesFirst) {
+      z2.operator.forceNewKeys().await();
+      var revoke = SetSiteRequest.newBuilder().setSite(z2.keys.revoking(1));
+      z2.operator.call(Request.newBuilder().setSetSite(revoke)).await();
+    }
+    long size = z2.view().treeSize();
+
+    network.heal();
+    seconds(5);
+    z2.replaceLeader();
+    seconds(5);
+
+    var read = Request.newBuilder().setGetRecords(GetRecordsRequest.newBuilder().addJobs(JOB));
+    Bundle own = z2.operator.call(read).await().getGetRecords().getBundles(0);
+    assertThat(OpenBundle.open(own).records()).map(HashedRecord::hash).contains(abort);
+    assertThat(z2.view().treeSize()).isEqualTo(size + 1);
+    assertThat(z2.view().isRestored()).isFalse();
+  }
+
+  /** Returns how to put z2's true disks back, once z1 has written its Return. */
+  private Runnable abortOnABackupWhatZ2HasAdmitted() {
+    SimulatedSite.Backup backup = z2.backUp();
+    z2.operator.create("later", "eu").await();
+    Network.Tap admit =
+        network.hold(it -> it.from().equals("z2") && (it.isVerdict() || it.isAdvance()));
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    Runnable putTrueDisksBack = z2.restoreByMistake(backup);
+    admit.remove();
+    until(() -> holds(z1));
+    return putTrueDisksBack;
+  }
+
+  private void assertNoCopyBeside(SimulatedZone holder) {
+    seconds(10);
+    for (SimulatedZone zone : world.zones()) {
+      assertThat(zone.view().countDisputed()).as("disputed copies in %s", zone.name).isZero();
+      assertThat(holds(zone)).isEqualTo(zone.equals(holder));
+      assertThat(PayingJob.countStatesIn(zone.store())).isEqualTo(zone.view().countHeld());
+    }
+    assertPaysIn(holder);
   }
 
   @Test

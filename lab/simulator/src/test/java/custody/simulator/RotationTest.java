@@ -2,11 +2,17 @@ package custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import custody.api.Bundle;
 import custody.api.Caller;
+import custody.api.Certificate;
+import custody.api.MoveReply;
+import custody.api.PeerAnswer;
+import custody.api.PeerCall;
+import custody.api.RecordType;
 import custody.api.Request;
 import custody.api.SetSiteRequest;
 import custody.api.WriteOffRequest;
-import custody.knownbug.KnownBug;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -76,9 +82,57 @@ final class RotationTest extends Script {
   }
 
   @Test
-  @KnownBug(value = "forgotten-hop-under-old-keys", failsWith = "steps of job")
   void orWasASnapshotThatChangedThemBeforeItNoticed() {
     assertPaysAfterAForgottenHop(z2::restoreUnnoticed, z2.operator::rotateKeys);
+  }
+
+  @Test
+  void aSnapshotKeepsAJobWhoseSealItForgotAndTheMovesOfTheOtherCopyEnd() {
+    seconds(2);
+    SimulatedSite.Backup backup = z1.backUp();
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    Call onward = z2.operator.move(JOB, "z3");
+    until(() -> holds(z3));
+    network.cut("z1", "z2");
+    z1.restoreUnnoticed(backup);
+    z1.operator.rotateKeys().await();
+    seconds(3);
+
+    advances.remove();
+
+    assertThat(onward.outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
+    assertThat(z1.view().isRestored()).isTrue();
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void aThiefOfRetiredKeysGetsNothingSignedAgain() {
+    world.lineages.expectForks();
+    Network.Tap verdicts = network.record(Packet::isVerdict);
+    moveAndWait(z1, z2);
+    moveAndWait(z2, z1);
+    Certificate real =
+        ((PeerAnswer) verdicts.packets().getFirst().body()).getVerdicts().getCertificate();
+    z2.operator.rotateKeys().await();
+    var _ = network.hold(Packet::isEnvelope);
+    z1.operator.move(JOB, "z2");
+    seconds(2);
+    long size = z2.view().treeSize();
+    Bundle.Builder forged =
+        new Forger("z2", z2.keys)
+            .verdict(z1.view().head(JOB), RecordType.ADMIT).getVerdicts().toBuilder();
+
+    for (ByteString tag : List.of(ByteString.EMPTY, real.getTag(), real.getTag())) {
+      forged.getCertificateBuilder().setTag(tag);
+      z2.hearCall("z3", PeerCall.newBuilder().setLostRecords(forged).build());
+      seconds(1);
+    }
+
+    assertThat(real.getTag()).isNotEmpty();
+    assertThat(z2.view().treeSize()).isEqualTo(size);
+    assertThat(z2.view().isRestored()).isFalse();
   }
 
   @Test
@@ -157,6 +211,48 @@ final class RotationTest extends Script {
     isolateZ1();
 
     assertPays(JOB);
+  }
+
+  /** Only z1 can sign its Seal again, so the sink refuses what follows it until z1 is back. */
+  @Test
+  void orDiedWhileTheSinkStillLackedAnEarlierZonesRecord() {
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    z2.operator.move(JOB, "z3");
+    until(() -> holds(z3));
+    z1.operator.rotateKeys().await();
+    var revoke = SetSiteRequest.newBuilder().setSite(z1.keys.revoking(1));
+    callSink("z1", Request.newBuilder().setSetSite(revoke));
+    seconds(1);
+    advances.remove();
+    var _ = network.hold(it -> it.isAdvance() && it.from().equals("z1"));
+    z2.operator.rotateKeys().await();
+    seconds(20);
+
+    network.heal();
+    world.sites().forEach(site -> network.cut("z2", site.name));
+
+    assertPays(JOB);
+  }
+
+  @Test
+  void aSnapshotThatChangesItsKeysStillBelievesTheProofAtAShardThatItCouldNotReach() {
+    seconds(2);
+    SimulatedSite.Backup backup = z1.backUp();
+    z1.operator.create("later", "eu").await();
+    network.cut("z1", SINK);
+    Network.Tap relayed =
+        network.hold(it -> it.body() instanceof PeerAnswer answer && answer.hasRelayed());
+    var _ = network.hold(Packet::isAdvance);
+    z1.restoreRunning(backup);
+    z1.operator.rotateKeys().await();
+    seconds(5);
+
+    relayed.remove();
+    network.heal();
+
+    within(5000, () -> z1.view().isRestored());
   }
 
   @Test
