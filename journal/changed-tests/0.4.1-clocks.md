@@ -34,5 +34,6 @@ These came with the rule that [a tie of the zones waits](../bugs/one-zone-clock-
 | `LostCountTest.aMachineThatRanOnNeedsNoZone…`, and `norIfTheZonesHaveRestartedToo` in formats 4 and 5 | The step may be late by the outage. Each now also plays the run that looks the same | [That run paid early](../bugs/unconfirmed-time-pays-early.md) |
 | `WrongClocksTest.clocksThatNtpSlews…`, backwards | The step must be late by exactly the slew | [Otherwise fast oscillators pay early](../bugs/fast-oscillators-pay-early.md) |
 | `Simulation` and `ClockFaults` | Old formats get the faults of many clocks, and a third of the slewing goes back | Stricter. What NTP adds to an unfinalized shard with no leader is [excused](../bugs/unfinalized-shard-pays-early.md) |
+| `ClockFaults`, in old formats only | The operator finalizes when `clocks accept` asks for that. A reboot that no zone's leader has counted excuses late steps | Of 4,400 seeds, two failed for each. The runbook has the first, and the second is [the cost of a fix](../bugs/unconfirmed-time-pays-early.md) |
 | `KernelClocksTest` | It compares with a C program, and not with `/proc/uptime`. It checks the raw clock too | Some containers fake that file |
 | `RollingUpgradeIT` | It also runs from 0.3.1 | The manual promises that |

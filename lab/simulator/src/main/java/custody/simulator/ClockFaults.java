@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import custody.api.AcceptClocksRequest;
 import custody.api.AcceptClocksRequest.OverdueSteps;
 import custody.api.Caller;
+import custody.api.FinalizeRequest;
 import custody.api.Request;
 import custody.core.Key;
 import custody.core.log.ShardNote;
@@ -94,9 +95,12 @@ final class ClockFaults {
 
   /** Before format 6 that takes a leader: see journal/bugs/unfinalized-shard-pays-early.md. */
   private boolean seesSlewing(SimulatedSink shard) {
+    return isFinalized(shard) || (shard.leader() != null && hasEveryOrigin(shard));
+  }
+
+  private boolean isFinalized(SimulatedSink shard) {
     return !world.startingFormats.containsKey(shard.name)
-        || noteOf(shard).getProcessesList().stream().anyMatch(ShardNote.Process::hasAdjustments)
-        || (shard.leader() != null && hasEveryOrigin(shard));
+        || noteOf(shard).getProcessesList().stream().anyMatch(ShardNote.Process::hasAdjustments);
   }
 
   private static boolean hasEveryOrigin(SimulatedSink shard) {
@@ -183,7 +187,7 @@ final class ClockFaults {
       long boots = bootsOf(shard);
       later(outageMs + dice.spread(200, 30_000), () -> mend(shard, rebooted, byMs, boots));
     }
-    awaitEveryClock(shard);
+    awaitEveryClock(shard, /* needsACount= */ !isFinalized(shard));
   }
 
   /** How far most wall clocks have leapt since some zone was last told the time. */
@@ -205,13 +209,16 @@ final class ClockFaults {
     return shard.machines.stream().mapToLong(Machine::boot).sum();
   }
 
-  private void awaitEveryClock(SimulatedSink shard) {
+  /** Before format 6, the outage is left out if no zone's leader has counted it. */
+  private void awaitEveryClock(SimulatedSink shard, boolean needsACount) {
     later(
         500,
         () -> {
+          boolean isLeftOut = needsACount && !world.timetable.doesAnyZoneCount(shard.name);
+          world.timetable.excuseLate(isLeftOut ? world.time.nowMs() : 0);
           shard.isRebooting = !hasEveryOrigin(shard);
           if (shard.isRebooting) {
-            awaitEveryClock(shard);
+            awaitEveryClock(shard, needsACount && !isLeftOut);
           }
         });
   }
@@ -259,6 +266,10 @@ final class ClockFaults {
         .then(reply -> {
           if (reply.getRefusal().getMessage().contains("--overdue")) {
             accept(shard, misled.contains(shard) ? OverdueSteps.POSTPONE : OverdueSteps.PAY);
+          } else if (reply.getRefusal().getMessage().contains("`custody finalize sink` first")) {
+            var first = Request.newBuilder().setFinalize(FinalizeRequest.getDefaultInstance());
+            new Call(world, shard, operator, first.build())
+                .then(_ -> world.time.after(500, () -> accept(shard, overdue)));
           } else if (reply.hasRefusal()) {
             world.time.after(500, () -> accept(shard, overdue));
           } else {

@@ -137,7 +137,7 @@ abstract class SimulatedSite<T extends Term> {
 
   private void serve(T term, Caller caller, Request request, Consumer<Reply> sendBack) {
     world.answers.onRequest(request);
-    world.timetable.onArrival(request.getAdvance());
+    world.timetable.onArrival(name, request.getAdvance());
     term.leader()
         .onRequest(
             caller,

@@ -1,5 +1,7 @@
 package custody.simulator;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import custody.api.AdvanceRequest;
 import custody.api.Bundle;
 import custody.api.Payment;
@@ -38,6 +40,10 @@ final class Timetable {
 
   private final Timeline time;
   private final Map<String, Schedule> schedules = new HashMap<>();
+
+  /** By shard and zone, whether the last probe had a count of the time. */
+  private final Table<String, String, Boolean> hasCount = HashBasedTable.create();
+
   private long excusedEarlyMs;
   private long excusedLateMs;
 
@@ -55,8 +61,15 @@ final class Timetable {
     excusedLateMs += ms;
   }
 
+  boolean doesAnyZoneCount(String shard) {
+    return hasCount.row(shard).containsValue(true);
+  }
+
   /** A first step is due when the sink first hears of its job's Create. */
-  void onArrival(AdvanceRequest request) {
+  void onArrival(String shard, AdvanceRequest request) {
+    if (request.getWallMs() > 0) {
+      hasCount.put(shard, request.getZone(), request.getCountMs() > 0);
+    }
     for (Bundle bundle : request.getBundlesList()) {
       OpenBundle open = Committed.tryOpen(bundle);
       if (open != null) {
