@@ -1,7 +1,5 @@
 package custody.cli;
 
-import static java.util.stream.Collectors.joining;
-
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
@@ -97,16 +95,20 @@ public final class Sites {
     }
   }
 
+  /** The peers of these zones that are in service, and that the federation file lacks. */
+  public static List<String> unlisted(Directory directory, Collection<ZoneInfo> zones) {
+    return zones.stream()
+        .flatMap(zone -> zone.getLinksList().stream())
+        .filter(link -> !link.getWrittenOff())
+        .map(LinkInfo::getZone)
+        .filter(peer -> directory.site(peer) == null)
+        .distinct()
+        .toList();
+  }
+
   /** Fails if one of these zones has a peer that the federation file lacks. */
   public static void requireListed(Directory directory, Collection<ZoneInfo> zones) {
-    String unlisted =
-        zones.stream()
-            .flatMap(zone -> zone.getLinksList().stream())
-            .filter(link -> !link.getWrittenOff())
-            .map(LinkInfo::getZone)
-            .filter(peer -> directory.site(peer) == null)
-            .distinct()
-            .collect(joining(", "));
+    String unlisted = String.join(", ", unlisted(directory, zones));
     if (!unlisted.isEmpty()) {
       throw new Failure(
           Exit.NO_ANSWER,

@@ -45,16 +45,25 @@ final class CalledSites implements RunningSites, AutoCloseable {
     client = open(directory);
   }
 
-  /** Zones pass on their own changes, but only this command takes the sink's to a new zone. */
+  /** The federation file may be older than some zones. The sink has their descriptions. */
   @Override
   public List<String> names() {
+    Directory directory = client.directory();
+    List<ZoneInfo> ownZone = Shards.isSink(own) ? List.of() : List.of(zone(own));
     if (Shards.isSink(own)) {
-      CustodyClient.await(client.sink().shard(own).info())
-          .getFederation()
-          .getZonesList()
-          .forEach(client.directory()::learn);
+      learnZonesFrom(own);
+    } else if (!Sites.unlisted(directory, ownZone).isEmpty()) {
+      learnZonesFrom(directory.shards().sites().getFirst());
     }
-    return Sites.names(client.directory());
+    Sites.requireListed(directory, ownZone);
+    return Sites.names(directory);
+  }
+
+  private void learnZonesFrom(String shard) {
+    CustodyClient.await(client.sink().shard(shard).info())
+        .getFederation()
+        .getZonesList()
+        .forEach(client.directory()::learn);
   }
 
   @Override

@@ -71,6 +71,7 @@ class ReshapeIT {
 
       // The machine with the sink's root key may never have been given the new file.
       cluster.ok("replica", "apply", "sink", "--federation", oldFile).says("z01, z02, z03, z04");
+      cluster.ok("replica", "apply", "z01", "--federation", oldFile).says("z02, z03, z04");
     }
   }
 
