@@ -58,6 +58,20 @@ record Columns(List<String> known, Collection<String> ignored, boolean idsAreNew
         && cells.stream().flatMap(Columns::namesIn).anyMatch(key()::equals);
   }
 
+  /**
+   * Whether the cell ends with a header of several columns, as where a file with no final line
+   * break was joined to one with another separator.
+   */
+  boolean endsWithHeader(String cell) {
+    if (CsvRows.SEPARATOR.matchesNoneOf(cell)) {
+      return false;
+    }
+    List<String> names = namesIn(cell.replace("\"", "")).toList();
+    List<String> later = names.stream().skip(1).filter(name -> !name.isEmpty()).toList();
+    return later.stream().allMatch(name -> isKnown(name) || isIgnored(name))
+        && (later.contains(key()) || names.getFirst().endsWith(key()));
+  }
+
   /** The other file may have a byte-order mark, and another separator. */
   private static Stream<String> namesIn(String cell) {
     return Splitter.on(CsvRows.SEPARATOR)

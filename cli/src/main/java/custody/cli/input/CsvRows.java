@@ -88,6 +88,10 @@ final class CsvRows {
       Line line = lines.next();
       if (!line.cells().equals(headings)) {
         rows.read(line, lines);
+      } else if (columns.idsAreNew()) {
+        sink.problem(
+            line.number(),
+            "it repeats the header, so another file's title may be joined to the line above. Check that line and remove this one, or import each file by itself");
       }
     }
     if (columns.idsAreNew()) {
@@ -155,6 +159,8 @@ final class CsvRows {
     } else if (columns.idsAreNew() && columns.mayBeHeader(notes.idOf(cells), cells)) {
       sink.problem(
           line, "it may be another file's header. Import each file by itself, or use JSON Lines");
+    } else if (columns.idsAreNew() && columns.endsWithHeader(cells.getLast())) {
+      sink.doubt(line, "another file's header may be joined to it");
     } else if (columns.idsAreNew()
         && names.size() == 1
         && SEPARATOR.matchesAnyOf(lines.bare(row, 0).strip())) {

@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -81,6 +82,29 @@ class MadeUpFilesTest {
       rows.add(dice.nextInt(rows.size() + 1), "Razem;" + String.format(Locale.ROOT, form, sum));
 
       assertThat(isRefused(rows)).as("%s is refused", rows).isTrue();
+    }
+  }
+
+  @Test
+  void aLastIdThatEqualsTheCountIsAJobOnlyIfItHasAnAmountOfItsOwn() throws IOException {
+    for (int i = 0; i < SIZES.size() * FILES_OF_EACH_SIZE; i++) {
+      int size = SIZES.get(i % SIZES.size());
+      var rows = new ArrayList<String>();
+      long sum = 0;
+      for (int row = 1; row <= size; row++) {
+        int amount = dice.nextInt(200, 9000);
+        sum += amount;
+        rows.add((2 * size + row) + ";" + amount);
+      }
+      rows.add(size + ";150");
+      assertThat(isRefused(rows)).as("%s is refused", rows).isFalse();
+
+      long mean = Math.round((double) sum / size);
+      for (Object cell :
+          List.of("", "rows", "2027-03-01", 20270301, 0, size, sum, sum + 150, mean)) {
+        rows.set(size, size + ";" + cell);
+        assertThat(isRefused(rows)).as("%s is refused", rows).isTrue();
+      }
     }
   }
 

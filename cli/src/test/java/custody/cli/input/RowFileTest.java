@@ -50,7 +50,6 @@ class RowFileTest {
         "Exported on,2027-03-01\nBy:,Ann\njob,zone\na,z01\né,z02\n",
         "March;\n;\njob;zone\na;z01\né;z02\n",
         ",job,zone\n,a,z01\n,é,z02\n",
-        "job,zone\na,z01\njob,zone\né,z02\n",
         " job | zone \n-----+------\n a   | z01\n é   | z02\n(2 rows)\n\n",
         " job | zone \n─────┼──────\n a   | z01\n é   | z02\n",
         "job|zone\na|z01\né|z02\n(2 rows)\n",
@@ -127,6 +126,9 @@ class RowFileTest {
         "'job,state,zone\nd-2,\",x\nd-4,\",y' | line 2: a cell in quotes may be several rows",
         "'| job |\n|---|\n| m-1200 |\n| m-12' | line 4: it has 2 of 3 cells",
         "'job\ns-1;300\ns-2;400' | line 2: it may have several cells under one heading",
+        "'job,state\na,1March 2027\njob,state\nb,2' | line 3: it repeats the header",
+        "'job,state\na,1job;state\nb;2,50' | line 2: another file",
+        "'job,state\na,1state;job\n2,50;b' | line 2: another file",
         "'job\nloan-1\nloan-2job\nloan-3' | line 3: it ends with \"job\"",
         "'job\nloan-1job\nloan-2job\nloan-3' | line 2: it ends with \"job\"",
         "'job\n9b1d-1e2fjob\n1b1d-1e22' | line 2: it ends with \"job\"",
@@ -305,6 +307,15 @@ class RowFileTest {
             "1e+5 in g");
     assertThatThrownBy(() -> reader.readExisting(file, COLUMNS, _ -> false, RowFileTest::describe))
         .hasMessageContaining("line 8: 1e+5 is a number that a tool rounded");
+  }
+
+  @Test
+  void aListOfJobsThatExistMayRepeatItsHeader() throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("moves.csv"), "job,zone\na,z01\njob,zone\né,z02\n");
+
+    assertThat(reader.readExisting(file, COLUMNS, _ -> false, RowFileTest::describe))
+        .isEqualTo(CLEAN);
   }
 
   @Test
