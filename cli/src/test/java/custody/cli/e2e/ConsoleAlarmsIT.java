@@ -87,6 +87,12 @@ class ConsoleAlarmsIT {
         browser.awaitText(".figures", "sink pays nothing");
         workers.forEach(processes::start);
         browser.awaitText(".drain", "z01 cannot reach the sink, which each move waits for");
+        browser.awaitText(".transfers", "z01 → z02", "the sink");
+        eventually(() ->
+            assertThat(browser.texts(".transfers tbody tr"))
+                .hasSize(2)
+                .noneMatch(row -> row.contains("not sealed")));
+        assertThat(cluster.ok("transfers", "--json").jsonLines()).hasSize(2);
       }
 
       Signals.pause(console.process().toHandle());
