@@ -1,9 +1,11 @@
 package custody.server;
 
 import custody.api.Calls;
+import custody.api.FinalizeRequest;
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.WriteOffRequest;
 import custody.transport.Origin;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -70,7 +72,7 @@ final class AnsweredCalls {
 
   /** Returns where to send the request's reply. */
   Consumer<Reply> watch(Request request, Origin origin, Consumer<Reply> replies) {
-    if (!Calls.changes(request)) {
+    if (!Calls.changes(asMeant(request))) {
       return replies;
     }
     long content = contentOf(request);
@@ -102,9 +104,25 @@ final class AnsweredCalls {
         && code != Refusal.Code.PERMISSION_DENIED;
   }
 
+  /**
+   * These commands may refuse after their dry run, so its answer must stop a late copy of the real
+   * call, whatever options that had.
+   */
+  private static Request asMeant(Request request) {
+    return switch (request.getCallCase()) {
+      case FINALIZE ->
+          Request.newBuilder().setFinalize(FinalizeRequest.getDefaultInstance()).build();
+      case WRITE_OFF ->
+          Request.newBuilder()
+              .setWriteOff(WriteOffRequest.newBuilder().setZone(request.getWriteOff().getZone()))
+              .build();
+      default -> request;
+    };
+  }
+
   /** A collision costs a caller one repeat. */
   private static long contentOf(Request request) {
-    int hash = Calls.contentOf(request).hashCode();
+    int hash = Calls.contentOf(asMeant(request)).hashCode();
     return ((long) request.getCallCase().getNumber() << Integer.SIZE) + hash;
   }
 

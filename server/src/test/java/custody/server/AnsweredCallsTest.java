@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import custody.api.AbortRequest;
 import custody.api.CreateJobReply;
 import custody.api.CreateJobRequest;
+import custody.api.FinalizeRequest;
 import custody.api.GetJobRequest;
 import custody.api.MoveReply;
 import custody.api.MoveRequest;
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.WriteOffRequest;
 import custody.transport.Origin;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -57,6 +59,25 @@ class AnsweredCallsTest {
     assertThat(isDoubted(abort("a"), one)).isFalse();
     assertThat(isDoubted(abort("b"), other)).isFalse();
     assertThat(isDoubted(abort("a"), Origin.now())).isFalse();
+  }
+
+  @Test
+  void aDryRunAfterWhichItsCommandMayRefuseStopsALateCopyOfTheRealCall() {
+    var finalize = FinalizeRequest.newBuilder().setFormat(6);
+    var writeOff = WriteOffRequest.newBuilder().setZone("z1");
+
+    answer(
+        Request.newBuilder().setFinalize(finalize.clone().setDryRun(true)).build(), one, REFUSED);
+    answer(
+        Request.newBuilder().setWriteOff(writeOff.clone().setDryRun(true)).build(),
+        one,
+        Reply.getDefaultInstance());
+
+    assertThat(isDoubted(Request.newBuilder().setFinalize(finalize).build(), other)).isTrue();
+    assertThat(isDoubted(Request.newBuilder().setWriteOff(writeOff.setNoWait(true)).build(), other))
+        .isTrue();
+    assertThat(isDoubted(Request.newBuilder().setWriteOff(writeOff.setZone("z2")).build(), other))
+        .isFalse();
   }
 
   /** Those that it leaves out change nothing, or have a serial, a hash or a step of their own. */

@@ -1,10 +1,13 @@
 package custody.cli.site;
 
+import custody.api.Refusal;
+import custody.api.Reply;
 import static custody.client.CustodyClient.await;
 
 import custody.api.Caller;
 import custody.api.FinalizeReply;
 import custody.api.FinalizeRequest;
+import custody.api.Request;
 import custody.cli.Connection;
 import custody.cli.Failure;
 import custody.cli.Sites;
@@ -70,7 +73,7 @@ public final class FinalizeCommand implements Runnable {
           names.stream()
               .map(name -> SiteReports.ask(client, Sites.site(directory, name), client.timeout()))
               .toList();
-      requireReady(reports);
+      requireReady(client, reports);
       Sites.each(names, name -> finalizeSite(client, name));
     }
   }
@@ -80,7 +83,7 @@ public final class FinalizeCommand implements Runnable {
   }
 
   /** Each leader checks this too, but one of 0.3.1 does not know the call. */
-  private static void requireReady(List<SiteReport> reports) {
+  private void requireReady(CustodyClient client, List<SiteReport> reports) {
     var refusals = new ArrayList<String>();
     for (SiteReport report : reports) {
       List<String> missing = Releases.missing(report.replicas(), FORMAT);
@@ -92,7 +95,24 @@ public final class FinalizeCommand implements Runnable {
       }
     }
     if (!refusals.isEmpty()) {
-      throw Failure.failed("%s%nNothing was changed.", String.join("\n", refusals));
+      String why = String.join("\n", refusals);
+      try {
+        Sites.each(
+            dryRun ? List.of() : reports.stream().map(SiteReport::name).toList(),
+            site -> stopLateCopies(client, site));
+      } catch (Failure e) {
+        throw new Failure(e.exitCode(), why + "\n" + e.getMessage());
+      }
+      throw Failure.failed("%s%nNothing was changed.", why);
+    }
+  }
+
+  /** An earlier run's call may still be on its way. Any answer to a dry run stops it. */
+  private static void stopLateCopies(CustodyClient client, String site) {
+    var request = FinalizeRequest.newBuilder().setFormat(FORMAT).setDryRun(true);
+    Reply reply = await(client.exchange(site, Request.newBuilder().setFinalize(request).build(), client.timeout()));
+    if (reply.getRefusal().getCode() == Refusal.Code.RESOURCE_EXHAUSTED) {
+      throw new Failure(Exit.NO_ANSWER, site + ": " + reply.getRefusal().getMessage());
     }
   }
 
