@@ -1,5 +1,6 @@
 package custody.cli.input;
 
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -13,5 +14,11 @@ public record Row(long line, Map<String, String> cells) {
   public String text(String column, String fallback) {
     String text = Columns.trim(cells.getOrDefault(column, ""));
     return text.isEmpty() ? fallback : text;
+  }
+
+  Row with(String column, String cell) {
+    var changed = new HashMap<>(cells);
+    changed.put(column, cell);
+    return new Row(line, changed);
   }
 }

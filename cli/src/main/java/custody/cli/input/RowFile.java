@@ -58,7 +58,7 @@ public final class RowFile {
   /**
    * As {@link #read}, for jobs that exist. A note makes none, so a full row may have any id.
    *
-   * @param exists asked about an id that looks rounded
+   * @param exists asked about an id that looks rounded or padded
    */
   public <T> List<T> readExisting(
       Path file, List<String> columns, Predicate<String> exists, Function<Row, T> parser)
@@ -132,7 +132,7 @@ public final class RowFile {
 
     @Override
     public void row(Row row) {
-      String id = row.text(key, "");
+      String id = idOf(row);
       Long earlier = lines.putIfAbsent(id, row.line());
       if (id.isEmpty()) {
         problem(row.line(), "the " + key + " is missing");
@@ -143,11 +143,18 @@ public final class RowFile {
         problem(row.line(), id + " is also on line " + earlier + ". Remove one");
       } else {
         try {
-          values.add(parser.apply(row));
+          values.add(parser.apply(row.with(key, id)));
         } catch (IllegalArgumentException | Refused e) {
           problem(row.line(), Errors.messageOf(e));
         }
       }
+    }
+
+    /** A no-break space at an end of an id is a stray one, unless there is such a job. */
+    private String idOf(Row row) {
+      String trimmed = row.text(key, "");
+      String written = row.cells().getOrDefault(key, "").strip();
+      return written.equals(trimmed) || !exists.test(written) ? trimmed : written;
     }
 
     @Override

@@ -105,7 +105,7 @@ public final class MoveCommand implements Callable<Integer> {
             checked(
                 new Move(
                     row.line(),
-                    row.text("job", ""),
+                    row.cells().getOrDefault("job", ""),
                     row.text("to", to),
                     row.text("reason", reason)),
                 directory));

@@ -319,6 +319,18 @@ class RowFileTest {
   }
 
   @Test
+  void anIdKeepsANoBreakSpaceOnlyIfThereIsSuchAJob() throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("moves.csv"), "job,zone\na\u00a0,z01\nb\u00a0,z01\n");
+
+    List<String> ids =
+        reader.readExisting(
+            file, COLUMNS, "a\u00a0"::equals, row -> row.cells().getOrDefault("job", ""));
+
+    assertThat(ids).containsExactly("a\u00a0", "b");
+  }
+
+  @Test
   void aFileOverTheLimitIsRefusedUnread() throws IOException {
     Path file = directory.resolve("huge.csv");
     try (var sparse = new RandomAccessFile(file.toFile(), "rw")) {
