@@ -10,6 +10,7 @@ import custody.api.RecordType;
 import custody.api.Span;
 import custody.client.audit.Departure.Outcome;
 import custody.client.audit.ZoneRecords.Scope;
+import custody.lineage.CertifiedRecord;
 import custody.lineage.HashedRecord;
 import custody.lineage.Succession;
 import java.time.Instant;
@@ -85,8 +86,15 @@ final class Departures {
         .stream()
         .flatMap(List::stream)
         // Z6: the sender may have closed that move as done.
-        .filter(found -> scope == Scope.WITH_COPIES || !ZoneRecords.isAbortOnBackup(found))
+        .filter(found -> scope == Scope.WITH_COPIES || !mayFollowAForgottenAdmit(found))
         .forEach(found -> successors.putIfAbsent(found.record().getPrevious(), found.hashed()));
+  }
+
+  /** A restored zone of 0.4.0 does not mark its certificates. */
+  private boolean mayFollowAForgottenAdmit(CertifiedRecord found) {
+    CustodyRecord record = found.record();
+    return ZoneRecords.isAbortOnBackup(found)
+        || (record.getType() == RecordType.ABORT && inquiry.isRestored(record.getZone()));
   }
 
   private static Span epochOf(CustodyRecord seal) {
