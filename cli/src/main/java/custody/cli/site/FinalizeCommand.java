@@ -1,14 +1,15 @@
 package custody.cli.site;
 
-import custody.api.Refusal;
-import custody.api.Reply;
 import static custody.client.CustodyClient.await;
 
 import custody.api.Caller;
 import custody.api.FinalizeReply;
 import custody.api.FinalizeRequest;
+import custody.api.Refusal;
+import custody.api.Reply;
 import custody.api.Request;
 import custody.cli.Connection;
+import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.output.Output;
@@ -110,7 +111,10 @@ public final class FinalizeCommand implements Runnable {
   /** An earlier run's call may still be on its way. Any answer to a dry run stops it. */
   private static void stopLateCopies(CustodyClient client, String site) {
     var request = FinalizeRequest.newBuilder().setFormat(FORMAT).setDryRun(true);
-    Reply reply = await(client.exchange(site, Request.newBuilder().setFinalize(request).build(), client.timeout()));
+    Reply reply =
+        await(
+            client.exchange(
+                site, Request.newBuilder().setFinalize(request).build(), client.timeout()));
     if (reply.getRefusal().getCode() == Refusal.Code.RESOURCE_EXHAUSTED) {
       throw new Failure(Exit.NO_ANSWER, site + ": " + reply.getRefusal().getMessage());
     }
