@@ -51,9 +51,9 @@ let sequence = 0;
  * @param {string} job
  * @param {unknown} everyMs
  */
-function start(job, everyMs) {
+function start(job, everyMs, waitMs = 0) {
   const state = Buffer.from(JSON.stringify({ owed: 9, instalment: 1, everyMs }));
-  const run = { job, epoch: 1, step: 0, waitMs: 0, state, salt: Buffer.alloc(1) };
+  const run = { job, epoch: 1, step: 0, waitMs, state, salt: Buffer.alloc(1) };
   zone.onMessage({ term: 1, sequence: ++sequence, marks: [], orders: [{ start: run }] });
 }
 
@@ -96,6 +96,12 @@ start('flawed', '12');
 assert.deepEqual(requests, []);
 assert.match((await next(reports)).problem, /a delay must be a number/);
 
+// Its kind has only ever failed here, so the zone hears that, and the next job has no wait.
+assert.deepEqual(inventory.failingKinds, ['loan']);
+start('later', '12', 60_000);
+await sleep(0);
+assert.equal(reports.shift()?.event, 'FAILED');
+
 // Of these two texts, one is cut inside a character.
 for (const padding of ['', ' ']) {
   start(`wordy${padding}`, 1);
@@ -120,6 +126,12 @@ for (let round = 0; round < 6; round++) {
 }
 assert.ok(performance.now() - beganMs > 1000, 'the worker asked too often');
 
+// A step that is only early shows that the kind runs here.
+answer(request, 'EARLY');
+await next(requests);
+zone.onConnected();
+assert.deepEqual(inventory.failingKinds, []);
+
 // However many jobs have failed, no message lists more than fit.
 for (let number = 0; number < 5000; number++) start(`flawed-${number}`, '12');
 await next(reports);
@@ -131,7 +143,7 @@ for (const sendPages of [false, true]) {
   const lists = [inventory.jobs, ...pages];
   assert.ok(inventory.complete && lists.every((list) => list.length <= 1000));
   const listed = new Set(lists.flat().map((it) => it.job));
-  assert.deepEqual([listed.size, listed.has('sound')], sendPages ? [5004, true] : [1000, false]);
+  assert.deepEqual([listed.size, listed.has('sound')], sendPages ? [5005, true] : [1000, false]);
 }
 
 process.exit(0); // A worker never ends.
