@@ -51,3 +51,17 @@ the few that no zone listed. The price is that a list of all zones is incomplete
 Four samples were saved again in 182 ways and given to the real commands, on a cluster that already had their jobs, so that any misreading
 showed as a new job or a taken id. One was a fault: with its accents decomposed, as macOS tools can leave them, `loan-é5` became a second job that looked the same.
 A label could pass a rule in the same way. Normalizing would double a job that 0.2.0 made under the decomposed id, so such ids and labels are refused.
+
+## Good files that are refused
+
+Of the 5,760 good files in `MadeUpFilesTest`, 0.4.0 refused 11, and [the rules against totals and counts](bugs/import-pays-joined-files.md) refused 86. One more rule brings that to 60.
+
+A last id that equals the count of rows is a job's if two things hold. All ids are small, at most ten times that count, so the match is likely by chance. And the row has amounts of its own: each is above zero, below its column's sum, and is no mean, count or copy of another row's. A trailer's amounts sum up the others, so it fails that, even if a row was deleted after the total was taken.
+
+| Still refused | Files | The flawed file that has the same bytes |
+| --- | --- | --- |
+| The last id is the count, beside an empty cell, a date or a zone | 29 | A count of rows, alone, with the export's date, or with a label |
+| The same, beside an amount that another row has, or that may sum up the rows | 14 | A count with the least, greatest, mean or total amount |
+| One-word ids, where one small number is the sum, mean or count of others | 17 | A total under a word of any language |
+
+To read any of these would let that other file pay, so we stopped there. JSON Lines imports them all.

@@ -20,6 +20,7 @@ const LONGEST_SLEEP_MS = 600_000;
 // A Start's wait is too long if the zone has yet to hear that the sink's date has jumped.
 const LONGEST_FIRST_SLEEP_MS = 10_000;
 const SHORTEST_DELAY_MS = 100;
+const FORGET_FAILURE_MS = 600_000;
 /** So many fit in a message, even if each has the longest problem. */
 const PAGE_JOBS = 1000;
 
@@ -44,6 +45,10 @@ const marks = [];
 /** Whether a step has succeeded here since one last failed. */
 let isProven = false;
 let rehearsed = 0;
+/** Whether the sink has ever taken a step, or objected only that it is early. */
+let isConfirmed = false;
+/** When a failed job was last here. */
+let failedAtMs = -Infinity;
 
 /** The sink's objection to a step. Its text holds nothing of the state. */
 class Refused extends Error {}
@@ -93,8 +98,16 @@ function start(run) {
       problem: wellFormed(`${failed}${error}`.slice(0, 1024)),
       publicProblem: `${failed}${error instanceof Refused ? error.message : error?.name}`,
     };
+    const wasFailing = isFailing();
+    failedAtMs = performance.now();
+    if (isFailing() && !wasFailing) reportInventory(false);
     report(run, 'FAILED', run.failure);
   });
+}
+
+/** Whether this worker may be unable to run its kind, as when it lacks a library. */
+function isFailing() {
+  return !isConfirmed && performance.now() - failedAtMs < FORGET_FAILURE_MS;
 }
 
 /** @param {T.Stop} order */
@@ -111,7 +124,7 @@ function stop(order) {
  */
 async function execute(run) {
   let { state, step } = run;
-  let waitMs = Math.min(run.waitMs, LONGEST_FIRST_SLEEP_MS);
+  let waitMs = isFailing() ? 0 : Math.min(run.waitMs, LONGEST_FIRST_SLEEP_MS);
   /** @type {number | undefined} */
   let previousDelayMs;
   let notYetMs = 0;
@@ -136,6 +149,7 @@ async function execute(run) {
     });
     if (!written) return;
     const { result, dueMs, receipt } = written;
+    isConfirmed ||= ['PAID', 'REPEATED', 'EARLY'].includes(result);
     waitMs = written.waitMs;
     notYetMs = result === 'NOT_YET' ? Math.min(2 * notYetMs + 10, REPEAT_MS) : 0;
     if (result === 'EARLY' || result === 'NOT_YET') {
@@ -236,7 +250,8 @@ function reportInventory(complete, inPages = false) {
   const nowMs = performance.now();
   let overdueMs = 0;
   for (const { dueAtMs = nowMs, failure } of runs.values()) {
-    if (!failure) overdueMs = Math.max(overdueMs, Math.floor(nowMs - dueAtMs));
+    if (failure) failedAtMs = nowMs;
+    else overdueMs = Math.max(overdueMs, Math.floor(nowMs - dueAtMs));
   }
   const silent = shards.flatMap((shard, index) => (shard.isConnected ? [] : [1n << BigInt(index)]));
   const unreachable = {
@@ -245,8 +260,9 @@ function reportInventory(complete, inPages = false) {
   };
   const self = { worker, protocol: 1, kinds: [job.kind], overdueMs, ...unreachable };
   const held = { count: runs.size, complete, jobs, marks: allMarks() };
-  const unprovenKinds = isProven ? {} : { [job.kind]: rehearsed };
-  zone.send({ inventory: { ...self, ...newest, ...held, unprovenKinds } });
+  const unprovenKinds = Object.fromEntries(isProven ? [] : [[job.kind, rehearsed]]);
+  const failingKinds = isFailing() ? [job.kind] : [];
+  zone.send({ inventory: { ...self, ...newest, ...held, unprovenKinds, failingKinds } });
 }
 
 /** @returns {{ zones: T.Site[], sinks: T.Site[] }} */

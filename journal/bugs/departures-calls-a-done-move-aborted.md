@@ -12,4 +12,10 @@
 
 **Cost.** The command exits with 3 until the true disks are back.
 
+## Two later leads
+
+**An open move could still be called aborted.** The fix went by a mark on the certificate, which a receiver of 0.4.0 does not set. An Abort that only its receiver has now also counts for nothing if that zone says that it was restored. `NoWithoutProofTest.norDoesOneThatItsReleaseLeftUnmarked` failed without that. A sound receiver's Abort is final, so it is reported even before the sender hears it.
+
+**A move that stalls for over a minute can be in two periods.** That cannot be fixed. A Seal dated 23:50 and an Admit dated 00:10 come from a stall, and equally from a sender whose clock was twenty minutes slow. In the second case the move belongs to the later day, and leaving it out would let one wrong clock hide it. Both rows show the Seal's own date, job and epoch, so a reader can tell that they are one move.
+
 No tester has tried it yet.

@@ -19,3 +19,20 @@
 | `MoverTest.aJobIsNotRetiredUnnamed…`, `RepeatsTest.aFirstRunsCopy…` | No longer `@KnownBug` | They pass |
 | The outside check's `HISTORY_IS_TOLD_TRULY` | It expects the second dates of Creates, Retires and Seals | It still requires exactly the rows that the manual describes |
 | `MoverTest.aZoneThatTheJobHasLeftHears…` | Replaced by `aRetryAndARetirementNameTheEpoch…`, and by `FinalAnswersTest.aLateRetirementDoesNotEndIt` | It required a call that only [the first fix](../bugs/late-retire-outlives-its-refused-rerun.md) made. The new ones require that the late copy ends nothing. `aJobWithAFalseCopy…` still requires the refusal |
+| `RowFileTest.readsAFileAsItWasSaved` | The sample that repeats its header has moved to `aListOfJobsThatExistMayRepeatItsHeader` | An import [now refuses it](../bugs/joined-file-changes-a-state.md), and a new sample requires that |
+
+## Tests that had not been seen to fail
+
+We undid each fix, ran its test, and put the fix back. Every test failed, so none needed mending.
+
+| What was undone | Test that failed |
+| --- | --- |
+| Orders are numbered from the term times 2^32 again | `OrderNumbersTest`, both cases |
+| The sink's head does not stand for a missing record | `AuditorTest.aRecordInThePlaceOfTheSinksHead…` |
+| An audit names no forked job | `RunbookIT.aJobIsDisputed`, `NoWithoutProofTest.theTrueDisksAreNotFaulted…` |
+| `replica apply` drops the mute signers | `KilledChangesTest.applyingSaysWhichReplicaCouldNotSign` |
+| `status` compares no rosters | `HealthTest.aRestoredZoneIsSaidToHaveRetiredKeys…` |
+| Neither `keys sign` nor `replica apply` publishes the numbers that 0.2.0 spent | `RootSigningTest.anOldSiteIsSignedOnce…`, `KilledChangesTest.applyingShutsOutAReplica…` |
+| A sender counts a trial for good once it has sealed the job | `WorkerRanksTest.notEvenIfTheFirstTestIsReturned` |
+| A count must be the least id, `R70` is a name, and the stop of `Rs.` is a decimal mark | Four samples of `RowFileTest` |
+| A move that awaits the sink does not say so | `ConsoleAlarmsIT.aDrainSaysWhatItWaitsFor…`, which now checks those moves in a browser |

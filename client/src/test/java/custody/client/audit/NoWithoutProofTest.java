@@ -326,6 +326,19 @@ class NoWithoutProofTest {
   }
 
   @Test
+  void norDoesOneThatItsReleaseLeftUnmarked() {
+    write(10, "z1", CREATE, "");
+    write(20, "z1", SEAL, "z2");
+    write(30, "z2", ABORT, "z1");
+    kept.get("z1").removeLast();
+    assertThat(departures()).containsExactly(Departure.Outcome.ABORTED);
+
+    restored.add("z2");
+
+    assertThat(departures()).containsExactly(Departure.Outcome.UNKNOWN);
+  }
+
+  @Test
   void anAuditFindsARestoreThatCameWhileItRan() {
     movedToZ2();
     write(30, "z2", RecordType.RETIRE, "");

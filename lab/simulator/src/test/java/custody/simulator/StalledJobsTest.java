@@ -12,6 +12,7 @@ import custody.api.Request;
 import custody.api.RetryJobRequest;
 import custody.api.WorkerReport;
 import custody.api.ZoneInfo;
+import custody.knownbug.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -225,6 +226,21 @@ final class StalledJobsTest extends Script {
     z1.operator.retire("stuck").await();
     IntStream.range(0, 300).forEach(i -> z1.operator.retire("z1-eu-" + i));
     seconds(3);
+  }
+
+  @Test
+  @KnownBug(value = "stopped-job-unseen", failsWith = "the job that is named")
+  void soDoesOneAmongThousandsThatAreNotDue() {
+    worker(z1).setMistake(StalledJobsTest::admittingNothing);
+    createJobs(z1, "eu", 10_000, 3_600_000);
+    seconds(15);
+    worker(z1).dieOf("stuck", Integer.MAX_VALUE);
+    z1.operator.create("stuck", "eu").await();
+    seconds(18);
+    String named = describe().getWorkers(0).getOverdueJob();
+    z1.operator.retire("stuck").await();
+
+    assertThat(named).as("the job that is named").isEqualTo("stuck");
   }
 
   @Test
