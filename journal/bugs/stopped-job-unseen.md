@@ -17,4 +17,6 @@ One counts as late once it has not stepped for 8 s, or has stepped with delays o
 
 **The tester of the fix** (a model) saw no false alarm, and noted two things from reading. While 256 jobs stay late the round stops, so no other is named, though the zone is failing already. And the questions have no flow control: with the longest ids they take about 260 kbit/s of the link to the sink.
 
+**Still open:** `StalledJobsTest.soDoesOneAmongThousandsThatAreNotDue` shows that delay, and is marked to fail. Ending it needs an index of due times at the sink, which every payment would have to update.
+
 **What was set aside:** A scan of the sink's table of jobs would be quicker, but that is a cache, and a job that has stopped is just what it forgets. Asking through the zone's channel for advances would let a slow read pass for a slow link, and hold up Seals.
