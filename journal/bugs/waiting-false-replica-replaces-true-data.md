@@ -36,4 +36,4 @@ The list has up to 1,024 terms, or about 12 KB, and each heartbeat carries it du
 
 **What no fix can remove.** A log's last entries, after which no command was logged, look like any that a deposed leader left uncommitted, and Raft must be free to replace those. And format 5 did not store the terms that it compacted, so histories that parted before `finalize` may have no proof. So the runbook still has every replica's data moved aside.
 
-**The tester of the fix.** It (a model) found [suspension-hides-two-histories](suspension-hides-two-histories.md). No false proof blocked a restart in its runs of random faults.
+**The tester of the fix.** It (a model) found [suspension-hides-two-histories](suspension-hides-two-histories.md). No false proof blocked a restart in its runs of random faults. The tester of the third fix (a model) found [old-release-leader-overwrites-true-disk](old-release-leader-overwrites-true-disk.md).

@@ -38,3 +38,14 @@ This was no chance failure. Two tests fill a zone's room for refusals with one f
 `noChangeIsReportedUntilItIsTrueEverywhere` pauses the sink, and expects `keys revoke-old-tls --timeout=15s` to say "not in force". At a load of 15 a core, the 15 s once ran out at z01 itself, and the command rightly said that instead. So the test judged z01's speed.
 
 It now runs the command until it gets as far as the sink. Every run must exit with 3, and the last must say "not in force". The old test passed its one run beside 14 busy loops a core, so the failure was not repeated.
+
+## RollingUpgradeIT's old disk
+
+After finalizing, the test starts the old release on a disk that was saved just before. It expected an exit at the first entry of format 6. In one starved run of three, the leader had compacted that entry, as it does every minute or two. The old replica was then rightly refused a copy, again and again, and did not exit.
+
+The test now requires one of the two refusals: the exit with its message, or the refused copy with its message. A replica that took the new entries or rows would log neither.
+
+## DrillIT's everything-killed
+
+This test is unchanged. It has twice passed its limit of 30 s, with 34.7 and 30.7 s, each time while other work took most of its two cores.
+In the second run, eleven JVMs needed 11 to 14 s to start, 3 s to elect, 4 s to begin the sink's term, and 7 s for the sink's check. The drain then ended in 3 s. That other work was meant to have idle priority, but Linux's autogroups gave it a full share.

@@ -276,9 +276,22 @@ class RollingUpgradeIT {
     stop(replica);
     checkEnds(replica, older, "has format 6 and this release reads up to " + old.format());
     newer.restoreDisk(replica);
-    checkEnds(replica, older, "the log has entries of format 6; run a newer release");
+    checkTakesNothingNew(replica, older);
     newer.start(replica);
     awaitWell(client, newer, replica.site());
+  }
+
+  /** It ends at the first new entry, or is refused a copy if the log has been compacted since. */
+  private void checkTakesNothingNew(Node replica, LocalCluster older) {
+    older.start(replica);
+    eventually(() ->
+        assertThat(older.layout().log(replica))
+            .content()
+            .contains(
+                older.crash(replica).isPresent()
+                    ? "the log has entries of format 6; run a newer release"
+                    : "these rows have format 6, and the caller reads up to"));
+    stop(replica);
   }
 
   private void checkEnds(Node replica, LocalCluster build, String message) {

@@ -207,7 +207,7 @@ final class Gate {
     if (fork != null) {
       return ("one of two histories to be given up: %s lacks entry %d of term %d, which %s"
               + " committed. If only %1$s has run on a backup, stop it, move its data directory"
-              + " aside, and start it")
+              + " aside, and start it; if only the others have, do that for each of them")
           .formatted(
               named(List.of(fork.apart())),
               fork.entry().getIndex(),

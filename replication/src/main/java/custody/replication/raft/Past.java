@@ -55,9 +55,13 @@ public final class Past {
   /** Whether a leader that offers a copy of its rows shows that they hold this committed entry. */
   boolean isInCopy(Position entry, long leadersTerm, Append offer) {
     List<Position> ends = offer.getTermEndsList();
-    // The leader's own term may have grown since it spoke. Releases before format 6 list nothing.
-    if (entry.getIndex() == 0 || entry.getTerm() == leadersTerm || ends.isEmpty()) {
+    // The leader's own term may have grown since it spoke.
+    if (entry.getIndex() == 0 || entry.getTerm() == leadersTerm) {
       return true;
+    }
+    // Releases before format 6 list nothing, and can lead a finalized site only from a backup.
+    if (ends.isEmpty()) {
+      return !isStored();
     }
     Position oldest = ends.getFirst();
     if (oldest.getTerm() <= entry.getTerm()) {

@@ -4,7 +4,9 @@ import static custody.replication.raft.World.ELECTION_TICKS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import custody.replication.proto.Append;
 import custody.replication.proto.LogRecord;
+import custody.replication.proto.Message;
 import custody.replication.proto.Position;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -200,6 +202,24 @@ class TwoHistoriesTest {
           runOnAndCompact();
         };
     assertOneTrueDiskIsKept();
+  }
+
+  /** Only a backup from before finalizing lets an earlier release lead, and those list no terms. */
+  @Test
+  void aFinalizedReplicaTakesNoCopyFromAnEarlierRelease() {
+    world.write();
+    World.Run leader = world.awaitLeader();
+    long term = leader.raft.term() + 1;
+    var offer =
+        Append.newBuilder()
+            .setCompacted(true)
+            .setPrevious(Messages.position(term, 1000))
+            .setTermStart(1000);
+    Message message = Message.newBuilder().setTerm(term).setAppend(offer).build();
+
+    assertThatThrownBy(
+            () -> world.followers().getFirst().raft.receive(leader.self, leader.startId, message))
+        .hasMessageContaining("Keep this replica's data");
   }
 
   @Test

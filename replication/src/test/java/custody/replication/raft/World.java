@@ -353,7 +353,7 @@ final class World {
     /** How many seconds its machine takes to give it one of CPU. */
     double slowdown = 1;
 
-    private final long startId = ++starts;
+    final long startId = ++starts;
     private final Map<Member, Run> callees = new HashMap<>();
     private final Map<Member, Run> callers = new HashMap<>();
     private Snapshot applied;
