@@ -52,6 +52,8 @@ Four samples were saved again in 182 ways and given to the real commands, on a c
 showed as a new job or a taken id. One was a fault: with its accents decomposed, as macOS tools can leave them, `loan-é5` became a second job that looked the same.
 A label could pass a rule in the same way. Normalizing would double a job that 0.2.0 made under the decomposed id, so such ids and labels are refused.
 
+We repeated that for 0.4.1, with 159 forms of a list of jobs in CSV, one in JSON Lines, a list of moves and a list of ids. 101 gave the clean file's result, and three that had only a header gave "0 jobs". The other 55 were refused with their cause, or had been given another label or id, and were reported as a taken id or an unknown job. None made a job.
+
 ## Good files that are refused
 
 Of the 5,760 good files in `MadeUpFilesTest`, 0.4.0 refused 11, and [the rules against totals and counts](bugs/import-pays-joined-files.md) refused 86. One more rule brings that to 60.

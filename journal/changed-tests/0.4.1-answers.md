@@ -36,3 +36,14 @@ We undid each fix, ran its test, and put the fix back. Every test failed, so non
 | A sender counts a trial for good once it has sealed the job | `WorkerRanksTest.notEvenIfTheFirstTestIsReturned` |
 | A count must be the least id, `R70` is a name, and the stop of `Rs.` is a decimal mark | Four samples of `RowFileTest` |
 | A move that awaits the sink does not say so | `ConsoleAlarmsIT.aDrainSaysWhatItWaitsFor…`, which now checks those moves in a browser |
+
+## The script of late-copy-after-a-refusal-by-the-command
+
+Its set-up needed the second `job retire` to exit with 1. That now exits with 3, which says that the outcome is unknown, and the first run's call can still end the job. The script still fails if a refusal is followed by a retirement. Its part for `finalize` is unchanged.
+
+```diff
+-    need(again.returncode == 1 and status() == "RUNNING", "the second retire was not refused")
++    need(again.returncode in (1, 3) and status() == "RUNNING", "the second retire acted")
+-    if until(6, lambda: status() == "RETIRED"): wrong.append("pay-1 was retired after `job retire` had refused")
++    if again.returncode == 1 and until(6, lambda: status() == "RETIRED"): wrong.append("pay-1 was retired after `job retire` had refused")
+```
