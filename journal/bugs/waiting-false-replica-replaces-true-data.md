@@ -36,4 +36,5 @@ The list has up to 1,024 terms, or about 12 KB, and each heartbeat carries it du
 
 **What no fix can remove.** A log's last entries, after which no command was logged, look like any that a deposed leader left uncommitted, and Raft must be free to replace those. And format 5 did not store the terms that it compacted, so histories that parted before `finalize` may have no proof. So the runbook still has every replica's data moved aside.
 
-**The tester of the fix.** It (a model) found [suspension-hides-two-histories](suspension-hides-two-histories.md). No false proof blocked a restart in its runs of random faults. The tester of the third fix (a model) found [old-release-leader-overwrites-true-disk](old-release-leader-overwrites-true-disk.md).
+**The tester of the fix.** It (a model) found [suspension-hides-two-histories](suspension-hides-two-histories.md). No false proof blocked a restart in its runs of random faults. The tester of the third fix (a model) found [old-release-leader-overwrites-true-disk](old-release-leader-overwrites-true-disk.md). Its 42 copies under random faults and an upgrade raised no false alarm.
+By reading, it foresaw one: a replica that died just as it was finalized could ask for proof of an earlier term. `soDoesOneThatDiedJustAsItWasFinalized` showed that, so the replica's log now bounds that term too.

@@ -67,9 +67,10 @@ public final class Past {
     if (oldest.getTerm() <= entry.getTerm()) {
       return holds(ends, entry);
     }
-    // No list reaches back before format 6, but it must reach every term since then.
+    // A list need reach back only to the term in which the site was finalized.
     long own = newestTerm(store.state());
-    return oldest.getIndex() > entry.getIndex() && (own == 0 || oldest.getTerm() <= own);
+    long finalizedBy = own == 0 ? Long.MAX_VALUE : Math.max(own, log.last().getTerm());
+    return oldest.getIndex() > entry.getIndex() && oldest.getTerm() <= finalizedBy;
   }
 
   /** Takes the leader's list of committed terms, which a copy of the rows is about to skip. */

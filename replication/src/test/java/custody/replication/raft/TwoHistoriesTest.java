@@ -237,6 +237,28 @@ class TwoHistoriesTest {
     world.await("it catches up", () -> world.run(1).appliedIndex() >= missed);
   }
 
+  @Test
+  void soDoesOneThatDiedJustAsItWasFinalized() {
+    ALL.forEach(number -> setFormat(number, 5));
+    world.write();
+    world.run(1).compact();
+    elect(1);
+    List.of(2, 3).forEach(number -> world.run(number).compact());
+    ALL.forEach(number -> setFormat(number, 6));
+    world.crash(1);
+    runOnAndCompact();
+    int missed = world.committed.size();
+
+    world.start(1);
+
+    world.await("it catches up", () -> world.run(1).appliedIndex() >= missed);
+  }
+
+  private void setFormat(int number, int format) {
+    MemoryStore disk = world.disk(number);
+    disk.save(disk.state().toBuilder().setVersion(format).build());
+  }
+
   private void elect(int times) {
     for (int i = 0; i < times; i++) {
       int leader = world.awaitLeader().number;
