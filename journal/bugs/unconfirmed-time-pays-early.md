@@ -15,4 +15,9 @@
 
 **Cost.** If no zone can tell the time, a reboot of most machines now delays every schedule by the outage, as a reboot of all did. That includes a blackout of every site before the shard has format 6. If most zones have only wrong wall clocks, the shard waits although one machine ran on.
 
-**The tester of the fix.** No tester has tried it yet.
+**The tester of the fix.** It (a model) showed two of its costs on real processes. Both stay, since each has a run that looks the same and would pay early.
+
+| Its name | What happens | The run that looks the same |
+| --- | --- | --- |
+| mid-upgrade-reboot-delays-every-job | Two machines of an unfinalized shard reboot, and its zone has an election. Every schedule is 25 s later | The two had been stopped for that long while the third was down |
+| absent-zone-is-charged-a-wrong-boot | One zone of two is down while the sink boots 30 s ahead, and returns only in the next reboot. The shard waits for the operator | The first zone had understated the first outage, and now echoes clocks that have booted ahead |

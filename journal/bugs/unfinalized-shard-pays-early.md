@@ -17,4 +17,4 @@ Format 5 has no place for either fact. Assuming the worst would delay every sche
 
 **Cost.** While NTP slews at its fastest, each replica costs a small entry a second. Before format 6, a restart of most clones can delay schedules by as much as their clocks differ.
 
-**The tester of the fix.** No tester has tried it yet.
+**The tester of the fix.** It (a model) found [restart-takes-a-stale-origin](restart-takes-a-stale-origin.md).

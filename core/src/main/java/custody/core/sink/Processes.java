@@ -74,6 +74,7 @@ final class Processes {
   void log() {
     log(clocks.replica(), clocks.process(), clocks.boot());
     answers.forEach((replica, answer) -> log(replica, answer.getProcess(), answer.getBoot()));
+    dropUnownedOrigins();
     notebook.flush();
   }
 
@@ -99,13 +100,31 @@ final class Processes {
             .filter(it -> boot != 0 && it.getBoot() == boot)
             .toList();
     return ofBoot.stream()
-        .filter(it -> it.hasReplica() && it.getReplica() == replica)
+        .filter(it -> it.hasReplica() ? it.getReplica() == replica : !isShared(boot))
         .findFirst()
         .or(() ->
             ofBoot.stream()
                 .filter(it -> !it.hasReplica() && it.hasOriginMs())
                 .min(Comparator.comparingLong(ShardNote.Process::getOriginMs)))
         .orElse(ShardNote.Process.getDefaultInstance());
+  }
+
+  private boolean isShared(long boot) {
+    long others = answers.values().stream().filter(it -> it.getBoot() == boot).count();
+    return others + (clocks.boot() == boot ? 1 : 0) > 1;
+  }
+
+  /** The origin of a process that has ended goes stale, and could later be taken as the lowest. */
+  private void dropUnownedOrigins() {
+    for (ShardNote.Process.Builder process : notebook.note.getProcessesBuilderList()) {
+      if (process.hasOriginMs()
+          && !process.hasReplica()
+          && allOthers(_ -> true)
+          && !mayBeRunning(process)) {
+        notebook.edit();
+        process.clearOriginMs();
+      }
+    }
   }
 
   private void add(ShardNote.Process.Builder process) {
@@ -119,7 +138,7 @@ final class Processes {
   }
 
   /** A replica that has yet to answer this leader may still run its newest process. */
-  private boolean mayBeRunning(ShardNote.Process process) {
+  private boolean mayBeRunning(ShardNote.ProcessOrBuilder process) {
     long id = process.getId();
     int replica = process.getReplica();
     return id == clocks.process()

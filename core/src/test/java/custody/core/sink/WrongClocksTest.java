@@ -381,6 +381,28 @@ final class WrongClocksTest {
     assertThat(lateMsAfterRestartingClones(new Format(5))).isBetween(0L, 30_000L);
   }
 
+  /** With one replica down, no process is known to have ended. */
+  @ParameterizedTest(name = "the replicas share a boot: {0}")
+  @ValueSource(booleans = {true, false})
+  void noRestartTakesTheStaleOriginOfAnEarlierProcess(boolean shareABoot) {
+    long apart = shareABoot ? 10 : 100;
+    startWith(new Format(5));
+    sink = sink.restartedAs(100, 100 + apart, 100 + 2 * apart);
+    if (!shareABoot) {
+      sink.down.add(2);
+    }
+    sink = sink.restartedAs(101, 101 + apart, 101 + 2 * apart);
+    begin("a");
+    sink.pass(16_000);
+    Arrays.fill(sink.monotonicSkewMs, -15_000);
+    sink.adjusted.setSuspendedMs(15_000);
+    sink.settle();
+
+    sink = sink.restartedAs(102, 102 + apart, 102 + 2 * apart);
+
+    assertThat(sink.write(step("a", 2, 0)).getWaitMs()).isEqualTo(44_000);
+  }
+
   private long lateMsAfterRestartingClones(Format format) {
     long[] sinceCloningMs = {30_000, 30_000, 0};
     sink =

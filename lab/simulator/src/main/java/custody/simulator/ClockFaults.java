@@ -187,7 +187,10 @@ final class ClockFaults {
       long boots = bootsOf(shard);
       later(outageMs + dice.spread(200, 30_000), () -> mend(shard, rebooted, byMs, boots));
     }
-    awaitEveryClock(shard, /* needsACount= */ !isFinalized(shard));
+    awaitEveryClock(shard);
+    if (!isFinalized(shard)) {
+      excuseAnUncountedOutage(shard);
+    }
   }
 
   /** How far most wall clocks have leapt since some zone was last told the time. */
@@ -210,15 +213,25 @@ final class ClockFaults {
   }
 
   /** Before format 6, the outage is left out if no zone's leader has counted it. */
-  private void awaitEveryClock(SimulatedSink shard, boolean needsACount) {
+  private void excuseAnUncountedOutage(SimulatedSink shard) {
+    world.time.after(
+        500,
+        () -> {
+          if (!world.timetable.doesAnyZoneCount(shard.name)) {
+            world.timetable.excuseLate(world.time.nowMs());
+          } else if (!hasEveryOrigin(shard)) {
+            excuseAnUncountedOutage(shard);
+          }
+        });
+  }
+
+  private void awaitEveryClock(SimulatedSink shard) {
     later(
         500,
         () -> {
-          boolean isLeftOut = needsACount && !world.timetable.doesAnyZoneCount(shard.name);
-          world.timetable.excuseLate(isLeftOut ? world.time.nowMs() : 0);
           shard.isRebooting = !hasEveryOrigin(shard);
           if (shard.isRebooting) {
-            awaitEveryClock(shard, needsACount && !isLeftOut);
+            awaitEveryClock(shard);
           }
         });
   }
