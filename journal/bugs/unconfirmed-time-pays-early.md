@@ -21,3 +21,5 @@
 | --- | --- | --- |
 | mid-upgrade-reboot-delays-every-job | Two machines of an unfinalized shard reboot, and its zone has an election. Every schedule is 25 s later | The two had been stopped for that long while the third was down |
 | absent-zone-is-charged-a-wrong-boot | One zone of two is down while the sink boots 30 s ahead, and returns only in the next reboot. The shard waits for the operator | The first zone had understated the first outage, and now echoes clocks that have booted ahead |
+
+In the second, the absent zone was doubted by twice those 30 s. That part is fixed (`LostCountTest.aZoneThatMissedABoot…`).

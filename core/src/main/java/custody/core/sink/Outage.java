@@ -20,7 +20,7 @@ record Outage(long notedMs, long ownMs, long zonesMs, boolean hasOnlySlept) {
 
   /** How much more time may have passed than this date allows for. */
   long leftOutMs(long dateMs) {
-    return Math.max(ownMs, zonesMs) - dateMs;
+    return Math.max(0, Math.max(ownMs, zonesMs) - dateMs);
   }
 
   /**

@@ -160,16 +160,18 @@ final class Timekeeper {
         Agreement.among(readings, Reading::wallMs, rounds.majority(), TOLERANCE_MS + tookMs);
     var round = new Round(readings, tookMs, walls.reachedMs(), isComplete(number));
     Agreement now = Agreement.among(readings, this::countedMs, rounds.majority(), round.slackMs());
+    long leftOutMs = 0;
     if (!now.exists() && (outage == null || round.isComplete())) {
       Agreement recounted = walls.exists() ? recount(round) : withoutSleep(round);
       now = round.isComplete() || notebook.note.getElapsedMs() == 0 ? recounted : now;
       if (now.exists() && outage != null) {
-        zones.onRecount(now.reachedMs() - offsetMs(), outage.leftOutMs(now.reachedMs()));
+        leftOutMs = outage.leftOutMs(now.reachedMs());
+        zones.onRecount(now.reachedMs() - offsetMs(), leftOutMs);
       }
     }
     if (now.exists()) {
       outage = null;
-      noteLostTime(round, now.reachedMs());
+      zones.onMayHaveLost(takeLeapMs(round, now.reachedMs()) - leftOutMs);
       noteOrigins(round, now);
       followWallClocks(round, now.reachedMs());
     }
@@ -247,7 +249,7 @@ final class Timekeeper {
   }
 
   /** A wall clock that leaps ahead of the count may be making up for a suspension. */
-  private void noteLostTime(Round round, long nowMs) {
+  private long takeLeapMs(Round round, long nowMs) {
     long leaptMs = 0;
     boolean hasOneRunOn = false;
     for (Reading reading : round.readings()) {
@@ -260,9 +262,7 @@ final class Timekeeper {
         hasOneRunOn |= Math.abs(countedMs(reading) - nowMs) <= round.slackMs();
       }
     }
-    if (leaptMs > round.slackMs() && !hasOneRunOn) {
-      zones.onMayHaveLost(leaptMs);
-    }
+    return leaptMs > round.slackMs() && !hasOneRunOn ? leaptMs : 0;
   }
 
   /** Gives an origin to each clock that is new or is out. No wall clock sets the count forward. */

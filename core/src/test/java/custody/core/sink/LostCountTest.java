@@ -10,6 +10,7 @@ import custody.api.AcceptClocksRequest.OverdueSteps;
 import custody.api.AdvanceReply;
 import custody.api.AdvanceRequest;
 import custody.api.Caller;
+import custody.api.ExcuseZonesRequest;
 import custody.api.GetSinkRequest;
 import custody.api.Reply;
 import custody.api.Request;
@@ -540,6 +541,24 @@ final class LostCountTest {
     zones.getLast().countAheadMs = zones.getLast().wallAheadMs = minutes * MINUTE_MS;
     rebootAll(20_000, minutes * MINUTE_MS);
     assertWaitsUntilEveryClockIsRight("have not confirmed");
+  }
+
+  @Test
+  void aZoneThatMissedABootWithFastClocksIsDoubtedByNoMoreThanTheyGained() {
+    List<Zone> both = zones.subList(0, 2);
+    zones = both;
+    begin(Format.NEWEST);
+    zones = both.subList(0, 1);
+    rebootAll(20_000, 6000);
+    var excuse = ExcuseZonesRequest.newBuilder().addZones("z02");
+    assertThat(ask(Request.newBuilder().setExcuseZones(excuse)).hasRefusal()).isFalse();
+    run(15_000);
+
+    zones = both;
+    rebootAll(20_000, 6000);
+    run(15_000);
+    assertThat(problem()).isEmpty();
+    assertThat(lateMs()).isEqualTo(6000);
   }
 
   @Test
