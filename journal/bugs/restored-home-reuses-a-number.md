@@ -16,7 +16,7 @@ A shard's leader opened its term by logging its file's first description of the 
 
 **Turned down.** Having `readdress` ask too, since it is for a site that is down.
 
-**What nobody can know.** A number that was added but never applied is recorded only in the home, so a restore forgets it. No site has counted that replica. Logging it at the site would have `replica add` change a running site, which is the job of `replica apply`. If that replica's directory has left your hands, replace the authority.
+**What cannot be fixed.** A number that was added but never applied is recorded only in the home, so a restore forgets it. No site has counted that replica. Logging it at the site would have `replica add` change a running site, which is the job of `replica apply`. If that replica's directory has left your hands, replace the authority.
 A process also believes a federation file with a higher version than its log has, until it is restarted with the right one.
 
 **The tester of the fix** (a model) found no procedure newly refused, also after upgrades from 0.2.0 and 0.3.0. It saw such an unapplied number given out again, with no harm.

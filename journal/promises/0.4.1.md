@@ -22,10 +22,10 @@ The changelog's entries for earlier releases are history, and were left as they 
 | W10 | Setting an unfinalized shard's clocks back delays steps | [Restored](../bugs/unfinalized-shard-clocks-back.md). Accepting that date still needs format 5 |
 | W11 | A restored zone cannot be drained | Stays, and is among the README's limits. It needs [a command that recovers a zone](../restored-zones.md#left-for-later) |
 | W12 | Its jobs stop if they changed worker since the backup | Stays, and needs the same command. The others now [outlive their worker](../bugs/restored-zones-jobs-stop-with-their-worker.md) |
-| W13 | The true disks help only if the zone signed nothing | [Restored](../bugs/true-disks-count-as-restored.md), but for two **open** bugs: Void Abort and Lasting dispute |
+| W13 | The true disks help only if the zone signed nothing | [Restored](../bugs/true-disks-count-as-restored.md) |
 | W14 | An Abort is final only with its Return | Restored in words. Z1 acts only after a receiver has forgotten its Abort or lied, and now says so |
 | W15 | After a restore, an epoch is computed twice, an outcome changes, or a done move returns | Stays. A majority's data is gone, which every promise excludes. Two workers of the restored zone [may now share an epoch too](../bugs/restored-zones-jobs-stop-with-their-worker.md) |
-| W16 | A restored zone does not always notice | [Restored](../bugs/restored-zone-misses-its-restore.md) whenever a site within reach shows proof under unrevoked keys. Without proof, a restore looks like a restart |
+| W16 | A restored zone does not always notice | [Restored](../bugs/restored-zone-misses-its-restore.md) whenever a site within reach shows proof. Without proof, a restore looks like a restart |
 | W17 | Retired keys can forge a verdict, and present keys a restore | [Restored](../bugs/retired-keys-forge-a-verdict.md): retired keys decide no move. Stolen present keys sign just what the zone would, so that stays |
 | W18 | A cold zone waits for each job's shard | Stays, since that is how it finds a restore. It now waits up to 3 s for its peers too |
 | W19 | A write-off waits for every zone, and for a waiting or halted shard | One shard [no longer blocks the others](../bugs/write-off-blocked-by-one-shard.md). The rest stays, since [the list could be wrong](../deciding-a-write-off.md#choices) |
@@ -37,8 +37,15 @@ The changelog's entries for earlier releases are history, and were left as they 
 | W25 | A real job may be refused as a total | Stays, and [the rules have grown](../bugs/import-pays-summary-rows.md). The other choice is to pay a total. The error names the row, and JSON Lines takes it |
 | W26 | `drain jobs` may list too many for a drain of 0.2.0 | Stays. That release [never stored the fact](../bugs/drain-jobs-lists-other-moves.md), and the list says so |
 | W27 | A replica is ready while its shard waits | Stays. Its calls are refused and `status` fails, so no answer is wrong |
-| W28 | Three new known bugs | [Unlisted job](../bugs/unlisted-job-of-a-lost-zone.md) and [Overslept arrival](../bugs/arrival-oversleeps-a-newer-date.md) are fixed. Forgotten hop is **open**, for a snapshot of running machines |
+| W28 | Three new known bugs | [Unlisted job](../bugs/unlisted-job-of-a-lost-zone.md) and [Overslept arrival](../bugs/arrival-oversleeps-a-newer-date.md) are fixed. So is [Forgotten hop](../bugs/forgotten-hop-under-old-keys.md) |
 | W29 | `./test` skips what it cannot install | Stays. It names each skipped test, and `--strict` fails for one |
+
+### Words of 0.4.0 that could not hold
+
+- **"The zone finds out if the sink or a peer has something that it lost."** Until that site says so, the zone has [the same disks and messages as a sound one](../bugs/restored-zone-misses-its-restore.md). 0.4.0's page on security said as much. The proofs that wait for `finalize` are ones that an unfinalized site must not store, so that it can go back, and 0.4.0 did not store them either. Its exception for new keys is gone.
+- **"Two zones may compute one epoch", and no two workers.** Take a backup while a job has had no worker in its epoch. The zone then gives it one, which needs no record, and that worker is cut off from the zone. Restored, the zone lacks nothing that any site has seen, and gives the same epoch to another worker. 0.4.0 did so too, and its simulator excused it.
+  0.4.1 does this in more cases, for a reason. A restored zone cannot tell a dead worker from one that is cut off. It must go on paying, and a new epoch would be a record that its true disks lack.
+- **"Until then the job runs nowhere."** A worker that has missed its Stop [pays until the fence](../bugs/sealed-job-pays-until-the-fence.md), in every release.
 
 ## Contradictions
 
@@ -50,7 +57,7 @@ The changelog's entries for earlier releases are history, and were left as they 
 | X20 | Do PostgreSQL's faults stop payments? | Only after a cold start, as the manual says. [That wait stays](../bugs/cold-start-waits-for-storage.md) |
 | X22 | Does a handoff include the state's time on the link? | Yes, as the glossary says. Promise 5 allows that much on top, as before, and no longer redefines the word |
 | X25 | Is an Abort for ever? | Yes, unless a zone loses a majority's data or lies. See W14 and W15 |
-| X26 | Do other zones' jobs go on after a restore? | The promise stays. Forgotten hop breaks it, and is **open** |
+| X26 | Do other zones' jobs go on after a restore? | Yes. Forgotten hop broke that, and is fixed |
 | X27 | Does a restored zone find out? | Yes, and a rotation no longer hides it. Both pages now say that the proof must be at an honest site within reach |
 | X28 | Do a restored zone's forgotten jobs pay? | No. The step that said otherwise is gone |
 | X29 | Who must be finalized for a zone to find out? | A zone of any format compares, and a shard shows proof from format 5. Some proofs need the zones finalized too, which all three pages now say |
@@ -72,9 +79,7 @@ The changelog's entries for earlier releases are history, and were left as they 
 
 These are open bugs, since the journal neither shows that no fix is possible nor names a feature. Each is among the README's known issues. The last three come from reading, and have no test.
 
-- [Forgotten hop](../bugs/forgotten-hop-under-old-keys.md) hides under "a job may stop if the restored zone had sealed it".
 - [Uncounted steps](../bugs/data-only-restore-skips-rows.md): the database's query does not guard a step whose `lines` is null.
-- [Lasting dispute](../bugs/true-disks-count-as-restored.md): the runbook says that a zone is sound again on its true disks.
 - [Cut key](../bugs/lost-zones-cut-keys-revoke-nothing.md): part of a key that an earlier release signed revokes nothing. The changelog has a step for it.
 
 These remain beside those in the tables, and have their reason or their feature.
@@ -83,7 +88,6 @@ These remain beside those in the tables, and have their reason or their feature.
 | --- | --- |
 | A lost zone's jobs must be created again | It needs takeovers |
 | A halted sink with no true data ends the federation | It needs a recovery from the log |
-| A job cannot be exported once its Abort's keys are revoked | It needs [a new call between zones](../bugs/revoke-breaks-a-lineage-with-a-backups-abort.md). It is the known issue Void Abort |
 | A wrong vouch loses done moves | [The disks have the same bytes](../bugs/wrong-vouch-loses-done-moves.md) as in a sound run |
 | A second copy of the sink may give old heads | [It sees what the only sink sees](../bugs/idle-copy-lists-a-short-ledger.md) while the storage is away |
 | An archive's storage must be mounted before its first use | [It looks like a local directory](../bugs/archive-dir-not-mounted.md) otherwise |

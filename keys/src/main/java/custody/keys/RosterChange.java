@@ -1,7 +1,6 @@
 package custody.keys;
 
 import custody.api.ReplicaInfo;
-import custody.api.RetiredRoster;
 import custody.api.Site;
 import custody.keys.RunningSites.Replica;
 import custody.lineage.LineageException;
@@ -60,6 +59,7 @@ public record RosterChange(SiteChange change, boolean acceptsRisk) {
       }
     }
     checkDistinct(keys);
+    checkNoneRevived(zone, before, keys);
     revoked.forEach(key -> checkOwner(zone, key));
     Site revoking = zone.toBuilder().addAllRevokedKeys(revoked).build();
     keys.forEach(key -> checkNotRevoked(revoking, key, obstacleByKey.get(key)));
@@ -94,12 +94,25 @@ public record RosterChange(SiteChange change, boolean acceptsRisk) {
         .toList();
   }
 
+  /** A zone that was restored from a backup may not know that its roster is retired. */
+  private void checkNoneRevived(Site zone, Roster before, List<String> keys) {
+    long retired = Rotation.newestRetired(zone);
+    Roster installed = Rotation.installedRoster(change.directory());
+    for (String key : keys) {
+      boolean hasStayed = installed.version() > retired && installed.keys().contains(key);
+      if (before.version() <= retired && before.keys().contains(key) && !hasStayed) {
+        throw new ChangeException(
+            "%s has only a key that is retired, as after a restore from a backup. Give it a new one with `custody keys add-signing`, then run this again",
+            ownerOf(key));
+      }
+    }
+  }
+
   private void install(Site zone, Roster roster, List<String> revoked) {
     // By this machine's clock alone, a zone whose own is ahead would lose its latest records.
     long lastMs = Math.max(change.sites().install(roster, acceptsRisk), System.currentTimeMillis());
-    long retired =
-        zone.getRetiredRostersList().stream().mapToLong(RetiredRoster::getVersion).max().orElse(0);
-    if (retired < roster.version() - 1 || !zone.getRevokedKeysList().containsAll(revoked)) {
+    if (Rotation.newestRetired(zone) < roster.version() - 1
+        || !zone.getRevokedKeysList().containsAll(revoked)) {
       Rotation.retireOldRosters(change.directory(), Instant.ofEpochMilli(lastMs), revoked);
       change.tellItself();
     }

@@ -124,6 +124,24 @@ public final class Rotation {
     return Roster.open(KeyFiles.read(keys.roster()), site.getName(), site.getRootKey());
   }
 
+  /** The newest roster that the zone is known to have taken. It may have refused a later one. */
+  public static Roster installedRoster(Path directory) {
+    var keys = new SiteDirectory(directory);
+    Site site = keys.site();
+    Roster newest = roster(directory);
+    return newestRetired(site) >= newest.version() - 1 || !Files.exists(keys.previousRoster())
+        ? newest
+        : Roster.open(KeyFiles.read(keys.previousRoster()), site.getName(), site.getRootKey());
+  }
+
+  /** The version of the newest roster that the description retires, or 0. */
+  static long newestRetired(Site zone) {
+    return zone.getRetiredRostersList().stream()
+        .mapToLong(RetiredRoster::getVersion)
+        .max()
+        .orElse(0);
+  }
+
   /**
    * Signs a roster with one key for each replica. It follows both {@link #roster}, which may have
    * come from a backup, and the version that is in force.
@@ -132,6 +150,7 @@ public final class Rotation {
     var keys = new SiteDirectory(directory);
     var last = roster(directory);
     var root = SigningKeys.read(keys.rootKey());
+    KeyFiles.write(keys.previousRoster(), installedRoster(directory).note());
     KeyFiles.write(
         keys.roster(),
         Roster.issue(last.zone(), Math.max(last.version(), inForce) + 1, verifierKeys, root));

@@ -89,6 +89,11 @@ public record SiteDirectory(Path path) {
     return root().resolve(SiteKeys.ROSTER);
   }
 
+  /** The last one before that which the zone is known to have taken. */
+  Path previousRoster() {
+    return root().resolve("previous-" + SiteKeys.ROSTER);
+  }
+
   Path replica(int number) {
     return path.resolve(replicaName(number));
   }

@@ -331,6 +331,38 @@ class KilledChangesTest {
   }
 
   @Test
+  void norWhenTheZonesMachinesAreRestoredFromBeforeItsRetirement() throws IOException {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    Roster backedUp = sites.roster;
+    SigningKeys.add(sites.zone.resolve("replica-1"));
+    var change = new RosterChange(new SiteChange(sites.zone, sites), /* acceptsRisk= */ true);
+    change.apply(List.of());
+    Files.delete(sites.zone.resolve("replica-1/signing/0002.key"));
+    sites.roster = backedUp;
+    sites.replaced.clear();
+
+    assertThatThrownBy(() -> change.apply(List.of())).hasMessageContaining("add-signing");
+
+    SigningKeys.add(sites.zone.resolve("replica-1"));
+    assertThat(change.apply(List.of()).roster().keys()).doesNotContain(backedUp.keys().getFirst());
+  }
+
+  @Test
+  void aRosterThatTheZoneHasRefusedDoesNotCountAsInstalled() {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    var keys = new ArrayList<>(sites.roster.keys());
+    keys.set(0, SigningKeys.add(sites.zone.resolve("replica-1")));
+
+    for (int refusals = 0; refusals < 2; refusals++) {
+      var _ = Rotation.nextRoster(sites.zone, 1, keys);
+      assertThat(Rotation.installedRoster(sites.zone).keys()).isEqualTo(sites.roster.keys());
+    }
+
+    sites.run(SiteChange::apply);
+    assertThat(Rotation.installedRoster(sites.zone).keys()).isEqualTo(keys);
+  }
+
+  @Test
   void norOneOfWhoseRetirementTheRootDirectoryKnowsNothing() throws IOException {
     var sites = new FakeSites(home.resolve("z01"), 0);
     var keys = new ArrayList<>(sites.roster.keys());

@@ -40,7 +40,8 @@ import picocli.CommandLine.Parameters;
 public final class KeysCommand {
   @Command(
       name = "list",
-      description = "List the certificates issued here, and the roster's signing keys.")
+      description =
+          "List the certificates issued here, and the roster's signing keys. Those of an unfinished rotation are `proposed`.")
   void list(
       @Parameters(paramLabel = "SITE", description = "A zone, sink, or a shard like sink-1-of-4.")
           String site,
@@ -57,7 +58,8 @@ public final class KeysCommand {
               .toList();
     }
     List<String> signing =
-        Shards.isSink(site) ? List.of() : Rotation.roster(home.site(site)).keys();
+        Shards.isSink(site) ? List.of() : Rotation.installedRoster(home.site(site)).keys();
+    List<String> newest = Shards.isSink(site) ? List.of() : Rotation.roster(home.site(site)).keys();
     listing.print(
         "use expires key",
         "No keys.",
@@ -65,6 +67,9 @@ public final class KeysCommand {
           certificates.forEach(
               it -> rows.add("tls", Text.time(it.expiry().toEpochMilli()), it.caller().toString()));
           signing.forEach(key -> rows.add("signing", "", key));
+          newest.stream()
+              .filter(key -> !signing.contains(key))
+              .forEach(key -> rows.add("proposed", "", key));
         });
   }
 

@@ -1,0 +1,8 @@
+# sealed-job-pays-until-the-fence
+
+**Found by** reading the records (a model). `WorkersTest` has a worker that misses its Stop.
+
+**How it shows.** A worker that is cut off from its zone, but not from the sink, pays a sealed job's due steps until the sink has the Seal. Each is paid once, in its own epoch, and the receiver replays them.
+
+**Why it cannot be fixed.** Until the Seal arrives, that worker and the sink see exactly what they would if the zone were only down. Running jobs must pay then. And the zone cannot wait for the worker, which looks the same as a dead one, or the move would not end.
+The brief says only that a stalled job *may* run nowhere. The next epoch pays nothing before the fence, and nobody hears "done" before it.
