@@ -1,6 +1,6 @@
 # sealed-job-pays-until-the-fence
 
-**Found by** reading the records (a model). `WorkersTest` has a worker that misses its Stop.
+**Found by** reading the records (a model).
 
 **How it shows.** A worker that is cut off from its zone, but not from the sink, pays a sealed job's due steps until the sink has the Seal. Each is paid once, in its own epoch, and the receiver replays them.
 

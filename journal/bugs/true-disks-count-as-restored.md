@@ -23,7 +23,7 @@
 A move to a restored zone now ends only while its sender reaches the sink directly. The third case needs format 6 at the shard and the zone.
 Its two signed verdicts cannot be avoided, since the move must end while the only copy of the Admit is on disks that are switched off.
 
-A dispute still lasted if the job had gone on from the true zone, or been retired there, before the sink heard of its Admit. Only a copy that was held was erased. The fixer (a model) found a fourth case beside it: the true Admit reaches the sink just before the Return, and the sender is left with the disputed copy.
+A dispute still lasted if the job had gone on from the true zone, or been retired there, before the sink heard of its Admit. Only a copy that was held was erased. The fixer (a model) found a fourth case beside it: the true Admit reaches the sink before both the Abort and its Return, and the sender is left with the disputed copy.
 Now the sink overrules whichever of the two verdicts it refuses. Any zone whose copy follows from that one drops it, and closes its transfers. Their callers hear `DISPUTED`.
 `evenIfTheyLetGoOfTheJob…` and `orIfThatAdmitReachesTheSinkJustBeforeTheReturn` fail without that. The seeds now allow no dispute and no spare state once the true disks are back. A dropped copy also read as having departed in its false epoch, and now has no epoch.
 

@@ -1,5 +1,6 @@
 package custody.client.audit;
 
+import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
@@ -87,6 +88,8 @@ final class Departures {
         .flatMap(List::stream)
         // Z6: the sender may have closed that move as done.
         .filter(found -> scope == Scope.WITH_COPIES || !mayFollowAForgottenAdmit(found))
+        // The sender took an Abort if it has a copy, even one under keys that are now revoked.
+        .sorted(comparing(found -> !inquiry.voidedAborts.contains(found.hashed().hash())))
         .forEach(found -> successors.putIfAbsent(found.record().getPrevious(), found.hashed()));
   }
 

@@ -262,6 +262,22 @@ class NoWithoutProofTest {
     assertThat(auditor.lineage("a").status()).isEqualTo(Lineage.Status.BROKEN);
   }
 
+  @Test
+  void norWhileASilentZoneLeavesAGapAboveThatAbort() {
+    write(10, "z1", CREATE, "");
+    write(20, "z1", SEAL, "z2");
+    write(30, "z2", ABORT, "z1");
+    signedOnBackups.add(kept.removeAll("z2").getLast().record());
+    write(40, "z1", RecordType.RETURN, "z2");
+    move(50, "z1", 51, "z3");
+    write(60, "z3", RecordType.REASSIGN, "");
+    move(70, "z3", 71, "z1");
+    confirm();
+    down.add("z3");
+
+    assertThat(auditor.lineage("a").status()).isEqualTo(Lineage.Status.INCOMPLETE);
+  }
+
   private void abortOnABackupAndRevokeItsKeys() {
     write(10, "z1", CREATE, "");
     write(20, "z1", SEAL, "z2");
@@ -281,12 +297,15 @@ class NoWithoutProofTest {
     KeyPair pair = Ed25519.generate();
     newKeys.put("z2", new NoteSigner("z2", pair.getPrivate(), pair.getPublic()));
     CustodyRecord abort = signedOnBackups.iterator().next();
-    kept.put("z2", HashedRecord.of(abort));
     if (hadAdmitted) {
       kept.put("z2", HashedRecord.of(abort.toBuilder().setType(ADMIT).setEpoch(2).build()));
     }
+    kept.put("z2", HashedRecord.of(abort));
 
     assertThat(newAuditor().audit(null, (_, _) -> {}).findings()).isEmpty();
+    var outcomes = new ArrayList<Departure.Outcome>();
+    newAuditor().departures("z1", Instant.MIN, Instant.MAX, it -> outcomes.add(it.outcome()));
+    assertThat(outcomes).containsExactly(Departure.Outcome.ABORTED);
 
     assertThat(newAuditor().lineage("a").isVerified()).as("can be exported").isTrue();
   }

@@ -372,6 +372,7 @@ final class MistakenRestoreTest extends Script {
   @Test
   void orIfThatAdmitReachesTheSinkJustBeforeTheReturn() {
     Network.Tap back = network.hold(it -> it.isAdvance() && it.from().equals("z1") && holds(z1));
+    var _ = network.hold(it -> it.isAdvance() && it.from().equals("z2") && z2.view().isRestored());
     abortOnABackupWhatZ2HasAdmitted().run();
     assertPaysIn(z2);
 
