@@ -13,3 +13,5 @@
 **Cost.** The option needs format 6, and reads a block of every file. Damage further into a file that this leader has not met is reported later, and must be accepted again.
 
 **Turned down.** Giving up every file so far would have hidden the loss of those that were still whole. Giving up only the file that `status` names would take a run for each file of a lost volume.
+
+**The tester of the fix** (a model) saw it clear `status`, report the next loss and notice a file that came back. It found [accepted-loss-stops-the-feed](accepted-loss-stops-the-feed.md) and [lost-file-blocks-a-cold-start](lost-file-blocks-a-cold-start.md).

@@ -12,7 +12,7 @@
 
 **Cost.** Two reads for each file. The label needs format 6. A lost file or label stops archiving until [the operator accepts the loss](lost-archive-blocks-archiving-for-good.md).
 
-**The rest of its kind.** On separate machines, a leader whose storage was not mounted logged a label that only it could see. And "every replica has read the file" did not prove a shared directory: each leader in turn writes the same file, so with `--accept-lost-files` the third freed payments into three mount points.
+**The rest of its kind.** On separate machines, a leader whose storage was not mounted logged a label that only it could see. And "every replica has read the file" did not prove a shared directory: each leader in turn writes the same file, so with `--accept-lost-files` the third freed 70 payments into three mount points, on real processes.
 A label now counts only once every replica has read it, and no first file is written without one. No two leaders write the same label, so that is a proof. `nothingIsFreedIntoDirectoriesThatEachReplicaHasToItself` and `norDoesALabelCount…` fail without this. It costs a write each second for as long as some replica cannot read the label.
 
 **What no label can show.** Replicas on one machine do share the directory under a mount point. Take one run in which the operator chose a local directory, as released set-ups do, and another in which storage will be mounted there tomorrow. The settings and the bytes are the same, and the first must archive. In the second, the mount hides the files and `status` fails, until they are copied out from under it. A shard that is not finalized has no label, and so no proof on separate machines either.

@@ -13,3 +13,5 @@
 **Cost.** Until then `status` fails, and the replicas keep the unshipped entries.
 
 **Turned down.** Giving the log up on a majority's word. A replica that names the log could then lose it by answering late.
+
+**The tester of the fix** (a model) saw such a shard pay, move and drain, and its readers wait until the replica was replaced.

@@ -11,3 +11,5 @@
 **Test.** `PostgresFaultTest.aDumpThatKeepsThatColumnOut…` fails without the fix.
 
 **Cost.** During such a dump, the feed and the readers of `steps` wait for up to 200 ms in each second.
+
+**The tester of the fix** (a model) left two leads, which nobody has tried. The waiting `ALTER TABLE` may make a parallel `pg_dump` give up, and a long autovacuum may keep the column out.

@@ -48,9 +48,7 @@ public final class Feed {
 
   /** Throws {@link Refused} if the cursor is not in this shard's history. */
   public Page after(Cursor cursor) {
-    if (!marks.isKnown("the database", cursor.mark())) {
-      throw ofAnotherSink();
-    }
+    requireOwn(cursor);
     int shipped = Math.clamp(shipper.lastPayment() - cursor.sequence(), 0, Limits.PAGE_ITEMS);
     List<Payment> payments = shipped == 0 ? List.of() : payments(cursor.sequence(), shipped);
     boolean unclaimed = cursor.mark().getPosition() == 0;
@@ -78,6 +76,13 @@ public final class Feed {
    */
   public long skipUnreadable(long sequence) {
     return Math.max(sequence, archive.unreadableThrough(sequence + 1));
+  }
+
+  /** Refuses a cursor that is not in this shard's history. It needs nothing from the archive. */
+  public void requireOwn(Cursor cursor) {
+    if (!marks.isKnown("the database", cursor.mark())) {
+      throw ofAnotherSink();
+    }
   }
 
   /** For a database that has payments but no mark: refuses it unless its last is the ledger's. */

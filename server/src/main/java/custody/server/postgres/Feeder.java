@@ -118,7 +118,10 @@ final class Feeder implements AutoCloseable {
   /** Refuses another sink's database, before any of its connections is ended. */
   private void requireOwn(Tables tables, Ends found) throws InterruptedException {
     Cursor cursor = found.cursor();
-    pageAfter(cursor);
+    errand.<Boolean>onLoop(done -> {
+      feed.requireOwn(cursor);
+      done.accept(true);
+    });
     if (found.steps() > (cursor.mark().getPosition() == 0 ? 0 : cursor.sequence())) {
       checkLast(tables.paymentsAfter(found.steps() - 1, 1));
     }

@@ -7,13 +7,16 @@ import static org.awaitility.Awaitility.await;
 
 import custody.api.ArchivePaymentsReply;
 import custody.api.ArchivePaymentsRequest;
+import custody.api.DatabaseInfo;
 import custody.api.Request;
 import custody.api.Write;
+import custody.knownbug.KnownBug;
 import custody.lineage.HashedRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
@@ -81,6 +84,56 @@ final class ArchivedFeedTest {
     await()
         .atMost(Duration.ofMinutes(2))
         .until(() -> Databases.run(url, "SELECT sequence FROM custody.payments").contains("3"));
+  }
+
+  @Test
+  void aDatabaseThatNeedsALostFileKeepsNoColdShardWaiting(@TempDir Path archive)
+      throws IOException {
+    loseTheFirstOfTwoPayments(archive).term().depose();
+    sink.forgetProcesses();
+
+    var cold = new Calls(sink.elect(DATABASES.create("")));
+    List.of(sink.z1, sink.z2).forEach(zone -> cold.answerInquiry(zone.zone));
+
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> cold.info().getDatabase().getProblem().contains("cannot read"));
+    assertThat(cold.info().getAwaiting()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "accepted-loss-stops-the-feed", failsWith = "the last payment that was fed")
+  void anEmptyDatabaseGetsThePaymentsAfterAnAcceptedLoss(@TempDir Path archive) throws IOException {
+    loseTheFirstOfTwoPayments(archive).term().depose();
+
+    var next = new Calls(sink.elect(DATABASES.create("")));
+
+    DatabaseInfo database =
+        await()
+            .atMost(Duration.ofMinutes(2))
+            .until(
+                () -> next.info().getDatabase(),
+                it -> it.getSequence() == 2 || it.getProblem().contains("cannot read"));
+    assertThat(database.getSequence()).as("the last payment that was fed").isEqualTo(2);
+  }
+
+  /** Returns the leader that has accepted the loss. */
+  private Calls loseTheFirstOfTwoPayments(Path archive) throws IOException {
+    sink.archive = archive;
+    var leader = new Calls(sink.elect(null));
+    HashedRecord job = leader.open(sink.z1, "a");
+    leader.write(sink.z1, step(job, 1, effect(1)));
+    assertThat(archive(leader).getArchived()).isOne();
+    leader.write(sink.z1, step(job, 2, effect(2)));
+    Files.move(archive.resolve("sink"), archive.resolve("lost"));
+    var accept = ArchivePaymentsRequest.newBuilder().setAcceptLostFiles(true);
+    assertThat(
+            leader
+                .ask(Request.newBuilder().setArchivePayments(accept))
+                .getArchivePayments()
+                .getLost())
+        .isOne();
+    return leader;
   }
 
   private static ArchivePaymentsReply archive(Calls calls) {
