@@ -29,6 +29,7 @@ The cost is that a kind which has lost its own threads waits for a carrier that 
 
 **Still open:** A step that sleeps pinned to its carrier, in native code or while it waits for a class's initializer, counts as one that computes, in all that follows.
 From reading, the last carrier can still go: to steps that sleep unpinned and only then compute, to one that sleeps inside an initializer of its own (it looks asleep), or to a second worker in the same JVM.
+`StepRunnerTest.soDoStepsThatSleepFirst` shows the first, and is marked as a known bug. A step that sleeps does not show whether it will compute, and counting every sleeper would bring the old bug back. Both remainders need a feature: steps that run in a process of their own.
 
 192 steps that compute for ever stop their kind's jobs that have never paid. If they had paid before, 256 stop those that are newly started, and 320 stop all. `status` names the worker. `StepRunnerTest.soDoesANewOne` is marked as a known bug.
 No limit on threads can cure that: each such step takes a share of the cores for good, so only ending its process frees anything.

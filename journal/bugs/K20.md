@@ -67,7 +67,6 @@ We traced the first of the two runs on 20 cores, by each thread's CPU time every
 | The drill and its proxies | About 1.5 |
 
 So a fifth to a quarter went to warming up, which moves no job, and most of the rest to threads that do. The trace cannot tell how much of what the links carried was copies.
-The simulator has no cores to run short of, so what remains has no test but the drill.
 
 ## In 0.4.1
 
@@ -80,3 +79,30 @@ The longest stalls were between pairs of new leaders, and [one cause is fixed](p
 | 9213 | 27.3 s, 369 s | 28.2 s, 179 s | 27.3 s, 8.8 s |
 
 The host's waits differ too much for these to measure the fix. A few pairs still took 8 to 26 s to connect, which led to [a second cause](crossed-dials-cancel-each-other.md).
+
+At 2b038f05 the same three seeds kept every promise, with longest stalls of 11.1, 19.7 and 17.6 s. The cores waited 53, 34 and 18 s.
+
+The median handoff of seed 9212 had risen from 0.8 to 4.2 s, so we suspected the fix for floods in `Inbound` and `Session` (75684818). We ran that seed alternately with and without it. The figures follow the host, and not the fix.
+
+| 2b038f05 | Median handoff, s | Longest stall, s | Waited, s |
+| --- | --- | --- | --- |
+| With the fix | 1.1, 5.2, 0.9 | 5.0, 22.0, 4.6 | 1, 149, 3 |
+| Without it | 1.8, 1.0 | 8.7, 7.7 | 8, 2 |
+
+A third run without it exited with 1 and no report. Its errors were not kept.
+
+## Every process restarts on a starved machine
+
+We ran `everything-killed` on two cores beside busy loops, and read the stages from the logs. Each column is one run.
+
+| Seconds until | 10 loops | 28 loops |
+| --- | --- | --- |
+| The sink's replicas listen | 14 | 23 |
+| It has elected a leader | 4 | 7 |
+| That has applied its log | 4 | 7 |
+| Zones and workers have answered it, and every stalled job has paid | 12 | 27 |
+| In all | 33.8 | 63.6 |
+
+Every stage grows with the shortage, so none is a fixed wait. No leader handed over in either run. What remains needs less CPU, above all at a start.
+
+**Test.** `SpeedDrills.movesSettleInTime…` is the second run. It is marked as a known bug, and is run by name.

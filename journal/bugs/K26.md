@@ -49,13 +49,13 @@ The share that is lost already leaves out the worst second, which may never recu
 | 150 senders, a queue of 50 ms | 14.2 to 16.5 | 10.7 to 12.5 |
 | 150 senders, a queue of 20 ms | 12.3 to 16.5 | 13.0 to 16.4 |
 
-So a very short queue, which senders seldom notice, can still be kept full. About 2% of messages are late there, as many as on a link that is not full.
+So a very short queue, which senders seldom notice, can still be kept full. About 2% of messages are late there, as many as on a link that is not full. `CodedLinkTest.norOnAVeryShortQueue…` is marked as a known bug.
 
 **What failed.** Capping the share by all that was lately lost did not help. Leaving out the worst second on every link made quiet links with real bursts late on two seeds of four. With the narrower rule those pass on all six. Busy links with bursts miss their test's bound on the seeds 3, 5 and 6; before, they met it on 2 to 4, and we tried no others. So the fix may cost them a little.
 
 ## Overload is refused only after seconds
 
 **Open, and no fix was tried.** In the recorded floods the median refusal takes 2 ms, since the Java client makes it, and p99 is 0.8 to 2.5 s. Those are the calls that reached a leader which had a core for under a third of the time. Nothing is lost, and no process ends.
-`lab/benchmarks/overload 0-2 3 10 20` is that flood. No test shows it, since in simulated time a leader never waits for a core.
+`lab/benchmarks/overload 0-2 3 10 20` is that flood. It needs speed work. `SpeedDrills.aFloodIsRefusedAtOnce` is marked as a known bug, and is run by name.
 
 A refusal says that the move changed nothing, and a call may be the repeat of one that is sealed. So only the thread that owns the state can refuse it. Sockets' threads could end the stream without that claim, but its caller would then send all its calls again.

@@ -10,6 +10,6 @@
 
 **Cost.** A busy turn may be split in two.
 
-**What is left.** A drain judges one job by each destination's rule in one go. If 39 zones all refuse it by the costliest rule, that is still half a second.
+**What is left.** A drain judges one job by each destination's rule in one go. If 39 zones all refuse it by the costliest rule, that is still half a second. That is by arithmetic, and has not been shown.
 
 A tester (a model) only read the fix, and found nothing.

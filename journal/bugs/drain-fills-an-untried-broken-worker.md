@@ -20,3 +20,17 @@ A drain whose only destination is broken has one job returned each second until 
 **Turned down,** by reasoning. If the sender waited for a test, the zone that answered first would get the whole drain. Admitting one job as the test would stop that job, and a bad one would [condemn a sound worker](dead-workers-bad-job-blocks-every-drain.md).
 
 **What is left.** A worker of 0.4.0 cannot rehearse. A worker that breaks between two steps looks sound until the second.
+
+## What the fix's tester found
+
+The tester (a model) showed five new bugs on real processes. All are fixed. The tests are in `WorkerRanksTest`.
+
+| Bug | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| rehearsal-kills-workers-for-ever: an eviction ended seven workers, and moved nothing | Each new worker rehearsed the same job, whose next step halts | A job whose rehearsal got no answer is passed over for two minutes, and then four times as long each time (`UnansweredRehearsals`) | `aStepThatEndsItsProcess…` |
+| one-bad-job-stops-a-drain-to-node | A worker that lists no failing kinds looked sound again after a second, and got the same first job | The zone itself remembers a failed rehearsal | `aBadFirstJobCloses…` |
+| drain-leaves-a-slow-job | Two late rehearsals used up the job's two tries | Such a return holds for 5 s, and the drain goes on until its patience ends | `aSlowStepOutlasts…` |
+| paced-drain-outlives-its-patience | Each returned trial took a slot, and waiting for a slot counts as progress | Trials and repeats take none | `returnedTrialsDoNotRenew…` |
+| drain-stops-offering-a-rare-kind | The next trial's place was drawn among all jobs, and counted among the suspect ones | It wraps round at the end of each pass | Only the tester's script, since the simulator has one kind |
+
+A job that would halt a worker, and is the only one of its kind to be evicted, still ends one at each of its ever rarer tries. The pauses start again at an election in the receiver's zone.

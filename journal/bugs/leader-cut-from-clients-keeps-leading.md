@@ -7,3 +7,5 @@
 **Still open.** No choice of leader fixes it. Two clients may each reach only another replica, and an idle client shows nothing. Counting clients [once stopped a zone's payments](operators-blip-hands-sink-to-unreachable-replica.md).
 
 **It needs a feature:** followers that pass calls on to the leader. The leader would then have to take a follower's word for who is calling, and records name the caller.
+
+**Test.** `CutOffClientIT` is marked as a known bug.

@@ -13,3 +13,13 @@
 **Left.** In the same run the sink changed leader twice more, once since the leader was "stalled 37% of the time", though its successor shared its cores. A move stalled for 65 s in all. The check's earlier failure, at 31.5 s, may have had these causes, but its logs are gone.
 
 **Its tester.** No tester has tried it yet.
+
+## It failed again
+
+At 83626219, on a machine at a load of over 200, the check stalled a move for 43 s after it had killed every process. Its own proxy was starved too: dials through it timed out, and each site took 25 s to elect a leader.
+No leader handed over for a stall. Later, five streams to the sink found gRPC much faster than UDP, so the carrier may have [flooded that proxy](narrow-link-floods-after-a-cut.md). That is not proved.
+
+Two suspects were left unchanged.
+
+- **Handovers among starved replicas** did not recur there, or in [two starved drills](K20.md#every-process-restarts-on-a-starved-machine).
+- **A QUIC dial's 10 s** count for each round trip, and not for the whole handshake. An answer that is so late cannot be told from a replica that has restarted, which only a new dial reaches. By then gRPC is being dialled too, with 20 s.

@@ -50,4 +50,4 @@ When gRPC wins, QUIC gets the same fresh start, on the connection that it has. B
 
 **Its tester.** A tester (a model) saw a state of 0.9 MB cross in 5 to 14 s with policers of 16, 24 and 64 kbit/s, but tried no heal during a trial.
 
-**A lead not tried.** At a round trip of 340 ms a trial is allowed 8 s, so where only one direction is narrow gRPC need hardly be faster to win.
+**Not changed.** At a round trip of 340 ms a trial is allowed 8 s, so where only one direction is narrow gRPC need hardly be faster to win. It must still carry what QUIC would in that time, handshake included, so the stream loses nothing. A stricter trial could leave it behind a policer.

@@ -46,3 +46,31 @@ Accepting 279 would test nothing. They take 2% of the room, and other zones are 
 | Must be sealed | 1,500 | All |
 
 It fails on 0.4.0, where 694 jobs run nowhere. On 006ff52c it passes, and with the fix taken out of that commit 1,930 run nowhere. Each ran once.
+
+That script was lost, and has been written again from this account. This is its difference from the original.
+
+```diff
+@@ -3,2 +3,2 @@
+-Trigger: z01's worker is 85% full. The link to z02 is cut just as 2,000 of z01's jobs are moved there, so they stay sealed. z02 is closed during the cut, and z03 is drained into z01.
+-The link heals after about 20 s, and the 2,000 jobs are returned.
++Trigger: z01's worker is 85% full. The link to z02 is cut just as 7,420 of z01's jobs are moved there, so they stay sealed. z02 is closed during the cut, and z03 is drained into z01.
++The link heals after about 20 s, and those jobs are returned.
+@@ -15,2 +15,2 @@
+-def fill(zone, prefix, count):
+-    state = base64.b64encode(b'\1' + struct.pack('>Q', 20_000)[1:] + os.urandom(8184)).decode()
++def fill(zone, prefix, count, size=8192):
++    state = base64.b64encode(b'\1' + struct.pack('>Q', 20_000)[1:] + os.urandom(size - 8)).decode()
+@@ -25 +25 @@
+-    usual = ENV['CUSTODY_JAVA_OPTS']; ENV['CUSTODY_JAVA_OPTS'] += ' -Xmx160m'; worker('z01'); ENV['CUSTODY_JAVA_OPTS'] = usual
++    usual = ENV['CUSTODY_JAVA_OPTS']; ENV['CUSTODY_JAVA_OPTS'] += ' -Xmx96m'; worker('z01'); ENV['CUSTODY_JAVA_OPTS'] = usual
+@@ -27 +27,3 @@
+-    own = int(info()['workers'][0]['room_bytes']) * 85 // 100 // 9216; fill('z01', 'own', own); fill('z03', 'other', 3000)
++    rest = (int(info()['workers'][0]['room_bytes']) * 85 // 100 - 7000 * 1040 - 420 * 10024) // 9216; own = rest + 7420
++    fill('z01', 'tiny', 7000, 16); fill('z01', 'big', 420, 9000); fill('z01', 'own', rest); fill('z03', 'other', 3000)
++    moved = [f'tiny{n}' for n in range(7000)] + [f'big{n}' for n in range(420)]
+@@ -30,2 +32,2 @@
+-    answers = [later(batch, 'z01', 'move', [{'job': f'own{n}', 'to': 'z02', 'epoch': 1, 'request_id': 'm', 'patience_ms': 3000} for n in range(at, at + 500)]) for at in range(0, 2000, 500)]
+-    time.sleep(4); sealed = int(info()['unsettled']); say(f'{sealed} of {own} jobs are sealed'); assert sealed >= 1500
++    answers = [later(batch, 'z01', 'move', [{'job': name, 'to': 'z02', 'epoch': 1, 'request_id': 'm', 'patience_ms': 3000} for name in moved[at:at + 500]]) for at in range(0, len(moved), 500)]
++    time.sleep(4); sealed = int(info()['unsettled']); say(f'{sealed} of {own} jobs are sealed'); assert sealed == len(moved)
+```

@@ -172,7 +172,7 @@ class DrillIT {
     return report;
   }
 
-  private static Report report(Result result) {
+  static Report report(Result result) {
     return new GsonBuilder()
         .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
         .create()

@@ -170,6 +170,37 @@ class StepRunnerTest {
     }
   }
 
+  @Test
+  @KnownBug(value = "K17", failsWith = "another virtual thread runs")
+  void soDoStepsThatSleepFirst() throws Exception {
+    var awake = new CompletableFuture<Void>();
+    var asleep = new Semaphore(0);
+    Job dozing =
+        new ScriptedJob(
+            Counter.KIND,
+            (_, _) -> {
+              if (Thread.currentThread().isVirtual()) {
+                asleep.release();
+                awake.join();
+                hanging.release();
+                while (!release.isDone()) {
+                  Thread.onSpinWait();
+                }
+              }
+              return release.join();
+            });
+    retriesStalled = true;
+    runner = new StepRunner(dozing, Duration.ofMillis(200), carriers, wakes::release);
+    IntStream.range(0, 1000).forEach(i -> add("dozing-" + i, SLEEP));
+    superviseWhile(() -> asleep.availablePermits() <= Carriers.BUDGET);
+    awake.complete(null);
+    hanging.acquire(Carriers.BUDGET + 1);
+
+    assertThat(Thread.startVirtualThread(() -> {}).join(Duration.ofSeconds(2)))
+        .as("another virtual thread runs")
+        .isTrue();
+  }
+
   private void loseEveryThreadOfNewJobs() throws InterruptedException {
     IntStream.range(0, 1000).forEach(i -> add("endless-" + i, SPIN));
     superviseWhile(() -> results.stream().noneMatch(Computed.Stalled.class::isInstance));

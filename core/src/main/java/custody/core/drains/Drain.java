@@ -37,7 +37,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -72,13 +71,12 @@ final class Drain implements Move.Listener {
 
   /**
    * A destination's Abort. It holds while that zone's advert is the one that the job was sent by.
+   *
+   * @param isBrief whether it blames workers that may only have been slow, or have met a bad job
    */
-  private record Abort(String reason, long advertVersion) {
-    boolean blamesWorkers(String zone, String kind) {
-      return reason.equals(WorkerPool.fullMessage(zone))
-          || reason.equals(WorkerPool.unsoundMessage(zone, kind));
-    }
-  }
+  private record Abort(String reason, long advertVersion, long atMs, boolean isBrief) {}
+
+  private static final int BRIEF_ABORT_MS = 5000;
 
   private static final int IDLE_STEP_MS = 5000;
 
@@ -105,7 +103,11 @@ final class Drain implements Move.Listener {
   private Stage stage = Stage.MOVING;
   private int sitesRevision = -1;
   private int underWay;
-  private int jobsBeforeTrial;
+
+  /** The next trial's place among the jobs that could be it, and how many this pass has met. */
+  private int placeOfTrial;
+
+  private int candidates;
   private int pagesInFlight;
   private double slotMs;
   private long retriedMs;
@@ -255,6 +257,8 @@ final class Drain implements Move.Listener {
     addNewDestinations();
     if (nowMs - retriedMs >= RETRY_MS && todo.isEmpty()) {
       retriedMs = nowMs;
+      placeOfTrial = candidates == 0 ? placeOfTrial : placeOfTrial % candidates;
+      candidates = 0;
       todo.addAll(later);
       later.clear();
     }
@@ -353,10 +357,14 @@ final class Drain implements Move.Listener {
 
   private boolean dispatch(Job job, double gapMs) {
     var move = new Move(job, id, (long) slotMs, Long.MAX_VALUE, this);
-    if (spread.offer(move, todo.size(), to -> mayGo(job, to) && !isSuspect(job, to.route()))
-        || offerOnTrial(move)) {
+    boolean isSent =
+        spread.offer(move, todo.size(), to -> mayGo(job, to) && !isSuspect(job, to.route()));
+    if (isSent || offerOnTrial(move)) {
       underWay++;
-      slotMs += gapMs;
+      // Waiting for a slot renews the drain's patience, so a try that may go on failing takes none.
+      boolean isRepeat =
+          aborts.getOrDefault(job.id(), Map.of()).values().stream().anyMatch(Abort::isBrief);
+      slotMs += isSent && !isRepeat ? gapMs : 0;
       return true;
     }
     if (isOnlyFull(job)) {
@@ -386,10 +394,12 @@ final class Drain implements Move.Listener {
       if (isSuspect(job, to.route())
           && room.wantsTest(job.kind())
           && !isOnlyFull(job)
-          && --jobsBeforeTrial < 0
+          && candidates++ >= placeOfTrial
           && spread.offer(move, todo.size(), it -> it.equals(to) && mayGo(job, it))) {
         room.onTestSent(job.kind());
-        jobsBeforeTrial = new SplittableRandom(term.nowMs()).nextInt(todo.size() + later.size());
+        int random = term.host().randomBytes(Integer.BYTES).asReadOnlyByteBuffer().getInt();
+        placeOfTrial = Math.floorMod(random, todo.size() + later.size());
+        candidates = 0;
         return true;
       }
     }
@@ -411,7 +421,9 @@ final class Drain implements Move.Listener {
   }
 
   private boolean mayGo(Job job, Loading to) {
-    return to.mayTake(job) && aborted(job, to.route().zone()) == null;
+    Abort abort = aborted(job, to.route().zone());
+    return to.mayTake(job)
+        && (abort == null || (abort.isBrief() && term.nowMs() - abort.atMs() >= BRIEF_ABORT_MS));
   }
 
   private Stream<Route> routes() {
@@ -424,13 +436,14 @@ final class Drain implements Move.Listener {
 
   private @Nullable String objection(Job job, String to) {
     String objection = zones.objectionToDrain(job.head(), to);
-    return objection != null ? objection : aborted(job, to);
+    Abort abort = aborted(job, to);
+    return objection != null || abort == null || abort.isBrief() ? objection : abort.reason();
   }
 
-  private @Nullable String aborted(Job job, String to) {
+  private @Nullable Abort aborted(Job job, String to) {
     Abort abort = aborts.getOrDefault(job.id(), Map.of()).get(to);
     return abort != null && abort.advertVersion() == moves.route(to).neighbour().advertVersion()
-        ? abort.reason()
+        ? abort
         : null;
   }
 
@@ -455,9 +468,15 @@ final class Drain implements Move.Listener {
       blocked.put(move.job().id(), outcome.getDetail());
     } else {
       if (!outcome.getDetail().equals(Routing.reclaimedMessage(term.state().name()))) {
+        boolean isBrief =
+            outcome
+                .getDetail()
+                .equals(WorkerPool.unsoundMessage(move.run().to(), move.job().kind()));
         aborts
             .computeIfAbsent(move.job().id(), _ -> new HashMap<>())
-            .put(move.run().to(), new Abort(outcome.getDetail(), move.run().advertVersion()));
+            .put(
+                move.run().to(),
+                new Abort(outcome.getDetail(), move.run().advertVersion(), term.nowMs(), isBrief));
       }
       later.add(move.job());
     }
@@ -478,11 +497,14 @@ final class Drain implements Move.Listener {
     if (--refreshing == 0) {
       blocked.keySet().stream().map(term.state().jobs()::find).forEach(todo::add);
       blocked.clear();
-      // Workers are not in an advert, and the destinations have just said what theirs can take.
-      aborts.forEach((job, byZone) -> {
-        String kind = term.state().jobs().find(job).kind();
-        byZone.entrySet().removeIf(it -> it.getValue().blamesWorkers(it.getKey(), kind));
-      });
+      // Room is not in an advert, and the destinations have just said how much they have.
+      aborts
+          .values()
+          .forEach(byZone ->
+              byZone
+                  .entrySet()
+                  .removeIf(
+                      it -> it.getValue().reason().equals(WorkerPool.fullMessage(it.getKey()))));
     }
   }
 
@@ -526,10 +548,18 @@ final class Drain implements Move.Listener {
     }
     return routes()
         .filter(to -> !isSilent(to) && objection(job, to.zone()) == null)
-        .flatMap(to ->
-            Stream.ofNullable(zones.objection(job.head(), to.zone(), term.state().policy(), 0)))
+        .flatMap(to -> Stream.ofNullable(whyNotYet(job, to.zone())))
         .findFirst()
         .orElse("no destination that may admit it is answering");
+  }
+
+  private @Nullable String whyNotYet(Job job, String to) {
+    String objection = zones.objection(job.head(), to, term.state().policy(), 0);
+    if (objection != null) {
+      return objection;
+    }
+    Abort abort = aborted(job, to);
+    return abort != null ? abort.reason() : zones.suspicion(job, to, 0);
   }
 
   /** Whether something else has moved or retired the job since it was noted. */

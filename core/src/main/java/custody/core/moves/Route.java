@@ -106,11 +106,14 @@ public final class Route {
     return traffic != Traffic.BACKLOG && !isLate && isBelow(Window.FIRST_BYTES, traffic);
   }
 
-  /** Whether a drain can send no more until a verdict comes, and none has for long. */
+  /**
+   * Whether a drain can send no more until a verdict comes or congestion ends, and has long waited.
+   */
   boolean isStalled() {
     long longAgoMs = term.nowMs() - term.setting(Setting.SILENT_AFTER_MS);
     return (progressMs < longAgoMs && load.total() > 0 && vacancies() <= 0)
-        || (backlogProgressMs < longAgoMs && !isBelow(window.bytes(), Traffic.BACKLOG));
+        || (backlogProgressMs < longAgoMs
+            && (neighbour.room().isCongested() || !isBelow(window.bytes(), Traffic.BACKLOG)));
   }
 
   /** Moves that wait for a shard which the destination lacks take no place from the others. */

@@ -24,11 +24,18 @@ public final class AwaitedRehearsals {
     this.pool = pool;
   }
 
+  /** Whether the call may wait for a rehearsal of this job's step. */
+  boolean mayAdd(String job) {
+    return !areGivenUp && !pool.unanswered.bar(job, pool.host.monotonicMs());
+  }
+
   void add(WorkerLink worker, Rehearse.Builder step) {
     deadlineMs = Math.min(deadlineMs, pool.host.monotonicMs() + PATIENCE_MS);
     awaited.add(
         worker.record.rehearsal(
-            step.getKind(), () -> worker.order(Order.newBuilder().setRehearse(step))));
+            step.getKind(),
+            step.getJob(),
+            () -> worker.order(Order.newBuilder().setRehearse(step))));
   }
 
   public boolean arePending() {
@@ -50,7 +57,7 @@ public final class AwaitedRehearsals {
     awaited.removeIf(it -> it.isAnswered);
     if (arePending() && pool.host.monotonicMs() >= deadlineMs) {
       areGivenUp = true;
-      awaited.forEach(it -> it.isLate = true);
+      awaited.forEach(this::onLate);
       awaited.clear();
       pool.onRanksChanged();
     }
@@ -58,6 +65,13 @@ public final class AwaitedRehearsals {
       pool.rehearsing.add(this);
     } else {
       onOver.run();
+    }
+  }
+
+  private void onLate(Rehearsal rehearsal) {
+    if (!rehearsal.isLate) {
+      rehearsal.isLate = true;
+      pool.unanswered.add(rehearsal.job, pool.host.monotonicMs());
     }
   }
 }

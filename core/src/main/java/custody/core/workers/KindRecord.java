@@ -25,6 +25,9 @@ final class KindRecord {
   /** Each failed rehearsal returns a job, so the next waits for about a second. */
   private static final int INVENTORIES_TO_REST = 3;
 
+  /** The job may have been at fault, so a failed rehearsal counts for only ten minutes. */
+  private static final int INVENTORIES_TO_FORGET = 1200;
+
   private static final class Test {
     final String job;
     boolean isStarted;
@@ -38,9 +41,19 @@ final class KindRecord {
 
   /** One that has passed is forgotten at once. */
   static final class Rehearsal {
+    final String job;
     boolean isAnswered;
     boolean isLate;
+    private boolean followsFailure;
     private int inventories;
+
+    Rehearsal(String job) {
+      this.job = job;
+    }
+
+    private boolean hasRested() {
+      return inventories >= INVENTORIES_TO_REST;
+    }
   }
 
   /** The kinds that it offers to rehearse, each with how many rehearsals have ended. */
@@ -90,13 +103,11 @@ final class KindRecord {
         each.getValue().isAnswered = true;
         changed = true;
       }
+      changed |= each.getValue().isAnswered && ++each.getValue().inventories == INVENTORIES_TO_REST;
     }
     unproven = listed;
     rehearsals.keySet().retainAll(listed.keySet());
-    changed |=
-        rehearsals
-            .values()
-            .removeIf(it -> it.isAnswered && ++it.inventories >= INVENTORIES_TO_REST);
+    changed |= rehearsals.values().removeIf(it -> it.inventories >= INVENTORIES_TO_FORGET);
     return changed;
   }
 
@@ -105,11 +116,16 @@ final class KindRecord {
   }
 
   /** The rehearsal that is under way. If there is none, it has one ordered. */
-  Rehearsal rehearsal(String kind, Runnable order) {
-    if (!rehearsals.containsKey(kind)) {
-      order.run();
+  Rehearsal rehearsal(String kind, String job, Runnable order) {
+    Rehearsal last = rehearsals.get(kind);
+    if (last != null && !last.hasRested()) {
+      return last;
     }
-    return rehearsals.computeIfAbsent(kind, _ -> new Rehearsal());
+    order.run();
+    var next = new Rehearsal(job);
+    next.followsFailure = last != null;
+    rehearsals.put(kind, next);
+    return next;
   }
 
   void onOrdersLost() {
@@ -118,7 +134,7 @@ final class KindRecord {
 
   boolean isSuspected(String kind) {
     Rehearsal last = rehearsals.get(kind);
-    return (last != null && (last.isAnswered || last.isLate))
+    return (last != null && (last.isAnswered || last.isLate || last.followsFailure))
         || (failing.contains(kind) && (broken.contains(kind) || !passed.contains(kind)));
   }
 
@@ -126,7 +142,7 @@ final class KindRecord {
     return isSuspected(kind)
         && !broken.contains(kind)
         && !tests.containsKey(kind)
-        && !rehearsals.containsKey(kind);
+        && (!rehearsals.containsKey(kind) || rehearsals.get(kind).hasRested());
   }
 
   void beginTest(String kind, String job) {

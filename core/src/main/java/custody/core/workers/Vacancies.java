@@ -145,7 +145,7 @@ public final class Vacancies {
     String job = seal.getJob();
     String kind = seal.getKind();
     long shard = pool.shardBitOf(job);
-    Predicate<WorkerLink> eligible = it -> !(rehearsals.areGivenUp() && it.record.isUnproven(kind));
+    Predicate<WorkerLink> eligible = it -> !it.record.isUnproven(kind) || rehearsals.mayAdd(job);
     WorkerLink best = pool.best(kind, shard, bytes, eligible);
     if (best != null && (best.rank(kind, shard) > 0 || !offers(best, bytes))) {
       best = bestForPayingJob(kind, shard, bytes, eligible);
@@ -175,7 +175,8 @@ public final class Vacancies {
 
   /** Whether a worker that may be unable to run the kind has so much room. */
   public boolean includeUnsound(String kind, long bytes) {
-    return pool.best(kind, 0, bytes, it -> !it.isSoundFor(kind)) != null;
+    return pool.best(kind, 0, bytes, it -> !it.isSoundFor(kind) || it.record.isUnproven(kind))
+        != null;
   }
 
   /**

@@ -59,6 +59,7 @@ public final class WorkerPool {
   final Unplaced sealed = new Unplaced();
 
   final Queue<AwaitedRehearsals> rehearsing = new ArrayDeque<>();
+  final UnansweredRehearsals unanswered = new UnansweredRehearsals();
 
   private final Footprints footprints;
 

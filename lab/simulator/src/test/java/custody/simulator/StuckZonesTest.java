@@ -79,6 +79,21 @@ final class StuckZonesTest extends Script {
   }
 
   @Test
+  void norDoThoseForAZoneWhoseAdmitsQueueForTheSink() {
+    z2.operator.setPolicy(Policy.newBuilder().setEnter("labels.region == 'eu'")).await();
+    z3.operator.setPolicy(Policy.newBuilder().setEnter("labels.region == 'us'")).await();
+    createJobs(z1, "eu", 8000, 3_600_000);
+    createJobs(z1, "us", 10, 3_600_000);
+    Network.Tap queue = network.hold(packet -> packet.goes("z2", SINK) && packet.isAdvance());
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").setPerMinute(120_000)).await();
+    seconds(10);
+    int arrived = z3.view().countHeld();
+    queue.deliver();
+
+    assertThat(arrived).isEqualTo(10);
+  }
+
+  @Test
   void aZoneThatCannotSignDoesNotEvenOutItsWorkers() {
     List<String> jobs = createJobs(z1, "eu", 40, 1000);
     loseKeys(z1);

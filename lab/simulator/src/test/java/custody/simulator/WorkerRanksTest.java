@@ -331,6 +331,75 @@ final class WorkerRanksTest extends Script {
     mendWorkerOfZ2();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void aStepThatEndsItsProcessIsNotRehearsedOverAndOver(int soundJobs) {
+    z1.operator.create("fatal", "us", 3_600_000, PayingJob.FOR_EVER).await();
+    List<String> sound = createJobs(z1, "us", soundJobs, 3_600_000);
+    seconds(1);
+    worker(z2).dieOf("fatal");
+    z3.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
+    z1.operator.setPolicy(Policy.newBuilder().setStay("labels.region == 'eu'")).await();
+    int deaths = 0;
+    for (int second = 0; second < 300; second++) {
+      seconds(1);
+      if (z2.workers().isEmpty()) {
+        deaths++;
+        z2.addWorker();
+        worker(z2).dieOf("fatal");
+      }
+    }
+    worker(z2).dieOf("");
+    z3.operator.setPolicy(Policy.newBuilder()).await();
+
+    assertThat(deaths).isEqualTo(sound.isEmpty() ? 2 : 1);
+    assertThat(sound).allMatch(z2.view()::holds);
+  }
+
+  @Test
+  void aBadFirstJobClosesNoWorkerThatListsNoFailingKinds() {
+    moveAndWait(z1, z3);
+    z1.operator.create("bad", "eu", 3_600_000, PayingJob.FOR_EVER, BAD_BYTES).await();
+    createJobs(z1, "eu", 20, 3_600_000);
+    worker(z2).setJob(PICKY);
+    worker(z2)
+        .setMistake(report -> {
+          WorkerReport.Builder changed = report.toBuilder();
+          if (report.hasInventory()) {
+            changed.getInventoryBuilder().clearFailingKinds();
+          }
+          return changed.build();
+        });
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
+
+    assertThat(awaitEnd(z1, "all").getDrain().getMoved()).isEqualTo(21);
+    z2.operator.retire("bad").await();
+  }
+
+  @Test
+  void aSlowStepOutlastsItsRehearsalsOnTwoWorkers() {
+    z2.addWorker();
+    z2.workers().forEach(worker -> worker.slowDown(JOB, 8000));
+    seconds(2);
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
+
+    assertThat(awaitEnd(z1, "all").getDrain().getMoved()).isOne();
+    z2.workers().forEach(worker -> worker.slowDown(JOB, 0));
+  }
+
+  @Test
+  void returnedTrialsDoNotRenewThePatienceOfAPacedDrain() {
+    createJobs(z1, "eu", 100, 3_600_000);
+    breakWorkerOfZ2();
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2").setPerMinute(30)).await();
+    seconds(120);
+
+    assertThat(awaitEnd(z1, "all").getLeftJobsList())
+        .hasSizeGreaterThanOrEqualTo(100)
+        .allMatch(left -> left.getReason().contains("none has paid"));
+    mendWorkerOfZ2();
+  }
+
   @Test
   void aDrainFindsTheOneSoundWorkerAmongNewOnes() {
     List<String> jobs = createJobs(z1, "eu", 20, 3_600_000);

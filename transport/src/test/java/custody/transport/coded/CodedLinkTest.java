@@ -4,6 +4,7 @@ import static custody.transport.coded.Wan.MS;
 import static custody.transport.coded.Wan.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.knownbug.KnownBug;
 import custody.transport.coded.Wan.End;
 import custody.transport.coded.Wan.Flow;
 import custody.transport.coded.Wan.Wire;
@@ -340,6 +341,13 @@ class CodedLinkTest {
   @CsvSource({"20,0.05", "50,0.3", "300,0.05"})
   void norDoesOneAmongVeryManyQuietSenders(int queueMs, double narrowedTo) {
     assertThat(lateAfterAnOverflow(150, queueMs, narrowedTo, 0)).isLessThan(0.01 + 150 / 8000.0);
+  }
+
+  @Test
+  @KnownBug(value = "K26", failsWith = "Mbit/s offered after the overflow")
+  void norOnAVeryShortQueueThatTheySeldomNotice() {
+    wan.random.setSeed(2);
+    assertThat(lateAfterAnOverflow(150, 20, 0.05, 0)).isLessThan(0.01 + 150 / 8000.0);
   }
 
   /** Without that burst they meet the same bound as a few senders. */

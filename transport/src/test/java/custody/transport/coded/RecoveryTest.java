@@ -4,10 +4,12 @@ import static custody.transport.coded.Wan.MS;
 import static custody.transport.coded.Wan.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.knownbug.KnownBug;
 import custody.transport.coded.Wan.End;
 import custody.transport.coded.Wan.Flow;
 import custody.transport.coded.Wan.Wire;
 import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,6 +68,36 @@ class RecoveryTest {
     wan.run(10 * forUs);
 
     assertThat(batches.percentileMs(100)).isLessThan(20_000);
+  }
+
+  /** Nine processes use half of a narrow link to three others. */
+  @Test
+  @KnownBug(value = "narrow-link-floods-after-a-cut", failsWith = "kbit/s offered")
+  void aNarrowLinkIsNotOverfilledLongAfterAShortCut() {
+    Wire back = wan.new Wire();
+    for (Wire wire : List.of(out, back)) {
+      wire.mbit = 2;
+      wire.queueUs = SECOND;
+      wan.after(20 * SECOND, () -> wire.cutUntil = wan.now + 3 * SECOND);
+    }
+    List<Crowd> shards = List.of(new Crowd(), new Crowd(), new Crowd());
+    for (int process = 0; process < 9; process++) {
+      var crowd = new Crowd();
+      for (Crowd shard : shards) {
+        End end = wan.connect(crowd, out, shard, back, 340 * MS);
+        end.link.waitForPeer();
+        end.peer().link.waitForPeer();
+        end.peer().replyWith(100);
+        end.sendFor(90 * SECOND, 6, () -> 300);
+      }
+    }
+    wan.run(40 * SECOND);
+
+    for (int second = 40; second < 90; second += 5) {
+      long before = out.bytes;
+      wan.run(5 * SECOND);
+      assertThat((out.bytes - before) * 8 / 5000).as("kbit/s offered").isLessThan(2000);
+    }
   }
 
   @Test

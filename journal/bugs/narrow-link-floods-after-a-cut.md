@@ -1,0 +1,23 @@
+# narrow-link-floods-after-a-cut
+
+**Open.** **Found by** the tester of the core (a model), on real processes.
+
+**How it showed.** Three zones reached three shards over one link of 2 Mbit/s, with a round trip of 340 ms and a queue of 1 s, and used half of it. After a cut of 10 s, some moves were unanswered for 36 s more.
+
+**The trace.** We counted what all the processes sent, in both directions, in kbit/s.
+
+| | Before the cut | 10 s after the heal | 30 s after it |
+| --- | --- | --- | --- |
+| Messages | 570 to 620 | 730 | 730 |
+| Their shards, with parity, repeats and headers | 1,500 to 1,600 | 8,000 | 3,200 |
+| Probes and reports | 50 | 590 | 200 |
+| TCP, mostly for trials of gRPC | 0 | 800 | 1,500 |
+
+So callers send few copies. The carrier sends seven shards a message in place of two, and each stream that then lags adds a trial of at least 64 KiB.
+By reading, small messages ignore the pace and get more parity beside a backlog, while those that are late wait for a pace that the overflow has cut to almost nothing.
+
+**What failed.** We let one late message go unpaced with each new one. In 15 simulated runs the slowest message took 18 to 29 s with that, and 18 to 28 without.
+
+**What is left to try.** Send no extra parity on a link that is known to overflow, and begin no trial until a cut's backlog has had time to cross. A whole cure needs congestion control for small messages, shared among the processes of a site.
+
+**Test.** `RecoveryTest.aNarrowLinkIsNotOverfilledLongAfterAShortCut` is marked as a known bug. It shows the flood, and not the stall, since it has no trials.
