@@ -25,7 +25,7 @@
 
 ## Two scripts
 
-Both stopped in their set-up, which needed something that a restored zone no longer does.
+Both stopped in their set-up, which needed something that a restored zone no longer does. Each replacement passes, and fails on 0.3.0 for its bug.
 
 **audit-passes-zone-that-lost-records** had the zone write records in place of the lost ones. A zone that refuses them all must now say that it was restored, and write nothing. The audit must still exit with 1.
 

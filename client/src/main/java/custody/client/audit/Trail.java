@@ -110,6 +110,8 @@ final class Trail {
     }
     if (ZoneRecords.isAbortOnBackup(certified)) {
       isMarkedOnlyInCopies.merge(hash, !sentBy.equals(record.getZone()), Boolean::logicalAnd);
+    } else if (record.getType() == RecordType.ABORT && certified.certificate().getSignedAgain()) {
+      isMarkedOnlyInCopies.putIfAbsent(hash, true);
     }
     name(record.getPeer());
     while (wanted != null && found.containsKey(wanted.hash())) {
@@ -252,7 +254,8 @@ final class Trail {
 
   /**
    * A zone that runs on a backup aborts the moves to it, and marks their certificates. Once it is
-   * back on its true disks, only the senders' copies have the mark.
+   * back on its true disks, only the senders' copies have the mark, and its own say that it signed
+   * them again.
    */
   private Stream<CertifiedRecord> abortsOnBackups() {
     return found.values().stream()

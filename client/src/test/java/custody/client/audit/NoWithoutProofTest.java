@@ -308,6 +308,11 @@ class NoWithoutProofTest {
     assertThat(outcomes).containsExactly(Departure.Outcome.ABORTED);
 
     assertThat(newAuditor().lineage("a").isVerified()).as("can be exported").isTrue();
+    atSink.setReservedBy("z2");
+    down.add("z1");
+    assertThat(newAuditor().lineage("a").status())
+        .as("without the sender")
+        .isEqualTo(Lineage.Status.INCOMPLETE);
   }
 
   @Test
@@ -453,6 +458,7 @@ class NoWithoutProofTest {
     var signature =
         Cosignature.newBuilder().setSignature(key.signCheckpoint(zone, 1, record.hash()));
     var certificate = Certificate.newBuilder().setZone(zone).setRosterVersion(version).setSize(1);
+    certificate.setSignedAgain(version == 2 && signedOnBackups.contains(record.record()));
     certificate.setByRestoredZone(version == 1 && signedOnBackups.contains(record.record()));
     reply
         .addRosters(Roster.issue(zone, version, List.of(key.verifierKey()), root))

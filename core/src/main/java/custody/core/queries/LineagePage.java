@@ -82,7 +82,7 @@ final class LineagePage {
                 episode ->
                     episode.getRecordsList().stream()
                         .filter(place -> request.getWithCopies() || place.getCopy() == 0)
-                        .forEach(page::add));
+                        .forEach(episode.getAdopted() ? page::addSignedAgain : page::add));
     return more == null || KEY_ORDER.compare(more, History.beforeEpoch(id, epochs.getEnd())) > 0
         ? null
         : more;

@@ -42,6 +42,13 @@ final class ProvenRecords {
     }
   }
 
+  /** Z7: it gets a bundle of its own, whose certificate says so. */
+  void addSignedAgain(Place place) {
+    if (Archive.covers(certificate, place) && found.add(place)) {
+      prove(certificate.toBuilder().setSignedAgain(true).build(), List.of(place));
+    }
+  }
+
   void addRosterAt(long leaf) {
     page.addRosterLeaves(archive.proveRoster(certificate, leaf));
     certificates.add(certificate);
@@ -61,11 +68,15 @@ final class ProvenRecords {
   }
 
   private void prove() {
-    for (Bundle bundle : archive.prove(certificate, unproven)) {
+    prove(certificate, unproven);
+    unproven.clear();
+  }
+
+  private void prove(Certificate own, List<Place> places) {
+    for (Bundle bundle : archive.prove(own, places)) {
       page.addBundles(bundle);
       bytes += bundle.getSerializedSize();
       certificates.add(bundle.getCertificate());
     }
-    unproven.clear();
   }
 }

@@ -36,7 +36,12 @@ record Adoption(ZoneState zone) {
     zone.onDated(record.getTimeMs());
     long leaf = zone.archive().append(lost.bytes(), lost.hash());
     zone.store()
-        .put(key, Episode.newBuilder().addRecords(Place.newBuilder().setIndex(leaf)).build());
+        .put(
+            key,
+            Episode.newBuilder()
+                .setAdopted(true)
+                .addRecords(Place.newBuilder().setIndex(leaf))
+                .build());
     return leaf;
   }
 }

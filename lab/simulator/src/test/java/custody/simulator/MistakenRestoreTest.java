@@ -405,7 +405,8 @@ final class MistakenRestoreTest extends Script {
 
     var read = Request.newBuilder().setGetRecords(GetRecordsRequest.newBuilder().addJobs(JOB));
     Bundle own = z2.operator.call(read).await().getGetRecords().getBundles(0);
-    assertThat(OpenBundle.open(own).records()).map(HashedRecord::hash).contains(abort);
+    assertThat(OpenBundle.open(own).records()).map(HashedRecord::hash).containsExactly(abort);
+    assertThat(own.getCertificate().getSignedAgain()).isTrue();
     assertThat(z2.view().treeSize()).isEqualTo(size + 1);
     assertThat(z2.view().isRestored()).isFalse();
   }
