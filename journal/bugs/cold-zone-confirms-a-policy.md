@@ -12,4 +12,6 @@
 
 **Cost.** A zone that starts cold while the whole sink is away takes no policy. It creates, sends and admits no job meanwhile.
 
+**The tester of the fix** (a model) found that a new zone refused its first policy until the sink knew it. A zone with no record and no peer's advert now takes one at once, as `aNewZoneTakesOneBeforeAnySiteKnowsIt` checks. A backup of that age has the same bytes, and does so too.
+
 **Left as it is.** A cold or restored zone can still be closed, since that is how an operator keeps jobs out until a rule can be set. It also takes new descriptions, which it may need in order to hear anyone. The runbook says that the true disks lack those changes.

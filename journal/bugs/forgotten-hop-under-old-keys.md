@@ -23,6 +23,8 @@ So retired keys alone get nothing signed. A thief who also has the zone's disk, 
 `RotationTest.orWasASnapshotThatChangedThemBeforeItNoticed` and `aSnapshotKeepsAJobWhoseSealItForgot…` fail without the rule, and `aThiefOfRetiredKeysGetsNothingSignedAgain` without the tag's check.
 It costs 18 bytes in each certificate. The job waits until its zone reaches the restored one, and that reaches the sink. The records must have been signed at format 6, by keys that are not revoked.
 
+**If those keys are revoked, the job still stops,** as the tester of the fix (a model) showed. `RotationTest.orHadTheOldOnesRevoked` is expected to fail. A thief of the zone's disks can make the very same records and tag, and a revocation must end that thief's power.
+
 **Built and dropped.** Having every rotation wait for every peer mended the same test. But a silent or lying zone could then keep another's retired keys in force.
 
 **Not enough.** Holding the old roster only in a zone that knows of its restore. Keys are often forced on it before it can know.

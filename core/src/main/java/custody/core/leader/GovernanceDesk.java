@@ -29,6 +29,7 @@ import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
 import custody.core.zone.Governance;
 import custody.core.zone.Rules;
+import custody.core.zone.ZoneState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -93,8 +94,7 @@ record GovernanceDesk(
     }
     SetPolicyRequest change = request.toBuilder().setPolicy(asked).build();
     awaitComparison(
-        this::hasComparedWithAShard,
-        () -> answer.attempt(() -> replaceIfSound(caller, change, answer)));
+        this::mayTakePolicy, () -> answer.attempt(() -> replaceIfSound(caller, change, answer)));
   }
 
   private void awaitComparison(BooleanSupplier hasCompared, Runnable action) {
@@ -102,15 +102,19 @@ record GovernanceDesk(
     restores.once(() -> hasCompared.getAsBoolean() || term.nowMs() >= deadlineMs, action);
   }
 
-  private boolean hasComparedWithAShard() {
-    return sink.all().stream().anyMatch(SinkLink::hasCompared);
+  /** A new zone needs its rules before any site knows it, and so before it can compare. */
+  private boolean mayTakePolicy() {
+    ZoneState zone = term.state();
+    return sink.all().stream().anyMatch(SinkLink::hasCompared)
+        || (zone.archive().tree().size() == 1
+            && zone.otherZones().stream().noneMatch(peer -> zone.peers().get(peer).hasAdvert()));
   }
 
   /** Z2: a policy that a backup confirmed would be lost when the true disks are put back. */
   private void replaceIfSound(Caller caller, SetPolicyRequest change, Answer answer) {
     if (term.state().restoration().isRestored()) {
       throw term.state().restoration().refusal("its policy cannot be changed");
-    } else if (!hasComparedWithAShard()) {
+    } else if (!mayTakePolicy()) {
       throw Refused.notNow(
           "%s has not heard from the sink since it restarted, and may be running on a backup; set the policy again once it has"
               .formatted(term.state().name()));

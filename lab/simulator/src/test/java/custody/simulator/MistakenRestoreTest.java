@@ -14,6 +14,8 @@ import custody.api.Policy;
 import custody.api.RecordType;
 import custody.api.Request;
 import custody.api.SetSiteRequest;
+import custody.api.Shards;
+import custody.core.Leader;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
 import java.util.List;
@@ -233,6 +235,17 @@ final class MistakenRestoreTest extends Script {
     assertThat(change.await().getRefusal().getMessage()).contains("has not heard from the sink");
     network.heal();
     assertIsSoundAfter(putTrueDisksBack);
+  }
+
+  @Test
+  void aNewZoneTakesOneBeforeAnySiteKnowsIt() {
+    var fresh = new World(1, 2, Shards.ONE, Leader.TICK_MS, null);
+    fresh.sites().forEach(site -> fresh.network.cut("z1", site.name));
+    fresh.start(1);
+
+    Call change = fresh.zone("z1").operator.setPolicy(Policy.newBuilder().setEnter("false"));
+
+    assertThat(change.await().hasSetPolicy()).isTrue();
   }
 
   @Test

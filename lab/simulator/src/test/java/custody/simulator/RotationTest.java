@@ -13,6 +13,7 @@ import custody.api.RecordType;
 import custody.api.Request;
 import custody.api.SetSiteRequest;
 import custody.api.WriteOffRequest;
+import custody.knownbug.KnownBug;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -84,6 +85,17 @@ final class RotationTest extends Script {
   @Test
   void orWasASnapshotThatChangedThemBeforeItNoticed() {
     assertPaysAfterAForgottenHop(z2::restoreUnnoticed, z2.operator::rotateKeys);
+  }
+
+  @Test
+  @KnownBug(value = "forgotten-hop-under-old-keys", failsWith = "steps of job")
+  void orHadTheOldOnesRevoked() {
+    assertPaysAfterAForgottenHop(() -> {
+      z2.operator.forceNewKeys().await();
+      var revoke = SetSiteRequest.newBuilder().setSite(z2.keys.revoking(1));
+      z2.operator.call(Request.newBuilder().setSetSite(revoke)).await();
+      callSink("z2", Request.newBuilder().setSetSite(revoke));
+    });
   }
 
   @Test
