@@ -24,6 +24,7 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkJob;
 import custody.api.Site;
+import custody.knownbug.KnownBug;
 import custody.lineage.Ed25519;
 import custody.lineage.HashedRecord;
 import custody.lineage.NoteSigner;
@@ -276,6 +277,23 @@ class NoWithoutProofTest {
     down.add("z3");
 
     assertThat(auditor.lineage("a").status()).isEqualTo(Lineage.Status.INCOMPLETE);
+  }
+
+  @Test
+  @KnownBug(value = "visits-says-never-for-an-overruled-copy", failsWith = "visited zones")
+  void aZoneThatHadAnOverruledCopyWasVisited() {
+    write(10, "z1", CREATE, "");
+    write(20, "z1", SEAL, "z2");
+    Head seal = end;
+    write(21, "z2", ADMIT, "z1");
+    move(22, "z2", 23, "z3");
+    end = seal;
+    write(30, "z2", ABORT, "z1");
+    signedOnBackups.add(kept.get("z2").removeLast().record());
+    write(40, "z1", RecordType.RETURN, "z2");
+    confirm();
+
+    assertThat(auditor.lineage("a").visits()).map(Visit::zone).as("visited zones").contains("z3");
   }
 
   private void abortOnABackupAndRevokeItsKeys() {
