@@ -9,51 +9,47 @@ This release only fixes bugs. This file says what is fixed, what is open, and wh
 | Known in 0.4.0, with a script | 72 | Each has a fix. The README's known issues have what is left of them |
 | Found by the first seven testers, up to 26b3214b | 30 | 29 have a fix. A restore to 0.3.1 still pays twice. Our own fixes caused eight |
 | Found by three testers of 26b3214b | 16 | All have a fix, one of them in the manual's steps |
-| Found by three testers of the later fixes | 10 | Eight are fixed, one in part, and one is open. Our own fixes caused four, and made one worse |
+| Found by three testers of the fixes up to 2b038f05 | 10 | All have a fix. Our own fixes caused four, and made one worse |
+| Found by three testers of 2b038f05 | 9 | Seven are fixed, and two are open. None lost data or paid a step twice or early |
+| Found by four testers of the later fixes | 15 | Ten are fixed, one in part, and four are open. Our own fixes caused at least ten |
 
 The latest testers still found new bugs, so the work is not done.
 
 ## Do first
 
-These lose data or answer wrongly, and have a fix left to try. **None has an expected-failure test yet.**
+The README's known issues list the open bugs. These lose data, pay early or answer wrongly, and may have a fix left to try.
 
-1. [A false leader can still overwrite true data](bugs/waiting-false-replica-replaces-true-data.md), if it is 64 terms ahead or got its rows by a copy.
-2. [A parallel data-only restore of PostgreSQL](bugs/data-only-restore-skips-rows.md) lets a reader skip steps that an earlier release fed.
-3. [A revoked key that an earlier release cut short](bugs/lost-zones-cut-keys-revoke-nothing.md) still verifies.
-4. By reading, a rerun of `abort` or `job retry` at another zone does not stop [the first run's late copy](bugs/late-retire-outlives-its-refused-rerun.md).
-5. Promise 1 now says "never early" only of a finalized shard. Seeds with many wrong clocks pay up to 2.3 s early before that, and we have not shown that no fix exists.
-6. [A fix](bugs/one-zone-clock-delays-every-job.md) traded a delay for an early payment: one lying zone of two, beside a sink that boots ahead, can cause an hour. Judge that again.
+1. [`visits` says "never"](bugs/visits-says-never-for-an-overruled-copy.md) for a zone whose copy was overruled.
+2. [An unfinalized shard can pay early](bugs/unfinalized-shard-pays-early.md) in two ways. Its account argues that both need format 6, but promise 1 has one exception more than in 0.4.0.
+3. [An archive whose storage was never mounted](bugs/archive-dir-not-mounted.md) is still used on one machine, or before `finalize`.
+4. Rule Z7 gives retired keys some power. With a replica's data too, a thief can forge an open move's verdict until they are revoked. Judge that again.
+5. `abort --from` sends no epoch, so its late copy can still act. So can that of a `job retire` which exited with 3.
 
 Then:
 
-- **Other open bugs** are in the README. With no test or row: [leader-cut-from-clients-keeps-leading](bugs/leader-cut-from-clients-keeps-leading.md), an accepted lost archive file that keeps `status` failing, and a feed whose handover can take five minutes.
-- **Check the formats.** PostgreSQL's new column `lines` does not wait for format 6, and only reading says that 0.4.0 can still feed it. The models of clocks and of the survey lack the newest rules. No test in CI rolls from 0.3.1.
-- **Starved machines** failed four tests in the run at 5062e6b4, below. One cause is fixed. Leaders still hand over to replicas that are as starved, and a QUIC dial is given up after 10 s.
-- **Promises 4 and 5.** `bad-day` has not run on 20 cores. K21's 12 s after a heal are not traced. K20, K21 and K26 have no test that is marked to fail.
-- **Three earlier scripts need replacements,** and about a third of those scripts have not run.
-- **The import** refuses 86 of 5,760 good files that its fixer made, where 0.4.0 refuses 11.
-- [An archive whose storage was never mounted](bugs/archive-dir-not-mounted.md) is taken for a local one. Only a step by the operator could tell them apart.
-- Several new tests were not seen to fail without their fix: those of order numbers, audits after a write-off, mute signers, retired rosters, 0.2.0's removed replica, returned trials and counts of rows. The console's moves that await the sink have none.
-
-[The 29 weakened tests](changed-tests/0.4.1-strict.md), [the weakened promises and contradictions](promises/0.4.1.md) and [the changed tests](changed-tests/0.4.1-third-reading.md) have each been gone through.
+- **Rehearsals in drains and rule Z7 are new and large.** Their testers found five bugs around each.
+- **Promises.** "After a zone is restored" allows more than in 0.4.0. [Its account](promises/0.4.1.md) argues that the old words could never hold.
+- **Runs that are owed on the last commit:** five whole runs in a row; `RollingUpgradeIT` 20 times and the outside check 5 times on busy cores; every script, control and earlier script; `demo` and `drain-storm`; three new seeds of `bad-day`, and one on 20 cores; a new tester's record of requests.
+- **The import** refuses 60 of 5,760 good files that its fixer made, where 0.4.0 refuses 11. Each could also be a file with a count or a total.
+- **In no model or random seed:** the rule that ends a cold wait beside a dead replica.
+- **No test of their own:** cut keys at the sink and in `Restoration`, the epoch of `abort`, a drain's rare kinds, and the paying bits of partial envelopes.
+- **Not seen to fail without their fix:** `theNewestStepsAreCountedFirst`, `ArchiveIT`'s shard names, `ExportIT.aPartOfARevokedKey…`, `aSoundOneTakesIt…`, `aNewZoneTakesOne…`, the assertions on `signed_again`, `doze.test.js`, the newest cases of `TimeWitnessTest`, `GrownGroupTest` and `WorkerRanksTest`, slewing just after `finalize`, and the Node worker's rehearsal.
 
 ## Fixes that no tester has tried
 
-Slewed, suspended and cloned clocks, Raft's two histories, slow handshakes, the second dates of records, late copies of calls and most of placement were only read, or not seen at all. Nobody has run disputed moves, slow tokens, roles over HTTP or separate homes. Nor has a tester tried any fix that answered the last ten finds.
+These were only read: cut keys, the epochs of late calls, the survey's newcomers, the archive's label on separate mounts, the reader's query, masked boot ids, waking after a suspension, and handovers for PostgreSQL.
+Nobody has seen the fixes that answered the last finds about clocks and copies, the warm-up, or the demo's logs.
 
 ## Leads that nobody has tried
 
-- A sender says "done" and erases its state, though it knows that its restored receiver has forgotten the job.
-- Raw clocks that run over 500 parts in a million fast now count in spite of NTP, which would pay early.
-- `keys revoke-old-tls` with an old federation file may succeed while a zone that it lacks is down, and still trusts the old authority.
-- `--accept-lost-files` applies to every shard, even one whose storage is only unmounted. After it, a second loss is not reported.
-- `departures` may call an open move aborted, or list a stalled one in two periods.
-- A cold zone takes a new policy before it has compared. `Rotations.onBehind` gives up a job at its first refusal.
-- Turns at leading may restart a log's backup for ever. A long dump blocks the upgrade's `ALTER TABLE`, and so the feed.
-- `offsite=none` cannot end a cold wait beside a dead replica. A zone that has never started blocks every new roster.
-- A file of two columns with no final line break, joined to another, may give a wrong state.
-- The Node worker reports no failing kinds. `Route.isStalled` ignores congestion.
-- In one tester's record, 85 moves were answered during cuts from the sink. Its cut probably leaked, but that is not proved. Its three other records kept all 61 checks.
+- An Abort whose keys are revoked before its Return arrives may never be signed again. A restored sink may lower its count of Aborts, so that a zone skips later ones.
+- An overruled Admit behind a gap may count as a fork. A revocation that a halted copy of the sink stores may be lost when the true data returns.
+- A token's key that is reused under a new replica's name may escape `--revoke`. `keys revoke-old-tls sink` checks no workers.
+- Full or read-only storage passes a follower's probe, and so may use up its turn to lead.
+- The feed's `ALTER TABLE` may abort `pg_dump -j`, and autovacuum may keep the column out. A hung archive may delay the counting of steps.
+- A rehearsal that hangs may freeze a Node worker. `status` once blamed a sound worker after rehearsals of bad jobs.
+- A sender may keep a state while its receiver is dead after the Admit. `job show` may exit with 3 for ever for a reserved id. The Node worker may die if a step throws what cannot be printed.
+- A job that moved every 270 ms went unpaid for 26 s.
 
 ## Whole runs of the tests
 
@@ -62,29 +58,32 @@ Slewed, suspended and cloned clocks, Raft's two histories, slow handshakes, the 
 | 5fe4210f | 8, beside other work | 4 tests failed, each on every run. `OperatingMovesTest`'s new case let go of envelopes too soon. `RollbackIT` expected a message that had changed. `PostgresFaultTest`'s stand-in zones told the sink no time |
 | 3d6be6ee | 23, beside other work | All 3,029 passed, in 884 s |
 | 26b3214b | 32, twice | All 3,034 passed, in 893 and 801 s |
-| 5062e6b4 | 32, at a load of 450 to 600 | 6 jobs failed. The lint and `SoundJobsTest` showed real faults, now mended. The outside check stalled for 65 s, partly for [slow handshakes](bugs/slow-handshake-is-called-a-cut.md). These three look like starvation, but are not traced: `everything-killed` took 34.7 s, a zone did not answer `KeysIT` in 15 s, and `DistributionIT`'s start-up cache was not made |
+| 5062e6b4 | 32, at a load of 450 to 600 | 6 jobs failed. The lint and `SoundJobsTest` showed real faults, now mended. The outside check stalled for 65 s, partly for [slow handshakes](bugs/slow-handshake-is-called-a-cut.md). `everything-killed` took 34.7 s, which is K20. [`KeysIT` judged speed](changed-tests/0.4.1-chance-failures.md#keysit), and `DistributionIT` showed [a bug](bugs/slow-training-leaves-no-cache.md) |
 | fab2d6b5 | 28 | `OmittedReplicaTest` failed, for [a fault in a fix](bugs/rolled-back-pair-outvotes-five.md), now mended. The other 3,385 passed, in 797 s |
+| 2b038f05 | 32, twice | All 3,390 passed, in 617 and 639 s |
+| 83626219 | 12, at a load of 200 | 4 jobs failed. `NodeWorkerIT` and `ModuleRulesTest` showed faults in a fix, now mended. [`everything-killed`](changed-tests/0.4.1-chance-failures.md#drillits-everything-killed) took 30.7 s, which is [K20](bugs/K20.md#every-process-restarts-on-a-starved-machine). The outside check stalled for 43 s. Its sites needed 93 s to restart, so that looks like K20 too, but is not proved |
 
 These are the tests that used to fail by chance. They ran on two or three busy cores, at several commits.
 
 | Test | Passed | Cause |
 | --- | --- | --- |
-| `SharedConnectionTest` | 20 of 20, before its newest case | [A dead peer was not missed](bugs/a-dead-peer-is-not-missed-after-a-reply.md) |
+| `SharedConnectionTest` | 20 of 20 | [A dead peer was not missed](bugs/a-dead-peer-is-not-missed-after-a-reply.md) |
 | `DrillIT`'s ill leader | 35 of 35 | [The test was wrong](changed-tests/0.4.1-chance-failures.md) |
-| `RollingUpgradeIT` | 10 of 10, five of them with its warm-up | Probably [cold JVMs](changed-tests/0.4.1-chance-failures.md#rollingupgradeit) |
+| `RollingUpgradeIT` | 12 of 13 | Probably [cold JVMs](changed-tests/0.4.1-chance-failures.md#rollingupgradeit). In the last, [the test was wrong](changed-tests/0.4.1-chance-failures.md#rollingupgradeits-old-disk) |
 | `TokenIT` | 26 of 26 | [A slow token](bugs/slow-token-is-called-dead.md) |
-| The outside check | 14 of 14, and then the failure above | Not proved. Slow handshakes or [crossed dials](bugs/crossed-dials-cancel-each-other.md) could each explain its old stall of 31.5 s |
+| The outside check | 14 of 14, and then the two failures above | Not proved. Slow handshakes or [crossed dials](bugs/crossed-dials-cancel-each-other.md) could each explain its old stall of 31.5 s |
 
 ## Seeds
 
-The 32,000 seeds from 7138000 passed, at commits from 158db499 to 16d88bf0. Just before them, 7136404 showed [a forgotten hop](bugs/forgotten-hop-under-old-keys.md) that is still open, so the seeds are not clean. Five earlier failures are mended, three of them early payments.
+The 40,000 seeds from 8300000 passed, at commits from 83626219 to 147084af. The last 20,000 had the stricter rules for restored zones. Of 8,500 other seeds, mostly of old formats, six failed. One was a bug, two needed the operator to finalize, and three got [a new excuse for lateness](changed-tests/0.4.1-clocks.md).
 
 ## The scripts
 
 Their sinks got `offsite=none` where they had no such setting, except in default-sink-pays-twice-after-restore.
 
-- **Of 0.4.0's 72, 71 pass,** at commits from d4e38bc2 to aac3ed21. returned-jobs-find-their-room-taken has [a replacement](changed-tests/0.4.1-stalls.md), which passes. So do the controls, of which five were not run.
-- **Of the earlier releases' scripts, 106 ran at d0396117, and 103 passed.** The other three stop in their set-up. By reading, each needs something that a cold or restored zone no longer does. In audit-passes-zone-that-lost-records it must write records, in alarm-outlives-write-off raise its peer's alarm, and in restored-sink-spoils-the-true-data reassign a job while the sink is down.
+- **Of 0.4.0's 72, 70 passed at 147084af,** as did the 21 controls that ran. returned-jobs-find-their-room-taken has [a replacement](changed-tests/0.4.1-stalls.md), which passes. one-replica-gives-up-the-database stopped in its set-up, since replica 1 did not lead. A copy with more logging then passed, so the cause is unknown.
+- **Of the earlier releases' scripts, 106 ran at d0396117, and 103 passed.** The other three now have replacements, which pass: [two for zones](changed-tests/0.4.1-zones.md) and [one for the sink](changed-tests/0.4.1-ledger.md). About 60 have not run.
+- The tester's script for forced-rotation-revives-retired-keys still exits with 1. By reading, it counts the backup's roster, which the refused command leaves alone.
 
 ## What the fixes cost
 
@@ -104,19 +103,25 @@ These are the 118 bugs, limits and leads in its journal and manual. A row is ope
 
 | Judgement | Rows |
 | --- | --- |
-| Fixed (58) | unlisted-job-of-a-lost-zone, import-pays-two-summary-rows, reboot-pays-an-hour-early, suspension-pays-early, creeping-clocks-pay-early, offsite-gap-unnoticed, write-off-lists-a-retired-job, retired-keys-stay-on-disk, frozen-leader-serves-a-restored-majority, new-client-believes-a-halted-old-sink, write-off-checks-only-in-client, write-off-list-grows-after-final, audit-misses-a-restore-during-it, payments-ends-on-a-backups-last-page, stale-worker-report-answers-the-check, made-up-mark-hides-a-real-one, feed-misses-deleted-rows, job-list-shows-one-branch, arrival-oversleeps-a-newer-date, lost-handshake, alarm-outlasts-true-disks, worker-ignores-restored-zone, unfinalized-shard-clocks-back, long-outage-needs-an-operator, dead-shard-stalls-a-drain, write-off-blocked-by-one-shard, state-ahead-of-a-restored-sink, up-returns-before-the-check, job-show-waits-for-a-lost-zone, undo-file-is-refused, write-off-silence-affects-safety, transfers-omits-a-move-that-awaits-the-sink, retire-of-a-false-copy-ends-the-real-job, retired-keys-forge-a-verdict, restored-copy-ships-its-elections, empty-old-backup-is-taken-for-a-new-shard, follower-keeps-an-entry-that-was-replaced, healed-cuts-block-handover, elections-put-off-a-write-off, status-blames-workers-for-the-sink, removed-replica-of-0-2-0-is-a-newcomer, leader-cut-from-workers-keeps-leading, udp-policer-holds-a-link, starved-cpu-is-taken-for-a-slow-link, unanswered-create-holds-its-id, admin-log-drops-lines, drain-fills-cut-off-worker-of-two-kinds, drain-drops-a-stranded-job-that-came-back, half-a-cancel-leaves-names, deposed-leader-holds-an-id, native-steps-fail-as-hung, leader-cut-from-database-stops-payments, offsite-lag-restarts-at-election, lost-zone-leaves-creates-unanswered, restored-zones-old-roster-is-unnamed, restored-old-sink-blames-its-database, audit-passes-a-written-off-fork, quic-keys-never-renew |
-| Fixed in part. Its account says what is left (18) | true-disks-count-as-restored, archive-written-under-the-mount-point, restored-zone-misses-its-restore, data-only-restore-skips-rows, waiting-false-replica-replaces-true-data, import-reads-what-no-rule-can-see, late-copy-hears-stranded, forgotten-hop-under-old-keys, departures-go-by-the-zones-word, K20, K17, K26-parity, job-ends-four-workers, costly-rules-stall-the-leader, flood-crowds-out-handshakes, copy-restarts-its-comparison, small-faults-of-leadership, trial-of-grpc-is-unfair |
+| Fixed (60) | unlisted-job-of-a-lost-zone, import-pays-two-summary-rows, reboot-pays-an-hour-early, suspension-pays-early, creeping-clocks-pay-early, offsite-gap-unnoticed, write-off-lists-a-retired-job, retired-keys-stay-on-disk, frozen-leader-serves-a-restored-majority, new-client-believes-a-halted-old-sink, write-off-checks-only-in-client, write-off-list-grows-after-final, audit-misses-a-restore-during-it, payments-ends-on-a-backups-last-page, stale-worker-report-answers-the-check, made-up-mark-hides-a-real-one, feed-misses-deleted-rows, job-list-shows-one-branch, arrival-oversleeps-a-newer-date, lost-handshake, alarm-outlasts-true-disks, worker-ignores-restored-zone, unfinalized-shard-clocks-back, long-outage-needs-an-operator, dead-shard-stalls-a-drain, write-off-blocked-by-one-shard, state-ahead-of-a-restored-sink, up-returns-before-the-check, job-show-waits-for-a-lost-zone, undo-file-is-refused, write-off-silence-affects-safety, transfers-omits-a-move-that-awaits-the-sink, retire-of-a-false-copy-ends-the-real-job, retired-keys-forge-a-verdict, restored-copy-ships-its-elections, empty-old-backup-is-taken-for-a-new-shard, follower-keeps-an-entry-that-was-replaced, healed-cuts-block-handover, elections-put-off-a-write-off, status-blames-workers-for-the-sink, removed-replica-of-0-2-0-is-a-newcomer, leader-cut-from-workers-keeps-leading, udp-policer-holds-a-link, starved-cpu-is-taken-for-a-slow-link, unanswered-create-holds-its-id, admin-log-drops-lines, drain-fills-cut-off-worker-of-two-kinds, drain-drops-a-stranded-job-that-came-back, half-a-cancel-leaves-names, deposed-leader-holds-an-id, native-steps-fail-as-hung, leader-cut-from-database-stops-payments, offsite-lag-restarts-at-election, lost-zone-leaves-creates-unanswered, restored-zones-old-roster-is-unnamed, restored-old-sink-blames-its-database, audit-passes-a-written-off-fork, quic-keys-never-renew, true-disks-count-as-restored, data-only-restore-skips-rows |
+| Fixed in part. Its account says what is left (14) | archive-written-under-the-mount-point, restored-zone-misses-its-restore, waiting-false-replica-replaces-true-data, import-reads-what-no-rule-can-see, forgotten-hop-under-old-keys, K20, K17, K26-parity, job-ends-four-workers, costly-rules-stall-the-leader, flood-crowds-out-handshakes, copy-restarts-its-comparison, small-faults-of-leadership, trial-of-grpc-is-unfair |
 | Closed by the default. With `offsite=none` [no fix exists](what-a-log-proves.md), since a restore has the same bytes as a restart (4) | zone-loses-a-mark-with-its-leader, every-site-restored-pays-twice, snapshot-skips-the-gate, third-zone-stalls-a-move |
 | Cannot be fixed: a file with no final line break is ordinary (1) | import-takes-a-cut-file |
-| Cannot be fixed: 0.2.0 never stored the fact (2) | drain-jobs-lists-other-moves, first-step-after-0-2-0-is-early |
+| Cannot be fixed: 0.2.0 never stored the fact (3) | drain-jobs-lists-other-moves, first-step-after-0-2-0-is-early, workers-of-0-2-0-are-refused |
 | Cannot be fixed: only the silent zone has the fact (3) | write-off-of-a-zone-that-is-only-cut-off, write-off-needs-every-zone, repeat-loses-its-first-outcome |
 | Cannot be fixed: a majority's data is gone (1) | restored-receiver-loses-a-done-move |
 | Cannot be fixed while a repeated create is compared for ever (1) | first-state-can-be-guessed |
-| Cannot be fixed, as its account in bugs/ argues (6) | wrong-vouch-loses-done-moves, torn-or-damaged-last-batch, upgrade-adopts-a-failed-back-database, cold-start-waits-for-storage, site-waits-for-every-replica, wrong-clocks-date-payments |
+| Cannot be fixed, as its account in bugs/ argues (10) | wrong-vouch-loses-done-moves, torn-or-damaged-last-batch, upgrade-adopts-a-failed-back-database, cold-start-waits-for-storage, site-waits-for-every-replica, wrong-clocks-date-payments, late-copy-hears-stranded, departures-go-by-the-zones-word, sealed-job-pays-until-the-fence, going-back-needs-extra-steps |
 | Cannot be fixed, by reading: keys or rules can change after any check (2) | zone-that-cannot-sign-stops-jobs, forbidden-state-reaches-the-leader |
 | No bug: the manual promises it, or the step breaks its contract (2) | failing-stay-rule-never-evicts, locale-fails-a-replay |
 | Needs `zone recover` (2) | restored-zone-stops-jobs-that-never-left, restored-zone-cannot-be-drained |
 | Needs takeovers (1) | lost-zone-strands-its-jobs |
 | Needs a recovery of the sink, or trimming of its log (2) | halted-sink-ends-the-federation, offsite-log-grows-for-ever |
-| Open, of rank 2 (6) | K21, K26-start, drain-makes-payments-late, leader-cut-from-clients-keeps-leading, last-carrier-can-still-go, root-backup-dies-with-its-authority |
-| Open, of rank 3 (9) | K26-slow-refusals, K24, restored-home-reuses-a-number, sealed-job-pays-until-the-fence, going-back-needs-extra-steps, plain-data-at-rest, workers-of-0-2-0-are-refused, stopped-job-unseen, hung-token-blocks-a-new-one |
+| Cannot be fixed: only the lost home had the number (1) | restored-home-reuses-a-number |
+| Needs followers that pass calls on (1) | leader-cut-from-clients-keeps-leading |
+| Needs steps, or PKCS#11, in a process of their own (2) | last-carrier-can-still-go, hung-token-blocks-a-new-one |
+| Needs a way to change a site without calling it (1) | root-backup-dies-with-its-authority |
+| Needs encryption at rest (1) | plain-data-at-rest |
+| Needs speed work (3) | K21, drain-makes-payments-late, K26-slow-refusals |
+| Open, of rank 2 (1) | K26-start |
+| Open, of rank 3 (2) | K24, stopped-job-unseen |

@@ -8,6 +8,6 @@
 
 **Fix.** It does so only for a replica that is not finalized. The message about two histories also gives the remedy for either side, since the tester saw it name only the wrong one.
 
-**Test.** `TwoHistoriesTest.aFinalizedReplicaTakesNoCopyFromAnEarlierRelease`, which failed before.
+**Test.** `TwoHistoriesTest.aFinalizedReplicaTakesNoCopyFromAnEarlierRelease`, which failed before. The script and its control now pass.
 
 **Cost.** None. No new tester has tried the fix.

@@ -47,7 +47,7 @@ Accepting 279 would test nothing. They take 2% of the room, and other zones are 
 
 It fails on 0.4.0, where 694 jobs run nowhere. On 006ff52c it passes, and with the fix taken out of that commit 1,930 run nowhere. Each ran once.
 
-That script was lost, and has been written again from this account. This is its difference from the original.
+That script was lost, and has been written again from this account. The new one fails on 0.4.0, where 3,580 jobs run nowhere, and passes now. This is its difference from the original.
 
 ```diff
 @@ -3,2 +3,2 @@
