@@ -75,7 +75,7 @@ These are the tests that used to fail by chance. They ran on two or three busy c
 
 ## Seeds
 
-The 40,000 seeds from 8300000 passed, at commits from 83626219 to 147084af. The last 20,000 had the stricter rules for restored zones. Of 8,500 other seeds, mostly of old formats, six failed. One was a bug, two needed the operator to finalize, and three got [a new excuse for lateness](changed-tests/0.4.1-clocks.md).
+The 40,000 seeds from 8300000 passed, at commits from 83626219 to 147084af. The last 22,000 had the stricter rules for restored zones. Of 8,500 other seeds, mostly of old formats, six failed. One was a bug, two needed the operator to finalize, and three got [a new excuse for lateness](changed-tests/0.4.1-clocks.md).
 
 ## The scripts
 
