@@ -6,3 +6,5 @@
 
 **Why it cannot be fixed.** Until the Seal arrives, that worker and the sink see exactly what they would if the zone were only down. Running jobs must pay then. And the zone cannot wait for the worker, which looks the same as a dead one, or the move would not end.
 The brief says only that a stalled job *may* run nowhere. The next epoch pays nothing before the fence, and nobody hears "done" before it.
+
+**Test.** `WorkersTest.aSealedJobRunsNowhere…` is expected to fail. Its sealed job pays five steps in 5 s.

@@ -13,7 +13,7 @@
 
 Format 5 has no place for either fact. Assuming the worst would delay every schedule by a twelfth of the time since the last note at each election, which is up to 5 s, and by the whole outage at each reboot. We turned that down, since every upgrade has elections.
 
-**Tests.** `WrongClocksTest.noFormatLetsSlewingAddUp…` and `beforeFormat6TheyShare…`. `norBeforeThat` is the expected failure for what remains. `OldFormatSimulationTest` now has the faults of many clocks, and excuses an early step only by what NTP adds while no leader reads them.
+**Tests.** `WrongClocksTest.noFormatLetsSlewingAddUp…` and `beforeFormat6TheyShare…`. `norBeforeThat` is the expected failure for the first remainder. `LostCountTest.norBeforeFormat6` is that for the second, where a slew of 8 s back and a reboot make a step 8 s early. `OldFormatSimulationTest` now has the faults of many clocks, and excuses an early step only by what NTP adds while no leader reads them.
 
 **Cost.** While NTP slews at its fastest, each replica costs a small entry a second. Before format 6, a restart of most clones can delay schedules by as much as their clocks differ.
 

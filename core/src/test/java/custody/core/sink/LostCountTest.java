@@ -19,6 +19,7 @@ import custody.core.Committed;
 import custody.core.Format;
 import custody.core.MemoryStore;
 import custody.core.rows.TrustRow;
+import custody.knownbug.KnownBug;
 import custody.lineage.Ed25519;
 import custody.lineage.NoteSigner;
 import custody.lineage.Roster;
@@ -290,6 +291,18 @@ final class LostCountTest {
     assertOnTime();
   }
 
+  @Test
+  @KnownBug(value = "mid-upgrade-reboot-delays-every-job", failsWith = "the lateness")
+  void beforeFormat6ARebootOfTwoMachinesBesideNewZoneLeadersDelaysNoStep() {
+    begin(new Format(5));
+    zones.forEach(zone -> zone.isTold = false);
+    sink.pass(20_000);
+    rebootTwo();
+    run(15_000);
+    assertThat(problem()).isEmpty();
+    assertThat(lateMs()).as("the lateness").isBetween(0L, Clocks.TOLERANCE_MS);
+  }
+
   private void stopTwoUnnoticedAndBeginAJob(long stoppedMs) {
     sink.down.add(2);
     sink.pass(stoppedMs);
@@ -308,6 +321,35 @@ final class LostCountTest {
   @Test
   void zonesThatWereCutOffWhileNtpSlowedTheCountConfirmNoneOfThatTime() {
     begin(Format.NEWEST);
+    slewBackByEightSeconds();
+    beginJob("new");
+    rebootAll(20_000, 0);
+    run(15_000);
+    assertThat(lateMs()).isBetween(-Clocks.TOLERANCE_MS, 8000L);
+  }
+
+  @Test
+  @KnownBug(value = "unfinalized-shard-pays-early", failsWith = "the lateness")
+  void norBeforeFormat6() {
+    begin(new Format(5));
+    slewBackByEightSeconds();
+    beginJob("new");
+    rebootAll(20_000, 0);
+    run(15_000);
+    assertThat(problem()).isEmpty();
+    assertThat(lateMs()).as("the lateness").isGreaterThanOrEqualTo(-Clocks.TOLERANCE_MS);
+  }
+
+  @Test
+  @KnownBug(value = "slew-back-delays-every-step", failsWith = "the lateness")
+  void slewingTheClocksBackDelaysNoStep() {
+    begin(Format.NEWEST);
+    slewBackByEightSeconds();
+    run(15_000);
+    assertThat(lateMs()).as("the lateness").isBetween(0L, Clocks.TOLERANCE_MS);
+  }
+
+  private void slewBackByEightSeconds() {
     for (long lostMs = 50; lostMs <= 8000; lostMs += 50) {
       sink.pass(600);
       Arrays.fill(sink.skewMs, -lostMs);
@@ -315,10 +357,6 @@ final class LostCountTest {
       sink.adjusted.setSlewedMs(-lostMs);
       sink.settle();
     }
-    beginJob("new");
-    rebootAll(20_000, 0);
-    run(15_000);
-    assertThat(lateMs()).isBetween(-Clocks.TOLERANCE_MS, 8000L);
   }
 
   @Test
@@ -550,8 +588,7 @@ final class LostCountTest {
     begin(Format.NEWEST);
     zones = both.subList(0, 1);
     rebootAll(20_000, 6000);
-    var excuse = ExcuseZonesRequest.newBuilder().addZones("z02");
-    assertThat(ask(Request.newBuilder().setExcuseZones(excuse)).hasRefusal()).isFalse();
+    excuseZ02();
     run(15_000);
 
     zones = both;
@@ -559,6 +596,33 @@ final class LostCountTest {
     run(15_000);
     assertThat(problem()).isEmpty();
     assertThat(lateMs()).isEqualTo(6000);
+  }
+
+  @Test
+  @KnownBug(value = "absent-zone-is-charged-a-wrong-boot", failsWith = "by the wall clock of z02")
+  void suchAZoneDoesNotHoldUpTheNextBootWithRightClocks() {
+    List<Zone> both = zones.subList(0, 2);
+    zones = both;
+    begin(Format.NEWEST);
+    zones = both.subList(0, 1);
+    rebootAll(20_000, 30_000);
+    excuseZ02();
+    run(15_000);
+    Arrays.fill(sink.skewMs, 0);
+    run(15_000);
+    assertOnTime();
+
+    zones = both;
+    zones.getLast().isTold = false;
+    rebootAll(20_000, 0);
+    run(15_000);
+    assertThat(problem()).isEmpty();
+    assertOnTime();
+  }
+
+  private void excuseZ02() {
+    var excuse = ExcuseZonesRequest.newBuilder().addZones("z02");
+    assertThat(ask(Request.newBuilder().setExcuseZones(excuse)).hasRefusal()).isFalse();
   }
 
   @Test

@@ -27,6 +27,7 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SetSiteRequest;
 import custody.api.ZoneInfo;
+import custody.knownbug.KnownBug;
 import custody.lineage.HashedRecord;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -149,6 +150,20 @@ class RestoredZoneTest extends Script {
     assertThat(z2.operator.move("other", "z1").outcome()).isEqualTo(Outcome.DESTINATION_CLOSED);
     z1.operator.drain(DrainPlan.newBuilder().setId("out"));
     assertThat(awaitEnd(z1, "out").getLeftJobsList()).extracting(LeftJob::getJob).contains(JOB);
+  }
+
+  @Test
+  @KnownBug(value = "restored-senders-aborted-move-hangs", failsWith = "the move has an outcome")
+  void itsOwnMoveEndsIfItIsAborted() {
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    Call move = abortUnheard(verdicts);
+    z1.restore(backUpAndCreate());
+    until(() -> z1.view().isRestored());
+
+    verdicts.remove();
+    seconds(30);
+
+    assertThat(move.isAnswered()).as("the move has an outcome").isTrue();
   }
 
   @Test

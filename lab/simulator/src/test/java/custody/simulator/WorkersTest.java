@@ -18,6 +18,7 @@ import custody.api.Request;
 import custody.api.WorkerReport;
 import custody.client.worker.Job;
 import custody.client.worker.Step;
+import custody.knownbug.KnownBug;
 import custody.lineage.Hashes;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -256,5 +257,21 @@ final class WorkersTest extends Script {
   private Reply askAs(SimulatedZone home, Request.Builder request) {
     var auditor = new Caller(home.name, Caller.Role.AUDITOR, "eve");
     return new Call(world, z1, auditor, request.build()).await();
+  }
+
+  @Test
+  @KnownBug(value = "sealed-job-pays-until-the-fence", failsWith = "steps of the sealed job")
+  void aSealedJobRunsNowhereThoughItsWorkerMissesTheStop() {
+    Network.Tap held = network.hold(it -> it.isAdvance() || it.isEnvelope());
+    worker(z1).cutOff();
+    z1.operator.move(JOB, "z2");
+    until(() -> z1.view().head(JOB).getType() == RecordType.SEAL);
+    seconds(1);
+    long steps = world.books.steps(JOB);
+
+    seconds(5);
+    held.remove();
+
+    assertThat(world.books.steps(JOB)).as("steps of the sealed job").isEqualTo(steps);
   }
 }

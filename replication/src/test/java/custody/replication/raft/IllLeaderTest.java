@@ -7,6 +7,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import custody.knownbug.KnownBug;
 import custody.replication.raft.World.Run;
 import java.util.List;
 import java.util.Set;
@@ -435,6 +436,25 @@ class IllLeaderTest {
     world.heal();
     world.pass(60 * SECOND);
     assertThat(world.awaitLeader()).isEqualTo(equipped);
+  }
+
+  @Test
+  @KnownBug(value = "second-handover-waits-five-minutes", failsWith = "the second handover")
+  void aReplicaThatWasOfferedTheLeadGetsItAgainOnceItAloneIsEquipped() {
+    Run heir = world.followers().getLast();
+    heir.raft.setEquipment(1);
+    world.pass(20 * SECOND);
+    assertThat(world.awaitLeader()).isEqualTo(heir);
+    heir.raft.setEquipment(0);
+    first.raft.setEquipment(1);
+    world.pass(30 * SECOND);
+    assertThat(world.awaitLeader()).isEqualTo(first);
+
+    first.raft.setEquipment(0);
+    heir.raft.setEquipment(1);
+    world.pass(60 * SECOND);
+
+    assertThat(world.awaitLeader()).as("the second handover").isEqualTo(heir);
   }
 
   private long elections() {
