@@ -20,7 +20,7 @@ The latest testers still found new bugs, so the work is not done.
 The README's known issues list the open bugs. These lose data, pay early or answer wrongly, and may have a fix left to try.
 
 1. [`visits` says "never"](bugs/visits-says-never-for-an-overruled-copy.md) for a zone whose copy was overruled.
-2. [An unfinalized shard can pay early](bugs/unfinalized-shard-pays-early.md) in two ways. Its account argues that both need format 6, but promise 1 has one exception more than in 0.4.0.
+2. [An unfinalized shard can pay early](bugs/unfinalized-shard-pays-early.md) in two ways, by 8 s in one test. Its account argues that both need format 6, but promise 1 has one exception more than in 0.4.0.
 3. [An archive whose storage was never mounted](bugs/archive-dir-not-mounted.md) is still used on one machine, or before `finalize`.
 4. Rule Z7 gives retired keys some power. With a replica's data too, a thief can forge an open move's verdict until they are revoked. Judge that again.
 5. `abort --from` sends no epoch, so its late copy can still act. So can that of a `job retire` which exited with 3.
@@ -28,11 +28,11 @@ The README's known issues list the open bugs. These lose data, pay early or answ
 Then:
 
 - **Rehearsals in drains and rule Z7 are new and large.** Their testers found five bugs around each.
-- **Promises.** "After a zone is restored" allows more than in 0.4.0. [Its account](promises/0.4.1.md) argues that the old words could never hold.
+- **Promises.** "After a zone is restored" allows more than in 0.4.0. [Its account](promises/0.4.1.md) argues that the old words could never hold. [The fourth reading](changed-tests/0.4.1-fourth-reading.md) lists what promise 1 gave up, and a wide excuse for lateness in old formats.
 - **Runs that are owed on the last commit:** five whole runs in a row; `RollingUpgradeIT` 20 times and the outside check 5 times on busy cores; every script, control and earlier script; `demo` and `drain-storm`; three new seeds of `bad-day`, and one on 20 cores; a new tester's record of requests.
 - **The import** refuses 60 of 5,760 good files that its fixer made, where 0.4.0 refuses 11. Each could also be a file with a count or a total.
 - **In no model or random seed:** the rule that ends a cold wait beside a dead replica.
-- **No test of their own:** cut keys at the sink and in `Restoration`, the epoch of `abort`, a drain's rare kinds, and the paying bits of partial envelopes.
+- **No test of their own:** cut keys at the sink and in `Restoration`, the epoch of `abort`, `RowCopier`'s check of terms, a drain's rare kinds, and the paying bits of partial envelopes.
 - **Not seen to fail without their fix:** `theNewestStepsAreCountedFirst`, `ArchiveIT`'s shard names, `ExportIT.aPartOfARevokedKey…`, `aSoundOneTakesIt…`, `aNewZoneTakesOne…`, the assertions on `signed_again`, `doze.test.js`, the newest cases of `TimeWitnessTest`, `GrownGroupTest` and `WorkerRanksTest`, slewing just after `finalize`, and the Node worker's rehearsal.
 
 ## Fixes that no tester has tried
