@@ -12,6 +12,7 @@ This release only fixes bugs. This file says what is fixed, what is open, and wh
 | Found by three testers of the fixes up to 2b038f05 | 10 | All have a fix. Our own fixes caused four, and made one worse |
 | Found by three testers of 2b038f05 | 9 | Seven are fixed, and two are open. None lost data or paid a step twice or early |
 | Found by four testers of the later fixes | 15 | Ten are fixed, one in part, and four are open. Our own fixes caused at least ten |
+| Found by the tester of the last fixes | 3 | All are open, and our own fixes caused them |
 
 The latest testers still found new bugs, so the work is not done.
 
@@ -27,17 +28,18 @@ The README's known issues list the open bugs. These lose data, pay early or answ
 
 Then:
 
-- **Rehearsals in drains and rule Z7 are new and large.** Their testers found five bugs around each.
+- **Rehearsals in drains and rule Z7 are new and large.** Their testers found seven bugs around the first, and five around the second. If rehearsals go on causing bugs, undo them.
+- **[A half-announced zone takes no policy](bugs/half-announced-zone-takes-no-policy.md).** It needs only plain use, 0.4.0 does not have it, and it has no test yet.
 - **Promises.** "After a zone is restored" allows more than in 0.4.0. [Its account](promises/0.4.1.md) argues that the old words could never hold. [The fourth reading](changed-tests/0.4.1-fourth-reading.md) lists what promise 1 gave up, and a wide excuse for lateness in old formats.
 - **Runs that are owed on the last commit:** five whole runs in a row; `RollingUpgradeIT` 20 times and the outside check 5 times on busy cores; every script, control and earlier script; `demo` and `drain-storm`; three new seeds of `bad-day`, and one on 20 cores; a new tester's record of requests.
 - **The import** refuses 60 of 5,760 good files that its fixer made, where 0.4.0 refuses 11. Each could also be a file with a count or a total.
 - **In no model or random seed:** the rule that ends a cold wait beside a dead replica.
 - **No test of their own:** cut keys at the sink and in `Restoration`, the epoch of `abort`, `RowCopier`'s check of terms, a drain's rare kinds, and the paying bits of partial envelopes.
-- **Not seen to fail without their fix:** `theNewestStepsAreCountedFirst`, `ArchiveIT`'s shard names, `ExportIT.aPartOfARevokedKey…`, `aSoundOneTakesIt…`, `aNewZoneTakesOne…`, the assertions on `signed_again`, `doze.test.js`, the newest cases of `TimeWitnessTest`, `GrownGroupTest` and `WorkerRanksTest`, slewing just after `finalize`, and the Node worker's rehearsal.
+- **Not seen to fail without their fix:** `theNewestStepsAreCountedFirst`, `ArchiveIT`'s shard names, `ExportIT.aPartOfARevokedKey…`, `aSoundOneTakesIt…`, the assertions on `signed_again`, `doze.test.js`, the newest cases of `TimeWitnessTest`, `GrownGroupTest` and `WorkerRanksTest`, slewing just after `finalize`, and the Node worker's rehearsal.
 
 ## Fixes that no tester has tried
 
-These were only read: cut keys, the epochs of late calls, the survey's newcomers, the archive's label on separate mounts, the reader's query, masked boot ids, waking after a suspension, and handovers for PostgreSQL.
+These were only read: cut keys, the epochs of late calls, the survey's newcomers, the archive's label on separate mounts, the reader's query, masked boot ids, waking after a suspension, handovers for PostgreSQL, the last changes to the import and to `departures`, and the dry runs of `finalize` and write-offs.
 Nobody has seen the fixes that answered the last finds about clocks and copies, the warm-up, or the demo's logs.
 
 ## Leads that nobody has tried
@@ -49,6 +51,7 @@ Nobody has seen the fixes that answered the last finds about clocks and copies, 
 - The feed's `ALTER TABLE` may abort `pg_dump -j`, and autovacuum may keep the column out. A hung archive may delay the counting of steps.
 - A rehearsal that hangs may freeze a Node worker. `status` once blamed a sound worker after rehearsals of bad jobs.
 - A sender may keep a state while its receiver is dead after the Admit. `job show` may exit with 3 for ever for a reserved id. The Node worker may die if a step throws what cannot be printed.
+- `Totals.isCountByChance` may import a count of rows that has a small number beside it. `keys list` may omit the keys in force after an interrupted rotation and a refused one.
 - A job that moved every 270 ms went unpaid for 26 s.
 
 ## Whole runs of the tests
@@ -62,6 +65,7 @@ Nobody has seen the fixes that answered the last finds about clocks and copies, 
 | fab2d6b5 | 28 | `OmittedReplicaTest` failed, for [a fault in a fix](bugs/rolled-back-pair-outvotes-five.md), now mended. The other 3,385 passed, in 797 s |
 | 2b038f05 | 32, twice | All 3,390 passed, in 617 and 639 s |
 | 83626219 | 12, at a load of 200 | 4 jobs failed. `NodeWorkerIT` and `ModuleRulesTest` showed faults in a fix, now mended. [`everything-killed`](changed-tests/0.4.1-chance-failures.md#drillits-everything-killed) took 30.7 s, which is [K20](bugs/K20.md#every-process-restarts-on-a-starved-machine). The outside check stalled for 43 s. Its sites needed 93 s to restart, so that looks like K20 too, but is not proved |
+| f2aa0225 | 16 | All 3,547 passed, in 1,264 s |
 
 These are the tests that used to fail by chance. They ran on two or three busy cores, at several commits.
 

@@ -242,6 +242,8 @@ final class MistakenRestoreTest extends Script {
     var fresh = new World(1, 2, Shards.ONE, Leader.TICK_MS, null);
     fresh.sites().forEach(site -> fresh.network.cut("z1", site.name));
     fresh.start(1);
+    fresh.zone("z1").restartProcesses();
+    fresh.time.runFor(5000);
 
     Call change = fresh.zone("z1").operator.setPolicy(Policy.newBuilder().setEnter("false"));
 

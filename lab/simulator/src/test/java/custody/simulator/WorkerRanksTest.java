@@ -16,6 +16,7 @@ import custody.api.Request;
 import custody.api.WorkerReport;
 import custody.client.worker.Job;
 import custody.client.worker.Step;
+import custody.knownbug.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -398,6 +399,37 @@ final class WorkerRanksTest extends Script {
         .hasSizeGreaterThanOrEqualTo(100)
         .allMatch(left -> left.getReason().contains("none has paid"));
     mendWorkerOfZ2();
+  }
+
+  @Test
+  @KnownBug(value = "paced-drain-bursts-after-rehearsals", failsWith = "most moves in a second")
+  void aPacedDrainKeepsItsPaceOnceAWorkerIsMended() {
+    List<String> jobs = createJobs(z1, "eu", 30, 3_600_000);
+    breakWorkerOfZ2();
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2").setPerMinute(30)).await();
+    seconds(40);
+    mendWorkerOfZ2();
+
+    long most = 0;
+    for (int second = 0; second < 90; second++) {
+      long before = jobs.stream().filter(z2.view()::holds).count();
+      seconds(1);
+      most = Math.max(most, jobs.stream().filter(z2.view()::holds).count() - before);
+    }
+    assertThat(most).as("most moves in a second").isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  @KnownBug(value = "worker-restart-in-rehearsal-fails-a-drain", failsWith = "jobs moved")
+  void aDrainOutlastsOneRestartDuringARehearsal() {
+    worker(z2).dieOf(JOB);
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
+    seconds(2);
+    assertThat(z2.workers()).isEmpty();
+    z2.addWorker();
+    seconds(120);
+
+    assertThat(awaitEnd(z1, "all").getDrain().getMoved()).as("jobs moved").isOne();
   }
 
   @Test
