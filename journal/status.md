@@ -66,6 +66,7 @@ Nobody has seen the fixes that answered the last finds about clocks and copies, 
 | 2b038f05 | 32, twice | All 3,390 passed, in 617 and 639 s |
 | 83626219 | 12, at a load of 200 | 4 jobs failed. `NodeWorkerIT` and `ModuleRulesTest` showed faults in a fix, now mended. [`everything-killed`](changed-tests/0.4.1-chance-failures.md#drillits-everything-killed) took 30.7 s, which is [K20](bugs/K20.md#every-process-restarts-on-a-starved-machine). The outside check stalled for 43 s. Its sites needed 93 s to restart, so that looks like K20 too, but is not proved |
 | f2aa0225 | 16 | All 3,547 passed, in 1,264 s |
+| 048ef4b1 | 32, twice | All 3,557 passed, in 637 and 649 s |
 
 These are the tests that used to fail by chance. They ran on two or three busy cores, at several commits.
 
@@ -91,8 +92,16 @@ Their sinks got `offsite=none` where they had no such setting, except in default
 
 ## What the fixes cost
 
-Each bug's account has its cost in availability. `cold-drain --seed 9101` ran alternately on 32 cores. It took 3.0, 7.2 and 3.0 s at 5cd2c71e, and 6.8, 6.1 and 7.2 s at 4baef1c1.
-The host starved all four slow runs, whose cores waited for 288 to 494 s in all, against 8 and 123. So that neither shows a cost nor rules one out. The whole drill's CPU was 369 to 419 s before, and 405 to 415 s after. Repeat it. `peak` and `drain-storm` have not run. [`bad-day`](bugs/K20.md#in-041) has.
+Each bug's account has its cost in availability. `peak` and `cold-drain` ran with seed 9301 on 32 cores, at each commit in turn. The host starved the first run of each. Every promise held.
+
+| | 5cd2c71e | 82979a20 |
+| --- | --- | --- |
+| `peak`, p99 in ms | 484, 366, 365 | 411, 373, 369 |
+| `peak`, p50 in ms | 285, 197, 196 | 229, 201, 199 |
+| `cold-drain`, in s | 5.1, 3.1, 2.9 | 2.8, 2.7, 2.9 |
+| CPU of both drills, in s | 1,565, 1,577, 1,584 | 1,624, 1,703, 1,665 |
+
+So the fixes cost about 6% more CPU, and no time that these runs can show.
 
 ## The unreleased work
 
