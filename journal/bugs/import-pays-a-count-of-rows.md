@@ -12,4 +12,16 @@
 
 **Cost.** A good file whose last id looks like a count of its rows is refused again.
 
-No tester has tried it yet.
+## A count with a number beside it
+
+**Found by** reading (a model), and shown with the reader of files. Below the jobs 7, 8 and 9, the trailer `3;150` became a job. Any small number did that, such as that of a page or a batch.
+
+**Cause.** To refuse fewer good files, a later change took a count for a job if its row had an amount of its own. No release had that exception.
+
+**Fix.** The exception is gone, since doubt must refuse.
+
+**Test.** `MadeUpFilesTest.aLastIdThatCountsTheRowsIsRefusedWhateverIsBesideIt` failed before.
+
+**Cost.** The exception had cut the refused files from 86 to 60 of 5,760 good ones, so those 26 need JSON Lines again.
+
+No tester has tried either fix yet.

@@ -34,7 +34,6 @@ final class Totals {
       Pattern.compile(
           "(?!\\p{L}+-?0\\d+$)\\D{0,12}\\d{1,30}+(([.,'’\\h]\\d{2,3}+){0,9}[.,'’\\h]\\d{3})?([.,]\\d{1,20}+)?\\D{0,12}");
 
-  private static final long SMALL_IDS_PER_ROW = 10;
   private static final CharMatcher MINUS = CharMatcher.anyOf("-−()");
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
 
@@ -66,10 +65,6 @@ final class Totals {
 
     boolean shows(Sum sum, int leastRows) {
       return sum.rows() >= leastRows && sum.isShownAs(value);
-    }
-
-    boolean couldBePartOf(Sum sum) {
-      return value.signum() > 0 && value.compareTo(sum.value()) < 0 && !sum.isShownAs(value);
     }
 
     boolean hasValueOf(Amount other) {
@@ -125,7 +120,6 @@ final class Totals {
 
   private String idAbove = "";
   private int wordsInARow;
-  private int highestNumber;
 
   /** A row, with the sums of all the rows up to and including it. */
   private record Earlier(Line row, List<Amount> amounts, Map<Reading, Sum> sums) {}
@@ -137,7 +131,6 @@ final class Totals {
     rows.forEach(cells -> {
       String id = notes.idOf(cells);
       shapes.add(Shape.of(id));
-      highestNumber = Math.max(highestNumber, numberIn(id));
       numberingOf(id).ifPresent(numberings::add);
       onlyInLastRow = amountsIn(cells);
       add(onlyInLastRow, ofAllRows);
@@ -161,7 +154,7 @@ final class Totals {
     Optional<String> doubt = sum.map(amount -> describe(row, amount, "sum"));
     if (isLast && doubt.isEmpty()) {
       doubt =
-          isTrailer(id, shape, amounts)
+          isTrailer(id, shape)
               ? Optional.of(
                   "it ends the file, and its id is unlike the others, so it may be a note")
               : numbering.isPresent() ? Optional.empty() : summaryIn(row);
@@ -235,21 +228,17 @@ final class Totals {
 
   /** Looks in the last row for an average or a count. A number that another row has is neither. */
   private Optional<String> summaryIn(Line row) {
-    return onlyInLastRow.stream()
-        .flatMap(it -> summaryBy(it).map(what -> describe(row, it, what)).stream())
-        .findFirst();
-  }
-
-  private Optional<String> summaryBy(Amount amount) {
-    Sum above = amount.in(ofRowsSoFar);
-    if (above.rows() >= 2) {
-      var count = BigDecimal.valueOf(above.rows());
-      BigDecimal mean = above.value().divide(count, MathContext.DECIMAL128);
-      if (Sum.of(mean).isShownAs(amount.value())) {
-        return Optional.of("average");
-      } else if (amount.value().compareTo(count) == 0 && count.compareTo(mean) < 0) {
-        // In a column that only numbers the rows, the last number is above the mean.
-        return Optional.of("count");
+    for (Amount amount : onlyInLastRow) {
+      Sum above = amount.in(ofRowsSoFar);
+      if (above.rows() >= 2) {
+        var count = BigDecimal.valueOf(above.rows());
+        BigDecimal mean = above.value().divide(count, MathContext.DECIMAL128);
+        if (Sum.of(mean).isShownAs(amount.value())) {
+          return Optional.of(describe(row, amount, "average"));
+        } else if (amount.value().compareTo(count) == 0 && count.compareTo(mean) < 0) {
+          // In a column that only numbers the rows, the last number is above the mean.
+          return Optional.of(describe(row, amount, "count"));
+        }
       }
     }
     return Optional.empty();
@@ -260,7 +249,7 @@ final class Totals {
    * trailers if they all follow a table of at least as many rows. So is the only number or date
    * among the ids, and a count of the rows.
    */
-  private boolean isTrailer(String id, Shape shape, List<Amount> amounts) {
+  private boolean isTrailer(String id, Shape shape) {
     int alike = shapes.count(shape);
     if (shape == Shape.WORDS) {
       return alike == wordsInARow && alike <= shapes.size() - alike;
@@ -272,19 +261,7 @@ final class Totals {
         && shapes.count(Shape.of(idAbove)) == others) {
       return true;
     }
-    return countsRows(id) && !isCountByChance(amounts);
-  }
-
-  /**
-   * Where all ids are small numbers, the last often equals their count. It is a job's if the row
-   * has amounts of its own. A trailer has none, or only those that repeat or sum up others.
-   */
-  private boolean isCountByChance(List<Amount> amounts) {
-    return highestNumber <= SMALL_IDS_PER_ROW * shapes.size()
-        && !amounts.isEmpty()
-        && amounts.stream().allMatch(it -> it.couldBePartOf(it.in(ofRowsSoFar)))
-        && onlyInLastRow.equals(amounts)
-        && amounts.stream().allMatch(it -> summaryBy(it).isEmpty());
+    return countsRows(id);
   }
 
   /** A count may include the header and itself. One that goes on from the id above is none. */

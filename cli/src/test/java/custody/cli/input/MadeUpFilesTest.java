@@ -86,7 +86,7 @@ class MadeUpFilesTest {
   }
 
   @Test
-  void aLastIdThatEqualsTheCountIsAJobOnlyIfItHasAnAmountOfItsOwn() throws IOException {
+  void aLastIdThatCountsTheRowsIsRefusedWhateverIsBesideIt() throws IOException {
     for (int i = 0; i < SIZES.size() * FILES_OF_EACH_SIZE; i++) {
       int size = SIZES.get(i % SIZES.size());
       var rows = new ArrayList<String>();
@@ -97,11 +97,11 @@ class MadeUpFilesTest {
         rows.add((2 * size + row) + ";" + amount);
       }
       rows.add(size + ";150");
-      assertThat(isRefused(rows)).as("%s is refused", rows).isFalse();
+      assertThat(isRefused(rows)).as("%s is refused", rows).isTrue();
 
       long mean = Math.round((double) sum / size);
       for (Object cell :
-          List.of("", "rows", "2027-03-01", 20270301, 0, size, sum, sum + 150, mean)) {
+          List.of("", "rows", "2027-03-01", 20270301, 0, 1, size, sum, sum + 150, mean)) {
         rows.set(size, size + ";" + cell);
         assertThat(isRefused(rows)).as("%s is refused", rows).isTrue();
       }
