@@ -12,4 +12,7 @@
 
 **Cost.** If a site that it names has no leader, `finalize` waits, and exits with 3 and not 1. A caller may be asked to repeat one of those calls after another's dry run.
 
+**A `job retire` that exits with 3 may still be carried out.** That is what exit 3 means: the outcome is unknown. Its first run timed out, and its second sent nothing, so neither said that the job was not retired. The late copy can end the job only in the zone and at the epoch that the first run found, after it had ruled out a false copy.
+No command can do better while the zone does not hear it. A call that is lost and one that is held up look the same to their sender, and a held-up call looks like a new one to the zone.
+
 No tester has tried the fix yet.

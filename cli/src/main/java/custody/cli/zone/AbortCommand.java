@@ -39,9 +39,16 @@ public final class AbortCommand implements Runnable {
   public void run() {
     try (CustodyClient client = connection.open()) {
       // A rerun may find the job in another zone, so this call must die with the job's epoch.
-      JobInfo found = from == null ? locate(client) : JobInfo.getDefaultInstance();
-      String sender = from == null ? found.getZone() : Sites.zone(client.directory(), from);
-      AbortReply reply = await(client.zone(sender).abort(job, found.getEpoch()));
+      JobInfo found =
+          from == null
+              ? locate(client)
+              : await(client.zone(Sites.zone(client.directory(), from)).job(job));
+      String sender = found.getZone();
+      // A zone that has never had the job gives no epoch, and a call without one would not die.
+      AbortReply reply =
+          found.getEpoch() == 0
+              ? AbortReply.getDefaultInstance()
+              : await(client.zone(sender).abort(job, found.getEpoch()));
       if (reply.getCalledOff() && !reply.getReclaiming()) {
         output.say(reply, "The move of %s has ended. It stays in %s.".formatted(job, sender));
         return;
