@@ -47,3 +47,11 @@ Its set-up needed the second `job retire` to exit with 1. That now exits with 3,
 -    if until(6, lambda: status() == "RETIRED"): wrong.append("pay-1 was retired after `job retire` had refused")
 +    if again.returncode == 1 and until(6, lambda: status() == "RETIRED"): wrong.append("pay-1 was retired after `job retire` had refused")
 ```
+
+## The last changes
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| `MadeUpFilesTest.aLastIdThat…` | The last row `N;150` below N jobs must be refused, where it had to be imported | [That was a bug](../bugs/import-pays-a-count-of-rows.md#a-count-with-a-number-beside-it). Every row that had to be refused still must be |
+| `NoWithoutProofTest.aZoneThatHadAnOverruledCopyWasVisited` | No longer `@KnownBug`. Its sender has no copy of the Admit, as in the real case | It requires the exact list of visits, where it required one zone |
+| `DrainCommandsTest` | Its scripted zone is now the class `ScriptedZone` | Its tests are unchanged |

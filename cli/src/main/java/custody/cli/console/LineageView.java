@@ -7,7 +7,6 @@ import custody.lineage.CertifiedRecord;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** What the page shows of a lineage. The proofs are checked here, and stay here. */
 record LineageView(
@@ -50,7 +49,7 @@ record LineageView(
         System.currentTimeMillis(),
         head == null ? "" : head.getKind(),
         head == null ? "" : head.getLabels(),
-        Stream.concat(lineage.records().stream(), lineage.sequel().records().stream())
+        Timeline.records(lineage).stream()
             .map(it -> entry(it, marks.getOrDefault(it, "")))
             .toList());
   }

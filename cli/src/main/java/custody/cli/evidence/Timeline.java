@@ -1,17 +1,19 @@
 package custody.cli.evidence;
 
-import com.google.common.collect.Iterables;
 import custody.api.CustodyRecord;
 import custody.cli.Text;
 import custody.cli.output.Style;
 import custody.cli.output.Table;
 import custody.client.audit.Lineage;
+import custody.client.audit.OverruledBranch;
 import custody.client.audit.Whereabouts;
 import custody.lineage.CertifiedRecord;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** A lineage as people read it. */
 public final class Timeline {
@@ -52,14 +54,28 @@ public final class Timeline {
     } else if (!lineage.sequel().doubt().isEmpty()) {
       caveats.add("There may be later records, since " + lineage.sequel().doubt() + ".");
     }
+    lineage.overruled().stream()
+        .map(OverruledBranch::doubt)
+        .filter(doubt -> !doubt.isEmpty())
+        .findFirst()
+        .ifPresent(doubt ->
+            caveats.add("Records of an overruled copy may be missing, since " + doubt + "."));
     return caveats;
+  }
+
+  /** The records of every branch, by position. */
+  public static List<CertifiedRecord> records(Lineage lineage) {
+    return Stream.of(lineage.records(), lineage.sequel().records(), lineage.falseRecords())
+        .flatMap(List::stream)
+        .distinct()
+        .sorted(Comparator.comparingLong(it -> it.record().getPosition()))
+        .toList();
   }
 
   private static void printRecords(Lineage lineage) {
     var table = new Table("#", "TIME", "RECORD", "ZONE", "EPOCH", "ASKED BY", "REASON");
     Map<CertifiedRecord, String> marks = marks(lineage);
-    for (CertifiedRecord certified :
-        Iterables.concat(lineage.records(), lineage.sequel().records())) {
+    for (CertifiedRecord certified : records(lineage)) {
       CustodyRecord record = certified.record();
       table.add(
           record.getPosition(),

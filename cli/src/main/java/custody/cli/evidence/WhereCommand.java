@@ -72,9 +72,9 @@ final class WhereCommand implements Runnable {
   }
 
   private void add(Lineage lineage, Listing.Rows rows) {
-    List<Whereabouts> places = lineage.knownDuring(span.start(), span.end());
-    places.forEach(at -> add(lineage, at, rows));
-    lineage.requireKnownUntil(span.end());
+    // What is known is listed even if the whole answer then fails as incomplete.
+    lineage.knownDuring(span.start(), span.end()).forEach(at -> add(lineage, at, rows));
+    List<Whereabouts> places = lineage.during(span.start(), span.end());
     if (span.isMoment() && places.size() > 1) {
       throw new Failure(
           Exit.NO_ANSWER,

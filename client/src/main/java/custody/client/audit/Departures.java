@@ -87,10 +87,23 @@ final class Departures {
         .stream()
         .flatMap(List::stream)
         // Z6: the sender may have closed that move as done.
-        .filter(found -> scope == Scope.WITH_COPIES || !mayFollowAForgottenAdmit(found))
+        .filter(found ->
+            scope == Scope.WITH_COPIES ? !isOverruled(found) : !mayFollowAForgottenAdmit(found))
         // The sender took an Abort if it has a copy, even one under keys that are now revoked.
         .sorted(comparing(found -> !inquiry.voidedAborts.contains(found.hashed().hash())))
         .forEach(found -> successors.putIfAbsent(found.record().getPrevious(), found.hashed()));
+  }
+
+  /** The sender may have taken a backup's Abort just as the sink took the true disks' Admit. */
+  private boolean isOverruled(CertifiedRecord copy) {
+    if (!ZoneRecords.isAbortOnBackup(copy)) {
+      return false;
+    }
+    var fetcher = new LineageFetcher(inquiry);
+    Lineage lineage = fetcher.fetch(fetcher.heads(List.of(copy.record().getJob()))).getFirst();
+    return lineage.falseRecords().stream()
+        .map(CertifiedRecord::record)
+        .anyMatch(copy.record()::equals);
   }
 
   /** A restored zone of 0.4.0 does not mark its certificates. */

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     were found
  * @param strandedBy the written-off zone that has a part in the job, or "". No record shows that
  * @param declaredLost the same for a zone whose write-off is not final yet
+ * @param overruled if it is verified, one for each move that a zone aborted on a backup
  */
 public record Lineage(
     String job,
@@ -34,6 +35,7 @@ public record Lineage(
     String strandedBy,
     String declaredLost,
     Sequel sequel,
+    List<OverruledBranch> overruled,
     Lifetime lifetime) {
   /** One that ends at the sink's head. */
   public Lineage(
@@ -43,7 +45,17 @@ public record Lineage(
       @Nullable Head head,
       List<CertifiedRecord> records,
       String strandedBy) {
-    this(job, status, problem, head, records, strandedBy, "", Sequel.NONE, Lifetime.UNDATED);
+    this(
+        job,
+        status,
+        problem,
+        head,
+        records,
+        strandedBy,
+        "",
+        Sequel.NONE,
+        List.of(),
+        Lifetime.UNDATED);
   }
 
   /** The verdict on a lineage. */
@@ -77,7 +89,7 @@ public record Lineage(
                 .build());
   }
 
-  /** The records that the sink's branch has another record in place of. */
+  /** The records that the sink's branch has another record in place of, or has overruled. */
   public List<CertifiedRecord> falseRecords() {
     var refused = new ArrayList<CertifiedRecord>();
     ByteString wanted = head == null ? ByteString.EMPTY : head.getHash();
@@ -97,6 +109,7 @@ public record Lineage(
         refused.add(found);
       }
     }
+    overruled.forEach(branch -> refused.addAll(branch.records()));
     return refused;
   }
 
@@ -123,10 +136,19 @@ public record Lineage(
    * Each place where a verified lineage puts the job, from {@code start} until before {@code end}.
    * A place lasts between the dates of its record and the next, even if those run backwards.
    *
-   * @throws IncompleteException if the job may have gone on in that time, unknown to the sink
+   * @throws IncompleteException if the job may have gone on in that time, unknown to the sink, or
+   *     an overruled copy may have
    */
   public List<Whereabouts> during(Instant start, Instant end) {
-    requireKnownUntil(end);
+    requireNoSequelUntil(end);
+    for (OverruledBranch branch : overruled) {
+      if (branch.dates().overlap(start, end)
+          && !(branch.doubt().isEmpty() && Visit.along(branch).isEmpty())) {
+        throw new IncompleteException(
+            "a copy of %s that the sink has overruled may have been elsewhere at that time: see `custody lineage visits`"
+                .formatted(job));
+      }
+    }
     return knownDuring(start, end);
   }
 
@@ -150,7 +172,8 @@ public record Lineage(
   }
 
   /**
-   * The zones that a verified lineage puts the job in, oldest first.
+   * The zones that a verified lineage puts the job in, oldest first, and then those of overruled
+   * copies.
    *
    * @throws IncompleteException if the job may have gone on, unknown to the sink
    */
@@ -163,13 +186,26 @@ public record Lineage(
    * Those of the visits that were found. Only {@link #requireKnownUntil} shows that they are all.
    */
   public List<Visit> knownVisits() {
-    return Visit.along(chain(), lifetime);
+    var visits = new ArrayList<>(Visit.along(chain(), lifetime));
+    overruled.forEach(branch -> visits.addAll(Visit.along(branch)));
+    return visits;
   }
 
   /** Throws {@link IncompleteException} unless the records show all that happened before then. */
   public void requireKnownUntil(Instant end) {
+    requireNoSequelUntil(end);
+    for (OverruledBranch branch : overruled) {
+      if (!branch.doubt().isEmpty() && branch.dates().earliest().isBefore(end)) {
+        throw new IncompleteException(
+            "a copy of %s that the sink has overruled may have been in other zones, and %s"
+                .formatted(job, branch.doubt()));
+      }
+    }
+  }
+
+  private void requireNoSequelUntil(Instant end) {
     if (!sequel.doubt().isEmpty()
-        && knownVisits().stream()
+        && Visit.along(chain(), lifetime).stream()
             .anyMatch(it -> it.until() == null && it.overlaps(Instant.MIN, end))) {
       throw new IncompleteException(
           "%s may have moved on, unknown to the sink, and %s".formatted(job, sequel.doubt()));

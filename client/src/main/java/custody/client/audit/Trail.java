@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What has been found of one job's chain, traced back from the sink's head by its hashes. */
 final class Trail {
+  private static final Comparator<CertifiedRecord> BY_POSITION =
+      Comparator.comparingLong(it -> it.record().getPosition());
+
   private final Head head;
   private final String strandedBy;
   private final String declaredLost;
@@ -96,6 +99,7 @@ final class Trail {
 
   void add(CertifiedRecord certified, String sentBy) {
     CustodyRecord record = certified.record();
+    name(record.getPeer());
     if (record.getPosition() > head.getPosition()) {
       later.put(record.getPrevious(), certified.hashed().hash(), certified);
       followOn();
@@ -113,7 +117,6 @@ final class Trail {
     } else if (record.getType() == RecordType.ABORT && certified.certificate().getSignedAgain()) {
       isMarkedOnlyInCopies.putIfAbsent(hash, true);
     }
-    name(record.getPeer());
     while (wanted != null && found.containsKey(wanted.hash())) {
       traced.add(wanted.hash());
       wanted = before(found.get(wanted.hash()).record());
@@ -164,10 +167,16 @@ final class Trail {
   }
 
   private boolean mayForkAtAnAbort() {
-    return found.size() > traced.size()
-        && found.values().stream()
-            .map(it -> it.record().getType())
-            .anyMatch(RecordType.RETURN::equals);
+    return (found.size() > traced.size() && found.values().stream().anyMatch(Trail::isReturn))
+        || later.values().stream().anyMatch(it -> isReturn(it) && !isInSequel(it));
+  }
+
+  private boolean isInSequel(CertifiedRecord certified) {
+    return sequel.stream().map(CertifiedRecord::record).anyMatch(certified.record()::equals);
+  }
+
+  private static boolean isReturn(CertifiedRecord certified) {
+    return certified.record().getType() == RecordType.RETURN;
   }
 
   /** For each zone that answers, the position of a record that it wrote and has not given. */
@@ -217,7 +226,16 @@ final class Trail {
     }
     String fault = faultInLinks(records);
     return fault == null
-        ? lineage(Status.VERIFIED, "", records, new Sequel(List.copyOf(sequel), doubt(inquiry)))
+        ? lineage(
+            Status.VERIFIED,
+            "",
+            records,
+            new Sequel(List.copyOf(sequel), doubt(inquiry)),
+            found.values().stream()
+                .filter(this::isMarked)
+                .sorted(BY_POSITION)
+                .map(it -> overruledBranch(it, inquiry))
+                .toList())
         : lineage(Status.BROKEN, fault, records);
   }
 
@@ -243,13 +261,26 @@ final class Trail {
   }
 
   private Lineage lineage(Status status, String problem, List<CertifiedRecord> records) {
-    return lineage(status, problem, records, Sequel.NONE);
+    return lineage(status, problem, records, Sequel.NONE, List.of());
   }
 
   private Lineage lineage(
-      Status status, String problem, List<CertifiedRecord> records, Sequel after) {
+      Status status,
+      String problem,
+      List<CertifiedRecord> records,
+      Sequel after,
+      List<OverruledBranch> overruled) {
     return new Lineage(
-        job(), status, problem, head, records, strandedBy, declaredLost, after, lifetime);
+        job(),
+        status,
+        problem,
+        head,
+        records,
+        strandedBy,
+        declaredLost,
+        after,
+        overruled,
+        lifetime);
   }
 
   /**
@@ -269,29 +300,62 @@ final class Trail {
     return forkIn(everyBranch()) != null;
   }
 
-  /**
-   * Of such an Abort and the true disks' verdict, it leaves out the one that the sink refused, and
-   * all that follows it.
-   */
+  /** Like those, but its zone may still run on the backup. */
+  private boolean isMarked(CertifiedRecord record) {
+    ByteString hash = record.hashed().hash();
+    return isMarkedOnlyInCopies.containsKey(hash) || voidedAborts.contains(hash);
+  }
+
+  /** It leaves out what the sink has overruled. */
   private List<CertifiedRecord> records() {
-    var overruled = new HashSet<ByteString>();
-    abortsOnBackups().forEach(abort -> overruled.add(abort.record().getPrevious()));
-    var records = new ArrayList<CertifiedRecord>();
-    for (CertifiedRecord next : everyBranch()) {
+    var kept = new HashMap<>(found);
+    abortsOnBackups()
+        .flatMap(abort -> overruledAt(abort).stream())
+        .forEach(it -> kept.remove(it.hashed().hash()));
+    return kept.values().stream().sorted(BY_POSITION).toList();
+  }
+
+  /**
+   * Of such an Abort and the true disks' verdict, the one that the sink refused, and all that
+   * follows it.
+   */
+  private List<CertifiedRecord> overruledAt(CertifiedRecord abort) {
+    var cited = new HashSet<>(Set.of(abort.record().getPrevious()));
+    var branch = new ArrayList<CertifiedRecord>();
+    for (CertifiedRecord next :
+        Stream.concat(found.values().stream(), later.values().stream())
+            .sorted(BY_POSITION)
+            .toList()) {
       ByteString hash = next.hashed().hash();
-      if (overruled.contains(next.record().getPrevious()) && !traced.contains(hash)) {
-        overruled.add(hash);
-      } else {
-        records.add(next);
+      if (cited.contains(next.record().getPrevious()) && !traced.contains(hash)) {
+        cited.add(hash);
+        branch.add(next);
       }
     }
-    return List.copyOf(records);
+    return List.copyOf(branch);
+  }
+
+  /** Only the Abort's zone and those on the branch can show that there is no more of it. */
+  private OverruledBranch overruledBranch(CertifiedRecord abort, Inquiry inquiry) {
+    List<CertifiedRecord> branch = overruledAt(abort);
+    List<CustodyRecord> records = branch.stream().map(CertifiedRecord::record).toList();
+    String doubt =
+        Stream.concat(
+                Stream.of(abort.record().getZone()), records.stream().map(CustodyRecord::getPeer))
+            .filter(zone -> !zone.isEmpty())
+            .map(inquiry::whyNoWitness)
+            .filter(why -> !why.isEmpty())
+            .findFirst()
+            .orElse("");
+    var dated = new ArrayList<>(records);
+    dated.add(abort.record());
+    Stream.ofNullable(found.get(abort.record().getPrevious()))
+        .forEach(seal -> dated.add(seal.record()));
+    return new OverruledBranch(branch, Dates.of(dated, /* goesOn= */ false), doubt);
   }
 
   private List<CertifiedRecord> everyBranch() {
-    return found.values().stream()
-        .sorted(Comparator.comparingLong(r -> r.record().getPosition()))
-        .toList();
+    return found.values().stream().sorted(BY_POSITION).toList();
   }
 
   private static @Nullable Fork forkIn(List<CertifiedRecord> sorted) {

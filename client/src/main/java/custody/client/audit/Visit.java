@@ -8,6 +8,7 @@ import static custody.api.RecordType.SEAL;
 
 import custody.api.CustodyRecord;
 import custody.api.RecordType;
+import custody.lineage.CertifiedRecord;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +36,7 @@ public record Visit(
     String wentTo,
     Dates dates) {
 
-  /** How a visit ended. In the last two the job never ran there, but its state may have arrived. */
+  /** How a visit ended. In the last three it paid nothing there, but its state may have arrived. */
   public enum Outcome {
     STILL_THERE,
     MOVED,
@@ -43,7 +44,11 @@ public record Visit(
     /** It was sent to the zone, which has given no verdict. */
     OFFERED,
     /** It was sent to the zone, which refused it. */
-    REFUSED
+    REFUSED,
+    /**
+     * The zone had or was sent a copy on an {@link OverruledBranch}. No record dates its erasure.
+     */
+    OVERRULED
   }
 
   /** Whether any of it may lie between {@code start} and just before {@code end}, by any clock. */
@@ -64,6 +69,20 @@ public record Visit(
       }
     }
     return visits;
+  }
+
+  /** The same for an overruled branch. One that begins with an Abort has the sender's copy. */
+  static List<Visit> along(OverruledBranch branch) {
+    List<CustodyRecord> chain = branch.records().stream().map(CertifiedRecord::record).toList();
+    List<Visit> visits = along(chain, Lifetime.UNDATED);
+    if (chain.size() > 1 && chain.getFirst().getType() == ABORT) {
+      visits.addFirst(stay(chain, 1, Lifetime.UNDATED));
+    }
+    return visits.stream().map(Visit::overruled).toList();
+  }
+
+  private Visit overruled() {
+    return new Visit(job, zone, from, until, Outcome.OVERRULED, cameFrom, wentTo, dates);
   }
 
   private static Visit stay(List<CustodyRecord> chain, int first, Lifetime life) {

@@ -24,7 +24,6 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkJob;
 import custody.api.Site;
-import custody.knownbug.KnownBug;
 import custody.lineage.Ed25519;
 import custody.lineage.HashedRecord;
 import custody.lineage.NoteSigner;
@@ -279,21 +278,98 @@ class NoWithoutProofTest {
     assertThat(auditor.lineage("a").status()).isEqualTo(Lineage.Status.INCOMPLETE);
   }
 
-  @Test
-  @KnownBug(value = "visits-says-never-for-an-overruled-copy", failsWith = "visited zones")
-  void aZoneThatHadAnOverruledCopyWasVisited() {
+  /** The true disks of z2 pass the job to z3, and its backup aborts the move that brought it. */
+  private void overruleACopy(int reassignments) {
     write(10, "z1", CREATE, "");
     write(20, "z1", SEAL, "z2");
+    confirm();
     Head seal = end;
     write(21, "z2", ADMIT, "z1");
+    kept.get("z1").removeLast();
+    for (int i = 0; i < reassignments; i++) {
+      write(21, "z2", RecordType.REASSIGN, "");
+    }
     move(22, "z2", 23, "z3");
     end = seal;
     write(30, "z2", ABORT, "z1");
     signedOnBackups.add(kept.get("z2").removeLast().record());
     write(40, "z1", RecordType.RETURN, "z2");
+  }
+
+  /** With enough of them, the copy's move is above the sink's head. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aZoneThatHadAnOverruledCopyWasVisited(int reassignments) {
+    overruleACopy(reassignments);
     confirm();
 
-    assertThat(auditor.lineage("a").visits()).map(Visit::zone).as("visited zones").contains("z3");
+    Lineage lineage = auditor.lineage("a");
+
+    assertThat(lineage.visits())
+        .map(it -> it.zone() + " " + it.outcome())
+        .containsExactly("z1 STILL_THERE", "z2 REFUSED", "z2 OVERRULED", "z3 OVERRULED");
+    assertThat(lineage.falseRecords()).hasSize(3 + reassignments);
+    assertThat(lineage.records()).as("what an export has").hasSize(4);
+  }
+
+  @Test
+  void soWasOneThatGotItFromASenderWhoseReturnIsOverruled() {
+    write(10, "z1", CREATE, "");
+    write(20, "z1", SEAL, "z2");
+    Head seal = end;
+    write(21, "z2", ADMIT, "z1");
+    kept.get("z1").removeLast();
+    confirm();
+    end = seal;
+    write(30, "z2", ABORT, "z1");
+    signedOnBackups.add(kept.get("z2").removeLast().record());
+    write(40, "z1", RecordType.RETURN, "z2");
+    move(50, "z1", 51, "z3");
+
+    assertThat(auditor.lineage("a").visits()).map(Visit::zone).contains("z3");
+    assertThat(zonesAt(45)).contains("z1", "z2");
+    assertThat(departures()).containsExactly(Departure.Outcome.ADMITTED);
+  }
+
+  @Test
+  void visitsAreIncompleteUntilTheSinkHasChosenBetweenTheBranches() {
+    overruleACopy(0);
+
+    assertThatThrownBy(auditor.lineage("a")::visits).hasMessageContaining("two branches");
+  }
+
+  @Test
+  void soIsThePlaceOfTheJobWhileBothWereWritten() {
+    overruleACopy(0);
+    confirm();
+
+    Lineage lineage = auditor.lineage("a");
+
+    assertThatThrownBy(() -> lineage.at(time(25))).hasMessageContaining("overruled");
+    assertThat(lineage.at(time(15)).zone()).isEqualTo("z1");
+    assertThat(lineage.at(Instant.MAX).zone()).isEqualTo("z1");
+  }
+
+  @Test
+  void anOverruledCopyMayHaveGoneOnFromASilentZone() {
+    overruleACopy(0);
+    confirm();
+    down.add("z3");
+
+    Lineage lineage = auditor.lineage("a");
+
+    assertThatThrownBy(lineage::visits).hasMessageContaining("z3 cannot be reached");
+    assertThat(lineage.at(Instant.MAX).zone()).isEqualTo("z1");
+  }
+
+  @Test
+  void orFromTrueDisksThatAreNotBackYet() {
+    overruleACopy(0);
+    confirm();
+    kept.replaceValues("z2", signedOnBackups.stream().map(HashedRecord::of).toList());
+    restored.add("z2");
+
+    assertThatThrownBy(auditor.lineage("a")::visits).hasMessageContaining("z2 was restored");
   }
 
   private void abortOnABackupAndRevokeItsKeys() {
