@@ -8,6 +8,7 @@
 
 BOUND(ZONES, 2);
 BOUND(FAULTS, 4);
+BOUND(FORMAT, 6);  // at the start. Before 6, only the leader knows each origin and what is untold
 
 RULE(TakesOutSlew);    // what NTP adds to a monotonic clock is not counted
 RULE(SlowerClock);     // and what it takes away is not added back
@@ -21,6 +22,9 @@ RULE(BorneOut);        // a zone's count stands only if another clock says the s
 RULE(WallConfirms);    // a zone's wall clock only confirms a time, and sets no earlier one
 RULE(Measured);        // and only if the shard has compared it with the count
 RULE(DoubtsSurvivor);  // a machine that ran on needs that consent too
+RULE(CitesNote);       // an unmeasured zone's count stands only if it is from the newest note
+RULE(NewLeaderNotes);  // and each leader begins with a new note
+RULE(ToldFirst);       // a zone is not measured while its count is ahead
 
 CASE(Confirmed);
 CASE(Overruled);
@@ -32,10 +36,12 @@ struct Zone {
   u8 count, wall;
   u8 origin, untold;  // in the shard's note
   u8 wrong;           // a clock of its was set since it was last told
+  u8 stale;           // the shard has made a new note since then
 };
 
 struct State {
   u8 faults;
+  u8 unfinalized;
   u8 count;  // by most machines, or the last that they had
   u8 lost;
   u8 wall;
@@ -79,25 +85,42 @@ bool doTwoClocksGainAlike(const State& s, int own) {
       times, [&](int time) { return time > s.count && std::ranges::count(times, time) > 1; });
 }
 
+void makeANote(State& s) {
+  for (int z = 0; z < ZONES; z++) s.zones[z].stale = s.unfinalized;
+}
+
 void mayHaveLost(State& s, int units) {
   for (int z = 0; z < ZONES; z++) s.zones[z].untold += s.zones[z].origin ? units : 0;
+  if (units) makeANote(s);
+}
+
+void elect(State& s) {
+  for (int z = 0; z < ZONES; z++) s.zones[z].origin = s.zones[z].untold = 0;
+  if (NewLeaderNotes && !s.lost) makeANote(s);
+}
+
+int reached(std::vector<int> votes, int own) {
+  if (votes.empty()) return kNone;
+  std::ranges::sort(votes);
+  int byHalf = std::min(votes[votes.size() / 2], own);
+  int byMost = MostZones ? votes[(votes.size() - 1) / 2] : byHalf;
+  return WaitsOnTie && byHalf > byMost ? kNone : byMost;
 }
 
 void recount(State& s) {
   int own = s.survivor ? s.survivor : s.wall, wrong = 0, behind = 0, counts = 0;
-  std::vector<int> votes;
+  std::vector<int> votes, believed;
   for (int i = 0; i < ZONES; i++) {
     const Zone& z = s.zones[i];
     if (Measured && !z.count && !z.origin) continue;
     votes.push_back(vote(s, z, own));
-    wrong += z.wrong, behind += z.wrong || timeOf(z) < s.count, counts += z.count > 0;
+    if (!CitesNote || !z.count || z.origin || (s.unfinalized && !z.stale))
+      believed.push_back(votes.back()), wrong += z.wrong;
+    behind += z.wrong || timeOf(z) < s.count, counts += z.count > 0;
   }
-  int voters = votes.size();
-  if (!voters) return;
-  std::ranges::sort(votes);
-  int byHalf = std::min(votes[voters / 2], own);
-  int byMost = MostZones ? votes[(voters - 1) / 2] : byHalf;
-  if (!byMost || (WaitsOnTie && byHalf > byMost)) return;
+  int voters = believed.size();
+  int byMost = std::min(reached(votes, own), reached(believed, own));
+  if (!byMost) return;
   int count = std::min(own, byMost);
   promise("NeverEarly", count <= s.count || (2 * wrong > voters && doTwoClocksGainAlike(s, own)));
   bool mayBeLate = own != s.count || s.wall < s.count || (counts && 2 * behind > voters);
@@ -108,6 +131,7 @@ void recount(State& s) {
     for (Zone& z : s.zones) z.untold += z.origin ? std::max(0, timeOf(z) - count) : 0;
   }
   s.count = s.survivor = count, s.lost = 0;
+  makeANote(s);
 }
 
 void loseAUnit(State& s, bool notesIt) { s.count--, mayHaveLost(s, notesIt); }
@@ -139,6 +163,9 @@ void faults(const State& s, Actions<State>& go) {
   fault({"NTP rightly takes a unit away"}, [](State& t) { t.count += !SlowerClock; });
   if (SlowerClock)
     fault({"NTP wrongly takes a unit away"}, [](State& t) { t.wall--, loseAUnit(t, UntoldSlew); });
+  if (s.unfinalized)
+    fault({"it does so while there is no leader"},
+          [](State& t) { t.wall--, loseAUnit(t, false), elect(t); });
 }
 
 void actions(const State& s, Actions<State>& go) {
@@ -150,6 +177,13 @@ void actions(const State& s, Actions<State>& go) {
         u8 wall = t.zones[z].wall;
         t.zones[z] = {.count = t.count, .wall = wall, .origin = u8(kZero + t.count - wall)};
       });
+    if (FORMAT < 6 && !s.lost && !s.zones[z].origin && (!ToldFirst || s.zones[z].count <= s.count))
+      go.fault({"zone %d is measured, and the reply is lost", z},
+               [&](State& t) { t.zones[z].origin = kZero + t.count - t.zones[z].wall; });
+  }
+  if (s.unfinalized) {
+    go.fault({"the shard gets a new leader"}, elect);
+    go.fault({"the shard is finalized"}, [](State& t) { t.unfinalized = 0, makeANote(t); });
   }
   if (s.lost) {
     go.act({"the shard asks its zones"}, recount);
@@ -166,7 +200,7 @@ bool goal(const State& s) { return !s.lost; }
 int main(int count, char** arguments) {
   readArguments(count, arguments);
   needs(ZONES <= 3 && 3 * FAULTS < kZero);
-  State first{.count = kZero, .wall = kZero, .survivor = kZero};
+  State first{.unfinalized = FORMAT < 6, .count = kZero, .wall = kZero, .survivor = kZero};
   for (int z = 0; z < ZONES; z++) first.zones[z].wall = kZero;
   Search<State>().run(first);
 }

@@ -57,6 +57,7 @@ final class StatusView {
     printLedger(sites.stream().filter(site -> Shards.isSink(site.site())).toList());
     ReleaseView.printAll(sites);
     writeOffs.forEach(it -> System.out.println(it.text()));
+    printDelays(sites);
     printProblems(sites);
   }
 
@@ -100,6 +101,7 @@ final class StatusView {
       printSection(carriers(site));
       printSection(workers(zone));
     }
+    printDelays(List.of(site));
     printProblems(List.of(site));
   }
 
@@ -206,6 +208,18 @@ final class StatusView {
     if (!table.isEmpty()) {
       System.out.println();
       table.print();
+    }
+  }
+
+  /** These are no problems, since no command undoes them and nothing waits. */
+  private static void printDelays(List<SiteStatus> sites) {
+    for (SiteStatus site : sites) {
+      SinkInfo sink = site.sink();
+      if (sink != null && sink.getUncountedMs() > 0) {
+        System.out.printf(
+            "%n%s could not be sure that %s had passed, so its schedules may be later by that much, for good.%n",
+            site.site(), Text.duration(sink.getUncountedMs()));
+      }
     }
   }
 

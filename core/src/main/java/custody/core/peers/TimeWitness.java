@@ -17,6 +17,7 @@ final class TimeWitness {
 
   private final Host host;
   private long countMs;
+  private long notedMs;
   private long heardMs;
   private @Nullable ClockAdjustments whenHeard;
 
@@ -28,6 +29,7 @@ final class TimeWitness {
   void onReply(AdvanceReply reply, long tookMs) {
     if (reply.getCountMs() > 0 && tookMs <= SLOWEST_REPLY_MS) {
       countMs = reply.getCountMs();
+      notedMs = reply.getNotedMs();
       whenHeard = host.clockAdjustments();
       heardMs = host.monotonicMs();
     }
@@ -35,7 +37,7 @@ final class TimeWitness {
 
   void tell(AdvanceRequest.Builder probe) {
     probe.setWallMs(host.wallMs());
-    probe.setCountMs(countMs == 0 ? 0 : countedOnMs());
+    probe.setCountMs(countMs == 0 ? 0 : countedOnMs()).setNotedMs(notedMs);
   }
 
   private long countedOnMs() {

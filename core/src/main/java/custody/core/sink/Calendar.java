@@ -157,6 +157,11 @@ final class Calendar {
     return timekeeper.problem();
   }
 
+  /** See {@link UncountedTime}. */
+  long uncountedMs() {
+    return timekeeper.uncountedMs();
+  }
+
   /** See {@link Timekeeper#accept}. The caller logs the note. */
   AcceptClocksReply.Builder accept(AcceptClocksRequest request) {
     if (doClocksDisagree()) {

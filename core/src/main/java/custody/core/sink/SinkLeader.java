@@ -392,8 +392,10 @@ public final class SinkLeader implements Leader {
     }
     if (direct) {
       reservationNews.tell(probe.getZone(), reply);
+      reply.setInquiry(gate.onCall(probe));
+      reply.setCountMs(calendar.countMs()).setNotedMs(notebook.note.getElapsedMs());
     }
-    return direct ? reply.setInquiry(gate.onCall(probe)).setCountMs(calendar.countMs()) : reply;
+    return reply;
   }
 
   /** R12: a job's schedule begins when its Create arrives, if the time is known then. */
@@ -431,6 +433,7 @@ public final class SinkLeader implements Leader {
           .getGetSinkBuilder()
           .setClocksDisagree(calendar.doClocksDisagree())
           .setClockProblem(calendar.problem())
+          .setUncountedMs(calendar.uncountedMs())
           .setSetBackMs(SetBack.ms(notebook.note))
           .setAwaiting(gate.describe())
           .setNoOffsiteLog(gate.hasResumed() && !offsiteChoice.expectsLog() ? noOffsiteLog() : "")

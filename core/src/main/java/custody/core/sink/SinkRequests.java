@@ -95,6 +95,11 @@ public final class SinkRequests {
   }
 
   public static Command.Builder command(String site, Request request) {
+    if (request.getAdvance().getNotedMs() != 0) {
+      // Only the leader needs it.
+      request =
+          request.toBuilder().setAdvance(request.getAdvance().toBuilder().clearNotedMs()).build();
+    }
     return Command.newBuilder()
         .setSinkCall(SinkCall.newBuilder().setSite(site).setRequest(request));
   }

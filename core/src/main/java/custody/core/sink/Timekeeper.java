@@ -64,6 +64,7 @@ final class Timekeeper {
   private final ClockRounds rounds;
   private final ZoneClocks zones;
   private final Supplier<Format> format;
+  private final UncountedTime uncounted = new UncountedTime();
 
   /** By process, how far its wall clock was ahead of the count. */
   private final Map<Long, Long> wallGapsMs = new HashMap<>();
@@ -91,6 +92,10 @@ final class Timekeeper {
 
   long offsetMs() {
     return notebook.note.getOffsetMs();
+  }
+
+  long uncountedMs() {
+    return uncounted.totalMs(rounds);
   }
 
   /** The most by which a due time that was once given out can be later than it now is. */
@@ -166,6 +171,7 @@ final class Timekeeper {
       now = round.isComplete() || notebook.note.getElapsedMs() == 0 ? recounted : now;
       if (now.exists() && outage != null) {
         leftOutMs = outage.leftOutMs(now.reachedMs());
+        uncounted.onRecount(outage, zones.canAnyTell(), now.reachedMs());
         zones.onRecount(now.reachedMs() - offsetMs(), leftOutMs);
       }
     }
@@ -284,6 +290,7 @@ final class Timekeeper {
       notebook.edit().setElapsedMs(nowMs - offsetMs());
       takeOutDrift(nowMs - round.wallMs());
     }
+    zones.onCounted(nowMs - offsetMs());
   }
 
   /**
@@ -305,6 +312,7 @@ final class Timekeeper {
       }
       // The count falls behind only as far as most machines do, and each of those adds its share.
       zones.onMayHaveLost(lostMs / rounds.majority());
+      uncounted.onSlewedBack(reading.process(), lostMs);
     }
     noteOrigin(reading, countedMs(reading));
   }

@@ -12,12 +12,17 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * R12: the shard's count of the time as its zones have kept it, for when its own machines lose it.
  * A zone's leader counts on from what the shard last told it. A new leader has only its wall clock,
  * so the note gives that clock an origin too.
+ *
+ * <p>Before format 6 a new leader does not know what its zones were told. So a leader notes the
+ * time whenever its count may have fallen behind, and only a count from the newest note confirms a
+ * time.
  *
  * <p>Every time here is a count, which is a date less the {@link Offset}.
  */
@@ -42,7 +47,7 @@ final class ZoneClocks {
   /** The time by the shard's own clocks, and the date by its wall clocks. */
   record Claim(long timeMs, long wallMs) {}
 
-  private record Heard(String zone, long wallMs, long countMs, long atMs) {}
+  private record Heard(String zone, long wallMs, long countMs, long notedMs, long atMs) {}
 
   private final SinkState state;
   private final Notebook notebook;
@@ -52,6 +57,9 @@ final class ZoneClocks {
 
   /** By the leader's monotonic clock, from when probes are newer than any loss of time. */
   private long freshFromMs;
+
+  /** Whether time may have been lost since it was last noted, as before this leader began. */
+  private boolean owesNote = true;
 
   ZoneClocks(SinkState state, Notebook notebook, Host host) {
     this.state = state;
@@ -64,11 +72,12 @@ final class ZoneClocks {
   void onProbe(AdvanceRequest probe, long nowMs) {
     long wallMs = Math.clamp(probe.getWallMs(), 0, LATEST_MS);
     long countMs = Math.clamp(probe.getCountMs(), 0, LATEST_MS);
-    var zone = new Heard(probe.getZone(), wallMs, countMs, host.monotonicMs());
+    var zone = new Heard(probe.getZone(), wallMs, countMs, probe.getNotedMs(), host.monotonicMs());
     heard.put(zone.zone(), zone);
-    if (nowMs > 0 && wallMs > 0) {
+    boolean isTold = countMs <= nowMs + PRECISION_MS;
+    if (nowMs > 0 && wallMs > 0 && (isTold || noted(zone) != null)) {
       noteOrigin(zone, nowMs - wallMs);
-      if (untoldMs(zone) > 0 && zone.atMs() >= freshFromMs && countMs <= nowMs + PRECISION_MS) {
+      if (untoldMs(zone) > 0 && zone.atMs() >= freshFromMs && isTold) {
         notebook.edit();
         requireNonNull(noted(zone)).clearUntoldMs();
       }
@@ -77,15 +86,25 @@ final class ZoneClocks {
 
   /** The shard may have gone on without this much time. Zones count it until they are told. */
   void onMayHaveLost(long ms) {
+    owesNote |= ms > 0;
     notebook.note.getZoneClocksBuilderList().forEach(zone -> addUntold(zone, ms));
   }
 
   /** The shard goes on from this time after an outage, and may have left that much of it out. */
   void onRecount(long nowMs, long leftOutMs) {
+    owesNote = true;
     onMayHaveLost(leftOutMs);
     for (Heard zone : answering()) {
       addUntold(noted(zone), timeMs(zone) - nowMs);
     }
+  }
+
+  /** Most of the shard's machines have counted to this time. */
+  void onCounted(long nowMs) {
+    if (owesNote && !state.format().has(6)) {
+      notebook.edit().setElapsedMs(Math.max(nowMs, notebook.note.getElapsedMs() + 1));
+    }
+    owesNote = false;
   }
 
   private void addUntold(ZoneClock.@Nullable Builder zone, long ms) {
@@ -140,7 +159,16 @@ final class ZoneClocks {
     return answering().stream().filter(it -> !canTell(it)).count() == zones().size();
   }
 
+  boolean canAnyTell() {
+    return answering().stream().anyMatch(this::canTell);
+  }
+
   private boolean canTell(Heard zone) {
+    boolean citesNote = !state.format().has(6) && zone.notedMs() == notebook.note.getElapsedMs();
+    return hasTime(zone) && (noted(zone) != null || citesNote);
+  }
+
+  private boolean hasTime(Heard zone) {
     return zone.countMs() > 0 || isMeasured(zone);
   }
 
@@ -151,15 +179,16 @@ final class ZoneClocks {
 
   /**
    * The time that more than half of the zones that tell it have reached, or 0. If exactly half bear
-   * out much more of the claim, either half may be the wrong one, so it is 0 too.
+   * out much more of the claim, either half may be the wrong one, so it is 0 too. A count from an
+   * earlier note may be ahead, so it can only lower the result.
    */
   long reachedMs(Claim claim) {
+    return Math.min(reachedMs(claim, this::canTell), reachedMs(claim, this::hasTime));
+  }
+
+  private long reachedMs(Claim claim, Predicate<Heard> votes) {
     long[] votesMs =
-        answering().stream()
-            .filter(this::canTell)
-            .mapToLong(it -> voteMs(it, claim))
-            .sorted()
-            .toArray();
+        answering().stream().filter(votes).mapToLong(it -> voteMs(it, claim)).sorted().toArray();
     if (votesMs.length == 0) {
       boolean isShort = Math.abs(claim.timeMs() - stoppedMs()) <= Timekeeper.BELIEVED_MS;
       return isShort && !answering().isEmpty() ? stoppedMs() : 0;
@@ -239,13 +268,19 @@ final class ZoneClocks {
   }
 
   private String describe(Heard zone) {
-    return zone.wallMs() == 0
-        ? zone.zone() + " runs an earlier release, which cannot tell the time"
-        : "by the %s of %s, %d s have passed"
-            .formatted(
-                zone.countMs() > 0 ? "count" : "wall clock",
-                zone.zone(),
-                (timeMs(zone) - notebook.note.getElapsedMs()) / 1000);
+    if (zone.wallMs() == 0) {
+      return zone.zone() + " runs an earlier release, which cannot tell the time";
+    }
+    long untoldMs = untoldMs(zone);
+    String doubted =
+        ", of which %d s are not counted, since it missed a change of the shard's clocks"
+            .formatted(untoldMs / 1000);
+    return "by the %s of %s, %d s have passed%s"
+        .formatted(
+            zone.countMs() > 0 ? "count" : "wall clock",
+            zone.zone(),
+            (timeMs(zone) + untoldMs - notebook.note.getElapsedMs()) / 1000,
+            untoldMs < 1000 ? "" : doubted);
   }
 
   private List<Heard> answering() {

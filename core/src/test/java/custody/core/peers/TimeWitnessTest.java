@@ -37,6 +37,17 @@ final class TimeWitnessTest {
     assertThat(countMs()).isZero();
   }
 
+  @Test
+  void itCitesTheNoteThatCameWithItsCount() {
+    witness.onReply(AdvanceReply.newBuilder().setCountMs(TOLD_MS).setNotedMs(7).build(), 0);
+    witness.onReply(AdvanceReply.newBuilder().setNotedMs(8).build(), 0);
+    witness.onReply(AdvanceReply.newBuilder().setCountMs(TOLD_MS).setNotedMs(9).build(), 5000);
+
+    var probe = AdvanceRequest.newBuilder();
+    witness.tell(probe);
+    assertThat(probe.getNotedMs()).isEqualTo(7);
+  }
+
   private long countMs() {
     var probe = AdvanceRequest.newBuilder();
     witness.tell(probe);

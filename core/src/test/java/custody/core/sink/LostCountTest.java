@@ -14,6 +14,7 @@ import custody.api.ExcuseZonesRequest;
 import custody.api.GetSinkRequest;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.core.Committed;
 import custody.core.Format;
@@ -50,6 +51,7 @@ final class LostCountTest {
     /** The shard's count less the true time, if its leader has been told. */
     long gapMs;
 
+    long notedMs;
     boolean isTold;
     long testimony;
 
@@ -60,11 +62,11 @@ final class LostCountTest {
       this.roster = Roster.issue(name, 1, List.of(root.verifierKey()), root);
     }
 
-    void probe() {
+    AdvanceReply send() {
       var probe = AdvanceRequest.newBuilder().setZone(name).setRoster(roster);
       if (!isOld) {
         probe.setWallMs(sink.nowMs() + wallAheadMs);
-        probe.setCountMs(isTold ? sink.nowMs() + gapMs + countAheadMs : 0);
+        probe.setCountMs(isTold ? sink.nowMs() + gapMs + countAheadMs : 0).setNotedMs(notedMs);
       }
       var replies = new ArrayList<Reply>();
       sink.leader.onRequest(
@@ -72,10 +74,15 @@ final class LostCountTest {
           Request.newBuilder().setAdvance(probe.setTestimony(testimony)).build(),
           replies::add);
       sink.settle();
-      AdvanceReply reply = replies.getFirst().getAdvance();
+      return replies.getFirst().getAdvance();
+    }
+
+    void probe() {
+      AdvanceReply reply = send();
       testimony = reply.getInquiry();
       if (reply.getCountMs() > 0) {
         isTold = true;
+        notedMs = reply.getNotedMs();
         gapMs = reply.getCountMs() - sink.nowMs();
       }
     }
@@ -329,15 +336,64 @@ final class LostCountTest {
   }
 
   @Test
-  @KnownBug(value = "unfinalized-shard-pays-early", failsWith = "the lateness")
   void norBeforeFormat6() {
     begin(new Format(5));
     slewBackByEightSeconds();
+    assertARebootMakesNoNewJobEarly();
+  }
+
+  @Test
+  void norIfNoLeaderSawThatSlewing() {
+    slewBackUnseenBeforeFormat6();
+    assertARebootMakesNoNewJobEarly();
+  }
+
+  @ParameterizedTest(name = "the shard hears the zones: {0}")
+  @ValueSource(booleans = {true, false})
+  void norIfTheShardIsFinalizedBeforeTheyHearIt(boolean hearsThem) {
+    slewBackUnseenBeforeFormat6();
+    var _ = sink.state.apply(new Committed(Format.NEWEST.entry(0)));
+    if (hearsThem) {
+      zones.forEach(Zone::send);
+    }
+    assertARebootMakesNoNewJobEarly();
+  }
+
+  @Test
+  void norDoTheyConfirmAnOutageThatAnUnfinalizedShardLeftOut() {
+    begin(new Format(5));
+    rebootAll(20 * MINUTE_MS, -20 * MINUTE_MS - 5000);
+    run(Timekeeper.PATIENCE_MS);
+    sink.pass(1000);
+    sink.settle();
+    assertARebootMakesNoNewJobEarly();
+  }
+
+  @Test
+  void countsFromAnEarlierNoteStillOutvoteAZoneThatEchoesWrongClocks() {
+    begin(new Format(5));
+    sink.pass(MINUTE_MS);
+    sink.settle();
+    zones.getFirst().probe();
+    zones.getFirst().countAheadMs = zones.getFirst().wallAheadMs = 55 * MINUTE_MS;
+    rebootAll(20_000, 55 * MINUTE_MS);
+    run(15_000);
+    assertOnTime();
+  }
+
+  private void slewBackUnseenBeforeFormat6() {
+    begin(new Format(5));
+    sink.pass(36_000);
+    slewTo(-3000);
+    sink = sink.restarted();
+  }
+
+  private void assertARebootMakesNoNewJobEarly() {
     beginJob("new");
     rebootAll(20_000, 0);
     run(15_000);
     assertThat(problem()).isEmpty();
-    assertThat(lateMs()).as("the lateness").isGreaterThanOrEqualTo(-Clocks.TOLERANCE_MS);
+    assertThat(lateMs()).as("the lateness").isBetween(0L, 23_500L);
   }
 
   @Test
@@ -349,14 +405,35 @@ final class LostCountTest {
     assertThat(lateMs()).as("the lateness").isBetween(0L, Clocks.TOLERANCE_MS);
   }
 
+  @Test
+  void theShardSaysHowMuchSlewingHasDelayedItsSteps() {
+    begin(Format.NEWEST);
+    slewBackByEightSeconds();
+    assertThat(info().getUncountedMs() - lateMs()).isBetween(-200L, 0L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0, 23000", "true, -5000, 5000", "true, 0, 0", "true, 600000, 0"})
+  void andHowMuchARebootHas(boolean zonesRunOn, long aheadMs, long delayMs) {
+    begin(new Format(5));
+    zones.forEach(zone -> zone.isTold = zonesRunOn);
+    rebootAll(22_000, aheadMs);
+    run(15_000);
+    assertThat(info().getUncountedMs()).isEqualTo(lateMs()).isBetween(delayMs, delayMs + 2000);
+  }
+
   private void slewBackByEightSeconds() {
     for (long lostMs = 50; lostMs <= 8000; lostMs += 50) {
       sink.pass(600);
-      Arrays.fill(sink.skewMs, -lostMs);
-      Arrays.fill(sink.monotonicSkewMs, -lostMs);
-      sink.adjusted.setSlewedMs(-lostMs);
+      slewTo(-lostMs);
       sink.settle();
     }
+  }
+
+  private void slewTo(long aheadMs) {
+    Arrays.fill(sink.skewMs, aheadMs);
+    Arrays.fill(sink.monotonicSkewMs, aheadMs);
+    sink.adjusted.setSlewedMs(aheadMs);
   }
 
   @Test
@@ -601,6 +678,22 @@ final class LostCountTest {
   @Test
   @KnownBug(value = "absent-zone-is-charged-a-wrong-boot", failsWith = "by the wall clock of z02")
   void suchAZoneDoesNotHoldUpTheNextBootWithRightClocks() {
+    bootFastWithoutAZoneAndThenRightWithIt();
+    assertThat(problem()).isEmpty();
+    assertOnTime();
+  }
+
+  @Test
+  void whileItDoesTheShardSaysWhatThatZonesClockReallyShows() {
+    bootFastWithoutAZoneAndThenRightWithIt();
+    assertThat(problem())
+        .contains("z01, 86 s have passed", "z02, 86 s have passed, of which 30 s are not counted");
+
+    assertThat(accept(OverdueSteps.PAY).hasAcceptClocks()).isTrue();
+    assertOnTime();
+  }
+
+  private void bootFastWithoutAZoneAndThenRightWithIt() {
     List<Zone> both = zones.subList(0, 2);
     zones = both;
     begin(Format.NEWEST);
@@ -616,8 +709,6 @@ final class LostCountTest {
     zones.getLast().isTold = false;
     rebootAll(20_000, 0);
     run(15_000);
-    assertThat(problem()).isEmpty();
-    assertOnTime();
   }
 
   private void excuseZ02() {
@@ -842,9 +933,11 @@ final class LostCountTest {
   }
 
   private String problem() {
-    return ask(Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()))
-        .getGetSink()
-        .getClockProblem();
+    return info().getClockProblem();
+  }
+
+  private SinkInfo info() {
+    return ask(Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance())).getGetSink();
   }
 
   private Reply ask(Request.Builder request) {

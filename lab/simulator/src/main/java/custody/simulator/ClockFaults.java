@@ -189,7 +189,7 @@ final class ClockFaults {
     }
     awaitEveryClock(shard);
     if (!isFinalized(shard)) {
-      excuseAnUncountedOutage(shard);
+      excuseAnUncountedOutage(shard, noteOf(shard).getElapsedMs());
     }
   }
 
@@ -212,15 +212,15 @@ final class ClockFaults {
     return shard.machines.stream().mapToLong(Machine::boot).sum();
   }
 
-  /** Before format 6, the outage is left out if no zone's leader has counted it. */
-  private void excuseAnUncountedOutage(SimulatedSink shard) {
+  /** Before format 6, the outage is left out if no zone's leader counts from the last note. */
+  private void excuseAnUncountedOutage(SimulatedSink shard, long notedMs) {
     world.time.after(
         500,
         () -> {
-          if (!world.timetable.doesAnyZoneCount(shard.name)) {
+          if (!world.timetable.doesAnyZoneCount(shard.name, notedMs)) {
             world.timetable.excuseLate(world.time.nowMs());
           } else if (!hasEveryOrigin(shard)) {
-            excuseAnUncountedOutage(shard);
+            excuseAnUncountedOutage(shard, notedMs);
           }
         });
   }

@@ -41,8 +41,8 @@ final class Timetable {
   private final Timeline time;
   private final Map<String, Schedule> schedules = new HashMap<>();
 
-  /** By shard and zone, whether the last probe had a count of the time. */
-  private final Table<String, String, Boolean> hasCount = HashBasedTable.create();
+  /** By shard and zone, the note that the last probe's count of the time is from, or 0. */
+  private final Table<String, String, Long> citedNotes = HashBasedTable.create();
 
   private long excusedEarlyMs;
   private long excusedLateMs;
@@ -61,14 +61,14 @@ final class Timetable {
     excusedLateMs += ms;
   }
 
-  boolean doesAnyZoneCount(String shard) {
-    return hasCount.row(shard).containsValue(true);
+  boolean doesAnyZoneCount(String shard, long fromNoteMs) {
+    return citedNotes.row(shard).containsValue(fromNoteMs);
   }
 
   /** A first step is due when the sink first hears of its job's Create. */
   void onArrival(String shard, AdvanceRequest request) {
     if (request.getWallMs() > 0) {
-      hasCount.put(shard, request.getZone(), request.getCountMs() > 0);
+      citedNotes.put(shard, request.getZone(), request.getCountMs() > 0 ? request.getNotedMs() : 0);
     }
     for (Bundle bundle : request.getBundlesList()) {
       OpenBundle open = Committed.tryOpen(bundle);
