@@ -72,11 +72,13 @@ final class ArchiveIdentity {
         && (payments.archived() > 0 || files.needsLabel());
   }
 
-  boolean lacksLabel() {
-    return files.needsLabel()
-        && payments.archived() == 0
-        && state.format().has(6)
-        && !notebook.note.hasArchiveLabel();
+  private boolean lacksLabel() {
+    return files.needsLabel() && payments.archived() == 0 && !notebook.note.hasArchiveLabel();
+  }
+
+  /** Before format 6 a label lasts for one term, so none is written until a file needs it. */
+  boolean wantsEarlyLabel() {
+    return lacksLabel() && state.format().has(6);
   }
 
   boolean isLabelling() {

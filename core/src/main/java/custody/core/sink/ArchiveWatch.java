@@ -57,7 +57,7 @@ final class ArchiveWatch {
       identity.require(
           this::checkNextFile,
           refused -> onChecked(refused.reason(), () -> !label.equals(identity.currentLabel())));
-    } else if (isServing && identity.lacksLabel()) {
+    } else if (isServing && identity.wantsEarlyLabel()) {
       // The directory need not exist yet.
       identity.require(this::onPassed, _ -> onPassed());
     } else {

@@ -52,10 +52,11 @@ final class Notebook {
     }
   }
 
-  /** Until format 6, only this leader knows what it has measured of the kernels and the zones. */
+  /** Until format 6, only this leader knows its label, and its measures of kernels and zones. */
   ShardNote loggable() {
     ShardNote.Builder copy = note.clone();
     if (!format.get().has(6)) {
+      copy.clearArchiveLabel();
       copy.clearZoneClocks().getProcessesBuilderList().forEach(it -> it.clearAdjustments());
     }
     return copy.build();

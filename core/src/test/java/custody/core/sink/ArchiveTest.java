@@ -214,6 +214,30 @@ final class ArchiveTest {
   }
 
   @Test
+  void norBeforeFinalizingThoughThatLogsNoLabel() {
+    pay(1, 1);
+    sink.ledger.putTotals(sink.ledger.totals().toBuilder().setFormat(5).build());
+    var own = Stream.generate(HashMap<ArchiveFile, List<ByteString>>::new).limit(3).toList();
+
+    for (int term = 0; term < 6; term++) {
+      sink = new PayingSink(sink.restarted().rows, own.get(term % 3), 1 + term);
+      sink.otherArchives.addAll(own);
+      archive(Long.MAX_VALUE);
+    }
+    assertThat(sink.ledger.payments().freed()).isZero();
+
+    sink.archived.clear();
+    sink.otherArchives.clear();
+    assertThat(archive(Long.MAX_VALUE).getArchived()).isEqualTo(JOBS);
+    idle();
+    assertThat(info().getFormat()).isEqualTo(5);
+    assertThat(sink.log)
+        .flatMap(entry -> new Committed(entry).commands())
+        .anyMatch(Command::hasNoteShard)
+        .noneMatch(command -> command.getNoteShard().hasArchiveLabel());
+  }
+
+  @Test
   void norDoesALabelCountThatOnlyItsWriterSees() {
     pay(1, 1);
     sink.otherArchives.add(new HashMap<>());
