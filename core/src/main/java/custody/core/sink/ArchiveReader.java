@@ -113,6 +113,15 @@ final class ArchiveReader {
         : block.getValue();
   }
 
+  /** The same, but only as far as an operator has accepted the loss. */
+  long lostThrough(long sequence) {
+    return Math.min(unreadableThrough(sequence), lost.through(sequence));
+  }
+
+  boolean isGivenUp(long sequence) {
+    return lost.has(sequence);
+  }
+
   /** Goes on once the payment after this one is at hand, or with the reason why it is not. */
   void prepare(long after, Consumer<Optional<Refused>> next) {
     try {

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * Says which shipped payments a database lacks. It holds a copy of the ledger, and decides nothing.
  */
 public final class Feed {
-  /** A database has every payment up to the sequence, and the mark covers them. */
+  /** A database has every payment up to the sequence that is not lost, and the mark covers them. */
   public record Cursor(long sequence, Mark mark) {}
 
   /** What takes a database from one cursor to the next. */
@@ -76,6 +76,20 @@ public final class Feed {
    */
   public long skipUnreadable(long sequence) {
     return Math.max(sequence, archive.unreadableThrough(sequence + 1));
+  }
+
+  /**
+   * Passes the unreadable payments that follow the cursor, if an operator has accepted their loss.
+   * They leave a gap in the sequence, at which a reader waits.
+   */
+  public Cursor skipLost(Cursor cursor) {
+    long last = gate.isOpen() ? archive.lostThrough(cursor.sequence() + 1) : 0;
+    return last == 0 ? cursor : new Cursor(last, shipper.mark());
+  }
+
+  /** Whether an operator has accepted the loss of this payment. */
+  public boolean isGivenUp(long sequence) {
+    return archive.isGivenUp(sequence);
   }
 
   /** Refuses a cursor that is not in this shard's history. It needs nothing from the archive. */

@@ -33,6 +33,12 @@ final class LostFiles {
     return accepted.contains(sequence);
   }
 
+  /** If this payment is given up, the last of those in a row that are. Otherwise 0. */
+  long through(long sequence) {
+    Range<Long> lost = accepted.rangeContaining(sequence);
+    return lost == null ? 0 : lost.upperEndpoint() - 1;
+  }
+
   long count() {
     return accepted.asRanges().stream()
         .mapToLong(lost -> lost.upperEndpoint() - lost.lowerEndpoint())

@@ -138,7 +138,10 @@ final class Feeder implements AutoCloseable {
 
   private void checkLast(List<Payment> last) throws InterruptedException {
     for (Payment payment : last) {
-      prepare(payment.getSequence() - 1);
+      Optional<Refused> failure = prepare(payment.getSequence() - 1);
+      if (failure.isPresent()) {
+        throw failure.get();
+      }
     }
     errand.<Boolean>onLoop(done -> {
       last.forEach(feed::requireOwn);
@@ -174,14 +177,18 @@ final class Feeder implements AutoCloseable {
   }
 
   private Page pageAfter(Cursor cursor) throws InterruptedException {
-    prepare(cursor.sequence());
-    return errand.onLoop(done -> done.accept(feed.after(cursor)));
-  }
-
-  private void prepare(long after) throws InterruptedException {
-    Optional<Refused> failure = errand.onLoop(done -> feed.prepare(after, done));
-    if (failure.isPresent()) {
+    Optional<Refused> failure = prepare(cursor.sequence());
+    if (failure.isEmpty()) {
+      return errand.onLoop(done -> done.accept(feed.after(cursor)));
+    }
+    Cursor next = errand.onLoop(done -> done.accept(feed.skipLost(cursor)));
+    if (next.equals(cursor)) {
       throw failure.get();
     }
+    return new Page(List.of(), next);
+  }
+
+  private Optional<Refused> prepare(long after) throws InterruptedException {
+    return errand.onLoop(done -> feed.prepare(after, done));
   }
 }

@@ -62,12 +62,16 @@ final class Mender {
     long after = counted < fed ? counted : 0;
     long through = Math.min(fed, after + STEPS_AT_ONCE);
     counted = tables.lastBeforeGap(after, through);
-    isMending = counted < through;
-    if (isMending) {
+    isMending = counted < through && !isGivenUp(counted + 1);
+    if (counted < through) {
       counted = mendPage(tables, counted, fed);
     }
     counted = counted < fed ? counted : 0;
     compared = mendPage(tables, compared, fed);
+  }
+
+  private boolean isGivenUp(long sequence) throws InterruptedException {
+    return errand.<Boolean>onLoop(done -> done.accept(feed.isGivenUp(sequence)));
   }
 
   /** Returns how far it got. It passes over what the archive cannot give, until the next round. */

@@ -10,7 +10,6 @@ import custody.api.ArchivePaymentsRequest;
 import custody.api.DatabaseInfo;
 import custody.api.Request;
 import custody.api.Write;
-import custody.knownbug.KnownBug;
 import custody.lineage.HashedRecord;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -99,14 +98,15 @@ final class ArchivedFeedTest {
         .atMost(Duration.ofMinutes(2))
         .until(() -> cold.info().getDatabase().getProblem().contains("cannot read"));
     assertThat(cold.info().getAwaiting()).isEmpty();
+    assertThat(cold.info().getDatabase().getSequence()).as("nobody has accepted the loss").isZero();
   }
 
   @Test
-  @KnownBug(value = "accepted-loss-stops-the-feed", failsWith = "the last payment that was fed")
   void anEmptyDatabaseGetsThePaymentsAfterAnAcceptedLoss(@TempDir Path archive) throws IOException {
-    loseTheFirstOfTwoPayments(archive).term().depose();
+    acceptLoss(loseTheFirstOfTwoPayments(archive)).term().depose();
+    String url = DATABASES.create("");
 
-    var next = new Calls(sink.elect(DATABASES.create("")));
+    var next = new Calls(sink.elect(url));
 
     DatabaseInfo database =
         await()
@@ -115,9 +115,29 @@ final class ArchivedFeedTest {
                 () -> next.info().getDatabase(),
                 it -> it.getSequence() == 2 || it.getProblem().contains("cannot read"));
     assertThat(database.getSequence()).as("the last payment that was fed").isEqualTo(2);
+    assertThat(archive(next).getArchived()).isEqualTo(2);
+
+    Databases.run(url, "UPDATE custody.steps SET lines = NULL");
+    awaitCounted(url, "2");
+    assertThat(next.info().getDatabase().getProblem()).as("after a search for gaps").isEmpty();
+
+    String folder = "0".repeat(16);
+    try (var files = Files.list(archive.resolve("lost", folder))) {
+      for (Path file : files.toList()) {
+        Files.move(file, archive.resolve("sink", folder).resolve(file.getFileName()));
+      }
+    }
+    awaitCounted(url, "1", "2");
   }
 
-  /** Returns the leader that has accepted the loss. */
+  private static void awaitCounted(String url, String... sequences) {
+    String query = "SELECT sequence FROM custody.steps WHERE lines = 1 ORDER BY sequence";
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> Databases.run(url, query), List.of(sequences)::equals);
+  }
+
+  /** Returns the leader. */
   private Calls loseTheFirstOfTwoPayments(Path archive) throws IOException {
     sink.archive = archive;
     var leader = new Calls(sink.elect(null));
@@ -126,6 +146,10 @@ final class ArchivedFeedTest {
     assertThat(archive(leader).getArchived()).isOne();
     leader.write(sink.z1, step(job, 2, effect(2)));
     Files.move(archive.resolve("sink"), archive.resolve("lost"));
+    return leader;
+  }
+
+  private static Calls acceptLoss(Calls leader) {
     var accept = ArchivePaymentsRequest.newBuilder().setAcceptLostFiles(true);
     assertThat(
             leader
