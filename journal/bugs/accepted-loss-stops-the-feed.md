@@ -1,13 +1,13 @@
 # An accepted loss stops the feed of a new database
 
-**Found by** the tester of the sink's fixes (a model), on real processes. **Open.**
+**Found by** the tester of the sink's fixes (a model), on real processes.
 
-**How it shows.** A file of the archive is lost, and the operator accepts that. The database is then replaced by an empty one. It gets none of 11,550 payments, and archiving waits for it. Jobs pay, and `status` names the file.
+**How it showed.** A file of the archive was lost, and the operator accepted that. The database was then replaced by an empty one. It got none of 11,550 payments, and archiving waited for it. Jobs paid, and `status` named the file.
 
-**Cause.** The feed gives every payment in order, and cannot read those.
+**Cause.** The feed gave every payment in order, and could not read those.
 
-**What a fix needs.** The feed and `Mender` would have to pass the accepted gap. The manual's query would wait there, and the query of 0.4.0 would skip those payments with no sign. So the tables would also have to tell readers of the gap. That has not been tried.
+**Fix.** The feed passes a block if it cannot read it and an operator has accepted its loss. That leaves a gap in `sequence`, at which the manual's query waits. `Mender` does not report that gap, and fills it if the file comes back.
 
-**Way out.** Restore a dump that has the lost payments, or give the database up.
+**Test.** `ArchivedFeedTest.anEmptyDatabaseGets…` fails without the fix.
 
-**Test.** `ArchivedFeedTest.anEmptyDatabaseGets…`, which is expected to fail.
+**Cost.** The query of 0.4.0 passes such a gap with no sign, as it does during a restore. The changelog has the step that replaces it. `Mender` spends about two seconds on each lost block in every round, so a large loss makes it slower to find deleted rows.

@@ -10,14 +10,16 @@
 
 **Tests.** `ArchiveTest.nothingIsFreedIntoADirectoryThatLacksTheLastFile` and `norIsTheFirstFile…` fail without their halves.
 
-**Cost.** Two reads for each file. The label needs format 6. A lost file or label stops archiving until [the operator accepts the loss](lost-archive-blocks-archiving-for-good.md).
+**Cost.** Two reads for each file. Logging the label needs format 6. A lost file or label stops archiving until [the operator accepts the loss](lost-archive-blocks-archiving-for-good.md).
 
 **The rest of its kind.** On separate machines, a leader whose storage was not mounted logged a label that only it could see. And "every replica has read the file" did not prove a shared directory: each leader in turn writes the same file, so with `--accept-lost-files` the third freed 70 payments into three mount points, on real processes.
 A label now counts only once every replica has read it, and no first file is written without one. No two leaders write the same label, so that is a proof. `nothingIsFreedIntoDirectoriesThatEachReplicaHasToItself` and `norDoesALabelCount…` fail without this. It costs a write each second for as long as some replica cannot read the label.
 
-**What no label can show.** Replicas on one machine do share the directory under a mount point. Take one run in which the operator chose a local directory, as released set-ups do, and another in which storage will be mounted there tomorrow. The settings and the bytes are the same, and the first must archive. In the second, the mount hides the files and `status` fails, until they are copied out from under it. A shard that is not finalized has no label, and so no proof on separate machines either.
-`paymentsOutliveAFirstMount…` shows this, and is expected to fail.
+**Before finalizing.** Such a shard had no label, and so no proof on separate machines either. Its leader now writes one before the first file, and keeps it in memory, since the log cannot hold it. Without that, `norBeforeFinalizing…` frees 50 payments into three mount points. A replica of 0.4.0 cannot read a label, so the first file waits until all are upgraded. Refusing that file until `finalize` was turned down, since a shard that came from 0.2.0 may archive before that.
 
-**Turned down.** A marker that the operator must make. It would break every released set-up, and could be made under the mount point just as well. Looking the directory up in `/etc/fstab` would miss mount units, containers and mounts made by hand.
+**One machine: open.** Its replicas do share the directory under a mount point. Take one run in which the operator chose a local directory, and another in which storage will be mounted there tomorrow. Up to `ledger archive`, the settings, the commands and the bytes are the same. The first must free its payments, or no local archive ever frees a disk. The second must not. So no rule in the shard gets both right.
+In the second run nothing is destroyed. The mount hides the files and `status` fails, until they are copied out from under it. `paymentsOutliveAFirstMount…` shows this, and is expected to fail.
+
+**Turned down.** A marker that the operator must make would catch a mount that fails unnoticed. But it is a new step that breaks every released set-up, as well as the script hung-archive-is-never-read-again, which archives into a plain directory. And it could be made under the mount point just as well. Requiring a file system of its own breaks the same set-ups. Looking the directory up in `/etc/fstab` would miss mount units, containers and mounts made by hand.
 
 **The tester of the fix** (a model) found lost-archive-blocks-archiving-for-good in its first form. A tester (a model) later unmounted the archive in one run, and the label refused the first file.

@@ -81,3 +81,8 @@ On 0.3.1 it fails with "the sink has halted again", and its control passes. On t
 -    if CONTROL: start('z02')
 +    if CONTROL: unmute(); kill('z02-w1'); worker('z02')
 ```
+
+## The feed behind an accepted loss
+
+`ArchivedFeedTest.aDatabaseThatNeedsALostFileKeepsNoColdShardWaiting` needs a feed that is stuck at a lost file. An accepted loss [no longer stops the feed](../bugs/accepted-loss-stops-the-feed.md), so nobody accepts the loss in that test now. Its assertions stay, and it also requires that nothing is fed.
+`anEmptyDatabaseGets…` is no longer expected to fail, and also checks archiving, `status` and the file's return.
