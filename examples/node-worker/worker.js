@@ -92,17 +92,29 @@ function start(run) {
   execute(run).catch((error) => {
     if (!isLive(run)) return;
     isProven = false;
-    // An error's text may quote the state, so other sites hear only its name.
-    const failed = `step ${run.computing} failed: `;
-    run.failure = {
-      problem: wellFormed(`${failed}${error}`.slice(0, 1024)),
-      publicProblem: `${failed}${error instanceof Refused ? error.message : error?.name}`,
-    };
+    run.failure = failureOf(`step ${run.computing} failed: `, error);
     const wasFailing = isFailing();
     failedAtMs = performance.now();
     if (isFailing() && !wasFailing) reportInventory(false);
     report(run, 'FAILED', run.failure);
   });
+}
+
+/**
+ * An error's text may quote the state, so other sites hear only its name.
+ * @param {string} failed
+ * @param {any} error
+ */
+function failureOf(failed, error) {
+  try {
+    return {
+      problem: wellFormed(`${failed}${error}`.slice(0, 1024)),
+      publicProblem: `${failed}${error instanceof Refused ? error.message : error?.name}`,
+    };
+  } catch {
+    const problem = `${failed}it threw a value that cannot be printed`;
+    return { problem, publicProblem: problem };
+  }
 }
 
 /** Whether this worker may be unable to run its kind, as when it lacks a library. */

@@ -146,4 +146,17 @@ for (const sendPages of [false, true]) {
   assert.deepEqual([listed.size, listed.has('sound')], sendPages ? [5005, true] : [1000, false]);
 }
 
+// A step may throw what cannot be printed. Only its own job fails.
+for (const thrown of [Object.create(null), Symbol(), { name: Symbol() }]) {
+  await sleep(5);
+  reports.length = 0;
+  const parse = mock.method(JSON, 'parse', () => {
+    throw thrown;
+  });
+  start(`odd-${sequence}`, 1);
+  parse.mock.restore();
+  const { job, event } = await next(reports);
+  assert.deepEqual([job, event], [`odd-${sequence - 1}`, 'FAILED']);
+}
+
 process.exit(0); // A worker never ends.
