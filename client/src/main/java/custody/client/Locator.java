@@ -65,8 +65,23 @@ final class Locator {
           Status.Code.UNAVAILABLE,
           "the job \"%s\" was last in %s, which is declared lost: ask again once that write-off is final"
               .formatted(job, head.getZone()));
+    } else if (!atSink.hasHead() && isOnlyReserved(job, atSink.getReservedBy())) {
+      throw unknown(job);
     }
     return follow(job, atSink.hasHead() ? atSink.getHead().getZone() : atSink.getReservedBy());
+  }
+
+  /** Its zone may not know yet that it was restored, so the others are asked too. */
+  private boolean isOnlyReserved(String job, String by) {
+    return !client.isWrittenOff(by)
+        && neverHad(await(ask(by, job)))
+        && askAll(job).stream().map(CustodyClient::await).allMatch(Locator::neverHad);
+  }
+
+  private static boolean neverHad(JobInfo info) {
+    return info.getStatus() == JobInfo.Status.DEPARTED
+        && info.getDestination().isEmpty()
+        && !info.getZoneRestored();
   }
 
   /**

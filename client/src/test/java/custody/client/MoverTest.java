@@ -123,6 +123,23 @@ class MoverTest {
         .isBetween(1, (int) client.timeout().toMillis() - 1);
   }
 
+  @Test
+  void anIdThatIsOnlyReservedIsNoJobUnlessAZoneHasOrMayHaveForgottenIt() {
+    atSink = SinkJob.newBuilder().setReservedBy("z01").build();
+    serveSink();
+    JobInfo stranger = JobInfo.newBuilder().setStatus(JobInfo.Status.DEPARTED).build();
+    sites.serve("z01", _ -> Reply.newBuilder().setGetJob(stranger));
+    serve("z02", JobInfo.Status.RUNNING);
+    assertThat(await(client.locate("j")).getZone()).isEqualTo("z02");
+
+    sites.serve("z02", _ -> Reply.newBuilder().setGetJob(stranger));
+    assertThat(failure(client.locate("j")).code()).isEqualTo(Status.Code.NOT_FOUND);
+
+    sites.serve(
+        "z01", _ -> Reply.newBuilder().setGetJob(stranger.toBuilder().setZoneRestored(true)));
+    assertThat(failure(client.locate("j")).code()).isEqualTo(Status.Code.UNAVAILABLE);
+  }
+
   private void writeOff(String zone) {
     Site site = Objects.requireNonNull(sites.directory.site(zone));
     sites.directory.learn(
