@@ -16,6 +16,7 @@ import custody.api.PeerCall;
 import custody.api.Policy;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.knownbug.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Links that go dark, one way or both, between zones and towards the sink. */
 class CutLinksTest extends Script {
+  @Test
+  @KnownBug(value = "sender-keeps-a-state-until-it-hears", failsWith = "states at the sender")
+  void aSenderErasesTheStateThoughItsReceiverFallsSilentAfterTheAdmit() {
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    z1.operator.move(JOB, "z2");
+    until(() -> z2.view().holds(JOB));
+    network.cut("z1", "z2");
+    verdicts.remove();
+    seconds(300);
+    int kept = PayingJob.countStatesIn(z1.store());
+
+    network.heal();
+
+    until(() -> PayingJob.countStatesIn(z1.store()) == 0);
+    assertThat(kept).as("states at the sender").isZero();
+  }
+
   @Test
   void aJobKeepsPayingAtHomeWhileItsDestinationIsSilent() {
     network.cut("z1", "z2");
