@@ -93,8 +93,10 @@ record GovernanceDesk(
       return;
     }
     SetPolicyRequest change = request.toBuilder().setPolicy(asked).build();
+    boolean isNew = isNew();
     awaitComparison(
-        this::mayTakePolicy, () -> answer.attempt(() -> replaceIfSound(caller, change, answer)));
+        this::hasComparedWithAShard,
+        () -> answer.attempt(() -> replaceIfSound(caller, change, isNew, answer)));
   }
 
   private void awaitComparison(BooleanSupplier hasCompared, Runnable action) {
@@ -102,19 +104,26 @@ record GovernanceDesk(
     restores.once(() -> hasCompared.getAsBoolean() || term.nowMs() >= deadlineMs, action);
   }
 
-  /** A new zone needs its rules before any site knows it, and so before it can compare. */
-  private boolean mayTakePolicy() {
+  private boolean hasComparedWithAShard() {
+    return sink.all().stream().anyMatch(SinkLink::hasCompared);
+  }
+
+  /**
+   * Whether no shard has ever served the zone, and its tree has only rosters. Such a zone needs its
+   * rules before the sink knows it, and so before it can compare.
+   */
+  private boolean isNew() {
     ZoneState zone = term.state();
-    return sink.all().stream().anyMatch(SinkLink::hasCompared)
-        || (zone.archive().tree().size() == 1
-            && zone.otherZones().stream().noneMatch(peer -> zone.peers().get(peer).hasAdvert()));
+    return sink.all().stream().allMatch(shard -> shard.mark().getPosition() == 0)
+        && zone.archive().tree().size() == zone.archive().rostersOf(zone.name()).size();
   }
 
   /** Z2: a policy that a backup confirmed would be lost when the true disks are put back. */
-  private void replaceIfSound(Caller caller, SetPolicyRequest change, Answer answer) {
+  private void replaceIfSound(
+      Caller caller, SetPolicyRequest change, boolean isNew, Answer answer) {
     if (term.state().restoration().isRestored()) {
       throw term.state().restoration().refusal("its policy cannot be changed");
-    } else if (!mayTakePolicy()) {
+    } else if (!isNew && !hasComparedWithAShard()) {
       throw Refused.notNow(
           "%s has not heard from the sink since it restarted, and may be running on a backup; set the policy again once it has"
               .formatted(term.state().name()));
