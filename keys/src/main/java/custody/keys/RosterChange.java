@@ -38,6 +38,7 @@ public record RosterChange(SiteChange change, boolean acceptsRisk) {
     long lastSigned = Rotation.roster(change.directory()).version();
     change.tellItself();
     Roster before = change.sites().roster(zone.getName());
+    Rotation.noteInForce(change.directory(), before);
     List<Roster> history = change.sites().rosters(zone.getName());
     List<String> retired = retiredKeys(zone, history, before);
     var keys = new ArrayList<String>();

@@ -134,6 +134,13 @@ public final class Rotation {
         : Roster.open(KeyFiles.read(keys.previousRoster()), site.getName(), site.getRootKey());
   }
 
+  /** Has {@link #installedRoster} catch up with the zone, as after a command that was killed. */
+  static void noteInForce(Path directory, Roster inForce) {
+    if (inForce.version() > installedRoster(directory).version()) {
+      KeyFiles.write(new SiteDirectory(directory).previousRoster(), inForce.note());
+    }
+  }
+
   /** The version of the newest roster that the description retires, or 0. */
   static long newestRetired(Site zone) {
     return zone.getRetiredRostersList().stream()
@@ -143,17 +150,16 @@ public final class Rotation {
   }
 
   /**
-   * Signs a roster with one key for each replica. It follows both {@link #roster}, which may have
-   * come from a backup, and the version that is in force.
+   * Signs a roster with one key for each replica. It follows {@link #roster}, the version that is
+   * in force and the one after the newest retired one, since any of those may come from a backup.
    */
   public static Roster nextRoster(Path directory, long inForce, List<String> verifierKeys) {
     var keys = new SiteDirectory(directory);
     var last = roster(directory);
     var root = SigningKeys.read(keys.rootKey());
+    long used = Math.max(Math.max(last.version(), inForce), newestRetired(keys.site()) + 1);
     KeyFiles.write(keys.previousRoster(), installedRoster(directory).note());
-    KeyFiles.write(
-        keys.roster(),
-        Roster.issue(last.zone(), Math.max(last.version(), inForce) + 1, verifierKeys, root));
+    KeyFiles.write(keys.roster(), Roster.issue(last.zone(), used + 1, verifierKeys, root));
     return roster(directory);
   }
 

@@ -230,16 +230,32 @@ class KilledChangesTest {
   @Test
   void oneKeyForTwoReplicasIsRefusedWithItsCause() {
     var sites = new FakeSites(home.resolve("z01"), 0);
+    giveReplica2TheKeyOfReplica1(sites);
+
+    assertThatThrownBy(() -> sites.run(change -> new RosterChange(change).apply(List.of())))
+        .isInstanceOf(ChangeException.class)
+        .hasMessageContaining("z01/replica-1 and z01/replica-2 have the same key");
+  }
+
+  @Test
+  void aRevokedKeyDoesNotReturnUnderAnotherReplicasName() {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    String old = sites.roster.keys().getFirst();
+    SigningKeys.add(sites.zone.resolve("replica-1"));
+    sites.run(change -> new RosterChange(change).apply(List.of(old)));
+    giveReplica2TheKeyOfReplica1(sites);
+
+    assertThatThrownBy(() -> sites.run(SiteChange::apply))
+        .hasMessageContaining("z01/replica-2 has no newer key than a revoked one");
+  }
+
+  private static void giveReplica2TheKeyOfReplica1(FakeSites sites) {
     List<String> lines =
         KeyFiles.read(sites.zone.resolve("replica-1/signing/0001.key")).lines().toList();
     var again = VerifierKey.of("z01/replica-2", VerifierKey.parse(lines.getFirst()).publicKey());
     KeyFiles.writeSecret(
         sites.zone.resolve("replica-2/signing/0002.key"),
         again + "\n" + String.join("\n", lines.subList(1, lines.size())));
-
-    assertThatThrownBy(() -> sites.run(change -> new RosterChange(change).apply(List.of())))
-        .isInstanceOf(ChangeException.class)
-        .hasMessageContaining("z01/replica-1 and z01/replica-2 have the same key");
   }
 
   @Test
@@ -348,6 +364,23 @@ class KilledChangesTest {
   }
 
   @Test
+  void aVersionIsNotUsedAgainThoughTheZoneAndItsRootDirectoryAreBothRestored() throws IOException {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    Roster backedUp = sites.roster;
+    SigningKeys.add(sites.zone.resolve("replica-1"));
+    var change = new RosterChange(new SiteChange(sites.zone, sites), /* acceptsRisk= */ true);
+    change.apply(List.of());
+    Files.writeString(new SiteDirectory(sites.zone).roster(), backedUp.note());
+    sites.roster = backedUp;
+    sites.replaced.clear();
+    for (int number = 1; number <= 3; number++) {
+      SigningKeys.add(sites.zone.resolve("replica-" + number));
+    }
+
+    assertThat(change.apply(List.of()).roster().version()).isEqualTo(3);
+  }
+
+  @Test
   void aRosterThatTheZoneHasRefusedDoesNotCountAsInstalled() {
     var sites = new FakeSites(home.resolve("z01"), 0);
     var keys = new ArrayList<>(sites.roster.keys());
@@ -359,6 +392,21 @@ class KilledChangesTest {
     }
 
     sites.run(SiteChange::apply);
+    assertThat(Rotation.installedRoster(sites.zone).keys()).isEqualTo(keys);
+  }
+
+  @Test
+  void oneThatItTookDoesThoughThatCommandWasKilledAndTheNextRefused() {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    var keys = new ArrayList<>(sites.roster.keys());
+    keys.set(0, SigningKeys.add(sites.zone.resolve("replica-1")));
+    sites.install(Rotation.nextRoster(sites.zone, 1, keys), /* acceptsRisk= */ false);
+    SigningKeys.add(sites.zone.resolve("replica-1"));
+    sites.refusesRosters = true;
+
+    assertThatThrownBy(() -> sites.run(change -> new RosterChange(change).apply(List.of())))
+        .hasMessage("refused");
+
     assertThat(Rotation.installedRoster(sites.zone).keys()).isEqualTo(keys);
   }
 
@@ -437,6 +485,7 @@ class KilledChangesTest {
     /** For how many more answers the token of replica 1 is silent. */
     int silentAnswers;
 
+    boolean refusesRosters;
     boolean killed;
     private int pointsLeft;
 
@@ -514,6 +563,9 @@ class KilledChangesTest {
 
     @Override
     public long install(Roster next, boolean acceptsRisk) {
+      if (refusesRosters) {
+        throw new ChangeException("refused");
+      }
       assertThat(next.note().equals(roster.note()) || next.version() > roster.version()).isTrue();
       write(() -> {
         replaced.add(roster);
