@@ -13,8 +13,11 @@ import custody.api.RecordType;
 import custody.core.zone.Cosigning;
 import custody.lineage.HashedRecord;
 import custody.lineage.Hashes;
+import custody.lineage.MemoryTiles;
+import custody.lineage.MerkleTree;
 import custody.lineage.Succession;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** A quorum that signs whatever it likes, in the name of a zone, with the keys that it is given. */
 final class Forger {
@@ -54,24 +57,25 @@ final class Forger {
         .setStateHash(Hashes.sha256(state));
   }
 
-  /** Certifies a tree that has only this record. */
-  Bundle certify(CustodyRecord.Builder draft) {
-    HashedRecord record = HashedRecord.of(draft.build());
+  /** Certifies a tree that has only these records. */
+  Bundle certify(CustodyRecord.Builder... drafts) {
+    var tree = new MerkleTree(new MemoryTiles(), 0);
+    var bundle = Bundle.newBuilder();
+    for (CustodyRecord.Builder draft : drafts) {
+      HashedRecord record = HashedRecord.of(draft.build());
+      bundle.addIndexes(tree.append(record.hash())).addRecords(record.bytes());
+    }
+    long size = tree.size();
+    ByteString root = tree.root(size);
     var certificate =
-        Certificate.newBuilder()
-            .setZone(zone)
-            .setRosterVersion(roster)
-            .setSize(1)
-            .setRoot(record.hash());
+        Certificate.newBuilder().setZone(zone).setRosterVersion(roster).setSize(size).setRoot(root);
     IntStream.range(0, 2)
         .forEach(replica ->
             certificate.addSignatures(
-                new Cosigning(keys.signer(roster, replica), replica, zone, 1, record.hash())
-                    .sign()));
-    return Bundle.newBuilder()
+                new Cosigning(keys.signer(roster, replica), replica, zone, size, root).sign()));
+    return bundle
         .setCertificate(certificate)
-        .addIndexes(0)
-        .addRecords(record.bytes())
+        .setProof(tree.prove(size, LongStream.range(0, size).toArray()))
         .build();
   }
 

@@ -3,6 +3,7 @@ package custody.simulator;
 import com.google.protobuf.ByteString;
 import custody.api.Advert;
 import custody.api.Alarm;
+import custody.api.Certificate;
 import custody.api.CustodyRecord;
 import custody.api.DrainInfo;
 import custody.api.Head;
@@ -113,6 +114,11 @@ final class ZoneView {
   boolean hasHeardAdmit(String job, long epoch) {
     Episode ending = state.ending(job, epoch);
     return ending != null && ending.getOutcome() == RecordType.ADMIT;
+  }
+
+  /** What a thief of a replica's data can compute. */
+  ByteString tag(Certificate checkpoint) {
+    return state.restoration().tag(checkpoint);
   }
 
   int countUnsettledTo(String zone) {

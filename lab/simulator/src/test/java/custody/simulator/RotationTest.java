@@ -88,6 +88,25 @@ final class RotationTest extends Script {
   }
 
   @Test
+  void evenIfTheJobWentOnToAThirdZone() {
+    seconds(2);
+    SimulatedSite.Backup backup = z2.backUp();
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    z2.operator.move(JOB, "z3");
+    until(() -> holds(z3));
+    seconds(2);
+
+    z2.restoreUnnoticed(backup);
+    z2.operator.rotateKeys().await();
+    seconds(5);
+    advances.remove();
+
+    assertPaysIn(z3);
+  }
+
+  @Test
   @KnownBug(value = "forgotten-hop-under-old-keys", failsWith = "steps of job")
   void orHadTheOldOnesRevoked() {
     assertPaysAfterAForgottenHop(() -> {

@@ -1,0 +1,102 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import custody.api.Bundle;
+import custody.api.CustodyRecord;
+import custody.api.Head;
+import custody.api.MoveReply.Outcome;
+import custody.api.PeerCall;
+import custody.api.RecordType;
+import custody.lineage.HashedRecord;
+import custody.lineage.Succession;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Z7: a thief has z2's retired keys and a replica's data, and z3 helps it. */
+final class RetiredKeysTest extends Script {
+  private final Forger thief = new Forger("z2", z2.keys);
+
+  @BeforeEach
+  void retireTheKeys() {
+    world.lineages.expectForks();
+    z2.operator.rotateKeys().await();
+    seconds(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"z1", "z3"})
+  void itForgesNoVerdictOnAnotherZonesMove(String allegedSender) {
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    Call move = z1.operator.move(JOB, "z2");
+    seconds(2);
+
+    show(thief.after(z1.view().head(JOB), RecordType.ADMIT).setPeer(allegedSender));
+
+    assertThat(requireNonNull(world.books.head(JOB)).getType()).isEqualTo(RecordType.SEAL);
+    envelopes.deliver();
+    assertThat(move.outcome()).isEqualTo(Outcome.RETURNED);
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void itTakesNoJobThatTheZoneHolds() {
+    moveAndWait(z1, z2);
+    Head held = z2.view().head(JOB);
+
+    show(sealToZ3(held).setJob("decoy"), sealToZ3(held));
+
+    assertPaysIn(z2);
+  }
+
+  @Test
+  void norOneWhoseRetireTheSinkLacks() {
+    moveAndWait(z1, z2);
+    assertPaysIn(z2);
+    Head held = z2.view().head(JOB);
+    var _ = network.hold(Packet::isAdvance);
+    z2.operator.retire(JOB);
+    until(() -> !holds(z2));
+
+    assertIsNotSigned(sealToZ3(held));
+  }
+
+  @Test
+  void norOneWhoseAbortTheZoneHasYetToHear() {
+    moveAndWait(z1, z2);
+    var _ = network.hold(it -> it.isVerdict() || (it.isEnvelope() && !it.isReclaim()));
+    z2.operator.move(JOB, "z1");
+    until(() -> z2.view().isUnsettled(JOB));
+    z2.operator.abort(JOB);
+    seconds(3);
+    CustodyRecord abort = requireNonNull(world.books.head(JOB));
+    assertThat(abort.getType()).isEqualTo(RecordType.ABORT);
+    Head aborted = Succession.headAfter(z2.view().head(JOB), HashedRecord.of(abort));
+
+    assertIsNotSigned(thief.after(aborted, RecordType.RETURN).setPeer("z1"));
+  }
+
+  private CustodyRecord.Builder sealToZ3(Head head) {
+    return thief.seal(head, "z3", ByteString.EMPTY);
+  }
+
+  private void assertIsNotSigned(CustodyRecord.Builder draft) {
+    long size = z2.view().treeSize();
+    show(draft);
+    assertThat(z2.view().isRestored()).as("it believes the tag").isTrue();
+    assertThat(z2.view().treeSize()).isEqualTo(size);
+  }
+
+  private void show(CustodyRecord.Builder... drafts) {
+    Bundle.Builder forged = thief.certify(drafts).toBuilder();
+    forged.getCertificateBuilder().setTag(z2.view().tag(forged.getCertificate()));
+    z2.hearCall("z3", PeerCall.newBuilder().setLostRecords(forged).build());
+    seconds(2);
+    z2.hearCall("z3", PeerCall.newBuilder().setLostRecords(forged).build());
+    seconds(2);
+  }
+}
