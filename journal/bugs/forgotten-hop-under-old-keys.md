@@ -19,7 +19,7 @@
 - The writer then knows of its restore. It appends those very records to its tree, and brings them to the sink under its present keys (`LostRecords`). The sink's rules are unchanged.
 - If the writer still holds the job, it keeps it by a Reassign, so the sink refuses the other branch and its calls end.
 
-So retired keys alone get nothing signed. A thief who also has the zone's disk, and a lying zone, still takes no job that the zone holds. That thief could forge the verdict of an open move until the keys are revoked, and the zone would then say that it was restored, as the same disk could already make it say.
+So retired keys alone get nothing signed. A thief who also had the zone's disk could take jobs, until [the rule was narrowed](signing-again-lets-retired-keys-take-jobs.md).
 `RotationTest.orWasASnapshotThatChangedThemBeforeItNoticed` and `aSnapshotKeepsAJobWhoseSealItForgot…` fail without the rule, and `aThiefOfRetiredKeysGetsNothingSignedAgain` without the tag's check.
 It costs 18 bytes in each certificate. The job waits until its zone reaches the restored one, and that reaches the sink. The records must have been signed at format 6, by keys that are not revoked.
 

@@ -6,7 +6,7 @@
 
 **Cause.** [An earlier fix](cold-zone-confirms-a-policy.md) has a zone that starts cold compare with the sink first. A new zone cannot, since the sink does not know it yet.
 
-**Fix.** A zone with no record and no peer's advert takes a policy at once (f2aa0225).
+**Fix.** A zone with no record and no peer's advert takes a policy at once (f2aa0225). [A later fix](half-announced-zone-takes-no-policy.md) replaced that rule.
 
 **Test.** `MistakenRestoreTest.aNewZoneTakesOneBeforeAnySiteKnowsIt`. The fixer did not see it fail, or run the tester's script again.
 

@@ -42,6 +42,8 @@ The changelog's entries for earlier releases are history, and were left as they 
 
 ### Words of 0.4.0 that could not hold
 
+"Only one of them pays" does hold for two zones, and is back. So is "finds out" with no caveat about when, since the old words named no time. Fewer jobs may stop than in 0.4.0, which let any job stop that the zone held.
+
 - **"The zone finds out if the sink or a peer has something that it lost."** Until that site says so, the zone has [the same disks and messages as a sound one](../bugs/restored-zone-misses-its-restore.md). 0.4.0's page on security said as much. The proofs that wait for `finalize` are ones that an unfinalized site must not store, so that it can go back, and 0.4.0 did not store them either. Its exception for new keys is gone.
 - **"Two zones may compute one epoch", and no two workers.** Take a backup while a job has had no worker in its epoch. The zone then gives it one, which needs no record, and that worker is cut off from the zone. Restored, the zone lacks nothing that any site has seen, and gives the same epoch to another worker. 0.4.0 did so too, and its simulator excused it.
   0.4.1 does this in more cases, for a reason. A restored zone cannot tell a dead worker from one that is cut off. It must go on paying, and a new epoch would be a record that its true disks lack.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import custody.api.Bundle;
+import custody.api.Caller;
 import custody.api.CloseRequest;
 import custody.api.GetRecordsRequest;
 import custody.api.JobInfo;
@@ -12,10 +13,13 @@ import custody.api.MoveReply.Outcome;
 import custody.api.PeerAnswer;
 import custody.api.Policy;
 import custody.api.RecordType;
+import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SetSiteRequest;
 import custody.api.Shards;
+import custody.api.Site;
 import custody.core.Leader;
+import custody.knownbug.KnownBug;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
 import java.util.List;
@@ -424,6 +428,56 @@ final class MistakenRestoreTest extends Script {
     assertThat(own.getCertificate().getSignedAgain()).isTrue();
     assertThat(z2.view().treeSize()).isEqualTo(size + 1);
     assertThat(z2.view().isRestored()).isFalse();
+  }
+
+  @Test
+  @KnownBug(value = "abort-revoked-before-its-return", failsWith = "leaves of z2")
+  void evenIfItsKeysAreRevokedBeforeTheSinkHasTheReturn() {
+    SimulatedSite.Backup backup = z2.backUp();
+    z2.operator.create("later", "eu").await();
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    z1.operator.move(JOB, "z2");
+    seconds(1);
+    Network.Tap back = network.hold(it -> it.isAdvance() && it.from().equals("z1"));
+    Runnable putTrueDisksBack = z2.restoreByMistake(backup);
+    envelopes.remove();
+    until(() -> holds(z1) && requireNonNull(world.books.head(JOB)).getType() == RecordType.ABORT);
+    putTrueDisksBack.run();
+    z2.operator.rotateKeys().await();
+    assertThat(tellTheSink(z2.keys.revoking(1)).hasSetSite()).isTrue();
+    seconds(2);
+    long size = z2.view().treeSize();
+
+    back.deliver();
+    assertPaysIn(z1);
+    seconds(10);
+
+    assertThat(z2.view().treeSize()).as("leaves of z2").isEqualTo(size + 1);
+  }
+
+  @Test
+  @KnownBug(value = "halted-sink-confirms-a-revocation", failsWith = "the sink has version 2")
+  void aRevocationThatTheSinkConfirmsOnABackupOutlastsIt() {
+    SimulatedSink sink = world.sinks.getFirst();
+    SimulatedSite.Backup backup = sink.backUp();
+    seconds(5);
+    SimulatedSite.Backup trueData = sink.backUp();
+    sink.restore(backup);
+    seconds(5);
+
+    boolean isConfirmed = tellTheSink(z3.keys.revoking(2)).hasSetSite();
+    sink.restore(trueData);
+    seconds(5);
+
+    assertThat(tellTheSink(z3.keys.revoking(3)).hasRefusal())
+        .as("the sink has version 2")
+        .isEqualTo(isConfirmed);
+  }
+
+  private Reply tellTheSink(Site site) {
+    var operator = new Caller(site.getName(), Caller.Role.OPERATOR, "ada");
+    var request = Request.newBuilder().setSetSite(SetSiteRequest.newBuilder().setSite(site));
+    return new Call(world, world.sinks.getFirst(), operator, request.build()).await();
   }
 
   /** Returns how to put z2's true disks back, once z1 has written its Return. */

@@ -1,0 +1,11 @@
+# abort-revoked-before-its-return
+
+**Found by** reading (a model), and shown in the simulator by the fixer of restored zones (a model).
+
+**How it shows.** A zone aborts a move on a backup. It gets its true disks back, and its keys are replaced and revoked, all before the sink has the sender's Return. The job pays, but the zone never signs that Abort again, so only revoked keys certify it.
+
+**Cause.** A shard keeps such an Abort for its zone only if it counts in the same advance as the Return.
+
+**Still open.** No fix was tried. The shard could keep the Abort's bundle when it first takes it, but that changes how entries are applied, and no payment is at risk.
+
+**Test.** `MistakenRestoreTest.evenIfItsKeysAreRevokedBeforeTheSinkHasTheReturn` is expected to fail.
