@@ -17,6 +17,7 @@ That left descriptions which were signed already. `custody verify` accepted a ke
 **Fix.** `RevokedKeys` is the one reader of the list, for auditors, zones, the sink and changes of roster. The Go verifier has the same rule. An entry revokes each key of which it is a part, or whose id or public key it holds. A longer entry that contains it takes its place, so that `z01/replica-1` need not revoke that replica's later keys.
 
 **Tests.** `ExportIT.rejectARevokedKeyThatWasCopiedBadly` runs both verifiers. It and `KilledChangesTest.soDoesOneThatAnEarlierReleaseListedCutShort` failed without the fix.
+So did both tests of `CutKeysTest`, for the sink and for a restored zone, and `ExportIT.aPartOfARevokedKey…` without the rule for longer entries.
 
 **Cost.** A very short entry, or an empty one, revokes every key that fits it until a whole one is listed. The sink goes by whole keys until format 6, so that its earlier logs replay alike.
 

@@ -199,6 +199,8 @@ class RowFileTest {
         "'{\"job\":\"a\"}{\"job\":\"b\"}' | line 1: not a JSON object",
         "'{\"job\":\"a\",\"job\":\"b\"}'  | given twice",
         "'{\"job\":[1]}'               | must be a string",
+        "'{\"job\":\"a\",\"state\":\"x\\ud83d\"}' | line 1",
+        "'{\"job\":\"a\",\"state\":\"\\ude00x\"}' | line 1",
       })
   void refusesWhatItCannotBeSureOf(String text, String cause) {
     assertThatThrownBy(() -> read(text + "\n"))

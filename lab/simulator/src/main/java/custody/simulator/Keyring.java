@@ -46,8 +46,15 @@ final class Keyring {
 
   /** A later description, in which these keys certify nothing. */
   Site revoking(long rosterVersion) {
+    return revoking(rosterVersion, 0);
+  }
+
+  /** The same, with each key copied without its last characters. */
+  Site revoking(long rosterVersion, int cutChars) {
     var site = site().toBuilder().setVersion(2);
-    signers(rosterVersion).forEach(key -> site.addRevokedKeys(key.verifierKey()));
+    signers(rosterVersion).stream()
+        .map(NoteSigner::verifierKey)
+        .forEach(key -> site.addRevokedKeys(key.substring(0, key.length() - cutChars)));
     return Descriptions.sign(site.build(), root);
   }
 
