@@ -59,3 +59,17 @@ Both stopped in their set-up, which needed something that a restored zone no lon
 @@ -13,0 +20 @@
 +    if tuple(map(int, re.search(r'(\d+)\.(\d+)\.(\d+)', must('--version')).groups())) >= (0, 4, 1): z02_runs_0_4_0()
 ```
+
+**forced-rotation-revives-retired-keys** counted the roster that the backup itself has, so it failed a command that refused and changed nothing. It now requires that a refusal leaves that very roster, and that new keys then replace every retired one. It passes, as does its control. No second reader has checked it.
+
+```diff
+@@ -17,2 +17,6 @@
+-    done = cli('keys', 'rotate-signing', 'z01', '--accept-risk'); revived = keys() & first
+-    return not revived, f'{len(revived)} retired keys are in force again, and the command exits with {done.code}'
++    backups = call('z01', 'GetZone')['roster']; done = cli('keys', 'rotate-signing', 'z01', '--accept-risk')
++    if done.code:
++        if call('z01', 'GetZone')['roster'] != backups: return False, 'the command failed, but installed a roster'
++        must('keys', 'add-signing', *folders); done = cli('keys', 'rotate-signing', 'z01', '--accept-risk')
++    revived = keys() & first
++    return not revived and not done.code, f'{len(revived)} retired keys are in force again, and the command exits with {done.code}'
+```
