@@ -23,3 +23,4 @@ In the second run nothing is destroyed. The mount hides the files and `status` f
 **Turned down.** A marker that the operator must make would catch a mount that fails unnoticed. But it is a new step that breaks every released set-up, as well as the script hung-archive-is-never-read-again, which archives into a plain directory. And it could be made under the mount point just as well. Requiring a file system of its own breaks the same set-ups. Looking the directory up in `/etc/fstab` would miss mount units, containers and mounts made by hand.
 
 **The tester of the fix** (a model) found lost-archive-blocks-archiving-for-good in its first form. A tester (a model) later unmounted the archive in one run, and the label refused the first file.
+Another (a model) ran `ledger archive` beside a replica of 0.4.0. It refused the first file, as it should, but its message names a missing `0-0-HASH.zip` and not the old release. That message is unchanged.

@@ -9,3 +9,9 @@
 **Why it stays.** That limit ends the elections which a faulty heir would cause. Without it, the term once rose by 353 in 30 s.
 
 **Test.** `IllLeaderTest.aReplicaThatWasOfferedTheLead…` is expected to fail. It allows a minute for the second handover.
+
+**Local changes that were turned down,** by reading.
+
+- A new offer whenever a replica's equipment rises. That happens each time a failing leader steps down, since a follower only probes the connection. A database that refuses all writes would send the lead round for ever.
+- A new offer once a follower's probe has failed and then passed. That would satisfy the test, but covers neither trigger above, since the probe passes throughout.
+- Two offers in five minutes. The third would wait instead.
