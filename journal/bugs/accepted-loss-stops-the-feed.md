@@ -11,3 +11,5 @@
 **Test.** `ArchivedFeedTest.anEmptyDatabaseGets…` fails without the fix.
 
 **Cost.** The query of 0.4.0 passes such a gap with no sign, as it does during a restore. The changelog has the step that replaces it. `Mender` spends about two seconds on each lost block in every round, so a large loss makes it slower to find deleted rows.
+
+**The tester of the fix** (a model) found that the feed held in ten checks. But `status` showed the feed's cursor as "Payments in the database", which was 1,925 where it had 1,540. It now says "Last payment in the database". That wording has no test.

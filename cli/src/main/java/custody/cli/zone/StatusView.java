@@ -89,7 +89,7 @@ final class StatusView {
       facts.add("Forks refused", sink.getForksRefused());
       facts.add("Off-site log", OffsiteStatus.of(sink));
       if (sink.hasDatabase()) {
-        facts.add("Payments in the database", sink.getDatabase().getSequence());
+        facts.add("Last payment in the database", sink.getDatabase().getSequence());
       }
     } else if (zone != null) {
       addFacts(facts, zone);
