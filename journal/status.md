@@ -12,26 +12,34 @@ This release only fixes bugs. This file says what is fixed, what is open, and wh
 | Found by three testers of the fixes up to 2b038f05 | 10 | All have a fix. Our own fixes caused four, and made one worse |
 | Found by three testers of 2b038f05 | 9 | Seven are fixed, and two are open. None lost data or paid a step twice or early |
 | Found by four testers of the later fixes | 15 | Ten are fixed, one in part, and four are open. Our own fixes caused at least ten |
-| Found by the tester of the last fixes | 3 | All are open, and our own fixes caused them |
+| Found by the tester of the last fixes | 3 | Our own fixes caused them. One is fixed |
+| Found by five testers of 048ef4b1 and later | 8 | One is fixed, one relabelled, and six are open. The tester of clients ran no cluster |
 
-The latest testers still found new bugs, so the work is not done.
+Of the middle rows' open bugs, visits-says-never-for-an-overruled-copy and accepted-loss-stops-the-feed are now fixed too. The latest testers still found new bugs, so the work is not done.
 
 ## Do first
 
 The README's known issues list the open bugs. These lose data, pay early or answer wrongly, and may have a fix left to try.
 
-1. [`visits` says "never"](bugs/visits-says-never-for-an-overruled-copy.md) for a zone whose copy was overruled.
-2. [An unfinalized shard can pay early](bugs/unfinalized-shard-pays-early.md) in two ways, by 8 s in one test. Its account argues that both need format 6, but promise 1 has one exception more than in 0.4.0.
-3. [An archive whose storage was never mounted](bugs/archive-dir-not-mounted.md) is still used on one machine, or before `finalize`.
-4. Rule Z7 gives retired keys some power. With a replica's data too, a thief can forge an open move's verdict until they are revoked. Judge that again.
-5. `abort --from` sends no epoch, so its late copy can still act. So can that of a `job retire` which exited with 3.
+1. [`visits` says "never"](bugs/visits-says-never-for-a-disputed-copy.md) for a zone with a disputed copy.
+2. [Seed 8453917 pays a step 1,419 ms early](bugs/seed-pays-a-step-early.md). Nobody has examined it.
+3. A restored sender calls a move done that then returns (seed 8390039), and a halted sink confirms a revocation that it may lose.
+4. [An unfinalized shard can pay early](bugs/unfinalized-shard-pays-early.md) if it is slewed ahead with no leader, as in 0.4.0.
+5. [An archive whose storage was never mounted](bugs/archive-dir-not-mounted.md) is still used on one machine.
+6. The late copy of a `job retire` that exited with 3 can still act.
+
+**Two tests still fail now and then on busy cores, and their causes are not fixed.**
+
+- At 048ef4b1, `RollingUpgradeIT#from040` passed 20 of 20, and `#from031` 18 of 20. `#from040` then failed in a whole run at 8030cc60.
+- The outside check passed 3 of 5. In one run it asked `departures` about an empty period. In the other, `verify --ask-sink` failed an export, and a restarted zone refused a policy.
 
 Then:
 
 - **Rehearsals in drains and rule Z7 are new and large.** Their testers found seven bugs around the first, and five around the second. If rehearsals go on causing bugs, undo them.
-- **[A half-announced zone takes no policy](bugs/half-announced-zone-takes-no-policy.md).** It needs only plain use, 0.4.0 does not have it, and it has no test yet.
+- **Rows marked "None yet" in the README lack their `@KnownBug` test.** Fixes for the two bugs of rehearsals were drafted, but did not land.
+- **Second readers:** a tester judged the simulator's `ClockFaults` and `Timetable` looser after c9cf8804. Nobody has read the replaced script for forced-rotation-revives-retired-keys, or the change to `Forger`.
 - **Promises.** "After a zone is restored" allows more than in 0.4.0. [Its account](promises/0.4.1.md) argues that the old words could never hold. [The fourth reading](changed-tests/0.4.1-fourth-reading.md) lists what promise 1 gave up, and a wide excuse for lateness in old formats.
-- **Runs that are owed on the last commit:** five whole runs in a row; `RollingUpgradeIT` 20 times and the outside check 5 times on busy cores; every script, control and earlier script; `demo` and `drain-storm`; three new seeds of `bad-day`, and one on 20 cores; a new tester's record of requests.
+- **Runs that are owed on the last commit:** five whole runs in a row; `RollingUpgradeIT` 20 times and the outside check 5 times on busy cores; every script, control and earlier script; `demo` and `drain-storm`; three new seeds of `bad-day`, and one on 20 cores; a new tester's record of requests (two at 048ef4b1, with 59,208 requests and 79 faults, broke no promise).
 - **The import** refuses 60 of 5,760 good files that its fixer made, where 0.4.0 refuses 11. Each could also be a file with a count or a total.
 - **In no model or random seed:** the rule that ends a cold wait beside a dead replica.
 - **No test of their own:** cut keys at the sink and in `Restoration`, the epoch of `abort`, `RowCopier`'s check of terms, a drain's rare kinds, and the paying bits of partial envelopes.
@@ -39,6 +47,7 @@ Then:
 
 ## Fixes that no tester has tried
 
+No tester ran the last fixes to policies and keys (bf8efe7d, 19a10fe3 and 8030cc60), to reserved ids, or the new label in `status`.
 These were only read: cut keys, the epochs of late calls, the survey's newcomers, the archive's label on separate mounts, the reader's query, masked boot ids, waking after a suspension, handovers for PostgreSQL, the last changes to the import and to `departures`, and the dry runs of `finalize` and write-offs.
 Nobody has seen the fixes that answered the last finds about clocks and copies, the warm-up, or the demo's logs.
 
@@ -64,9 +73,10 @@ Nobody has seen the fixes that answered the last finds about clocks and copies, 
 | 5062e6b4 | 32, at a load of 450 to 600 | 6 jobs failed. The lint and `SoundJobsTest` showed real faults, now mended. The outside check stalled for 65 s, partly for [slow handshakes](bugs/slow-handshake-is-called-a-cut.md). `everything-killed` took 34.7 s, which is K20. [`KeysIT` judged speed](changed-tests/0.4.1-chance-failures.md#keysit), and `DistributionIT` showed [a bug](bugs/slow-training-leaves-no-cache.md) |
 | fab2d6b5 | 28 | `OmittedReplicaTest` failed, for [a fault in a fix](bugs/rolled-back-pair-outvotes-five.md), now mended. The other 3,385 passed, in 797 s |
 | 2b038f05 | 32, twice | All 3,390 passed, in 617 and 639 s |
-| 83626219 | 12, at a load of 200 | 4 jobs failed. `NodeWorkerIT` and `ModuleRulesTest` showed faults in a fix, now mended. [`everything-killed`](changed-tests/0.4.1-chance-failures.md#drillits-everything-killed) took 30.7 s, which is [K20](bugs/K20.md#every-process-restarts-on-a-starved-machine). The outside check stalled for 43 s. Its sites needed 93 s to restart, so that looks like K20 too, but is not proved |
+| 83626219 | 12, at a load of 200 | 4 jobs failed. `NodeWorkerIT` and `ModuleRulesTest` showed faults in a fix, now mended. [`everything-killed`](changed-tests/0.4.1-chance-failures.md#drillits-everything-killed) took 30.7 s, which is [K20](bugs/K20.md#every-process-restarts-on-a-starved-machine). The outside check stalled for 43 s. Its sites needed 93 s to restart, but the stalls began after that, so the cause is unknown |
 | f2aa0225 | 16 | All 3,547 passed, in 1,264 s |
 | 048ef4b1 | 32, twice | All 3,557 passed, in 637 and 649 s |
+| 8030cc60 | 14, beside other work | `RollingUpgradeIT#from040` failed. The other 3,711 passed |
 
 These are the tests that used to fail by chance. They ran on two or three busy cores, at several commits.
 
@@ -80,6 +90,8 @@ These are the tests that used to fail by chance. They ran on two or three busy c
 
 ## Seeds
 
+Of about 300,000 seeds from 8340000, at commits up to bb37e245, twelve failed. Besides the two above, 8525036 and 8573350 leave jobs late. In 8344467, 8378425, 8384091, 8437236, 8488298, 8544452, 8570479 and 8598322, a call gets no answer or a job stops.
+
 The 40,000 seeds from 8300000 passed, at commits from 83626219 to 147084af. The last 22,000 had the stricter rules for restored zones. Of 8,500 other seeds, mostly of old formats, six failed. One was a bug, two needed the operator to finalize, and three got [a new excuse for lateness](changed-tests/0.4.1-clocks.md).
 
 ## The scripts
@@ -87,8 +99,8 @@ The 40,000 seeds from 8300000 passed, at commits from 83626219 to 147084af. The 
 Their sinks got `offsite=none` where they had no such setting, except in default-sink-pays-twice-after-restore.
 
 - **Of 0.4.0's 72, 70 passed at 147084af,** as did the 21 controls that ran. returned-jobs-find-their-room-taken has [a replacement](changed-tests/0.4.1-stalls.md), which passes. one-replica-gives-up-the-database stopped in its set-up, since replica 1 did not lead. A copy with more logging then passed, so the cause is unknown.
-- **Of the earlier releases' scripts, 106 ran at d0396117, and 103 passed.** The other three now have replacements, which pass: [two for zones](changed-tests/0.4.1-zones.md) and [one for the sink](changed-tests/0.4.1-ledger.md). About 60 have not run.
-- The tester's script for forced-rotation-revives-retired-keys still exits with 1. By reading, it counts the backup's roster, which the refused command leaves alone.
+- **Of the earlier releases' 106 scripts, 105 passed at 048ef4b1.** Three are replacements: [two for zones](changed-tests/0.4.1-zones.md) and [one for the sink](changed-tests/0.4.1-ledger.md). third-zone-stalls-a-move passes only with `--offsite`.
+- **Of the 72 controls, 70 passed at 048ef4b1.** The replaced returned-jobs-find-their-room-taken and write-off-list-grows-after-final stopped in their set-up.
 
 ## What the fixes cost
 
