@@ -4,7 +4,7 @@
   <parent>
     <groupId>custody</groupId>
     <artifactId>custody-parent</artifactId>
-    <version>0.4.1</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>custody-cli</artifactId>
 
@@ -220,7 +220,7 @@
           <forkCount>${e2e.forks}</forkCount>
           <environmentVariables>
             <!-- Halves the CPU that these short-lived processes use. -->
-            <CUSTODY_JAVA_OPTS>-XX:TieredStopAtLevel=1</CUSTODY_JAVA_OPTS>
+            <CUSTODY_JAVA_OPTS>-XX:TieredStopAtLevel=1 -Dcustody.practice=off</CUSTODY_JAVA_OPTS>
             <!-- SoftHSM finds its tokens only through the environment. -->
             <SOFTHSM2_CONF>${project.build.directory}/softhsm2.conf</SOFTHSM2_CONF>
           </environmentVariables>

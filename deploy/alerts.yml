@@ -4,7 +4,10 @@ groups:
   - name: custody-health
     rules:
       - alert: CustodySiteDown
-        expr: count by (site) (up{job="custody"}) unless max by (site) (custody_replica_leading) == 1
+        # A zone that was emptied may be stopped on purpose.
+        expr: >
+          count by (site) (up{job="custody"}) unless max by (site) (custody_replica_leading) == 1
+          unless on (site) label_replace(min by (peer) (custody_link_emptied) == 1, "site", "$1", "peer", "(.*)")
         for: 30s
         labels: {severity: page}
         annotations:
@@ -29,7 +32,9 @@ groups:
   - name: custody-trends
     rules:
       - alert: CustodyScrapeFailing
-        expr: up{job="custody"} == 0
+        expr: >
+          up{job="custody"} == 0
+          unless on (site) label_replace(min by (peer) (custody_link_emptied) == 1, "site", "$1", "peer", "(.*)")
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -90,7 +90,7 @@ Read beside our code: Netty's source at 4.2.21, which we run, and quiche's at be
 | We assumed | The source says | Now |
 | --- | --- | --- |
 | Repeats of a dial's first packets cost the far end next to nothing | Each is cheap. But `QuicheQuicServerCodec` begins a handshake for any hello, however old, on the socket's thread | That [wasted a starved replica's work](bugs/K26.md). Hellos now wait apart |
-| Repeating a packet changes nothing at the dialer | quiche times the round trip from the original, and waits three times that to repeat what is lost next | [Open](bugs/lost-handshake.md) |
+| Repeating a packet changes nothing at the dialer | quiche times the round trip from the original, and waits three times that to repeat what is lost next | A dial [repeats its own packets](bugs/lost-handshake.md) |
 | BBR's window never falls below its first | `bbr2.rs` makes the first its lower limit | Held, and guarded by `CarriersTest.everyMessageArrivesOnceThroughLoss` |
 | A packet that does not decrypt is dropped | `drop_pkt_on_err` does so once a connection has had a good one. Before that a server ends it | Held: `damagedReplayedAndInventedPacketsChangeNothing` |
 | Datagrams that find no room are lost, and no more | `doWrite` drops them after one retry, and quiche's full receive queue drops its oldest | Held |

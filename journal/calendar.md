@@ -80,7 +80,7 @@ So there are fewer rules, and more lines. The review had guessed 250 fewer lines
 The rules of 0.3.1 were these: a leap forward, with a margin; a leap back, with another threshold; a leap back after a reboot; the wait for a silent replica; noting origins, and again after drift; each job's shift;
 a schedule's start in a dispute; retries while set back; the wait of a last step's repeat; the time for zones; waits by the fastest clock; their cap; refusing only what could confirm; and noticing 0.3.0.
 
-The rules now are these: the count; the wait for a silent replica; an outage; a jump; accepting; noting origins; dropping readings of unknown age; waits from the job's row; the time for zones; waits by the fastest clock; and restarting a job that would oversleep.
+The rules now are these: the count; the wait for a silent replica; an outage; a jump; accepting; noting origins; dropping readings of unknown age; waits from the job's row; the time for zones; waits by the fastest clock; and cutting short a first wait that is too long.
 
 ### What the checks found
 

@@ -77,3 +77,13 @@ Three zones at 1% loss and 6,000 moves a minute paused for 100 to 457 ms when a 
 `uneven --seconds 30` has 2 million jobs, the mix of sizes and bursts, and starts cold. The first run collapsed, and had not settled two minutes after its last move. The drill's gates lost 2 million packets: each took threads in turn
 for TCP and UDP, so four of eight carried every packet. The sink's leader, which every zone waits for, was as starved as any of the 160 others. With 16 threads for packets and the sink not under `nice` (3eb4f820), it started in 34 s, settled
 1.4 s after its last move and left 50 GiB free. **But p99 was 5.1 s,** with a p50 of 304 ms and 46 ms of CPU a move, of which the UDP threads took 11. The first run also shows that a bottleneck which drops packets still feeds itself: 70,000 packets a second went on after the moves had ended.
+
+## One place that dials
+
+`LeaderStream` drove three finders: a search over gRPC, and a class of standbys for each carrier. Now `LeaderFinder` makes every call, and both carriers use one `Standbys`. The stream keeps only the call that was accepted.
+
+One rule replaced two. A standby's call is made at once if the stream wants a leader, and otherwise 1 to 3 s after the last. It is never made twice in 300 ms.
+
+The code is no shorter. We did not replace the search over gRPC with held calls, for two reasons. A TCP connection that a cut has caught sits out its backoff, so fresh dials must overlap it. And a command needs a follower's refusal to say why it has no leader.
+
+`RollingUpgradeIT` then ran three times on two starved cores, and broke its bound of 2 s twice, with 3.8 and 2.5 s. Both times, every process but at most one ran 0.3.1. The third run printed each late payment. Its longest stall came about 15 s into the last step of taking back, which ends with 0.3.1's `audit`, while the fair clock ran at a fifth of its speed. So we suspect the machine, but did not run the old dialer beside it.

@@ -47,3 +47,16 @@ An operator's trial found that the page could show all as well when it was not.
 
 A test paused a zone that a job had visited, and expected "Incomplete". It got "Verified", rightly: both
 ends of a hop keep its records, so only a job's Create is in one place alone.
+
+## Testing bad days without a cluster
+
+`ConsoleIT` and `ConsoleAlarmsIT` take about 350 s together, mostly to start clusters and break them. So `ConsoleServer` now takes
+its readings from two functions, and `ConsolePagesIT` makes up the sites' answers as API messages. Its 11 tests take about 25 s.
+They go through the real `Health`, JSON and pages. Hand-written JSON would have been simpler, but would not notice a renamed field.
+They do not show that a real site fills those fields, which is left to each feature's own tests.
+
+## Lateness
+
+The sink's histogram counts from each replica's start, so after a week a bad hour would not move its p99. The page subtracts a reading
+of the same leader from up to a minute before. That alone would look well while nothing is paid, since only paid steps are counted.
+So a step that is overdue by 5 s replaces the percentile.

@@ -10,7 +10,7 @@ That left an irreversible protocol inside a process that can be interrupted, and
 
 ## The design
 
-Each shard logs two stages. [The manual](../docs/sink.md#writing-off-a-zone) states them for operators.
+Each shard logs two stages. [The manual](../docs/write-offs.md) states them for operators.
 
 1. **Declared lost** is the new entry `declare_lost`, of format 5. `LostZones` keeps it, and refuses the zone's calls.
 2. The shard's view names the zone. Each other zone logs that through both lines of its log, so no Seal to it or Admit from it can follow. `CatchUp` notes the records that the zone then owes this shard. Once they are confirmed, every probe says `caught_up_with`.

@@ -70,8 +70,19 @@ The runner was shown to fail for a class that is missing, has no test, throws as
 
 The earlier ones had three causes. Tests took ports from each other, which namespaces end. Clusters starved each other, which slots end. And some tests timed what they could have ordered: a drill's fault now lasts `until` its move is answered.
 
-Two bounds remain by design. Drills and the outside check hold the product to the 30 s of promise 4, and every wait has a limit that catches a hang. A machine that starves a slot for that long still fails them.
+Later ones are in [changed-tests/flakes.md](changed-tests/flakes.md). Two were bugs in the product: [a slow token](bugs/rotation-gives-up-on-a-slow-token.md) and [a dial that a stopping replica answered](bugs/dial-answered-by-a-stopping-replica.md).
+
+Three bounds remain by design. Drills and the outside check hold the product to the 30 s of promise 4. `RollingUpgradeIT` allows a payment to be 2 s late. And every wait has a limit that catches a hang. A machine that starves a slot for that long still fails them.
 
 ## Two cores
 
-Two cores are one slot, so each test runs as it does here. But the jobs then run in series, which by the figures above takes about two hours. Only fewer or cheaper clusters can shorten that. Six classes could share one again, which would save about 150 s of CPU.
+Two cores are one slot, so each test runs as it does here. But the jobs then run in series, which we estimate at two to three hours. Only fewer or cheaper clusters can shorten that. Six classes could share one again, which would save about 150 s of CPU.
+
+**We have not run `./test` whole on two cores.** We ran its jobs through `lab/runner/job`, each under `taskset` on one of four pairs of cores of a busy host. For part of that time, a job of the lowest priority shared each pair. The runs were spread over three commits.
+
+| Jobs | Result on two cores |
+| --- | --- |
+| All 85 process tests | 103 of 104 runs passed. `RollingUpgradeIT` failed once, on the dial above. It passed one run before that, and one after the fix |
+| The outside check | Both runs with [the present flags](two-cores.md) passed. Their longest stalls were 19.5 and 24.9 s, so a much slower machine would fail |
+| Linters, models, planted bugs and tests in simulated time | All 199 passed. `RecoveredSinkTest` failed every time at one commit, and passed at the last |
+| Unit tests in real time | 26 classes passed. The other 121 were not run here. They take two minutes in all |

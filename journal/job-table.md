@@ -129,7 +129,7 @@ A deleted value stays in RocksDB's files until a compaction meets it, and in the
 | Strike states from the kept log | A member that returns must hash each state to reach the same verdict |
 | **Compact the key ranges that had deletions, every 150 s, and keep the log no longer** | The cost follows the states that are held. A start or a copy knows nothing of earlier deletions, and so purges those tables whole |
 
-The tables of active jobs and transfers are purged too, since they hold salts. The log's worst case is 270 s: a minute in the open segment, 150 s
+The tables of active jobs and transfers are purged too, since they hold salts. The log's worst case was 270 s, and is [now 240](bugs/erasure-had-no-slack.md). It was made of three waits: a minute in the open segment, 150 s
 kept, and a minute until the next round. On real processes, with one replica stopped, a state that was only in the rows left the others'
 files 33 s after its move. The price is that a zone's replica needs a copy after 150 s away, and that a zone with
 gigabytes of states rewrites them that often while jobs leave. A stopped replica's disk keeps what it had. For copies and damaged data, see [catching-up.md](catching-up.md#erasure-outranks-a-copy).

@@ -99,7 +99,7 @@ A job without the new terms has the same state and payments as before, so old re
 
 ## A million jobs
 
-I checked a made-up record of a million drained jobs in the mix, with 17 GB of states, 3 million records and 6.5 million payments. It took 60 s on six threads, in a heap of 2 GiB, and 323 s of CPU. No real cluster of that size has been drilled.
+I checked a made-up record of a million drained jobs in the mix, with 17 GB of states, 3 million records and 6.5 million payments. It took 60 s on six threads, in a heap of 2 GiB, and 323 s of CPU. [Real clusters](a-million-jobs.md) of that size were drilled later.
 
 ## The baseline
 
@@ -126,3 +126,87 @@ Each cell has 0.3.1 first. Every run kept its promises, and the proxies lost no 
 These are single runs. The same drain took 71.8 s and 85.6 s on 0.3.1 in the first two scenarios, so they show no difference between the builds. The bytes include the other moves and the payments. `big-states` has not run at full size.
 
 The machine was about 30% busy over each whole run. The sick zone, whose link is the limit, already meets its floor for the share. So the healthy drain is probably held back by its windows and its pace, and not by CPU.
+
+## After the first speed work
+
+`evacuation` ran at a fifth on seeds 9301, 9302 and 9303, alternately on 0.3.1 and d5691780, on a machine that ran nothing else. Both used the newer drill. Every run kept its promises.
+
+| | 0.3.1 | d5691780 | Floor |
+| --- | --- | --- | --- |
+| Drained in, s | 95.0, 104.8, 100.5 | 50.1, 56.2, 93.4 | |
+| Share of the uplink, % | 29, 26, 27 | 55, 49, 29 | 70 |
+| Stop, p99 at 256 B, ms | 912, 1,598, 942 | 657, 565, 682 | 300 |
+| Stop, p99 at 64 KiB, ms | 3,717, 2,956, 3,114 | 588, 682, 701 | 300 |
+| Stop, p99 at 4 MiB, ms | 1,350, 1,320, 1,359 | 987, 1,403, 929 | 300 |
+| Latest payment, s | 11.7, 9.4, 8.0 | 1.76, 1.53, 1.55 | 1.5 |
+| Other moves' p99, ms | 6,831, 4,779, 3,648 | 1,070, 672, 877 | 150 |
+| Bytes written, over the moved states' | 29.7, 28.0, 28.6 | 11.7, 11.3, 9.5 | |
+
+The last run of d5691780 waited 1,768 s for the host's CPUs, and the others at most 32 s. That probably explains its slow drain, but it was not repeated.
+
+Release 0.3.1 did far worse here than in the baseline, whose other moves had a p99 of 421 ms. We do not know why. The seeds and the drill both differ, so this comparison may flatter the new build. Against the baseline, its other moves are slower.
+
+## Shortly before 0.4.0
+
+These ran on two virtual machines, each with 32 AMD EPYC cores, one disk and no other work. The seeds were new. Release 0.3.1 ran under the newer drill, with `--build`.
+We planned three alternating pairs for each comparison, and **got one pair for each**. Our own time limits ended three runs before their reports. That left time for only one evacuation on 0.3.1.
+
+### Moves on long, lossy links
+
+Three zones hold 3,000 jobs each, in the mix of sizes up to 256 KiB. Their round trips are 90, 235 and 340 ms, and 20, 90 and 235 ms to the sink. Every link loses 3%.
+Jobs and destinations are drawn evenly. Moves arrive at random, at 30,000 a minute for 25 s, with no warm-up traffic. The drill first waits for the new build's replicas to warm themselves up, which took 30 s in the paired run. Release 0.3.1 has no such step.
+
+| Seed | Build | Handoff p50 / p99 / max, ms | Waited for the host's CPUs, s | Note |
+| --- | --- | --- | --- | --- |
+| 61701 | 0.3.1 | 358 / 664 / 984 | 241 | |
+| 61701 | 89e02753 | No report | 485 | Ended at 130 s, unchecked. Four replicas were not warm after 45 s |
+| 61702 | 0.3.1 | 378 / 1,167 / 1,830 | 395 | |
+| 61702 | 89e02753 | No report | 156 | Ended at 130 s, unchecked |
+| 61703 | 0.3.1 | 252 / 449 / 928 | 0 | |
+| 61703 | 89e02753 | 252 / **379** / 755 | 1 | |
+| 61701 | 337b3c0e | 255 / **380** / 749 | 5 | On the second machine |
+
+Both finished runs of the new builds meet the floor of 400 ms. Every finished run kept its promises. The host starved the first four runs, so do not compare those with the others. The two lost runs might well have missed the floor.
+
+**Wrong guess.** Fetching the lineages takes about 58 s. We blamed the links, removed their delay and loss 3 s after the last move, and set the time limit to match. The fetch took just as long.
+
+### Evacuation at a fifth
+
+Release 0.3.1 ran first, on seed 61711. Then 337b3c0e ran on 61711, 61712 and 61713. Every run kept its promises, and the proxies lost no packet. Times of stops and moves are over their floors. A row for several sizes gives the worst p99 among them.
+
+| | 0.3.1 | 337b3c0e | Floor |
+| --- | --- | --- | --- |
+| Drained in, s | 71.3 | 45.8, 47.7, 40.7 | |
+| Share of the uplink, % | 38.5 | 59.9, 57.5, 67.4 | 70 |
+| Stop, p99 up to 2 KiB, ms | 532 | 588, 614, 489 | 300 |
+| Stop, p99 at 16 to 256 KiB, ms | 1,907 | 589, 554, 489 | 300 |
+| Stop, p99 at 1 MiB, ms | 866 | 492, 488, 460 | 300 |
+| Stop, p99 at 4 MiB, ms | 1,284 | 1,256, 811, 750 | 300 |
+| Latest payment, s | 2.76 | 1.62, 1.02, 1.06 | 1.5 |
+| Other moves' p99, ms | 352 | 612, 601, 614 | 150 |
+| Bytes written, over the moved states' | 30.8 | 11.5, 11.4, 12.5 | |
+| Waited for the host's CPUs, s | 8 | 19, 20, 60 | |
+| Packets that the proxies delivered over 10 ms late, % | 0.04 | 0.2, 0.7, 1.9 | |
+
+**Every run missed the floors for the share, the stops and other moves.** The latest payment met its floor in two runs of three. **Other moves' p99 is worse than on 0.3.1,** and small states stop for about as long.
+
+This build still left a new file of states unswept for 75 s, so the receivers punched their holes after the drain. That wait delayed erasures, and c0983f5e removed it. We have not measured an evacuation since, and it may be slower.
+
+### What the disk did
+
+We sampled `/sys/block/vda/stat`. Each figure covers 5 s of the drain.
+
+| Run | Written, MB/s | Mean time of a write, ms |
+| --- | --- | --- |
+| 0.3.1 | From 1,155 to 1,774, with no slow stretch | 1.1 to 4.7 |
+| 337b3c0e, 61711 | **437, 430, 538,** 909, 920, 893, 1,010, 603, 490 | 5.3 to 6.1 where bold, otherwise 0.7 to 2.9 |
+| 61712 | **431, 444, 479,** 564, 932, 881, 1,000, 831, 580 | 6.7 to 7.2 where bold, otherwise 0.6 to 2.9 |
+| 61713 | 829, 890, 876, 862, **560, 646,** 931, 796 | 3.3 to 4.1 where bold, otherwise 0.5 to 1.0 |
+
+Each run of the new build met a slow stretch of 10 to 15 s. Yet the same disk took three times as much from 0.3.1, so a fixed limit on its bytes a second is not the cause.
+The cause may be the way that the new build writes or frees space. It may also be the order of the runs: 0.3.1 had a fresh disk, and each later run followed the deletion of the one before. A limit that allows a first burst would fit too. To tell these apart, run the new build first, and 0.3.1 after it. [Later experiments](slow-disk.md) found part of the cause.
+
+### Instructions
+
+`instructions --seed 61704 --seconds 15` ran on 337b3c0e. All 249,169 instructions were acknowledged, and none was doubled, lost or reordered. They were paid in 275 ms at the median and 452 ms at p99. Handoffs had a p99 of 369 ms meanwhile.
+Our time limit ended an earlier run, on 89e02753, while it checked its record.

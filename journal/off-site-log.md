@@ -89,7 +89,8 @@ That is 430,000 files and 290 GB a day, until backups are scheduled and the file
 | Lifetime | Until the next backup | For ever |
 
 Reading one old payment from the log would take a replay from a backup. Writing payments into the log's files as well would make them about 70% bigger, and then no file could ever be dropped. Joining small files into big ones is the archiver that we have.
-So the two share a directory and a setting, and not their files. The archive still uses the directory directly, since it reads one block of a zip. To move it to S3, the port needs a ranged read.
+So the two share a directory and a setting, and not their files. In a directory the archive keeps its released form, a zip for each file.
+In a bucket each block is an object. A zip there would need ranged reads, a zip reader over them, and three requests for a block. The price is a request for each block that is written.
 
 ## Checks
 
@@ -98,5 +99,4 @@ These were each taken out, and a test failed: the cap on readers, the check of t
 
 ## For recovery
 
-`Rebuild` gives a shard's rows from the log. A recovery claims the log by appending a file whose mark the old sink gave and lacks, which halts that sink at its next file.
-A scheduled backup is one more call of `Backups.backUp`. Files before a manifest's `next_file` may then be deleted, except the log's last. A backup starts again under each new leader, which will matter for terabytes.
+[recovering-the-sink.md](recovering-the-sink.md) has the recovery, the schedule of backups and trimming. A backup starts again under each new leader, which will matter for terabytes.

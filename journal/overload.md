@@ -199,3 +199,29 @@ A leader that is stopped does hand over: by the logs, its heir led within 25 ms 
 p99 misses 500 ms. The worker took another 200 ms to connect. We guess that the rest is the new leader taking up
 50,000 jobs in code that it has never run. [A later trace](failover.md) found that to be 300 ms on busy cores, and
 halved it. On cores of its own the benchmark's p99 is under 150 ms.
+
+## Counting moves until they are answered
+
+**Problem.** With the line of unsealed moves [bounded by time](pacing.md#a-line-that-is-bounded-by-time), accepted moves still took 4 to 5 s in a flood.
+
+The times in each reply showed that only a third of that was in the line. Even a Stop took 400 ms. There were two causes.
+
+1. **The flood stood in the loop's only queue.** A stream is read 2 MiB ahead, which is about 12,000 requests. Every commit, report and verdict waited behind those. A client's stream now has a queue of its own (`SlicedQueue`), which gets a millisecond at a time.
+2. **Up to 20,000 more moves waited after the line.** `Admission` counts a move until it is answered. It replaces `LineLimit`.
+
+Moves went between two zones for 10 s, with no retries. The cluster had four cores of a busy machine. Each row adds to the first, and is one run.
+
+| Offered a second | | Done | Their p50 / p99, s | The same, after the first 4 s | Another client's worst move, s |
+| --- | --- | --- | --- | --- | --- |
+| 20,000 | Before | 67,992 | 5.6 / 10.3 | 4.9 / 7.3 | 3.7 |
+| | Slices | 48,970 | 2.5 / 7.5 | 2.1 / 4.5 | 1.6 |
+| | Slices, and half a second of moves | 46,396 | 0.9 / 2.9 | 0.7 / 1.2 | 0.9 |
+| | **Slices, and a second of moves** | 44,944 | 1.2 / 4.1 | 1.0 / 2.0 | 1.0 |
+| 57,000 | Before | 79,876 | 5.5 / 10.1 | 4.2 / 7.4 | 2.5 |
+| | Slices | 84,210 | 3.2 / 7.8 | 2.2 / 4.4 | 1.4 |
+| | Slices, and half a second of moves | 59,057 | 1.4 / 3.2 | 0.7 / 1.6 | 1.1 |
+| | **Slices, and a second of moves** | 70,396 | 1.3 / 3.6 | 1.2 / 1.7 | 1.3 |
+
+**The flood gets 12 to 34% fewer moves done,** probably since batches are smaller. With half a second, a cold zone also refused a third of 3,000 moves a second, which it could do in 0.8 s each. So the limit is a second.
+
+**Still wrong.** The first half second of a flood is taken as a burst. A refusal by the zone still waits for its turn on the loop, for seconds at the worst. Single calls over gRPC and HTTP are not sliced.

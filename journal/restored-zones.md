@@ -34,7 +34,7 @@ The model holds in 115,411 states, with three restores of the receiver, two of t
 
 ## Z2: what counts as proof
 
-A zone that takes itself for restored stops for good, so nobody else's word may be enough.
+A zone that takes itself for restored stops until it is recovered, so nobody else's word may be enough.
 
 | Proof | Shown by | Why it cannot be made up |
 | --- | --- | --- |
@@ -109,7 +109,6 @@ One failure was the simulator's own: a zone that was shown nothing also dropped 
 
 After a restore, the seeds also require that drains end, and that calls are answered, [except a restored zone's own aborted moves](bugs/true-disks-count-as-restored.md).
 
-## Left for later
+## Ending it
 
-- Nothing ends the state "restored". A command for that must clear `ZoneRow.restored`, and must get past the checkpoints that shards and peers keep. Rotating the keys does so, since a newer roster's checkpoint replaces a larger one, and an older roster's is not believed.
-- A restored zone cannot be drained, so the jobs that still pay there must be created again after its write-off.
+[recovering-a-zone.md](recovering-a-zone.md) has the way out of the state "restored".

@@ -39,8 +39,8 @@ func (c *chain) allows(next *record) bool {
 	last := c.last
 	sameEpoch, newEpoch := next.epoch == last.epoch, next.epoch == last.epoch+1
 	answers := next.zone == last.peer && next.peer == last.zone
-	holds := next.zone == last.zone &&
-		last.recordType != seal && last.recordType != abort && last.recordType != retire
+	isOpen := last.recordType != seal && last.recordType != abort && last.recordType != retire
+	holds := isOpen && next.zone == last.zone
 	switch next.recordType {
 	case seal:
 		return holds && sameEpoch && next.peer != "" && next.peer != next.zone &&
@@ -55,6 +55,9 @@ func (c *chain) allows(next *record) bool {
 		return last.recordType == seal && answers && sameEpoch
 	case returned:
 		return last.recordType == abort && answers && newEpoch
+	case takeover:
+		return (isOpen && !holds || last.recordType == seal) && next.peer == last.zone &&
+			next.epoch == (last.epoch>>32+1)<<32
 	}
 	return false
 }

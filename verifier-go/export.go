@@ -19,14 +19,20 @@ var checkpointText = regexp.MustCompile(`^custody/([!-~]+)\n([1-9]\d{0,17})\n([!
 
 var errNoHeader = errors.New("an export starts with a header")
 
-// A line is a header, a roster or a record.
+// A line is a header, a note, a confirmation or a record.
 type line struct {
 	Format       string
 	Job          string
 	HeadPosition uint64    `json:"head_position"`
 	HeadHash     tlog.Hash `json:"head_hash"`
 
-	Roster string
+	Roster      string
+	StandbyNote string `json:"standby_note"`
+
+	SinkSignature []byte `json:"sink_signature"`
+	Certificate   []byte
+	Size          int64
+	Root          tlog.Hash
 
 	Record        []byte
 	Index         int64
@@ -38,11 +44,14 @@ type line struct {
 // A lineage is the lines from one header to the next.
 type lineage struct {
 	chain
-	header  line
-	rosters map[rosterID]*roster
+	header        line
+	rosters       map[rosterID]*roster
+	standbys      map[standbyOf]bool
+	confirmations []line
+	confirmed     bool
 }
 
-func verifyExport(export io.Reader, zones map[string]site, verified func(string, uint64)) error {
+func verifyExport(export io.Reader, trusted federation, verified func(*lineage)) error {
 	var current *lineage
 	finish := func() error {
 		if current == nil {
@@ -51,7 +60,7 @@ func verifyExport(export io.Reader, zones map[string]site, verified func(string,
 		if current.length <= current.header.HeadPosition {
 			return errors.New("it is missing")
 		}
-		verified(current.job, current.length)
+		verified(current)
 		return nil
 	}
 	accept := func(text []byte) error {
@@ -60,11 +69,11 @@ func verifyExport(export io.Reader, zones map[string]site, verified func(string,
 		case err != nil:
 			return err
 		case !hasKnownFields(text):
-			return errors.New("the line's fields are not those of a header, a roster or a record")
+			return errors.New("the line's fields are not those of a header, a note, a confirmation or a record")
 		case next.Format == "" && current == nil:
 			return errNoHeader
 		case next.Format == "":
-			return current.add(next, zones)
+			return current.add(next, trusted)
 		case next.Format != "custody-lineage/v1":
 			return fmt.Errorf("unknown format %q", next.Format)
 		case current != nil:
@@ -72,7 +81,10 @@ func verifyExport(export io.Reader, zones map[string]site, verified func(string,
 				return err
 			}
 		}
-		current = &lineage{chain{job: next.Job}, next, map[rosterID]*roster{}}
+		current = &lineage{
+			chain: chain{job: next.Job}, header: next,
+			rosters: map[rosterID]*roster{}, standbys: map[standbyOf]bool{},
+		}
 		return nil
 	}
 
@@ -110,20 +122,30 @@ func hasKnownFields(text []byte) bool {
 	}
 	sort.Strings(names)
 	switch strings.Join(names, " ") {
-	case `"format" "head_hash" "head_position" "job"`, `"roster"`,
+	case `"format" "head_hash" "head_position" "job"`, `"roster"`, `"standby_note"`,
+		`"certificate" "index" "proof" "root" "sink_signature" "size"`,
 		`"checkpoint" "index" "proof" "record" "roster_version"`:
 		return true
 	}
 	return false
 }
 
-func (l *lineage) add(next line, zones map[string]site) error {
+func (l *lineage) add(next line, trusted federation) error {
 	if next.Roster != "" {
-		opened, err := openRoster(next.Roster, zones)
+		opened, err := openRoster(next.Roster, trusted.zones)
 		if err == nil {
 			l.rosters[opened.rosterID] = opened
 		}
 		return err
+	}
+	switch {
+	case (next.StandbyNote != "" || next.SinkSignature != nil) && l.length > 0:
+		return errors.New("standby notes and confirmations must come before the records")
+	case next.StandbyNote != "":
+		return l.addStandbyNote(next.StandbyNote, trusted.zones)
+	case next.SinkSignature != nil:
+		l.confirmations = append(l.confirmations, next)
+		return nil
 	}
 	certified, err := l.certified(next)
 	switch head := l.header.HeadPosition; {
@@ -133,6 +155,9 @@ func (l *lineage) add(next line, zones map[string]site) error {
 		return errors.New("it lies beyond the sink's head")
 	case l.length == head && certified.position == head && certified.hash != l.header.HeadHash:
 		return errors.New("fork: it is not the sink's head")
+	}
+	if err := l.checkConfirmed(certified, trusted.shardOf(l.job)); err != nil {
+		return err
 	}
 	return l.extend(certified)
 }

@@ -3,11 +3,12 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"strings"
 )
 
-// A site is all that the verifier takes on trust about one zone.
+// A site is all that the verifier takes on trust about one zone, or one shard of the sink.
 type site struct {
 	Name           string
 	RootKey        string
@@ -16,9 +17,15 @@ type site struct {
 		Version uint64 `json:",string"`
 		TimeMs  uint64 `json:",string"`
 	}
-	TLSAuthority, Replicas, Version, WrittenOff, HighestNumber json.RawMessage
+	TLSAuthority string
+	Replicas     []struct {
+		Number                uint32
+		Address, FirstAddress string
+	}
+	Version, WrittenOff, HighestNumber json.RawMessage
 }
 
+<<<<<<< HEAD
 // revokes also honours an entry that was copied badly, unless a longer one shows what it meant.
 func (s site) revokes(key string) bool {
 	parts := strings.SplitN(key, "+", 3)
@@ -42,27 +49,46 @@ func (s site) completes(part string) bool {
 }
 
 func readFederation(path string) (map[string]site, error) {
+=======
+type federation struct {
+	zones  map[string]site
+	sink   site
+	shards []site
+}
+
+func (f federation) shardOf(job string) site {
+	for _, shard := range f.shards {
+		count := uint32(len(f.shards))
+		if shard.Name == fmt.Sprintf("sink-%d-of-%d", 1+crc32.ChecksumIEEE([]byte(job))%count, count) {
+			return shard
+		}
+	}
+	return f.sink
+}
+
+func readFederation(path string) (federation, error) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return federation{}, err
 	}
 	defer file.Close()
-	var federation struct {
-		Format           int
-		Zones            []site
-		Sink, SinkShards json.RawMessage
+	var parsed struct {
+		Format            int
+		Zones, SinkShards []site
+		Sink              site
 	}
 	decoder := json.NewDecoder(file)
 	decoder.DisallowUnknownFields() // A misspelt list of revoked keys must not pass for none.
-	if err := decoder.Decode(&federation); err != nil {
-		return nil, fmt.Errorf("%s is not a federation file: %w", path, err)
+	if err := decoder.Decode(&parsed); err != nil {
+		return federation{}, fmt.Errorf("%s is not a federation file: %w", path, err)
 	}
-	if federation.Format != 1 {
-		return nil, fmt.Errorf("%s has format %d, not 1", path, federation.Format)
+	if parsed.Format != 1 {
+		return federation{}, fmt.Errorf("%s has format %d, not 1", path, parsed.Format)
 	}
 	zones := map[string]site{}
-	for _, zone := range federation.Zones {
+	for _, zone := range parsed.Zones {
 		zones[zone.Name] = zone
 	}
-	return zones, nil
+	return federation{zones, parsed.Sink, parsed.SinkShards}, nil
 }

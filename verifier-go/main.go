@@ -12,7 +12,7 @@ func main() {
 	if len(os.Args) != 3 {
 		exit(2, "usage: verifier-go FEDERATION_FILE EXPORT_FILE")
 	}
-	zones, err := readFederation(os.Args[1])
+	trusted, err := readFederation(os.Args[1])
 	if err != nil {
 		exit(2, err)
 	}
@@ -20,8 +20,12 @@ func main() {
 	if err != nil {
 		exit(2, err)
 	}
-	err = verifyExport(file, zones, func(job string, records uint64) {
-		fmt.Printf("verified %q: %d records, which may not be all\n", job, records)
+	err = verifyExport(file, trusted, func(l *lineage) {
+		bySink := "The last is unconfirmed"
+		if l.confirmed {
+			bySink = "The sink confirmed the last"
+		}
+		fmt.Printf("verified %q: %d records, which may not be all. %s\n", l.job, l.length, bySink)
 	})
 	if errors.Is(err, errUnknownZone) {
 		exit(3, err)

@@ -22,6 +22,7 @@ const (
 	returned
 	reassign
 	retire
+	takeover
 )
 
 type record struct {
@@ -34,7 +35,7 @@ type record struct {
 var errMalformed = errors.New("the bytes are not a record of format 1")
 
 // wireTypes has protobuf's wire type for each field number: 0 is a number, 2 is text or bytes.
-const wireTypes = "-00200220222202220"
+const wireTypes = "-002002202222022200"
 
 func parseRecord(bytes []byte) (*record, error) {
 	var numbers [len(wireTypes)]uint64
@@ -64,7 +65,8 @@ func parseRecord(bytes []byte) (*record, error) {
 			texts[field], rest = string(rest[:value]), rest[value:]
 		}
 	}
-	if numbers[1] != 1 || !isWellFormed(texts) {
+	citesAbsence := numbers[18] != 0
+	if numbers[1] != 1 || !isWellFormed(texts) || citesAbsence != (recordType(numbers[2]) == takeover) {
 		return nil, errMalformed
 	}
 	return &record{

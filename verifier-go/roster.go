@@ -29,22 +29,31 @@ type roster struct {
 	quorum int
 }
 
-func openRoster(signed string, zones map[string]site) (*roster, error) {
-	fields := rosterText.FindStringSubmatch(signed)
+// openRootNote checks a note that a zone's root key signs. The pattern's first group is the zone.
+func openRootNote(what string, pattern *regexp.Regexp, signed string, zones map[string]site) ([]string, site, error) {
+	fields := pattern.FindStringSubmatch(signed)
 	if fields == nil {
-		return nil, errors.New("the roster is malformed")
+		return nil, site{}, fmt.Errorf("the %s is malformed", what)
 	}
 	zone, known := zones[fields[1]]
 	if !known {
-		return nil, fmt.Errorf("the roster is of %s, %w", fields[1], errUnknownZone)
+		return nil, zone, fmt.Errorf("the %s is of %s, %w", what, fields[1], errUnknownZone)
 	}
 	root, err := note.NewVerifier(zone.RootKey)
 	if err != nil {
-		return nil, err
+		return nil, zone, err
 	}
 	opened, err := openNote(signed, []note.Verifier{root}, 1)
 	if err != nil || opened.Text+"\n" != fields[0] {
-		return nil, fmt.Errorf("the roster is not signed by the root key of %s alone", zone.Name)
+		return nil, zone, fmt.Errorf("the %s is not signed by the root key of %s alone", what, zone.Name)
+	}
+	return fields, zone, nil
+}
+
+func openRoster(signed string, zones map[string]site) (*roster, error) {
+	fields, zone, err := openRootNote("roster", rosterText, signed, zones)
+	if err != nil {
+		return nil, err
 	}
 	version, _ := strconv.ParseUint(fields[2], 10, 64)
 	r := &roster{rosterID: rosterID{zone.Name, version}, site: zone}

@@ -1,4 +1,4 @@
-/** @import { Effect } from './types.js' */
+/** @import { Step } from './types.js' */
 
 /** Pays a loan off in instalments. Its state is JSON: {"owed": 300, "instalment": 100, "everyMs": 1000}. */
 export const kind = 'loan';
@@ -7,7 +7,7 @@ export const kind = 'loan';
  * Returns the step's effects and, unless it is the last, the next state and the delay.
  * @param {Buffer} state
  * @param {number} number
- * @returns {{ effects: Effect[], state?: Buffer, delayMs?: number }}
+ * @returns {Step}
  */
 export function step(state, number) {
   const loan = JSON.parse(state.toString());

@@ -11,18 +11,39 @@ export type { Rehearse__Output as Rehearse } from './generated/custody/v1/Rehear
 export type { Replies__Output as Replies } from './generated/custody/v1/Replies.js';
 export type { Requests } from './generated/custody/v1/Requests.js';
 export type { Site__Output as Site } from './generated/custody/v1/Site.js';
+export type { StepInput__Output as StepInput } from './generated/custody/v1/StepInput.js';
 export type { Stop__Output as Stop } from './generated/custody/v1/Stop.js';
 export type { WorkerOrders__Output as WorkerOrders } from './generated/custody/v1/WorkerOrders.js';
 export type { WorkerReport } from './generated/custody/v1/WorkerReport.js';
 export type { Write } from './generated/custody/v1/Write.js';
 export type { Written__Output as Written } from './generated/custody/v1/Written.js';
 
+<<<<<<< HEAD
 /** What a step function returns. The last step has no state. */
 export type Step = { effects: Effect[]; state?: Uint8Array; delayMs?: number };
+=======
+/** A step's result. A last step has no state. Only a live job may set `untilMs` and `wakes`. */
+export type Step = {
+  effects: Effect[];
+  state?: Buffer;
+  delayMs?: number;
+  untilMs?: number;
+  wakes?: boolean;
+};
+
+/** What a live job's step sees, beside its state. */
+export type Context = {
+  number: number;
+  timeMs: number;
+  instructions: { timeMs: number; body: Buffer }[];
+};
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
 /** A Start order, and what has come of it. */
 export type Run = Start__Output & {
   computing?: number;
+  /** The order `Wake` aborts this, which ends the present wait or the next. */
+  alarm?: AbortController;
   /** When the step that it has yet to pay fell due, by `performance.now()`. */
   dueAtMs?: number;
   confirmed?: Pick<JobReport, 'state' | 'step' | 'dueMs' | 'receipt'>;

@@ -6,9 +6,14 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { loadSync } from '@grpc/proto-loader';
 import crc32 from 'crc-32';
 import { checked, wellFormed } from './checked.js';
+<<<<<<< HEAD
 import { doze } from './doze.js';
+=======
+import { decrypt } from './inputs.js';
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import * as job from './job.js';
 import { LeaderStream } from './leader-stream.js';
+import * as netting from './netting.js';
 import { Writes } from './writes.js';
 
 /** @import * as T from './types.js' */
@@ -18,7 +23,11 @@ const REPEAT_MS = 1000;
 const CHECKPOINT_STEPS = 100;
 const LONGEST_SLEEP_MS = 600_000;
 // A Start's wait is too long if the zone has yet to hear that the sink's date has jumped.
+<<<<<<< HEAD
 const LONGEST_FIRST_SLEEP_MS = 10_000;
+=======
+const LONGEST_FIRST_SLEEP_MS = 3000;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 const SHORTEST_DELAY_MS = 100;
 const FORGET_FAILURE_MS = 600_000;
 /** So many fit in a message, even if each has the longest problem. */
@@ -30,6 +39,7 @@ if (process.argv.length !== 5) {
 }
 const [protoDirectory, directory, federationFile] = process.argv.slice(2);
 
+const kinds = [job.kind, netting.kind];
 const worker = randomBytes(8).toString('hex');
 /** @type {LeaderStream<T.WorkerReport, T.WorkerOrders>} */
 const zone = new LeaderStream();
@@ -69,6 +79,7 @@ function obey({ term, sequence, orders, sendInventory, sendPages, marks: ofZone 
   for (const order of orders) {
     if (order.start) start(order.start);
     if (order.stop) stop(order.stop);
+<<<<<<< HEAD
     if (order.rehearse) rehearse(order.rehearse);
   }
   if (sendInventory) reportInventory(true, sendPages);
@@ -82,6 +93,9 @@ function rehearse({ state, step }) {
     isProven = checked(job.step, state, step + 1).effects.every((it) => Number(it.amount) >= 0);
   } catch {
     isProven = false;
+=======
+    if (order.wake) runs.get(order.wake.job)?.alarm?.abort();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 }
 
@@ -90,12 +104,22 @@ function start(run) {
   if ((runs.get(run.job)?.epoch ?? 0) >= run.epoch) return;
   runs.set(run.job, run);
   execute(run).catch((error) => {
+<<<<<<< HEAD
     if (!isLive(run)) return;
     isProven = false;
     run.failure = failureOf(`step ${run.computing} failed: `, error);
     const wasFailing = isFailing();
     failedAtMs = performance.now();
     if (isFailing() && !wasFailing) reportInventory(false);
+=======
+    if (!isHeld(run)) return;
+    // An error's text may quote the state, so other sites hear only its name.
+    const failed = `step ${run.computing} failed: `;
+    run.failure = {
+      problem: wellFormed(`${failed}${error}`.slice(0, 1024)),
+      publicProblem: `${failed}${error instanceof Refused ? error.message : error.name}`,
+    };
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     report(run, 'FAILED', run.failure);
   });
 }
@@ -136,7 +160,14 @@ function stop(order) {
  */
 async function execute(run) {
   let { state, step } = run;
+<<<<<<< HEAD
   let waitMs = isFailing() ? 0 : Math.min(run.waitMs, LONGEST_FIRST_SLEEP_MS);
+=======
+  const takesInput = run.kind === netting.kind;
+  /** @type {T.StepInput | undefined} */
+  let input;
+  let waitMs = takesInput ? 0 : Math.min(run.waitMs, LONGEST_FIRST_SLEEP_MS);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   /** @type {number | undefined} */
   let previousDelayMs;
   let notYetMs = 0;
@@ -144,6 +175,7 @@ async function execute(run) {
   for (;;) {
     if (waitMs > 0) run.dueAtMs = performance.now() + waitMs;
     // If a sleep is cut short, the sink says how long is left.
+<<<<<<< HEAD
     if (waitMs > 0) await doze(Math.min(waitMs, LONGEST_SLEEP_MS));
     if (!isLive(run)) return;
     run.computing = step + 1;
@@ -157,19 +189,37 @@ async function execute(run) {
         .digest(),
       finishes: !next.state,
       delayMs: Math.ceil(next.delayMs),
+=======
+    const isWoken = waitMs > 0 && (await rest(run, Math.min(waitMs, LONGEST_SLEEP_MS)));
+    if (!isHeld(run)) return;
+    if (isWoken) input = undefined;
+    if (isWoken || !run.alarm) run.alarm = new AbortController();
+    run.computing = step + 1;
+    const next = takesInput
+      ? input && checked(netting.step(state, decrypt(input, run.salt)))
+      : checked(job.step(state, step + 1));
+    // With no step in it, the write asks for the input.
+    const written = await write(run, {
+      step: step + 1,
+      input: takesInput ? { ...input, instructions: [] } : undefined,
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       previousDelayMs,
+      dueMs: previousDelayMs === undefined ? run.dueMs : 0,
+      ...(next && fieldsOf(next, run.salt)),
     });
     if (!written) return;
     const { result, dueMs, receipt } = written;
     isConfirmed ||= ['PAID', 'REPEATED', 'EARLY'].includes(result);
     waitMs = written.waitMs;
+    if (takesInput) [input] = written.inputs;
     notYetMs = result === 'NOT_YET' ? Math.min(2 * notYetMs + 10, REPEAT_MS) : 0;
+    if (result === 'OTHER_INPUT') continue;
     if (result === 'EARLY' || result === 'NOT_YET') {
       waitMs = Math.max(waitMs, notYetMs, 10);
     } else if (result === 'STALE') {
       report(run, 'FENCED');
       runs.delete(run.job);
-    } else if (result !== 'PAID' && result !== 'REPEATED') {
+    } else if (!next || (result !== 'PAID' && result !== 'REPEATED')) {
       throw new Refused(`the sink answered ${result} ${written.problem}`.trim());
     } else if (!next.state) {
       if (written.lastStep > step + 1) throw new Refused('it ends the job, but later steps paid');
@@ -190,6 +240,28 @@ async function execute(run) {
 }
 
 /**
+ * Sleeps, and returns whether an instruction woke the job.
+ * @param {T.Run} run
+ * @param {number} ms
+ */
+function rest(run, ms) {
+  return sleep(ms, false, { signal: run.alarm?.signal }).catch(() => true);
+}
+
+/**
+ * @param {T.Step} step
+ * @param {Buffer} salt
+ * @returns {T.Write}
+ */
+function fieldsOf({ effects, state, delayMs = 0, untilMs, wakes }, salt) {
+  const stateHash = createHash('sha256')
+    .update(salt)
+    .update(state ?? '')
+    .digest();
+  return { effects, stateHash, finishes: !state, delayMs: Math.ceil(delayMs), untilMs, wakes };
+}
+
+/**
  * Returns the sink's answer, or nothing if the run ends first.
  * @param {T.Run} run
  * @param {T.Write} step
@@ -201,7 +273,7 @@ function write(run, step) {
   const write = { worker, arrivals, writes };
   return unanswered[shard].write(
     (id) => shards[shard].send({ requests: [{ id, mark: marks[shard], write }] }),
-    () => isLive(run),
+    () => isHeld(run),
   );
 }
 
@@ -220,7 +292,7 @@ function takeReplies(shard, { replies }) {
 /** @param {T.Run} run */
 async function finish(run) {
   run.dueAtMs = undefined;
-  while (isLive(run)) {
+  while (isHeld(run)) {
     report(run, 'FINISHED');
     await sleep(REPEAT_MS);
   }
@@ -230,12 +302,12 @@ async function finish(run) {
  * By identity, since the same epoch may be stopped and started again.
  * @param {T.Run} run
  */
-function isLive(run) {
+function isHeld(run) {
   return runs.get(run.job) === run;
 }
 
 /**
- * @param {Omit<T.Stop, 'token'>} subject
+ * @param {Pick<T.Stop, 'job' | 'epoch'>} subject
  * @param {T.JobReport['event']} event
  * @param {T.JobReport} details
  */
@@ -270,11 +342,17 @@ function reportInventory(complete, inPages = false) {
     unreachableShards: silent.length,
     unreachableShardBits: String(silent.reduce((bits, bit) => bits | bit, 0n)),
   };
+<<<<<<< HEAD
   const self = { worker, protocol: 1, kinds: [job.kind], overdueMs, ...unreachable };
   const held = { count: runs.size, complete, jobs, marks: allMarks() };
   const unprovenKinds = Object.fromEntries(isProven ? [] : [[job.kind, rehearsed]]);
   const failingKinds = isFailing() ? [job.kind] : [];
   zone.send({ inventory: { ...self, ...newest, ...held, unprovenKinds, failingKinds } });
+=======
+  const self = { worker, protocol: 1, kinds, overdueMs, ...unreachable };
+  const held = { count: runs.size, complete, jobs, marks: Array.from(marks, (mark) => mark ?? {}) };
+  zone.send({ inventory: { ...self, ...newest, ...held } });
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 }
 
 /** @returns {{ zones: T.Site[], sinks: T.Site[] }} */
@@ -303,8 +381,13 @@ if (!home) {
   process.exit(2);
 }
 
+<<<<<<< HEAD
 console.log(`worker ${worker} of ${home.name} runs ${job.kind}`);
 zone.onConnected = () => reportInventory(runs.size <= PAGE_JOBS);
+=======
+console.log(`worker ${worker} of ${home.name} runs ${kinds.join(' and ')}`);
+zone.onConnected = () => reportInventory(true);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 zone.onMessage = obey;
 zone.keepOpen(directory, () => describe(home.name), api['custody.v1.Workers'].Attach);
 // The file may list the shards in any order, and sink-10-of-12 comes after sink-9-of-12.

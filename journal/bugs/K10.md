@@ -8,7 +8,7 @@
 
 ## Fix
 
-After a cold start, a shard pays nothing until its witnesses have spoken. [The manual](../../docs/sink.md#a-restored-sink-halts) has the rule, and `lab/models/witnesses.cc` breaks without any one of its twelve parts.
+After a cold start, a shard pays nothing until its witnesses have spoken. [The manual](../../docs/restored-sink.md) has the rule, and `lab/models/witnesses.cc` breaks without any one of its twelve parts.
 
 | Question | Chosen | Turned down |
 | --- | --- | --- |

@@ -106,3 +106,6 @@ We ran `everything-killed` on two cores beside busy loops, and read the stages f
 Every stage grows with the shortage, so none is a fixed wait. No leader handed over in either run. What remains needs less CPU, above all at a start.
 
 **Test.** `SpeedDrills.movesSettleInTime…` is the second run. It is marked as a known bug, and is run by name.
+The simulator has no cores to run short of, so what remains has no test but the drill.
+
+Shortly before 0.4.0, [two runs on 32 cores](../release-figures.md#faults-and-instructions) had longest stalls of 21.5 and 23.7 s. None ran on 20.

@@ -26,3 +26,4 @@ We had suspected signing, which the log shows at up to 2.7 s. By reading, that p
 **Turned down.** New big states could overtake the backlog, as small ones do. That would only delay the moves that the cut has stalled, which have promise 4 to meet. It needs more throughput.
 
 **Test.** `SpeedDrills.newMovesAreQuickSoonAfterAHeal` is marked as a known bug, and is run by name.
+No test shows it, since tests judge no speed, and in simulated time work takes none. `custody scenario uneven` and `drain-storm --per-minute 0` do, and the figures are in [performance.md](../../docs/performance.md) and [figures-of-0.3.md](../figures-of-0.3.md).

@@ -57,5 +57,13 @@ So a very short queue, which senders seldom notice, can still be kept full. Abou
 
 **Open, and no fix was tried.** In the recorded floods the median refusal takes 2 ms, since the Java client makes it, and p99 is 0.8 to 2.5 s. Those are the calls that reached a leader which had a core for under a third of the time. Nothing is lost, and no process ends.
 `lab/benchmarks/overload 0-2 3 10 20` is that flood. It needs speed work. `SpeedDrills.aFloodIsRefusedAtOnce` is marked as a known bug, and is run by name.
+**Open in 0.3.1.** Senders that never see a moment without a queue learn nothing, and keep the parity that they have. With 200 of them on a queue of 50 ms, 16.6 Mbit/s are offered and 3% more messages are late. It is also so with 150 on one seed in three. `norOneThatNeverLetsUp` showed it.
+
+It passes with the [congestion rule of 0.4.0](../filling-the-link.md), and is now a plain test. Loss is learned from each report that has no delay on either side of it, and no longer from samples of several seconds. We did not isolate which part of that change cures it.
+
+## Overload is refused only after seconds
+
+**Partly fixed.** Accepted moves now [take about a second](../overload.md#counting-moves-until-they-are-answered), but for the first ones. The slow refusals remain. In the recorded floods the median refusal takes 2 ms, since the Java client makes it, and p99 is 0.8 to 2.5 s. Those are the calls that reached a leader which had a core for under a third of the time. Nothing is lost, and no process ends.
+`lab/benchmarks/overload 0-2 3 10 20` is that flood. No test shows it, since in simulated time a leader never waits for a core.
 
 A refusal says that the move changed nothing, and a call may be the repeat of one that is sealed. So only the thread that owns the state can refuse it. Sockets' threads could end the stream without that claim, but its caller would then send all its calls again.

@@ -20,7 +20,7 @@ A new scene moves a job while every zone is cut off from the sink. With it, this
 
 ## The long runs
 
-This check held in both of the [runs with skewed clocks](../../docs/promises.md#results). Two others failed in the first, which had six cores that other work shared.
+This check held in both of the [runs with skewed clocks](../../docs/testing.md#results). Two others failed in the first, which had six cores that other work shared.
 
 Five moves were answered up to 69 s late, after a restart of every site that itself took 36 s. The three that we traced were paying in later epochs within 10 s of it. The client had 7,836 calls waiting, and their answers came at the same pace from all three zones: 108, 109 and 107 in one span of 5 s, and 288, 288 and 281 in another.
 So the queue was in the one thing that they share, which is the checker's process. We take the loosely dated records to have the same cause. The second run changed no option, and had priority for the cores.

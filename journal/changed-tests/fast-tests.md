@@ -20,3 +20,5 @@
 
 A second reader (a model) checked this list against the diff from 0.3.1, by reading. Each row describes its change truly, and no weakened test is missing.
 The two rows of `DrillIT` and the row of `CarriersTest` give up something, as they say. No process test now notices a move that takes a minute to get round a fault.
+
+Another second reader (a model) compared `lab/planted/check` with that of 0.3.1. It is stricter: the expected text must now be in a failed test's output, and not anywhere in the log. A patch that has no effect, or does not compile, fails the check. No planted bug of 0.3.1 was removed, or given another test or expectation.

@@ -10,6 +10,7 @@ A model that had not written them tried these on real processes, on one machine.
 | Archiving with the storage unmounted | [The only copy went under the mount point](../bugs/archive-written-under-the-mount-point.md) |
 | A restore into the unshipped entries with the zone late, and then the true data | [The true data halted](../bugs/restored-copy-ships-its-elections.md) |
 | Replacing the log of an idle shard | [`status` showed the old log's backup](../bugs/idle-shard-misses-a-lost-log.md) |
+| Deleting a file from the middle of the log | [Nothing noticed](../bugs/missing-offsite-file-goes-unnoticed.md) |
 | `offsite=none` after archiving | The archive's directory went with it, and lists failed. The error was clear. The manual now says to add `archive` |
 | The manual's set-up, read against `systemd.exec(5)` | A second `CUSTODY_ARGS` line would replace the first, and `daemon-reload` was missing. Both are mended |
 
@@ -34,7 +35,6 @@ A model that had not written them tried these on real processes, on one machine.
 
 ## Still open
 
-- Nothing notices a file that is missing from the middle of the log. `status` says that the shard is well, though it could not be rebuilt. The manual says so.
 - A new leader counts the log's lag from its own election. So the lag in seconds is too low during a long outage, though the failure is still reported.
 
 Not tried: NFS, a power cut, storage that is slow without hanging, and the units under systemd itself.

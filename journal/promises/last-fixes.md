@@ -13,8 +13,21 @@ The [bug](../bugs/frozen-leader-serves-a-restored-majority.md) does show on real
 | With the fix and an off-site log | The log halted the shard, which had paid nothing again |
 | With the fix and no log, when the zone was killed just after the first lost payments | The shard started cold and waited for the zone. It then resumed, and **paid the lost steps again** |
 
-The last row fits a limit that the manual states: a zone stores its workers' marks only within about a second. The zone's mark was not inspected. But the shard halted when the zone ran for 5 s longer, and when the same short run had a log.
+The last row fits a limit that the manual states: a zone stores its workers' marks only within about a second. The shard halted when the zone ran for 5 s longer, and when the same short run had a log.
 No run aimed at the race that the barrier in `SinkLeader.onClock` closes. The runs show only that the barrier stalls nothing.
+
+### Did anything that survived know?
+
+Four later runs on real processes read the zone's stored mark before the restored sink started. Each had one zone and no off-site log.
+
+| The zone was killed | Its worker | Mark at the backup, and stored | The restored shard |
+| --- | --- | --- | --- |
+| At the first lost payment, twice | Killed too | 8 and 8; 25 and 25 | Served |
+| At the first lost payment | Ran on | 48 and 48 | Halted, by the worker's mark |
+| 1 s later | Killed too | 67 and 106 | Halted, by the zone's mark |
+
+So the shard served only when nothing that survived knew. `RestoredSinkTest.aPaymentLeavesNoTraceIfItsWorkerAndEveryZoneDieBeforeTheirNextProbe` shows that every zone's rows are then the same, byte for byte, as if nothing had been paid. The two tests after it show the other rows.
+To close that gap, a worker would have to store each payment in its zone first. The off-site log closes it at less cost. The manual now says that the gap lasts for as long as every zone is away, and that readers are not asked.
 
 ## Restarts under traffic
 

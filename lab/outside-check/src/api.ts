@@ -28,6 +28,8 @@ export interface Site {
 
 export interface Federation {
   zones: Site[];
+  sink?: Site;
+  sinkShards?: Site[];
 }
 
 export const checkout = fileURLToPath(new URL('../../../..', import.meta.url));

@@ -7,18 +7,40 @@ interface Reading {
   time_ms: number;
   replicas: Replica[];
   zone?: ZoneInfo;
-  sink?: {
-    jobs: Count;
-    payments: Count;
-    stale_rejected: Count;
-    forks_refused: Count;
-    halted: string;
-    awaiting: string;
-  };
+  sink?: SinkInfo;
   transfers: Transfer[];
   drains: Drain[];
   problems: Problem[];
+  stopped: boolean;
+  absences: Record<string, { standbys: string[]; requested_by: string }>;
   write_off?: WriteOff;
+}
+
+interface SinkInfo {
+  jobs: Count;
+  payments: Count;
+  stale_rejected: Count;
+  forks_refused: Count;
+  halted: string;
+  awaiting: string;
+  lateness?: Histogram;
+  offsite?: Offsite;
+  database?: { sequence: Count };
+  recovery?: { steps_in_doubt: Count };
+}
+
+interface Histogram {
+  bounds_ms: Count[];
+  counts: (Count | number)[];
+}
+
+interface Offsite {
+  begun: boolean;
+  sequence: Count;
+  lag_ms: Count;
+  problem: string;
+  backup_time_ms: Count;
+  backup_age_ms: Count;
 }
 
 interface WriteOff {
@@ -76,6 +98,14 @@ interface ZoneInfo {
   links: Link[];
   handoff_p50_ms: number;
   handoff_p99_ms: number;
+  protection?: Protection;
+}
+
+interface Protection {
+  protected_jobs: Count;
+  waiting_jobs: Count;
+  forbidden_jobs: Count;
+  standbys: { zone: string; copies: Count; problem: string; shortfall: string }[];
 }
 
 interface ZoneWorker {
@@ -85,6 +115,9 @@ interface ZoneWorker {
   used_bytes: Count;
   room_bytes: Count;
   overdue_ms: Count;
+  overdue_job: string;
+  refused_kinds: string[];
+  avoided_kinds: string[];
 }
 
 interface Link {
@@ -92,10 +125,11 @@ interface Link {
   silent: boolean;
   closed: boolean;
   written_off: boolean;
+  emptied: boolean;
   unfit: string;
   round_trip_ms: number;
   unsettled: Count;
-  handoff?: { bounds_ms: Count[]; counts: Count[] };
+  handoff?: Histogram;
   waiting: Count;
   admitted: Count;
   returned: Count;
@@ -109,6 +143,7 @@ interface Drain {
     moved: Count;
     left: Count;
     started_ms: Count;
+    progress?: { jobs_per_second: number; bytes_per_second: Count; left_ms?: Count; limit: string };
   };
   reasons: { text: string; count: number; first: string[] }[];
 }
@@ -137,13 +172,15 @@ interface Lineage {
 
 interface Entry {
   position: number;
-  type: "CREATE" | "SEAL" | "ADMIT" | "ABORT" | "RETURN" | "REASSIGN" | "RETIRE";
+  type: "CREATE" | "SEAL" | "ADMIT" | "ABORT" | "RETURN" | "REASSIGN" | "RETIRE" | "TAKEOVER";
   zone: string;
   peer: string;
   epoch: number;
   time_ms: number;
   requested_by: string;
   reason: string;
+  labels: string;
+  on_false_branch: boolean;
   hash: string;
   signatures: number;
   mark: "" | "false branch" | "not at the sink";
@@ -165,6 +202,8 @@ interface Moment {
   movesPerMinute: number;
   paymentsPerSecond: number;
   worstP99Ms: number;
+  /** By shard, of the steps that it paid in the last minute. */
+  lateness: Map<string, Histogram | undefined>;
   unsettled: number;
 }
 

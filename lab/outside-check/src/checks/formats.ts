@@ -164,7 +164,8 @@ export function mayFollow(
 ): boolean {
   const step = next.epoch - last.epoch;
   const answers = next.zone === last.peer && next.peer === last.zone;
-  const holds = !['SEAL', 'ABORT', 'RETIRE'].includes(last.type) && next.zone === last.zone;
+  const isOpen = !['SEAL', 'ABORT', 'RETIRE'].includes(last.type);
+  const holds = isOpen && next.zone === last.zone;
   const sameJob = next.kind === create.kind && next.labels === create.labels;
   switch (next.type) {
     case 'SEAL':
@@ -179,6 +180,13 @@ export function mayFollow(
       return last.type === 'SEAL' && answers && step === 0;
     case 'RETURN':
       return last.type === 'ABORT' && answers && step === 1;
+    case 'TAKEOVER':
+      return (
+        (last.type === 'SEAL' || (isOpen && !holds)) &&
+        next.peer === last.zone &&
+        next.absence > 0 &&
+        next.epoch === (Math.floor(last.epoch / 2 ** 32) + 1) * 2 ** 32
+      );
     default:
       return false;
   }

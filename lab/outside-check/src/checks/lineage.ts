@@ -1,37 +1,11 @@
-import { ok } from 'node:assert';
 import { api, type Certificate } from '../api.js';
 import { OPENINGS } from '../load/jobs.js';
 import { bytes, groupBy, jsonLines, must } from '../util.js';
+import { openExport } from './exports.js';
 import * as formats from './formats.js';
 import { DATES_AGREE_MS, departsIn, placeAfter, visitsOf } from './lists.js';
 import { byTrials } from './trials.js';
 import { type Check, type Link, quote, rewrite, show } from './view.js';
-
-interface ExportLine {
-  job?: string;
-  head_hash?: string;
-  roster?: string;
-  record?: string;
-  index: number;
-  proof: string[];
-  checkpoint: string;
-  roster_version: number;
-}
-
-/** Checks one record's line of an export, and gives the record's hash. */
-function checkExported(line: ExportLine, rosters: formats.Roster[]): string {
-  const raw = bytes(must(line.record));
-  const record = api.CustodyRecord.deserialize(raw);
-  const roster = formats.rosterOf(rosters, record.zone, line.roster_version);
-  const { text, signers } = formats.openNote(line.checkpoint, roster.keys);
-  formats.checkQuorum(roster, signers);
-  formats.checkInForce(roster, record);
-  const size = Number(text.split('\n')[1]);
-  const hash = formats.leafHash(raw);
-  const root = formats.rootByInclusion(hash, line.index, size, line.proof.map(bytes));
-  ok(text === `custody/${record.zone}\n${size}\n${root.toString('base64')}\n`, show(record));
-  return hash.toString('base64');
-}
 
 export const lineage: Check[] = [
   {
@@ -123,20 +97,15 @@ export const lineage: Check[] = [
     name: 'EXPORT_VERIFIES',
     *run(view) {
       const { exported, federation } = view.history;
-      for (const text of exported.split(/^(?=\{"format")/m)) {
-        const [header, ...lines] = text
-          .trim()
-          .split('\n')
-          .map((line): ExportLine => JSON.parse(line));
-        const rosters = lines.flatMap(({ roster }) =>
-          roster ? formats.openRoster(roster, federation.zones) : [],
-        );
-        const hashes = lines
-          .filter((line) => line.record)
-          .map((line) => checkExported(line, rosters));
-        const chain = view.chain(header.job).map((link) => link.hash);
-        if (hashes.join() !== chain.join() || header.head_hash !== chain.at(-1)) {
-          yield `the export of ${header.job} is not its chain`;
+      for (const { job, hashes } of openExport(exported, federation)) {
+        if (
+          hashes.join() !==
+          view
+            .chain(job)
+            .map((link) => link.hash)
+            .join()
+        ) {
+          yield `the export of ${job} is not its chain`;
         }
       }
     },

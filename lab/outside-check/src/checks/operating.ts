@@ -144,6 +144,7 @@ export const operating: Check[] = [
   byTrials('LOST_REPLICA_IS_REPLACED'),
   byTrials('NO_REPLICA_IS_LOCKED_OUT'),
   byTrials('WRITTEN_OFF_JOB_NEVER_PAYS'),
+  byTrials('STANDBY_TAKES_OVER'),
   byTrials('FAILING_JOB_IS_CONTAINED'),
   {
     name: 'LOGS_NAME_THE_CALLER',

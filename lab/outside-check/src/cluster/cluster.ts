@@ -10,7 +10,7 @@ import { homeOf, shardNames } from '../shards.js';
 import { must, range, until } from '../util.js';
 import type { Clocks } from './clocks.js';
 import { Network } from './network.js';
-import { Process } from './process.js';
+import { NICENESS, Process } from './process.js';
 
 export const ZONES = ['z01', 'z02', 'z03'];
 
@@ -186,8 +186,8 @@ export class Cluster {
     const env = { ...process.env, CUSTODY_HOME: this.home };
     return new Promise((resolve) =>
       execFile(
-        this.program,
-        args,
+        'nice',
+        [NICENESS, this.program, ...args],
         { env, maxBuffer: 1 << 28, timeout: 300_000 },
         (error, out, errors) =>
           resolve({ code: error ? Number(error.code ?? -1) : 0, out, errors }),

@@ -2,6 +2,9 @@ import { type ChildProcess, spawn } from 'node:child_process';
 import { once } from 'node:events';
 import { closeSync, openSync, readFileSync } from 'node:fs';
 
+/** This process carries every link. If it queued for a core like the others, each would be slow. */
+export const NICENESS = '-n5';
+
 /** A replica or a worker, which can be stopped and started again. */
 export class Process {
   /** Each time that it ended by itself. */
@@ -14,7 +17,7 @@ export class Process {
     readonly dir: string,
     /** The `custody` command that it next starts with. */
     public program: string,
-    private readonly args: string[],
+    readonly args: string[],
     public federation: string,
     private readonly log: string,
     private readonly env: NodeJS.ProcessEnv,
@@ -23,7 +26,8 @@ export class Process {
 
   start(): void {
     const log = openSync(this.log, 'a');
-    const child = spawn(this.program, [...this.args, `--federation=${this.federation}`], {
+    const args = [...this.args, `--federation=${this.federation}`];
+    const child = spawn('nice', [NICENESS, this.program, ...args], {
       stdio: ['ignore', log, log],
       env: this.env,
     });

@@ -6,7 +6,7 @@ import { SHORT_LIVED_BYTES } from '../hash-chain.js';
 import { chance, pick, sleep } from '../util.js';
 
 export const COLOURS = ['red', 'green', 'blue', 'white', 'black', 'grey'];
-export const OPENINGS = ['CREATE', 'ADMIT', 'RETURN', 'REASSIGN'];
+export const OPENINGS = ['CREATE', 'ADMIT', 'RETURN', 'REASSIGN', 'TAKEOVER'];
 
 const REASONS = ['', 'maintenance', 'née "Zürich",\n=1+1 \u{1F4B6}'];
 

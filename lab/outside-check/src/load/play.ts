@@ -4,6 +4,7 @@ import { type Cluster, ZONES } from '../cluster/cluster.js';
 import type { History, Plan, Question } from '../history.js';
 import { restoredSink } from '../scenes/restore.js';
 import { playScene, playScenes } from '../scenes/scenes.js';
+import { takeover } from '../scenes/takeover.js';
 import { rollingUpgrade } from '../scenes/upgrade.js';
 import { writeOff } from '../scenes/write-off.js';
 import { pick, range, say, shuffled, sleep, steadily, within } from '../util.js';
@@ -45,6 +46,7 @@ export async function play(cluster: Cluster, plan: Plan): Promise<History> {
   if (stalls.length === 0 && !plan.borrowed) {
     await playScene(stage, restoredSink)
       .then(() => playScene(stage, writeOff))
+      .then(() => playScene(stage, takeover))
       .catch(() => {});
   }
   return {

@@ -12,6 +12,11 @@ tests:
       - {series: 'custody_replica_leading{site="z02",instance="c"}', values: 1x5 stale}
       - {series: 'up{job="custody",site="z03",instance="d"}', values: 1x25}
       - {series: 'custody_replica_leading{site="z03",instance="d"}', values: 1x5 0x20}
+      - {series: 'custody_link_emptied{site="z01",peer="z02"}', values: 0x25}
+      # z05 is emptied, and then stopped on purpose.
+      - {series: 'custody_link_emptied{site="z01",peer="z05"}', values: 0x3 1x22}
+      - {series: 'up{job="custody",site="z05",instance="g"}', values: 1x5 0x20}
+      - {series: 'custody_replica_leading{site="z05",instance="g"}', values: 1x5 stale}
       # A cut that heals within a minute is no alert either.
       - {series: 'custody_problem{site="z01",level="failing",problem="cannot_sign"}', values: 0x4 1x21}
       - {series: 'custody_problem{site="z01",level="failing",problem="alarm"}', values: 0x25}

@@ -5,6 +5,9 @@ import { count, panel, prose, siteLink } from "./parts.js";
 export const HANDOFF_PROMISE_MS = 500;
 export const SINK = /^sink(-\d+-of-\d+)?$/;
 
+/** @type {(site: Reading) => boolean} */
+export const isShard = ({ name }) => /^sink(-\d+-of-\d+)?$/.test(name);
+
 const TONES = { FAILING: "bad", WARNING: "warn" };
 const MAX_SITES_NAMED = 6;
 
@@ -12,8 +15,10 @@ const MAX_SITES_NAMED = 6;
  * Its worst problem, or else what it is doing.
  * @type {(site: Reading) => [tone: string, text: string]}
  */
-export function condition({ zone, drains, write_off, problems: [worst] }) {
+export function condition({ zone, drains, write_off, stopped, absences, problems: [worst] }) {
   if (write_off) return write_off.is_final ? ["warn", "written off"] : ["bad", "declared lost"];
+  if (stopped) return ["idle", "stopped"];
+  if (Object.keys(absences).length > 0) return ["bad", "absent"];
   if (worst) return [TONES[worst.severity], worst.kind.toLowerCase().replaceAll("_", " ")];
   if (drains.some((drain) => drain.info.state === "RUNNING")) return ["busy", "draining"];
   if (zone?.workers.length === 0) return ["idle", "no worker"];
@@ -52,11 +57,18 @@ export function attention(sites) {
  * Why no job can go over it, or nothing if one can.
  * @type {(link: Link, sites: Reading[]) => string}
  */
+<<<<<<< HEAD
 export function linkState({ zone, written_off, silent, closed }, sites) {
   // A zone sets that flag at either stage of a write-off.
   const isFinal = sites.some((site) => site.name === zone && site.write_off?.is_final);
   if (written_off) return isFinal ? "written off" : "declared lost";
   return silent ? "silent" : closed ? "closed" : "";
+=======
+export function linkState({ written_off, silent, emptied, closed }) {
+  if (written_off) return "written off";
+  if (silent) return emptied ? "stopped" : "silent";
+  return closed ? "closed" : "";
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 }
 
 /** @type {(site: Reading) => ReplicaInfo | undefined} */

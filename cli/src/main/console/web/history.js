@@ -1,8 +1,11 @@
 // Turns the sites' running totals into rates, and remembers the last two minutes.
+import { leaderOf, linkState } from "./health.js";
+import { since } from "./histogram.js";
 import { sum } from "./parts.js";
 
 const KEPT = 120;
 const RATE_WINDOW = 5;
+const LATENESS_WINDOW_MS = 60_000;
 
 /** @type {Moment[]} */
 export const moments = [];
@@ -19,6 +22,7 @@ export function record(sites) {
     paymentsPerSecond: sum(sites.map(paymentsPerSecond)),
     // A zone's figure covers its last thousand moves, however long ago those were.
     worstP99Ms: Math.max(0, ...sites.map((site) => site.zone?.handoff_p99_ms ?? 0)),
+    lateness: new Map(sites.map((site) => [site.name, recentLateness(site)])),
     unsettled: sum(sites.map((site) => site.zone?.unsettled)),
   });
   if (moments.length > KEPT) moments.shift();
@@ -44,6 +48,23 @@ function paymentsPerSecond(site) {
     : 0;
 }
 
+/**
+ * Each replica counts from its own start, so only readings of one leader can be compared.
+ * @type {(site: Reading) => Histogram | undefined}
+ */
+function recentLateness(site) {
+  if (!site.sink?.lateness) return undefined;
+  const before = moments
+    .map((moment) => moment.sites.find((it) => it.name === site.name))
+    .find(
+      (it) =>
+        it?.sink &&
+        it.time_ms >= site.time_ms - LATENESS_WINDOW_MS &&
+        leaderOf(it)?.term === leaderOf(site)?.term,
+    )?.sink?.lateness;
+  return before && since(site.sink.lateness, before);
+}
+
 /** @type {(site: Reading) => Flow[]} */
 function flowsFrom(site) {
   const then = earlier(site);
@@ -52,7 +73,7 @@ function flowsFrom(site) {
     .map((link) => ({
       from: site.name,
       to: link.zone,
-      silent: link.silent && !link.written_off,
+      silent: linkState(link) === "silent",
       perMinute: then
         ? 60 * perSecond(link.admitted, admitted.get(link.zone), site.time_ms - then.time_ms)
         : 0,

@@ -1,6 +1,6 @@
 // A job's lineage. The verdict covers the whole chain; the timeline shows one page of it.
 import { html, svg } from "./dom.js";
-import { badge, count, duration, panel, route, table } from "./parts.js";
+import { badge, count, duration, panel, route, table, time } from "./parts.js";
 
 const PAGE = 50;
 const LANE_HEIGHT = 24;
@@ -15,6 +15,7 @@ const TONES = {
   RETURN: "warn",
   REASSIGN: "warn",
   RETIRE: "idle",
+  TAKEOVER: "warn",
 };
 
 /**
@@ -28,14 +29,21 @@ export function lineagePage(lineage, until) {
     : records.length;
   const start = Math.max(0, end - PAGE);
   const page = records.slice(start, end);
+  // Only a whole chain shows the job's present version, and whether it is paused.
+  const chain = lineage.status === "VERIFIED" ? records : [];
+  const version = chain.map(versionSetBy).findLast(Boolean);
   return [
     html(
       "h1",
       {},
       html("bdi", {}, job),
-      html("small", {}, [kind, labels].filter(Boolean).join(" · ")),
+      html(
+        "small",
+        {},
+        [kind, version && `version ${version}`, labels].filter(Boolean).join(" · "),
+      ),
     ),
-    lineage.stranded_by && stranded(lineage.stranded_by),
+    lineage.stranded_by ? stranded(lineage.stranded_by) : paused(chain),
     verdict(lineage),
     page.length > 0 && [
       panel("route", "Route", pager(job, start, end, records), lanes(page.filter(isTrue))),
@@ -60,6 +68,28 @@ const stranded = (lostZone) =>
     html("strong", {}, "Stranded"),
     `This job never pays again, because ${lostZone} is written off.`,
   );
+
+/**
+ * What a Reassign sets, which it states as a label.
+ * @type {(record: Entry, key: string) => string}
+ */
+const setBy = ({ type, labels }, key) =>
+  type === "REASSIGN" && labels.startsWith(`${key}=`) ? labels.slice(key.length + 1) : "";
+
+/** @type {(record: Entry) => string} */
+const versionSetBy = (record) => setBy(record, "version") || setBy(record, "first_version");
+
+/** @type {(chain: Entry[]) => Child} */
+function paused(chain) {
+  const last = chain.findLast((record) => setBy(record, "paused"));
+  if (!last || setBy(last, "paused") !== "true" || chain.at(-1)?.type === "RETIRE") return false;
+  return html(
+    "p",
+    { class: "verdict warn paused" },
+    html("strong", {}, "Paused"),
+    `This job pays nothing until it is resumed. ${last.requested_by} paused it at ${time(last.time_ms)}UTC.`,
+  );
+}
 
 /** @type {(lineage: Lineage) => Element} */
 function verdict({ status, problem, stranded_by, place, caveats, checked_ms, records }) {
@@ -116,8 +146,14 @@ function pager(job, start, end, records) {
 }
 
 /** @type {(record: Entry) => string} */
-function event({ type, peer }) {
-  return type.toLowerCase() + (peer ? ` ${type === "SEAL" ? "to" : "from"} ${peer}` : "");
+function event(record) {
+  const { type, peer } = record;
+  const pauses = setBy(record, "paused");
+  const version = versionSetBy(record);
+  if (pauses) return pauses === "true" ? "pause" : "resume";
+  if (version) return `${setBy(record, "version") ? "upgrade to" : "start at"} version ${version}`;
+  const relation = type === "SEAL" ? "to" : type === "TAKEOVER" ? "after" : "from";
+  return type.toLowerCase() + (peer && ` ${relation} ${peer}`);
 }
 
 /** @type {(page: Entry[]) => Element} */
@@ -154,9 +190,16 @@ function timeline(page, before) {
       time(record.time_ms),
       gap > 0 && `+${duration(gap)}`,
       record.zone,
+<<<<<<< HEAD
       record.mark
         ? badge(isTrue(record) ? "warn" : "bad", `${event(record)} (${record.mark})`)
         : badge(TONES[record.type], event(record)),
+=======
+      [
+        badge(TONES[record.type], event(record)),
+        record.on_false_branch && [" ", badge("bad", "false branch")],
+      ],
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       count(record.epoch),
       record.requested_by,
       html("bdi", {}, record.reason),
@@ -168,11 +211,4 @@ function timeline(page, before) {
     [">#", "Time", ">After", "Zone", "Record", ">Epoch", "Asked by", "Reason", "Hash", ">Signers"],
     rows.reverse(),
   );
-}
-
-/** @type {(ms: number) => string} */
-function time(ms) {
-  const date = new Date(ms);
-  // A zone can write any time that it likes, even one that no calendar has.
-  return Number.isNaN(date.getTime()) ? "?" : date.toISOString().replace(/[TZ]/g, " ");
 }

@@ -10,8 +10,19 @@ export const count = (value) => WHOLE.format(Number(value));
 export function duration(value) {
   const ms = Number(value);
   if (ms < 1000) return `${count(ms)} ms`;
-  return ms < 120_000 ? `${(ms / 1000).toFixed(1)} s` : `${count(ms / 60_000)} min`;
+  if (ms < 120_000) return `${(ms / 1000).toFixed(1)} s`;
+  return ms < 7_200_000 ? `${count(ms / 60_000)} min` : `${(ms / 3_600_000).toFixed(1)} h`;
 }
+
+/** @type {(ms: number) => string} */
+export function time(ms) {
+  const date = new Date(ms);
+  // A zone can write any time that it likes, even one that no calendar has.
+  return Number.isNaN(date.getTime()) ? "?" : date.toISOString().replace(/[TZ]/g, " ");
+}
+
+/** @type {(ms: number | undefined) => string} */
+export const latency = (ms) => (ms ? duration(ms) : "–");
 
 /** @type {(value: Count) => string} */
 export function bytes(value) {
@@ -56,6 +67,19 @@ export const badge = (tone, text) => html("span", { class: `badge ${tone}` }, te
 
 /** @type {(text: string) => Element} */
 export const empty = (text) => html("p", { class: "empty" }, text);
+
+/**
+ * Named values. One that is undefined is left out.
+ * @type {(values: Record<string, Child>) => Element}
+ */
+export const facts = (values) =>
+  html(
+    "dl",
+    {},
+    Object.entries(values).map(
+      ([name, value]) => value && html("div", {}, html("dt", {}, name), html("dd", {}, value)),
+    ),
+  );
 
 /** @type {(name: string, title: string, note: Child, ...body: Child[]) => Element} */
 export function panel(name, title, note, ...body) {

@@ -1,7 +1,22 @@
 // One zone, the sink, or a shard of it.
 import { html } from "./dom.js";
 import { attention, condition, dot, leaderOf, linkState, role } from "./health.js";
-import { badge, bytes, count, duration, empty, panel, siteLink, sum, table } from "./parts.js";
+import { percentile } from "./histogram.js";
+import {
+  badge,
+  bytes,
+  count,
+  duration,
+  empty,
+  facts,
+  jobLink,
+  panel,
+  prose,
+  siteLink,
+  table,
+} from "./parts.js";
+import { shardPanels } from "./shard.js";
+import { takeovers } from "./takeovers.js";
 import { drains, transfers } from "./work.js";
 import { writeOffs } from "./writeoffs.js";
 
@@ -11,13 +26,16 @@ export function sitePage(now, name) {
   if (!site) return empty(`The federation file has no site named ${name}.`);
   const heading = html("h1", {}, name, badge(...condition(site)));
   if (site.write_off) return [heading, writeOffs([site])];
+  if (site.stopped) return [heading, stopped(name)];
   return [
     heading,
+    takeovers([site], now.sites),
     attention([site]),
     panel("replicas", "Replicas", "", replicas(site)),
-    site.sink && panel("ledger", "Ledger", "", ledger(site.sink)),
+    site.sink && shardPanels(site.sink, now.lateness.get(name)),
     site.zone && [
       panel("jobs", "Jobs", "", jobs(site.zone)),
+      panel("standbys", "Standby copies", "", standbys(site.zone)),
       panel(
         "links",
         "Links",
@@ -31,6 +49,15 @@ export function sitePage(now, name) {
     site.zone && transfers([site]),
   ];
 }
+
+/** @type {(zone: string) => Element} */
+const stopped = (zone) =>
+  html(
+    "p",
+    { class: "verdict idle" },
+    `${zone} was emptied and is now down. No job waits for it. `,
+    prose(`To use it again, start it and run \`custody drain reopen ${zone}\`.`),
+  );
 
 /** @type {(site: Reading) => Element} */
 function replicas(site) {
@@ -56,29 +83,36 @@ function replicas(site) {
 
 /** @type {(zone: ZoneInfo) => Element} */
 function jobs(zone) {
-  const counts = {
-    Held: zone.held,
-    Running: zone.running,
-    Unsettled: zone.unsettled,
-    "Out of place": zone.out_of_place,
-    Failed: zone.failed,
-    Disputed: zone.disputed,
-    Stranded: zone.stranded,
-  };
-  return html(
-    "dl",
-    {},
-    Object.entries(counts).map(([name, value]) =>
-      html("div", {}, html("dt", {}, name), html("dd", {}, count(value))),
-    ),
-  );
+  return facts({
+    Held: count(zone.held),
+    Running: count(zone.running),
+    Protected: count(zone.protection?.protected_jobs ?? 0),
+    Unsettled: count(zone.unsettled),
+    "Out of place": count(zone.out_of_place),
+    Failed: count(zone.failed),
+    Disputed: count(zone.disputed),
+    Stranded: count(zone.stranded),
+  });
 }
 
-/** @type {(sink: NonNullable<Reading["sink"]>) => Element} */
-function ledger({ jobs, payments, stale_rejected, forks_refused }) {
+/** @type {(zone: ZoneInfo) => Child} */
+function standbys({ protection }) {
+  if (!protection?.standbys.length) return empty("It names no standby, so no job is protected.");
   return table(
-    [">Jobs", ">Payments", ">Stale writes rejected", ">Forks refused"],
-    [[jobs, payments, stale_rejected, forks_refused].map(count)],
+    ["Copy in", ">Jobs"],
+    [
+      ...protection.standbys.map((it) => [
+        [
+          siteLink(it.zone),
+          " ",
+          it.problem && badge("bad", it.problem),
+          it.shortfall && badge("warn", it.shortfall),
+        ],
+        count(it.copies),
+      ]),
+      ["None yet", count(protection.waiting_jobs)],
+      ["None, since the rules forbid every standby", count(protection.forbidden_jobs)],
+    ],
   );
 }
 
@@ -125,20 +159,11 @@ function links(all, carriers, sites) {
         [siteLink(link.zone), " ", shown(linkState(link, sites))],
         link.silent ? "–" : duration(link.round_trip_ms),
         ...carrierTo(link.zone),
-        p99(link.handoff),
+        percentile(link.handoff, 0.99),
         ...[link.waiting, link.unsettled, link.admitted, link.returned].map(count),
       ]),
     ],
   );
-}
-
-/** @type {(times: Link["handoff"]) => string} */
-function p99(times) {
-  const { bounds_ms = [], counts = [] } = times ?? {};
-  const all = sum(counts);
-  if (all === 0) return "–";
-  const bound = bounds_ms.find((_, i) => sum(counts.slice(0, i + 1)) >= 0.99 * all);
-  return bound ? `≤ ${duration(bound)}` : `> ${duration(bounds_ms.at(-1) ?? 0)}`;
 }
 
 /** @type {(carrier: Carrier | undefined) => [name: Child, loss: Child]} */
@@ -155,10 +180,16 @@ function workers({ workers }) {
     ["Worker", "Kinds", ">Running", ">Room used", ">Overdue"],
     workers.map((it) => [
       it.id,
-      it.kinds.join(", "),
+      [
+        it.kinds.join(", "),
+        it.refused_kinds.map((kind) => [" ", badge("bad", `${kind}: code refused`)]),
+        it.avoided_kinds.map((kind) => [" ", badge("bad", `${kind}: every step fails`)]),
+      ],
       count(it.running),
       Number(it.room_bytes) ? `${bytes(it.used_bytes)} of ${bytes(it.room_bytes)}` : "no limit",
-      Number(it.overdue_ms) ? duration(it.overdue_ms) : "–",
+      Number(it.overdue_ms)
+        ? [duration(it.overdue_ms), it.overdue_job && html("small", {}, jobLink(it.overdue_job))]
+        : "–",
     ]),
   );
 }

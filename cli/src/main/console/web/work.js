@@ -17,9 +17,27 @@ import {
 
 const MAX_ENDED_DRAINS = 5;
 const MAX_TRANSFERS = 50;
+const MEGABYTES = new Intl.NumberFormat("en", {
+  style: "unit",
+  unit: "megabyte",
+  maximumSignificantDigits: 3,
+});
+
+/** @type {Record<string, string>} */
+const LIMITS = {
+  PACE: "its pace",
+  SENDER: "this zone",
+  LINK: "the links",
+  DESTINATION: "the receivers",
+  SINK: "the sink",
+};
 
 /** @type {(sites: Reading[], federation: Reading[]) => Element} */
 export function drains(sites, federation) {
+<<<<<<< HEAD
+=======
+  const down = federation.filter((site) => !site.zone && !site.stopped).map((site) => site.name);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   const all = sites
     .flatMap((site) => site.drains.map((drain) => ({ site, ...drain })))
     .sort((a, b) => Number(b.info.started_ms) - Number(a.info.started_ms));
@@ -62,12 +80,32 @@ function progress({ site, info, reasons }, federation) {
       Number(left) > named &&
         prose(`; \`custody drain watch ${site.name} ${plan.id} --json\` lists all`),
     ),
+    word === "running" && forecast(info),
     reasons.map((it) => jobLinks(`${count(it.count)}: ${it.text}`, it.first, it.count)),
   );
 }
 
+<<<<<<< HEAD
 /** @type {(site: Reading, drain: Drain["info"], federation: Reading[]) => [tone: string, word: string, why?: string]} */
 function drainState({ name, zone }, { state, plan, left }, federation) {
+=======
+/** @type {(drain: Drain["info"]) => Child} */
+function forecast({ progress }) {
+  if (!progress) return false;
+  const { left_ms, jobs_per_second, bytes_per_second } = progress;
+  const limit = LIMITS[progress.limit];
+  const parts = [
+    left_ms ? `About ${duration(left_ms)} left` : "Time left unknown",
+    `${count(60 * jobs_per_second)} jobs a minute`,
+    Number(bytes_per_second) >= 10_000 && `${MEGABYTES.format(Number(bytes_per_second) / 1e6)}/s`,
+    limit && `limited by ${limit}`,
+  ];
+  return html("div", { class: "forecast" }, parts.filter(Boolean).join(" · "));
+}
+
+/** @type {(site: Reading, drain: Drain["info"], down: string[]) => [tone: string, word: string, why?: string]} */
+function drainState({ name, zone }, { state, plan, left }, down) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   if (state !== "RUNNING") {
     return [Number(left) ? "warn" : state === "FINISHED" ? "good" : "idle", state.toLowerCase()];
   }

@@ -30,6 +30,24 @@ public final class Limits {
 
   /** Two sites' dates for one event that differ by more than this are both taken into account. */
   public static final long DATES_AGREE_MS = 60_000;
+  /** An instruction's body, a query's question, or its answer. */
+  public static final int JOB_MESSAGE_BYTES = 64 << 10;
+
+  /** The instructions of one call, or those that one step takes. */
+  public static final int BATCH_INSTRUCTIONS = 1000;
+
+  public static final int BATCH_INSTRUCTION_BYTES = 256 << 10;
+  public static final int INBOX_INSTRUCTIONS = 100_000;
+  public static final int INBOX_BYTES = 64 << 20;
+
+  /** A job remembers the keys of this many of its newest instructions. */
+  public static final int REMEMBERED_KEYS = 1_000_000;
+
+  /** How many of its workers a zone names to a shard that is being recovered. */
+  public static final int UNHEARD_WORKERS = 32;
+
+  /** Heads in one {@code GetTakeoverObstacles}, which each may have long labels. */
+  public static final int OBSTACLE_HEADS = 100;
 
   private Limits() {}
 

@@ -19,7 +19,7 @@ public final class Losses {
 
   /** In words: these callers have shown marks that the shard never gave. */
   public static String ofStrangers(Collection<String> callers) {
-    return "it never gave the mark shown by %s, so it may have been restored or founded anew. See \"The sink has halted\" in the runbook"
+    return "it never gave the mark shown by %s, so it may have been restored or founded anew. See \"The sink has halted\" in the manual"
         .formatted(String.join(", ", callers));
   }
 }

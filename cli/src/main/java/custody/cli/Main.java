@@ -7,6 +7,7 @@ import custody.cli.evidence.AuditCommand;
 import custody.cli.evidence.LineageCommand;
 import custody.cli.evidence.PaymentsCommand;
 import custody.cli.evidence.VerifyCommand;
+import custody.cli.job.CodeCommand;
 import custody.cli.job.JobCommand;
 import custody.cli.job.MoveCommand;
 import custody.cli.ledger.LedgerCommand;
@@ -22,6 +23,8 @@ import custody.cli.site.FinalizeCommand;
 import custody.cli.site.InitCommand;
 import custody.cli.site.KeysCommand;
 import custody.cli.site.ReplicaCommand;
+import custody.cli.site.StandbyCommand;
+import custody.cli.site.TakeoverCommand;
 import custody.cli.zone.AbortCommand;
 import custody.cli.zone.DrainCommand;
 import custody.cli.zone.PolicyCommand;
@@ -59,10 +62,13 @@ public final class Main {
           // Operating
           StatusCommand.class,
           JobCommand.class,
+          CodeCommand.class,
           MoveCommand.class,
           DrainCommand.class,
           ZoneCommand.class,
           PolicyCommand.class,
+          StandbyCommand.class,
+          TakeoverCommand.class,
           TransfersCommand.class,
           AbortCommand.class,
           FederationCommand.class,
@@ -137,6 +143,7 @@ public final class Main {
     line.getCommandSpec().version("custody " + Main.class.getPackage().getImplementationVersion());
     commands.forEach(line::addSubcommand);
     return line.setExpandAtFiles(false)
+        .setAllowSubcommandsAsOptionParameters(true)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionStrategy(Main::execute)
         .setParameterExceptionHandler(Errors::reportUsage)

@@ -143,11 +143,11 @@ public final class Sites {
     leftOut.throwIfAny();
   }
 
-  private static final class LeftOut {
+  public static final class LeftOut {
     private final List<String> messages = new ArrayList<>();
     private int exitCode = Exit.OK;
 
-    void add(String site, CustodyException failure) {
+    public void add(String site, CustodyException failure) {
       messages.add(site + " is left out: " + failure.getMessage());
       exitCode = Math.max(exitCode, Errors.explain(failure).exitCode());
     }
@@ -166,7 +166,7 @@ public final class Sites {
       };
     }
 
-    void throwIfAny() {
+    public void throwIfAny() {
       if (!messages.isEmpty()) {
         throw new Failure(exitCode, String.join("\n", messages));
       }

@@ -43,6 +43,15 @@ public final class Text {
     return number(number) + " " + noun + (number == 1 ? "" : "s");
   }
 
+  /** "900 B", "51.2 kB", "3.4 GB". */
+  public static String bytes(long bytes) {
+    int power = Math.min(4, (int) Math.log10((double) Math.max(1, bytes)) / 3);
+    return power == 0
+        ? bytes + " B"
+        : String.format(
+            Locale.ROOT, "%.1f %sB", bytes / Math.pow(1000, power), "kMGT".charAt(power - 1));
+  }
+
   /** "the sink", "a sink of 4 shards". */
   public static String sink(Shards shards) {
     return shards.count() == 1 ? "the sink" : shards.toString();

@@ -42,11 +42,7 @@ final class WarmUp {
   private static final List<Integer> STATE_BYTES = List.of(256, 64 << 10);
   private static final int HOPS = 40;
 
-  /** With fewer, the drains would keep a first command waiting for a minute more. */
-  private static final int CORES_FOR_DRAINS = 4;
-
-  private static final int DRAINED_JOBS = 20_000;
-  private static final int CREATES_AT_ONCE = 1000;
+  private static final int DRAINED_JOBS = 1000;
   private static final int STEP_MS = 60_000;
 
   private WarmUp() {}
@@ -67,8 +63,11 @@ final class WarmUp {
         WATCHDOG.onProgress();
       }
       cluster.awaitReady();
+<<<<<<< HEAD
       WATCHDOG.onProgress();
       // Otherwise a replica's own practice would undo code that was compiled by this profile.
+=======
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       var _ = Practice.run();
       moveJobs(cluster.layout());
       var rehearsal = new ProcessBuilder(List.of(args).subList(1, args.length));
@@ -80,6 +79,7 @@ final class WarmUp {
     System.exit(Main.run("--help"));
   }
 
+<<<<<<< HEAD
   private static void follow(Process rehearsal) throws IOException, InterruptedException {
     rehearsal.getOutputStream().close();
     try (BufferedReader output = rehearsal.inputReader()) {
@@ -94,6 +94,9 @@ final class WarmUp {
   }
 
   /** Often enough that the cache lists a move's methods, which a server then compiles sooner. */
+=======
+  /** So that the cache has every class that moves and drains load. */
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private static void moveJobs(ClusterLayout layout) {
     try (var client =
         CustodyClient.open(
@@ -115,15 +118,13 @@ final class WarmUp {
         }
         await(client.retire(job, "warm-up"));
       }
-      if (Runtime.getRuntime().availableProcessors() >= CORES_FOR_DRAINS) {
-        createMany(client);
-        drain(client.zone("z01"));
-        drain(client.zone("z02"));
-      }
+      createMany(client);
+      drain(client.zone("z01"));
     }
   }
 
   private static void createMany(CustodyClient client) {
+<<<<<<< HEAD
     for (int first = 0; first < DRAINED_JOBS; first += CREATES_AT_ONCE) {
       IntStream.range(first, first + CREATES_AT_ONCE)
           .mapToObj(number -> "drained-" + number)
@@ -138,9 +139,21 @@ final class WarmUp {
           .forEach(CustodyClient::await);
       WATCHDOG.onProgress();
     }
+=======
+    IntStream.range(0, DRAINED_JOBS)
+        .mapToObj(number -> "drained-" + number)
+        .map(job ->
+            client.create(
+                "z01",
+                job,
+                SettlementJob.KIND,
+                Map.of(),
+                SettlementJob.initialState(job, 256, STEP_MS)))
+        .toList()
+        .forEach(CustodyClient::await);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
-  /** A server otherwise runs most of its first drain in the interpreter or with profiling. */
   private static void drain(ZoneClient zone) {
     var _ = await(zone.startDrain(DrainPlan.newBuilder().setId("warm-up").build()));
     var news = WatchDrainReply.getDefaultInstance();

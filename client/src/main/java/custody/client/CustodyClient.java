@@ -66,6 +66,7 @@ public final class CustodyClient implements AutoCloseable {
   private final Replicas replicas = new Replicas();
   private final Locator locator = new Locator(this);
   private final Mover mover = new Mover(this, locator);
+  private final Holders holders = new Holders(this);
   private volatile @Nullable Thread watch;
   private boolean closed;
 
@@ -166,6 +167,10 @@ public final class CustodyClient implements AutoCloseable {
 
   public ZoneClient zone(String name) {
     return new ZoneClient(this, name);
+  }
+
+  public JobClient job(String id) {
+    return new JobClient(this, holders, id);
   }
 
   public SinkClient sink() {
@@ -340,7 +345,7 @@ public final class CustodyClient implements AutoCloseable {
     }
   }
 
-  private static <T> CompletableFuture<T> inBackground(Supplier<T> steps) {
+  static <T> CompletableFuture<T> inBackground(Supplier<T> steps) {
     return CompletableFuture.supplyAsync(steps, Thread::startVirtualThread);
   }
 }

@@ -53,6 +53,16 @@ final class Locator {
     if (atSink == null) {
       return askEveryZone(job);
     }
+    return withSinksPart(find(job, atSink), atSink);
+  }
+
+  static JobInfo withSinksPart(JobInfo job, SinkJob atSink) {
+    JobInfo.Builder whole =
+        job.toBuilder().setPaused(atSink.getPaused()).setVersion(atSink.getVersions().getVersion());
+    return (atSink.hasLive() ? whole.setLive(atSink.getLive()) : whole).build();
+  }
+
+  private JobInfo find(String job, SinkJob atSink) {
     // Only the sink knows of every write-off, and a job's last zone may since have been lost.
     Head head = atSink.getHead();
     if (!atSink.getStrandedBy().isEmpty()) {
@@ -257,7 +267,7 @@ final class Locator {
 
   static boolean isSettled(JobInfo info) {
     return switch (info.getStatus()) {
-      case WAITING, RUNNING, FAILED, RETIRED -> true;
+      case WAITING, RUNNING, FAILED, LOST, RETIRED -> true;
       case SEALED, DEPARTED, DISPUTED, STRANDED, STATUS_UNSPECIFIED, UNRECOGNIZED -> false;
     };
   }
@@ -272,7 +282,7 @@ final class Locator {
     return client.zone(zone).job(job);
   }
 
-  private static CustodyException unknown(String job) {
+  static CustodyException unknown(String job) {
     return CustodyException.refused(
         Status.Code.NOT_FOUND, "there is no job \"" + job + "\": check the id, or create it");
   }

@@ -6,6 +6,7 @@ import com.google.common.base.Stopwatch;
 import custody.api.JobInfo;
 import custody.api.MoveReply;
 import custody.api.MoveRequest;
+import custody.api.RecordType;
 import custody.api.Request;
 import custody.api.RetireJobReply;
 import custody.api.RetireJobRequest;
@@ -223,6 +224,7 @@ final class Mover {
         Polling.until(
             () -> {
               JobInfo at = locator.locate(job);
+<<<<<<< HEAD
               boolean hasEnded = at.getStatus() == JobInfo.Status.RETIRED;
               if (!hasEnded && holder == null) {
                 requireNoFalseCopy(at);
@@ -233,6 +235,9 @@ final class Mover {
               // With its epoch, a late copy cannot end the job once that has left and come back.
               var request =
                   Request.newBuilder().setRetireJob(retire.setEpoch(at.getEpoch())).build();
+=======
+              boolean hasEnded = at.getStatus() == JobInfo.Status.RETIRED && hasShippedRetire(job);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
               return hasEnded || client.isWrittenOff(at.getZone())
                   ? RetireJobReply.newBuilder()
                       .setJob(at)
@@ -244,13 +249,21 @@ final class Mover {
             Mover::isSettled,
             client.timeout());
     if (isSettled(reply)) {
-      return reply;
+      // Instructions may have come until the sink took the Retire.
+      SinkJob atSink =
+          reply.getRetired() && reply.getJob().getStatus() == JobInfo.Status.RETIRED
+              ? locator.askSink(job)
+              : null;
+      return atSink == null
+          ? reply
+          : reply.toBuilder().setJob(Locator.withSinksPart(reply.getJob(), atSink)).build();
     }
     throw CustodyException.refused(
         Status.Code.FAILED_PRECONDITION,
         "the job \"" + job + "\" is in a move that has not settled: retire it afterwards");
   }
 
+<<<<<<< HEAD
   /**
    * A caller that saw a false copy in a zone's list may mean that, and not the real job. No zone
    * hears this call, so an earlier copy of it could still act, and this is no refusal.
@@ -265,6 +278,18 @@ final class Mover {
                 .formatted(doubt, real.getJob(), real.getZone()));
       }
     }
+=======
+  /** J3: an earlier request may have timed out before its Retire was safe. */
+  private boolean hasShippedRetire(String job) {
+    ShardClient shard = client.sink().shard(client.directory().shards().siteOf(job));
+    return await(shard.shippedHead(job)).getHead().getType() == RecordType.RETIRE;
+  }
+
+  private static boolean isSettled(RetireJobReply reply) {
+    var status = reply.getJob().getStatus();
+    return reply.getRetired()
+        || (status != JobInfo.Status.SEALED && status != JobInfo.Status.DEPARTED);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private static void requireOnItsWay(JobInfo job, String zone) {

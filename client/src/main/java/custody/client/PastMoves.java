@@ -145,7 +145,9 @@ record PastMoves(CustodyClient client, RecordBatches batches) {
           if (wanted.test(record)) {
             return new Walk(record, read, lost);
           }
-          if (record.getType() == RecordType.ADMIT && !zones.contains(record.getPeer())) {
+          boolean hasArrived =
+              record.getType() == RecordType.ADMIT || record.getType() == RecordType.TAKEOVER;
+          if (hasArrived && !zones.contains(record.getPeer())) {
             zones.add(record.getPeer());
           }
         }

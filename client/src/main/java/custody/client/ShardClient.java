@@ -1,17 +1,25 @@
 package custody.client;
 
+import com.google.protobuf.ByteString;
 import custody.api.AcceptClocksReply;
 import custody.api.AcceptClocksRequest;
 import custody.api.ArchivePaymentsReply;
 import custody.api.ArchivePaymentsRequest;
+import custody.api.BackUpRequest;
 import custody.api.ExcuseZonesReply;
 import custody.api.ExcuseZonesRequest;
 import custody.api.GetHeadsRequest;
 import custody.api.GetSinkRequest;
 import custody.api.HeadsReply;
+import custody.api.Limits;
 import custody.api.ListHeadsRequest;
+import custody.api.ListInDoubtReply;
+import custody.api.ListInDoubtRequest;
 import custody.api.ListPaymentsReply;
 import custody.api.ListPaymentsRequest;
+import custody.api.OffsiteInfo;
+import custody.api.OrderTakeoverReply;
+import custody.api.OrderTakeoverRequest;
 import custody.api.Payment;
 import custody.api.Reply;
 import custody.api.Request;
@@ -68,12 +76,34 @@ public final class ShardClient {
         .filter(job -> job.getStrandedBy().equals(zone) && !job.getFinished());
   }
 
+  /** The jobs that this zone holds, or that are on their way to or from it. */
+  public Stream<SinkJob> waitingFor(String zone) {
+    return heads(ListHeadsRequest.newBuilder().setWaitingFor(zone).setLimit(Limits.PAGE_HEADS));
+  }
+
+  /** How many jobs {@link #waitingFor} would list. */
+  public long countWaitingFor(String zone) {
+    var count = ListHeadsRequest.newBuilder().setWaitingFor(zone).setCountOnly(true);
+    return headPages(count, page -> List.of(page.getCount())).mapToLong(it -> it).sum();
+  }
+
+  /** At this shard alone. {@link SinkClient#takeover} asks them all. */
+  public CompletableFuture<OrderTakeoverReply> orderTakeover(String zone) {
+    var order = OrderTakeoverRequest.newBuilder().setZone(zone);
+    return call(Request.newBuilder().setOrderTakeover(order), Reply::getOrderTakeover);
+  }
+
   private Stream<SinkJob> heads(ListHeadsRequest.Builder list) {
+    return headPages(list, HeadsReply::getJobsList);
+  }
+
+  private <T> Stream<T> headPages(
+      ListHeadsRequest.Builder list, Function<HeadsReply, List<T>> items) {
     return Pages.of(
         "",
         after -> call(Request.newBuilder().setListHeads(list.setAfter(after)), Reply::getListHeads),
         HeadsReply::getNext,
-        HeadsReply::getJobsList);
+        items);
   }
 
   /**
@@ -117,6 +147,25 @@ public final class ShardClient {
     return call(Request.newBuilder().setArchivePayments(archive), Reply::getArchivePayments);
   }
 
+  /**
+   * Starts a backup, unless one with a higher number is finished or under way. It does not wait.
+   */
+  public CompletableFuture<OffsiteInfo> backUpAfter(long number) {
+    var backUp = BackUpRequest.newBuilder().setAfter(number);
+    return call(Request.newBuilder().setBackUp(backUp), Reply::getBackUp);
+  }
+
+  /** The steps that this shard's recoveries have found in doubt, by job and step. */
+  public Stream<Payment> stepsInDoubt() {
+    var list = ListInDoubtRequest.newBuilder();
+    return Pages.of(
+        ByteString.EMPTY,
+        from ->
+            call(Request.newBuilder().setListInDoubt(list.setFrom(from)), Reply::getListInDoubt),
+        ListInDoubtReply::getNext,
+        ListInDoubtReply::getStepsList);
+  }
+
   /** At this shard alone. {@link SinkClient#writeOff} asks them all. */
   public CompletableFuture<WriteOffReply> writeOff(WriteOffRequest request) {
     return call(Request.newBuilder().setWriteOff(request), Reply::getWriteOff);
@@ -140,6 +189,12 @@ public final class ShardClient {
   CompletableFuture<List<SinkJob>> heads(List<String> jobs) {
     var get = GetHeadsRequest.newBuilder().addAllJobs(jobs).setAllowIncomplete(allowIncomplete);
     return call(Request.newBuilder().setGetHeads(get), reply -> reply.getGetHeads().getJobsList());
+  }
+
+  /** The job as it would be after the loss of this shard, or later. */
+  CompletableFuture<SinkJob> shippedHead(String job) {
+    var get = GetHeadsRequest.newBuilder().addJobs(job).setOnceShipped(true);
+    return call(Request.newBuilder().setGetHeads(get), reply -> reply.getGetHeads().getJobs(0));
   }
 
   Stream<Payment> payments(String job, long start) {

@@ -118,6 +118,13 @@ public final class SinkClient {
     return new WriteOff(client, zone, progress);
   }
 
+  /**
+   * Prepares the takeover of a silent zone's jobs. {@code progress} is told of each shard's answer.
+   */
+  public Takeover takeover(String zone, Consumer<String> progress) {
+    return new Takeover(client, zone, progress);
+  }
+
   /** Tells every shard. After a failure, even a refusal, some may have taken it: repeat it. */
   public CompletableFuture<SetSiteReply> setSite(Site site) {
     return all(shards(), shard -> shard.setSite(site)).thenApply(List::getFirst);
@@ -133,7 +140,11 @@ public final class SinkClient {
           .setStaleRejected(total.getStaleRejected() + shard.getStaleRejected())
           .setForksRefused(total.getForksRefused() + shard.getForksRefused())
           .addAllDeclaredLost(shard.getDeclaredLostList())
+<<<<<<< HEAD
           .addAllGrownLists(shard.getGrownListsList())
+=======
+          .addAllAbsences(shard.getAbsencesList())
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
           .clearLateness();
       total.setFormat(Math.min(total.getFormat(), shard.getFormat()));
       addProblems(total, shard);

@@ -55,9 +55,12 @@ public final class WriteOff {
    */
   private final SequencedMap<String, CustodyException> down = new LinkedHashMap<>();
 
+<<<<<<< HEAD
   /** By shard, how many jobs had been added to its list before that was read, if some are news. */
   private final Map<String, Long> added = new LinkedHashMap<>();
 
+=======
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   WriteOff(CustodyClient client, String zone, Consumer<String> progress) {
     this.client = client;
     this.zone = zone;
@@ -275,7 +278,12 @@ public final class WriteOff {
           try {
             onAnswer.accept(name, await(answer));
           } catch (CustodyException e) {
+<<<<<<< HEAD
             (isDown(e) ? down : failures).put(name, e);
+=======
+            boolean isDown = !e.isRefusal() || e.code() == Status.Code.UNAVAILABLE;
+            (isDown ? down : failures).put(name, e);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
           }
         });
     if (!failures.isEmpty() || down.keySet().containsAll(shards)) {
@@ -284,6 +292,7 @@ public final class WriteOff {
     }
   }
 
+<<<<<<< HEAD
   private static boolean isDown(CustodyException failure) {
     return switch (failure.code()) {
       case UNAVAILABLE, RESOURCE_EXHAUSTED, DATA_LOSS -> true;
@@ -291,6 +300,8 @@ public final class WriteOff {
     };
   }
 
+=======
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   /** Throws unless there are no failures. The message names each shard. */
   private static void failFor(SequencedMap<String, CustodyException> failures) {
     if (failures.isEmpty()) {

@@ -4,6 +4,8 @@ import custody.api.AbortReply;
 import custody.api.AbortRequest;
 import custody.api.CloseReply;
 import custody.api.CloseRequest;
+import custody.api.Code;
+import custody.api.DatedStandbyNote;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.DrainPreview;
@@ -21,19 +23,25 @@ import custody.api.ListTransfersReply;
 import custody.api.ListTransfersRequest;
 import custody.api.Policy;
 import custody.api.PreviewDrainRequest;
+import custody.api.RecoverZoneReply;
+import custody.api.RecoverZoneRequest;
 import custody.api.ReopenReply;
 import custody.api.ReopenRequest;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.SetCodeRequest;
 import custody.api.SetPolicyReply;
 import custody.api.SetPolicyRequest;
 import custody.api.SetRosterReply;
 import custody.api.SetRosterRequest;
 import custody.api.SetSiteReply;
 import custody.api.SetSiteRequest;
+import custody.api.SetStandbysReply;
+import custody.api.SetStandbysRequest;
 import custody.api.Site;
 import custody.api.StartDrainRequest;
 import custody.api.TransferInfo;
+import custody.api.UndoDrainRequest;
 import custody.api.UpdateDrainRequest;
 import custody.api.WatchDrainReply;
 import custody.api.WatchDrainRequest;
@@ -114,6 +122,11 @@ public final class ZoneClient {
     return call(request().setStartDrain(start), Reply::getStartDrain);
   }
 
+  /** Has this zone send back the jobs that another zone's drain brought it. */
+  public CompletableFuture<DrainInfo> undoDrain(UndoDrainRequest undo) {
+    return call(request().setUndoDrain(undo), Reply::getUndoDrain);
+  }
+
   public CompletableFuture<DrainPreview> previewDrain(DrainPlan plan) {
     var preview = PreviewDrainRequest.newBuilder().setPlan(plan);
     return call(request().setPreviewDrain(preview), Reply::getPreviewDrain);
@@ -160,6 +173,21 @@ public final class ZoneClient {
     return call(request().setClose(CloseRequest.getDefaultInstance()), Reply::getClose);
   }
 
+  /** Lets workers with this build run its kind's jobs. Says whether it was new to the zone. */
+  public CompletableFuture<Boolean> acceptCode(Code code) {
+    return setCode(SetCodeRequest.newBuilder().setCode(code));
+  }
+
+  /** Lets workers lack this version. A job that still needs it fails on those that do. */
+  public CompletableFuture<Boolean> dropCode(String kind, int version) {
+    var code = Code.newBuilder().setKind(kind).setVersion(version);
+    return setCode(SetCodeRequest.newBuilder().setCode(code).setDrop(true));
+  }
+
+  private CompletableFuture<Boolean> setCode(SetCodeRequest.Builder change) {
+    return call(request().setSetCode(change), reply -> reply.getSetCode().getChanged());
+  }
+
   public CompletableFuture<ReopenReply> reopen() {
     return call(request().setReopen(ReopenRequest.getDefaultInstance()), Reply::getReopen);
   }
@@ -172,6 +200,24 @@ public final class ZoneClient {
   public CompletableFuture<SetRosterReply> setRoster(String roster, boolean acceptsRisk) {
     var set = SetRosterRequest.newBuilder().setRoster(roster).setAcceptRisk(acceptsRisk);
     return call(request().setSetRoster(set), Reply::getSetRoster);
+  }
+
+  /** Installs a note from {@code StandbyNote.issue}. */
+  public CompletableFuture<SetStandbysReply> setStandbys(String note) {
+    var set = SetStandbysRequest.newBuilder().setNote(note);
+    return call(request().setSetStandbys(set), Reply::getSetStandbys);
+  }
+
+  /** Begins the recovery of a zone that was restored from a backup. {@link #info} follows it. */
+  public CompletableFuture<RecoverZoneReply> recover(RecoverZoneRequest recovery) {
+    return call(request().setRecoverZone(recovery), Reply::getRecoverZone);
+  }
+
+  /** Every standby note that has been in force, oldest first. */
+  public CompletableFuture<List<DatedStandbyNote>> standbyNotes() {
+    return call(
+        request().setGetZone(GetZoneRequest.newBuilder().setWithStandbyNotes(true)),
+        reply -> reply.getGetZone().getStandbyNotesList());
   }
 
   public CompletableFuture<SetSiteReply> setSite(Site site) {

@@ -94,11 +94,15 @@ class CustodyClientTest {
   @Test
   void aJobThatItsZoneHasForgottenIsReferredToTheAudit() {
     var atSink = SinkJob.newBuilder().setHead(Head.newBuilder().setJob("j").setZone("z01"));
+<<<<<<< HEAD
     sites.serve(
         "sink",
         _ ->
             Reply.newBuilder()
                 .setGetHeads(HeadsReply.newBuilder().setGuarded(true).addJobs(atSink)));
+=======
+    serveSink(_ -> Reply.newBuilder().setGetHeads(HeadsReply.newBuilder().addJobs(atSink)));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     for (String zone : List.of("z01", "z02")) {
       sites.serve(zone, _ -> job("j", zone, JobInfo.Status.DEPARTED, 0));
     }
@@ -134,7 +138,7 @@ class CustodyClientTest {
   }
 
   private void assertTheFirstGiveWayOnceWrittenOff() {
-    sites.serve("sink", _ -> Reply.newBuilder());
+    serveSink(_ -> Reply.newBuilder());
     await(client.sink().info());
 
     sites.directory.learn(Descriptions.writtenOff(requireNonNull(sites.directory.site("z01"))));
@@ -456,7 +460,7 @@ class CustodyClientTest {
     var asked = new AtomicInteger();
     var moves = new CopyOnWriteArrayList<MoveRequest>();
     var heads = List.of(head("z01", 1), head("z01", 3), head("z02", 4));
-    sites.serve("sink", _ -> heads.get(asked.getAndIncrement()));
+    serveSink(_ -> heads.get(asked.getAndIncrement()));
     ScriptedSites.Script zone =
         request -> {
           var move = request.getMove();
@@ -503,7 +507,7 @@ class CustodyClientTest {
                     .setEpoch(2)
                     .setPeer("z01")
                     .build());
-    sites.serve("sink", _ -> head("z02", 2));
+    serveSink(_ -> head("z02", 2));
     records.forEach((zone, own) ->
         sites.serve(
             zone,
@@ -537,6 +541,7 @@ class CustodyClientTest {
 
   @Test
   void aJobThatTheSinkNeverHeardOfIsNotFound() {
+<<<<<<< HEAD
     sites.serve(
         "sink",
         _ ->
@@ -545,6 +550,11 @@ class CustodyClientTest {
                     HeadsReply.newBuilder()
                         .setGuarded(true)
                         .addJobs(SinkJob.newBuilder().setJob("j"))));
+=======
+    serveSink(_ ->
+        Reply.newBuilder()
+            .setGetHeads(HeadsReply.newBuilder().addJobs(SinkJob.newBuilder().setJob("j"))));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     assertThat(failure(client.move("j", "z02", ""))).hasMessageContaining("no job \"j\"");
   }
 
@@ -562,6 +572,12 @@ class CustodyClientTest {
           return Reply.newBuilder().setListJobs(page);
         });
     assertThat(client.zone("z01").jobs(Map.of()).map(JobInfo::getJob)).containsExactly("a", "z");
+  }
+
+  /** The client gives the sink only 3 s, which a first handshake can take on a busy machine. */
+  private void serveSink(ScriptedSites.Script script) {
+    sites.serve("sink", script);
+    await(client.connect("sink"));
   }
 
   private static CustodyException failure(CompletableFuture<?> call) {

@@ -69,6 +69,7 @@ class MoverTest {
   }
 
   private void serveSink() {
+<<<<<<< HEAD
     sites.serve("sink", this::heads);
   }
 
@@ -76,6 +77,12 @@ class MoverTest {
     var heads = HeadsReply.newBuilder().setGuarded(true);
     request.getGetHeads().getJobsList().forEach(id -> heads.addJobs(atSink.toBuilder().setJob(id)));
     return Reply.newBuilder().setGetHeads(heads);
+=======
+    sites.serve(
+        "sink", _ -> Reply.newBuilder().setGetHeads(HeadsReply.newBuilder().addJobs(atSink)));
+    // The client gives the sink only 3 s, which a first handshake can take on a busy machine.
+    await(client.connect("sink"));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** z01 refused "night" at epoch 1. */
@@ -636,6 +643,7 @@ class MoverTest {
 
     CustodyClient hasty = sites.client(Duration.ofSeconds(2), "z01/operator", "z02/operator");
 
+    List.of("sink", "z02").forEach(site -> await(hasty.connect(site)));
     assertThat(failure(hasty.move("j", "z01", "")).isRefusal()).isFalse();
   }
 

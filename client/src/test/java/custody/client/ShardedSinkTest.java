@@ -170,8 +170,13 @@ class ShardedSinkTest {
     serveAs031(SinkInfo.newBuilder().setAwaiting("has restarted"));
 
     assertFails(Status.Code.RESOURCE_EXHAUSTED, () -> client.sink().payments("d").toList());
+<<<<<<< HEAD
     assertFails(Status.Code.RESOURCE_EXHAUSTED, () -> client.sink().heads().toList());
     assertFails(Status.Code.RESOURCE_EXHAUSTED, () -> await(client.sink().heads(List.of("d"))));
+=======
+    assertFails(Status.Code.RESOURCE_EXHAUSTED, () -> await(client.sink().heads(List.of("d"))));
+    assertFails(Status.Code.RESOURCE_EXHAUSTED, () -> client.sink().heads().toList());
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** It has one payment, and answers every read whatever its state. */

@@ -23,6 +23,11 @@ public final class Access {
           case CREATE_JOB,
               RETIRE_JOB,
               RETRY_JOB,
+              PAUSE_JOB,
+              UPGRADE_JOB,
+              SET_CODE,
+              QUERY_JOB,
+              SEND_TO_JOB,
               MOVE,
               ABORT,
               SET_POLICY,
@@ -30,6 +35,8 @@ public final class Access {
               UPDATE_DRAIN,
               REOPEN,
               CLOSE,
+              SET_STANDBYS,
+              RECOVER_ZONE,
               SET_ROSTER ->
               servedIf(!sink, site) && operator;
           case GET_JOB,
@@ -42,17 +49,21 @@ public final class Access {
               GET_RECORDS,
               LIST_RECORDS,
               GET_CONSISTENCY,
+              GET_TAKEOVER_OBSTACLES,
               GET_ZONE ->
               servedIf(!sink, site) && reader;
           case FINALIZE -> operator;
           case SET_SITE -> caller.role() == Role.OPERATOR;
-          case RESERVE, ADVANCE -> servedIf(sink, site) && fromZone && caller.role() == Role.PEER;
+          case UNDO_DRAIN -> servedIf(!sink, site) && caller.role() == Role.OPERATOR;
+          case RESERVE, ADVANCE, ADD_INSTRUCTIONS ->
+              servedIf(sink, site) && fromZone && caller.role() == Role.PEER;
           case WRITE -> servedIf(sink, site) && fromZone && caller.role() == Role.WORKER;
-          case GET_HEADS ->
+          case GET_HEADS, LIST_HEADS, GET_TAKEN_RECORDS ->
               servedIf(sink, site) && (reader || (fromZone && caller.role() == Role.PEER));
-          case LIST_HEADS, GET_SINK -> servedIf(sink, site) && reader;
-          case LIST_PAYMENTS -> servedIf(sink, site) && own && reader;
-          case ACCEPT_CLOCKS, ARCHIVE_PAYMENTS, WRITE_OFF, EXCUSE_ZONES ->
+          case GET_SINK -> servedIf(sink, site) && reader;
+          case REPORT_STEPS -> servedIf(sink, site) && fromZone && !reader;
+          case LIST_PAYMENTS, LIST_IN_DOUBT -> servedIf(sink, site) && own && reader;
+          case ACCEPT_CLOCKS, ARCHIVE_PAYMENTS, BACK_UP, WRITE_OFF, ORDER_TAKEOVER, EXCUSE_ZONES ->
               servedIf(sink, site) && operator;
           case CALL_NOT_SET -> servedIf(false, site);
         };
@@ -71,6 +82,15 @@ public final class Access {
         site,
         caller,
         Request.CallCase.SET_SITE);
+  }
+
+  /** The rest of the rule for {@code UndoDrain}: a zone's operators may ask for its jobs back. */
+  public static void checkUndoDrain(String site, Caller caller, String drainedZone) {
+    require(
+        belongsTo(caller, site) || belongsTo(caller, drainedZone),
+        site,
+        caller,
+        Request.CallCase.UNDO_DRAIN);
   }
 
   /** The sink's shards are one party. */

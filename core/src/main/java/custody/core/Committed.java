@@ -1,18 +1,18 @@
 package custody.core;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.Bundle;
 import custody.api.Envelopes;
 import custody.api.Parcel;
 import custody.core.log.Command;
 import custody.core.log.Entry;
 import custody.core.log.ReceiveJobs;
-import custody.core.zone.Consignment;
 import custody.core.zone.Parcels;
+import custody.core.zone.PreparedSeals;
 import custody.lineage.Hashes;
 import custody.lineage.LineageException;
 import custody.lineage.OpenBundle;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.IdentityHashMap;
@@ -25,15 +25,17 @@ import org.jspecify.annotations.Nullable;
 /** A log entry, with the work on it that needs no state already done, so any thread can do that. */
 public final class Committed {
   /** The newest format of entry that this release can apply. */
-  public static final int FORMAT = 6;
+  public static final int FORMAT = Integer.getInteger("custody.format", 7);
 
   private final Entry entry;
   private @Nullable ByteString bytes;
   private @Nullable ByteString hash;
   private final IdentityHashMap<Bundle, OpenBundle> opened = new IdentityHashMap<>();
 
-  private final IdentityHashMap<ReceiveJobs, Consignment> consignments = new IdentityHashMap<>();
+  private final IdentityHashMap<ReceiveJobs, PreparedSeals> preparedByCommand =
+      new IdentityHashMap<>();
   private final List<OpenBundle> toCertify = new ArrayList<>();
+  private final List<Runnable> readAhead = new ArrayList<>();
   private final Function<Parcel, ByteString> hashOf;
 
   public Committed(Entry entry) {
@@ -49,7 +51,7 @@ public final class Committed {
       if (command.hasReceive()) {
         open(command.getReceive().getEnvelopes());
         if (opened(command.getReceive().getEnvelopes().getSeals()) != null) {
-          consignments.put(command.getReceive(), consignment(command.getReceive()));
+          preparedByCommand.put(command.getReceive(), preparedSeals(command.getReceive()));
         }
       } else if (command.hasUndecidedReceive()) {
         open(command.getUndecidedReceive());
@@ -78,13 +80,13 @@ public final class Committed {
 
   public static Committed parse(ByteString bytes) {
     try {
-      var committed = new Committed(Entry.parseFrom(bytes));
+      var committed = new Committed(EntryCodec.decode(bytes));
       committed.bytes = bytes;
       if (committed.commands().stream().anyMatch(Command::hasSinkCall)) {
         committed.hash = committed.hash();
       }
       return committed;
-    } catch (InvalidProtocolBufferException e) {
+    } catch (IOException e) {
       throw new IllegalStateException("the log has an entry that cannot be read", e);
     }
   }
@@ -143,14 +145,19 @@ public final class Committed {
   }
 
   /** For a run whose Seals this entry has opened, though format 1 logged no decisions on them. */
-  public Consignment consignment(ReceiveJobs run) {
-    Consignment ready = consignments.get(run);
+  public PreparedSeals preparedSeals(ReceiveJobs run) {
+    PreparedSeals ready = preparedByCommand.get(run);
     OpenBundle seals = Objects.requireNonNull(opened(run.getEnvelopes().getSeals()));
-    return ready != null ? ready : new Consignment(run, seals, timeMs(), hashOf);
+    return ready != null ? ready : new PreparedSeals(run, seals, timeMs(), hashOf);
   }
 
-  public Collection<Consignment> consignments() {
-    return consignments.values();
+  public Collection<PreparedSeals> allPreparedSeals() {
+    return preparedByCommand.values();
+  }
+
+  /** Each hands the state some rows that were read for this entry on another thread. */
+  public List<Runnable> readAhead() {
+    return readAhead;
   }
 
   /** The bundles whose certificates applying the entry will check. */

@@ -2,6 +2,7 @@ package custody.core;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import custody.api.JobCopy;
 import custody.api.Parcel;
 import custody.core.log.Checkpoint;
 import custody.core.log.Command;
@@ -60,20 +61,29 @@ public final class Cutting {
         : Store.parse(bytes, Command.parser());
   }
 
-  private static List<ByteString> statesOf(Command command) {
+  static List<ByteString> statesOf(Command command) {
     return switch (command.getCommandCase()) {
+      case PIECE -> List.of(command.getPiece().getBytes());
       case CREATE -> List.of(command.getCreate().getState());
       case CHECKPOINT -> List.of(command.getCheckpoint().getState());
       case SEAL -> Lists.transform(command.getSeal().getCheckpointsList(), Checkpoint::getState);
       case RECEIVE ->
           Lists.transform(command.getReceive().getEnvelopes().getParcelsList(), Parcel::getState);
+      case STORE_COPIES ->
+          Lists.transform(command.getStoreCopies().getCopiesList(), JobCopy::getState);
       default -> List.of();
     };
   }
 
   private static Command withState(Command command, int index, ByteString state) {
     Command.Builder changed = command.toBuilder();
-    switch (command.getCommandCase()) {
+    setState(changed, index, state);
+    return changed.build();
+  }
+
+  static void setState(Command.Builder changed, int index, ByteString state) {
+    switch (changed.getCommandCase()) {
+      case PIECE -> changed.getPieceBuilder().setBytes(state);
       case CREATE -> changed.getCreateBuilder().setState(state);
       case CHECKPOINT -> changed.getCheckpointBuilder().setState(state);
       case SEAL -> changed.getSealBuilder().getCheckpointsBuilder(index).setState(state);
@@ -83,8 +93,8 @@ public final class Cutting {
               .getEnvelopesBuilder()
               .getParcelsBuilder(index)
               .setState(state);
-      default -> throw new IllegalStateException(command.getCommandCase() + " has no state");
+      case STORE_COPIES -> changed.getStoreCopiesBuilder().getCopiesBuilder(index).setState(state);
+      default -> throw new IllegalStateException(changed.getCommandCase() + " has no state");
     }
-    return changed.build();
   }
 }

@@ -22,6 +22,11 @@ public record Format(int number) {
     return field == 0 ? V4 : new Format(field);
   }
 
+  /** Whether the site may use this feature. */
+  public boolean has(Feature feature) {
+    return number >= feature.format();
+  }
+
   /** Whether the site may write what this format added. */
   public boolean has(int format) {
     return number >= format;

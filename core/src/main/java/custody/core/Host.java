@@ -22,9 +22,15 @@ public interface Host {
   void propose(Entry entry);
 
   /**
-   * Runs the action once a majority has confirmed, after this call, that the leader still leads.
+   * Runs the action once a majority has confirmed, after this call, that the leader still leads,
+   * and the leader has applied every entry that it had proposed.
    */
   void afterBarrier(Runnable action);
+
+  /** As {@link #afterBarrier}, but it need not wait for any entry. */
+  default void afterConfirmation(Runnable action) {
+    afterBarrier(action);
+  }
 
   /** Has the leader flushed again soon, after any input that waits, and before the next tick. */
   default void askForTurn() {}

@@ -21,6 +21,9 @@ public interface Leader {
   /** Sends and proposes whatever is waiting. Call it after each batch of the other calls. */
   void flush();
 
+  /** Does a move's work on the real log and links, but changes nothing. That warms their code. */
+  default void exercise() {}
+
   /** Whether it starts work by the clock. If not, ticks may come 50 ms apart. */
   default boolean isPacing() {
     return false;

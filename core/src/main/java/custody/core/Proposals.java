@@ -17,10 +17,8 @@ import java.util.function.Supplier;
 public final class Proposals<R> {
   static final int ENTRIES_IN_FLIGHT = 4;
 
-  /** Fewer than all, so that an urgent command seldom waits for a place in the pipeline. */
-  private static final int BULK_ENTRIES_IN_FLIGHT = 3;
-
-  private static final int ENTRY_BYTES = 384 << 10;
+  private static final int MOST_ENTRIES_IN_FLIGHT = 16;
+  private static final int ENTRY_BYTES = 768 << 10;
   private static final int BACKLOG_BYTES = 32 << 20;
 
   /** An entry this full takes no bulk command: the two together could pass the log's limit. */
@@ -37,6 +35,7 @@ public final class Proposals<R> {
   private final Line bulk = new Line();
   private final Queue<Consumer<R>> proposed = new ArrayDeque<>();
   private final Queue<Boolean> inFlightHasBulk = new ArrayDeque<>();
+  private int entriesInFlight = ENTRIES_IN_FLIGHT;
   private int bulkEntriesInFlight;
   private long dueMs = Long.MAX_VALUE;
 
@@ -89,20 +88,24 @@ public final class Proposals<R> {
     return ordered.bytes > BACKLOG_BYTES;
   }
 
+  /** Whether the commands that keep their order already fill the next entry. */
+  public boolean hasFullEntry() {
+    return ordered.bytes >= ENTRY_BYTES;
+  }
+
+  /** Replicas that are far apart need more than the usual number, which is also the least. */
+  public void setEntriesInFlight(long entries) {
+    entriesInFlight = Math.clamp(entries, ENTRIES_IN_FLIGHT, MOST_ENTRIES_IN_FLIGHT);
+  }
+
   public boolean isBulkBacklogged() {
     return bulk.bytes > BACKLOG_BYTES;
   }
 
   public void flush() {
-    while (inFlightHasBulk.size() < ENTRIES_IN_FLIGHT) {
-      boolean withBulk = !bulk.waiting.isEmpty() && bulkEntriesInFlight < BULK_ENTRIES_IN_FLIGHT;
-      if (!withBulk
-          && ordered.bytes < ENTRY_BYTES
-          && (ordered.waiting.isEmpty() || dueMs > host.monotonicMs())) {
-        return;
-      }
+    while (isBulkEntryDue() || isOrderedEntryDue()) {
       var commands = new ArrayList<Command>();
-      withBulk &= ordered.takeInto(commands) <= SHARED_BYTES;
+      boolean withBulk = ordered.takeInto(commands) <= SHARED_BYTES && isBulkEntryDue();
       if (withBulk) {
         bulk.takeInto(commands);
         bulkEntriesInFlight++;
@@ -113,6 +116,23 @@ public final class Proposals<R> {
       inFlightHasBulk.add(withBulk);
       host.propose(Committed.entry(format.get(), host.wallMs(), commands));
     }
+  }
+
+  /**
+   * Few entries are in flight, so that commands gather for the next. A backlog that already fills
+   * one gains nothing by that, and may have twice as many.
+   */
+  private boolean isBulkEntryDue() {
+    int places = entriesInFlight * (bulk.bytes >= ENTRY_BYTES && bulk.wholeCommands > 1 ? 2 : 1);
+    return !bulk.waiting.isEmpty()
+        && inFlightHasBulk.size() < places
+        && bulkEntriesInFlight < places - 1;
+  }
+
+  /** One place is kept from bulk commands, so that an urgent one seldom waits. */
+  private boolean isOrderedEntryDue() {
+    return inFlightHasBulk.size() < Math.max(entriesInFlight, bulkEntriesInFlight + 1)
+        && (hasFullEntry() || (!ordered.waiting.isEmpty() && dueMs <= host.monotonicMs()));
   }
 
   /** Takes the results of the oldest entry in flight, in the order of its commands. */
@@ -129,13 +149,26 @@ public final class Proposals<R> {
     final Queue<Proposal<R>> waiting = new ArrayDeque<>();
     long bytes;
 
+    /** Counts a command's pieces as one. */
+    int wholeCommands;
+
     void add(Command command, Consumer<R> applied) {
+<<<<<<< HEAD
       add(new Proposal<>(command, applied, /* needsNext= */ false));
     }
 
     void add(Proposal<R> proposal) {
       waiting.add(proposal);
       bytes += proposal.command().getSerializedSize();
+=======
+      waiting.add(new Proposal<>(command, applied));
+      bytes += command.getSerializedSize();
+      wholeCommands += isUnfinished(command) ? 0 : 1;
+    }
+
+    private static boolean isUnfinished(Command command) {
+      return command.hasPiece() && !command.getPiece().getLast();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
 
     /** Returns the bytes taken. */
@@ -148,7 +181,11 @@ public final class Proposals<R> {
         commands.add(next.command());
         proposed.add(next.applied());
         bytes -= next.command().getSerializedSize();
-        if (next.command().hasPiece()) {
+        if (!isUnfinished(next.command())) {
+          wholeCommands--;
+        } else if (wholeCommands == 1) {
+          // A lone big state goes a piece at a time, which keeps other moves quick. A backlog
+          // behind it would then move at a third of a link's speed.
           break;
         }
       }

@@ -1,6 +1,7 @@
 package custody.core;
 
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeSet;
@@ -22,6 +23,8 @@ public enum Setting {
    * The sink declares a zone lost only after this long. Longer than links are known to stay dark.
    */
   WRITE_OFF_SILENCE_MS(90_000, 2_000),
+  /** A shard backs up at least this often, and sooner if its off-site log has grown much. */
+  BACKUP_EVERY_MS(86_400_000, 1_000),
   ELECTION_TIMEOUT_MS(400, 300),
   CACHE_MIB(16, 1),
   /** The sink's cache of jobs, which takes at most a third of the heap, and only as it fills. */
@@ -33,8 +36,15 @@ public enum Setting {
   /** Not a number: a directory for the sink's old payments, which all its replicas share. */
   public static final String ARCHIVE = "archive";
 
-  /** Not a number: a directory at another site, for the sink's off-site log. */
+  /** Not a number: a directory or a bucket at another site, for the sink's off-site log. */
   public static final String OFFSITE = "offsite";
+
+  /** Not numbers: where this replica is, and where its site's leader should be. */
+  public static final String CITY = "city";
+
+  public static final String LEADER_CITY = "leader_city";
+
+  private static final List<String> TEXTS = List.of(LEDGER, ARCHIVE, OFFSITE, CITY, LEADER_CITY);
 
   private final int byDefault;
   private final int least;
@@ -52,9 +62,7 @@ public enum Setting {
   public static Map<Setting, Integer> parse(Map<String, String> overrides) {
     var values = new EnumMap<Setting, Integer>(Setting.class);
     var unknown = new TreeSet<>(overrides.keySet());
-    unknown.remove(LEDGER);
-    unknown.remove(ARCHIVE);
-    unknown.remove(OFFSITE);
+    TEXTS.forEach(unknown::remove);
     for (Setting setting : values()) {
       String text = overrides.get(setting.toString());
       values.put(setting, text == null ? setting.byDefault : setting.parse(text));
@@ -62,8 +70,8 @@ public enum Setting {
     }
     if (!unknown.isEmpty()) {
       throw new IllegalArgumentException(
-          "there is no setting %s; use %s, %s, %s or one of %s"
-              .formatted(unknown.first(), LEDGER, ARCHIVE, OFFSITE, values.keySet()));
+          "there is no setting %s; use %s or one of %s"
+              .formatted(unknown.first(), String.join(", ", TEXTS), values.keySet()));
     }
     return values;
   }

@@ -1,6 +1,7 @@
 package custody.core;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -17,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Sorted rows. Only applying an entry changes them. */
 public interface Store {
+  /** The table of {@link #putLarge}. It needs format 5. */
+  char LARGE_VALUES = '~';
+
+  /** A smaller value would share each of the disk's blocks with others. It is part of format 5. */
+  int LEAST_LARGE_BYTES = 4 << 10;
+
   /** Decodes a row that this program encoded. The result shares no bytes with it. */
   static <V extends MessageLite> V parse(ByteString row, Parser<V> parser) {
     try {
@@ -48,6 +55,19 @@ public interface Store {
     put(key, encoder.get());
   }
 
+  /**
+   * Puts a value that is never rewritten. If it is a state from a recent entry, and not a copy of
+   * one, it is not even written: it stays where the log has it.
+   */
+  default void putLarge(ByteString key, ByteString value) {
+    put(key, BytesValue.of(value));
+  }
+
+  default @Nullable ByteString getLarge(ByteString key) {
+    BytesValue row = get(key, BytesValue.parser());
+    return row == null ? null : row.getValue();
+  }
+
   void delete(ByteString key);
 
   /**
@@ -68,6 +88,9 @@ public interface Store {
    * must lead to the same rows however often that is.
    */
   void holdBack(Runnable writer);
+
+  /** Says that there is memory for this many bytes of rows that are yet to be stored. */
+  default void allowUnwritten(int bytes) {}
 
   /** Runs those writers now, so that a scan sees their rows. */
   void writeHeldBack();

@@ -1,5 +1,6 @@
 package custody.core;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import custody.api.Certificate;
 import custody.api.Federation;
 import custody.api.Head;
@@ -11,11 +12,13 @@ import custody.lineage.Descriptions;
 import custody.lineage.LineageException;
 import custody.lineage.OpenBundle;
 import custody.lineage.Roster;
+import custody.lineage.StandbyNote;
 import custody.lineage.Succession;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
@@ -30,6 +33,7 @@ public final class Trust {
 
   private final Map<String, Site> sites = new ConcurrentSkipListMap<>();
   private final Map<String, Roster> rosters = new ConcurrentHashMap<>();
+  private final Map<String, StandbyNote> standbyNotes = new ConcurrentHashMap<>();
   private final Map<String, Integer> writeOffNumbers = new HashMap<>();
   private final Consumer<TrustRow> save;
   private int revision;
@@ -39,6 +43,9 @@ public final class Trust {
     for (TrustRow row : rows) {
       Site site = row.getSite();
       put(site, row.getWriteOffNumber());
+      if (!row.getStandbyNote().isEmpty()) {
+        standbyNotes.put(site.getName(), openStandbyNote(site.getName(), row.getStandbyNote()));
+      }
       if (!row.getRoster().isEmpty()) {
         rosters.put(
             site.getName(), Roster.open(row.getRoster(), site.getName(), site.getRootKey()));
@@ -206,11 +213,8 @@ public final class Trust {
 
   /** Takes a roster that the zone's root key signed, if it is newer, and says whether it was. */
   public boolean learn(String zone, String note) {
-    Site site = sites.get(zone);
+    Site site = known(zone);
     Roster known = rosters.get(zone);
-    if (site == null) {
-      throw Refused.notFound("zone " + zone + " is unknown here; add it to the federation");
-    }
     if (known != null && known.note().equals(note)) {
       return false;
     }
@@ -242,6 +246,60 @@ public final class Trust {
     }
   }
 
+  /** The zone's newest standby note, if it has one. */
+  public @Nullable StandbyNote standbyNote(String zone) {
+    return standbyNotes.get(zone);
+  }
+
+  /** The signed text of each such note, in order of zone. */
+  public List<String> standbyNotes() {
+    return new TreeMap<>(standbyNotes).values().stream().map(StandbyNote::note).toList();
+  }
+
+  /** The version of the zone's newest note, or 0. */
+  public long standbyNoteVersion(String zone) {
+    StandbyNote note = standbyNotes.get(zone);
+    return note == null ? 0 : note.version();
+  }
+
+  /** The zones that that note names. */
+  public List<String> standbysOf(String zone) {
+    StandbyNote note = standbyNotes.get(zone);
+    return note == null ? List.of() : note.standbys();
+  }
+
+  public boolean isStandby(String holder, String zone) {
+    return standbysOf(holder).contains(zone);
+  }
+
+  /** Throws {@link Refused} unless the zone's root key signed the note. */
+  public StandbyNote openStandbyNote(String zone, String note) {
+    try {
+      return StandbyNote.open(note, zone, known(zone).getRootKey());
+    } catch (LineageException e) {
+      throw Refused.invalid("the standby note of " + zone + " is not valid: " + e.getMessage());
+    }
+  }
+
+  /** Takes a note from {@link #openStandbyNote} if it is newer, and says whether it was. */
+  @CanIgnoreReturnValue
+  public boolean learn(StandbyNote note) {
+    if (note.version() <= standbyNoteVersion(note.zone())) {
+      return false;
+    }
+    standbyNotes.put(note.zone(), note);
+    save(known(note.zone()));
+    return true;
+  }
+
+  private Site known(String zone) {
+    Site site = sites.get(zone);
+    if (site == null) {
+      throw Refused.notFound("zone " + zone + " is unknown here; add it to the federation");
+    }
+    return site;
+  }
+
   /** Whether a quorum of the zone's newest roster signed it, so a retired key certifies nothing. */
   public boolean certifies(Certificate certificate) {
     Roster roster = rosters.get(certificate.getZone());
@@ -250,6 +308,20 @@ public final class Trust {
     }
     try {
       roster.check(certificate);
+      return true;
+    } catch (LineageException _) {
+      return false;
+    }
+  }
+
+  /** Whether a quorum of this roster signed it, and the zone's root key signed the roster. */
+  public boolean certifiesUnder(String roster, Certificate certificate) {
+    Site site = sites.get(certificate.getZone());
+    if (site == null) {
+      return false;
+    }
+    try {
+      Roster.open(roster, site.getName(), site.getRootKey()).check(certificate);
       return true;
     } catch (LineageException _) {
       return false;
@@ -274,10 +346,12 @@ public final class Trust {
   private void save(Site site) {
     revision++;
     Roster roster = rosters.get(site.getName());
+    StandbyNote standbys = standbyNotes.get(site.getName());
     save.accept(
         TrustRow.newBuilder()
             .setSite(site)
             .setRoster(roster == null ? "" : roster.note())
+            .setStandbyNote(standbys == null ? "" : standbys.note())
             .setWriteOffNumber(writeOffNumbers.getOrDefault(site.getName(), 0))
             .build());
   }

@@ -97,6 +97,19 @@ class ProposalsTest {
   }
 
   @Test
+  void onlyFullEntriesOfABacklogGoBeyondTheUsualNumberInFlight() {
+    String run = "x".repeat(256 << 10);
+    for (int i = 0; i < 40; i++) {
+      proposals.submitBulk(command(run), heard::add);
+      proposals.flush();
+    }
+
+    assertThat(host.proposed)
+        .extracting(entry -> entry.getCommandsCount())
+        .containsExactly(1, 1, 1, 3, 3, 3, 3);
+  }
+
+  @Test
   void anUrgentCommandWaitsBehindOnlyAFewPiecesOfABigState() {
     var create = CreateJob.newBuilder().setState(ByteString.copyFrom(new byte[Limits.STATE_BYTES]));
     proposals.submitBulk(Command.newBuilder().setCreate(create), heard::add);
@@ -112,6 +125,28 @@ class ProposalsTest {
     assertThat(host.proposed)
         .allMatch(entry -> entry.getSerializedSize() < Cutting.PIECE_BYTES + 100);
     assertThat(heard).containsExactly("" + (host.proposed.size() - 1));
+  }
+
+  @Test
+  void aBigStateFillsItsEntriesWhileASmallBulkCommandWaitsBehindIt() {
+    var create = CreateJob.newBuilder().setState(ByteString.copyFrom(new byte[Limits.STATE_BYTES]));
+    proposals.submitBulk(Command.newBuilder().setCreate(create), heard::add);
+    proposals.submitBulk(command("behind"), heard::add);
+    proposals.flush();
+
+    assertThat(host.proposed).extracting(entry -> entry.getCommandsCount()).containsOnly(6);
+  }
+
+  @Test
+  void aBacklogOfBigStatesFillsItsEntries() {
+    var create = CreateJob.newBuilder().setState(ByteString.copyFrom(new byte[Limits.STATE_BYTES]));
+    proposals.submitBulk(Command.newBuilder().setCreate(create), heard::add);
+    proposals.submitBulk(Command.newBuilder().setCreate(create), heard::add);
+    proposals.flush();
+
+    assertThat(host.proposed)
+        .extracting(entry -> entry.getCommandsCount())
+        .containsExactly(6, 6, 6, 6, 6, 3);
   }
 
   @Test

@@ -8,6 +8,7 @@ import custody.api.Shards;
 import custody.api.Site;
 import custody.lineage.Descriptions;
 import custody.lineage.Roster;
+import custody.lineage.StandbyNote;
 import custody.transport.Credentials;
 import custody.transport.KeyFiles;
 import custody.transport.Trust;
@@ -119,7 +120,7 @@ public final class Rotation {
     var site = keys.site();
     if (Shards.isSink(site.getName())) {
       throw new IllegalArgumentException(
-          "the sink signs nothing, so it has no roster: name a zone");
+          "the sink writes no records, so it has no roster: name a zone");
     }
     return Roster.open(KeyFiles.read(keys.roster()), site.getName(), site.getRootKey());
   }
@@ -161,6 +162,19 @@ public final class Rotation {
     KeyFiles.write(keys.previousRoster(), installedRoster(directory).note());
     KeyFiles.write(keys.roster(), Roster.issue(last.zone(), used + 1, verifierKeys, root));
     return roster(directory);
+  }
+
+  /** Signs a standby note with the zone's root key. */
+  public static StandbyNote signStandbyNote(
+      Path directory, long version, List<String> standbys, long takeoverAfterMs) {
+    var keys = new SiteDirectory(directory);
+    keys.requireRoot();
+    return StandbyNote.issue(
+        keys.site().getName(),
+        version,
+        standbys,
+        takeoverAfterMs,
+        SigningKeys.read(keys.rootKey()));
   }
 
   /**

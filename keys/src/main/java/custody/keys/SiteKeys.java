@@ -30,6 +30,11 @@ public final class SiteKeys {
   /** In a replica's directory: the roster that the zone starts with. */
   public static final String ROSTER = "roster.txt";
 
+  /**
+   * In a replica's data directory: the recovery whose rows it must build before it first starts.
+   */
+  public static final String RECOVERING = "recovering";
+
   private SiteKeys() {}
 
   /** Founds a zone, or the sink, with a replica at each address, in a new or empty directory. */
@@ -118,6 +123,35 @@ public final class SiteKeys {
       keys.publish(next);
     }
     return asked;
+  }
+
+  /** The description that {@link #replaceReplicas} would sign. Changes nothing. */
+  public static Site withNewReplicas(Path directory, List<String> addresses) {
+    var keys = new SiteDirectory(directory);
+    Site site = keys.signedSite();
+    int number = keys.lastNumber();
+    var next = site.toBuilder().clearReplicas().setHighestNumber(number);
+    for (String address : addresses) {
+      next.addReplicas(Member.newBuilder().setNumber(++number).setAddress(address));
+    }
+    FederationFile.checkReplicas(next);
+    return next.build();
+  }
+
+  /**
+   * Replaces every replica of a shard by a new one, which will get its data from this recovery.
+   * Once a site has the new description, it refuses the old replicas' certificates.
+   */
+  public static Site replaceReplicas(Path directory, List<String> addresses, int recovery) {
+    var keys = new SiteDirectory(directory);
+    Site next = withNewReplicas(directory, addresses);
+    keys.useNumbersUpTo(next.getReplicasList().getLast().getNumber());
+    for (Member member : next.getReplicasList()) {
+      makeReplica(keys, next.getName(), member);
+      KeyFiles.writeSecret(
+          keys.replica(member.getNumber()).resolve("data", RECOVERING), recovery + "\n");
+    }
+    return keys.publish(next.toBuilder());
   }
 
   private static @Nullable Member unstartedAt(SiteDirectory keys, Site site, String address) {

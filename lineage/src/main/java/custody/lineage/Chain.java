@@ -12,6 +12,7 @@ public final class Chain {
   private final String job;
   private final List<HashedRecord> records = new ArrayList<>();
   private @Nullable Head head;
+  private boolean confirmed;
 
   public Chain(String job) {
     this.job = job;
@@ -53,6 +54,19 @@ public final class Chain {
     }
     head = Succession.headAfter(head, next);
     records.add(next);
+    confirmed = false;
+  }
+
+  /**
+   * Whether it comes from an export in which the sink confirms its last record. Of two confirmed
+   * chains of a job, one begins with the other.
+   */
+  public boolean isConfirmed() {
+    return confirmed;
+  }
+
+  void markConfirmed() {
+    confirmed = true;
   }
 
   public String job() {

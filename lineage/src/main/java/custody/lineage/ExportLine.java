@@ -22,6 +22,10 @@ sealed interface ExportLine {
 
   record RosterNote(String note) implements ExportLine {}
 
+  record Standbys(String note) implements ExportLine {}
+
+  record BySink(Confirmation confirmation) implements ExportLine {}
+
   record Entry(
       ByteString bytes, long index, List<ByteString> proof, String checkpoint, long rosterVersion)
       implements ExportLine {}
@@ -43,11 +47,25 @@ sealed interface ExportLine {
     if (keys.equals(Set.of("roster"))) {
       return new RosterNote(string(line.get("roster")));
     }
+    if (keys.equals(Set.of("standby_note"))) {
+      return new Standbys(string(line.get("standby_note")));
+    }
+    if (keys.equals(Set.of("sink_signature", "certificate", "size", "root", "index", "proof"))) {
+      return new BySink(
+          new Confirmation(
+              number(line.get("index")),
+              number(line.get("size")),
+              bytes(line.get("root")),
+              hashes(line.get("proof")),
+              bytes(line.get("certificate")),
+              bytes(line.get("sink_signature"))));
+    }
     if (keys.equals(Set.of("format", "job", "head_position", "head_hash"))) {
       return new Header(
           string(line.get("job")), number(line.get("head_position")), bytes(line.get("head_hash")));
     }
-    throw new LineageException("the line's fields are not those of a header, a roster or a record");
+    throw new LineageException(
+        "the line's fields are not those of a header, a note, a confirmation or a record");
   }
 
   private static JsonObject object(String text) {

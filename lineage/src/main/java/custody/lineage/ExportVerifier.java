@@ -1,10 +1,13 @@
 package custody.lineage;
 
 import custody.api.Certificate;
+import custody.api.CustodyRecord;
 import custody.api.Federation;
+import custody.lineage.ExportLine.BySink;
 import custody.lineage.ExportLine.Entry;
 import custody.lineage.ExportLine.Header;
 import custody.lineage.ExportLine.RosterNote;
+import custody.lineage.ExportLine.Standbys;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks an export offline, trusting only the federation file. */
 public final class ExportVerifier {
+  private final Federation federation;
   private final Rosters trusted;
   private final Consumer<Chain> verified;
   private @Nullable Section section;
@@ -24,12 +28,15 @@ public final class ExportVerifier {
   private record Section(
       Header header,
       List<Roster> rosters,
+      List<StandbyNote> standbyNotes,
+      List<Confirmation> confirmations,
       Map<Map.Entry<String, Long>, Signed> checked,
       Chain chain) {}
 
   private record Signed(Roster roster, Certificate certificate) {}
 
   private ExportVerifier(Federation federation, Consumer<Chain> verified) {
+    this.federation = federation;
     this.trusted = new Rosters(federation);
     this.verified = verified;
   }
@@ -62,9 +69,18 @@ public final class ExportVerifier {
         if (section != null) {
           finish(section);
         }
-        section = new Section(header, new ArrayList<>(), new HashMap<>(), new Chain(header.job()));
+        section =
+            new Section(
+                header,
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new HashMap<>(),
+                new Chain(header.job()));
       }
       case RosterNote(String note) -> current().rosters().add(trusted.open(note));
+      case Standbys(String note) -> heading().standbyNotes().add(trusted.openStandbyNote(note));
+      case BySink(Confirmation confirmation) -> heading().confirmations().add(confirmation);
       case Entry entry -> append(current(), entry);
     }
   }
@@ -82,7 +98,26 @@ public final class ExportVerifier {
         throw new LineageException("fork: it is not the record that the sink has as its head");
       }
     }
+    if (!section.confirmations().isEmpty()) {
+      requireStandbyNote(record.record(), section.standbyNotes());
+    }
+    boolean confirmed = false;
+    if (record.hash().equals(section.header().headHash())) {
+      for (Confirmation confirmation : section.confirmations()) {
+        confirmed |= confirmation.confirms(record, federation);
+      }
+    }
     section.chain().append(record);
+    if (confirmed) {
+      section.chain().markConfirmed();
+    }
+  }
+
+  private static void requireStandbyNote(CustodyRecord record, List<StandbyNote> notes) {
+    if (StandbyNote.isNeededBy(record) && notes.stream().noneMatch(it -> it.permits(record))) {
+      throw new LineageException(
+          "no standby note of %s names %s".formatted(record.getPeer(), record.getZone()));
+    }
   }
 
   private HashedRecord certified(Entry entry, Section section) {
@@ -134,6 +169,13 @@ public final class ExportVerifier {
           "an export starts with a header; make one with `custody lineage export`");
     }
     return section;
+  }
+
+  private Section heading() {
+    if (!current().chain().records().isEmpty()) {
+      throw new LineageException("standby notes and confirmations must come before the records");
+    }
+    return current();
   }
 
   /** The record that is due next, which is the one at fault. */

@@ -68,6 +68,9 @@ public record HashedRecord(ByteString bytes, CustodyRecord record, ByteString ha
         || record.getPolicyVersion() < 0) {
       throw new LineageException("one of the record's numbers is out of range");
     }
+    if (type == RecordType.TAKEOVER ? record.getAbsence() <= 0 : record.getAbsence() != 0) {
+      throw new LineageException("a Takeover cites an absence, and no other record does");
+    }
     checkHash("previous", record.getPrevious());
     checkHash("state_hash", record.getStateHash());
     checkLength("job", record.getJob(), Limits.NAME_CHARS);

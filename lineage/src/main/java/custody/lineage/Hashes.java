@@ -2,6 +2,7 @@ package custody.lineage;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
 import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -16,6 +17,8 @@ public final class Hashes {
   private static final byte LEAF_PREFIX = 0;
   private static final byte NODE_PREFIX = 1;
   private static final ThreadLocal<Hasher> HASHERS = ThreadLocal.withInitial(Hasher::new);
+  private static final ThreadLocal<byte[]> PARTS =
+      ThreadLocal.withInitial(() -> new byte[32 << 10]);
 
   private Hashes() {}
 
@@ -107,9 +110,19 @@ public final class Hashes {
       } else {
         digest = ofStates();
         update();
-        data.asReadOnlyByteBufferList().forEach(digest::update);
+        data.asReadOnlyByteBufferList().forEach(this::addInParts);
       }
       return this;
+    }
+
+    /** Given a read-only buffer, the digest would first copy all of it into a new array. */
+    private void addInParts(ByteBuffer data) {
+      byte[] part = PARTS.get();
+      while (data.hasRemaining()) {
+        int bytes = Math.min(part.length, data.remaining());
+        data.get(part, 0, bytes);
+        digest.update(part, 0, bytes);
+      }
     }
 
     ByteString finish() {

@@ -47,13 +47,13 @@ public final class OpenBundle {
     if (indexes.length != bundle.getRecordsCount()
         || !Proofs.ascendWithin(indexes, certificate.getSize())) {
       throw new LineageException(
-          "a bundle needs records, each with an index, ascending within its certificate's tree");
+          "a bundle needs records, each with an index, ascending within its checkpoint's tree");
     }
     records = parseRecords(bundle);
     tree = build(0, certificate.getSize(), 0, indexes.length);
     if (!tree.hash().equals(certificate.getRoot())
         || proofHashesUsed * Hashes.BYTES != bundle.getProof().size()) {
-      throw new LineageException("the bundle's proof does not lead to its certificate's root");
+      throw new LineageException("the bundle's proof does not lead to its checkpoint's root");
     }
   }
 

@@ -1,7 +1,5 @@
 package custody.lineage;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import custody.api.Certificate;
 import custody.api.Cosignature;
@@ -80,13 +78,7 @@ public final class Roster {
     if (rootKey == null) {
       throw new UnknownZoneException(roster.zone);
     }
-    VerifierKey root = VerifierKey.parse(rootKey);
-    SignedNote.Line line = signed.signatures().getFirst();
-    if (signed.signatures().size() != 1
-        || !root.isNamedBy(line)
-        || !root.verifies(signed.text().getBytes(UTF_8), line.signature())) {
-      throw new LineageException(roster + " is not signed by that zone's root key alone");
-    }
+    signed.requireOnlyRoot(rootKey, roster);
     return roster;
   }
 
@@ -174,7 +166,7 @@ public final class Roster {
 
   private void checkSigners(Certificate certificate) {
     if (!certificate.getZone().equals(zone) || certificate.getRosterVersion() != version) {
-      throw new LineageException("the certificate does not name " + this);
+      throw new LineageException("the checkpoint does not name " + this);
     }
     var signers = new BitSet();
     for (Cosignature cosignature : certificate.getSignaturesList()) {

@@ -43,6 +43,16 @@ public final class Rosters {
     return byNote.computeIfAbsent(note, _ -> Roster.open(note, this::rootKeyOf));
   }
 
+  /** The same for a standby note. */
+  public StandbyNote openStandbyNote(String note) {
+    String zone = StandbyNote.unchecked(note).zone();
+    String rootKey = rootKeyOf(zone);
+    if (rootKey == null) {
+      throw new UnknownZoneException(zone);
+    }
+    return StandbyNote.open(note, zone, rootKey);
+  }
+
   /** Why the federation no longer takes this certificate's word for the record, or null. */
   public @Nullable String objection(Roster roster, Certificate certificate, CustodyRecord record) {
     Site zone = zones.getOrDefault(roster.zone(), Site.getDefaultInstance());

@@ -1,5 +1,7 @@
 package custody.lineage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +39,17 @@ record SignedNote(String text, List<Line> signatures) {
     }
     return new Line(
         words[1], bytes.substring(0, VerifierKey.ID_BYTES), bytes.substring(VerifierKey.ID_BYTES));
+  }
+
+  /** Throws {@link LineageException}, about the subject, unless that key alone signed the note. */
+  void requireOnlyRoot(String rootKey, Object subject) {
+    VerifierKey root = VerifierKey.parse(rootKey);
+    Line line = signatures.getFirst();
+    if (signatures.size() != 1
+        || !root.isNamedBy(line)
+        || !root.verifies(text.getBytes(UTF_8), line.signature())) {
+      throw new LineageException(subject + " is not signed by that zone's root key alone");
+    }
   }
 
   /** Stricter than C2SP, which allows any Unicode: these names are safe to print. */

@@ -7,6 +7,7 @@ import static custody.api.RecordType.REASSIGN;
 import static custody.api.RecordType.RETIRE;
 import static custody.api.RecordType.RETURN;
 import static custody.api.RecordType.SEAL;
+import static custody.api.RecordType.TAKEOVER;
 
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
@@ -17,7 +18,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Which record may follow which. Zones, the sink and auditors all judge by this one rule. */
 public final class Succession {
+  /** T8: a zone that is only cut off cannot open so many epochs that it reaches a Takeover's. */
+  private static final long TAKEOVER_STEP = 1L << 32;
+
   private Succession() {}
+
+  /** The epoch that a Takeover opens after this one. */
+  public static long nextTakeoverEpoch(long epoch) {
+    return lastTakeoverEpoch(epoch) + TAKEOVER_STEP;
+  }
+
+  /** The epoch of the last Takeover in a chain that has reached this epoch, or 0 if it has none. */
+  public static long lastTakeoverEpoch(long epoch) {
+    return epoch - epoch % TAKEOVER_STEP;
+  }
 
   /** Why {@code next} may not follow {@code head} (null for an empty chain), or null if it may. */
   public static @Nullable String objection(@Nullable Head head, HashedRecord next) {
@@ -42,6 +56,9 @@ public final class Succession {
     }
     if (!mayFollow(head.type(), record.getType())) {
       return record.getType() + " cannot follow " + head.type();
+    }
+    if (record.getType() == TAKEOVER) {
+      return objectionToTakeover(head, record);
     }
     long epoch = head.epoch() + (opensEpoch(record.getType()) ? 1 : 0);
     if (record.getEpoch() != epoch) {
@@ -86,7 +103,11 @@ public final class Succession {
 
   /** Whether a record of this type lets its writer run the job. */
   public static boolean opensEpoch(RecordType type) {
-    return type == CREATE || type == ADMIT || type == RETURN || type == REASSIGN;
+    return type == CREATE
+        || type == ADMIT
+        || type == RETURN
+        || type == REASSIGN
+        || type == TAKEOVER;
   }
 
   /** Whether a record of this type is a receiver's answer to a Seal. */
@@ -118,6 +139,11 @@ public final class Succession {
     return opensEpoch(type) ? epoch - 1 : epoch;
   }
 
+  /** The zone that holds the job, or last held it. */
+  public static String holder(Head head) {
+    return head.getType() == ABORT ? head.getPeer() : head.getZone();
+  }
+
   /** The only zone that may write the record after this head. */
   public static String nextWriter(Head head) {
     return nextWriter(new ChainEnd.Of(head));
@@ -129,8 +155,9 @@ public final class Succession {
 
   private static boolean mayFollow(RecordType before, RecordType after) {
     return switch (before) {
-      case CREATE, ADMIT, RETURN, REASSIGN -> after == SEAL || after == REASSIGN || after == RETIRE;
-      case SEAL -> isVerdict(after);
+      case CREATE, ADMIT, RETURN, REASSIGN, TAKEOVER ->
+          after == TAKEOVER || after == SEAL || after == REASSIGN || after == RETIRE;
+      case SEAL -> isVerdict(after) || after == TAKEOVER;
       case ABORT -> after == RETURN;
       case RETIRE, RECORD_TYPE_UNSPECIFIED, UNRECOGNIZED -> false;
     };
@@ -143,6 +170,18 @@ public final class Succession {
             && record.getEpoch() == 1
             && record.getPrevious().isEmpty();
     return begins ? null : "a chain starts with a CREATE at position 0 and epoch 1, citing nothing";
+  }
+
+  /** Whether its writer had the right to it is for the sink to judge. */
+  private static @Nullable String objectionToTakeover(ChainEnd head, CustodyRecord takeover) {
+    if (takeover.getEpoch() != nextTakeoverEpoch(head.epoch())) {
+      return "its epoch is " + takeover.getEpoch() + ", not " + nextTakeoverEpoch(head.epoch());
+    } else if (!takeover.getPeer().equals(head.zone())) {
+      return "it follows " + head.zone() + " but names " + takeover.getPeer() + " as its peer";
+    }
+    return head.type() != SEAL && takeover.getZone().equals(head.zone())
+        ? "a zone cannot take over a job that it holds"
+        : null;
   }
 
   private static @Nullable String objectionToSeal(ChainEnd head, CustodyRecord seal) {

@@ -40,7 +40,7 @@ class HashedRecordTest {
   @Test
   void refusesFieldsOutOfRange() {
     refuses(SEAL.toBuilder().setFormat(2), "format 2");
-    refuses(SEAL.toBuilder().setTypeValue(8), "unknown type 8");
+    refuses(SEAL.toBuilder().setTypeValue(99), "unknown type 99");
     refuses(SEAL.toBuilder().clearJob(), "does not name");
     refuses(SEAL.toBuilder().setEpoch(0), "out of range");
     refuses(SEAL.toBuilder().setTimeMs(-1), "out of range");

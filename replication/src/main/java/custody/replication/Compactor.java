@@ -3,6 +3,7 @@ package custody.replication;
 import custody.replication.disk.SegmentLog;
 import custody.replication.rows.RowStore;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -24,6 +25,10 @@ final class Compactor {
   private final LongSupplier spareThrough;
   private final LongSupplier pinnedAfter;
   private final AtomicBoolean purging = new AtomicBoolean();
+  private final AtomicBoolean sweeping = new AtomicBoolean();
+  private volatile boolean isSweepDue;
+  private volatile long nextSweepNanos = System.nanoTime();
+  private long nextExpiryNanos;
   private long beganNanos;
   private long flushedIndex;
   private long hurryAtIndex = Long.MAX_VALUE;
@@ -44,6 +49,7 @@ final class Compactor {
     this.retention = retention;
     this.spareThrough = spareThrough;
     this.pinnedAfter = pinnedAfter;
+    nextExpiryNanos = System.nanoTime() + retention.sweepGap().toNanos();
     // Replicas that start together must not all flush together, or a quorum's syncs stall at once.
     beganNanos =
         System.nanoTime() - ThreadLocalRandom.current().nextLong(retention.logAge().toNanos());
@@ -51,16 +57,27 @@ final class Compactor {
 
   /** On the Raft thread. */
   void tick() {
+    var age = Duration.ofNanos(System.nanoTime() - beganNanos);
     boolean isDue =
-        log.newBytes() > retention.logBytes()
+        log.newBytes() > retention.logBytesAfter(age)
             || applier.appliedIndex() - flushedIndex > ROUND_ENTRIES
-            || System.nanoTime() - beganNanos > retention.logAge().toNanos();
+            || age.compareTo(retention.logAge()) > 0;
     boolean isHurried = applier.appliedIndex() >= hurryAtIndex;
     if (!busy && (isDue || isHurried)) {
       beganNanos = isDue ? System.nanoTime() : beganNanos;
       hurryAtIndex = isHurried ? Long.MAX_VALUE : hurryAtIndex;
       busy = true;
       threads.background().execute(this::flush);
+    }
+    if (System.nanoTime() - nextExpiryNanos >= 0) {
+      nextExpiryNanos = System.nanoTime() + retention.sweepGap().toNanos();
+      discardExpired();
+    }
+    if (isSweepDue
+        && System.nanoTime() - nextSweepNanos >= 0
+        && sweeping.compareAndSet(false, true)) {
+      isSweepDue = false;
+      threads.background().execute(this::sweep);
     }
   }
 
@@ -73,23 +90,53 @@ final class Compactor {
     long applied = applier.appliedIndex();
     log.roll();
     if (log.bytes() == 0) {
-      threads.onRaft(() -> discard(applied));
+      threads.onRaft(() -> onFlushed(applied));
     } else {
-      applier.flush(index -> threads.onRaft(() -> discard(index)));
+      applier.flush(index -> threads.onRaft(() -> onFlushed(index)));
     }
   }
 
-  private void discard(long nowFlushed) {
+  private void onFlushed(long nowFlushed) {
     log.onFlushed(flushedIndex);
-    // The log holds erased values too, so it is kept no longer than the rows keep them.
-    Instant oldest = Instant.now().minus(retention.purgeAge());
-    threads
-        .background()
-        .execute(log.discard(spareThrough.getAsLong(), pinnedAfter.getAsLong(), oldest));
+    deleteAndSweep(discard(spareThrough.getAsLong()));
     flushedIndex = nowFlushed;
     busy = false;
     if (purging.compareAndSet(false, true)) {
       threads.background().execute(this::purgeIfDue);
+    }
+  }
+
+  /** A segment that has become too old does not wait for the next round. */
+  private void discardExpired() {
+    long base = log.base().getIndex();
+    Runnable deleteFiles = discard(/* lastSpare= */ 0);
+    if (log.base().getIndex() != base) {
+      deleteAndSweep(deleteFiles);
+    }
+  }
+
+  private Runnable discard(long lastSpare) {
+    // The log holds erased values too, so it is kept no longer than the rows keep them.
+    Instant oldest = Instant.now().minus(retention.purgeAge());
+    return log.discard(lastSpare, pinnedAfter.getAsLong(), oldest);
+  }
+
+  private void deleteAndSweep(Runnable deleteFiles) {
+    threads
+        .background()
+        .execute(() -> {
+          deleteFiles.run();
+          isSweepDue = true;
+        });
+  }
+
+  private void sweep() {
+    try {
+      long startNanos = System.nanoTime();
+      rows.sweep(retention.sweepGap(), period -> nextSweepNanos = startNanos + period.toNanos());
+      sweeping.set(false);
+    } catch (IOException e) {
+      threads.fail(e);
     }
   }
 

@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Database extends RowReader {
   /**
+   * The table whose values are kept outside RocksDB, and are never rewritten. It needs format 5.
+   */
+  char LARGE_VALUES = '~';
+
+  /**
    * Reads rows now, on any thread. The result is for the loop. Given a key's place in the list, it
    * returns what {@link #get} then would, and seldom reads the disk.
    */
@@ -28,6 +33,12 @@ public interface Database extends RowReader {
 
   /** The same for a small row, which is encoded by whichever threads come to need it. */
   void putLater(ByteString key, Supplier<byte[]> encoder);
+
+  /**
+   * The same for {@link #LARGE_VALUES}. What is a slice of a recent entry, and not a copy of one,
+   * stays where the log has written it.
+   */
+  void putLarge(ByteString key, ByteString value);
 
   /** Only while applying an entry. */
   void delete(ByteString key);
@@ -47,6 +58,9 @@ public interface Database extends RowReader {
    * Adds a writer of rows that the machine keeps in memory. It runs before each batch is stored.
    */
   void holdBack(Runnable writer);
+
+  /** Lets this much gather before it is stored, if that is more than the usual. */
+  void allowUnwritten(int bytes);
 
   /** Runs those writers now. */
   void writeHeldBack();

@@ -10,20 +10,12 @@ import custody.replication.link.Mesh;
 import custody.replication.link.Peers;
 import custody.replication.proto.Frame;
 import custody.replication.proto.Member;
-import custody.replication.proto.Membership;
 import custody.replication.proto.Message;
-import custody.replication.proto.Part;
 import custody.replication.proto.Position;
-import custody.replication.proto.ReplicationGrpc;
-import custody.replication.proto.ScrubReply;
-import custody.replication.proto.ScrubRequest;
 import custody.replication.proto.Snapshot;
-import custody.replication.proto.Spans;
 import custody.replication.raft.Host;
 import custody.replication.raft.Raft;
 import io.grpc.ServerServiceDefinition;
-import io.grpc.stub.ServerCallStreamObserver;
-import io.grpc.stub.StreamObserver;
 import io.netty.channel.ChannelHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -37,9 +29,9 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,18 +44,6 @@ final class RaftReplica<E> implements Replica {
   private static final Duration SUSPEND_AFTER = Duration.ofMinutes(2);
 
   private static final Duration STOP_WITHIN = Duration.ofSeconds(5);
-
-  private static final io.grpc.Status NOT_A_MEMBER =
-      io.grpc.Status.PERMISSION_DENIED.withDescription(
-          "this replica does not know the caller as a present member");
-
-  /** What other threads may know of Raft. */
-  private record View(
-      @Nullable Member leader,
-      long term,
-      String waitingFor,
-      List<Member> voters,
-      Membership newest) {}
 
   private final Member self;
   private final boolean holdsSecrets;
@@ -133,36 +113,13 @@ final class RaftReplica<E> implements Replica {
     syncer = new Syncer(log, threads, this::onSynced);
     compactor =
         new Compactor(storage, applier, threads, retention, raft::spareThrough, raft::pinnedAfter);
-    view = look();
+    view = View.of(raft);
     storage.rows().onDamage(this::onDamage);
   }
 
   @Override
   public ServerServiceDefinition service() {
-    return new ReplicationGrpc.ReplicationImplBase() {
-      @Override
-      public StreamObserver<Spans> copy(StreamObserver<Part> parts) {
-        List<Member> caller = caller();
-        return sender.serve((ServerCallStreamObserver<Part>) parts, () -> objectionToCopy(caller));
-      }
-
-      @Override
-      public StreamObserver<Spans> resume(StreamObserver<Part> parts) {
-        List<Member> caller = caller();
-        return sender.resume((ServerCallStreamObserver<Part>) parts, () -> objectionToCopy(caller));
-      }
-
-      @Override
-      public void scrub(ScrubRequest request, StreamObserver<ScrubReply> reply) {
-        if (caller().isEmpty()) {
-          reply.onError(NOT_A_MEMBER.asException());
-        } else {
-          scrubber.hurry();
-          reply.onNext(ScrubReply.getDefaultInstance());
-          reply.onCompleted();
-        }
-      }
-    }.bindService();
+    return new RowService(peers, () -> view, sender, copier, scrubber).bindService();
   }
 
   @Override
@@ -201,18 +158,29 @@ final class RaftReplica<E> implements Replica {
   }
 
   @Override
+  public void afterConfirmation(long term, Runnable action) {
+    step(() -> raft.afterConfirmation(term, () -> threads.loop().execute(action)));
+  }
+
+  @Override
   public void afterBarrier(long term, Runnable action) {
     step(() -> raft.afterBarrier(term, () -> applier.then(action)));
   }
 
   @Override
   public void tell(int member, ByteString message) {
-    for (Member to : view.voters) {
-      if (to.getNumber() == member && view.waitingFor.isEmpty()) {
+    for (Member to : view.voters()) {
+      if (to.getNumber() == member && view.waitingFor().isEmpty()) {
         Frame frame = Frame.newBuilder().setTell(message).build();
-        // To the leader it shares a packet with the acknowledgement, and cannot overtake it.
-        threads.nowOnRaft(
-            to.equals(view.leader) ? () -> mesh.reply(to, frame) : () -> mesh.request(to, frame));
+        if (to.equals(view.leader())) {
+          // To the leader it shares a packet with the acknowledgement, and cannot overtake it.
+          threads.nowOnRaft(() -> mesh.reply(to, frame));
+        } else {
+          threads.nowOnRaft(() -> mesh.request(to, frame));
+          // It may be a question about the newest entries, which any follower should be able to
+          // answer.
+          step(raft::feedAll);
+        }
       }
     }
   }
@@ -221,7 +189,7 @@ final class RaftReplica<E> implements Replica {
   public Map<Integer, String> members() {
     var members = new TreeMap<Integer, String>();
     // While a replica is being replaced under the same number, the one that must go is shown.
-    view.voters.forEach(member -> members.putIfAbsent(member.getNumber(), member.getAddress()));
+    view.voters().forEach(member -> members.putIfAbsent(member.getNumber(), member.getAddress()));
     return members;
   }
 
@@ -265,27 +233,37 @@ final class RaftReplica<E> implements Replica {
       return new Status(
           false,
           "",
+<<<<<<< HEAD
           0,
           now.term,
+=======
+          now.term(),
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
           applier.appliedIndex(),
           "a restart, since " + reason,
           List.of(),
           List.of());
     }
     return new Status(
+<<<<<<< HEAD
         self.equals(now.leader) && applier.leadingTerm() == now.term,
         now.leader == null ? "" : now.leader.getAddress(),
         now.leader == null ? 0 : now.leader.getNumber(),
         now.term,
+=======
+        self.equals(now.leader()) && applier.leadingTerm() == now.term(),
+        now.leader() == null ? "" : now.leader().getAddress(),
+        now.term(),
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         applier.appliedIndex(),
-        now.waitingFor,
-        now.newest.getSuspendedList().stream().map(Member::getNumber).toList(),
+        now.waitingFor(),
+        now.newest().getSuspendedList().stream().map(Member::getNumber).toList(),
         stragglers.stream().map(Member::getNumber).toList());
   }
 
   @Override
   public void close() {
-    if (self.equals(view.leader) && view.voters.size() > 1 && !threads.isStopped()) {
+    if (self.equals(view.leader()) && view.voters().size() > 1 && !threads.isStopped()) {
       step(() -> {
         retiring = true;
         raft.retire();
@@ -304,29 +282,6 @@ final class RaftReplica<E> implements Replica {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  /** R16. A replica that waits cannot tell who is a member. */
-  private Stream<Member> presentMembers() {
-    View now = view;
-    return now.waitingFor.isEmpty()
-        ? Stream.concat(now.newest.getVotersList().stream(), now.newest.getLearnersList().stream())
-        : Stream.empty();
-  }
-
-  /** The present members that have the number of the replica whose call this thread is serving. */
-  private List<Member> caller() {
-    return presentMembers().filter(member -> peers.isCaller(member.getNumber())).toList();
-  }
-
-  /** Asked throughout a copy. Outdated rows would undo its progress, and bring erased values. */
-  private io.grpc.@Nullable Status objectionToCopy(List<Member> caller) {
-    if (presentMembers().noneMatch(caller::contains)) {
-      return NOT_A_MEMBER;
-    }
-    return view.leader == null || copier.isCopying()
-        ? io.grpc.Status.UNAVAILABLE.withDescription("this replica's rows may be outdated")
-        : null;
   }
 
   private void step(Runnable event) {
@@ -361,7 +316,7 @@ final class RaftReplica<E> implements Replica {
       threads.loop().execute(machine::onTick);
     }
     publish();
-    if (mustEraseDamaged && view.leader != null && view.waitingFor.isEmpty()) {
+    if (mustEraseDamaged && view.leader() != null && view.waitingFor().isEmpty()) {
       mustEraseDamaged = false;
       threads.background().execute(storage::eraseDamaged);
     }
@@ -369,24 +324,19 @@ final class RaftReplica<E> implements Replica {
 
   private void publish() {
     View before = view;
-    view = look();
-    List<Member> suspended = view.newest.getSuspendedList();
-    if (!suspended.equals(before.newest.getSuspendedList())) {
+    view = View.of(raft);
+    List<Member> suspended = view.newest().getSuspendedList();
+    if (!suspended.equals(before.newest().getSuspendedList())) {
       LOG.info(
           "the suspended replicas are now {}", suspended.stream().map(Member::getNumber).toList());
     }
-    Member leader = view.leader;
-    if (leader != null && !leader.equals(before.leader)) {
-      LOG.info("replica {} leads in term {}", leader.getNumber(), view.term);
+    Member leader = view.leader();
+    if (leader != null && !leader.equals(before.leader())) {
+      LOG.info("replica {} leads in term {}", leader.getNumber(), view.term());
       if (retiring) {
         succeeded.countDown();
       }
     }
-  }
-
-  private View look() {
-    return new View(
-        raft.leader(), raft.term(), raft.waitingFor(), raft.voters(), raft.membership());
   }
 
   private void onSynced() {
@@ -437,7 +387,7 @@ final class RaftReplica<E> implements Replica {
 
     @Override
     public void onTold(Member from, ByteString message) {
-      if (view.waitingFor.isEmpty() && view.voters.contains(from)) {
+      if (view.waitingFor().isEmpty() && view.voters().contains(from)) {
         applier.then(() -> machine.onMessage(from.getNumber(), message));
       }
     }
@@ -459,6 +409,20 @@ final class RaftReplica<E> implements Replica {
   }
 
   private final class Outputs implements Host {
+    private @Nullable Future<?> alarm;
+
+    @Override
+    public void setAlarm(Duration delay) {
+      alarm = threads.after(delay, () -> step(raft::onAlarm));
+    }
+
+    @Override
+    public void cancelAlarm() {
+      if (alarm != null) {
+        alarm.cancel(false);
+      }
+    }
+
     @Override
     public void request(Member to, Message message) {
       mesh.request(to, Frame.newBuilder().setRaft(message).build());
@@ -545,7 +509,7 @@ final class RaftReplica<E> implements Replica {
         // all.
         threads.fail(new RenewedReplica.Outdated(reason, raft.prepareToDrop()));
       } else {
-        copier.fetch(source, view.voters.stream().filter(voter -> !voter.equals(self)).toList());
+        copier.fetch(source, view.voters().stream().filter(voter -> !voter.equals(self)).toList());
       }
     }
   }

@@ -119,6 +119,11 @@ final class RenewedReplica implements Replica {
   }
 
   @Override
+  public void afterConfirmation(long term, Runnable action) {
+    current.afterConfirmation(term, action);
+  }
+
+  @Override
   public void afterBarrier(long term, Runnable action) {
     current.afterBarrier(term, action);
   }

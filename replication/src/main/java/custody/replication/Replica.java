@@ -51,6 +51,9 @@ public interface Replica extends AutoCloseable {
    */
   void afterBarrier(long term, Runnable action);
 
+  /** As {@link #afterBarrier}, but the action may overtake any entry. */
+  void afterConfirmation(long term, Runnable action);
+
   /** Sends another replica a message, which may be lost. */
   void tell(int member, ByteString message);
 

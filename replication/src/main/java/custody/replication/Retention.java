@@ -1,11 +1,13 @@
 package custody.replication;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 
 /**
- * How long old bytes stay on disk. An erased value is gone from every file within {@code purgeAge}
- * and twice {@code logAge}, plus the time that a purge takes.
+ * How long old bytes stay on disk. An erased value is gone from every file within {@code logAge},
+ * {@code purgeAge} and three times {@link #sweepGap}, plus the time that the work takes. By default
+ * that is 240 s, which leaves a minute of the five that are promised.
  *
  * @param logBytes the log is compacted after growing this much
  * @param logAge and at least this often
@@ -27,6 +29,22 @@ record Retention(long logBytes, Duration logAge, Duration purgeAge, long spareBy
   /** How long a copy may put off an erasure: in the replica's old data, or behind other writes. */
   Duration copyAge() {
     return purgeAge.dividedBy(2);
+  }
+
+  /**
+   * How much the log may grow in this time since its last compaction. A burst may fill more, since
+   * each compaction stores every move that is half way.
+   */
+  long logBytesAfter(Duration time) {
+    return time.toMillis() < logAge.toMillis() / 12 ? 4 * logBytes : logBytes;
+  }
+
+  /**
+   * A sweep follows each compaction of the log, and waits at most this long after the last. It
+   * spreads its work over no more than this time. The log's age is checked this often.
+   */
+  Duration sweepGap() {
+    return Comparators.min(logAge.dividedBy(6), purgeEvery().dividedBy(15));
   }
 
   /** Even where nothing is secret, rows that are deleted to make room must give it back. */

@@ -45,6 +45,9 @@ final class RowCopier {
   private static final Duration RECENT = Duration.ofSeconds(2);
   private static final int SPANS_AT_ONCE = 256;
 
+  /** Large values never fill RocksDB's buffer, so without this a restart would lose them all. */
+  private static final Duration FLUSH_EVERY = Duration.ofSeconds(10);
+
   private final Storage storage;
   private final DataDirectory directory;
   private final Applier<?> applier;
@@ -278,6 +281,7 @@ final class RowCopier {
   /** Returns false if it cannot go on until the replica has dropped its own data. */
   private boolean fill(CopyCall call, Incoming rows)
       throws StatusException, TimeoutException, InterruptedException, IOException {
+    var unflushed = Stopwatch.createStarted();
     Changes changes;
     do {
       if (!isCompact && isShortOfRoom()) {
@@ -291,6 +295,10 @@ final class RowCopier {
       }
       changes = read(call);
       rows.apply(changes);
+      if (unflushed.elapsed().compareTo(FLUSH_EVERY) > 0) {
+        rows.flush();
+        unflushed.reset().start();
+      }
     } while (!changes.getComplete());
     return true;
   }

@@ -22,6 +22,9 @@ public interface RowReader {
 
   <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser);
 
+  /** Reads a row of {@link Database#LARGE_VALUES}. */
+  @Nullable ByteString getLarge(ByteString key);
+
   /**
    * Visits in order the rows whose key has the prefix and is not below {@code from}, until the
    * visitor returns false.

@@ -10,7 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Reads every table of the rows now and then, so that damage is found while others can mend it. */
+/** Reads all of the rows now and then, so that damage is found while others can mend it. */
 final class Scrubber {
   /** 2.7 TB a day, and a small part of what a disk can read. */
   private static final long NANOS_PER_BYTE = 32;
@@ -28,7 +28,7 @@ final class Scrubber {
   private final Queue<Path> due = new ArrayDeque<>();
   private volatile long nextNanos;
 
-  /** With no table due, it looks again after the rest. */
+  /** With nothing due, it looks again after the rest. */
   Scrubber(RowStore rows, Threads threads, Duration rest) {
     this.rows = rows;
     this.threads = threads;
@@ -55,7 +55,8 @@ final class Scrubber {
         due.addAll(rows.tablesUncheckedSince(Instant.now().minus(EVERY)));
       }
       Path table = due.poll();
-      long pause = table == null ? rest.toNanos() : NANOS_PER_BYTE * rows.check(table);
+      long bytes = table == null ? rows.checkValues(Instant.now().minus(EVERY)) : rows.check(table);
+      long pause = table == null && bytes == 0 ? rest.toNanos() : NANOS_PER_BYTE * bytes;
       nextNanos = System.nanoTime() + pause;
       busy.set(false);
     } catch (IOException e) {

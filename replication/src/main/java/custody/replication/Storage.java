@@ -108,6 +108,7 @@ record Storage(DataDirectory directory, Disk disk, RowStore rows) implements Aut
         disk.close();
         throw e;
       }
+      rows.shareFilesWith(disk.log());
       return new Storage(directory, disk, rows);
     } catch (IOException | RuntimeException e) {
       rows.close();

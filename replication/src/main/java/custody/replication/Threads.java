@@ -74,6 +74,10 @@ final class Threads {
     raft.schedule(() -> onRaft(task), 0, NANOSECONDS);
   }
 
+  Future<?> after(Duration delay, Runnable task) {
+    return raft.schedule(guard(task), delay.toNanos(), NANOSECONDS);
+  }
+
   /** Repeats a task on the Raft thread. A pause or a slow sync is not made up for. */
   @SuppressWarnings("FutureReturnValueIgnored") // The guard reports failures.
   void repeat(Duration period, Runnable task) {

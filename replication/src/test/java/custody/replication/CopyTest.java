@@ -493,6 +493,8 @@ class CopyTest {
 
   private static Stream<File> tables(Path data, String database) {
     File directory = data.resolve(database).toFile();
-    return Stream.of(requireNonNull(directory.listFiles((_, name) -> name.endsWith(".sst"))));
+    return Stream.of(
+        requireNonNull(
+            directory.listFiles((_, name) -> name.endsWith(".sst") || name.endsWith(".values"))));
   }
 }

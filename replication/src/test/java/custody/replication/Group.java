@@ -64,6 +64,9 @@ final class Group implements AutoCloseable {
   /** Likewise. */
   int newestFormat = 5;
 
+  /** Likewise: where they keep their notes. The property runs any test with large values. */
+  char table = Boolean.getBoolean("notes.large") ? Database.LARGE_VALUES : 'n';
+
   private final Path root;
   private final Map<Integer, Node> running = new ConcurrentSkipListMap<>();
   private final int size;
@@ -127,7 +130,7 @@ final class Group implements AutoCloseable {
             address -> network.port(number, address, Network.Kind.FRAMES),
             address -> network.port(number, address, Network.Kind.CALLS),
             caller -> callers.test(caller));
-    var book = new Notebook();
+    var book = new Notebook(table);
     book.newestFormat = newestFormat;
     var config =
         new ReplicaConfig(

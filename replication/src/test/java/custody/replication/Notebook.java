@@ -18,15 +18,19 @@ import org.jspecify.annotations.Nullable;
 final class Notebook implements StateMachine<ByteString> {
   static final String STRUCK = "struck";
 
-  private static final ByteString PREFIX = ByteString.copyFromUtf8("n");
-
   final List<String> notes = new CopyOnWriteArrayList<>();
   final List<String> messages = new CopyOnWriteArrayList<>();
   volatile long leadingTerm;
   volatile int loads;
   volatile int applies;
   int newestFormat = 5;
+  private final char table;
   private @Nullable Database database;
+
+  /** Each note is a row of this table. */
+  Notebook(char table) {
+    this.table = table;
+  }
 
   @Override
   public ByteString decode(ByteString entry) {
@@ -46,9 +50,10 @@ final class Notebook implements StateMachine<ByteString> {
   @Override
   public void load(Database rows) {
     database = rows;
-    rows.purgeDeletedFrom('n');
+    rows.purgeDeletedFrom(table);
     List<String> stored = new ArrayList<>();
-    rows.scan(PREFIX, PREFIX, BytesValue.parser(), (_, row) -> stored.add(note(row.getValue())));
+    ByteString prefix = key(0).substring(0, 1);
+    rows.scan(prefix, prefix, BytesValue.parser(), (_, row) -> stored.add(note(row.getValue())));
     notes.clear();
     notes.addAll(stored);
     loads = loads + 1;
@@ -65,7 +70,12 @@ final class Notebook implements StateMachine<ByteString> {
       notes.set(number, STRUCK);
       return;
     }
-    rows.put(key(notes.size()), BytesValue.of(entry).toByteArray());
+    ByteString row = BytesValue.of(entry).toByteString();
+    if (table == Database.LARGE_VALUES) {
+      rows.putLarge(key(notes.size()), row.substring(0, row.size() - entry.size()).concat(entry));
+    } else {
+      rows.put(key(notes.size()), row.toByteArray());
+    }
     if (note.equals("poison")) {
       throw new IllegalStateException("poisoned");
     }
@@ -94,8 +104,8 @@ final class Notebook implements StateMachine<ByteString> {
     messages.add(from + ":" + message.toStringUtf8());
   }
 
-  private static ByteString key(int number) {
-    return ByteString.copyFromUtf8("n%09d".formatted(number));
+  private ByteString key(int number) {
+    return ByteString.copyFromUtf8("%c%09d".formatted(table, number));
   }
 
   private static String note(ByteString entry) {

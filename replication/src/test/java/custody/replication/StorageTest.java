@@ -2,6 +2,8 @@ package custody.replication;
 
 import static custody.replication.Group.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Collections.disjoint;
+import static java.util.Collections.max;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +14,7 @@ import custody.replication.disk.CorruptionException;
 import custody.replication.disk.Durable;
 import java.io.File;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -209,6 +212,84 @@ class StorageTest {
       Node back = group.start(away);
       await("the member is rebuilt from a copy", () -> back.book().loads > 1);
       assertThat(back.book().notes).isEmpty();
+    }
+  }
+
+  @Test
+  void anExpiredLogIsErasedWithoutWaitingForACompaction(@TempDir Path root) throws IOException {
+    var onlyWhenFull = new Retention(16 << 10, Duration.ofDays(100), Duration.ofSeconds(5));
+    try (var group = new Group(root, 3, onlyWhenFull)) {
+      group.table = Database.LARGE_VALUES;
+      group.startAll().write(1);
+      group.awaitAgreement();
+      group.stop(group.followers().getFirst().number());
+      String secret = "Zq8-xK3_vT7";
+      group.write(secret, 20_000);
+      await("it is on disk", () -> contains(root, secret));
+      group.strike(1);
+      group.awaitAgreement();
+
+      // After two compactions, the log keeps the value only for the member that is away.
+      for (int compactions = 0; compactions < 2; compactions++) {
+        List<Path> before = newestSegments(group);
+        group.write(1, 100_000);
+        await("each log has a new segment", () -> disjoint(before, newestSegments(group)));
+      }
+
+      await("it is in no file", () -> !contains(root, secret));
+    }
+  }
+
+  private static List<Path> newestSegments(Group group) {
+    return group.nodes().stream()
+        .map(node -> group.directory(node.number()).resolve("replica/log").toFile())
+        .map(log -> max(List.of(requireNonNull(log.listFiles()))).toPath())
+        .toList();
+  }
+
+  @Test
+  void largeValuesAreScrubbedRepairedCopiedAndErased(@TempDir Path root) throws IOException {
+    var eager = new Retention(64 << 10, Duration.ofMillis(200), Duration.ofSeconds(20));
+    try (var group = new Group(root, 3, eager)) {
+      group.table = Database.LARGE_VALUES;
+      String secret = "Zq8-xK3_vT7";
+      group.startAll().write(secret, 20_000);
+      group.write(9, 20_000);
+      group.awaitAgreement();
+      awaitCompacted(group);
+
+      Path damaged = group.directory(2).resolve("replica");
+      overwrite(damaged, "note-5");
+      assertThat(damaged.resolve("checked").toFile().setLastModified(1)).isTrue();
+      await("the damage is found", () -> !group.failures.isEmpty());
+      assertThat(group.failures.removeFirst()).hasMessageContaining(".values fails its checksum");
+      group.stop(2);
+      group.start(2);
+      group.awaitAgreement();
+
+      group.stop(3);
+      group.wipe(3);
+      group.start(3);
+      group.awaitAgreement();
+
+      group.strike(0);
+      await("it is in no file", () -> !contains(root, secret));
+      group.nodes().forEach(node -> group.crash(node.number()));
+      group.startAll().awaitAgreement();
+    }
+  }
+
+  private static void overwrite(Path directory, String text) throws IOException {
+    for (File file :
+        requireNonNull(
+            directory.resolve("rows").toFile().listFiles((_, name) -> name.endsWith(".values")))) {
+      int at = Files.readString(file.toPath(), ISO_8859_1).indexOf(text);
+      if (at >= 0) {
+        try (var open = new RandomAccessFile(file, "rw")) {
+          open.seek(at);
+          open.write('?');
+        }
+      }
     }
   }
 

@@ -56,9 +56,10 @@ public final class AdminLog {
   }
 
   /** Null unless the call is administrative, as a new kind is until it is listed here. */
-  private static @Nullable String argumentsOf(Request request) {
+  static @Nullable String argumentsOf(Request request) {
     return switch (request.getCallCase()) {
-      case CREATE_JOB, MOVE, RETIRE_JOB, RESERVE, ADVANCE, WRITE, CALL_NOT_SET -> null;
+      case CREATE_JOB, MOVE, RETIRE_JOB, RESERVE, ADVANCE, WRITE, ADD_INSTRUCTIONS, CALL_NOT_SET ->
+          null;
       case GET_JOB,
           GET_POLICY,
           GET_DRAIN,
@@ -76,6 +77,9 @@ public final class AdminLog {
           WATCH_DRAIN ->
           null;
       case SET_POLICY -> request.getSetPolicy().getDryRun() ? null : json(request.getSetPolicy());
+      // Instructions and questions are as secret as states, and no log is erased with a job.
+      case SEND_TO_JOB -> "for " + request.getSendToJob().getJob();
+      case QUERY_JOB -> "for " + request.getQueryJob().getJob();
       case SET_SITE -> json(withoutPem(request.getSetSite().getSite()));
       default -> {
         var call = Request.getDescriptor().findFieldByNumber(request.getCallCase().getNumber());

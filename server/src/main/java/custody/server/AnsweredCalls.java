@@ -92,13 +92,14 @@ final class AnsweredCalls {
   }
 
   /**
-   * An id stays taken, a job retired and a move's outcome logged. Overload is no answer, and a role
-   * is for good.
+   * An id or a key stays taken, a job retired and a move's outcome logged. Overload is no answer,
+   * and a role is for good.
    */
   static boolean leavesCopiesDangerous(Reply reply) {
     Refusal.Code code = reply.getRefusal().getCode();
     return !reply.hasCreateJob()
         && !reply.hasMove()
+        && reply.getSendToJob().getAcceptedCount() == 0
         && !reply.getRetireJob().getRetired()
         && code != Refusal.Code.RESOURCE_EXHAUSTED
         && code != Refusal.Code.PERMISSION_DENIED;

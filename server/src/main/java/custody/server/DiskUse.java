@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import com.google.common.io.Files;
 import custody.api.ReplicaInfo;
+import custody.replication.disk.SparseFiles;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,10 +24,10 @@ final class DiskUse {
     info.setDataBytes(dataBytes.get()).setDiskFreeBytes(directory.getUsableSpace());
   }
 
-  /** With {@link File}, one that is deleted meanwhile counts as empty, and throws nothing. */
+  /** Lengths would not do: value files have holes, and the log shares some of them. */
   private long measure() {
     return Streams.stream(Files.fileTraverser().breadthFirst(directory))
-        .mapToLong(File::length)
+        .mapToLong(file -> SparseFiles.diskBytes(file.toPath()))
         .sum();
   }
 }

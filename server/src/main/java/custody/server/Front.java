@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** The replica as callers see it: its calls, and its account of itself. Any thread may use it. */
@@ -31,22 +32,48 @@ final class Front implements Backend {
 
   private final int number;
   private final Path directory;
+<<<<<<< HEAD
   private final KeyCheck keyCheck = new KeyCheck(Ticker.systemTicker());
   private final Seat seat;
+=======
+  private final KeyCheck keyCheck = new KeyCheck();
+  private final SiteStateMachine stateMachine;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private final Notary notary;
   private final Dialer dialer;
   private final Caller self;
+  private final Cities cities;
   private final DiskUse disk;
   private volatile @Nullable Listener listener;
+  private volatile Future<?> warm = CompletableFuture.completedFuture(null);
 
-  Front(int number, Path directory, Seat seat, Notary notary, Dialer dialer) {
+  Front(
+      int number,
+      Path directory,
+      SiteStateMachine stateMachine,
+      Notary notary,
+      Dialer dialer,
+      Cities cities) {
+    this.cities = cities;
     this.number = number;
     this.directory = directory;
-    this.seat = seat;
+    this.stateMachine = stateMachine;
     this.notary = notary;
     this.dialer = dialer;
     this.self = dialer.credentials().caller();
     this.disk = new DiskUse(directory.resolve("data"));
+  }
+
+  void reportWarmingUntil(Future<?> then) {
+    warm = then;
+  }
+
+  boolean exercise() {
+    stateMachine
+        .loop()
+        .execute(() ->
+            Optional.ofNullable(stateMachine.leaderTerm()).ifPresent(it -> it.leader().exercise()));
+    return stateMachine.replica().status().leading();
   }
 
   void onListening(Listener started) {
@@ -55,12 +82,12 @@ final class Front implements Backend {
 
   @Override
   public List<CompletableFuture<Reply>> call(Caller caller, Origin origin, List<Request> requests) {
-    return seat.call(caller, origin, requests);
+    return stateMachine.call(caller, origin, requests);
   }
 
   @Override
   public ReplicaInfo replica() {
-    Replica.Status status = seat.replica().status();
+    Replica.Status status = stateMachine.replica().status();
     ReplicaInfo.Role role = status.leading() ? ReplicaInfo.Role.LEADER : ReplicaInfo.Role.FOLLOWER;
     var info = ReplicaInfo.newBuilder();
     dialer.carriers().describe(info);
@@ -68,15 +95,18 @@ final class Front implements Backend {
         .setNumber(number)
         .setRole(status.waitingFor().isEmpty() ? role : ReplicaInfo.Role.WAITING)
         .setWaitingFor(status.waitingFor())
-        .setLeader(seat.leaderAddress(status))
+        .setLeader(stateMachine.leaderAddress(status))
         .setTerm(status.term())
         .setAppliedIndex(status.appliedIndex())
         .addAllSuspended(status.suspended())
         .addAllStragglers(status.stragglers())
-        .setUnnoted(seat.machine().isUnnoted())
+        .setUnnoted(stateMachine.machine().isUnnoted())
+        .setWarming(!warm.isDone())
         .setTimeMs(System.currentTimeMillis())
         .setProtocol(Protocol.VERSION)
         .setRelease(RELEASE)
+        .setCity(cities.own())
+        .setLeaderCity(cities.ofLeader())
         .setNewestFormat(Format.NEWEST.number())
         .setSignatures(notary.signatures())
         .build();
@@ -84,7 +114,7 @@ final class Front implements Backend {
 
   @Override
   public boolean isHung() {
-    return seat.loop().isHung();
+    return stateMachine.loop().isHung();
   }
 
   @Override
@@ -100,7 +130,7 @@ final class Front implements Backend {
   @Override
   public ReplicaInfo replicaInFull() {
     var info = replica().toBuilder();
-    seat.describeKnowledge(info);
+    stateMachine.describeKnowledge(info);
     disk.describe(info);
     Optional.ofNullable(listener)
         .map(Listener::outdatedWorkers)

@@ -6,6 +6,7 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -44,7 +45,11 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
     default void onClosed() {}
   }
 
-  private final Seat seat;
+  private final SiteStateMachine stateMachine;
+
+  /** Runs what the caller causes on the loop, in order. */
+  private final Executor events;
+
   private final ServerCall<I, O> call;
   private final O heartbeat;
   private final Predicate<I> isUnparsed;
@@ -52,43 +57,54 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
   private final Consumer<Throwable> fail = this::close;
   private final ReadAhead.Share ahead;
   private final Encoder encoder;
+<<<<<<< HEAD
   private final OneAtATime input;
   private @Nullable Reign reign;
+=======
+  private @Nullable LeaderTerm leaderTerm;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private @Nullable Handler<I> handler;
   private long unreadBytes;
 
   Inbound(
-      Seat seat,
+      SiteStateMachine stateMachine,
+      Executor events,
       ServerCall<I, O> call,
       boolean isStandby,
       O heartbeat,
       Predicate<I> isUnparsed,
-      BiFunction<Reign, Consumer<O>, Handler<I>> newHandler) {
-    this.seat = seat;
+      BiFunction<LeaderTerm, Consumer<O>, Handler<I>> newHandler) {
+    this.stateMachine = stateMachine;
+    this.events = events;
     this.call = call;
     this.heartbeat = heartbeat;
     this.isUnparsed = isUnparsed;
+<<<<<<< HEAD
     encoder = new Encoder(seat.loop());
     input = new OneAtATime(seat.loop());
     ahead = seat.readAhead().new Share(() -> call.request(1));
+=======
+    encoder = new Encoder(stateMachine.loop());
+    ahead = stateMachine.readAhead().new Share(() -> call.request(1));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     open = () -> open(isStandby, newHandler);
-    seat.loop().execute(open);
+    events.execute(open);
   }
 
-  private void open(boolean isStandby, BiFunction<Reign, Consumer<O>, Handler<I>> newHandler) {
-    reign = seat.reign();
-    if (reign == null) {
+  private void open(boolean isStandby, BiFunction<LeaderTerm, Consumer<O>, Handler<I>> newHandler) {
+    leaderTerm = stateMachine.leaderTerm();
+    if (leaderTerm == null) {
       // A caller that was turned away now might not ask again for seconds.
-      boolean waits = isStandby || seat.isTakingOffice();
-      if (!waits || !seat.addStandby(open)) {
-        end(call, seat.notLeader());
+      boolean waits = isStandby || stateMachine.isTakingOffice();
+      if (!waits || !stateMachine.addStandby(open)) {
+        end(call, stateMachine.notLeader());
       }
       return;
     }
-    reign.track(fail);
-    handler = newHandler.apply(reign, this);
+    leaderTerm.track(fail);
+    handler = newHandler.apply(leaderTerm, this);
     var headers = new Metadata();
-    headers.put(Listener.TERM, Long.toString(reign.term()));
+    headers.put(Listener.TERM, Long.toString(leaderTerm.term()));
     call.sendHeaders(headers);
     call.request(1);
     accept(heartbeat);
@@ -111,7 +127,8 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
       encoder.run(message.getSerializedSize(), () -> call.sendMessage(message));
     } else {
       // Later, since the leader that is sending must not be called back.
-      seat.loop()
+      stateMachine
+          .loop()
           .execute(() ->
               close(
                   Status.RESOURCE_EXHAUSTED
@@ -125,10 +142,17 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
     boolean isHeartbeat = message.equals(message.getDefaultInstanceForType());
     int bytes = message.getSerializedSize() + MESSAGE_OVERHEAD_BYTES;
     if (!ahead.onRead(bytes)) {
+<<<<<<< HEAD
       input.execute(() -> close(TOO_MUCH.asException()));
       return;
     }
     input.execute(() -> {
+=======
+      events.execute(() -> close(TOO_MUCH.asException()));
+      return;
+    }
+    events.execute(() -> {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       ahead.onTaken(bytes);
       if (handler == null) {
         return;
@@ -146,18 +170,30 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
 
   @Override
   public void onHalfClose() {
+<<<<<<< HEAD
     input.execute(() -> {
       if (handler != null) {
         handler.onLastMessage(() -> close(Status.OK.asException()));
       } else if (seat.removeStandby(open)) {
         end(call, seat.notLeader());
+=======
+    events.execute(() -> {
+      if (handler != null) {
+        handler.onLastMessage(() -> close(Status.OK.asException()));
+      } else if (stateMachine.removeStandby(open)) {
+        end(call, stateMachine.notLeader());
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       }
     });
   }
 
   @Override
   public void onCancel() {
+<<<<<<< HEAD
     input.execute(this::detach);
+=======
+    events.execute(this::detach);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** This may be all that is said of a stream that the transport has ended. */
@@ -174,11 +210,11 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
   }
 
   private void detach() {
-    seat.removeStandby(open);
+    stateMachine.removeStandby(open);
     Handler<I> last = handler;
     handler = null;
-    if (last != null && reign != null && !reign.isOver()) {
-      reign.forget(fail);
+    if (last != null && leaderTerm != null && !leaderTerm.isOver()) {
+      leaderTerm.forget(fail);
       last.onClosed();
     }
   }

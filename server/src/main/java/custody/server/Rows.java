@@ -46,6 +46,16 @@ record Rows(Database database) implements Store {
   }
 
   @Override
+  public @Nullable ByteString getLarge(ByteString key) {
+    return database.getLarge(key);
+  }
+
+  @Override
+  public void putLarge(ByteString key, ByteString value) {
+    database.putLarge(key, value);
+  }
+
+  @Override
   public void onlyGrows(char table) {
     database.onlyGrows(table);
   }
@@ -74,6 +84,11 @@ record Rows(Database database) implements Store {
 
   private static Store readOnly(RowReader stored) {
     return new ReadOnlyStore() {
+      @Override
+      public @Nullable ByteString getLarge(ByteString key) {
+        return stored.getLarge(key);
+      }
+
       @Override
       public <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser) {
         return stored.get(key, parser);
@@ -108,6 +123,11 @@ record Rows(Database database) implements Store {
   @Override
   public void holdBack(Runnable writer) {
     database.holdBack(writer);
+  }
+
+  @Override
+  public void allowUnwritten(int bytes) {
+    database.allowUnwritten(bytes);
   }
 
   @Override

@@ -16,6 +16,7 @@ import custody.lineage.Descriptions;
 import custody.replication.ReplicaConfig;
 import custody.server.http.HttpFront;
 import custody.server.migration.MigratingSink;
+import custody.server.offsite.RecoveredData;
 import custody.transport.Addresses;
 import custody.transport.Credentials;
 import custody.transport.Dialer;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +85,16 @@ public final class Server implements AutoCloseable {
     return front != null && HttpFront.isReady(front.replica());
   }
 
+  /** Until then it serves as usual, but says that its moves cost more than they will. */
+  public void reportWarmingUntil(Future<?> warm) {
+    requireNonNull(served).reportWarmingUntil(warm);
+  }
+
+  /** See {@link custody.core.Leader#exercise}. Returns at once, with whether it leads. */
+  public boolean exercise() {
+    return requireNonNull(served).exercise();
+  }
+
   /** Whether it has long done no work, and should be restarted. */
   public boolean isHung() {
     Front front = served;
@@ -99,18 +111,23 @@ public final class Server implements AutoCloseable {
 
   private void open(ServerConfig config) {
     Map<Setting, Integer> settings = Setting.parse(config.settings());
+    Cities cities = Cities.of(config.settings());
     Federation federation = FederationFile.read(config.federationFile());
     Credentials credentials = Credentials.load(config.directory());
     Caller self = credentials.caller();
     var directory = new Directory(federation, self.site());
     Member member =
-        Leftovers.askSite(config, credentials, directory)
+        UnlistedReplica.askSite(config, credentials, directory)
             .orElseGet(() -> find(self, credentials, directory, config.federationFile()));
     String site = self.site();
     requireSigned(site, directory, config.federationFile());
     var members = new HashMap<>(Membership.addresses(requireNonNull(directory.site(site))));
     members.putIfAbsent(member.getNumber(), Addresses.first(member));
 
+    if (self.isOfSink()) {
+      RecoveredData.loadIfNew(
+          config.directory().resolve("data"), site, SinkSettings.of(config.settings()));
+    }
     var loop = new Loop(failure::complete);
     undo.push(loop::close);
     var dialer = new Dialer(credentials, directory, config.route(), loop.thread());
@@ -131,8 +148,8 @@ public final class Server implements AutoCloseable {
             (long) Setting.CACHE_MIB.in(settings) << 20,
             /* purge= */ !self.isOfSink(),
             failure::complete);
-    var seat =
-        new Seat(
+    var stateMachine =
+        new SiteStateMachine(
             site,
             replication,
             directory,
@@ -140,7 +157,13 @@ public final class Server implements AutoCloseable {
             loop,
             siblings ->
                 self.isOfSink()
-                    ? sink(Shard.named(site), federation, config.settings(), settings, siblings)
+                    ? sink(
+                        Shard.named(site),
+                        federation,
+                        config.settings(),
+                        settings,
+                        credentials,
+                        siblings)
                     : new ZoneMachine(
                         site,
                         federation,
@@ -149,46 +172,50 @@ public final class Server implements AutoCloseable {
                         dialer,
                         notary,
                         siblings));
-    var front = new Front(member.getNumber(), config.directory(), seat, notary, dialer);
+    var front =
+        new Front(member.getNumber(), config.directory(), stateMachine, notary, dialer, cities);
+    if (cities.shouldLead()) {
+      stateMachine.preferAsLeader();
+    }
     try {
       Listener listener =
           Listener.start(
               member.getAddress(),
               credentials,
               directory,
-              new Services(site, seat, front::replicaInFull).all(),
+              new Services(site, stateMachine, front::replicaInFull).all(),
               new Listener.Options(
                   config.route(),
                   loop.thread(),
-                  caller -> peers.accept(caller, seat.replica()),
+                  caller -> peers.accept(caller, stateMachine.replica()),
                   dialer));
       undo.push(listener::close);
       front.onListening(listener);
       undo.push(HttpFront.start(member.getAddress(), credentials, directory, front)::close);
     } finally {
       // First to close, since it needs the listener to hand over.
-      undo.push(seat.replica()::close);
+      undo.push(stateMachine.replica()::close);
       undo.push(loop::keepToOneThread);
     }
-    seat.replica().start();
+    stateMachine.replica().start();
     if (Spread.favours(Shards.sitesIn(federation), site, member.getNumber())) {
-      seat.replica().askForTurn();
+      stateMachine.replica().askForTurn();
     }
     served = front;
     LOG.info("Replica {} of {} listens on {}", member.getNumber(), site, member.getAddress());
     refreshWhileLeaderless(
-        seat, new FederationWatch(config.federationFile(), directory, site::equals));
+        stateMachine, new FederationWatch(config.federationFile(), directory, site::equals));
   }
 
   /** A replica that missed its site's new authority trusts no sibling, so cannot fetch the log. */
-  private void refreshWhileLeaderless(Seat seat, FederationWatch watch) {
+  private void refreshWhileLeaderless(SiteStateMachine stateMachine, FederationWatch watch) {
     ScheduledExecutorService timer =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("federation").daemon().factory());
     undo.push(timer::shutdownNow);
     Runnable check =
         () -> {
-          if (seat.replica().status().leader().isEmpty()) {
+          if (stateMachine.replica().status().leader().isEmpty()) {
             watch.refresh();
           }
         };
@@ -200,6 +227,7 @@ public final class Server implements AutoCloseable {
       Federation federation,
       Map<String, String> given,
       Map<Setting, Integer> settings,
+      Credentials credentials,
       Siblings siblings) {
     long cacheBytes = (long) Setting.JOB_CACHE_MIB.in(settings) << 20;
     var machine =
@@ -210,6 +238,7 @@ public final class Server implements AutoCloseable {
             SinkSettings.of(given),
             siblings);
     machine.setWriteOffSilenceMs(Setting.WRITE_OFF_SILENCE_MS.in(settings));
+    machine.signWith(credentials);
     return new MigratingSink(machine);
   }
 

@@ -38,6 +38,7 @@ import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -46,29 +47,30 @@ import org.jspecify.annotations.Nullable;
 /**
  * The gRPC services of a replica, and who may open each stream. {@link Access} judges each call.
  */
-record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
+record Services(String site, SiteStateMachine stateMachine, Supplier<ReplicaInfo> info) {
   /** A worker that follows no protocol tells the sink no due times, and could pay early. */
   private static final Status NO_PROTOCOL =
       Status.INVALID_ARGUMENT.withDescription(
           "the inventory has no protocol: see docs/worker-protocol.md, or use this release's worker");
 
   private interface Opener<I, O> {
-    Inbound.Handler<I> open(Caller caller, Origin origin, Reign reign, Consumer<O> stream);
+    Inbound.Handler<I> open(
+        Caller caller, Origin origin, LeaderTerm leaderTerm, Consumer<O> stream);
   }
 
   List<ServerServiceDefinition> all() {
     var services = new ArrayList<ServerServiceDefinition>();
-    services.add(only(caller -> isOwn(caller, Role.PEER), seat.replica().service()));
+    services.add(only(caller -> isOwn(caller, Role.PEER), stateMachine.replica().service()));
     services.add(replica());
     services.add(only(Services::isReader, ProtoReflectionServiceV1.newInstance().bindService()));
     services.add(
         stream(SessionGrpc.getOpenMethod(), Replies.getDefaultInstance(), SessionCalls::new));
-    if (seat.machine() instanceof ZoneMachine zone) {
-      services.add(UnaryCalls.of(ZoneGrpc.getServiceDescriptor(), seat));
+    if (stateMachine.machine() instanceof ZoneMachine zone) {
+      services.add(UnaryCalls.of(ZoneGrpc.getServiceDescriptor(), stateMachine));
       services.add(only(caller -> isOwn(caller, Role.WORKER), workers(zone)));
       services.add(only(this::isOtherZone, peers(zone)));
     } else {
-      services.add(UnaryCalls.of(SinkGrpc.getServiceDescriptor(), seat));
+      services.add(UnaryCalls.of(SinkGrpc.getServiceDescriptor(), stateMachine));
     }
     return services;
   }
@@ -127,7 +129,7 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
             reply,
             () -> {
               AdminLog.called(caller, "vouch");
-              seat.replica().vouch();
+              stateMachine.replica().vouch();
             });
       }
     }.bindService();
@@ -145,6 +147,13 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
     } else {
       reply.onError(denied(call));
     }
+  }
+
+  /** Sites and workers limit what they have unanswered. A client need not. */
+  private Executor queueFor(Caller caller) {
+    return isReader(caller)
+        ? new SlicedQueue(stateMachine.loop(), System::nanoTime)
+        : stateMachine.loop();
   }
 
   private <I extends MessageLite, O extends MessageLite> ServerServiceDefinition stream(
@@ -165,15 +174,17 @@ record Services(String site, Seat seat, Supplier<ReplicaInfo> info) {
                   Caller caller = Listener.caller();
                   Origin origin = Listener.origin();
                   return new Inbound<>(
-                      seat,
+                      stateMachine,
+                      queueFor(Listener.caller()),
                       call,
                       headers.containsKey(Listener.STANDBY),
                       heartbeat,
                       unparsed::isStandIn,
-                      (reign, stream) -> opener.open(caller, origin, reign, stream));
+                      (leaderTerm, stream) -> opener.open(caller, origin, leaderTerm, stream));
                 });
     return ServerInterceptors.intercept(
-        service.build(), new Hearing(site, seat::onHeardFrom, seat.replica()::onReachedBy));
+        service.build(),
+        new Hearing(site, stateMachine::onHeardFrom, stateMachine.replica()::onReachedBy));
   }
 
   private ServerServiceDefinition only(Predicate<Caller> allowed, ServerServiceDefinition service) {

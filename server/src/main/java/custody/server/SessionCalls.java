@@ -25,7 +25,7 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
   private record Doubt(long stream, long nanos) {}
 
   private final Caller caller;
-  private final Reign reign;
+  private final LeaderTerm leaderTerm;
   private final Consumer<Replies> stream;
   private final Replies.Builder waiting = Replies.newBuilder();
   private final long acceptedAt;
@@ -35,13 +35,13 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
   private long unanswered;
   private Runnable onAllAnswered = () -> {};
 
-  SessionCalls(Caller caller, Origin origin, Reign reign, Consumer<Replies> stream) {
+  SessionCalls(Caller caller, Origin origin, LeaderTerm leaderTerm, Consumer<Replies> stream) {
     // A standby is silent until it is accepted, so its calls cannot be from an earlier term.
-    this.origin = origin.notBefore(reign.answeredCalls().termBeganNanos());
+    this.origin = origin.notBefore(leaderTerm.answeredCalls().termBeganNanos());
     this.caller = caller;
-    this.reign = reign;
+    this.leaderTerm = leaderTerm;
     this.stream = stream;
-    this.acceptedAt = reign.clientStreams().now();
+    this.acceptedAt = leaderTerm.clientStreams().now();
   }
 
   @Override
@@ -53,8 +53,8 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
               .formatted(requests.getRequestsCount(), Limits.REQUESTS_PER_MESSAGE));
     }
     if (requests.getClient() != 0) {
-      return reign.clientStreams().isAbandoned(requests, acceptedAt) ? LATE : null;
-    } else if (reign.answeredCalls().mayHaveLateCopy(requests.getRequestsList(), origin)) {
+      return leaderTerm.clientStreams().isAbandoned(requests, acceptedAt) ? LATE : null;
+    } else if (leaderTerm.answeredCalls().mayHaveLateCopy(requests.getRequestsList(), origin)) {
       origin.renew().run();
       return LATE;
     }
@@ -70,9 +70,14 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
         doubtIfLate(request, from, requests.getStream());
       }
       if (doubt == null) {
+<<<<<<< HEAD
         Consumer<Reply> replies =
             requests.getClient() == 0 ? this : reign.rerunCalls().watch(request, from, this);
         reign.onRequest(caller, request, reign.answeredCalls().watch(request, from, replies));
+=======
+        leaderTerm.onRequest(
+            caller, request, leaderTerm.answeredCalls().watch(request, from, this));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       } else {
         accept(Refused.unavailable(Calls.ASK_AGAIN).reply().setId(request.getId()).build());
       }
@@ -90,8 +95,12 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
 
   /** Its repeat may have come from another client, as when a command is run again. */
   private void doubtIfLate(Request request, Origin from, long streamNumber) {
+<<<<<<< HEAD
     if (reign.answeredCalls().mayHaveLateCopy(List.of(request), from)
         || reign.rerunCalls().mayBeLate(request, from)) {
+=======
+    if (leaderTerm.answeredCalls().mayHaveLateCopy(List.of(request), from)) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       doubt = new Doubt(streamNumber, System.nanoTime());
     }
   }
@@ -105,7 +114,7 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
   @Override
   public void accept(Reply reply) {
     if (waiting.getRepliesCount() == 0) {
-      reign.afterFlush(this::send);
+      leaderTerm.afterFlush(this::send);
     }
     waiting.addReplies(reply);
     waitingBytes += reply.getSerializedSize();

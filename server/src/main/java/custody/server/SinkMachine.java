@@ -21,11 +21,15 @@ import custody.core.sink.Shard;
 import custody.core.sink.SinkLeader;
 import custody.core.sink.SinkState;
 import custody.server.archive.SharedArchive;
+<<<<<<< HEAD
 import custody.server.offsite.OffsiteDirectory;
 import custody.server.offsite.SeenLog;
 import custody.server.offsite.UnbegunLog;
+=======
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.server.postgres.Connector;
 import custody.server.postgres.FeedingLeader;
+import custody.transport.Credentials;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -47,6 +51,7 @@ public final class SinkMachine implements Machine {
   private final Probe databaseProbe;
   private final Probe logProbe;
   private int writeOffSilenceMs = Setting.WRITE_OFF_SILENCE_MS.in(Map.of());
+  private @Nullable Credentials credentials;
   private @Nullable SinkState state;
   private volatile boolean halted;
   private volatile boolean unnoted;
@@ -61,6 +66,7 @@ public final class SinkMachine implements Machine {
       Siblings siblings) {
     this.settings = settings;
     this.database = settings.databaseUrl() == null ? null : new Connector(settings.databaseUrl());
+<<<<<<< HEAD
     Offsite offsite =
         settings.offsite() == null
             ? null
@@ -75,6 +81,10 @@ public final class SinkMachine implements Machine {
         new Probe(Executors.callable(() -> requireNonNull(database).connect().close()));
     this.logProbe =
         new Probe(() -> new LogFiles(requireNonNull(offsite).storage()).id(shard.site()));
+=======
+    this.clocks = new ClockExchange(siblings, database != null, settings.offsite() != null);
+    this.archive = new SharedArchive(settings.archiveOf(shard.site()), siblings);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     this.shard = shard;
     this.cacheBytes = cacheBytes;
     this.federation = federation;
@@ -82,6 +92,10 @@ public final class SinkMachine implements Machine {
 
   void setWriteOffSilenceMs(int ms) {
     writeOffSilenceMs = ms;
+  }
+
+  void signWith(Credentials credentials) {
+    this.credentials = credentials;
   }
 
   public long cacheBytes() {
@@ -138,9 +152,13 @@ public final class SinkMachine implements Machine {
             ByteString.copyFrom(secret));
     clocks.onLeading(term, leader);
     leader.setWriteOffSilenceMs(writeOffSilenceMs);
+    Credentials own = credentials;
+    if (own != null) {
+      leader.signWith(heads -> heads.sign(own.keyAndCertificate()));
+    }
     leading = leader;
     if (settings.offsite() != null) {
-      leader.shipTo(new OffsiteDirectory(settings.offsite(), shard.site()).forTerm(loop));
+      leader.shipTo(settings.offsite().forTerm(shard.site(), loop, settings.backupEveryMs()));
     } else if (settings.forgetsOffsite()) {
       leader.forgetOffsiteLog();
     }

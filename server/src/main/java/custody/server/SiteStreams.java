@@ -61,6 +61,9 @@ final class SiteStreams implements AutoCloseable {
   /** Only over gRPC, where nothing overtakes a backlog, does one need a stream of its own. */
   private final Map<String, LeaderStream<PeerCall, PeerAnswer>> bulk = new HashMap<>();
 
+  /** So does the background lane. Its stream is opened when it is first used. */
+  private final Map<String, LeaderStream<PeerCall, PeerAnswer>> background = new HashMap<>();
+
   /** The streams read it on the sockets' thread, which may not be the loop's. */
   private volatile @Nullable Owner owner;
 
@@ -128,8 +131,12 @@ final class SiteStreams implements AutoCloseable {
 
   /** Opens the stream if need be. */
   LeaderStream<PeerCall, PeerAnswer> lane(String zone, Lane lane) {
-    LeaderStream<PeerCall, PeerAnswer> apart = lane == Lane.BULK ? bulk.get(zone) : null;
-    return apart != null ? apart : peers.computeIfAbsent(zone, _ -> open(zone, Lane.EXPRESS, null));
+    var express = peers.computeIfAbsent(zone, _ -> open(zone, Lane.EXPRESS, null));
+    return switch (bulk.containsKey(zone) ? lane : Lane.EXPRESS) {
+      case EXPRESS -> express;
+      case BULK -> requireNonNull(bulk.get(zone));
+      case BACKGROUND -> background.computeIfAbsent(zone, _ -> open(zone, lane, express.address()));
+    };
   }
 
   /** Says where that zone's leader is. */
@@ -142,7 +149,8 @@ final class SiteStreams implements AutoCloseable {
     if (owner != null) {
       owner.telling.cancel(false);
     }
-    Iterables.concat(shards, peers.values(), bulk.values()).forEach(LeaderStream::close);
+    Iterables.concat(shards, peers.values(), bulk.values(), background.values())
+        .forEach(LeaderStream::close);
   }
 
   private void tellFollowers() {
@@ -183,18 +191,21 @@ final class SiteStreams implements AutoCloseable {
       settleBulkLane(zone);
       if (!bulk.containsKey(zone)) {
         leader.onPeerConnected(zone, Lane.BULK);
+        leader.onPeerConnected(zone, Lane.BACKGROUND);
       }
     }
   }
 
-  /** The bulk lane follows the express one, which spares it a search of its own. */
+  /** The other lanes follow the express one, which spares them a search of their own. */
   private void settleBulkLane(String zone) {
     LeaderStream<PeerCall, PeerAnswer> express = lane(zone, Lane.EXPRESS);
     String address = express.address();
     if (express.isOverQuic()) {
       Optional.ofNullable(bulk.remove(zone)).ifPresent(LeaderStream::close);
+      Optional.ofNullable(background.remove(zone)).ifPresent(LeaderStream::close);
     } else if (address != null) {
       bulk.computeIfAbsent(zone, _ -> open(zone, Lane.BULK, address)).hint(address);
+      Optional.ofNullable(background.get(zone)).ifPresent(stream -> stream.hint(address));
     }
   }
 

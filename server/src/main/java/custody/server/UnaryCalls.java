@@ -26,15 +26,17 @@ final class UnaryCalls {
 
   private UnaryCalls() {}
 
-  static ServerServiceDefinition of(ServiceDescriptor service, Seat seat) {
+  static ServerServiceDefinition of(ServiceDescriptor service, SiteStateMachine stateMachine) {
     var definition = ServerServiceDefinition.builder(service);
-    service.getMethods().forEach(method -> bind(definition, method, seat));
+    service.getMethods().forEach(method -> bind(definition, method, stateMachine));
     return definition.build();
   }
 
   @SuppressWarnings("unchecked") // A reply's field has the type that the method returns.
   private static <I, O> void bind(
-      ServerServiceDefinition.Builder definition, MethodDescriptor<I, O> method, Seat seat) {
+      ServerServiceDefinition.Builder definition,
+      MethodDescriptor<I, O> method,
+      SiteStateMachine stateMachine) {
     var schema = (ProtoMethodDescriptorSupplier) requireNonNull(method.getSchemaDescriptor());
     FieldDescriptor call = Calls.requestField(schema.getMethodDescriptor());
     FieldDescriptor result = Calls.replyField(call);
@@ -43,7 +45,7 @@ final class UnaryCalls {
         ServerCalls.asyncUnaryCall((request, observer) -> {
           var requests = List.of(Request.newBuilder().setField(call, request).build());
           CompletableFuture<Reply> answer =
-              seat.call(Listener.caller(), Listener.origin(), requests).getFirst();
+              stateMachine.call(Listener.caller(), Listener.origin(), requests).getFirst();
           ((ServerCallStreamObserver<O>) observer).setOnCancelHandler(() -> answer.cancel(false));
           var _ =
               answer.whenComplete((reply, failure) -> {

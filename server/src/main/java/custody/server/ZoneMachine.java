@@ -19,6 +19,7 @@ import custody.core.zone.Changes;
 import custody.core.zone.RollCall;
 import custody.core.zone.ZoneState;
 import custody.transport.Dialer;
+import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +65,7 @@ final class ZoneMachine implements Machine {
 
   @Override
   public void load(Store store) {
-    state = new ZoneState(name, store);
+    state = new ZoneState(name, store, new SecureRandom().nextLong());
     state.routing().fitInHeap(Runtime.getRuntime().maxMemory());
     rollCall = new RollCall(state);
   }

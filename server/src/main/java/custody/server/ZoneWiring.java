@@ -13,9 +13,11 @@ import custody.core.log.Entry;
 import custody.core.log.Signing;
 import custody.core.term.ComparedShards;
 import custody.core.term.Lane;
+import custody.core.term.SendQueue;
 import custody.core.term.ZoneHost;
 import custody.transport.Addresses;
 import custody.transport.Directory;
+import custody.transport.coded.CodedLink.Unsent;
 import java.security.SecureRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -81,7 +83,7 @@ final class ZoneWiring implements ZoneHost {
   @Override
   public boolean toPeer(String zone, Lane lane, PeerCall call) {
     var stream = streams.lane(zone, lane);
-    boolean sent = stream.send(call);
+    boolean sent = lane == Lane.BACKGROUND ? stream.sendInBackground(call) : stream.send(call);
     if (call.hasEnvelopes()) {
       stream.keepStandbys();
       if (!sent) {
@@ -89,6 +91,14 @@ final class ZoneWiring implements ZoneHost {
       }
     }
     return sent;
+  }
+
+  @Override
+  public SendQueue sendQueue(String zone) {
+    Unsent unsent = streams.lane(zone, Lane.BULK).unsent();
+    return unsent == null
+        ? SendQueue.UNKNOWN
+        : new SendQueue(unsent.bytes(), unsent.bytesPerSecond());
   }
 
   @Override
@@ -161,6 +171,11 @@ final class ZoneWiring implements ZoneHost {
   @Override
   public void propose(Entry entry) {
     host.propose(entry);
+  }
+
+  @Override
+  public void afterConfirmation(Runnable action) {
+    host.afterConfirmation(action);
   }
 
   @Override

@@ -84,7 +84,11 @@ class AnsweredCallsTest {
   @ParameterizedTest
   @EnumSource(
       mode = Mode.MATCH_NONE,
-      names = {"(GET|LIST|PREVIEW|WATCH)_.*", "RESERVE|ADVANCE|WRITE", "CALL_NOT_SET"})
+      names = {
+        "(GET|LIST|PREVIEW|WATCH|QUERY)_.*",
+        "RESERVE|ADVANCE|WRITE|ADD_INSTRUCTIONS|REPORT_STEPS",
+        "CALL_NOT_SET"
+      })
   void thatHoldsForEveryKindOfChange(Request.CallCase kind) {
     var field = Request.getDescriptor().findFieldByNumber(kind.getNumber());
     Request request =

@@ -26,14 +26,14 @@ class InboundTest {
     // Raft has a thread of its own here, so that it can win while the state's is held up.
     try (var raft = new Loop(meanwhile.outcome::completeExceptionally);
         var loop = new Loop(meanwhile.outcome::completeExceptionally)) {
-      Seat seat = OnlyMember.of(home, raft, loop);
-      try (Replica replica = seat.replica()) {
-        before.open(seat);
+      SiteStateMachine stateMachine = OnlyMember.of(home, raft, loop);
+      try (Replica replica = stateMachine.replica()) {
+        before.open(stateMachine);
         assertThat(before.outcome.get(60, SECONDS)).isEqualTo(Status.Code.UNAVAILABLE);
 
         var backlog = new CompletableFuture<Void>();
         loop.execute(backlog::join);
-        meanwhile.open(seat);
+        meanwhile.open(stateMachine);
         replica.start();
         replica.vouch();
         while (replica.status().leader().isEmpty()) {
@@ -50,10 +50,11 @@ class InboundTest {
   private static final class Call extends ServerCall<Empty, Empty> {
     final CompletableFuture<Status.Code> outcome = new CompletableFuture<>();
 
-    void open(Seat seat) {
+    void open(SiteStateMachine stateMachine) {
       var _ =
           new Inbound<>(
-              seat,
+              stateMachine,
+              stateMachine.loop(),
               this,
               /* isStandby= */ false,
               Empty.getDefaultInstance(),

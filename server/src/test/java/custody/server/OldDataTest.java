@@ -12,6 +12,7 @@ import com.google.protobuf.ByteString;
 import custody.api.Certificate;
 import custody.api.CustodyRecord;
 import custody.api.DrainInfo;
+import custody.api.DrainPlan;
 import custody.api.Federation;
 import custody.api.GetHeadsRequest;
 import custody.api.ListPaymentsRequest;
@@ -116,6 +117,7 @@ class OldDataTest {
       site.start(home, federation.getZones(0));
       site.checkEachReplica(this::checkJobs);
       site.checkEachReplica(this::checkHistory);
+      site.checkEachReplica(this::checkWhatAnUndoWouldSendBack);
     }
     assertNothingWasSetAside();
   }
@@ -165,6 +167,16 @@ class OldDataTest {
     assertThat(seal.getPeer()).isEqualTo("z02");
     assertThat(Hashes.state(transfer.stay().getSalt(), zone.jobs().state(transfer)))
         .isEqualTo(seal.getStateHash());
+  }
+
+  /** A drain's Seals have its id as their request id, so this move stands for a drain. */
+  private void checkWhatAnUndoWouldSendBack(ZoneState zone) {
+    CustodyRecord seal = chain("rover").records().get(3).record();
+    var undo = DrainPlan.newBuilder();
+    undo.getUndoesBuilder().setZone(seal.getZone()).setId(seal.getRequestId());
+    assertThat(zone.routing().selector(undo.build())).accepts(chain("rover").head());
+    undo.getUndoesBuilder().setId("another");
+    assertThat(zone.routing().selector(undo.build())).rejects(chain("rover").head());
   }
 
   private void checkHistory(ZoneState zone) {

@@ -21,7 +21,7 @@ final class OnlyMember {
 
   private OnlyMember() {}
 
-  static Seat of(Path home, Loop raft, Loop loop) {
+  static SiteStateMachine of(Path home, Loop raft, Loop loop) {
     Federation federation =
         FederationFile.of(
             List.of(
@@ -45,7 +45,7 @@ final class OnlyMember {
             1 << 20,
             /* purge= */ false,
             Throwable::printStackTrace);
-    return new Seat(
+    return new SiteStateMachine(
         "sink",
         config,
         new Directory(federation),

@@ -1,15 +1,18 @@
 package custody.transport;
 
 import static com.google.common.base.Strings.nullToEmpty;
-import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.MessageLite;
 import custody.api.Limits;
 import custody.transport.coded.CodedLink;
+<<<<<<< HEAD
 import custody.transport.quic.QuicPeer;
 import io.grpc.Attributes;
+=======
+import custody.transport.quic.QuicCall;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ClientStreamTracer;
@@ -19,7 +22,6 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
 import java.io.InputStream;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +50,7 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
   private final Events<O, I> events;
   private final AtomicLong bufferedBytes = new AtomicLong();
   private volatile @Nullable Connection connection;
-  private long writtenBytes;
+  private final AtomicLong writtenBytes = new AtomicLong();
   private volatile @Nullable ClientCall<O, I> call;
   private long askedNanos = dialledNanos;
   private boolean standby;
@@ -156,8 +158,21 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
 
   /** Null unless it is over QUIC, and connected. Any thread may call this. */
   CodedLink.@Nullable Health health() {
+    QuicCall quic = quic();
+    return quic == null ? null : quic.health();
+  }
+
+  /** As {@link #health}. It counts the messages that are on their way to this thread too. */
+  CodedLink.@Nullable Unsent unsent() {
+    long unwritten = Math.max(0, bufferedBytes.get() - writtenBytes.get());
+    QuicCall quic = quic();
+    return quic == null ? null : quic.unsent().plus(unwritten);
+  }
+
+  /** As {@link #health}. */
+  @Nullable QuicCall quic() {
     ClientCall<O, I> open = call;
-    return open == null || isGrpc() ? null : open.getAttributes().get(QuicPeer.HEALTH);
+    return open == null || isGrpc() ? null : open.getAttributes().get(QuicCall.KEY);
   }
 
   /** The term in which the replica accepted the stream, or 0. */
@@ -189,13 +204,14 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
   void write(O message) {
     if (call != null && !closed) {
       call.sendMessage(message);
-      writtenBytes += message.getSerializedSize();
+      writtenBytes.addAndGet(message.getSerializedSize());
       releaseIfFlushed();
     }
   }
 
   /** gRPC keeps order, so there the action need not wait. */
   void afterDelivery(Runnable action) {
+<<<<<<< HEAD
     ofQuic(QuicPeer.AFTER_DELIVERY).execute(action);
   }
 
@@ -207,6 +223,14 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
   private Executor ofQuic(Attributes.Key<Executor> key) {
     Executor later = call == null || isGrpc() ? null : call.getAttributes().get(key);
     return requireNonNullElse(later, directExecutor());
+=======
+    QuicCall quic = quic();
+    if (quic == null) {
+      action.run();
+    } else {
+      quic.afterDelivery(action);
+    }
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   void close() {
@@ -220,8 +244,7 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
 
   private void releaseIfFlushed() {
     if (call != null && call.isReady()) {
-      bufferedBytes.addAndGet(-writtenBytes);
-      writtenBytes = 0;
+      bufferedBytes.addAndGet(-writtenBytes.getAndSet(0));
     }
   }
 

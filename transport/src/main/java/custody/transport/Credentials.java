@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyStore.PrivateKeyEntry;
 import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.Signature;
@@ -54,6 +55,12 @@ public final class Credentials {
 
   public Instant expiry() {
     return refresh().certificate().getNotAfter().toInstant();
+  }
+
+  /** The newest key with its own certificate. */
+  public PrivateKeyEntry keyAndCertificate() {
+    Pair pair = refresh();
+    return new PrivateKeyEntry(pair.key(), new X509Certificate[] {pair.certificate()});
   }
 
   public X509ExtendedKeyManager keyManager() {

@@ -1,6 +1,7 @@
 package custody.transport;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -8,7 +9,9 @@ import com.google.protobuf.MessageLite;
 import custody.api.Limits;
 import custody.api.Member;
 import custody.api.Site;
+import custody.transport.LeaderFinder.Silence;
 import custody.transport.coded.CodedLink;
+import custody.transport.quic.QuicCall;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
@@ -18,7 +21,6 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,17 +68,13 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
 
   private final Dialer dialer;
   private final String site;
-  private final MethodDescriptor<O, I> method;
   private final Handler<I> handler;
   private final O heartbeat;
   private final EventLoop loop;
-  private final Events events = new Events();
   private final AtomicBoolean hurried = new AtomicBoolean();
   private final Heartbeats heartbeats;
-  private final Standbys<O, I> standbys;
-  private final LeaderSearch<O, I> search;
+  private final LeaderFinder<O, I> finder;
   private final Detour detour = new Detour(System.nanoTime());
-  private @Nullable UdpStandbys<O, I> udp;
   private volatile @Nullable Attempt<O, I> current;
   private volatile boolean closed;
   private String hinted = "";
@@ -96,25 +94,17 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     this.dialer = dialer;
     this.loop = dialer.loopFor(site);
     this.site = site;
-    this.method = method;
     this.handler = handler;
     this.heartbeat = method.parseRequest(InputStream.nullInputStream());
     this.heartbeats = new Heartbeats(timing);
-    this.standbys = new Standbys<>(this::replicas, this::dial);
-    Predicate<String> udpReaches =
-        address -> !detour.isTaken() && dialer.udp().reaches(site, address);
-    this.search = new LeaderSearch<>(this::replicas, this::dial, standbys::covers, udpReaches);
-    this.udp =
-        dialer.udp().mayReach(site)
-            ? new UdpStandbys<>(this::call, udpReaches, dialer.udp()::mayAskFollowers)
-            : null;
-    search.setFallback(udp != null);
+    this.finder =
+        new LeaderFinder<>(
+            dialer, site, method, loop, new Events(), this::replicas, detour::isTaken);
   }
 
   /** For a stream that is wanted only where UDP is known to fail. Call it before any other. */
   public void avoidUdp() {
-    udp = null;
-    search.setFallback(false);
+    finder.avoidUdp();
   }
 
   public void start() {
@@ -130,7 +120,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
    */
   public void hurry() {
     if (!hurried.getAndSet(true)) {
-      loop.execute(search::hurry);
+      loop.execute(finder::hurry);
     }
   }
 
@@ -160,19 +150,39 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
 
   /** Returns false, and drops the message, if there is no stream or too much is buffered. */
   public boolean send(O message) {
+    return send(message, false);
+  }
+
+  /**
+   * The same, but over QUIC the message waits until this process has nothing else to send. The
+   * caller bounds how much waits.
+   */
+  public boolean sendInBackground(O message) {
+    return send(message, true);
+  }
+
+  private boolean send(O message, boolean inBackground) {
     var attempt = current;
     int bytes = message.getSerializedSize();
     if (bytes > Limits.MESSAGE_BYTES) {
       LOG.error("Dropping a message of {} bytes for {}: it is over the limit", bytes, site);
       return false;
     }
-    if (attempt == null || closed || !attempt.reserve(bytes)) {
+    if (attempt == null || closed) {
+      return false;
+    }
+    QuicCall background = inBackground ? attempt.quic() : null;
+    if (background == null && !attempt.reserve(bytes)) {
       return false;
     }
     loop.execute(() -> {
-      attempt.write(message);
+      if (background == null) {
+        attempt.write(message);
+      } else {
+        background.sendInBackground(message);
+      }
       dialer.carriers().countMessage(attempt);
-      if (attempt == current && heartbeats.sent(System.nanoTime())) {
+      if (attempt == current && background == null && heartbeats.sent(System.nanoTime())) {
         tick();
       }
     });
@@ -197,13 +207,10 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       boolean isNews = !address.equals(hinted);
       hinted = address;
       if (started) {
-        if (udp != null && isNews && !detour.isTaken()) {
-          udp.ask(address);
-        }
-        search.narrowTo(address, System.nanoTime());
+        finder.onHint(address, isNews, System.nanoTime());
         tick();
       } else {
-        search.expect(address);
+        finder.expect(address);
       }
     });
   }
@@ -223,6 +230,12 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
   public CodedLink.@Nullable Health health() {
     var attempt = current;
     return attempt == null ? null : attempt.health();
+  }
+
+  /** What waits to be sent. Null unless the stream is open, and over QUIC. */
+  public CodedLink.@Nullable Unsent unsent() {
+    var attempt = current;
+    return attempt == null ? null : attempt.unsent();
   }
 
   /** The thread that calls the handler. */
@@ -250,11 +263,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     }
     if (closed || dialer.isClosed()) {
       closed = true;
-      search.end();
-      standbys.clear();
-      if (udp != null) {
-        udp.clear();
-      }
+      finder.close();
       disconnect();
       return;
     }
@@ -262,6 +271,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     leaveIfLagging(now);
     var attempt = current;
     long sleep = attempt == null ? Long.MAX_VALUE : watch(attempt, now);
+<<<<<<< HEAD
     boolean isOverdue = attempt != null && heartbeats.nanosUntilOverdue(now) <= 0;
     detour.tick(attempt != null && !isOverdue, now);
     if (udp != null && !detour.isTaken()) {
@@ -278,7 +288,19 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       search.begin(now);
     }
     sleep = Math.min(Math.min(sleep, detour.nanosUntilLook(now)), search.tick(now));
+=======
+    Silence silence = silence(now);
+    detour.tick(silence == Silence.NONE, now);
+    sleep = Math.min(sleep, finder.tick(attempt, silence, keepsStandbys, now));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     timer = sleep == Long.MAX_VALUE ? null : loop.schedule(this::tick, sleep, NANOSECONDS);
+  }
+
+  private Silence silence(long now) {
+    if (current == null || heartbeats.nanosUntilSuspect(now) <= 0) {
+      return Silence.SUSPECT;
+    }
+    return heartbeats.nanosUntilOverdue(now) <= 0 ? Silence.OVERDUE : Silence.NONE;
   }
 
   /** Keeps up the present stream, and returns the nanoseconds until that is due again. */
@@ -292,14 +314,6 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     long sleep = heartbeats.nanosUntilHeartbeat(now);
     if (suspect > 0) {
       sleep = Math.min(sleep, overdue > 0 ? overdue : suspect);
-    }
-    if (keepsStandbys && present.isGrpc()) {
-      if (overdue <= 0) {
-        sleep = Math.min(sleep, standbys.knock(present, now));
-      }
-      if (suspect > 0) {
-        sleep = Math.min(sleep, standbys.tick(present.address, now));
-      }
     }
     return sleep;
   }
@@ -320,6 +334,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       Gauge.race(
           dialer.dial(site, present.address, loop, () -> {}),
           health,
+<<<<<<< HEAD
           () -> present.afterFreshStart(noteWin));
     }
   }
@@ -332,6 +347,29 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     dialer.udp().hangUp(site, loser.address);
     search.end();
     search.setFallback(false);
+=======
+          () -> {
+            // The link may have healed for both, and then QUIC needs time to show it.
+            var _ = loop.schedule(() -> takeDetour(present), health.recoveryUs(), MICROSECONDS);
+          });
+    }
+  }
+
+  /** The loser may have been replaced meanwhile, as when the far end has hung up first. */
+  private void takeDetour(Attempt<O, I> loser) {
+    CodedLink.Health health = loser == current ? loser.health() : null;
+    if (closed || (health != null && !health.lags())) {
+      return;
+    }
+    LOG.info("Using gRPC to {} for a while, since it has proved much faster than UDP", site);
+    detour.take(System.nanoTime());
+    finder.leaveQuic();
+    if (isOverQuic()) {
+      disconnect();
+    }
+    dialer.udp().hangUp(site, loser.address);
+    tick();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private List<String> replicas() {
@@ -348,20 +386,6 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     return hinted.isEmpty() || usual.contains(hinted)
         ? usual
         : Stream.concat(usual.stream(), Stream.of(hinted)).toList();
-  }
-
-  private Attempt<O, I> dial(String address) {
-    return new Attempt<>(
-        address,
-        onReached -> new Connection.Grpc(dialer.dial(site, address, loop, onReached)),
-        method,
-        loop,
-        events);
-  }
-
-  private Attempt<O, I> call(String address) {
-    return new Attempt<>(
-        address, _ -> dialer.udp().connection(site, address), method, loop, events);
   }
 
   private static boolean isAddress(String address) {
@@ -400,17 +424,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
   /** A leader that was paused or cut off accepts streams until it hears of its successor. */
   private boolean isStaleStandby(Attempt<O, I> attempt) {
     var present = current;
-    return present != null
-        && attempt.term() < present.term()
-        && (standbys.contains(attempt) || (udp != null && udp.holds(attempt)));
-  }
-
-  private void discardStandby(Attempt<O, I> attempt) {
-    if (attempt.isGrpc()) {
-      standbys.discard(attempt.address);
-    } else {
-      requireNonNull(udp).discard(attempt);
-    }
+    return present != null && attempt.term() < present.term() && finder.isStandby(attempt);
   }
 
   private void switchTo(Attempt<O, I> leader, long now) {
@@ -422,15 +436,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       heartbeats.restart(now);
     }
     disconnect();
-    search.found(leader);
-    search.setFallback(!leader.isGrpc());
-    standbys.found(leader, now);
-    if (udp != null) {
-      udp.found(leader, now);
-    }
-    if (!leader.isGrpc()) {
-      standbys.clear();
-    }
+    finder.onAccepted(leader, now);
     hinted = leader.address;
     current = leader;
     dialer.carriers().add(leader, site);
@@ -441,13 +447,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
   private void keep(Attempt<O, I> present, long now) {
     boolean wasIdle = heartbeats.isIdle();
     heartbeats.heard(now);
-    if (udp != null) {
-      udp.onHeard();
-    }
-    if (search.active()) {
-      search.end();
-      search.setFallback(!present.isGrpc());
-    }
+    finder.onHeard(present);
     if (!wasIdle && heartbeats.isIdle()) {
       // Or its timer would wake the thread for nothing.
       tick();
@@ -459,7 +459,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     public void onHeard(Attempt<O, I> attempt, I message) {
       long now = System.nanoTime();
       if (isStaleStandby(attempt)) {
-        discardStandby(attempt);
+        finder.discard(attempt);
         tick();
         return;
       }
@@ -487,32 +487,27 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     }
 
     @Override
-    @SuppressWarnings("FutureReturnValueIgnored") // A closed attempt ignores ask().
     public void onEnded(Attempt<O, I> attempt, Status status, @Nullable String leader) {
-      if (standbys.contains(attempt)) {
-        standbys.discard(attempt.address);
+      if (attempt.isGrpc() && finder.isStandby(attempt)) {
+        // Only the search's failures say why the stream has no leader.
+        finder.discard(attempt);
+        tick();
         return;
       }
       long now = System.nanoTime();
       if (attempt == current) {
         disconnect();
-      } else if (!attempt.isGrpc()) {
-        discardStandby(attempt);
-      } else if (leader != null && search.active()) {
-        // It answers here and not by UDP, so the leader that it names is likely to do the same.
-        search.setFallback(false);
-        search.keepOnly(attempt);
-        loop.schedule(attempt::ask, search.askAgainNanos(now, attempt.answerNanos()), NANOSECONDS);
+      } else if (leader != null) {
+        finder.onRefused(attempt, now);
       } else {
-        // Never ask twice on a failed channel: that would wait out gRPC's backoff.
-        search.discard(attempt);
+        finder.discard(attempt);
       }
       tell(() -> handler.onAttemptFailed(attempt.address, status));
       boolean isNamed = leader != null && isAddress(leader);
       hinted = isNamed ? requireNonNull(leader) : hinted;
       tick();
-      if (isNamed && search.active()) {
-        search.follow(hinted, now);
+      if (isNamed) {
+        finder.onNamed(hinted, now);
       }
     }
   }

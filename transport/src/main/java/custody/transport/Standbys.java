@@ -9,87 +9,92 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 
 /**
- * A gRPC call to each follower, which it holds until it leads. So a new leader announces itself,
- * and nobody has to suspect the old one or shake hands first. Confined to its stream's thread.
+ * A call to each replica, which it holds until it leads. So a new leader announces itself, and
+ * nobody has to suspect the old one or shake hands first. A stream has one such set for each
+ * carrier. Confined to its stream's thread.
  */
 final class Standbys<O extends MessageLite, I extends MessageLite> {
+  private static final long REOPEN_NANOS = MILLISECONDS.toNanos(300);
+
   // Spread out, and late enough that neither a short command nor a new leader pays for them.
-  private static final long DIAL_MIN_NANOS = SECONDS.toNanos(1);
-  private static final long DIAL_MAX_NANOS = SECONDS.toNanos(3);
-  private static final long KNOCK_NANOS = MILLISECONDS.toNanos(150);
+  private static final long LEISURE_MIN_NANOS = SECONDS.toNanos(1);
+  private static final long LEISURE_MAX_NANOS = SECONDS.toNanos(3);
 
-  private final Supplier<List<String>> replicas;
-  private final Function<String, Attempt<O, I>> dialer;
-  private final Map<String, Attempt<O, I>> byAddress = new HashMap<>();
-  private long nextDialNanos;
-  private long knockedNanos = System.nanoTime();
+  private final Function<String, Attempt<O, I>> open;
+  private final Map<String, Attempt<O, I>> held = new HashMap<>();
+  private final Map<String, Long> openedNanos = new HashMap<>();
+  private long leisureNanos = System.nanoTime();
 
-  Standbys(Supplier<List<String>> replicas, Function<String, Attempt<O, I>> dialer) {
-    this.replicas = replicas;
-    this.dialer = dialer;
+  /** The function makes a standby's call to an address. */
+  Standbys(Function<String, Attempt<O, I>> open) {
+    this.open = open;
   }
 
   /** Whether that replica would announce itself. */
   boolean covers(String address) {
-    Attempt<O, I> standby = byAddress.get(address);
+    Attempt<O, I> standby = held.get(address);
     return standby != null && standby.reached();
   }
 
-  boolean contains(Attempt<O, I> attempt) {
-    return attempt == byAddress.get(attempt.address);
+  boolean holds(Attempt<O, I> attempt) {
+    return attempt == held.get(attempt.address);
   }
 
-  /** The stream now runs on this attempt, so its replica needs no standby. */
-  void found(Attempt<O, I> leader, long now) {
-    if (!byAddress.remove(leader.address, leader)) {
-      discard(leader.address);
+  List<Attempt<O, I>> calls() {
+    return List.copyOf(held.values());
+  }
+
+  /**
+   * Keeps a call at just these addresses, and returns the nanoseconds until more is due.
+   *
+   * @param wantsLeader whether the calls are needed at once
+   */
+  long tick(List<String> addresses, boolean wantsLeader, long now) {
+    if (!addresses.containsAll(held.keySet())) {
+      discardIf(it -> !addresses.contains(it.address));
     }
+    long leisure = wantsLeader ? 0 : leisureNanos - now;
+    long sleep = Long.MAX_VALUE;
+    for (String address : addresses) {
+      if (held.containsKey(address)) {
+        continue;
+      }
+      long reopen = openedNanos.getOrDefault(address, now - REOPEN_NANOS) + REOPEN_NANOS - now;
+      long wait = Math.max(reopen, leisure);
+      if (wait > 0) {
+        sleep = Math.min(sleep, wait);
+      } else {
+        openedNanos.put(address, now);
+        held.put(address, open.apply(address));
+        postpone(now);
+      }
+    }
+    return sleep;
+  }
+
+  /** The stream now runs on this attempt, which the caller takes over if it is one of these. */
+  void found(Attempt<O, I> leader, long now) {
+    held.remove(leader.address, leader);
     postpone(now);
   }
 
-  void discard(String address) {
-    Attempt<O, I> standby = byAddress.remove(address);
-    if (standby != null) {
-      standby.close();
+  void discardIf(Predicate<Attempt<O, I>> isUseless) {
+    for (Attempt<O, I> standby : calls()) {
+      if (isUseless.test(standby)) {
+        held.remove(standby.address);
+        standby.close();
+      }
     }
   }
 
   void clear() {
-    List.copyOf(byAddress.keySet()).forEach(this::discard);
-  }
-
-  /** Dials the followers that lack one, and returns the nanoseconds until it should look again. */
-  long tick(String leader, long now) {
-    if (now - nextDialNanos >= 0) {
-      postpone(now);
-      for (String address : replicas.get()) {
-        if (!address.equals(leader) && !byAddress.containsKey(address)) {
-          Attempt<O, I> standby = dialer.apply(address);
-          byAddress.put(address, standby);
-          standby.startAsStandby();
-        }
-      }
-    }
-    return nextDialNanos - now;
-  }
-
-  /**
-   * While the leader is silent, sends it and its followers heartbeats: a leader hands over to a
-   * follower that hears sites which it does not. Returns the nanoseconds until the next.
-   */
-  long knock(Attempt<O, I> leader, long now) {
-    if (now - knockedNanos >= KNOCK_NANOS) {
-      knockedNanos = now;
-      leader.prod();
-      byAddress.values().forEach(Attempt::prod);
-    }
-    return knockedNanos + KNOCK_NANOS - now;
+    discardIf(_ -> true);
   }
 
   private void postpone(long now) {
-    nextDialNanos = now + ThreadLocalRandom.current().nextLong(DIAL_MIN_NANOS, DIAL_MAX_NANOS);
+    leisureNanos = now + ThreadLocalRandom.current().nextLong(LEISURE_MIN_NANOS, LEISURE_MAX_NANOS);
   }
 }

@@ -16,6 +16,9 @@ final class BlackHole implements AutoCloseable {
   /** One permit for each connection made during a cut. */
   final Semaphore swallowed = new Semaphore(0);
 
+  /** Runs as each connection is made, before it carries anything. */
+  volatile Runnable onDialed = () -> {};
+
   private final ServerSocket gate = new ServerSocket();
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private volatile int cuts;
@@ -33,6 +36,7 @@ final class BlackHole implements AutoCloseable {
       while (true) {
         Socket client = gate.accept();
         sockets.add(client);
+        onDialed.run();
         if (cut) {
           swallowed.release();
         } else {

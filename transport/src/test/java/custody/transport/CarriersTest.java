@@ -3,6 +3,7 @@ package custody.transport;
 import static custody.transport.Fixture.next;
 import static java.time.Duration.ofMillis;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +16,7 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
+import custody.transport.coded.CodedLink;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -28,16 +30,20 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Real QUIC and gRPC, through a relay that tampers with UDP. */
 class CarriersTest {
   private static final Duration NEVER = Duration.ofMinutes(5);
+  private static final int IP_AND_UDP_BYTES = 28;
 
   private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
   private final Random random = new Random(1);
@@ -175,8 +181,17 @@ class CarriersTest {
     police(16_000);
     ask(stream, request(1, 1 << 20));
 
+    var handshakes = new Semaphore(0);
+    var policer = relay.tamper;
+    relay.tamper =
+        packet -> {
+          handshakes.release(packet[0] < 0 ? 1 : 0);
+          return policer.apply(packet);
+        };
+
     tcp.cut();
 
+    assertThat(handshakes.tryAcquire(25, SECONDS)).as("a dial before the detour's end").isTrue();
     assertThat(ask(stream, request(2, 1))).isEqualTo("2");
     assertThat(stream.isOverQuic()).isTrue();
   }
@@ -190,6 +205,59 @@ class CarriersTest {
     stream.send(request(1, 300_000));
 
     assertThat(events.poll(120, SECONDS)).isEqualTo("1");
+  }
+
+  @Test
+  void aLinkThatHealsDuringATrialStaysOnUdp() throws Exception {
+    var stream = overQuic(open(route, NEVER));
+    long leastRecoveryUs = new CodedLink.Health(0, 0, 0, 0).recoveryUs();
+    var healedNanos = new AtomicLong();
+    police(32_000);
+    tcp.onDialed =
+        () -> {
+          healedNanos.compareAndSet(0, System.nanoTime());
+          relay.tamper = List::of;
+        };
+
+    stream.send(request(1, 1 << 20));
+
+    if ("1".equals(events.poll(120, SECONDS))) {
+      assertThat(events.poll(2 * leastRecoveryUs, MICROSECONDS)).as("a new stream").isNull();
+    } else {
+      // A starved machine may leave the link lagging, but the link must have had its time.
+      assertThat(stream.isOverQuic()).isFalse();
+      assertThat((System.nanoTime() - healedNanos.get()) / 1000).isGreaterThan(leastRecoveryUs);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1500,true", "1300,false"})
+  void aBigMessageGoesInLargePacketsOnlyIfThePathCarriesThem(int mtu, boolean carriesThem)
+      throws Exception {
+    var large = new AtomicLong();
+    relay.tamper =
+        packet -> {
+          large.addAndGet(packet.length > 1400 ? 1 : 0);
+          return packet.length + IP_AND_UDP_BYTES > mtu ? List.of() : List.of(packet);
+        };
+    tcp.cut();
+    var stream = overQuic(open(route, NEVER));
+    echo(stream, 10, 100);
+
+    assertThat(ask(stream, request(1, 1 << 20))).isEqualTo("1");
+
+    assertThat(large.get() > 700).as("%s large packets", large).isEqualTo(carriesThem);
+  }
+
+  @Test
+  void aPathThatStopsCarryingLargePacketsGetsSmallOnesAgain() throws Exception {
+    tcp.cut();
+    var stream = overQuic(open(route, NEVER));
+    echo(stream, 10, 100);
+
+    relay.tamper = packet -> packet.length > 1300 ? List.of() : List.of(packet);
+
+    assertThat(ask(stream, request(1, 1 << 20))).isEqualTo("1");
   }
 
   @Test

@@ -5,6 +5,7 @@ import custody.cli.Connection;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.client.CustodyClient;
+import custody.client.audit.Auditor;
 import custody.transport.FederationWatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,13 +44,25 @@ public final class ConsoleCommand implements Callable<Integer> {
   }
 
   private ConsoleServer listen(CustodyClient client) {
+    var overview = new Overview(client);
     try {
-      return new ConsoleServer(client, port);
+      return new ConsoleServer(
+          overview::sites, job -> LineageView.of(auditor(client, overview).lineage(job)), port);
     } catch (UncheckedIOException e) {
       throw Failure.badInput(
           "cannot listen on port %d (%s). Choose another with --port",
           port, String.valueOf(Throwables.getRootCause(e).getMessage()));
     }
+  }
+
+  /** It goes by what the overview has learnt, so it waits for no site that is down or lost. */
+  private static Auditor auditor(CustodyClient client, Overview overview) {
+    return new Auditor(
+        (site, request) ->
+            client.exchange(
+                site, request, overview.isDown(site) ? Overview.PATIENCE : client.timeout()),
+        client.directory().federation(),
+        client.timeout());
   }
 
   private static void openBrowser(String link) {

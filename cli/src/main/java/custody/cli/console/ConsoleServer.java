@@ -3,15 +3,15 @@ package custody.cli.console;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import custody.cli.output.Json;
-import custody.client.CustodyClient;
-import custody.client.audit.Auditor;
 import custody.server.http.HttpCall;
 import custody.server.http.HttpListener;
 import custody.server.http.Response;
 import io.grpc.Status;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** Serves the console on loopback. It only reads, and only for those who have its {@link Pass}. */
@@ -27,13 +27,22 @@ final class ConsoleServer implements AutoCloseable {
           + " require-trusted-types-for 'script'; trusted-types 'none'";
 
   private final Pass pass = new Pass();
-  private final CustodyClient client;
-  private final Overview overview;
+  private final Function<String, List<Overview.Reading>> sites;
+  private final Function<String, LineageView> lineages;
   private final HttpListener server;
 
-  ConsoleServer(CustodyClient client, int port) {
-    this.client = client;
-    overview = new Overview(client);
+  /**
+   * Starts to listen.
+   *
+   * @param sites reads every site, given the name of the one to read in detail
+   * @param lineages fetches and checks a job's lineage
+   */
+  ConsoleServer(
+      Function<String, List<Overview.Reading>> sites,
+      Function<String, LineageView> lineages,
+      int port) {
+    this.sites = sites;
+    this.lineages = lineages;
     server = new HttpListener(HOST + ":" + port, null, this::answer);
   }
 
@@ -69,8 +78,13 @@ final class ConsoleServer implements AutoCloseable {
     try {
       return switch (call.path()) {
         case "/api/key" -> json(pass.key());
+<<<<<<< HEAD
         case "/api/overview" -> json(overview.sites(query));
         case "/api/lineage" -> json(LineageView.of(auditorOf(query).lineage(query)));
+=======
+        case "/api/overview" -> json(sites.apply(query));
+        case "/api/lineage" -> json(lineages.apply(query));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         default -> notFound();
       };
     } catch (RuntimeException e) {
@@ -78,6 +92,7 @@ final class ConsoleServer implements AutoCloseable {
     }
   }
 
+<<<<<<< HEAD
   /**
    * It goes by what the overview has learnt, so it waits for no site that is down, shut or lost.
    */
@@ -91,6 +106,8 @@ final class ConsoleServer implements AutoCloseable {
         isShut ? Overview.PATIENCE : client.timeout());
   }
 
+=======
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private static Response asset(String path) throws IOException {
     var name = ASSET.matcher(path.equals("/") ? "/index.html" : path);
     try (var file =

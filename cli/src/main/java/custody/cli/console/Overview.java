@@ -5,6 +5,7 @@ import static custody.client.CustodyClient.await;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import custody.api.Absence;
 import custody.api.ListTransfersRequest;
 import custody.api.Request;
 import custody.api.SinkInfo;
@@ -22,6 +23,7 @@ import custody.server.health.SiteReport;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,9 @@ final class Overview {
   /**
    * What the page gets of a site. If its leader did not answer, it has no zone and no sink. A zone
    * that the sink has given up has nothing but its write-off.
+   *
+   * @param stopped it is a zone that was emptied and is now down, which is no fault
+   * @param absences by shard, for each shard at which this zone is absent
    */
   record Reading(
       String name,
@@ -49,9 +54,11 @@ final class Overview {
       List<TransferInfo> transfers,
       List<KnownDrains.Drain> drains,
       List<Problem> problems,
+      boolean stopped,
+      Map<String, Absence> absences,
       @Nullable WriteOffStatus writeOff) {}
 
-  private record Sample(
+  record Sample(
       SiteReport report,
       long timeMs,
       List<TransferInfo> transfers,
@@ -83,13 +90,31 @@ final class Overview {
             .gather(Gatherers.mapConcurrent(names.size(), samples::getUnchecked))
             .toList();
     List<SiteReport> reports = all.stream().map(Sample::report).toList();
-    var health = new Health(reports);
     var readings = new LinkedHashMap<String, Reading>();
-    for (Sample sample : all) {
-      readings.put(sample.report().name(), reading(sample, health.of(sample.report()), inDetail));
-    }
+    readings(all, inDetail).forEach(reading -> readings.put(reading.name(), reading));
     writeOffs.among(reports).forEach(writeOff -> readings.put(writeOff.zone(), reading(writeOff)));
     return List.copyOf(readings.values());
+  }
+
+  /** Judges the samples together, since one site's answer may explain another's silence. */
+  static List<Reading> readings(List<Sample> all, String inDetail) {
+    var health = new Health(all.stream().map(Sample::report).toList());
+    return all.stream()
+        .map(sample -> reading(sample, health, absencesOf(sample.report().name(), all), inDetail))
+        .toList();
+  }
+
+  private static Map<String, Absence> absencesOf(String zone, List<Sample> all) {
+    var byShard = new LinkedHashMap<String, Absence>();
+    for (Sample sample : all) {
+      SinkInfo shard = sample.report().sink();
+      if (shard != null) {
+        shard.getAbsencesList().stream()
+            .filter(absence -> absence.getZone().equals(zone))
+            .forEach(absence -> byShard.put(sample.report().name(), absence));
+      }
+    }
+    return byShard;
   }
 
   /** Whether the latest reading shows that asking the site would only mean a wait. */
@@ -106,7 +131,17 @@ final class Overview {
 
   private static Reading reading(WriteOffStatus writeOff) {
     return new Reading(
-        writeOff.zone(), 0, List.of(), null, null, List.of(), List.of(), List.of(), writeOff);
+        writeOff.zone(),
+        0,
+        List.of(),
+        null,
+        null,
+        List.of(),
+        List.of(),
+        List.of(),
+        false,
+        Map.of(),
+        writeOff);
   }
 
   private Sample sample(String name) {
@@ -134,7 +169,8 @@ final class Overview {
   }
 
   /** Keys, proofs and versions would be most of the bytes, and the page shows none. */
-  private static Reading reading(Sample sample, List<Problem> problems, String inDetail) {
+  private static Reading reading(
+      Sample sample, Health health, Map<String, Absence> absences, String inDetail) {
     SiteReport report = sample.report();
     boolean detailed = report.name().equals(inDetail);
     return new Reading(
@@ -145,7 +181,9 @@ final class Overview {
         report.sink() == null ? null : report.sink().toBuilder().clearFederation().build(),
         sample.transfers(),
         sample.drains(),
-        problems,
+        health.of(report),
+        health.isStopped(report),
+        absences,
         null);
   }
 

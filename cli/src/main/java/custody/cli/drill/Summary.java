@@ -54,6 +54,14 @@ final class Summary {
     table.addIfSet("Lateness", spread(report.latenessMs()));
     report.drains().forEach(drain -> addDrain(table, drain));
     report.cutOffs().forEach(cutOff -> addCutOff(table, cutOff));
+    report
+        .takeovers()
+        .forEach(it ->
+            table.add(
+                "Takeover of " + it.zone(),
+                format(
+                    "%s in %,.1f s, %s stranded",
+                    count(it.jobs(), "job"), it.seconds(), number(it.stranded()))));
     Double written = report.cost().writtenBytesPerStateByte();
     if (written != null && !report.drains().isEmpty()) {
       table.add("Written", format("%,.1f times the moved states' bytes, by all replicas", written));
@@ -76,6 +84,20 @@ final class Summary {
         format(
             "%,d accepted, %,d stale rejected, %,d doubled, %,d lost, %,d early",
             paid.accepted(), paid.staleRejected(), paid.doubled(), paid.lost(), paid.early()));
+    Report.Instructions sent = report.instructions();
+    if (sent != null) {
+      table.add(
+          "Instructions",
+          format(
+              "%,d acknowledged, %,d not, %,d doubled, %,d lost, %,d reordered; paid in p50 %,.0f ms, p99 %,.0f ms",
+              sent.sent(),
+              sent.unanswered(),
+              sent.doubled(),
+              sent.lost(),
+              sent.reordered(),
+              sent.waitMs().p50(),
+              sent.waitMs().p99()));
+    }
     Report.Proxies proxies = report.proxies();
     if (proxies != null) {
       table.add(

@@ -56,6 +56,12 @@ public final class AuditCommand implements Callable<Integer> {
       table.print();
     }
     report.unreachable().values().forEach(why -> System.out.println(Text.printable(why)));
+    report
+        .recovered()
+        .forEach((zone, time) ->
+            System.out.printf(
+                "%s was recovered from a restore at %s, so its tree may lack earlier records.%n",
+                zone, time));
     System.out.printf(
         "Checked %s with %s, and %s kept by peers.%n",
         Text.count(report.jobs(), "job"),

@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -74,20 +75,29 @@ final class ExportCommand implements Callable<Integer> {
   }
 
   private void write(OutputStream bytes) throws IOException {
+    var unconfirmed = new TreeMap<String, Integer>();
     var out = new BufferedWriter(new OutputStreamWriter(bytes, UTF_8));
     try (CustodyClient client = connection.open()) {
       new Auditor(client)
-          .lineages(
+          .exports(
               jobs,
-              lineage -> {
-                Evidence.requireVerified(lineage);
+              export -> {
+                Evidence.requireVerified(export.lineage());
+                if (export.confirmation() == null) {
+                  unconfirmed.merge(export.whyUnconfirmed(), 1, Integer::sum);
+                }
                 try {
-                  lineage.export(out);
+                  export.writeTo(out);
                 } catch (IOException e) {
                   throw new UncheckedIOException(e);
                 }
               });
     }
     out.flush();
+    unconfirmed.forEach((why, count) ->
+        System.err.println(
+            Text.printable(
+                "%s will verify as unconfirmed: %s."
+                    .formatted(Text.count(count, "lineage"), why))));
   }
 }

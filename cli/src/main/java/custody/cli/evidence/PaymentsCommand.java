@@ -34,6 +34,8 @@ public final class PaymentsCommand implements Runnable {
   @Mixin Connection connection = new Connection();
   @Mixin Listing listing = new Listing();
 
+  private long stepsInDoubt;
+
   @Override
   public void run() {
     try (CustodyClient client = connection.open()) {
@@ -41,6 +43,11 @@ public final class PaymentsCommand implements Runnable {
           "job step epoch zone time payer payee amount currency reference",
           "No payments.",
           rows -> read(client, step -> add(step, rows)));
+    }
+    if (stepsInDoubt > 0) {
+      System.err.printf(
+          "custody: this list leaves out %s in doubt. See `custody ledger in-doubt`.%n",
+          Text.count(stepsInDoubt, "step"));
     }
   }
 
@@ -59,7 +66,10 @@ public final class PaymentsCommand implements Runnable {
     }
   }
 
-  private static void add(Payment step, Listing.Rows rows) {
+  private void add(Payment step, Listing.Rows rows) {
+    if (step.getInDoubt()) {
+      stepsInDoubt++;
+    }
     for (Effect effect : step.getEffectsList()) {
       rows.add(
           step.getJob(),

@@ -106,11 +106,17 @@ public final class Timeline {
   }
 
   /** For a chain whose end may have been cut off. */
-  static String verifiedUpTo(CustodyRecord last) {
+  static String verifiedUpTo(CustodyRecord last, boolean confirmed) {
     return chain(
         last,
-        "up to %s's %s at %s. There may be later ones, so this does not show who holds it: add --ask-sink"
-            .formatted(last.getZone(), event(last), Text.time(last.getTimeMs())));
+        "up to %s's %s at %s. %s There may be later ones, so this does not show who holds it: add --ask-sink"
+            .formatted(
+                last.getZone(),
+                event(last),
+                Text.time(last.getTimeMs()),
+                confirmed
+                    ? "The sink confirmed that record."
+                    : "That record is unconfirmed: no present replica of the sink has signed it."));
   }
 
   private static String chain(CustodyRecord last, String end) {
@@ -139,7 +145,9 @@ public final class Timeline {
     return switch (record.getType()) {
       case SEAL -> type + " to " + record.getPeer();
       case ADMIT, ABORT, RETURN -> type + " from " + record.getPeer();
-      case CREATE, REASSIGN, RETIRE, RECORD_TYPE_UNSPECIFIED, UNRECOGNIZED -> type;
+      case TAKEOVER -> type + " after " + record.getPeer();
+      case REASSIGN -> (type + " " + record.getLabels()).strip();
+      case CREATE, RETIRE, RECORD_TYPE_UNSPECIFIED, UNRECOGNIZED -> type;
     };
   }
 }

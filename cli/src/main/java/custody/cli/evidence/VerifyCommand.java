@@ -49,9 +49,10 @@ public final class VerifyCommand implements Callable<Integer> {
   /**
    * Offline, nothing shows that the chain ends at its last record, so that is not called its head.
    */
-  record VerifiedUpTo(String job, int records, CustodyRecord lastRecord) {}
+  record VerifiedUpTo(String job, int records, CustodyRecord lastRecord, boolean confirmed) {}
 
-  record Verified(String job, int records, CustodyRecord head, String strandedBy) {}
+  record Verified(
+      String job, int records, CustodyRecord head, String strandedBy, boolean confirmed) {}
 
   @Override
   public Integer call() throws IOException {
@@ -86,12 +87,12 @@ public final class VerifyCommand implements Callable<Integer> {
     CustodyRecord last = chain.records().getLast().record();
     if (client == null) {
       output.show(
-          new VerifiedUpTo(chain.job(), records, last),
-          () -> System.out.println(Timeline.verifiedUpTo(last)));
+          new VerifiedUpTo(chain.job(), records, last, chain.isConfirmed()),
+          () -> System.out.println(Timeline.verifiedUpTo(last, chain.isConfirmed())));
     } else {
       String strandedBy = requireHead(chain, client).getStrandedBy();
       output.show(
-          new Verified(chain.job(), records, last, strandedBy),
+          new Verified(chain.job(), records, last, strandedBy, chain.isConfirmed()),
           () -> System.out.println(Timeline.verified(last, strandedBy)));
     }
   }

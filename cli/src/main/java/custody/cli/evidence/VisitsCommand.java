@@ -11,11 +11,13 @@ import custody.cli.output.Listing;
 import custody.client.CustodyClient;
 import custody.client.audit.Auditor;
 import custody.client.audit.Lineage;
+import custody.client.audit.StandbyHistory;
 import custody.client.audit.Visit;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,7 +30,8 @@ import picocli.CommandLine.Parameters;
     description = "List which jobs were in which zones, and when, by their verified lineages.",
     footer = {
       "%nJobs that have ended are included. So is a job that was only sent to a zone, whose outcome"
-          + " is REFUSED or OFFERED. Without ids it reads as much as an audit does."
+          + " is REFUSED or OFFERED. A zone that may have had its standby copy has the outcome STANDBY."
+          + " Without ids it reads as much as an audit does."
     })
 final class VisitsCommand implements Runnable {
   @Parameters(
@@ -56,11 +59,16 @@ final class VisitsCommand implements Runnable {
     }
     try (CustodyClient client = connection.open()) {
       zones.forEach(zone -> Sites.zone(client.directory(), zone));
+      var standbys = new StandbyHistory(client);
       listing.print(
           "job zone from until outcome came_from went_to stranded_by",
           "No such job was there.",
           rows -> {
+<<<<<<< HEAD
             Consumer<Lineage> each = gaps.around(lineage -> add(lineage, span, rows));
+=======
+            Consumer<Lineage> each = lineage -> add(lineage, standbys, span, rows);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
             if (jobs.isEmpty()) {
               new Auditor(client).lineagesWith(wanted, each);
             } else {
@@ -68,6 +76,7 @@ final class VisitsCommand implements Runnable {
             }
             gaps.requireNone();
             requireAMatch(wanted);
+            requireEveryNote(standbys.incompleteZones());
           });
     }
     if (datedOutside > 0) {
@@ -78,8 +87,21 @@ final class VisitsCommand implements Runnable {
     System.err.println("Verified " + Text.count(gaps.answered(), "lineage") + ".");
   }
 
+<<<<<<< HEAD
   private void add(Lineage lineage, Span span, Listing.Rows rows) {
     for (Visit visit : lineage.knownVisits()) {
+=======
+  private void add(Lineage lineage, StandbyHistory standbys, Span span, Listing.Rows rows) {
+    if (!lineage.isVerified()) {
+      unverified++;
+      worst = worst == null || lineage.status() == Lineage.Status.BROKEN ? lineage : worst;
+      return;
+    }
+    verified++;
+    var visits = new ArrayList<>(lineage.visits());
+    lineage.visits().forEach(held -> visits.addAll(standbys.during(held)));
+    for (Visit visit : visits) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       if ((zones.isEmpty() || zones.contains(visit.zone()))
           && visit.overlaps(span.start(), span.end())) {
         Instant until = visit.until();
@@ -98,6 +120,15 @@ final class VisitsCommand implements Runnable {
       }
     }
     lineage.requireKnownUntil(span.end());
+  }
+
+  private static void requireEveryNote(Set<String> unread) {
+    if (!unread.isEmpty()) {
+      throw new Failure(
+          Exit.NO_ANSWER,
+          "the list may lack standbys of %s, which did not answer or was restored from a backup"
+              .formatted(String.join(", ", unread)));
+    }
   }
 
   /** A misspelt label matches no job, and the empty list would then be read as "never". */

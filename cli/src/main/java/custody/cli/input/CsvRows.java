@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,13 +32,15 @@ final class CsvRows {
   private static final Pattern NO_VALUE =
       Pattern.compile("=\".*\"|#[¡¿]?\\p{Lu}[\\p{Lu}/0_.]*[!?]|#N/?[ADV]|#{3,}|Err:\\d{3}");
 
-  private static final String STATE = "state";
+  /** The columns whose bytes a job reads, and which must stay as they were written. */
+  private static final Set<String> VERBATIM = Set.of("state", "body");
 
   private record Header(long linesBefore, int offset, CSVFormat format) {}
 
   private final List<@Nullable String> names;
   private final int width;
   private final Notes notes;
+  private final int verbatimColumn;
   private final @Nullable Totals totals;
   private final Oddities oddities;
   private final RowSink sink;
@@ -54,9 +57,14 @@ final class CsvRows {
     this.width = names.size() - (int) names.reversed().stream().takeWhile(""::equals).count();
     int keyColumn = names.indexOf(columns.key());
     this.notes = new Notes(keyColumn, width, Streams.stream(rows));
+<<<<<<< HEAD
     this.totals =
         columns.idsAreNew() ? new Totals(notes, keyColumn, Streams.stream(rows), sink) : null;
     this.oddities = new Oddities(columns.key());
+=======
+    this.verbatimColumn = VERBATIM.stream().mapToInt(names::indexOf).max().orElseThrow();
+    this.totals = columns.idsAreNew() ? new Totals(notes, keyColumn, Streams.stream(rows)) : null;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     this.columns = columns;
     this.sink = sink;
   }
@@ -176,10 +184,11 @@ final class CsvRows {
       sink.problem(
           line,
           "it has a backslash, which may be an escape. Export it as CSV or, if it is text, quote the cell");
-    } else if (names.contains(STATE) && lostSpaces(row, names.indexOf(STATE), lines)) {
+    } else if (verbatimColumn >= 0 && lostSpaces(row, verbatimColumn, lines)) {
       sink.problem(
           line,
-          "its state has spaces around it. Remove them or, if they are part of it, quote the cell or use JSON Lines");
+          "its %s has spaces around it. Remove them or, if they are part of it, quote the cell or use JSON Lines"
+              .formatted(names.get(verbatimColumn)));
     } else if (doubt.isPresent()) {
       sink.doubt(line, doubt.get());
     } else {
@@ -196,7 +205,7 @@ final class CsvRows {
     Map<String, String> row = new HashMap<>();
     for (int i = 0; i < cells.size(); i++) {
       String name = names.get(i);
-      if (name == null || (name.equals(STATE) ? cells.get(i).isEmpty() : isBlank(cells.get(i)))) {
+      if (name == null || (i == verbatimColumn ? cells.get(i).isEmpty() : isBlank(cells.get(i)))) {
         continue;
       } else if (name.isEmpty()) {
         sink.problem(
@@ -211,8 +220,7 @@ final class CsvRows {
         sink.problem(line, cells.get(i) + RowFile.ROUNDED);
         return;
       }
-      // No listing has a state, whose bytes must stay as they were written.
-      row.put(name, name.equals(STATE) ? cells.get(i) : Formulas.unescape(cells.get(i)));
+      row.put(name, i == verbatimColumn ? cells.get(i) : Formulas.unescape(cells.get(i)));
     }
     sink.row(new Row(line, row));
   }

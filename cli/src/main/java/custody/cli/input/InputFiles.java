@@ -21,8 +21,10 @@ public final class InputFiles {
       byte[] bytes = in.readNBytes(isLarge ? 0 : limitBytes + 1);
       if (isLarge || bytes.length > limitBytes) {
         throw Failure.badInput(
-            "%s is too large: %s may have up to %d MiB. Make it smaller",
-            file, what, limitBytes >> 20);
+            "%s is too large: %s may have up to %s. Make it smaller",
+            file,
+            what,
+            limitBytes < 1 << 20 ? (limitBytes >> 10) + " KiB" : (limitBytes >> 20) + " MiB");
       }
       return bytes;
     } catch (IOException e) {

@@ -156,13 +156,17 @@ final class Bulk {
   }
 
   /** Prints what happened, and returns the exit code. */
-  synchronized int report(Output output) {
+  int report(Output output) {
+    return report("job", output);
+  }
+
+  synchronized int report(String noun, Output output) {
     problems.sort(Comparator.comparingLong(Problem::line).thenComparing(Problem::job));
-    output.show(new Summary(total, counts, problems), this::print);
+    output.show(new Summary(total, counts, problems), () -> print(noun));
     return exitCode;
   }
 
-  private void print() {
+  private void print(String noun) {
     for (Problem problem : problems.stream().limit(PROBLEMS_SHOWN).toList()) {
       String place = problem.line() == 0 ? "" : "line " + problem.line() + ": ";
       System.out.println(
@@ -176,7 +180,7 @@ final class Bulk {
         counts.entrySet().stream()
             .map(count -> Text.number(count.getValue()) + " " + count.getKey())
             .collect(joining(", "));
-    System.out.println(Text.count(total, "job") + (total == 0 ? "." : ": " + outcomes + "."));
+    System.out.println(Text.count(total, noun) + (total == 0 ? "." : ": " + outcomes + "."));
     if (exitCode == Exit.NO_ANSWER) {
       System.out.println("See `custody status`, then run this again: nothing is done twice.");
     }

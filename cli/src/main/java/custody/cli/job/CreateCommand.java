@@ -35,6 +35,12 @@ final class CreateCommand implements Runnable {
       description = "Its first state, up to 4 MiB.")
   @Nullable Path stateFile;
 
+  @Option(
+      names = "--wait-for-copy",
+      description =
+          "Return once a standby has its copy. Fail if the job was created, but none has.")
+  boolean waitForCopy;
+
   @Mixin Connection connection;
   @Mixin Output output;
 
@@ -48,7 +54,8 @@ final class CreateCommand implements Runnable {
       String zone = Sites.zone(client.directory(), defaults.zone);
       String kind = defaults.kindIn(client, zone, defaults.kind);
       CreateJobRequest request = defaults.request(job, kind, defaults.labels.get(), state);
-      CreateJobReply reply = await(client.create(zone, request));
+      CreateJobReply reply =
+          await(client.create(zone, request.toBuilder().setWaitForCopy(waitForCopy).build()));
       if (!reply.getSame()) {
         throw Failure.failed(
             "the id %s is taken by %s. See `custody job show` before you create anything in its place",
@@ -60,7 +67,17 @@ final class CreateCommand implements Runnable {
               : "%s was already created in %s, just as asked"
                   + (reply.getEnded() ? ", and has ended" : "")
                   + ". Nothing was changed.";
-      output.say(reply, said.formatted(job, reply.getZone()));
+      String copy =
+          reply.getStandby().isEmpty() ? "" : " Its copy is in " + reply.getStandby() + ".";
+      output.say(reply, said.formatted(job, reply.getZone()) + copy);
+      if (waitForCopy && copy.isEmpty()) {
+        throw Failure.failed(
+            "%s exists, but is not known to be protected: %s",
+            job,
+            reply.getUnprotected().isEmpty()
+                ? zone + " runs an earlier release"
+                : reply.getUnprotected());
+      }
     }
   }
 

@@ -13,13 +13,11 @@ import custody.cli.output.Output;
 import custody.client.CustodyClient;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -79,7 +77,8 @@ final class ImportCommand implements Callable<Integer> {
     labels.putAll(labels(row));
     zone = Sites.zone(client.directory(), zone);
     String kind = defaults.kindIn(client, zone, row.text("kind", defaults.kind));
-    CreateJobRequest request = defaults.request(row.text("job", ""), kind, labels, state(row));
+    CreateJobRequest request =
+        defaults.request(row.text("job", ""), kind, labels, row.bytes("state"));
     return new NewJob(row.line(), request.getJob(), zone, request.toByteString());
   }
 
@@ -91,22 +90,6 @@ final class ImportCommand implements Callable<Integer> {
       }
     }
     return labels;
-  }
-
-  private static @Nullable ByteString state(Row row) {
-    String text = row.cells().get("state");
-    String encoded = row.text("state_base64", "");
-    if (encoded.isEmpty()) {
-      return text == null ? null : ByteString.copyFromUtf8(text);
-    } else if (text != null) {
-      throw new IllegalArgumentException("it has both state and state_base64. Remove one");
-    }
-    try {
-      return ByteString.copyFrom(Base64.getDecoder().decode(encoded));
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(
-          "state_base64 is not base64. Put plain text under state", e);
-    }
   }
 
   private static CreateJobRequest requestOf(NewJob job) {

@@ -3,6 +3,8 @@ package custody.cli.job;
 import static custody.client.CustodyClient.await;
 
 import custody.api.JobInfo;
+import custody.api.LiveState;
+import custody.api.QueryJobReply;
 import custody.api.RetireJobReply;
 import custody.api.RetryJobReply;
 import custody.cli.Connection;
@@ -24,9 +26,16 @@ import picocli.CommandLine.Parameters;
 /** {@code custody job}. */
 @Command(
     name = "job",
-    description = "Create, import, show, list, retry and retire jobs.",
+    description = "Create, find, instruct, pause, upgrade and retire jobs.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {CreateCommand.class, ImportCommand.class})
+    subcommands = {
+      CreateCommand.class,
+      ImportCommand.class,
+      SendCommand.class,
+      PauseCommand.Pause.class,
+      PauseCommand.Resume.class,
+      UpgradeCommand.class
+    })
 public final class JobCommand {
   @Command(name = "show", description = "Find a job, wherever it is.")
   void show(
@@ -52,6 +61,28 @@ public final class JobCommand {
           "job zone status epoch kind labels problem",
           "No jobs.",
           rows -> jobs.forEach(zone, job -> rows.add(cells(job))));
+    }
+  }
+
+  @Command(name = "query", description = "Ask a job's code about its state.")
+  void query(
+      @Parameters(paramLabel = "JOB", description = "The job's id.") String job,
+      @Parameters(
+              paramLabel = "QUESTION",
+              arity = "0..1",
+              defaultValue = "",
+              description = "Any text that the job understands.")
+          String question,
+      @Mixin Connection connection,
+      @Mixin Output output) {
+    try (CustodyClient client = connection.open()) {
+      QueryJobReply reply = await(client.job(job).query(question));
+      output.show(
+          reply,
+          () -> {
+            System.err.printf("After step %d:%n", reply.getStep());
+            reply.getAnswer().lines().map(Text::printable).forEach(System.out::println);
+          });
     }
   }
 
@@ -101,15 +132,30 @@ public final class JobCommand {
             job, Text.words(reply.getJob().getStatus()));
       }
       String said = reply.getAlready() ? "%s had already ended, in %s." : "%s is retired, in %s.";
-      output.say(reply, said.formatted(job, reply.getJob().getZone()));
+      output.say(
+          reply,
+          said.formatted(job, reply.getJob().getZone()) + unconsumed(reply.getJob().getLive()));
     }
+  }
+
+  private static String unconsumed(LiveState live) {
+    return live.getAccepted() == live.getConsumed()
+        ? ""
+        : " It never consumed its instructions %d to %d."
+            .formatted(live.getConsumed() + 1, live.getAccepted());
+  }
+
+  private static Object status(JobInfo job) {
+    return job.getPaused() && job.getStatus() == JobInfo.Status.RUNNING
+        ? "paused"
+        : job.getStatus();
   }
 
   private static Object[] cells(JobInfo job) {
     return new Object[] {
       job.getJob(),
       job.getZone(),
-      job.getStatus(),
+      status(job),
       job.getEpoch(),
       job.getKind(),
       Labels.encode(job.getLabelsMap()),
@@ -121,12 +167,26 @@ public final class JobCommand {
     var table = new Table();
     table.add("Job", job.getJob());
     table.add("Zone", job.getZone());
-    table.add("Status", job.getStatus());
+    table.add("Status", status(job));
     table.add("Epoch", job.getEpoch());
     table.addIfSet("Kind", job.getKind());
+    if (job.getVersion() > 0) {
+      table.add("Version", job.getVersion());
+    }
     table.addIfSet("Labels", Labels.encode(job.getLabelsMap()));
     table.addIfSet("Destination", job.getDestination());
     table.addIfSet("Worker", job.getWorker());
+    if (job.hasLive()) {
+      LiveState live = job.getLive();
+      table.add(
+          "Instructions",
+          "%s consumed, %s in its inbox"
+              .formatted(
+                  Text.number(live.getConsumed()),
+                  Text.number(live.getAccepted() - live.getConsumed())));
+    }
+    table.addIfSet("Standby", job.getStandby());
+    table.addIfSet("Unprotected", job.getUnprotected());
     table.addIfSet("Problem", job.getProblem());
     return table;
   }

@@ -45,6 +45,12 @@ final class JobDefaults {
       description = "Its step function. Default: settlement, where workers have that stand-in.")
   String kind = "";
 
+  @Option(
+      names = "--code-version",
+      paramLabel = "N",
+      description = "The version of its kind. Default: the oldest that its zone accepts.")
+  int version;
+
   @Mixin LabelOptions labels;
 
   @Option(
@@ -93,6 +99,7 @@ final class JobDefaults {
     return CreateJobRequest.newBuilder()
         .setJob(job)
         .setKind(kind)
+        .setVersion(version)
         .putAllLabels(new TreeMap<>(labels))
         .setState(state)
         .build();

@@ -149,7 +149,8 @@ public final class MoveCommand implements Callable<Integer> {
           case IN_ANOTHER_MOVE, EPOCH_NOT_HELD -> "Try again once its other move has settled.";
           case GAVE_UP -> "It stays in %s. See `custody status`.".formatted(reply.getZone());
           case RETIRED -> "A retired job moves no more.";
-          case STRANDED -> "See the runbook, on a zone that is lost.";
+          case TAKEN_OVER -> "`custody job show` says where it runs now.";
+          case STRANDED -> "See \"A zone is lost for good\" in the manual.";
           case DISPUTED, OUTCOME_UNSPECIFIED, UNRECOGNIZED -> "See `custody job show`.";
         };
     if (advice == null) {

@@ -4,11 +4,10 @@ import custody.api.Shards;
 import custody.cli.Failure;
 import custody.cli.Home;
 import custody.cli.output.Output;
-import custody.server.offsite.OffsiteDirectory;
+import custody.server.offsite.OffsiteLocation;
 import custody.transport.FederationFile;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -23,13 +22,14 @@ import picocli.CommandLine.Parameters;
     description = "Make an empty off-site log for each shard of the sink that has none there.",
     footer =
         "%nRun it once, as the replicas' user, where the storage is mounted. Then start every replica"
-            + " of the sink with --set offsite=DIR. Never run it from a start-up script: a new log"
+            + " of the sink with --set offsite=LOG. Never run it from a start-up script: a new log"
             + " cannot show that the sink was restored from a backup.")
 final class InitOffsiteCommand implements Runnable {
   @Parameters(
-      paramLabel = "DIR",
-      description = "A directory on another site's storage, which all the sink's replicas mount.")
-  Path directory = Path.of("");
+      paramLabel = "LOG",
+      description =
+          "A directory on another site's storage, which all the sink's replicas mount, or s3://BUCKET[/PREFIX]?region=REGION[&endpoint=URL].")
+  String location = "";
 
   @Mixin Home home = new Home();
   @Mixin Output output = new Output();
@@ -38,14 +38,14 @@ final class InitOffsiteCommand implements Runnable {
 
   @Override
   public void run() {
-    Path root = directory.toAbsolutePath().normalize();
-    if (!Files.isDirectory(root)) {
+    OffsiteLocation root = OffsiteLocation.parse(location);
+    if (root.directory() != null && !Files.isDirectory(root.directory())) {
       throw Failure.badInput("%s is not a directory. Mount the storage there first", root);
     }
     var made = new ArrayList<String>();
     for (var shard : Shards.sinksIn(FederationFile.read(home.federationFile()))) {
       try {
-        if (new OffsiteDirectory(root, shard.getName()).initialize()) {
+        if (root.initialize(shard.getName())) {
           made.add(shard.getName());
         }
       } catch (IOException e) {

@@ -5,7 +5,14 @@ import picocli.CommandLine.Command;
 /** {@code custody ledger}. */
 @Command(
     name = "ledger",
-    description = "Set up the sink's off-site log, and archive old payments.",
+    description = "Back the sink up, recover it, and archive old payments.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {InitOffsiteCommand.class, ArchiveCommand.class})
+    subcommands = {
+      InitOffsiteCommand.class,
+      BackupCommand.class,
+      CheckBackupCommand.class,
+      RecoverCommand.class,
+      InDoubtCommand.class,
+      ArchiveCommand.class
+    })
 public final class LedgerCommand {}

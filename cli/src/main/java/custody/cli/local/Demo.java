@@ -11,6 +11,7 @@ import custody.api.DrainPlan;
 import custody.api.JobInfo;
 import custody.api.MoveReply;
 import custody.api.Payment;
+import custody.api.Protection;
 import custody.api.ZoneInfo;
 import custody.cli.Exit;
 import custody.cli.Failure;
@@ -31,6 +32,8 @@ import custody.drill.job.SettlementJob;
 import custody.drill.proxy.Fault;
 import custody.drill.proxy.LinkSettings;
 import custody.drill.proxy.Network;
+import custody.keys.Rotation;
+import custody.lineage.StandbyNote;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -82,6 +85,7 @@ final class Demo {
       moveThroughACut();
       drainWhileTheLeaderDies();
       verifyLineages();
+      destroyAZone();
       checkLedger();
     }
     System.out.printf(
@@ -158,7 +162,7 @@ final class Demo {
       throw Failure.failed("the drain left jobs behind");
     }
     say(
-        "%s got SIGKILL after %s, and %s took over."
+        "%s got SIGKILL after %s, and %s became the leader."
             .formatted(leader, Text.count(await(killing), "move"), cluster.leader("z01")));
     awaitRunning();
     say(holdings());
@@ -190,6 +194,37 @@ final class Demo {
             .formatted(report.jobs(), Text.count(report.records(), "record")));
   }
 
+  private void destroyAZone() {
+    heading("Copy the jobs of z02 to z03, and then destroy z02");
+    ZoneClient zone = client.zone("z02");
+    StandbyNote note = Rotation.signStandbyNote(cluster.layout().site("z02"), 1, List.of("z03"), 0);
+    var _ = await(zone.setStandbys(note.note()));
+    Protection protection =
+        Await.value(
+            client.timeout(),
+            POLL,
+            () ->
+                Optional.of(await(zone.info()).getProtection())
+                    .filter(it -> it.getKnownToSink() && it.getWaitingJobs() == 0),
+            "every job of z02 to be copied");
+    cluster.nodes("z02").forEach(cluster::kill);
+    cluster.nodes("z02").stream().filter(Node::isReplica).forEach(cluster::wipe);
+    say(
+        "z03 has copies of %s. The processes of z02 are killed, and its disks erased."
+            .formatted(Text.count(protection.getProtectedJobs(), "job")));
+    long ordered = System.nanoTime();
+    client.sink().takeover("z02", _ -> {}).order();
+    Await.until(
+        client.timeout(),
+        POLL,
+        () ->
+            Optional.of("z03 to run every job")
+                .filter(_ -> await(client.zone("z03").info()).getRunning() != JOBS));
+    say(
+        "The sink's operator orders a takeover. %s later z03 runs all %d jobs."
+            .formatted(since(ordered), JOBS));
+  }
+
   private void checkLedger() {
     heading("Recompute every job's payments, and compare them with the ledger");
     Map<String, List<Payment>> ledger =
@@ -210,7 +245,7 @@ final class Demo {
 
   private static boolean hasPaidSinceMoving(Map<String, List<Payment>> ledger) {
     return ledger.size() == JOBS
-        && ledger.values().stream().noneMatch(paid -> paid.getLast().getZone().equals("z01"));
+        && ledger.values().stream().allMatch(paid -> paid.getLast().getZone().equals("z03"));
   }
 
   private void awaitRunning() {

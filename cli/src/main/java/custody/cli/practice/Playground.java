@@ -57,6 +57,9 @@ final class Playground {
   static final List<String> ZONES = List.of("practice-a", "practice-b");
   static final String KIND = "practice";
 
+  /** A job with a state of this size pays once a minute. */
+  static final int SLEEPER_BYTES = 255;
+
   private static final int TICK_MS = 20;
   private static final long ROOM_BYTES = 16 << 20;
 
@@ -276,7 +279,8 @@ final class Playground {
     @Override
     public Step step(ByteString state, long number) {
       var payment = Effect.newBuilder().setPayer("a").setPayee("b").setAmount(1).setCurrency("XTS");
-      return new Step.Continue(List.of(payment.build()), state, Duration.ofMillis(4L * TICK_MS));
+      long delayMs = state.size() == SLEEPER_BYTES ? 60_000 : 4L * TICK_MS;
+      return new Step.Continue(List.of(payment.build()), state, Duration.ofMillis(delayMs));
     }
   }
 }

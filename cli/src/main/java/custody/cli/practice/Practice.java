@@ -5,21 +5,30 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import custody.api.Caller;
 import custody.api.CreateJobRequest;
+import custody.api.DrainInfo;
+import custody.api.DrainPlan;
 import custody.api.MoveReply;
 import custody.api.MoveRequest;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.StartDrainRequest;
+import custody.api.WatchDrainRequest;
+import custody.server.Server;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a move's real code until the JVM has compiled it, so that a replica's first moves, and its
- * first as leader, are as quick as later ones. It shares no key, row or socket with the replica.
+ * Runs the real code of moves and drains until the JVM has compiled it, so that a replica's first
+ * moves, and its first as leader, are as quick as later ones. Those moves share no key, row or
+ * socket with the replica.
  */
 public final class Practice {
   /** Set it to "off" where processes are short-lived, or share a few cores. */
@@ -27,10 +36,24 @@ public final class Practice {
 
   private static final Logger LOG = LoggerFactory.getLogger(Practice.class);
 
-  /** The JVM compiles a method after about 256 calls. */
+  /** A round has this many lone moves, and then a drain each way. */
   static final int MOVES = 270;
 
-  private static final List<Integer> STATE_BYTES = List.of(256, 1024, 20 << 10);
+  static final int DRAINED_JOBS = 600;
+
+  /** The launcher's flags have the JVM optimize a method after about 1,300 calls. */
+  private static final int ROUNDS = 5;
+
+  /** A leader then sends this many empty entries and pings, which warm its followers too. */
+  private static final int EXERCISES = 1400;
+
+  private static final Duration EXERCISE_EVERY = Duration.ofMillis(8);
+  private static final Duration POLL = Duration.ofMillis(200);
+
+  private static final List<Integer> STATE_BYTES =
+      List.of(Playground.SLEEPER_BYTES, 1024, 20 << 10);
+
+  private static final Map<String, String> DRAINED_LABELS = Map.of("drained", "yes");
 
   /** It rests this many times as long as it has waited for a core, which real work may need. */
   private static final int REST_FACTOR = 10;
@@ -38,46 +61,106 @@ public final class Practice {
   private static final int PATIENCE_TICKS = 1000;
 
   private final Playground sites = new Playground();
+  private int rounds;
 
-  private Practice() {}
-
-  /** Returns at once. */
-  public static void start() {
-    if (!"off".equals(System.getProperty(PROPERTY))) {
-      Thread.ofPlatform()
-          .name("practice")
-          .daemon()
-          .uncaughtExceptionHandler((_, e) -> LOG.warn("The first moves may be slow", e))
-          .start(() -> run(REST_FACTOR));
-    }
+  private Practice() {
+    createDrainedJobs();
+    STATE_BYTES.forEach(this::create);
   }
 
-  /** Takes no rest. Returns how many payments the jobs made meanwhile. */
+  /** Returns at once. The result completes when the process is as warm as practice can make it. */
+  public static CompletableFuture<?> start(Server server) {
+    if ("off".equals(System.getProperty(PROPERTY))) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return CompletableFuture.runAsync(
+            () -> warm(server), Thread.ofPlatform().name("practice").daemon()::start)
+        .exceptionally(e -> {
+          LOG.warn("The first moves may be slow", e);
+          return null;
+        });
+  }
+
+  /** One round, with no rest. Returns how many payments the jobs that moved singly have made. */
   public static long run() {
-    return run(0);
+    var practice = new Practice();
+    long before = practice.sites.payments();
+    practice.round(0);
+    return practice.sites.payments() - before;
   }
 
-  private static long run(int restFactor) {
-    var practice = new Practice();
-    STATE_BYTES.forEach(practice::create);
-    ThreadMXBean thread = ManagementFactory.getThreadMXBean();
-    for (int move = 0; move < MOVES; move++) {
-      long idleNanos = System.nanoTime() - thread.getCurrentThreadCpuTime();
-      practice.move(STATE_BYTES.get(move % STATE_BYTES.size()), 1 + move / STATE_BYTES.size());
-      LockSupport.parkNanos(
-          restFactor * (System.nanoTime() - thread.getCurrentThreadCpuTime() - idleNanos));
+  private static void warm(Server server) {
+    while (!server.isReady()) {
+      LockSupport.parkNanos(POLL.toNanos());
     }
-    LOG.info("Warmed up");
-    return practice.sites.payments();
+    Optimizer optimizer = Optimizer.find();
+    var practice = new Practice();
+    do {
+      practice.round(REST_FACTOR);
+    } while (optimizer.exists() && practice.rounds < ROUNDS);
+    for (int done = 0; optimizer.exists() && done < EXERCISES && server.exercise(); done++) {
+      long wakeNanos = System.nanoTime() + EXERCISE_EVERY.toNanos();
+      LockSupport.parkNanos(EXERCISE_EVERY.toNanos());
+      LockSupport.parkNanos(REST_FACTOR * (System.nanoTime() - wakeNanos));
+    }
+    optimizer.awaitIdle();
+    LOG.info(
+        "Warmed up, {} s after the start", ManagementFactory.getRuntimeMXBean().getUptime() / 1000);
+  }
+
+  private void round(int restFactor) {
+    int first = rounds++ * MOVES;
+    for (int move = first; move < first + MOVES; move++) {
+      long idleNanos = idleNanos();
+      move(STATE_BYTES.get(move % STATE_BYTES.size()), 1 + move / STATE_BYTES.size());
+      LockSupport.parkNanos(restFactor * (idleNanos() - idleNanos));
+    }
+    drain(holder(1));
+    drain(holder(2));
+  }
+
+  /** A clock that stands still while this thread runs. */
+  private static long idleNanos() {
+    return System.nanoTime() - ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+
+  private void createDrainedJobs() {
+    for (int number = 0; number < DRAINED_JOBS; number++) {
+      var create =
+          newJob("drained-" + number, Playground.SLEEPER_BYTES).putAllLabels(DRAINED_LABELS);
+      Request request = Request.newBuilder().setCreateJob(create).build();
+      sites.zone(holder(1)).onRequest(operatorOf(holder(1)), request, _ -> {});
+    }
+    tickUntil(() -> sites.payments() >= DRAINED_JOBS);
+  }
+
+  /** The loops over a batch would otherwise first be compiled during a real drain. */
+  private void drain(String zone) {
+    var plan = DrainPlan.newBuilder().setId("drain-" + rounds).putAllLabels(DRAINED_LABELS);
+    var start = StartDrainRequest.newBuilder().setPlan(plan);
+    Reply reply = call(zone, Request.newBuilder().setStartDrain(start));
+    checkState(reply.hasStartDrain(), "a practice drain did not start: %s", reply);
+    var watch = WatchDrainRequest.newBuilder().setId(plan.getId());
+    do {
+      reply = call(zone, Request.newBuilder().setWatchDrain(watch));
+      watch.setCursor(reply.getWatchDrain().getCursor());
+    } while (reply.getWatchDrain().getDrain().getState() == DrainInfo.State.RUNNING);
+    checkState(
+        reply.getWatchDrain().getDrain().getMoved() == DRAINED_JOBS,
+        "a practice drain ended: %s",
+        reply);
+  }
+
+  private static CreateJobRequest.Builder newJob(String id, int stateBytes) {
+    return CreateJobRequest.newBuilder()
+        .setJob(id)
+        .setKind(Playground.KIND)
+        .setState(ByteString.copyFrom(new byte[stateBytes]))
+        .setRequestId("create");
   }
 
   private void create(int stateBytes) {
-    var create =
-        CreateJobRequest.newBuilder()
-            .setJob(job(stateBytes))
-            .setKind(Playground.KIND)
-            .setState(ByteString.copyFrom(new byte[stateBytes]))
-            .setRequestId("create");
+    var create = newJob(job(stateBytes), stateBytes);
     Reply reply = call(holder(1), Request.newBuilder().setCreateJob(create));
     checkState(reply.getCreateJob().getCreated(), "a practice job was not created: %s", reply);
   }
@@ -97,13 +180,20 @@ public final class Practice {
 
   private Reply call(String zone, Request.Builder request) {
     var replies = new ArrayList<Reply>();
-    var operator = new Caller(zone, Caller.Role.OPERATOR, "practice");
-    sites.zone(zone).onRequest(operator, request.build(), replies::add);
-    for (int ticks = 0; replies.isEmpty(); ticks++) {
-      checkState(ticks < PATIENCE_TICKS, "a practice call got no answer");
+    sites.zone(zone).onRequest(operatorOf(zone), request.build(), replies::add);
+    tickUntil(() -> !replies.isEmpty());
+    return replies.getFirst();
+  }
+
+  private void tickUntil(BooleanSupplier isDone) {
+    for (int ticks = 0; !isDone.getAsBoolean(); ticks++) {
+      checkState(ticks < PATIENCE_TICKS, "the practice is stuck");
       sites.tick();
     }
-    return replies.getFirst();
+  }
+
+  private static Caller operatorOf(String zone) {
+    return new Caller(zone, Caller.Role.OPERATOR, "practice");
   }
 
   private static String job(int stateBytes) {

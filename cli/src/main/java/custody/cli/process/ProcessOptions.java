@@ -6,6 +6,7 @@ import custody.api.Caller;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Logging;
+import custody.cli.practice.Optimizer;
 import custody.replication.RemovedException;
 import custody.server.http.HttpListener;
 import custody.transport.Addresses;
@@ -95,6 +96,7 @@ final class ProcessOptions {
           "%s belongs to %s, so start it with `custody %s`", directory, self, commandFor(self));
     }
     Logging.asJsonLines(self.toString());
+    Optimizer.putLast();
   }
 
   /** Has SIGTERM and SIGINT close the process. */

@@ -39,7 +39,7 @@ public abstract class ReplicaProcess implements Callable<Integer> {
                 options.directory, options.federation, options.settings, options.route()));
     started.complete(server);
     ProcessOptions.closeOnSignal(server);
-    Practice.start();
+    server.reportWarmingUntil(Practice.start(server));
     ProcessOptions.halt(server.awaitFailure());
     return Exit.FAILED;
   }

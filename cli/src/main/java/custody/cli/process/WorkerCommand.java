@@ -7,6 +7,7 @@ import custody.client.worker.Jobs;
 import custody.client.worker.Starts;
 import custody.client.worker.Worker;
 import custody.client.worker.WorkerConfig;
+import custody.drill.job.LiveSettlementJob;
 import custody.drill.job.SettlementJob;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ public final class WorkerCommand implements Callable<Integer> {
     var jobs = new ArrayList<>(Jobs.load(jars));
     if (standIn) {
       jobs.add(new SettlementJob());
+      jobs.add(new LiveSettlementJob());
       Logging.debug(Starts.class);
     }
     if (jobs.isEmpty()) {

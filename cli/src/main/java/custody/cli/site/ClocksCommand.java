@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
 /** {@code custody clocks}. Needs the certificate of the sink's operator. */
 @Command(
     name = "clocks",
-    description = "Settle a doubt about the sink's clocks.",
+    description = "Confirm the time after the sink's clocks have jumped.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = ClocksCommand.Accept.class)
 public final class ClocksCommand {
@@ -36,7 +36,7 @@ public final class ClocksCommand {
       description = "Say that the sink's clocks are right, though it doubts them.",
       footer =
           "%nCheck the time that `custody status` shows first. If it is wrong, set the clocks"
-              + " instead. A shard that does not doubt its clocks is left as it is.")
+              + " instead. A shard that already trusts its clocks is left as it is.")
   static final class Accept implements Runnable {
     @Parameters(arity = "0..1", paramLabel = "SHARD", description = "By default, every shard.")
     @Nullable String shard;
@@ -78,7 +78,7 @@ public final class ClocksCommand {
       output.say(
           reply,
           aheadMs == 0
-              ? name + " does not doubt its clocks. Nothing was changed."
+              ? name + " already trusts its clocks. Nothing was changed."
               : "%s now goes by its clocks, which were %s %s its own count."
                   .formatted(
                       name, Text.duration(Math.abs(aheadMs)), aheadMs > 0 ? "ahead of" : "behind"));

@@ -148,7 +148,7 @@ public final class KeysCommand {
     Announcement told = own.toldTo(outcome.told());
     if (!outcome.unasked().isEmpty()) {
       throw Failure.failed(
-          "roster %d is in force, but still has the old key of each replica that could name no other: %s. Mend or replace those, and run this again",
+          "roster %d is in force, but still has the old key of each replica that could name no other: %s. Fix or replace those, and run this again",
           roster.version(), String.join("; ", outcome.unasked()));
     }
     long kept = roster.keys().stream().filter(outcome.before().keys()::contains).count();
@@ -170,7 +170,8 @@ public final class KeysCommand {
 
   @Command(
       name = "sign",
-      description = "Sign a site.json from release 0.2.0 with the root key. The sink is given one.")
+      description =
+          "Sign a site.json that you have edited, or one from release 0.2.0, with the root key. A sink that has no root key is given one.")
   void sign(@Mixin OwnSite own) {
     Site site = RootSigning.sign(own.directory());
     Path file = own.connection.home().federationPath();

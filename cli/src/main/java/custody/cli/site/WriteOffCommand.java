@@ -9,8 +9,8 @@ import custody.cli.Errors;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Sites;
-import custody.cli.Text;
 import custody.cli.output.Listing;
+import custody.cli.output.StoppedJobs;
 import custody.client.CustodyClient;
 import custody.client.WriteOff;
 import custody.transport.Directory;
@@ -57,7 +57,13 @@ final class WriteOffCommand implements Runnable {
             "no job in %s, or on its way to or from it, will ever pay again, even if the zone comes back. To go ahead, add --accept-risk",
             zone);
       }
+<<<<<<< HEAD
       print(writeOff.complete(force));
+=======
+      List<SinkJob> stranded = writeOff.complete(force);
+      Federations.writeOff(file, site);
+      StoppedJobs.print(listing, "No job is stranded.", stranded.stream());
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       System.err.println(zone + " is written off.");
       if (accepted) {
         writeOff.noteList();
@@ -75,19 +81,5 @@ final class WriteOffCommand implements Runnable {
           "the list is whole, but the write-off is not noted in %s: %s. Run this again as a user who can write that file"
               .formatted(file, Errors.messageOf(e)));
     }
-  }
-
-  private void print(List<SinkJob> stranded) {
-    listing.print(
-        "job kind labels last_step next_due",
-        "No job is stranded.",
-        rows ->
-            stranded.forEach(job ->
-                rows.add(
-                    job.getJob(),
-                    job.getHead().getKind(),
-                    job.getHead().getLabels(),
-                    job.getLastStep(),
-                    job.getDueMs() == 0 ? "" : Text.time(job.getDueMs()))));
   }
 }

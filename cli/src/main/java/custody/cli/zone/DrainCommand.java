@@ -5,7 +5,10 @@ import static custody.client.CustodyClient.await;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.DrainPreview;
+import custody.api.LinkInfo;
+import custody.api.Site;
 import custody.api.UpdateDrainRequest;
+import custody.api.ZoneInfo;
 import custody.cli.Connection;
 import custody.cli.Exit;
 import custody.cli.Failure;
@@ -17,10 +20,13 @@ import custody.cli.output.Output;
 import custody.client.CustodyClient;
 import custody.client.CustodyException;
 import custody.client.ZoneClient;
+import custody.core.Format;
 import custody.core.zone.Drains;
 import custody.core.zone.Governance;
+import custody.drill.Await;
 import custody.transport.Directory;
 import io.grpc.Status;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +34,8 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,11 +46,14 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "drain",
     description = "Move a zone's jobs to other zones.",
+    subcommands = UndoDrainCommand.class,
     synopsisSubcommandLabel = "[COMMAND]",
     footer =
         "%nWithout --label or --unless it takes every job, and closes the zone until `zone open`."
             + " The zone runs the drain, so it goes on if this command is interrupted.")
 public final class DrainCommand implements Callable<Integer> {
+  private static final Duration PEERS_PATIENCE = Duration.ofSeconds(10);
+
   @Parameters(arity = "0..1", paramLabel = "ZONE", description = "The zone to drain.")
   @Nullable String zone;
 
@@ -60,6 +71,11 @@ public final class DrainCommand implements Callable<Integer> {
       paramLabel = "ZONE",
       description = "Destinations. Default: any.")
   List<String> to = new ArrayList<>();
+
+  @Option(
+      names = "--to-standbys",
+      description = "Send each protected job to the standby that has its copy, with no state.")
+  boolean toStandbys;
 
   @Option(names = "--per-minute", paramLabel = "N", description = "The pace. Default: 0, uncapped.")
   @Nullable Integer perMinute;
@@ -105,8 +121,41 @@ public final class DrainCommand implements Callable<Integer> {
         watch.say(drain);
         return Exit.OK;
       }
-      return watch.follow(drain);
+      int exit = watch.follow(drain);
+      if (exit == Exit.OK && Drains.takesEverything(plan)) {
+        awaitPeersKnowingItIsEmpty(client, await(source.info()));
+      }
+      return exit;
     }
+  }
+
+  /** Its operator may stop the zone next, and peers that had not heard would call that a fault. */
+  private static void awaitPeersKnowingItIsEmpty(CustodyClient client, ZoneInfo emptied) {
+    String name = emptied.getSite().getName();
+    List<Site> peers =
+        emptied.getLinksList().stream()
+            .filter(link -> !link.getSilent() && Format.orV4(emptied.getFormat()).has(5))
+            .map(LinkInfo::getZone)
+            .filter(Sites.zones(client.directory(), null)::contains)
+            .map(peer -> Sites.site(client.directory(), peer))
+            .toList();
+    var _ =
+        Await.poll(
+            PEERS_PATIENCE,
+            Duration.ofMillis(200),
+            () ->
+                peers.stream()
+                    .gather(
+                        Gatherers.mapConcurrent(
+                            peers.size() + 1,
+                            peer -> SiteReports.ask(client, peer, PEERS_PATIENCE)))
+                    .flatMap(report -> Stream.ofNullable(report.zone()))
+                    .flatMap(peer -> peer.getLinksList().stream())
+                    .noneMatch(link ->
+                        link.getZone().equals(name)
+                            && link.getAdvertVersion() > 0
+                            && !link.getEmptied()),
+            haveHeard -> haveHeard);
   }
 
   private DrainPlan plan(Directory directory) {
@@ -118,6 +167,7 @@ public final class DrainCommand implements Callable<Integer> {
         .putAllLabels(labels.get())
         .setUnless(Objects.requireNonNullElse(unless, ""))
         .addAllTo(to.stream().map(name -> Sites.zone(directory, name)).toList())
+        .setToStandbys(toStandbys)
         .setPerMinute(perMinute == null ? 0 : checkPace(perMinute))
         .setReason(reason)
         .build();

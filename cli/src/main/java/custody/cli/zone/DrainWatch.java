@@ -3,6 +3,7 @@ package custody.cli.zone;
 import static custody.client.CustodyClient.await;
 
 import custody.api.DrainInfo;
+import custody.api.DrainProgress;
 import custody.api.LeftJob;
 import custody.api.LinkInfo;
 import custody.api.ZoneInfo;
@@ -24,6 +25,7 @@ import java.util.function.Supplier;
 public record DrainWatch(String zone, ZoneClient source, Output output) {
   private static final int LEFT_JOBS_SHOWN = 20;
 
+<<<<<<< HEAD
   record Ending(DrainInfo drain, List<LeftJob> leftJobs) {}
 
   /** Shows progress until the drain ends. Returns the exit code: OK only if it left nothing. */
@@ -47,6 +49,23 @@ public record DrainWatch(String zone, ZoneClient source, Output output) {
       }
       ended = now;
     }
+=======
+  record Ending(DrainInfo drain, List<LeftJob> leftJobs) {
+    boolean isComplete() {
+      return drain.getState() == DrainInfo.State.FINISHED && leftJobs.isEmpty();
+    }
+  }
+
+  /** Shows progress until the drain ends. Returns the exit code: OK only if it left nothing. */
+  public int follow(DrainInfo start) {
+    Ending ending = ending(awaitEnd(start));
+    output.show(ending, () -> print(ending));
+    return ending.isComplete() ? Exit.OK : Exit.FAILED;
+  }
+
+  Ending ending(DrainInfo ended) {
+    return new Ending(ended, source.leftJobs(ended.getPlan().getId()).toList());
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   void say(DrainInfo drain) {
@@ -67,15 +86,40 @@ public record DrainWatch(String zone, ZoneClient source, Output output) {
             DrainInfo drain = await(source.drain(start.getPlan().getId()));
             boolean isStill = moved.getAndSet(drain.getMoved()) == drain.getMoved();
             boolean paused = drain.getState() == DrainInfo.State.PAUSED;
+            String obstacles = isStill && !paused ? obstacles(drain) : "";
             progress.update(
                 drain.getMoved(),
                 drain.getTotal(),
-                paused ? "paused" : isStill ? obstacles(drain) : "");
+                paused ? "paused" : obstacles.isEmpty() ? rates(drain) : obstacles);
             return drain;
           },
           Drains::hasEnded,
           ChronoUnit.FOREVER.getDuration());
     }
+  }
+
+  /** "1.2 GB of 3.4 GB, 108.0 MB/s, 20.4 s left, limited by the links". */
+  static String rates(DrainInfo drain) {
+    var parts = new ArrayList<String>();
+    DrainProgress progress = drain.getProgress();
+    if (drain.getTotalBytes() > 0) {
+      parts.add(Text.bytes(drain.getMovedBytes()) + " of " + Text.bytes(drain.getTotalBytes()));
+    }
+    if (progress.getBytesPerSecond() > 0) {
+      parts.add(Text.bytes(progress.getBytesPerSecond()) + "/s");
+    }
+    if (progress.hasLeftMs()) {
+      parts.add(Text.duration(progress.getLeftMs()) + " left");
+    }
+    switch (progress.getLimit()) {
+      case PACE -> parts.add("limited by its pace");
+      case SENDER -> parts.add("limited by this zone");
+      case LINK -> parts.add("limited by the links");
+      case DESTINATION -> parts.add("limited by the receivers");
+      case SINK -> parts.add("limited by the sink");
+      case LIMIT_UNSPECIFIED, UNRECOGNIZED -> {}
+    }
+    return String.join(", ", parts);
   }
 
   /** What a drain that is not getting on may be waiting for. */
@@ -97,7 +141,9 @@ public record DrainWatch(String zone, ZoneClient source, Output output) {
     return String.join(", ", obstacles);
   }
 
-  private void print(DrainInfo drain, List<LeftJob> left) {
+  void print(Ending ending) {
+    DrainInfo drain = ending.drain();
+    List<LeftJob> left = ending.leftJobs();
     System.out.println(Text.printable(summary(drain)));
     printSome(drain, "LEFT BEHIND", left.stream().filter(job -> !job.getRuleFailed()).toList());
     if (drain.getRuleFailed() > 0) {

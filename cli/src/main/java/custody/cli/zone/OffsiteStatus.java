@@ -1,6 +1,7 @@
 package custody.cli.zone;
 
 import custody.api.OffsiteInfo;
+import custody.api.RecoveryInfo;
 import custody.api.SinkInfo;
 import custody.cli.Text;
 
@@ -9,6 +10,17 @@ final class OffsiteStatus {
   private OffsiteStatus() {}
 
   static String of(SinkInfo sink) {
+    RecoveryInfo recovery = sink.getRecovery();
+    return !sink.hasRecovery() || recovery.getUnderWay()
+        ? ofShipping(sink)
+        : "%s. Recovered at %s, with %s in doubt"
+            .formatted(
+                ofShipping(sink),
+                Text.time(recovery.getTimeMs()),
+                Text.count(recovery.getStepsInDoubt(), "step"));
+  }
+
+  private static String ofShipping(SinkInfo sink) {
     OffsiteInfo log = sink.getOffsite();
     if (!sink.hasOffsite()) {
       return "none";
@@ -21,6 +33,8 @@ final class OffsiteStatus {
             log.getLagMs(),
             log.getBackupTimeMs() == 0
                 ? "no backup found yet"
-                : "backup of " + Text.time(log.getBackupTimeMs()));
+                : "backup of %s (%s old)"
+                    .formatted(
+                        Text.time(log.getBackupTimeMs()), Text.duration(log.getBackupAgeMs())));
   }
 }

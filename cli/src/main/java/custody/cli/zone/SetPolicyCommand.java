@@ -52,9 +52,7 @@ final class SetPolicyCommand implements Callable<Integer> {
       description = "The pace of moving out. Default: 6000.")
   @Nullable Integer perMinute;
 
-  @Option(
-      names = "--dry-run",
-      description = "Only say which jobs the rules would put out of place.")
+  @Option(names = "--dry-run", description = "Only say which jobs the new rules would move out.")
   boolean dryRun;
 
   @Option(names = "--detach", description = "Do not wait for the jobs to move out.")

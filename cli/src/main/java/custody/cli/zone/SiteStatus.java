@@ -3,6 +3,7 @@ package custody.cli.zone;
 import custody.api.SinkInfo;
 import custody.api.ZoneInfo;
 import custody.cli.Text;
+import custody.server.health.Health;
 import custody.server.health.Problem;
 import custody.server.health.Releases;
 import custody.server.health.ReplicaReport;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What {@code custody status} shows of a site.
  *
- * @param health "well", or the severity of its worst problem
+ * @param health "well", "stopped" for an emptied zone that is down, or the severity of its worst
+ *     problem
  * @param format its logged format, or 0 if its leader did not answer
  * @param problems the worst first
  */
@@ -26,10 +28,12 @@ record SiteStatus(
     @Nullable ZoneInfo zone,
     @Nullable SinkInfo sink,
     List<String> problems) {
-  static SiteStatus of(SiteReport report, List<Problem> problems) {
+  static SiteStatus of(SiteReport report, Health health) {
+    List<Problem> problems = health.of(report);
+    String sound = health.isStopped(report) ? "stopped" : "well";
     return new SiteStatus(
         report.name(),
-        problems.isEmpty() ? "well" : Text.words(problems.getFirst().severity()),
+        problems.isEmpty() ? sound : Text.words(problems.getFirst().severity()),
         report.format(),
         Releases.canFinalize(report),
         report.replicas(),

@@ -48,9 +48,12 @@ public final class StatusCommand implements Callable<Integer> {
   public Integer call() {
     try (CustodyClient client = connection.open(TIMEOUT)) {
       List<SiteReport> answers = askAll(client, names(client.directory()));
-      var health = new Health(answers);
-      List<SiteStatus> sites =
-          answers.stream().map(it -> SiteStatus.of(it, health.of(it))).toList();
+      var health =
+          new Health(
+              needsPeers(answers)
+                  ? askAll(client, Sites.zones(client.directory(), null))
+                  : answers);
+      List<SiteStatus> sites = answers.stream().map(it -> SiteStatus.of(it, health)).toList();
       if (site == null || sites.size() > 1) {
         int exitCode = showAll(sites, WriteOffStatus.findAll(client.directory(), answers));
         Sites.requireListed(
@@ -60,6 +63,11 @@ public final class StatusCommand implements Callable<Integer> {
       }
       return showOne(client, sites.getFirst());
     }
+  }
+
+  /** Only the other zones can say whether one that is down was emptied first. */
+  private boolean needsPeers(List<SiteReport> answers) {
+    return site != null && !Shards.isSink(site) && !answers.getFirst().answered();
   }
 
   /** A zone that the sink has given up is shown as that, whatever its replicas say. */

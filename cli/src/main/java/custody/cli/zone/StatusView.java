@@ -55,6 +55,7 @@ final class StatusView {
     writeOffs.forEach(it -> table.add(it.zone(), "-", it.state()));
     table.print();
     printLedger(sites.stream().filter(site -> Shards.isSink(site.site())).toList());
+    ProtectionStatus.printAll(sites);
     ReleaseView.printAll(sites);
     writeOffs.forEach(it -> System.out.println(it.text()));
     printDelays(sites);
@@ -97,6 +98,7 @@ final class StatusView {
     facts.print();
     printSection(replicas(site));
     if (zone != null) {
+      printSection(ProtectionStatus.standbys(zone));
       printSection(links(zone));
       printSection(carriers(site));
       printSection(workers(zone));
@@ -123,6 +125,7 @@ final class StatusView {
     facts.add("Unconfirmed", zone.getUnconfirmed());
     facts.add("Out of place", zone.getOutOfPlace());
     facts.add("Stranded", zone.getStranded());
+    ProtectionStatus.addFacts(facts, zone);
     facts.add("Handoff p50", millis(zone.getHandoffP50Ms()));
     facts.add("Handoff p99", millis(zone.getHandoffP99Ms()));
     facts.add("Tree size", zone.getTreeSize());
@@ -140,7 +143,7 @@ final class StatusView {
       } else {
         table.add(
             replica.number(),
-            replica.address(),
+            replica.address() + (info.getCity().isEmpty() ? "" : " (" + info.getCity() + ")"),
             info.getRole(),
             info.getTerm(),
             info.getAppliedIndex(),
@@ -204,7 +207,7 @@ final class StatusView {
     return table;
   }
 
-  private static void printSection(Table table) {
+  static void printSection(Table table) {
     if (!table.isEmpty()) {
       System.out.println();
       table.print();

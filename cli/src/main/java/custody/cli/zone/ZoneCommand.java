@@ -15,8 +15,9 @@ import picocli.CommandLine.Parameters;
 /** {@code custody zone}. */
 @Command(
     name = "zone",
-    description = "Close a zone to arrivals, or open it.",
-    synopsisSubcommandLabel = "COMMAND")
+    description = "Close a zone to arrivals, open it, or recover it after a restore.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = RecoverZoneCommand.class)
 public final class ZoneCommand {
   @Command(name = "close", description = "Take no more jobs, moved or new. Those that it has stay.")
   void close(

@@ -5,6 +5,7 @@ import static custody.api.JobInfo.Status.WAITING;
 import static custody.cli.e2e.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.google.protobuf.ByteString;
 import custody.api.Federation;
@@ -105,7 +106,14 @@ class AuditIT {
             page -> page.clearBundles().setSize(1).setNextIndex(1),
             page -> page.getRosterLeavesBuilder(0).setIndex(1));
     for (Consumer<RecordsReply.Builder> lie : lies) {
-      Auditor auditor = auditor("z02", reply -> lie.accept(reply.getListRecordsBuilder()));
+      Auditor auditor =
+          auditor(
+              "z02",
+              reply -> {
+                if (reply.hasListRecords()) {
+                  lie.accept(reply.getListRecordsBuilder());
+                }
+              });
       assertThatThrownBy(() -> auditor.departures("z02", Instant.MIN, Instant.MAX, _ -> {}))
           .isInstanceOf(LineageException.class);
     }
@@ -163,9 +171,14 @@ class AuditIT {
             reply.getGetRecordsBuilder().clearBundles();
           }
         };
-    Lineage rover = auditor("z02", lie).lineage("rover");
+    // A whole lineage does not wait for the lost records, however patient its auditor is.
+    var patient =
+        new Auditor(calls("z02", lie), operator.directory().federation(), Duration.ofDays(1));
+    Lineage rover =
+        assertTimeoutPreemptively(Duration.ofMinutes(2), () -> patient.lineage("rover"));
     assertThat(rover.records()).hasSize(5);
-    assertThat(rover.problem()).contains("z02 wrote it and no longer has it");
+    assertThat(rover.isVerified()).isTrue();
+    finds(audit("z02", lie), Check.CHAIN, "rover", "z02 wrote it and no longer has it");
   }
 
   @Test
@@ -213,10 +226,7 @@ class AuditIT {
     }
     try {
       cluster.run("audit", "--timeout", "10s").exits(3).says("incomplete: it could not read z02,");
-      cluster
-          .run("lineage", "show", "settler", "--timeout", "10s")
-          .exits(3)
-          .says("incomplete", "z02");
+      cluster.ok("lineage", "show", "settler", "--timeout", "10s").says("Verified settler");
       cluster
           .run("lineage", "departures", "z02", "--timeout", "1s")
           .exits(3)

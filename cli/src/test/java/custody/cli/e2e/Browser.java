@@ -24,10 +24,10 @@ import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
 /** Headless Chromium, from the PATH. */
-final class Browser implements AutoCloseable {
-  final ChromeDriver driver;
+public final class Browser implements AutoCloseable {
+  public final ChromeDriver driver;
 
-  Browser() {
+  public Browser() {
     var options =
         new ChromeOptions()
             .setBinary(onPath("chromium"))
@@ -62,7 +62,7 @@ final class Browser implements AutoCloseable {
   }
 
   /** The text of everything that matches. */
-  List<String> texts(String selector) {
+  public List<String> texts(String selector) {
     Object texts =
         driver.executeScript(
             "return [...document.querySelectorAll(arguments[0])].map(it => it.textContent)",
@@ -70,41 +70,52 @@ final class Browser implements AutoCloseable {
     return texts instanceof List<?> list ? list.stream().map(String::valueOf).toList() : List.of();
   }
 
-  void awaitText(String selector, String... phrases) {
+  public void awaitText(String selector, String... phrases) {
     eventually(() -> assertThat(String.join("\n", texts(selector))).contains(phrases));
   }
 
+  /** The page checks a lineage only once, so this asks again if a site was too slow for that. */
+  public void awaitVerdict(String... phrases) {
+    eventually(() -> {
+      String verdict = String.join("\n", texts(".verdict"));
+      if (verdict.startsWith("Incomplete")) {
+        driver.executeScript("document.querySelector('#check-again')?.click()");
+      }
+      assertThat(verdict).contains(phrases);
+    });
+  }
+
   /** Lays the page out for a screen of this width. A window cannot be as narrow as a phone. */
-  void resize(int width) {
+  public void resize(int width) {
     driver.executeCdpCommand(
         "Emulation.setDeviceMetricsOverride",
         Map.of("width", width, "height", 1050, "deviceScaleFactor", 1, "mobile", false));
   }
 
   /** Where the first match is. */
-  Rectangle box(String selector) {
+  public Rectangle box(String selector) {
     return driver.findElement(By.cssSelector(selector)).getRect();
   }
 
-  void click(String linkText) {
+  public void click(String linkText) {
     driver.findElement(By.linkText(linkText)).click();
   }
 
-  void trace(String job) {
+  public void trace(String job) {
     var input = driver.findElement(By.name("job"));
     input.clear();
     input.sendKeys(job, Keys.ENTER);
   }
 
   /** Uncaught exceptions, refused requests and breaches of the content policy. */
-  List<String> errors() {
+  public List<String> errors() {
     return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
         .filter(it -> it.getLevel().equals(Level.SEVERE))
         .map(LogEntry::getMessage)
         .toList();
   }
 
-  void screenshot(String name) throws IOException {
+  public void screenshot(String name) throws IOException {
     Path directory = Files.createDirectories(Custody.ROOT.resolve("cli/target/screenshots"));
     Files.write(directory.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
   }

@@ -1,11 +1,18 @@
 package custody.cli.e2e;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import custody.api.Member;
 import custody.cli.Connection;
 import custody.client.CustodyClient;
 import custody.drill.Launcher;
 import custody.drill.LocalCluster;
+import custody.keys.SiteKeys;
+import custody.transport.Addresses;
+import custody.transport.FederationFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -91,6 +98,38 @@ public final class Cluster implements AutoCloseable {
         custody.serve(command, home().resolve(directory), home().resolve("federation.json"));
     servers.add(server);
     return server;
+  }
+
+  /** Calls a replica over HTTPS, as its site's operator. */
+  String curl(String site, Member replica, String path, String... options)
+      throws IOException, InterruptedException {
+    Files.writeString(
+        file("authority.pem"),
+        FederationFile.readSite(home().resolve(site, SiteKeys.SITE)).getTlsAuthority());
+    String operator = ".custody/" + site + "/operator/";
+    var command =
+        new ArrayList<>(
+            List.of(
+                "curl",
+                "-sS",
+                "--noproxy",
+                "*",
+                "--cacert",
+                "authority.pem",
+                "--cert",
+                operator + "tls.crt",
+                "--key",
+                operator + "tls.key"));
+    command.addAll(List.of(options));
+    command.add("https://" + Addresses.https(replica.getAddress()) + path);
+    var process =
+        new ProcessBuilder(command)
+            .directory(custody().directory().toFile())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+    return output;
   }
 
   /** Waits for assertions to hold. The limit catches a hang; it is no measure of speed. */

@@ -68,7 +68,7 @@ class ConsoleIT {
     browser.driver.get(URI.create(link).resolve("/#job=bookmarked").toString());
     browser.awaitText("#notice", "Open the link");
     browser.driver.get(link);
-    browser.awaitText(".verdict", "Verified");
+    browser.awaitVerdict("Verified");
     browser.click("Custody");
     browser.awaitText(".figures", "all are up");
 
@@ -119,6 +119,7 @@ class ConsoleIT {
   @Test
   void aDrainAloneGivesAZoneItsLatencyAndAWaitingMoveIsListed() throws Exception {
     try (var own = Cluster.up("--zones=2");
+        var ownClient = own.client();
         var processes = own.processes();
         var ownConsole = own.custody().start("console", "--no-browser")) {
       own.ok("job", "create", "drained", "--zone=z01");
@@ -132,7 +133,12 @@ class ConsoleIT {
       browser.click("z01");
       browser.awaitText(".links [data-name='p99 handoff']", "≤");
 
+      // Until z02 hears that z01 has reopened, it takes its silence for a planned stop.
+      eventually(
+          () -> assertThat(await(ownClient.zone("z02").info()).getLinks(0).getEmptied()).isTrue());
       own.ok("drain", "reopen", "z01");
+      eventually(
+          () -> assertThat(await(ownClient.zone("z02").info()).getLinks(0).getEmptied()).isFalse());
       processes.nodes("z01").forEach(processes::kill);
       browser.click("Custody");
       browser.awaitText(".attention", "it hears nothing from z01");
@@ -174,7 +180,9 @@ class ConsoleIT {
     await(client.zone("z01").startDrain(plan.setReason(MARKUP).build()));
     browser.awaitText(".flow title", "z01 → z0");
     browser.awaitText(".drain", MARKUP, "60 of 60 moved", "finished");
-    assertThat(browser.texts(".sites tbody tr")).anyMatch(row -> row.matches("z01.*\\d m?s.*"));
+    eventually(() ->
+        assertThat(browser.texts(".sites tbody tr"))
+            .anyMatch(row -> row.matches("z01.*\\d m?s.*")));
     browser.screenshot("overview");
 
     try (var processes = CLUSTER.processes()) {
@@ -205,9 +213,9 @@ class ConsoleIT {
   }
 
   @Test
-  void aSilentZoneShowsAsAnUnsettledTransferAndAnIncompleteLineage() throws Exception {
+  void aSilentZoneShowsAsAnUnsettledTransferAndASilentSinkAsAnIncompleteLineage() throws Exception {
     browser.driver.get(link);
-    // Both ends of a hop keep its records, but only z03 has the Create.
+    // Both ends of a hop keep its records, but only z03 and the sink have the Create.
     create("z03", MARKUP, Map.of());
     move(MARKUP, "z01", MARKUP);
     try (var processes = CLUSTER.processes()) {
@@ -219,14 +227,18 @@ class ConsoleIT {
         browser.awaitText(".sites", "no leader");
         browser.screenshot("silent-zone");
         browser.click(MARKUP);
-        browser.awaitText(".verdict", "Incomplete", "z03");
+        browser.awaitVerdict("Verified", "Hops: 1.");
+        processes.nodes("sink").forEach(processes::pause);
+        browser.driver.findElement(By.id("check-again")).click();
+        browser.awaitText(".verdict", "Incomplete", "sink");
       } finally {
+        processes.nodes("sink").forEach(processes::resume);
         replicas.forEach(processes::resume);
       }
       assertThat(await(stuck).getOutcome()).isEqualTo(MoveReply.Outcome.DONE);
     }
     browser.driver.findElement(By.id("check-again")).click();
-    browser.awaitText(".verdict", "Verified", "Hops: 2.", "Checked at");
+    browser.awaitVerdict("Verified", "Hops: 2.", "Checked at");
     assertThat(browser.texts("h1 bdi, .timeline bdi"))
         .filteredOn(MARKUP::equals)
         .hasSizeGreaterThan(1);
@@ -245,7 +257,7 @@ class ConsoleIT {
     browser.driver.get(link);
     browser.awaitText(".sites", "z01");
     browser.trace("traveller");
-    browser.awaitText(".verdict", "Verified", "Hops: 100.");
+    browser.awaitVerdict("Verified", "Hops: 100.");
     browser.awaitText(".timeline", "hop 100");
     assertThat(browser.texts(".timeline tbody tr")).hasSize(50);
     browser.screenshot("lineage");

@@ -50,15 +50,15 @@ public record Custody(Path launcher, Path directory) {
 
   /** Runs a bash script, in which `custody` is this command, until a line fails. */
   public Result script(String script) {
-    try (Running running =
-        start(
-            List.of(
-                "bash",
-                "-euxc",
-                "PATH=$0:$PATH\n" + script,
-                String.valueOf(launcher.getParent())))) {
+    try (Running running = startScript(script)) {
       return running.await();
     }
+  }
+
+  /** Starts such a script, which the test must close. */
+  public Running startScript(String script) {
+    return start(
+        List.of("bash", "-euxc", "PATH=$0:$PATH\n" + script, String.valueOf(launcher.getParent())));
   }
 
   /** Starts a command, such as a server, that the test must close. */

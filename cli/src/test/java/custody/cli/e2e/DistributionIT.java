@@ -31,7 +31,14 @@ class DistributionIT {
 
   @Test
   void theDemoPassesWithNoCheckoutAndLeavesNothingBehind() {
-    custody.ok("demo").says("got SIGKILL", "The link heals", "none doubled", "Every check passed");
+    custody
+        .ok("demo")
+        .says(
+            "got SIGKILL",
+            "The link heals",
+            "z03 runs all 600",
+            "none doubled",
+            "Every check passed");
 
     assertThat(processes()).isEmpty();
     for (String cache : List.of("custody-", "commands-")) {

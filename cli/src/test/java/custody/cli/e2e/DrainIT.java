@@ -97,6 +97,40 @@ class DrainIT {
   }
 
   @Test
+  void aZoneIsEmptiedStoppedAndRefilledWithItsOwnCredentials() throws IOException {
+    create("z03", "guest", 30);
+    create("z02", "host", 5);
+    CLUSTER.ok("drain", "z03", "--credentials", ".custody/z03/operator");
+
+    awaitKnownAsEmptied("z03", List.of("z01", "z02"));
+    var machines = CLUSTER.processes().nodes("z03");
+    machines.forEach(CLUSTER.processes()::kill);
+    eventually(() -> CLUSTER.ok("status", "z01").says("silent"));
+    eventually(() -> CLUSTER.ok("status").says("stopped"));
+    eventually(() -> CLUSTER.ok("status", "z03").says("stopped"));
+    machines.forEach(CLUSTER.processes()::start);
+    CLUSTER.processes().awaitReady();
+
+    CLUSTER.ok("drain", "undo", "z03", "--dry-run").says("30 would be asked back");
+    CLUSTER
+        .ok("drain", "undo", "z03", "--per-minute", 6000, "--credentials", ".custody/z03/operator")
+        .says("z03 is open", "brought back 30 of the 30 jobs");
+    assertThat(List.of(held("z01"), held("z02"), held("z03"))).containsExactly(0L, 5L, 30L);
+    CLUSTER.ok("drain", "undo", "z03").says("brought back 0 of the 30 jobs");
+  }
+
+  /** A zone tells its peers a moment after its drain has ended. */
+  private static void awaitKnownAsEmptied(String zone, List<String> peers) {
+    try (CustodyClient client = CLUSTER.client()) {
+      for (String peer : peers) {
+        eventually(() ->
+            assertThat(await(client.zone(peer).info()).getLinksList())
+                .anyMatch(link -> link.getZone().equals(zone) && link.getEmptied()));
+      }
+    }
+  }
+
+  @Test
   void aDrainsIdIsLookedUpInEveryZoneHoweverOldTheDrainIs() {
     try (CustodyClient client = CLUSTER.client()) {
       drainNothing(client.zone("z01"), "twin");

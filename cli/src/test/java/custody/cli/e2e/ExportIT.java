@@ -14,18 +14,24 @@ import com.google.gson.JsonParser;
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Federation;
+import custody.api.Head;
 import custody.api.RecordType;
 import custody.api.RetiredRoster;
 import custody.api.Shards;
+import custody.api.SinkJob;
 import custody.api.Site;
 import custody.client.CustodyClient;
+import custody.keys.Rotation;
 import custody.keys.SigningKeys;
 import custody.keys.SiteKeys;
 import custody.lineage.Base64Text;
+import custody.lineage.Descriptions;
 import custody.lineage.Ed25519;
 import custody.lineage.HashedRecord;
 import custody.lineage.Hashes;
+import custody.lineage.HeadTree;
 import custody.lineage.NoteSigner;
+import custody.transport.Credentials;
 import custody.transport.FederationFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,6 +63,9 @@ class ExportIT {
   private final List<JsonObject> heading = new ArrayList<>();
   private final List<JsonObject> records = new ArrayList<>();
 
+  /** It is left out unless a test adds it to the heading, since a forger would leave it out. */
+  private JsonObject confirmation = new JsonObject();
+
   @BeforeAll
   static void export(Cluster cluster) throws IOException {
     Programs.run(directory, Custody.ROOT.resolve("verifier-go/build"), "verifier").exits(0);
@@ -65,7 +74,11 @@ class ExportIT {
       Journeys.travel(client, "exported-too", "", "z03");
     }
     cluster.ok("job", "retire", "exported");
-    cluster.ok("lineage", "export", "exported", "--out", directory.resolve("genuine.jsonl"));
+    Path genuine = directory.resolve("genuine.jsonl");
+    Cluster.eventually(() -> {
+      cluster.ok("lineage", "export", "exported", "--out", genuine);
+      assertThat(genuine).content().contains("sink_signature");
+    });
   }
 
   ExportIT(Cluster cluster) throws IOException {
@@ -73,7 +86,11 @@ class ExportIT {
     federation = FederationFile.read(cluster.home().resolve("federation.json")).toBuilder();
     for (String text : Files.readAllLines(directory.resolve("genuine.jsonl"))) {
       JsonObject line = JsonParser.parseString(text).getAsJsonObject();
-      (line.has("record") ? records : heading).add(line);
+      if (line.has("sink_signature")) {
+        confirmation = line;
+      } else {
+        (line.has("record") ? records : heading).add(line);
+      }
     }
   }
 
@@ -81,6 +98,122 @@ class ExportIT {
   void acceptGenuineExports() throws IOException {
     String both = cluster.ok("lineage", "export", "exported", "exported-too").out();
     verify(both).forEach(result -> result.exits(0).says("8 records", "exported-too"));
+  }
+
+  @Test
+  void sayWhetherTheSinkConfirmedEachLineage() throws IOException {
+    unconfirmed();
+    Cluster.eventually(() -> {
+      Path both = directory.resolve("both.jsonl");
+      cluster.ok("lineage", "export", "exported", "exported-too", "--out", both);
+      for (Result result : verify(Files.readString(both))) {
+        assertThat(result.exits(0).out().lines())
+            .hasSize(2)
+            .allMatch(it -> it.contains("The sink confirmed"));
+      }
+    });
+  }
+
+  @Test
+  void rejectAConfirmationOfAnotherRecord() throws IOException {
+    heading.add(confirmation);
+    records.subList(SEAL + 1, records.size()).clear();
+    heading.getFirst().addProperty("head_position", SEAL);
+    endWith(seal().setPeer("z01"));
+    rejected(SEAL, "confirmation is not of the last record");
+
+    confirmation.addProperty("root", Base64Text.encode(hashOf(seal())));
+    rejected(SEAL, "signature of the sink's confirmation is wrong");
+  }
+
+  @Test
+  void believeOnlyAPresentReplicaOfTheSink() throws IOException {
+    heading.add(confirmation);
+    Site genuine = federation.getSink();
+    Site impostor =
+        SiteKeys.create(directory.resolve("impostor"), "sink", List.of("127.0.0.1:7000"));
+    confirmed();
+
+    // As after a recovery, which replaces every replica.
+    federation
+        .getSinkBuilder()
+        .getReplicasBuilderList()
+        .forEach(it -> it.setNumber(it.getNumber() + 3));
+    unconfirmed();
+    // As after `keys revoke-old-tls`.
+    federation.setSink(genuine.toBuilder().setTlsAuthority(impostor.getTlsAuthority()));
+    unconfirmed();
+    // As after `keys rotate-tls` alone.
+    federation
+        .getSinkBuilder()
+        .setTlsAuthority(impostor.getTlsAuthority() + Descriptions.authorities(genuine));
+    confirmed();
+
+    for (String holder : List.of("sink/operator", "z01/replica-1")) {
+      confirmWith(cluster.home().resolve(holder));
+      unconfirmed();
+    }
+  }
+
+  @Test
+  void believeOnlyTheJobsOwnShard() throws IOException {
+    var shards = new Shards(3);
+    federation.clearSink();
+    for (String shard : shards.sites()) {
+      federation.addSinkShards(
+          SiteKeys.create(directory.resolve(shard), shard, List.of("127.0.0.1:7000")));
+    }
+    heading.add(confirmation);
+
+    confirmWith(directory.resolve(shards.siteOf("exported"), "replica-1"));
+    confirmed();
+    confirmWith(directory.resolve(shards.site((shards.indexOf("exported") + 1) % 3), "replica-1"));
+    unconfirmed();
+  }
+
+  @Test
+  void aConfirmedTakeoverNeedsTheNoteThatNamedItsStandby() throws IOException {
+    records.subList(SEAL + 2, records.size()).clear();
+    heading.getFirst().addProperty("head_position", SEAL + 1);
+    endWith(takeover(seal(), "z01", 1));
+    confirmWith(cluster.home().resolve("sink/replica-1"));
+    heading.add(confirmation);
+    heading.add(standbyNote("z02", "z03"));
+    heading.add(standbyNote("z03", "z01"));
+    rejected(SEAL + 1, "no standby note of z02 names z01");
+
+    verify(text().replace("standby z03", "standby z01"))
+        .forEach(result -> result.exits(1).says("root key"));
+
+    heading.add(standbyNote("z02", "z01"));
+    confirmed();
+  }
+
+  private JsonObject standbyNote(String zone, String standby) {
+    var line = new JsonObject();
+    line.addProperty(
+        "standby_note",
+        Rotation.signStandbyNote(cluster.home().resolve(zone), 1, List.of(standby), 0).note());
+    return line;
+  }
+
+  /** Has the holder of these credentials confirm the header's head, as the only leaf of a tree. */
+  private void confirmWith(Path credentials) {
+    String hash = heading.getFirst().get("head_hash").getAsString();
+    SinkJob job =
+        SinkJob.newBuilder().setHead(Head.newBuilder().setHash(Base64Text.decode(hash))).build();
+    var signed = new HeadTree(List.of(job)).sign(Credentials.load(credentials).keyAndCertificate());
+    confirmation.addProperty("root", hash);
+    confirmation.addProperty("certificate", Base64Text.encode(signed.getCertificate()));
+    confirmation.addProperty("sink_signature", Base64Text.encode(signed.getSignature()));
+  }
+
+  private void confirmed() throws IOException {
+    verify(text()).forEach(result -> result.exits(0).says("The sink confirmed"));
+  }
+
+  private void unconfirmed() throws IOException {
+    verify(text()).forEach(result -> result.exits(0).says("is unconfirmed"));
   }
 
   @Test
@@ -121,6 +254,40 @@ class ExportIT {
   }
 
   @Test
+  void acceptATakeoverOnlyWithItsEpochItsPeerAndAnAbsence() throws IOException {
+    CustodyRecord.Builder first = takeover(seal(), "z02", 1);
+    CustodyRecord.Builder second = takeover(first, "z03", 2);
+    records.subList(SEAL + 3, records.size()).clear();
+    heading.getFirst().addProperty("head_position", SEAL + 2);
+    endWith(first);
+    endWith(second);
+    verify(text()).forEach(result -> result.exits(0));
+
+    for (CustodyRecord.Builder wrong :
+        List.of(
+            second.clone().setEpoch(first.getEpoch() + 1),
+            second.clone().setPeer("z01"),
+            second.clone().setZone("z02"),
+            second.clone().clearAbsence())) {
+      endWith(wrong);
+      verify(text()).forEach(result -> result.exits(1));
+    }
+  }
+
+  private static CustodyRecord.Builder takeover(
+      CustodyRecord.Builder before, String zone, long number) {
+    return before
+        .clone()
+        .setPosition(before.getPosition() + 1)
+        .setPrevious(hashOf(before))
+        .setType(RecordType.TAKEOVER)
+        .setZone(zone)
+        .setPeer(before.getZone())
+        .setEpoch(number << 32)
+        .setAbsence(number);
+  }
+
+  @Test
   void rejectAChangedByte() throws IOException {
     put(seal().setReason("genuinE"));
     rejected(SEAL, "inclusion proof");
@@ -150,7 +317,7 @@ class ExportIT {
         .exits(0)
         .says("up to z02's seal to z03", "does not show who holds it");
     assertThat(cluster.ok("verify", directory.resolve("export.jsonl"), "--json").json().keySet())
-        .containsExactly("job", "records", "last_record");
+        .containsExactly("job", "records", "last_record", "confirmed");
     cluster
         .run("verify", directory.resolve("export.jsonl"), "--ask-sink")
         .exits(1)

@@ -1,20 +1,15 @@
 package custody.cli.e2e;
 
 import static custody.cli.e2e.Cluster.eventually;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.Member;
 import custody.api.Site;
 import custody.drill.job.SettlementJob;
 import custody.lineage.Descriptions;
-import custody.transport.Addresses;
 import custody.transport.FederationFile;
-import java.io.IOException;
 import java.nio.file.Files;
-import java.util.ArrayList;
 import java.util.Base64;
-import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -81,7 +76,7 @@ class HttpIT {
 
   private static String post(Member replica, String method, String json) throws Exception {
     Files.writeString(CLUSTER.file("body.json"), json);
-    return curl(
+    return CLUSTER.curl(
         "z01",
         replica,
         "/custody.v1.Zone/" + method,
@@ -96,38 +91,9 @@ class HttpIT {
       throws Exception {
     var answers = new StringBuilder();
     for (Member replica : site(site).getReplicasList()) {
-      answers.append(curl(site, replica, path, options));
+      answers.append(CLUSTER.curl(site, replica, path, options));
     }
     return answers.toString();
-  }
-
-  private static String curl(String site, Member replica, String path, String... options)
-      throws IOException, InterruptedException {
-    Files.writeString(CLUSTER.file("authority.pem"), site(site).getTlsAuthority());
-    String operator = ".custody/" + site + "/operator/";
-    var command =
-        new ArrayList<>(
-            List.of(
-                "curl",
-                "-sS",
-                "--noproxy",
-                "*",
-                "--cacert",
-                "authority.pem",
-                "--cert",
-                operator + "tls.crt",
-                "--key",
-                operator + "tls.key"));
-    command.addAll(List.of(options));
-    command.add("https://" + Addresses.https(replica.getAddress()) + path);
-    var process =
-        new ProcessBuilder(command)
-            .directory(CLUSTER.custody().directory().toFile())
-            .redirectErrorStream(true)
-            .start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    assertThat(process.waitFor()).as(output).isZero();
-    return output;
   }
 
   private static Site site(String name) {

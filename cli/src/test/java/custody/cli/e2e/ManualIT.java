@@ -25,13 +25,17 @@ class ManualIT {
   private static final Pattern EXAMPLE = Pattern.compile("(?s)```sh\n(.*?)```");
   private static final Pattern ADDRESS = Pattern.compile("127\\.0\\.0\\.1:\\d+");
 
+  /** It rightly exits with 1 for as long as a replica lags, as one may on a busy machine. */
+  private static final Pattern STATUS = Pattern.compile("(?m)^ *(custody status[^#\n]*)");
+
   @TempDir Path directory;
 
   @Test
   void everyExampleSucceedsInOrder() throws IOException {
-    String examples = examplesIn("operating.md");
-    assertThat(examples).startsWith("custody up");
-    run(examples);
+    String examples =
+        examplesIn("quick-start.md") + examplesIn("operating.md") + examplesIn("sites.md");
+    assertThat(examples.strip()).startsWith("custody up");
+    run(STATUS.matcher(examples).replaceAll("timeout 120 sh -c 'until $1; do sleep 1; done' "));
   }
 
   /** Its subject is the keys. Other tests open the data that earlier releases wrote. */

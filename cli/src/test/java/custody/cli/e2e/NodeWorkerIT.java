@@ -5,6 +5,7 @@ import static custody.client.CustodyClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import custody.api.Effect;
 import custody.api.Federation;
 import custody.api.Payment;
 import custody.client.CustodyClient;
@@ -72,6 +73,30 @@ class NodeWorkerIT {
           .containsExactly(100L, 100L, 50L);
       eventually(() -> cluster.ok("job", "show", "node-broken").says("failed", "the state needs"));
       cluster.ok("job", "retire", "node-broken");
+    }
+  }
+
+  @Test
+  void netsItsInstructionsThroughAKillAndPaysAtTheCutOff(Cluster cluster) throws IOException {
+    String state = "{\"net\":0,\"cutOffMs\":9000000000000}";
+    try (CustodyClient client = cluster.client()) {
+      try (var _ = worker(cluster, "z01")) {
+        cluster.ok("job", "create", "node-net", "--zone=z01", "--kind=netting", "--state", state);
+        cluster.ok("job", "send", "node-net", "--key=a", "--body=100");
+        eventually(() -> cluster.ok("job", "show", "node-net").says("1 consumed"));
+      }
+      cluster.ok("job", "send", "node-net", "--key=b", "--body=20");
+      try (var _ = worker(cluster, "z01")) {
+        cluster.ok("job", "send", "node-net", "--key=c", "--body=close");
+        eventually(() -> cluster.ok("job", "show", "node-net").says("retired"));
+      }
+      List<Payment> paid = client.sink().payments("node-net").toList();
+      long closedMs = await(client.locate("node-net")).getLive().getNewestMs();
+      assertThat(paid)
+          .flatMap(Payment::getEffectsList)
+          .map(Effect::getAmount)
+          .containsExactly(120L);
+      assertThat(paid.getLast().getTimeMs()).isGreaterThanOrEqualTo(closedMs + 1000);
     }
   }
 

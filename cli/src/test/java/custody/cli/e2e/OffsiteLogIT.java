@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import custody.api.ListPaymentsRequest;
 import custody.api.Payment;
+import custody.api.RecordType;
 import custody.api.Request;
 import custody.cli.local.LedgerCheck;
 import custody.client.CustodyClient;
@@ -16,7 +17,7 @@ import custody.core.sink.Shard;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
 import custody.drill.job.SettlementJob;
-import custody.server.offsite.OffsiteDirectory;
+import custody.server.offsite.OffsiteLocation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,16 +75,28 @@ class OffsiteLogIT {
       Path offsite = processes.layout().offsite();
       await(client.create("z01", "job", SettlementJob.KIND, Map.of(), STATE));
       awaitPayments(client);
+      cluster.ok("job", "create", "ending", "--zone=z01", "--kind=unpaid", "--state=x");
       cluster.run("ledger", "init-offsite", offsite).exits(2).says("already");
       cluster.ok("ledger", "archive", "--older-than=200ms");
 
       Files.move(offsite.resolve("sink/log"), cluster.file("lost"));
       awaitPayments(client);
-      cluster.run("status").exits(1).says("cannot use its off-site log", "readers get no payment");
+      eventually(() ->
+          cluster
+              .run("status")
+              .exits(1)
+              .says("cannot use its off-site log", "readers get no payment"));
       cluster.run("payments", "--timeout=5s").exits(3).says("not in the off-site log");
+      eventually(() -> {
+        cluster.run("job", "retire", "ending", "--timeout=2s").exits(3);
+        assertThat(await(client.sink().heads(List.of("ending"))).getFirst().getHead().getType())
+            .isEqualTo(RecordType.RETIRE);
+      });
+      cluster.run("job", "retire", "ending", "--timeout=2s").exits(3);
 
       cluster.ok("ledger", "init-offsite", offsite);
       eventually(() -> cluster.ok("status", "sink").says("backup of"));
+      cluster.ok("job", "retire", "ending").says("had already ended");
       processes.kill(processes.leader("sink"));
       awaitPayments(client);
 
@@ -97,7 +110,7 @@ class OffsiteLogIT {
   }
 
   private static List<Payment> rebuilt(Path offsite, long after) throws IOException {
-    var storage = new OffsiteDirectory(offsite, "sink").storage();
+    var storage = OffsiteLocation.of(offsite).storage("sink");
     var shard = Rebuild.from(storage, Shard.WHOLE, new MemoryStore());
     var payments = new ArrayList<Payment>();
     for (boolean more = true; more; ) {

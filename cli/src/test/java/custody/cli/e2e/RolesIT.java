@@ -30,17 +30,17 @@ class RolesIT {
   private static final Map<String, String> ALLOWED =
       Map.ofEntries(
           entry(
-              "Zone/(CreateJob|RetireJob|RetryJob|Move|Abort|SetPolicy|StartDrain|UpdateDrain|Close|Reopen|SetRoster|SetSite|Finalize)|Replica/Vouch",
+              "Zone/(CreateJob|RetireJob|RetryJob|PauseJob|UpgradeJob|SetCode|QueryJob|SendToJob|Move|Abort|SetPolicy|StartDrain|UndoDrain|UpdateDrain|Close|Reopen|SetRoster|SetStandbys|RecoverZone|SetSite|Finalize)|Replica/Vouch",
               "z01/operator"),
           entry(
-              "Zone/(Get.*|List.*|PreviewDrain|WatchDrain)|Sink/(ListHeads|GetSink)",
-              ".*/(operator|auditor)"),
-          entry("Sink/GetHeads", ".*/(operator|auditor)|z0./peer"),
-          entry("Sink/ListPayments", "sink/(operator|auditor)"),
+              "Zone/(Get.*|List.*|PreviewDrain|WatchDrain)|Sink/GetSink", ".*/(operator|auditor)"),
+          entry("Sink/(GetHeads|ListHeads|GetTakenRecords)", ".*/(operator|auditor)|z0./peer"),
+          entry("Sink/(ListPayments|ListInDoubt)", "sink/(operator|auditor)"),
           entry(
-              "Sink/(SetSite|AcceptClocks|ExcuseZones|Finalize|ArchivePayments|WriteOff)",
+              "Sink/(SetSite|AcceptClocks|BackUp|ExcuseZones|Finalize|ArchivePayments|WriteOff|OrderTakeover)",
               "sink/operator"),
-          entry("Sink/(Reserve|Advance)", "z0./peer"),
+          entry("Sink/(Reserve|Advance|AddInstructions)", "z0./peer"),
+          entry("Sink/ReportSteps", "z0./(worker|peer)"),
           entry("Sink/Write", "z0./worker"),
           entry("Workers/Attach", "z01/worker"),
           entry("Peers/Link", "z02/peer"),

@@ -104,7 +104,7 @@ class ShardsIT {
       cluster.ok("job", "show", OF_SECOND).says("z02");
 
       cluster.run("lineage", "show", OF_SECOND, "--timeout=2s").exits(3).says("incomplete", SECOND);
-      cluster.run("status").exits(1).says("by 1 job, not counting " + SECOND);
+      eventually(() -> cluster.run("status").exits(1).says("by 1 job, not counting " + SECOND));
       cluster.run("job", "list").exits(3).says(OF_FIRST, OF_SECOND, SECOND);
       cluster.run("payments", "--timeout=10s").exits(3).says(OF_FIRST, SECOND + " is left out");
       cluster

@@ -13,7 +13,7 @@ import custody.drill.LocalPostgres;
 import custody.drill.Node;
 import custody.drill.check.Spread;
 import custody.keys.SiteKeys;
-import custody.server.offsite.OffsiteDirectory;
+import custody.server.offsite.OffsiteLocation;
 import custody.transport.FederationFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -74,7 +74,7 @@ final class SinkBenchmark {
         options.add("--set=offsite=" + layout.offsite());
         Files.createDirectories(layout.offsite());
         for (String shard : plan.shards().sites()) {
-          var _ = new OffsiteDirectory(layout.offsite(), shard).initialize();
+          var _ = OffsiteLocation.of(layout.offsite()).initialize(shard);
         }
       } else {
         options.add("--set=offsite=none");

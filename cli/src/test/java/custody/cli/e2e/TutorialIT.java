@@ -3,11 +3,13 @@ package custody.cli.e2e;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
@@ -61,6 +63,30 @@ class TutorialIT {
           .startsWith("loan-1", Integer.toString(step))
           .endsWith("100", "EUR", (1_000_000 - 100 * step) + " left");
     }
+    assertThat(result.out())
+        .containsSubsequence(
+            "already had the key invoice-1",
+            "net-1: paused",
+            "1 in its inbox",
+            "balance 115",
+            "net-1: resumed",
+            "1 upgraded",
+            "reassign paused=true",
+            "sanctions check",
+            "reassign version=2",
+            "Verified net-1");
+    String[] net =
+        Iterables.getOnlyElement(Files.readAllLines(directory.resolve("loans/net.csv")))
+            .split(",", -1);
+    Instant cutOff = Instant.parse(net[net.length - 1]);
+    assertThat(net).containsSubsequence("north", "south", "119", "EUR");
+    int timeColumn =
+        List.of(
+                Files.readAllLines(directory.resolve("loans/payments.csv"))
+                    .getFirst()
+                    .split(",", -1))
+            .indexOf("time");
+    assertThat(Instant.parse(net[timeColumn])).isAfterOrEqualTo(cutOff);
   }
 
   /** Shares the user's downloads, but neither sees nor replaces what they have installed. */

@@ -63,7 +63,7 @@ class UpgradeIT {
       try (var paths = Files.find(cluster.home(), 4, (path, _) -> path.endsWith("damaged"))) {
         assertThat(paths).isEmpty();
       }
-      cluster.ok("status");
+      eventually(() -> cluster.ok("status"));
     }
   }
 

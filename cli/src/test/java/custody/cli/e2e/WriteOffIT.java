@@ -104,15 +104,13 @@ class WriteOffIT {
           .containsPattern("Stranded jobs that still owe +1\n")
           .doesNotContain("Start it");
       eventually(() -> cluster.ok("status", "--federation", old).says("z02 is written off"));
-      cluster.run("lineage", "show", "gone").exits(3).says("record 0", "z02 is written off");
+      cluster.ok("lineage", "export", "gone", "ended", "--out=gone.jsonl");
+      cluster.ok("verify", "gone.jsonl", "--ask-sink");
       cluster.ok("job", "show", "held", "--federation", old).says("stranded", "desk=fx");
       cluster.ok("job", "show", "ended").says("retired");
       cluster.ok("verify", "held.jsonl", "--ask-sink").says("stranded by the write-off of z02");
-      cluster.run("lineage", "show", "held").exits(3).says("stranded by the write-off of z02");
-      cluster
-          .run("audit", "--federation", old)
-          .exits(3)
-          .says("z02 is written off", "has stranded 1 job,");
+      cluster.ok("lineage", "show", "held").says("stranded by the write-off of z02");
+      cluster.ok("audit", "--federation", old).says("z02 is written off", "has stranded 1 job,");
       assertThat(cluster.ok("job", "list").out()).contains("gone").doesNotContain("held");
     }
   }

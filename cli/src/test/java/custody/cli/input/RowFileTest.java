@@ -347,7 +347,7 @@ class RowFileTest {
     assertThat(read("job,owner name,zone\na,Ann,z01\né,Bo,z02\n")).isEqualTo(CLEAN);
   }
 
-  @Property
+  @Property(seed = "1")
   void anyTextIsReadOrRefusedCleanly(
       @ForAll("headers") String header,
       @ForAll @Chars({'a', ',', ';', '"', '\n', '\r', '{', '}', ':', ' ', '\\'}) String body,

@@ -1,15 +1,20 @@
 package custody.client.audit;
 
+<<<<<<< HEAD
 import custody.api.GetSinkRequest;
 import custody.api.JobInfo;
 import custody.api.Reply;
 import custody.api.Request;
+=======
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.api.SinkJob;
+import custody.api.ZoneInfo;
 import custody.client.audit.AuditReport.Verdict;
 import custody.client.audit.Census.Page;
 import custody.client.audit.Finding.Check;
 import custody.client.audit.ZoneRecords.Scope;
 import custody.lineage.LineageException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +22,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+<<<<<<< HEAD
 import java.util.stream.Collectors;
+=======
+import java.util.TreeMap;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +46,12 @@ final class Audit {
   private long strandedJobs;
   private long records;
 
+<<<<<<< HEAD
   private record Checked(
       int passed, List<Lineage> lineages, List<Finding> holderFindings, Set<String> forked) {}
+=======
+  private record Checked(int passed, List<Lineage> lineages, List<Finding> otherFindings) {}
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
   Audit(Inquiry inquiry, @Nullable String onlyZone) {
     this.inquiry = inquiry;
@@ -71,7 +84,11 @@ final class Audit {
     return new AuditReport(
         findingCount > 0
             ? Verdict.FAILED
+<<<<<<< HEAD
             : unreachable.isEmpty() && incompleteJobs == 0 ? Verdict.PASSED : Verdict.INCOMPLETE,
+=======
+            : inquiry.isComplete() && incompleteJobs == 0 ? Verdict.PASSED : Verdict.INCOMPLETE,
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         jobs,
         incompleteJobs,
         strandedJobs,
@@ -80,7 +97,19 @@ final class Audit {
         trees.checkpoints(),
         findingCount,
         List.copyOf(findings),
-        unreachable);
+        unreachable,
+        recoveredZones());
+  }
+
+  private SortedMap<String, Instant> recoveredZones() {
+    var recovered = new TreeMap<String, Instant>();
+    for (String zone : inquiry.zones()) {
+      ZoneInfo info = inquiry.infoOfZone(zone);
+      if (info.hasRecovery()) {
+        recovered.put(zone, Instant.ofEpochMilli(info.getRecovery().getTimeMs()));
+      }
+    }
+    return recovered;
   }
 
   private TreeCheck.Result checkTrees() {
@@ -91,18 +120,13 @@ final class Audit {
   }
 
   private long jobsAt(String shard) {
-    Reply reply =
-        inquiry.ask(shard, Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()));
-    if (reply == null) {
-      return 0;
-    }
-    inquiry.learnWriteOffs(reply.getGetSink().getFederation());
-    return reply.getGetSink().getJobs();
+    return inquiry.infoOf(shard).getJobs();
   }
 
   private Checked check(Page whole) {
     Page page = onlyZone == null ? whole : whole.only(jobsKnownTo(onlyZone, whole));
     Map<String, Trail> trails = new LineageFetcher(inquiry).trace(page.heads());
+<<<<<<< HEAD
     List<Finding> holderFindings = new HolderCheck(inquiry).run(page);
     Set<String> forked =
         Stream.concat(
@@ -117,6 +141,14 @@ final class Audit {
         trails.values().stream().map(trail -> trail.judge(inquiry)).toList(),
         holderFindings,
         forked);
+=======
+    var otherFindings = new ArrayList<>(new HolderCheck(inquiry).run(page));
+    trails.values().forEach(trail -> trail.lossByWriter().ifPresent(otherFindings::add));
+    return new Checked(
+        whole.heads().size(),
+        trails.values().stream().map(trail -> trail.judge()).toList(),
+        otherFindings);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** The page's jobs that the zone has a record of, or should have. */
@@ -161,7 +193,7 @@ final class Audit {
             report(new Finding(Check.CHAIN, lineage.job(), lineage.problem()));
       }
     }
-    checked.holderFindings().forEach(this::report);
+    checked.otherFindings().forEach(this::report);
   }
 
   private void report(Finding finding) {

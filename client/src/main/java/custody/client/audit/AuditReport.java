@@ -1,5 +1,6 @@
 package custody.client.audit;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.SortedMap;
 
@@ -16,6 +17,8 @@ import java.util.SortedMap;
  * @param findingCount how many faults it found
  * @param findings the first 1,000 of them
  * @param unreachable each site that could not be read, with a reason that names it
+ * @param recovered each zone that was recovered from a restore, and when. The audit does not hold
+ *     it to its earlier tree and records
  */
 public record AuditReport(
     Verdict verdict,
@@ -27,7 +30,8 @@ public record AuditReport(
     long checkpoints,
     long findingCount,
     List<Finding> findings,
-    SortedMap<String, String> unreachable) {
+    SortedMap<String, String> unreachable,
+    SortedMap<String, Instant> recovered) {
 
   /** A fault outweighs a site that could not be read. */
   public enum Verdict {

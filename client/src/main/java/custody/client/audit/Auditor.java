@@ -1,6 +1,7 @@
 package custody.client.audit;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import custody.api.Federation;
 import custody.api.Limits;
@@ -81,6 +82,12 @@ public final class Auditor {
     fetchAll(fetcher::fetch, heads, each);
   }
 
+  /** The same, with the sink's confirmation of each lineage and the standby notes that it needs. */
+  public void exports(List<String> jobs, Consumer<Export> each) {
+    LineageFetcher fetcher = newFetcher();
+    Lists.partition(jobs, Limits.PAGE_ITEMS).forEach(page -> fetcher.exports(page).forEach(each));
+  }
+
   /**
    * Passes on the lineage of every job that has all these labels, ended jobs included, in order of
    * id, on the calling thread.
@@ -94,6 +101,7 @@ public final class Auditor {
     Iterator<SinkJob> heads =
         Iterators.filter(
             Census.everyHead(inquiry),
+<<<<<<< HEAD
             job -> job.hasHead() ? areWanted.test(job.getHead().getLabels()) : !job.getReleased());
     var fetcher = new LineageFetcher(inquiry);
     fetchAll(page -> fetcher.fetch(fetcher.existing(page, areWanted)), heads, each);
@@ -103,6 +111,15 @@ public final class Auditor {
         throw new IncompleteException(why);
       }
     }
+=======
+            job ->
+                job.hasHead()
+                    && Labels.decode(job.getHead().getLabels())
+                        .entrySet()
+                        .containsAll(labels.entrySet()));
+    fetchAll(new LineageFetcher(inquiry), heads, each);
+    inquiry.shards().sites().forEach(inquiry::requireReachable);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private static void fetchAll(
@@ -128,8 +145,13 @@ public final class Auditor {
 
   /**
    * Passes on each Seal that the zone wrote from {@code from} until just before {@code until}, by
+<<<<<<< HEAD
    * its own clock, in the order of its tree. A verdict's date counts too, if it is over a minute
    * from its Seal's.
+=======
+   * its own clock, in the order of its tree. Those that a restore made it forget come last, and
+   * finding them reads every lineage.
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
    *
    * @throws IncompleteException if the zone stops answering or, after the rest, if it was restored
    * @throws custody.lineage.LineageException if a zone sends false evidence
@@ -140,7 +162,7 @@ public final class Auditor {
     if (until.isBefore(from)) {
       throw new IllegalArgumentException("the period ends before it starts; swap its two times");
     }
-    new Departures(inquiry, zone).scan(from, until, each);
+    new Departures(inquiry, zone, from, until).scan(all -> lineagesWith(Map.of(), all), each);
   }
 
   private LineageFetcher newFetcher() {

@@ -9,6 +9,7 @@ import custody.api.CustodyRecord;
 import custody.api.Limits;
 import custody.api.RecordType;
 import custody.api.Span;
+import custody.api.WantedRecord;
 import custody.client.audit.Departure.Outcome;
 import custody.client.audit.ZoneRecords.Scope;
 import custody.lineage.CertifiedRecord;
@@ -16,22 +17,38 @@ import custody.lineage.HashedRecord;
 import custody.lineage.Succession;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+<<<<<<< HEAD
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+=======
+import java.util.stream.Stream;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
-/** Finds a zone's Seals and their verdicts. */
+/**
+ * Finds a zone's Seals of one period, and their verdicts. The sink supplies those that a restored
+ * zone has forgotten.
+ */
 final class Departures {
+  private static final Set<RecordType> VERDICTS = Set.of(RecordType.ADMIT, RecordType.ABORT);
+
   private final Inquiry inquiry;
   private final String zone;
+  private final Instant from;
+  private final Instant until;
 
-  Departures(Inquiry inquiry, String zone) {
+  Departures(Inquiry inquiry, String zone, Instant from, Instant until) {
     this.inquiry = inquiry;
     this.zone = zone;
+    this.from = from;
+    this.until = until;
   }
 
+<<<<<<< HEAD
   void scan(Instant from, Instant until, Consumer<Departure> each) {
     var period = new Period(inquiry, zone, from, until);
     period.read(records -> {
@@ -46,6 +63,73 @@ final class Departures {
     if (!doubt.isEmpty()) {
       throw new IncompleteException(doubt);
     }
+=======
+  /** It calls {@code everyLineage} only if the zone's tree may lack a Seal, since that is slow. */
+  void scan(Consumer<Consumer<Lineage>> everyLineage, Consumer<Departure> each) {
+    boolean mayLackSeals = Restores.mayHaveForgotten(inquiry.infoOfZone(zone), from);
+    var inTree = new HashSet<ByteString>();
+    new Period(inquiry, zone, from, until)
+        .read(records -> {
+          List<HashedRecord> seals =
+              records.stream().filter(it -> it.record().getType() == RecordType.SEAL).toList();
+          Map<ByteString, HashedRecord> successors = successorsOf(seals);
+          addForgottenVerdicts(seals, successors);
+          seals.forEach(seal -> each.accept(departure(seal, successors)));
+          if (mayLackSeals) {
+            seals.forEach(seal -> inTree.add(seal.hash()));
+          }
+        });
+    if (mayLackSeals) {
+      everyLineage.accept(lineage -> forgottenIn(lineage, inTree).forEach(each));
+    }
+  }
+
+  private Stream<Departure> forgottenIn(Lineage lineage, Set<ByteString> inTree) {
+    if (!lineage.isVerified()) {
+      throw new IncompleteException(
+          "%s was restored from a backup, and the lineage of %s does not verify: %s"
+              .formatted(zone, lineage.job(), lineage.problem()));
+    }
+    var verdicts = new HashMap<ByteString, HashedRecord>();
+    addVerdicts(lineage.records(), verdicts);
+    return lineage.records().stream()
+        .map(CertifiedRecord::hashed)
+        .filter(it -> isWantedSeal(it.record()) && !inTree.contains(it.hash()))
+        .map(seal -> departure(seal, verdicts));
+  }
+
+  private boolean isWantedSeal(CustodyRecord record) {
+    Instant time = Instant.ofEpochMilli(record.getTimeMs());
+    return record.getType() == RecordType.SEAL
+        && record.getZone().equals(zone)
+        && !time.isBefore(from)
+        && time.isBefore(until);
+  }
+
+  /** A restored destination may also have given a second verdict, which the sink's replaces. */
+  private void addForgottenVerdicts(
+      List<HashedRecord> seals, Map<ByteString, HashedRecord> verdicts) {
+    seals.stream()
+        .map(HashedRecord::record)
+        .filter(seal -> Restores.mayHaveForgotten(inquiry.infoOfZone(seal.getPeer()), Instant.MIN))
+        .map(seal ->
+            WantedRecord.newBuilder()
+                .setJob(seal.getJob())
+                .setPosition(seal.getPosition() + 1)
+                .build())
+        .collect(groupingBy(wanted -> inquiry.shards().siteOf(wanted.getJob())))
+        .forEach((shard, wanted) -> {
+          addVerdicts(SinkRecords.fetch(inquiry, shard, wanted), verdicts);
+          inquiry.requireReachable(shard);
+        });
+  }
+
+  private static void addVerdicts(
+      List<CertifiedRecord> records, Map<ByteString, HashedRecord> bySeal) {
+    records.stream()
+        .filter(it -> VERDICTS.contains(it.record().getType()))
+        .forEach(it -> bySeal.put(it.record().getPrevious(), it.hashed()));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Where the two zones' clocks disagree about a move, either may be the right one. */

@@ -102,6 +102,9 @@ final class HolderCheck {
           ? null
           : zone + " has it as disputed: the sink took another branch of its chain";
     }
+    if (info.getStatus() == JobInfo.Status.LOST) {
+      return zone + " has lost its state in a restore, so it pays nowhere";
+    }
     if (Succession.opensEpoch(head.getType())
         && head.getZone().equals(zone)
         && info.getEpoch() < head.getEpoch()) {
@@ -146,7 +149,8 @@ final class HolderCheck {
   private static boolean holds(JobInfo info) {
     return switch (info.getStatus()) {
       case WAITING, RUNNING, FAILED -> true;
-      case SEALED, DEPARTED, RETIRED, DISPUTED, STRANDED, STATUS_UNSPECIFIED, UNRECOGNIZED -> false;
+      case SEALED, DEPARTED, RETIRED, DISPUTED, STRANDED, LOST, STATUS_UNSPECIFIED, UNRECOGNIZED ->
+          false;
     };
   }
 }

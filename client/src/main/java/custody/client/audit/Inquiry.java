@@ -1,8 +1,10 @@
 package custody.client.audit;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.groupingBy;
 
+<<<<<<< HEAD
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -10,12 +12,25 @@ import com.google.protobuf.ByteString;
 import custody.api.Federation;
 import custody.api.GetHeadsRequest;
 import custody.api.GetZoneRequest;
+=======
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import custody.api.CustodyRecord;
+import custody.api.Federation;
+import custody.api.GetHeadsRequest;
+import custody.api.GetSinkRequest;
+import custody.api.GetZoneRequest;
+import custody.api.HeadsReply;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Shards;
+import custody.api.SinkInfo;
 import custody.api.SinkJob;
 import custody.api.Site;
+import custody.api.ZoneInfo;
 import custody.lineage.Rosters;
 import java.time.Duration;
 import java.util.Collection;
@@ -32,6 +47,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +69,9 @@ final class Inquiry {
   private final Duration patience;
   private final Set<String> writtenOff = ConcurrentHashMap.newKeySet();
   private final Map<String, String> unreachable = new ConcurrentHashMap<>();
+  private final Set<String> lost = ConcurrentHashMap.newKeySet();
+  private final Map<String, Supplier<SinkInfo>> shardInfos;
+  private final Map<String, Supplier<ZoneInfo>> zoneInfos;
 
   private final LoadingCache<String, Boolean> restored =
       CacheBuilder.newBuilder().build(CacheLoader.from(this::askIfRestored));
@@ -63,11 +82,55 @@ final class Inquiry {
     this.shards = Shards.of(federation);
     this.rosters = rosters;
     this.patience = patience;
+    this.shardInfos = Maps.toMap(shards.sites(), shard -> Suppliers.memoize(() -> describe(shard)));
+    this.zoneInfos = Maps.toMap(zones, zone -> Suppliers.memoize(() -> describeZone(zone)));
     learnWriteOffs(federation);
   }
 
+  /**
+   * What the shard says of itself, which is asked once. No zone that it has lost is asked again.
+   */
+  SinkInfo infoOf(String shard) {
+    return requireNonNull(shardInfos.get(shard)).get();
+  }
+
+  private SinkInfo describe(String shard) {
+    Reply reply = ask(shard, Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()));
+    SinkInfo info = reply == null ? SinkInfo.getDefaultInstance() : reply.getGetSink();
+    info.getAbsencesList().forEach(it -> leaveOut(it.getZone(), " is absent"));
+    info.getDeclaredLostList().forEach(it -> leaveOut(it.getZone(), " is declared lost"));
+    learnWriteOffs(info.getFederation());
+    return info;
+  }
+
+  /** What the zone says of itself, which is asked once. It is empty if the zone is unreachable. */
+  ZoneInfo infoOfZone(String zone) {
+    return zoneInfos.getOrDefault(zone, ZoneInfo::getDefaultInstance).get();
+  }
+
+  private ZoneInfo describeZone(String zone) {
+    Reply reply = ask(zone, Request.newBuilder().setGetZone(GetZoneRequest.getDefaultInstance()));
+    return reply == null ? ZoneInfo.getDefaultInstance() : reply.getGetZone();
+  }
+
+  /** Z4: whether the zone has been recovered from a restore since the record was written. */
+  boolean wasRecoveredSince(String zone, CustodyRecord record) {
+    ZoneInfo info = infoOfZone(zone);
+    return info.hasRecovery() && record.getTimeMs() <= info.getRecovery().getTimeMs();
+  }
+
+  private void leaveOut(String zone, String why) {
+    lost.add(zone);
+    unreachable.put(zone, zone + why);
+  }
+
+  /** Whether it has read every site that it needed, apart from zones that are known to be lost. */
+  boolean isComplete() {
+    return lost.containsAll(unreachable.keySet());
+  }
+
   /** The sink may know of write-offs that the federation file does not. */
-  void learnWriteOffs(Federation known) {
+  private void learnWriteOffs(Federation known) {
     known.getZonesList().stream()
         .filter(Site::getWrittenOff)
         .forEach(zone -> writeOff(zone.getName()));
@@ -75,7 +138,7 @@ final class Inquiry {
 
   private void writeOff(String zone) {
     writtenOff.add(zone);
-    unreachable.put(zone, zone + " is written off");
+    leaveOut(zone, " is written off");
   }
 
   boolean isWrittenOff(String zone) {
@@ -134,26 +197,39 @@ final class Inquiry {
 
   /** What the sink has for each job, leaving out those whose shard is unreachable. */
   List<SinkJob> heads(Collection<String> jobs) {
-    Map<String, List<String>> byShard = jobs.stream().collect(groupingBy(shards::siteOf));
-    return concurrently(byShard.entrySet(), part -> headsAt(part.getKey(), part.getValue()))
-        .stream()
-        .flatMap(List::stream)
-        .toList();
+    return jobsIn(headsByShard(jobs, /* confirm= */ false));
   }
 
-  private List<SinkJob> headsAt(String shard, List<String> jobs) {
-    var request = GetHeadsRequest.newBuilder().addAllJobs(jobs);
+  static List<SinkJob> jobsIn(Map<String, HeadsReply> replies) {
+    return replies.values().stream().flatMap(reply -> reply.getJobsList().stream()).toList();
+  }
+
+  /** The reply of each of these jobs' shards. It is empty if the shard is unreachable. */
+  Map<String, HeadsReply> headsByShard(Collection<String> jobs, boolean confirm) {
+    Map<String, List<String>> byShard = jobs.stream().collect(groupingBy(shards::siteOf));
+    return ImmutableMap.copyOf(
+        concurrently(
+            byShard.entrySet(),
+            part -> Map.entry(part.getKey(), headsAt(part.getKey(), part.getValue(), confirm))));
+  }
+
+  private HeadsReply headsAt(String shard, List<String> jobs, boolean confirm) {
+    var request = GetHeadsRequest.newBuilder().addAllJobs(jobs).setConfirm(confirm);
     Reply reply = ask(shard, Request.newBuilder().setGetHeads(request));
     if (reply == null) {
-      return List.of();
+      return HeadsReply.getDefaultInstance();
     }
     List<SinkJob> heads = reply.getGetHeads().getJobsList();
     heads.stream().map(SinkJob::getStrandedBy).filter(not(String::isEmpty)).forEach(this::writeOff);
+<<<<<<< HEAD
     heads.stream()
         .map(SinkJob::getDeclaredLost)
         .filter(not(String::isEmpty))
         .forEach(zone -> unreachable.putIfAbsent(zone, zone + " is declared lost"));
     return heads;
+=======
+    return reply.getGetHeads();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Repeats an attempt until it succeeds or the patience runs out, and says which. */
@@ -172,6 +248,7 @@ final class Inquiry {
     return unreachable.get(site);
   }
 
+<<<<<<< HEAD
   /**
    * Why a record may exist though this zone, which would have written it, gave none. If this is
    * empty, there is none. Every "no" of an auditor rests on this.
@@ -190,6 +267,13 @@ final class Inquiry {
   private boolean askIfRestored(String zone) {
     Reply reply = ask(zone, Request.newBuilder().setGetZone(GetZoneRequest.getDefaultInstance()));
     return reply != null && !reply.getGetZone().getRestored().isEmpty();
+=======
+  void requireReachable(String site) {
+    String why = whyUnreachable(site);
+    if (why != null) {
+      throw new IncompleteException(why);
+    }
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   SortedMap<String, String> unreachable() {

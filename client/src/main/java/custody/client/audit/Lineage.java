@@ -113,7 +113,10 @@ public record Lineage(
     return refused;
   }
 
-  /** Writes a verified lineage in the form that {@code ExportVerifier} checks offline. */
+  /**
+   * Writes a verified lineage as an unconfirmed export. {@link Auditor#exports} gives confirmed
+   * ones.
+   */
   public void export(Writer out) throws IOException {
     ExportWriter.write(verifiedHead(), records, out);
   }
@@ -219,7 +222,7 @@ public record Lineage(
         .toList();
   }
 
-  private Head verifiedHead() {
+  Head verifiedHead() {
     if (head == null || !isVerified()) {
       throw new IllegalStateException("the lineage of " + job + " is not verified: " + problem);
     }

@@ -4,10 +4,17 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import custody.api.HeadsReply;
 import custody.api.Limits;
 import custody.api.RecordType;
 import custody.api.SinkJob;
+<<<<<<< HEAD
 import custody.client.Polling;
+=======
+import custody.api.WantedRecord;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.client.audit.Lineage.Status;
 import custody.client.audit.ZoneRecords.Scope;
 import custody.lineage.CertifiedRecord;
@@ -22,6 +29,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+<<<<<<< HEAD
+=======
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +47,7 @@ final class LineageFetcher {
   private final Inquiry inquiry;
 
   private record Answer(
-      String zone, List<String> jobs, List<CertifiedRecord> records, @Nullable String fault) {}
+      String site, List<String> jobs, List<CertifiedRecord> records, @Nullable String fault) {}
 
   LineageFetcher(Inquiry inquiry) {
     this.inquiry = inquiry;
@@ -46,16 +58,37 @@ final class LineageFetcher {
    * refuses.
    */
   List<SinkJob> heads(List<String> jobs) {
+    requireIds(jobs);
+    return inOrder(jobs, inquiry.heads(jobs));
+  }
+
+  /** One export for each job, in order. The sink signs the very heads that the lineages end at. */
+  Stream<Export> exports(List<String> jobs) {
+    requireIds(jobs);
+    Map<String, HeadsReply> replies = inquiry.headsByShard(jobs, /* confirm= */ true);
+    Map<String, Exporter> exporters = Map.copyOf(Maps.transformEntries(replies, Exporter::new));
+    return Streams.stream(new HeadPages(inOrder(jobs, Inquiry.jobsIn(replies)).iterator()))
+        .gather(Gatherers.mapConcurrent(HeadPages.IN_FLIGHT, this::fetch))
+        .flatMap(List::stream)
+        .map(it ->
+            Objects.requireNonNull(exporters.get(inquiry.shards().siteOf(it.job()))).export(it));
+  }
+
+  private static void requireIds(List<String> jobs) {
     if (jobs.stream().anyMatch(job -> job.isEmpty() || job.length() > Limits.NAME_CHARS)) {
       throw new IllegalArgumentException("a job id has 1 to " + Limits.NAME_CHARS + " characters");
     }
+  }
+
+  private static List<SinkJob> inOrder(List<String> jobs, List<SinkJob> rows) {
     var found = new HashMap<String, SinkJob>();
-    inquiry.heads(jobs).forEach(job -> found.put(job.getJob(), job));
+    rows.forEach(job -> found.put(job.getJob(), job));
     return jobs.stream()
         .map(job -> found.getOrDefault(job, SinkJob.newBuilder().setJob(job).build()))
         .toList();
   }
 
+<<<<<<< HEAD
   /**
    * Leaves out the ids that are only reserved. A job whose Create the sink lacks stays, if its
    * labels are wanted or its zone cannot be asked.
@@ -88,25 +121,38 @@ final class LineageFetcher {
   }
 
   /** One lineage for each job, in order. */
+=======
+  /** One lineage for each job, in order. It waits for no zone once a chain is whole. */
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   List<Lineage> fetch(List<SinkJob> jobs) {
-    Map<String, Trail> trails = trace(jobs);
+    Map<String, Trail> trails = trace(jobs, Trail::hasGap);
     return jobs.stream()
         .map(job ->
             job.hasHead()
-                ? Objects.requireNonNull(trails.get(job.getJob())).judge(inquiry)
+                ? Objects.requireNonNull(trails.get(job.getJob())).judge()
                 : headless(job))
         .toList();
   }
 
-  /** A trail for each job that has a head. */
+  /** A trail for each job that has a head. It waits for each zone to give all that it wrote. */
   Map<String, Trail> trace(List<SinkJob> jobs) {
+    return trace(jobs, _ -> true);
+  }
+
+  private Map<String, Trail> trace(List<SinkJob> jobs, Predicate<Trail> isWorthWaiting) {
     var trails = new LinkedHashMap<String, Trail>();
     jobs.stream()
         .filter(SinkJob::hasHead)
+<<<<<<< HEAD
         .forEach(job -> trails.put(job.getJob(), new Trail(job, inquiry.voidedAborts)));
+=======
+        .forEach(job -> trails.put(job.getJob(), new Trail(inquiry, job)));
+    // A zone that a shard knows to be lost is not waited for.
+    var _ = Inquiry.concurrently(byShard(trails).keySet(), inquiry::infoOf);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     followLeads(trails);
     // A new leader serves a record only once it has a certificate of its own that covers it.
-    var _ = inquiry.persist(() -> fillGaps(trails));
+    var _ = inquiry.persist(() -> fillGaps(trails, isWorthWaiting));
     return trails;
   }
 
@@ -118,22 +164,49 @@ final class LineageFetcher {
     } while (asked);
   }
 
-  /** Returns whether every zone that answers has given all that it wrote. */
-  private boolean fillGaps(Map<String, Trail> trails) {
+  /** Returns whether no zone that answers still owes a record that is worth waiting for. */
+  private boolean fillGaps(Map<String, Trail> trails, Predicate<Trail> isWorthWaiting) {
     ask(trails, Scope.OWN, this::debtors);
     followLeads(trails);
+    askSink(trails);
     ask(trails, Scope.WITH_COPIES, trail -> trail.takeNeedOfCopies() ? inquiry.zones() : List.of());
     // Copies can lead on to zones whose part of the chain was hidden behind an unreachable one.
     followLeads(trails);
-    return trails.values().stream().allMatch(trail -> debtors(trail).isEmpty());
+    return trails.values().stream()
+        .filter(isWorthWaiting)
+        .allMatch(trail -> debtors(trail).isEmpty());
+  }
+
+  private Map<String, List<Trail>> byShard(Map<String, Trail> trails) {
+    return trails.values().stream().collect(groupingBy(it -> inquiry.shards().siteOf(it.job())));
+  }
+
+  /** Z6: a shard has every record that it took since it was finalized. */
+  private void askSink(Map<String, Trail> trails) {
+    var shards = Maps.filterKeys(byShard(trails), shard -> inquiry.infoOf(shard).getFormat() >= 5);
+    add(
+        Inquiry.concurrently(shards.entrySet(), it -> askShard(it.getKey(), it.getValue())),
+        trails);
+  }
+
+  private Answer askShard(String shard, List<Trail> trails) {
+    List<WantedRecord> wanted =
+        trails.stream().flatMap(trail -> trail.takeNeedsOfSink().stream()).toList();
+    List<String> jobs = wanted.stream().map(WantedRecord::getJob).distinct().toList();
+    return answerOf(shard, jobs, () -> SinkRecords.fetch(inquiry, shard, wanted));
   }
 
   /** A restored zone will never give what it has forgotten, so it is not waited for. */
   private List<String> debtors(Trail trail) {
+<<<<<<< HEAD
     Set<String> zones = trail.withheld(inquiry).keySet();
     return zones.isEmpty() || trail.isBroken()
         ? List.of()
         : zones.stream().filter(zone -> !inquiry.isRestored(zone)).toList();
+=======
+    Set<String> zones = trail.withheld().keySet();
+    return zones.isEmpty() || trail.isBroken() ? List.of() : List.copyOf(zones);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /**
@@ -146,12 +219,18 @@ final class LineageFetcher {
             .flatMap(
                 trail -> zonesOf.apply(trail).stream().map(zone -> Map.entry(zone, trail.job())))
             .collect(groupingBy(Map.Entry::getKey, mapping(Map.Entry::getValue, toList())));
-    for (Answer answer :
-        Inquiry.concurrently(jobsByZone.entrySet(), e -> ask(e.getKey(), e.getValue(), scope))) {
+    add(
+        Inquiry.concurrently(jobsByZone.entrySet(), e -> ask(e.getKey(), e.getValue(), scope)),
+        trails);
+    return !jobsByZone.isEmpty();
+  }
+
+  private static void add(List<Answer> answers, Map<String, Trail> trails) {
+    for (Answer answer : answers) {
       for (CertifiedRecord record : answer.records()) {
         Trail trail = trails.get(record.record().getJob());
         if (trail != null) {
-          trail.add(record, answer.zone());
+          trail.add(record, answer.site());
         }
       }
       String fault = answer.fault();
@@ -159,14 +238,18 @@ final class LineageFetcher {
         answer.jobs().forEach(job -> Objects.requireNonNull(trails.get(job)).reject(fault));
       }
     }
-    return !jobsByZone.isEmpty();
   }
 
   private Answer ask(String zone, List<String> jobs, Scope scope) {
+    return answerOf(zone, jobs, () -> ZoneRecords.fetch(inquiry, zone, jobs, scope));
+  }
+
+  private static Answer answerOf(
+      String site, List<String> jobs, Supplier<List<CertifiedRecord>> fetch) {
     try {
-      return new Answer(zone, jobs, ZoneRecords.fetch(inquiry, zone, jobs, scope), null);
+      return new Answer(site, jobs, fetch.get(), null);
     } catch (LineageException e) {
-      return new Answer(zone, jobs, List.of(), e.getMessage());
+      return new Answer(site, jobs, List.of(), e.getMessage());
     }
   }
 

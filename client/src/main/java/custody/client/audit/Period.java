@@ -116,7 +116,7 @@ record Period(Inquiry inquiry, String zone, Instant from, Instant until) {
       Rosters.find(ZoneRecords.rosters(inquiry, page), zone, certificate.getRosterVersion())
           .check(certificate);
       Proofs.checkInclusion(
-          Roster.leafHash(inquiry.rosters().open(leaf.getRoster()).note()),
+          Roster.leafHash(signedText(leaf)),
           leaf.getIndex(),
           certificate.getSize(),
           certificate.getRoot(),
@@ -130,9 +130,15 @@ record Period(Inquiry inquiry, String zone, Instant from, Instant until) {
     }
   }
 
+  private String signedText(RosterLeaf leaf) {
+    return leaf.getStandbyNote().isEmpty()
+        ? inquiry.rosters().open(leaf.getRoster()).note()
+        : inquiry.rosters().openStandbyNote(leaf.getStandbyNote()).note();
+  }
+
   private void requireWholeTree(Certificate certificate, RecordsReply page) {
     if (!certificate.getZone().equals(zone) || certificate.getSize() != page.getSize()) {
-      throw new LineageException(zone + " lists its records under another tree's certificate");
+      throw new LineageException(zone + " lists its records under another tree's checkpoint");
     }
   }
 }

@@ -7,6 +7,7 @@ import custody.api.CustodyRecord;
 import custody.api.Head;
 import custody.api.RecordType;
 import custody.api.SinkJob;
+import custody.api.WantedRecord;
 import custody.client.audit.Lineage.Status;
 import custody.lineage.CertifiedRecord;
 import custody.lineage.Chain;
@@ -18,17 +19,24 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What has been found of one job's chain, traced back from the sink's head by its hashes. */
 final class Trail {
+<<<<<<< HEAD
   private static final Comparator<CertifiedRecord> BY_POSITION =
       Comparator.comparingLong(it -> it.record().getPosition());
 
+=======
+  private final Inquiry inquiry;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private final Head head;
   private final String strandedBy;
   private final String declaredLost;
@@ -59,6 +67,7 @@ final class Trail {
   private final List<String> leads = new ArrayList<>();
   private @Nullable String falseEvidence;
   private boolean hasSoughtCopies;
+  private boolean hasAskedSink;
 
   /** The newest record that is not yet traced, or null once the trail has reached its start. */
   private @Nullable Wanted wanted;
@@ -74,8 +83,13 @@ final class Trail {
     }
   }
 
+<<<<<<< HEAD
   Trail(SinkJob job, Set<ByteString> voidedAborts) {
     this.voidedAborts = voidedAborts;
+=======
+  Trail(Inquiry inquiry, SinkJob job) {
+    this.inquiry = inquiry;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     head = job.getHead();
     end = head;
     strandedBy = job.getStrandedBy();
@@ -158,7 +172,23 @@ final class Trail {
     falseEvidence = problem;
   }
 
+<<<<<<< HEAD
   /** Whether copies might fill a gap, or excuse a fork. It says so once. */
+=======
+  /** The records to ask the sink for, if the zones have left a gap. It gives them once. */
+  List<WantedRecord> takeNeedsOfSink() {
+    if (wanted == null || falseEvidence != null || hasAskedSink) {
+      return List.of();
+    }
+    hasAskedSink = true;
+    // A record that was found before the gap may be of another branch, so all are asked for.
+    return LongStream.rangeClosed(0, wanted.position())
+        .mapToObj(position -> WantedRecord.newBuilder().setJob(job()).setPosition(position).build())
+        .toList();
+  }
+
+  /** Whether there is a gap that copies might fill. It says so once. */
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   boolean takeNeedOfCopies() {
     boolean needed =
         (wanted != null || mayForkAtAnAbort()) && falseEvidence == null && !hasSoughtCopies;
@@ -166,6 +196,7 @@ final class Trail {
     return needed;
   }
 
+<<<<<<< HEAD
   private boolean mayForkAtAnAbort() {
     return (found.size() > traced.size() && found.values().stream().anyMatch(Trail::isReturn))
         || later.values().stream().anyMatch(it -> isReturn(it) && !isInSequel(it));
@@ -185,6 +216,13 @@ final class Trail {
     List<CustodyRecord> excused = abortsOnBackups().map(CertifiedRecord::record).toList();
     onlyCopied.values().stream()
         .filter(copy -> !excused.contains(copy))
+=======
+  /** For each zone that answers, the position of a record that it should have and has not given. */
+  SortedMap<String, Long> withheld() {
+    var byWriter = new TreeMap<String, Long>();
+    onlyCopied.values().stream()
+        .filter(copy -> !inquiry.wasRecoveredSince(copy.getZone(), copy))
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         .forEach(copy -> byWriter.merge(copy.getZone(), copy.getPosition(), Math::max));
     if (wanted != null && !inquiry.voidedAborts.contains(wanted.hash())) {
       byWriter.put(wanted.writer(), wanted.position());
@@ -193,15 +231,19 @@ final class Trail {
     return byWriter;
   }
 
+  boolean hasGap() {
+    return wanted != null;
+  }
+
   /** Whether no further record could mend it. */
   boolean isBroken() {
     return falseEvidence != null || forkIn(records()) != null;
   }
 
-  Lineage judge(Inquiry inquiry) {
+  Lineage judge() {
     List<CertifiedRecord> records = records();
     Fork fork = forkIn(records);
-    SortedMap<String, Long> withheld = withheld(inquiry);
+    SortedMap<String, Long> withheld = withheld();
     if (falseEvidence != null) {
       return lineage(Status.BROKEN, falseEvidence, records);
     } else if (fork != null) {
@@ -210,11 +252,8 @@ final class Trail {
           ? lineage(
               Status.INCOMPLETE, culprit + " gave it a second branch, and is written off", records)
           : lineage(Status.BROKEN, fork.toString(), records);
-    } else if (!withheld.isEmpty()) {
-      String problem =
-          "record %d is missing: %s wrote it and no longer has it"
-              .formatted(withheld.firstEntry().getValue(), withheld.firstKey());
-      return lineage(Status.BROKEN, problem, records);
+    } else if (wanted != null && !withheld.isEmpty()) {
+      return lineage(Status.BROKEN, describeLoss(withheld), records);
     } else if (wanted != null) {
       String why =
           inquiry.voidedAborts.contains(wanted.hash())
@@ -237,6 +276,19 @@ final class Trail {
                 .map(it -> overruledBranch(it, inquiry))
                 .toList())
         : lineage(Status.BROKEN, fault, records);
+  }
+
+  /** A zone that has lost a record is at fault, even if copies make the chain whole. */
+  Optional<Finding> lossByWriter() {
+    SortedMap<String, Long> withheld = withheld();
+    return wanted != null || withheld.isEmpty() || isBroken()
+        ? Optional.empty()
+        : Optional.of(new Finding(Finding.Check.CHAIN, job(), describeLoss(withheld)));
+  }
+
+  private static String describeLoss(SortedMap<String, Long> withheld) {
+    return "record %d is missing: %s wrote it and no longer has it"
+        .formatted(withheld.firstEntry().getValue(), withheld.firstKey());
   }
 
   /** The zone that signed two records for one place, which may be before all that were found. */
@@ -264,6 +316,7 @@ final class Trail {
     return lineage(status, problem, records, Sequel.NONE, List.of());
   }
 
+<<<<<<< HEAD
   private Lineage lineage(
       Status status,
       String problem,
@@ -356,6 +409,57 @@ final class Trail {
 
   private List<CertifiedRecord> everyBranch() {
     return found.values().stream().sorted(BY_POSITION).toList();
+=======
+  /**
+   * Leaves out what honest zones may have signed in vain: a Takeover that the sink refused, and any
+   * record that a Takeover in the sink's chain took the place of. It also leaves out the false
+   * branches of a zone that has since been recovered.
+   */
+  private List<CertifiedRecord> records() {
+    var takeovers = new ArrayList<CustodyRecord>();
+    var taken = new HashMap<Long, CustodyRecord>();
+    for (CertifiedRecord at = found.get(head.getHash());
+        at != null;
+        at = found.get(at.record().getPrevious())) {
+      taken.put(at.record().getPosition(), at.record());
+      if (at.record().getType() == RecordType.TAKEOVER) {
+        takeovers.add(at.record());
+      }
+    }
+    Predicate<CustodyRecord> isVoid =
+        record ->
+            (record.getType() == RecordType.TAKEOVER && !takeovers.contains(record))
+                || takeovers.stream()
+                    .anyMatch(it ->
+                        it.getPosition() <= record.getPosition()
+                            && it.getEpoch() > record.getEpoch());
+    return found.values().stream()
+        .filter(it -> !isVoid.test(it.record()) && !isOfRecoveredFork(it.record(), taken))
+        .sorted(Comparator.comparingLong(r -> r.record().getPosition()))
+        .toList();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+  }
+
+  /**
+   * Z4: whether the record's branch left the sink's where a zone wrote two records, one of them
+   * before its recovery.
+   */
+  private boolean isOfRecoveredFork(CustodyRecord record, Map<Long, CustodyRecord> taken) {
+    if (wanted != null) {
+      return false;
+    }
+    CustodyRecord first = null;
+    for (CustodyRecord at = record; at != null && !at.equals(taken.get(at.getPosition())); ) {
+      first = at;
+      CertifiedRecord previous = found.get(at.getPrevious());
+      at = previous == null ? null : previous.record();
+    }
+    CustodyRecord rival = first == null ? null : taken.get(first.getPosition());
+    if (first == null || rival == null) {
+      return false;
+    }
+    String culprit = culpritOf(new Fork(first, rival));
+    return inquiry.wasRecoveredSince(culprit, first) || inquiry.wasRecoveredSince(culprit, rival);
   }
 
   private static @Nullable Fork forkIn(List<CertifiedRecord> sorted) {
@@ -387,7 +491,7 @@ final class Trail {
     }
     String writer =
         switch (record.getType()) {
-          case ADMIT, ABORT, RETURN -> record.getPeer();
+          case ADMIT, ABORT, RETURN, TAKEOVER -> record.getPeer();
           case CREATE, SEAL, REASSIGN, RETIRE, RECORD_TYPE_UNSPECIFIED, UNRECOGNIZED ->
               record.getZone();
         };

@@ -4,7 +4,6 @@ import custody.api.Alarm;
 import custody.api.Certificate;
 import custody.api.ConsistencyReply;
 import custody.api.GetConsistencyRequest;
-import custody.api.GetZoneRequest;
 import custody.api.LinkInfo;
 import custody.api.Reply;
 import custody.api.Request;
@@ -32,7 +31,7 @@ final class TreeCheck {
   Result run(List<String> zones) {
     var findings = new ArrayList<Finding>();
     var kept = new ArrayList<Kept>();
-    List<ZoneInfo> infos = Inquiry.concurrently(inquiry.zones(), this::describe);
+    List<ZoneInfo> infos = Inquiry.concurrently(inquiry.zones(), inquiry::infoOfZone);
     for (int i = 0; i < infos.size(); i++) {
       String keeper = inquiry.zones().get(i);
       String restored = infos.get(i).getRestored();
@@ -59,12 +58,6 @@ final class TreeCheck {
         kept.stream().filter(one -> inquiry.whyUnreachable(one.zone()) == null).count(), findings);
   }
 
-  private ZoneInfo describe(String zone) {
-    Reply reply =
-        inquiry.ask(zone, Request.newBuilder().setGetZone(GetZoneRequest.getDefaultInstance()));
-    return reply == null ? ZoneInfo.getDefaultInstance() : reply.getGetZone();
-  }
-
   private Optional<Finding> check(Kept kept) {
     Certificate old = kept.checkpoint();
     ConsistencyReply reply = proveFrom(kept);
@@ -81,7 +74,7 @@ final class TreeCheck {
       Proofs.checkConsistency(
           old.getSize(), old.getRoot(), now.getSize(), now.getRoot(), reply.getProofList());
       if (!now.getZone().equals(kept.zone())) {
-        throw new LineageException("it answered with a certificate of " + now.getZone());
+        throw new LineageException("it answered with a checkpoint of " + now.getZone());
       }
       inquiry.rosters().open(reply.getRoster()).check(now);
       return Optional.empty();

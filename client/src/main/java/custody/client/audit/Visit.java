@@ -36,19 +36,31 @@ public record Visit(
     String wentTo,
     Dates dates) {
 
+<<<<<<< HEAD
   /** How a visit ended. In the last three it paid nothing there, but its state may have arrived. */
+=======
+  /**
+   * How a visit ended. In the last three the job never ran there, but its state may have arrived.
+   */
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   public enum Outcome {
     STILL_THERE,
     MOVED,
+    TAKEN_OVER,
     RETIRED,
     /** It was sent to the zone, which has given no verdict. */
     OFFERED,
     /** It was sent to the zone, which refused it. */
     REFUSED,
+<<<<<<< HEAD
     /**
      * The zone had or was sent a copy on an {@link OverruledBranch}. No record dates its erasure.
      */
     OVERRULED
+=======
+    /** The zone was a standby of the holder in {@code cameFrom}, so it may have had a copy. */
+    STANDBY
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Whether any of it may lie between {@code start} and just before {@code end}, by any clock. */
@@ -59,6 +71,7 @@ public record Visit(
   /** The visits of one chain, in the order in which they began. */
   static List<Visit> along(List<CustodyRecord> chain, Lifetime life) {
     var visits = new ArrayList<Visit>();
+<<<<<<< HEAD
     for (int i = 0; i < chain.size(); i++) {
       RecordType type = chain.get(i).getType();
       CustodyRecord next = i + 1 < chain.size() ? chain.get(i + 1) : null;
@@ -66,6 +79,42 @@ public record Visit(
         visits.add(stay(chain, i, life));
       } else if (type == SEAL && (next == null || next.getType() == ABORT)) {
         visits.add(offer(chain.get(i), next));
+=======
+    Visit held = null;
+    Visit offered = null;
+    long latestMs = 0;
+    for (CustodyRecord record : chain) {
+      latestMs = Math.max(latestMs, record.getTimeMs());
+      Instant time = Instant.ofEpochMilli(latestMs);
+      switch (record.getType()) {
+        case CREATE, ADMIT -> {
+          if (held != null) {
+            visits.add(held.ended(time, Outcome.MOVED, record.getZone()));
+          }
+          held = begun(record, record.getZone(), time, Outcome.STILL_THERE, record.getPeer());
+          offered = null;
+        }
+        case SEAL ->
+            offered = begun(record, record.getPeer(), time, Outcome.OFFERED, record.getZone());
+        case ABORT -> {
+          visits.add(requireNonNull(offered).ended(time, Outcome.REFUSED, ""));
+          offered = null;
+        }
+        case RETIRE -> held = requireNonNull(held).ended(time, Outcome.RETIRED, "");
+        case TAKEOVER -> {
+          if (offered != null) {
+            visits.add(offered.ended(time, Outcome.OFFERED, ""));
+            offered = null;
+          }
+          if (!record.getZone().equals(record.getPeer())) {
+            visits.add(requireNonNull(held).ended(time, Outcome.TAKEN_OVER, record.getZone()));
+            held = begun(record, record.getZone(), time, Outcome.STILL_THERE, record.getPeer());
+          }
+        }
+        case RETURN, REASSIGN -> {}
+        case RECORD_TYPE_UNSPECIFIED, UNRECOGNIZED ->
+            throw new AssertionError("parsing refuses these");
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       }
     }
     return visits;

@@ -27,7 +27,7 @@ public record Whereabouts(
   /** Where this record leaves its job. */
   public static Whereabouts after(CustodyRecord record) {
     return switch (record.getType()) {
-      case CREATE, ADMIT, RETURN, REASSIGN ->
+      case CREATE, ADMIT, RETURN, REASSIGN, TAKEOVER ->
           new Whereabouts(State.HELD, record.getZone(), "", record);
       case SEAL -> new Whereabouts(State.IN_TRANSIT, record.getZone(), record.getPeer(), record);
       case ABORT -> new Whereabouts(State.RETURNING, record.getPeer(), record.getZone(), record);

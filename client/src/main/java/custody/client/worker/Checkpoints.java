@@ -19,7 +19,10 @@ final class Checkpoints {
   /** A zone that loses its leader and a worker together knows only the size that it has stored. */
   void onConfirmed(Run run) {
     boolean hasGrown = Footprint.of(run.state.size()) > 2 * run.checkpointedBytes;
-    if ((hasGrown || run.step - run.checkpointedStep >= EVERY_STEPS) && run.receipt.size() > 0) {
+    // J4: once this state is stored, no replay needs the earlier version.
+    boolean isPastAVersion = run.versionAt(run.checkpointedStep + 1) != run.versionAt(run.step + 1);
+    if ((hasGrown || isPastAVersion || run.step - run.checkpointedStep >= EVERY_STEPS)
+        && run.receipt.size() > 0) {
       due.add(run);
     }
   }

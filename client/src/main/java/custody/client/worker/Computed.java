@@ -22,6 +22,9 @@ public sealed interface Computed {
     }
   }
 
+  /** The answer to a query, from the state after that step. */
+  record Answered(Task task, long step, String answer) implements Computed {}
+
   /** It was not begun, since others' results fill its window. */
   record PutBack(Task task) implements Computed {}
 

@@ -32,11 +32,19 @@ final class JarClasses {
   }
 
   static JarClasses ofCode() {
-    return new JarClasses(name -> name.endsWith(".class") && !name.endsWith("-info.class"));
+    return new JarClasses(JarClasses::isCode);
   }
 
   static JarClasses ofCodeAndResources() {
-    return new JarClasses(ABOUT_THE_JAR.asMatchPredicate().negate());
+    return new JarClasses(JarClasses::isCodeOrResource);
+  }
+
+  static boolean isCode(String name) {
+    return name.endsWith(".class") && !name.endsWith("-info.class");
+  }
+
+  static boolean isCodeOrResource(String name) {
+    return !ABOUT_THE_JAR.matcher(name).matches();
   }
 
   /** Throws if an earlier jar has other bytes under one of these names. */

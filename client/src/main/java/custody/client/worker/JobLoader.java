@@ -28,8 +28,11 @@ final class JobLoader extends URLClassLoader {
     registerAsParallelCapable();
   }
 
-  JobLoader(List<Path> jars) {
+  final String fingerprint;
+
+  JobLoader(List<Path> jars, String fingerprint) {
     super("jobs", classPath(jars), getPlatformClassLoader());
+    this.fingerprint = fingerprint;
   }
 
   private static URL[] classPath(List<Path> jars) {

@@ -1,17 +1,20 @@
 package custody.client.worker;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import custody.api.Limits;
+import custody.api.Versions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.jar.JarFile;
 import java.util.stream.Stream;
@@ -25,7 +28,8 @@ public final class Jobs {
   /**
    * Loads every {@link Job} that the class path or one of the jars declares as a service. Some jars
    * may be the others' libraries. They are searched in order, before the class path. If several
-   * declare jobs, each of those looks in its own first, and then in the libraries.
+   * declare jobs, each of those looks in its own first, and then in the libraries. If two jars have
+   * the same version of a job, the first one's is used.
    *
    * @throws IllegalArgumentException if a jar is unreadable, two disagree on a class, or the jars
    *     add no working job
@@ -38,9 +42,14 @@ public final class Jobs {
     JarClasses classes = JarClasses.ofCode();
     for (Path jar : jars) {
       try (var file = new JarFile(jar.toFile())) {
-        classes.add(file);
-        if (file.getEntry(SERVICE_FILE) != null) {
-          declared.put(jar, declaredIn(file));
+        List<String> own = file.getEntry(SERVICE_FILE) == null ? null : declaredIn(file);
+        // A jar that declares an earlier one's job has another version of it, and its own classes.
+        if (own == null
+            || declared.values().stream().allMatch(it -> Collections.disjoint(it, own))) {
+          classes.add(file);
+        }
+        if (own != null) {
+          declared.put(jar, own);
         }
       } catch (IOException e) {
         throw unreadable(jar, e);
@@ -55,17 +64,43 @@ public final class Jobs {
     // With several jars of jobs, nothing says whose a library is.
     checkAgree(
         libraries, declared.size() > 1 ? JarClasses.ofCodeAndResources() : JarClasses.ofCode());
-    var byClass = new LinkedHashMap<String, ServiceLoader.Provider<Job>>();
+    var loaded = new LinkedHashMap<String, Loaded>();
     declared.forEach((jar, own) -> {
       List<Path> order = declared.size() == 1 ? jars : ownFirst(jar, libraries, jars);
-      for (ServiceLoader.Provider<Job> job : providers(new JobLoader(order))) {
-        String name = job.type().getName();
-        if (own.contains(name) || !byClass.containsKey(name)) {
-          byClass.put(name, job);
+      String fingerprint =
+          Fingerprints.of(Stream.concat(Stream.of(jar), libraries.stream()).toList());
+      var found = new LinkedHashMap<String, Loaded>();
+      for (ServiceLoader.Provider<Job> provider : providers(new JobLoader(order, fingerprint))) {
+        String name = provider.type().getName();
+        if (own.contains(name) || declared.values().stream().noneMatch(it -> it.contains(name))) {
+          Job job = make(provider);
+          found.put(name + " " + job.version(), new Loaded(job, jar));
         }
       }
+      if (found.values().stream().noneMatch(it -> it.isNewVersionAmong(loaded.values()))) {
+        found.keySet().stream()
+            .flatMap(key -> Stream.ofNullable(loaded.get(key)))
+            .filter(it -> own.contains(it.className()))
+            .forEach(earlier -> checkAgree(List.of(earlier.jar(), jar), JarClasses.ofCode()));
+      }
+      found.forEach(loaded::putIfAbsent);
     });
-    return byClass.values().stream().map(Jobs::make).toList();
+    return loaded.values().stream().map(Loaded::job).toList();
+  }
+
+  private record Loaded(Job job, Path jar) {
+    String className() {
+      return job.getClass().getName();
+    }
+
+    boolean isNewVersionAmong(Collection<Loaded> others) {
+      List<Integer> versions =
+          others.stream()
+              .filter(it -> it.className().equals(className()))
+              .map(it -> it.job.version())
+              .toList();
+      return !versions.isEmpty() && !versions.contains(job.version());
+    }
   }
 
   /** A library that is named before the jar may be meant to override it, or to serve another. */
@@ -83,6 +118,7 @@ public final class Jobs {
       return new String(in.readAllBytes(), UTF_8)
           .lines()
           .map(line -> line.replaceFirst("#.*", "").strip())
+          .filter(line -> !line.isEmpty())
           .toList();
     }
   }
@@ -97,7 +133,7 @@ public final class Jobs {
     }
   }
 
-  private static IllegalArgumentException unreadable(Path jar, IOException e) {
+  static IllegalArgumentException unreadable(Path jar, IOException e) {
     return new IllegalArgumentException(
         "cannot read %s as a jar (%s): give the path of a built jar".formatted(jar, e), e);
   }
@@ -125,18 +161,25 @@ public final class Jobs {
     }
   }
 
-  static Map<String, Job> byKind(Collection<? extends Job> jobs) {
-    var byKind = new TreeMap<String, Job>();
+  /** By kind and version. */
+  static Table<String, Integer, Job> byKind(Collection<? extends Job> jobs) {
+    Table<String, Integer, Job> byKind = TreeBasedTable.create();
     for (Job job : jobs) {
       if (!Limits.isName(job.kind())) {
         throw new IllegalArgumentException(
             "%s has the kind \"%s\", which no zone would take: use 1 to %d characters, with no control character and no space at either end"
                 .formatted(job.getClass().getName(), job.kind(), Limits.NAME_CHARS));
       }
-      Job other = byKind.put(job.kind(), job);
+      checkArgument(
+          job.version() >= Versions.FIRST && job.version() <= Versions.HIGHEST,
+          "%s has the version %s: use 1 to %s",
+          job.getClass().getName(),
+          job.version(),
+          Versions.HIGHEST);
+      Job other = byKind.put(job.kind(), job.version(), job);
       if (other != null) {
         throw new IllegalArgumentException(
-            "%s and %s both have the kind \"%s\": rename one"
+            "%s and %s both have the kind \"%s\": rename one, or give it another version"
                 .formatted(other.getClass().getName(), job.getClass().getName(), job.kind()));
       }
     }

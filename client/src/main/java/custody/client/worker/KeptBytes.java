@@ -21,12 +21,20 @@ final class KeptBytes {
    * collector gives a big array whole regions, which may be twice its size.
    */
   static ByteString compact(ByteString bytes) {
+    if (bytes.size() <= PIECE_BYTES) {
+      return UnsafeByteOperations.unsafeWrap(bytes.toByteArray());
+    }
     var pieces = new ArrayList<ByteString>();
     for (int at = 0; at < bytes.size(); at += PIECE_BYTES) {
       byte[] piece = bytes.substring(at, Math.min(at + PIECE_BYTES, bytes.size())).toByteArray();
       pieces.add(UnsafeByteOperations.unsafeWrap(piece));
     }
     return ByteString.copyFrom(pieces);
+  }
+
+  /** As {@link #set}, for bytes that may be part of a bigger array. */
+  void setToCopyOf(ByteString bytes) {
+    set(bytes.size() > MOST_COPIED ? compact(bytes) : bytes);
   }
 
   /** Big ones are kept as they are, so they must be {@link #compact}. */

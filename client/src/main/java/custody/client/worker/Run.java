@@ -3,7 +3,10 @@ package custody.client.worker;
 import com.google.protobuf.ByteString;
 import custody.api.Footprint;
 import custody.api.JobReport;
+import custody.api.JobVersions;
 import custody.api.Start;
+import custody.api.Versions;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,8 @@ final class Run {
 
   final String job;
   final String kind;
+  final KindVersions code;
+  final List<Integer> unacceptedVersions;
   final int shard;
   final long epoch;
 
@@ -44,9 +49,10 @@ final class Run {
 
   long step;
 
-  /** The sink's receipt for that state, if it gave this run one, and the time that it covers. */
+  /** The sink's receipt for that state, if it gave this run one. */
   final KeptBytes receipt = new KeptBytes();
 
+  /** When the step after {@link #step} falls due, by the sink's calendar. The receipt covers it. */
   long dueMs;
 
   /** The due time in its Start, until it first wakes. Otherwise 0. */
@@ -54,6 +60,12 @@ final class Run {
 
   /** The delay after {@link #step}, if this run computed it, and otherwise negative. */
   long delayMs = -1;
+
+  /** Null unless its kind is live. */
+  @Nullable Inputs inputs;
+
+  /** Which version computes each step. Null until the sink has said. */
+  @Nullable JobVersions versions;
 
   long checkpointedStep;
   long checkpointedBytes;
@@ -117,6 +129,13 @@ final class Run {
   String publicProblem = "";
 
   Run(Start start, String kind, int shard) {
+    this(start, kind, new KindVersions(), shard);
+  }
+
+  Run(Start start, String kind, KindVersions code, int shard) {
+    this.code = code;
+    this.versions = code.hasOnlyTheFirst() ? JobVersions.getDefaultInstance() : null;
+    this.unacceptedVersions = List.copyOf(start.getUnacceptedVersionsList());
     this.shard = shard;
     this.job = start.getJob();
     this.kind = kind;
@@ -125,14 +144,20 @@ final class Run {
     this.keys = new byte[saltAt + start.getSalt().size()];
     start.getOpening().copyTo(keys, 0);
     start.getSalt().copyTo(keys, saltAt);
-    this.state.set(KeptBytes.compact(start.getState()));
+    this.state.setToCopyOf(start.getState());
     this.step = start.getStep();
+    this.dueMs = start.getDueMs();
     this.checkpointedStep = step;
     this.checkpointedBytes = Footprint.of(state.size());
     this.reportedBytes = Math.max(checkpointedBytes, start.getFootprintBytes());
     this.lastStep = start.getLastStep();
     this.onTrial = start.getTrial();
     this.firstDueMs = start.getDueMs();
+  }
+
+  /** Until the sink has said, any version will do, since none is called. */
+  int versionAt(long number) {
+    return versions == null ? code.any() : Versions.at(versions, number);
   }
 
   ByteString opening() {

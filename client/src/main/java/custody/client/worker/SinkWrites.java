@@ -36,9 +36,6 @@ final class SinkWrites {
 
   static final int BATCH_BYTES = 256 << 10;
 
-  /** No new batch of arrivals leaves while this much is unanswered. Other lines get a quarter. */
-  static final int WINDOW_BYTES = 4 << 20;
-
   /**
    * No late batch is sent again while this much of copies is out: a slow sink must not get more.
    */
@@ -89,34 +86,27 @@ final class SinkWrites {
   private static final Comparator<Batch> BY_DUE =
       Comparator.comparingLong(Batch::resendAtMs).thenComparingLong(Batch::id);
 
-  /**
-   * One kind of step. The sink may refuse or hold back one kind, so each has limits of its own, and
-   * holds up no other.
-   */
+  /** The writes of one {@link StepLine}. */
   private static final class Line {
-    final int windowBytes;
     final SequencedMap<Run, Unconfirmed> queued = new LinkedHashMap<>();
     final SequencedSet<Batch> late = new TreeSet<>(BY_DUE);
-    int unansweredBytes;
+    final WriteWindow window = new WriteWindow();
     int copiesBytes;
-
-    Line(int windowBytes) {
-      this.windowBytes = windowBytes;
-    }
   }
 
   private final String worker;
   private final NewestMark mark = new NewestMark();
-  private final Line arrivals = new Line(WINDOW_BYTES);
-  private final Line periodic = new Line(WINDOW_BYTES / 4);
+  private final Line arrivals = new Line();
+  private final Line periodic = new Line();
 
   /** Steps that have heard NOT_YET, which may go on for as long as a zone is cut off. */
-  private final Line awaiting = new Line(WINDOW_BYTES / 4);
+  private final Line awaiting = new Line();
 
   private final List<Line> lines = List.of(arrivals, periodic, awaiting);
   private final SequencedMap<Long, Batch> unanswered = new LinkedHashMap<>();
   private final TreeSet<Batch> awaited = new TreeSet<>(BY_DUE);
   private final ReplyAges ages = new ReplyAges();
+
   private long lastId;
   private long answeredId;
   private boolean isLossless;
@@ -133,7 +123,7 @@ final class SinkWrites {
   }
 
   void add(Run run, Computed.Stepped stepped) {
-    lineOf(run).queued.put(run, new Unconfirmed(run, stepped));
+    line(StepLine.of(run)).queued.put(run, new Unconfirmed(run, stepped));
   }
 
   void cancel(Run run) {
@@ -146,14 +136,15 @@ final class SinkWrites {
     return mark.get();
   }
 
-  void hear(Mark ofZone) {
-    mark.hear(ofZone);
+  void hear(Mark heard) {
+    mark.hear(heard);
   }
 
   void onConnected(boolean losesNothing) {
     isLossless = losesNothing;
     connected = true;
     reconnected = true;
+    lines.forEach(line -> line.window.onNewStream());
     unheardSinceMs = Long.MAX_VALUE;
   }
 
@@ -179,6 +170,10 @@ final class SinkWrites {
       await(batch.refused(nowMs));
       return;
     }
+    batch
+        .line()
+        .window
+        .onAnswered(batch.bytes(), nowMs - batch.sentMs(), !batch.line().queued.isEmpty(), nowMs);
     List<Written> results =
         ages.corrected(reply.getWrite().getResultsList(), batch.sentMs(), nowMs);
     int from = 0;
@@ -243,12 +238,21 @@ final class SinkWrites {
     return answeredId > batch.latestId();
   }
 
-  private Line lineOf(Run run) {
-    return run.notYetWaitMs > 0 ? awaiting : run.arriving ? arrivals : periodic;
+  /** Whether a whole batch of that line already waits for room in its window. */
+  boolean isBackedUp(StepLine line) {
+    return !line(line).window.hasRoom() && line(line).queued.size() >= BATCH_WRITES;
+  }
+
+  private Line line(StepLine line) {
+    return switch (line) {
+      case ARRIVALS -> arrivals;
+      case PERIODIC -> periodic;
+      case AWAITING -> awaiting;
+    };
   }
 
   private void sendQueued(Line line, long nowMs, List<Requests> out) {
-    while (!line.queued.isEmpty() && line.unansweredBytes < line.windowBytes) {
+    while (!line.queued.isEmpty() && line.window.hasRoom()) {
       var steps = new ArrayList<Unconfirmed>();
       int bytes = 0;
       int writes = 0;
@@ -309,7 +313,7 @@ final class SinkWrites {
     unanswered.put(batch.id(), batch);
     awaited.add(batch);
     batch.line().copiesBytes += batch.copyBytes();
-    batch.line().unansweredBytes += batch.bytes();
+    batch.line().window.take(batch.bytes());
   }
 
   private Requests message(long id, WriteRequest.Builder writes) {
@@ -323,6 +327,6 @@ final class SinkWrites {
     if (awaited.remove(batch)) {
       batch.line().copiesBytes -= batch.copyBytes();
     }
-    batch.line().unansweredBytes -= batch.bytes();
+    batch.line().window.release(batch.bytes());
   }
 }

@@ -169,7 +169,7 @@ final class StepRunner implements AutoCloseable {
     for (StepThread thread : threads) {
       StepThread.Call call = thread.call();
       if (call != null && thread.isExiting()) {
-        answer(new Computed.Fatal(call.task(), "step " + call.number() + " called System.exit"));
+        answer(new Computed.Fatal(call.task(), call.name() + " called System.exit"));
       }
     }
   }
@@ -212,8 +212,8 @@ final class StepRunner implements AutoCloseable {
       if (thread.abandon(task)) {
         thread.stuckMs = timeout.toMillis();
         String problem =
-            "step %d hung for %d ms: fix it, or raise the worker's step_timeout_ms"
-                .formatted(call.number(), timeout.toMillis());
+            "%s hung for %d ms: fix it, or raise the worker's step_timeout_ms"
+                .formatted(call.name(), timeout.toMillis());
         answer(new Computed.Failed(task, problem));
       }
     } else if (thread.waitedFor == null) {

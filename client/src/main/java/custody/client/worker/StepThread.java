@@ -7,10 +7,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's turn at a backlog. It stands in for the job, to see each call begin. */
-final class StepThread implements Job {
+final class StepThread implements LiveJob {
   private static final int RESULTS_PER_WAKE = 512;
 
-  record Call(Task task, long number, long thread) {}
+  /** A query has the number 0, and an upgrade -1. */
+  record Call(Task task, long number, long thread) {
+    String name() {
+      return number > 0 ? "step " + number : number == 0 ? "the query" : "the upgrade";
+    }
+  }
 
   private final Job job;
   private final Backlog tasks;
@@ -171,8 +176,30 @@ final class StepThread implements Job {
 
   @Override
   public Step step(ByteString state, long number) throws Exception {
+    onCall(number);
+    return job.step(state, number);
+  }
+
+  @Override
+  public Step step(ByteString state, StepContext context) throws Exception {
+    onCall(context.number());
+    return ((LiveJob) job).step(state, context);
+  }
+
+  @Override
+  public ByteString upgrade(ByteString state, int fromVersion) throws Exception {
+    onCall(-1);
+    return job.upgrade(state, fromVersion);
+  }
+
+  @Override
+  public String query(ByteString state, String question) throws Exception {
+    onCall(0);
+    return job.query(state, question);
+  }
+
+  private void onCall(long number) {
     call =
         computing == null ? null : new Call(computing, number, Thread.currentThread().threadId());
-    return job.step(state, number);
   }
 }

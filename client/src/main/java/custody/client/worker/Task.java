@@ -1,14 +1,19 @@
 package custody.client.worker;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import custody.api.Effects;
 import custody.api.Footprint;
 import custody.api.Limits;
+import custody.api.Query;
+import custody.api.StepInput;
+import custody.api.Versions;
 import custody.api.Write;
 import custody.lineage.Hashes;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -16,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A call for a job's next write: of the sink's last step if there are steps to replay, and
- * otherwise of a new one. It holds a copy of all that it needs, so any thread may run it.
+ * otherwise of a new one. Or for the answer to a query. It holds a copy of all that it needs, so
+ * any thread may run it. It runs one version of the code, so a replay stops where that ends.
  */
 public final class Task {
   /** Lets other jobs have a turn during a long replay, and ends one whose job has been stopped. */
@@ -30,6 +36,14 @@ public final class Task {
   final Run run;
 
   final Backlog.Line line;
+
+  final @Nullable Query query;
+  private final int version;
+  private final int stateVersion;
+  private final boolean asksVersions;
+
+  /** Of the steps to compute, if the job is live. */
+  private final @Nullable List<StepInput> inputs;
 
   private final Room room;
 
@@ -45,25 +59,56 @@ public final class Task {
   private final boolean triesNextStep;
   private final OptionalLong previousDelayMs;
 
+  /** When the new step is due, if the delay before it is not known. Otherwise 0. */
+  private final long dueMs;
+
   Task(Run run, Room room) {
-    this(run, room, run.state.get(), run.step);
+    this(run, room, run.state.get(), run.step, null);
   }
 
-  /** The run does not change while it has a task, but for being dropped. */
-  private Task(Run run, Room room, ByteString fromState, long fromStep) {
+  Task(Run run, Room room, Query query) {
+    this(run, room, run.state.get(), run.step, query);
+  }
+
+  /** The run does not change while it has a task for a write, but for being dropped. */
+  private Task(Run run, Room room, ByteString fromState, long fromStep, @Nullable Query query) {
+    this.query = query;
+    this.asksVersions = run.versions == null;
+    this.version = run.versionAt(query == null ? fromStep + 1 : Long.MAX_VALUE);
+    this.stateVersion = run.versionAt(fromStep);
+    this.inputs =
+        run.inputs == null || !run.code.isLive(version) ? null : run.inputs.after(fromStep);
     this.run = run;
     this.room = room;
     this.window = fromStep == run.step ? run.window : null;
     this.line = Backlog.Line.of(run);
     this.fromState = fromState;
     this.fromStep = fromStep;
-    this.toStep = Math.max(run.lastStep, run.step + 1);
+    long wantedStep =
+        inputs == null
+            ? Math.max(run.lastStep, run.step + 1)
+            : fromStep + Math.min(inputs.size(), REPLAY_STEPS);
+    this.toStep =
+        run.versions == null
+            ? wantedStep
+            : Math.min(wantedStep, Versions.lastStepLike(run.versions, fromStep + 1));
     this.writesEachStep = run.comparesEachStep;
+<<<<<<< HEAD
     this.isNew = toStep > run.lastStep;
     this.computesTwice = !run.hasPaid && isNew;
     this.triesNextStep = run.onTrial && toStep == run.lastStep;
     this.previousDelayMs =
         isNew && run.delayMs >= 0 ? OptionalLong.of(run.delayMs) : OptionalLong.empty();
+=======
+    this.computesTwice = !run.hasPaid && toStep > run.lastStep;
+    this.triesNextStep =
+        run.onTrial && toStep == run.lastStep && run.versionAt(toStep + 1) == version;
+    this.previousDelayMs =
+        toStep > run.lastStep && run.delayMs >= 0
+            ? OptionalLong.of(run.delayMs)
+            : OptionalLong.empty();
+    this.dueMs = toStep > run.lastStep && previousDelayMs.isEmpty() ? run.dueMs : 0;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   public String job() {
@@ -74,18 +119,43 @@ public final class Task {
     return run.kind;
   }
 
+  /** The version of the kind that {@link #compute} must be given. */
+  public int version() {
+    return version;
+  }
+
+  /** A live job's next step cannot be tried beside its replay, since its input is not known yet. */
+  boolean endsTrial() {
+    if (asksVersions || version != run.versionAt(Long.MAX_VALUE)) {
+      return false;
+    }
+    return inputs == null || (!inputs.isEmpty() && toStep > run.lastStep);
+  }
+
   /** Calls the step function. Whatever it throws or returns, this returns an answer. */
   public Computed compute(Job job) {
-    if (window != null && window.isFullOfResults()) {
+    if (query != null) {
+      return answer(job, query);
+    } else if (window != null && window.isFullOfResults()) {
       return new Computed.PutBack(this);
+    } else if (asksVersions) {
+      Write question = heading(fromStep + 1).setAsksVersions(true).build();
+      return new Computed.Stepped(this, List.of(question), fromState);
+    } else if (inputs != null && inputs.isEmpty()) {
+      Write question = heading(fromStep + 1).setInput(StepInput.getDefaultInstance()).build();
+      return new Computed.Stepped(this, List.of(question), fromState);
     }
     ByteString state = fromState;
     long number = fromStep + 1;
     var writes = new ArrayList<Write>(1);
     try {
+      state = converted(job);
+      if (computesTwice && !state.equals(converted(job))) {
+        throw new BadStep("is not deterministic: two upgrades of one state gave different results");
+      }
       for (int bytes = 0; ; number++) {
-        Step step = checked(job.step(state, number));
-        if (computesTwice && !agree(step, checked(job.step(state, number)))) {
+        Step step = checked(step(job, state, number));
+        if (computesTwice && !agree(step, checked(step(job, state, number)))) {
           throw new BadStep(
               "is not deterministic: two calls with one state gave different results");
         }
@@ -100,7 +170,7 @@ public final class Task {
           writes.add(write(number, step));
           bytes += writes.getLast().getSerializedSize();
         }
-        if (triesNextStep && last && step instanceof Step.Continue) {
+        if (triesNextStep && last && inputs == null && step instanceof Step.Ongoing) {
           tryOut(job, state, number + 1);
         }
         if (last || number - fromStep == REPLAY_STEPS || bytes >= REPLAY_BYTES) {
@@ -109,7 +179,7 @@ public final class Task {
           }
           state = kept(state);
           return writes.isEmpty()
-              ? new Computed.Interrupted(this, new Task(run, room, state, number))
+              ? new Computed.Interrupted(this, new Task(run, room, state, number, null))
               : new Computed.Stepped(this, List.copyOf(writes), state);
         }
       }
@@ -123,34 +193,79 @@ public final class Task {
     }
   }
 
+  private ByteString converted(Job job) throws Exception {
+    return stateVersion == version ? fromState : job.upgrade(fromState, stateVersion);
+  }
+
+  private Step step(Job job, ByteString state, long number) throws Exception {
+    return inputs == null
+        ? job.step(state, number)
+        : ((LiveJob) job).step(state, Inputs.decrypt(inputOf(number), run));
+  }
+
+  private StepInput inputOf(long number) {
+    return requireNonNull(inputs).get((int) (number - fromStep - 1));
+  }
+
+  private Computed answer(Job job, Query asked) {
+    try {
+      String answer = job.query(converted(job), asked.getQuestion());
+      return ByteString.copyFromUtf8(answer).size() <= Limits.JOB_MESSAGE_BYTES
+          ? new Computed.Answered(this, fromStep, answer)
+          : new Computed.Failed(this, "the answer is over " + Limits.JOB_MESSAGE_BYTES + " bytes");
+    } catch (Throwable e) {
+      return new Computed.Failed(this, "the query threw " + e);
+    }
+  }
+
   @SuppressWarnings("ReferenceEquality") // A state that a step hands on is compact already.
   private ByteString kept(ByteString state) {
     return state == fromState ? state : KeptBytes.compact(state);
   }
 
   /** Shows that the step does not end the process. Its result counts only after the replay's. */
-  private static void tryOut(Job job, ByteString state, long number) {
+  private void tryOut(Job job, ByteString state, long number) {
     try {
-      var _ = job.step(state, number);
+      var _ = step(job, state, number);
     } catch (Throwable _) {
       // The job fails when it takes this step in earnest.
     }
   }
 
-  private Write write(long number, Step step) {
+  private Write.Builder heading(long number) {
+    return Write.newBuilder()
+        .setJob(run.job)
+        .setEpoch(run.epoch)
+        .setOpening(run.opening())
+        .setStep(number);
+  }
+
+  private Write write(long number, Step step) throws BadStep {
     var write =
-        Write.newBuilder()
-            .setJob(run.job)
-            .setEpoch(run.epoch)
-            .setOpening(run.opening())
-            .setStep(number)
+        heading(number)
+            .setVersion(version == Versions.FIRST ? 0 : version)
             .addAllEffects(step.effects())
+            .setDueMs(dueMs)
             .setStateHash(Hashes.state(run.salt(), stateAfter(step)));
     previousDelayMs.ifPresent(write::setPreviousDelayMs);
+    if (inputs != null) {
+      write.setInput(inputOf(number).toBuilder().clearInstructions());
+    }
     return switch (step) {
+      case Step.SleepUntil next -> write.setUntilMs(untilMs(next.instant())).build();
+      case Step.Await next -> write.setUntilMs(untilMs(next.deadline())).setWakes(true).build();
       case Step.Continue next -> write.setDelayMs(roundedUpMs(next.delay())).build();
       case Step.Finish _ -> write.setFinishes(true).build();
     };
+  }
+
+  private long untilMs(Instant instant) throws BadStep {
+    if (inputs == null) {
+      throw new BadStep("names an instant, which only a LiveJob may do");
+    }
+    return instant.isAfter(Instant.EPOCH)
+        ? roundedUpMs(Duration.between(Instant.EPOCH, instant))
+        : 1;
   }
 
   private static long roundedUpMs(Duration delay) {
@@ -159,7 +274,7 @@ public final class Task {
   }
 
   private static ByteString stateAfter(Step step) {
-    return step instanceof Step.Continue next ? next.state() : ByteString.EMPTY;
+    return step instanceof Step.Ongoing next ? next.state() : ByteString.EMPTY;
   }
 
   /**

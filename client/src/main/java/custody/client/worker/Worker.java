@@ -1,5 +1,6 @@
 package custody.client.worker;
 
+import com.google.common.collect.Table;
 import com.google.common.util.concurrent.Uninterruptibles;
 import custody.api.Caller;
 import custody.transport.Credentials;
@@ -10,7 +11,6 @@ import custody.transport.Network;
 import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.HexFormat;
-import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import org.slf4j.Logger;
@@ -43,7 +43,7 @@ public final class Worker implements AutoCloseable {
    * @throws IllegalArgumentException if the jobs, certificate or federation file will not do
    */
   public static Worker start(WorkerConfig config, Collection<? extends Job> jobs) {
-    Map<String, Job> kinds = Jobs.byKind(jobs);
+    Table<String, Integer, Job> kinds = Jobs.byKind(jobs);
     if (kinds.isEmpty()) {
       throw new IllegalArgumentException("a worker needs at least one kind of job: give it a jar");
     }
@@ -61,7 +61,7 @@ public final class Worker implements AutoCloseable {
               .formatted(config.federationFile(), caller.site()));
     }
     String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
-    LOG.info("Worker {} of {} runs {}", id, caller.site(), kinds.keySet());
+    LOG.info("Worker {} of {} runs {}", id, caller.site(), kinds.rowKeySet());
     var dialer = new Dialer(credentials, directory, config.route(), Network.sharedLoop());
     return new Worker(id, caller.site(), new WorkerLoop(id, kinds, dialer, config));
   }

@@ -1,40 +1,28 @@
 package custody.client.worker;
 
-import static custody.api.JobReport.Event.FAILED;
-import static custody.api.JobReport.Event.FENCED;
-import static custody.api.JobReport.Event.FINISHED;
-import static custody.api.JobReport.Event.RESIZED;
-import static custody.api.JobReport.Event.STOPPED;
-import static custody.api.JobReport.Event.TRIED;
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.base.Ascii;
-import com.google.protobuf.ByteString;
+import custody.api.Code;
 import custody.api.Footprint;
 import custody.api.Inventory;
+<<<<<<< HEAD
 import custody.api.JobReport;
 import custody.api.Limits;
 import custody.api.Mark;
+=======
+import custody.api.Mark;
+import custody.api.Marks;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.api.Order;
+import custody.api.Query;
 import custody.api.Replies;
 import custody.api.Reply;
 import custody.api.Requests;
 import custody.api.Shards;
-import custody.api.Start;
-import custody.api.Stop;
 import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
-import custody.api.Write;
-import custody.api.Written;
-import custody.client.worker.Run.Phase;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.EnumSet;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -45,19 +33,8 @@ import java.util.stream.Stream;
  * not go back.
  */
 public final class WorkerCore {
-  static final long REPEAT_FINISHED_MS = 2000;
 
-  /** A Start's wait is by the zone's clock. If that is wrong, the sink says so after this long. */
-  static final long LONGEST_FIRST_WAIT_MS = 600_000;
-
-  private static final long LONGEST_NOT_YET_WAIT_MS = 800;
   private static final int PROTOCOL = 3;
-  private static final long LEAST_WINDOW_BYTES = 1 << 20;
-  private static final long MOST_WINDOW_BYTES = 32 << 20;
-  private static final Set<Written.Result> TAKEN =
-      EnumSet.of(Written.Result.PAID, Written.Result.REPEATED);
-  private static final String USE_THE_OLD_CODE =
-      "restart the worker with the code that paid it, or make the job deterministic";
 
   /**
    * What to do now.
@@ -75,18 +52,9 @@ public final class WorkerCore {
   /** Requests for the shard of the sink that has this index. */
   public record ToShard(int shard, Requests requests) {}
 
-  private enum Line {
-    ARRIVALS,
-    PERIODIC,
-    /** Those whose last write heard NOT_YET, which may go on for as long as a zone is down. */
-    AWAITING
-  }
-
-  private record WindowKey(String kind, int shard, Line line) {}
-
   private final String worker;
-  private final Room room;
   private final List<String> kinds;
+<<<<<<< HEAD
   private final Map<String, Run> runs = new HashMap<>();
   private final Alarms alarms = new Alarms();
   private final FirstWaits firstWaits;
@@ -94,29 +62,28 @@ public final class WorkerCore {
   private final Lateness lateness = new Lateness();
   private final FailingKinds failingKinds = new FailingKinds();
   private final Rehearsals rehearsals;
+=======
+  private final List<Code> code = new ArrayList<>();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private final ZoneReports zone = new ZoneReports();
-  private final Checkpoints checkpoints = new Checkpoints();
-  private final Map<WindowKey, StepWindow> windows = new LinkedHashMap<>();
 
-  /** Holds the big states of slow steps, so that they hold up no others until it is full. */
-  private final StepWindow slowSteps;
-
-  private final Shards shards;
+  private final Queries queries;
   private final List<SinkWrites> sinks;
-  private List<Task> tasks = new ArrayList<>();
-  private List<Ready> ready = new ArrayList<>();
+  private final List<StepReport> stepReports;
+  private final Runs runs;
+  private final SinkAnswers answers;
   private long term;
   private long sequence;
-  private long paidSteps;
-  private int failedJobs;
   private boolean leaving;
   private boolean dismissed;
+  private boolean isCodeRefused;
 
   /**
    * {@code worker} must be an id that no other process has ever had. The zone gives it jobs up to
    * {@code roomBytes}, by their {@link Footprint}, and their steps take an eighth of that again.
    */
   public WorkerCore(String worker, Collection<String> kinds, Shards shards, long roomBytes) {
+<<<<<<< HEAD
     this.room = new Room(roomBytes);
     this.rehearsals = new Rehearsals(room, failingKinds);
     this.slowSteps = new StepWindow(roomBytes / 8);
@@ -124,7 +91,30 @@ public final class WorkerCore {
     this.kinds = List.copyOf(kinds);
     this.shards = shards;
     this.firstWaits = new FirstWaits(shards.count(), alarms);
+=======
+    var room = new Room(roomBytes);
+    this.queries = new Queries(zone, room);
+    this.worker = worker;
+    this.kinds = List.copyOf(kinds);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     this.sinks = Stream.generate(() -> new SinkWrites(worker)).limit(shards.count()).toList();
+    this.stepReports = IntStream.range(0, shards.count()).mapToObj(StepReport::new).toList();
+    this.runs = new Runs(this.kinds, shards, room, zone, sinks, stepReports);
+    this.answers = new SinkAnswers(runs);
+  }
+
+  /**
+   * Describes one version of a kind. Call it before any order. A kind that is not described has
+   * only version 1, and is not live.
+   */
+  public void addCode(Job job, String fingerprint) {
+    runs.versionsOf(job.kind()).add(job);
+    code.add(
+        Code.newBuilder()
+            .setKind(job.kind())
+            .setVersion(job.version())
+            .setFingerprint(fingerprint)
+            .build());
   }
 
   public void onZoneConnected() {
@@ -156,20 +146,28 @@ public final class WorkerCore {
     term = orders.getTerm();
     sequence = orders.getSequence();
     for (int shard = 0; shard < Math.min(orders.getMarksCount(), sinks.size()); shard++) {
-      sinks.get(shard).hear(orders.getMarks(shard));
+      onMark(shard, orders.getMarks(shard));
     }
     long heldUpMs = orders.hasClockMs() ? nowMs - orders.getClockMs() : 0;
     for (Order order : orders.getOrdersList()) {
       switch (order.getOrderCase()) {
+<<<<<<< HEAD
         case START -> start(order.getStart(), heldUpMs < Alarms.SLOT_MS ? 0 : heldUpMs, nowMs);
         case STOP -> stop(order.getStop());
         case REHEARSE -> tasks.add(rehearsals.begin(order.getRehearse()));
+=======
+        case START -> runs.start(order.getStart(), heldUpMs < Alarms.SLOT_MS ? 0 : heldUpMs, nowMs);
+        case STOP -> runs.stop(order.getStop(), nowMs);
+        case WAKE -> runs.onWake(order.getWake(), nowMs);
+        case QUERY -> queries.add(order.getQuery(), runs.get(order.getQuery().getJob()));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         case ORDER_NOT_SET -> {}
       }
     }
     if (orders.getSendInventory()) {
       zone.sendCompleteInventory(orders.getSendPages());
     }
+    isCodeRefused = orders.getRefusedKindsCount() > 0;
     dismissed |= orders.getDismissed();
   }
 
@@ -185,6 +183,7 @@ public final class WorkerCore {
   }
 
   public void onComputed(Computed computed, long nowMs) {
+<<<<<<< HEAD
     Run run = computed.task().run;
     if (rehearsals.has(run)) {
       rehearsals.onComputed(computed);
@@ -215,15 +214,30 @@ public final class WorkerCore {
   private void onSlow(Run run) {
     if (run.state.size() <= room.limitBytes / 8 / StepRunner.MAX_THREADS) {
       run.leaveWindow();
+=======
+    Query query = computed.task().query;
+    if (query != null) {
+      queries.onComputed(query, computed);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     } else {
-      slowSteps.takeOver(run);
+      runs.onComputed(computed, nowMs);
     }
   }
 
   public void onReplies(int shard, Replies replies, long nowMs) {
     for (Reply reply : replies.getRepliesList()) {
+      if (!Marks.isSuperseded(reply, sinks.get(shard).mark())) {
+        onReply(shard, reply, nowMs);
+      }
+    }
+  }
+
+  private void onReply(int shard, Reply reply, long nowMs) {
+    onMark(shard, reply.getMark());
+    if (!stepReports.get(shard).onReply(reply, nowMs, runs::giveUpForReplay)) {
       sinks
           .get(shard)
+<<<<<<< HEAD
           .onReply(reply, nowMs, (stepped, results) -> onWritten(stepped, results, nowMs));
       firstWaits.onDate(shard, reply.getWrite().getTimeMs(), nowMs, runs.values());
     }
@@ -232,19 +246,29 @@ public final class WorkerCore {
   /** Call it before each poll, so that no job oversleeps a suspension. */
   void onWallClock(long wallMs, long nowMs) {
     alarms.onWallClock(wallMs, nowMs);
+=======
+          .onReply(reply, nowMs, (stepped, results) -> answers.onWritten(stepped, results, nowMs));
+      runs.onDate(shard, reply.getWrite().getTimeMs(), nowMs);
+    }
+  }
+
+  private void onMark(int shard, Mark heard) {
+    sinks.get(shard).hear(heard);
+    stepReports.get(shard).onMark(heard, runs.all());
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Lets time pass, and takes all that has become due since the last call. */
   public Output poll(long nowMs) {
-    alarms.ring(nowMs, run -> wake(run, nowMs));
-    windows.values().forEach(window -> window.admit(run -> tasks.add(new Task(run, room))));
-    checkpoints.offer(zone, nowMs);
+    runs.wakeThoseDue(nowMs);
     var toSink = new ArrayList<ToShard>();
     for (int shard = 0; shard < sinks.size(); shard++) {
+      stepReports.get(shard).poll(sinks.get(shard).mark(), nowMs, toSink);
       for (Requests requests : sinks.get(shard).poll(nowMs)) {
         toSink.add(new ToShard(shard, requests));
       }
     }
+<<<<<<< HEAD
     var output =
         new Output(
             zone.poll(nowMs, () -> inventory(nowMs), this::marks, runs.values()),
@@ -254,31 +278,28 @@ public final class WorkerCore {
     tasks = new ArrayList<>();
     ready = new ArrayList<>();
     return output;
+=======
+    List<Task> tasks = runs.poll(nowMs);
+    queries.poll(tasks::add);
+    List<WorkerReport> toZone = zone.poll(nowMs, () -> inventory(nowMs), runs.all());
+    return new Output(toZone, toSink, tasks, runs.takeReady());
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** When to poll again if no input comes first, or {@code Long.MAX_VALUE}. */
   public long nextPollMs() {
     return sinks.stream()
         .mapToLong(SinkWrites::nextResendMs)
-        .reduce(Math.min(alarms.nextMs(), zone.nextInventoryMs()), Math::min);
+        .reduce(Math.min(runs.nextPollMs(), zone.nextInventoryMs()), Math::min);
   }
 
   /** How many jobs it has, failed and finished ones included. */
   public int jobCount() {
-    return runs.size();
+    return runs.all().size();
   }
 
   public WorkerStatus status(long nowMs) {
-    return new WorkerStatus(
-        runs.size(),
-        failedJobs,
-        room.usedBytes() + stalls.lackedBytes(),
-        room.limitBytes,
-        paidSteps,
-        lateness.worstMs(nowMs),
-        zone.isConnected(),
-        Long.bitCount(unreachableShardBits(nowMs)),
-        leaving);
+    return runs.status(nowMs, Long.bitCount(unreachableShardBits(nowMs)), leaving, isCodeRefused);
   }
 
   private long unreachableShardBits(long nowMs) {
@@ -295,6 +316,7 @@ public final class WorkerCore {
     return run == null ? 0 : run.epoch;
   }
 
+<<<<<<< HEAD
   private void start(Start start, long heldUpMs, long nowMs) {
     Run earlier = runs.get(start.getJob());
     if (earlier != null) {
@@ -608,6 +630,8 @@ public final class WorkerCore {
     return sinks.stream().map(SinkWrites::mark).toList();
   }
 
+=======
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private Inventory.Builder inventory(long nowMs) {
     WorkerStatus status = status(nowMs);
     return Inventory.newBuilder()
@@ -620,12 +644,20 @@ public final class WorkerCore {
         .setLeaving(leaving)
         .setWorker(worker)
         .setProtocol(PROTOCOL)
+        .setAnswersQueries(true)
         .addAllKinds(kinds)
+<<<<<<< HEAD
         .addAllFailingKinds(failingKinds.list(nowMs, runs.values()))
         .putAllUnprovenKinds(failingKinds.unproven(kinds))
         .addAllThreadlessKinds(stalls.threadlessKinds(nowMs))
         .addAllStalledJobs(stalls.nextJobs())
         .addAllMarks(marks())
+=======
+        .addAllCode(code)
+        .addAllFailingKinds(runs.failingKinds(nowMs))
+        .addAllMarks(sinks.stream().map(SinkWrites::mark).toList())
+        .addAllReportedRecoveries(stepReports.stream().map(StepReport::reported).toList())
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         .setTerm(term)
         .setSequence(sequence);
   }

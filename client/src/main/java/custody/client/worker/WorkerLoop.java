@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import com.google.common.util.concurrent.Uninterruptibles;
 import custody.api.Encodings;
 import custody.api.JobReport;
@@ -56,7 +58,7 @@ final class WorkerLoop {
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean turnIsDue = new AtomicBoolean();
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
-  private final Map<String, StepRunner> runners = new HashMap<>();
+  private final Table<String, Integer, StepRunner> runners = HashBasedTable.create();
   private final Watchdog watchdog = new Watchdog();
   private final WorkerCore core;
   private final Dialer dialer;
@@ -75,17 +77,25 @@ final class WorkerLoop {
   private long warnOfSinkAtMs;
 
   /** Once it is leaving: when it stops waiting for the zone. */
+  private List<String> refusedKinds = List.of();
+
   private long endAtMs = Long.MAX_VALUE;
 
   /** The dialer must have just one thread. */
-  WorkerLoop(String id, Map<String, Job> jobs, Dialer dialer, WorkerConfig config) {
-    this.core = new WorkerCore(id, jobs.keySet(), dialer.directory().shards(), config.roomBytes());
+  WorkerLoop(String id, Table<String, Integer, Job> jobs, Dialer dialer, WorkerConfig config) {
+    this.core =
+        new WorkerCore(id, jobs.rowKeySet(), dialer.directory().shards(), config.roomBytes());
+    jobs.values().forEach(job -> core.addCode(job, Fingerprints.of(job)));
     this.status = core.status(0);
     this.dialer = dialer;
     this.federation = new FederationWatch(config.federationFile(), dialer.directory(), _ -> true);
     var carriers = new Carriers();
-    jobs.forEach((kind, job) ->
-        runners.put(kind, new StepRunner(job, config.stepTimeout(), carriers, this::wake)));
+    jobs.values()
+        .forEach(job ->
+            runners.put(
+                job.kind(),
+                job.version(),
+                new StepRunner(job, config.stepTimeout(), carriers, this::wake)));
     String site = dialer.credentials().caller().site();
     var fromZone = new Post<>(site, core::onZoneConnected, this::onOrders, this::onZoneLost);
     zone =
@@ -235,7 +245,10 @@ final class WorkerLoop {
       logFailures(unsent.remove());
     }
     output.toSink().forEach(out -> write(out, nowMs));
-    output.tasks().forEach(task -> Objects.requireNonNull(runners.get(task.kind())).add(task));
+    output
+        .tasks()
+        .forEach(
+            task -> Objects.requireNonNull(runners.get(task.kind(), task.version())).add(task));
     long nextMs = unsent.isEmpty() ? core.nextPollMs() : nowMs + RETRY_FULL_STREAM_MS;
     nextMs = Math.min(nextMs, nowMs + 2 * STATUS_EVERY_MS);
     for (StepRunner runner : runners.values()) {
@@ -258,6 +271,13 @@ final class WorkerLoop {
   private void onOrders(WorkerOrders orders) {
     int jobs = core.jobCount();
     core.onOrders(orders, nowMs());
+    if (!orders.getRefusedKindsList().equals(refusedKinds)) {
+      refusedKinds = List.copyOf(orders.getRefusedKindsList());
+      refusedKinds.forEach(kind ->
+          LOG.warn(
+              "The zone gives this worker no job of the kind {}, since it accepts other code. See `custody code list`",
+              kind));
+    }
     if (endAtMs != Long.MAX_VALUE && core.jobCount() < jobs) {
       endAtMs = nowMs() + LEAVING_PATIENCE_MS;
     }

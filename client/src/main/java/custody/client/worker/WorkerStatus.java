@@ -8,6 +8,7 @@ package custody.client.worker;
  * @param paidSteps since it started
  * @param overdueMs how long its oldest due step has waited to be paid
  * @param unreachableShards the sink's shards that do not answer it
+ * @param isCodeRefused whether the zone accepts other code than it has, for one of its kinds
  */
 public record WorkerStatus(
     int jobs,
@@ -18,10 +19,11 @@ public record WorkerStatus(
     long overdueMs,
     boolean reachesZone,
     int unreachableShards,
-    boolean leaving) {
+    boolean leaving,
+    boolean isCodeRefused) {
 
   /** Whether it can take jobs and pay them. */
   public boolean isReady() {
-    return reachesZone && unreachableShards == 0 && !leaving;
+    return reachesZone && unreachableShards == 0 && !leaving && !isCodeRefused;
   }
 }

@@ -6,13 +6,17 @@ import custody.api.HeldJob;
 import custody.api.Inventory;
 import custody.api.JobReport;
 import custody.api.Limits;
+<<<<<<< HEAD
 import custody.api.Mark;
+=======
+import custody.api.QueryAnswer;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.api.WorkerReport;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Packs what a worker has to tell its zone into messages, and times its inventories. */
 final class ZoneReports {
@@ -27,18 +31,26 @@ final class ZoneReports {
   private static final int UNPAGED_BYTES = Limits.MESSAGE_BYTES - (1 << 20);
 
   private static final int MOST_UNASKED_JOBS = 2000;
-  private static final int INVENTORY_PROBLEM_CHARS = 1 << 20;
+
+  /** The zone sends only so much that no inventory has acknowledged, so one follows this much. */
+  private static final int ACKNOWLEDGE_BYTES = 8 << 20;
 
   private final List<JobReport> waiting = new ArrayList<>();
+  private final List<QueryAnswer> answers = new ArrayList<>();
   private boolean connected;
   private boolean introduced;
   private boolean completeWanted;
   private boolean pagesWanted;
   private long inventoryAtMs;
+  private long obeyedBytes;
+
+  /** The list that is being sent, if one is. */
+  private @Nullable JobList list;
 
   void onConnected() {
     connected = true;
     introduced = false;
+    list = null;
     completeWanted = false;
     waiting.clear();
   }
@@ -57,6 +69,13 @@ final class ZoneReports {
     inventoryAtMs = 0;
   }
 
+  void onStart(int stateBytes) {
+    obeyedBytes += stateBytes;
+    if (obeyedBytes >= ACKNOWLEDGE_BYTES) {
+      sendInventory();
+    }
+  }
+
   boolean isConnected() {
     return connected;
   }
@@ -68,11 +87,21 @@ final class ZoneReports {
     }
   }
 
+<<<<<<< HEAD
   List<WorkerReport> poll(
       long nowMs,
       Supplier<Inventory.Builder> heading,
       Supplier<List<Mark>> marks,
       Collection<Run> runs) {
+=======
+  void add(QueryAnswer.Builder answer) {
+    if (connected) {
+      answers.add(answer.build());
+    }
+  }
+
+  List<WorkerReport> poll(long nowMs, Supplier<Inventory.Builder> heading, Collection<Run> runs) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     var out = new ArrayList<WorkerReport>();
     if (!connected) {
       return out;
@@ -85,29 +114,35 @@ final class ZoneReports {
       out.add(message.build());
     }
     waiting.clear();
-    if (completeWanted || !introduced || nowMs >= inventoryAtMs) {
-      // A stream opens with an inventory. Later ones follow the reports that explain their count.
-      out.addAll(introduced ? out.size() : 0, inventory(heading.get().setCount(runs.size()), runs));
-      introduced = true;
+    for (List<QueryAnswer> some : split(answers, MESSAGE_BYTES)) {
+      out.add(WorkerReport.newBuilder().addAllAnswers(some).build());
+    }
+    answers.clear();
+    if (completeWanted || (!introduced && runs.size() <= MOST_UNASKED_JOBS)) {
+      // A stream's first inventory lists the jobs unasked, if they are few.
+      pagesWanted &= completeWanted;
       completeWanted = false;
-      inventoryAtMs = nowMs + INVENTORY_EVERY_MS;
+      list = pagesWanted ? new JobList(runs) : new JobList(runs).withFailedFirst();
+    }
+    if (list != null || !introduced || nowMs >= inventoryAtMs) {
+      // A stream opens with an inventory. Later ones follow the reports that explain their count.
+      out.add(introduced ? out.size() : 0, pageOrInventory(heading, runs.size()));
+      introduced = true;
+      inventoryAtMs = list == null ? nowMs + INVENTORY_EVERY_MS : nowMs;
     }
     return out;
   }
 
-  /** A stream's first inventory lists the jobs unasked, if they are few. */
-  private List<WorkerReport> inventory(Inventory.Builder inventory, Collection<Run> runs) {
-    var messages = new ArrayList<WorkerReport>();
-    if (completeWanted || (!introduced && runs.size() <= MOST_UNASKED_JOBS)) {
-      boolean inPages = completeWanted && pagesWanted;
-      List<List<HeldJob>> pages = split(list(runs), inPages ? MESSAGE_BYTES : UNPAGED_BYTES);
-      inventory.setComplete(true).addAllJobs(pages.isEmpty() ? List.of() : pages.removeFirst());
-      if (inPages) {
-        pages.forEach(page -> messages.add(WorkerReport.newBuilder().addAllPage(page).build()));
-      }
+  private WorkerReport pageOrInventory(Supplier<Inventory.Builder> heading, int count) {
+    List<HeldJob> page =
+        list == null ? List.of() : list.nextPage(pagesWanted ? MESSAGE_BYTES : UNPAGED_BYTES);
+    if (list != null && pagesWanted && !list.isDone()) {
+      return WorkerReport.newBuilder().addAllPage(page).build();
     }
-    messages.add(WorkerReport.newBuilder().setInventory(inventory).build());
-    return messages;
+    var inventory = heading.get().setCount(count).setComplete(list != null).addAllJobs(page);
+    list = null;
+    obeyedBytes = 0;
+    return WorkerReport.newBuilder().setInventory(inventory).build();
   }
 
   long nextInventoryMs() {
@@ -128,31 +163,5 @@ final class ZoneReports {
       bytes += itemBytes;
     }
     return messages;
-  }
-
-  /**
-   * Failed jobs come first, since a zone that starts one again does not hear that it has failed.
-   */
-  private static List<HeldJob> list(Collection<Run> runs) {
-    var jobs = new ArrayList<HeldJob>(runs.size());
-    long problemChars = 0;
-    var failedFirst = new ArrayList<>(runs);
-    failedFirst.sort(Comparator.comparing(run -> run.phase != Run.Phase.FAILED));
-    for (Run run : failedFirst) {
-      var held =
-          HeldJob.newBuilder()
-              .setJob(run.job)
-              .setEpoch(run.epoch)
-              .setFootprintBytes(run.reportedBytes)
-              .setOnTrial(run.onTrial);
-      if (run.phase == Run.Phase.FAILED) {
-        problemChars += run.problem.length() + run.publicProblem.length();
-        boolean fits = problemChars <= INVENTORY_PROBLEM_CHARS;
-        held.setProblem(fits ? run.problem : "one of many failures");
-        held.setPublicProblem(fits ? run.publicProblem : "");
-      }
-      jobs.add(held.build());
-    }
-    return jobs;
   }
 }

@@ -19,6 +19,8 @@ import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.SinkJob;
 import custody.api.Site;
+import custody.api.ZoneInfo;
+import custody.api.ZoneRecovery;
 import custody.lineage.CertifiedRecord;
 import custody.lineage.Ed25519;
 import custody.lineage.HashedRecord;
@@ -27,6 +29,7 @@ import custody.lineage.NoteSigner;
 import custody.lineage.OpenBundle;
 import custody.lineage.Roster;
 import custody.lineage.Rosters;
+import custody.lineage.Succession;
 import java.security.KeyPair;
 import java.time.Duration;
 import java.util.List;
@@ -162,14 +165,48 @@ class AuditorTest {
       HashedRecord admit =
           HashedRecord.of(trueAdmit.record().toBuilder().setTimeMs(timeMs).build());
       HashedRecord seal = HashedRecord.of(onwards.record().toBuilder().setTimeMs(timeMs).build());
+<<<<<<< HEAD
       var trail =
           new Trail(SinkJob.newBuilder().setHead(head.setHash(admit.hash())).build(), Set.of());
       Stream.of(falseAdmit, seal, admit)
           .forEach(found -> trail.add(certified(found), found.record().getZone()));
+=======
+      head.setHash(admit.hash());
+      List<HashedRecord> found = List.of(falseAdmit, seal, admit);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
-      assertThat(trail.judge(inquiry(withoutZ01())).problem()).startsWith("z01 gave it a second");
-      assertThat(trail.judge(inquiry(FEDERATION)).status()).isEqualTo(Lineage.Status.BROKEN);
+      assertThat(judge(inquiry(withoutZ01()), head, found).problem())
+          .startsWith("z01 gave it a second");
+      assertThat(judge(inquiry(FEDERATION), head, found).status()).isEqualTo(Lineage.Status.BROKEN);
     }
+  }
+
+  @Test
+  void aRecoveryExcusesOnlyTheForksFromBeforeIt() {
+    var first = CustodyRecord.newBuilder().setFormat(1).setJob("a").setZone("z01").setEpoch(1);
+    HashedRecord create = HashedRecord.of(first.setType(RecordType.CREATE).build());
+    var next = record("z01", RecordType.REASSIGN, "", 1, create.hash()).record().toBuilder();
+    HashedRecord taken = HashedRecord.of(next.setTimeMs(10).build());
+    List<HashedRecord> found = List.of(create, taken, HashedRecord.of(next.setTimeMs(20).build()));
+    var head = Succession.headAfter(Succession.headAfter(null, create), taken).toBuilder();
+
+    assertThat(judge(withZ01RecoveredAt(5), head, found).problem()).startsWith("fork");
+    assertThat(judge(withZ01RecoveredAt(15), head, found).isVerified()).isTrue();
+  }
+
+  private static Inquiry withZ01RecoveredAt(long timeMs) {
+    var zone = ZoneInfo.newBuilder().setRecovery(ZoneRecovery.newBuilder().setTimeMs(timeMs));
+    return new Inquiry(
+        (_, _) -> completedFuture(Reply.newBuilder().setGetZone(zone).build()),
+        FEDERATION,
+        new Rosters(FEDERATION),
+        Duration.ofMinutes(1));
+  }
+
+  private Lineage judge(Inquiry inquiry, Head.Builder head, List<HashedRecord> records) {
+    var trail = new Trail(inquiry, SinkJob.newBuilder().setHead(head).build());
+    records.forEach(found -> trail.add(certified(found), found.record().getZone()));
+    return trail.judge();
   }
 
   private static ByteString hash(String text) {

@@ -1,5 +1,7 @@
 package custody.client.worker;
 
+import com.google.protobuf.ByteString;
+import custody.api.Effect;
 import custody.api.Effects;
 import custody.api.Replies;
 import custody.api.Reply;
@@ -20,7 +22,13 @@ import java.util.function.LongSupplier;
 final class ModelSink {
   private static final long EXPECTED = -1;
 
-  private record Paid(Write write, long timeMs, long nextDueMs) {}
+  /** One test makes six million, so it does not keep the whole write. */
+  private record Paid(
+      List<Effect> effects, ByteString stateHash, boolean finishes, long timeMs, long nextDueMs) {
+    Paid with(ByteString otherHash, long otherDueMs) {
+      return new Paid(effects, otherHash, finishes, timeMs, otherDueMs);
+    }
+  }
 
   private final Map<String, Long> openEpochs = new HashMap<>();
   private final Map<String, List<Paid>> ledgers = new HashMap<>();
@@ -53,7 +61,7 @@ final class ModelSink {
   }
 
   synchronized List<Long> amounts(String job) {
-    return ledger(job).stream().map(paid -> paid.write().getEffects(0).getAmount()).toList();
+    return ledger(job).stream().map(paid -> paid.effects().getFirst().getAmount()).toList();
   }
 
   synchronized Replies answer(Requests requests) {
@@ -70,13 +78,11 @@ final class ModelSink {
 
   /** Makes the job's steps look as 0.2.0 left them. */
   synchronized void forgetHashes(String job) {
-    ledger(job)
-        .replaceAll(
-            paid -> new Paid(paid.write().toBuilder().clearStateHash().build(), paid.timeMs(), 0));
+    ledger(job).replaceAll(paid -> paid.with(ByteString.EMPTY, 0));
   }
 
   synchronized void makeDue(String job) {
-    ledger(job).replaceAll(paid -> new Paid(paid.write(), paid.timeMs(), clock.getAsLong()));
+    ledger(job).replaceAll(paid -> paid.with(paid.stateHash(), clock.getAsLong()));
   }
 
   private Written.Builder apply(Write write) {
@@ -90,9 +96,7 @@ final class ModelSink {
     }
     if (write.getStep() <= ledger.size()) {
       Paid paid = ledger.get((int) write.getStep() - 1);
-      return agrees(paid.write(), write)
-          ? taken(Result.REPEATED, paid, write)
-          : result(Result.CONFLICT);
+      return agrees(paid, write) ? taken(Result.REPEATED, paid, write) : result(Result.CONFLICT);
     }
     String objection = Effects.objection(write.getEffectsList());
     // A write with no hash stands for one that 0.2.0 paid.
@@ -104,26 +108,32 @@ final class ModelSink {
     if (nowMs < dueMs) {
       return result(Result.EARLY).setDueMs(dueMs).setWaitMs(dueMs - nowMs);
     }
-    ledger.add(new Paid(write, nowMs, dueMs + write.getDelayMs()));
+    ledger.add(
+        new Paid(
+            List.copyOf(write.getEffectsList()),
+            write.getStateHash(),
+            write.getFinishes(),
+            nowMs,
+            dueMs + write.getDelayMs()));
     payments++;
     return taken(Result.PAID, ledger.getLast(), write);
   }
 
-  private static boolean agrees(Write paid, Write again) {
-    return paid.getEffectsList().equals(again.getEffectsList())
-        && (paid.getStateHash().isEmpty()
-            || (paid.getStateHash().equals(again.getStateHash())
-                && paid.getFinishes() == again.getFinishes()));
+  private static boolean agrees(Paid paid, Write again) {
+    return paid.effects().equals(again.getEffectsList())
+        && (paid.stateHash().isEmpty()
+            || (paid.stateHash().equals(again.getStateHash())
+                && paid.finishes() == again.getFinishes()));
   }
 
   private static long dueAfter(Paid paid, long delayMs) {
-    return paid.write().getStateHash().isEmpty() ? paid.timeMs() + delayMs : paid.nextDueMs();
+    return paid.stateHash().isEmpty() ? paid.timeMs() + delayMs : paid.nextDueMs();
   }
 
   private Written.Builder taken(Result result, Paid paid, Write write) {
     long dueMs = dueAfter(paid, write.getDelayMs());
     var written = result(result).setDueMs(dueMs).setWaitMs(Math.max(0, dueMs - clock.getAsLong()));
-    return paid.write().getStateHash().isEmpty()
+    return paid.stateHash().isEmpty()
         ? written
         : written.setReceipt(
             Receipts.of(

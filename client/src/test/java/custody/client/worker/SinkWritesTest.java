@@ -169,7 +169,7 @@ class SinkWritesTest {
     bench.core.onSinkConnected(0);
     bench.poll();
     List<Requests> backlog = Bench.take(bench.toSink);
-    assertThat(bytesOf(backlog)).isLessThan(SinkWrites.WINDOW_BYTES / 4 + SinkWrites.BATCH_BYTES);
+    assertThat(bytesOf(backlog)).isLessThan(WriteWindow.LEAST_BYTES + SinkWrites.BATCH_BYTES);
 
     bench.create("new");
     bench.computeAll();

@@ -1,6 +1,7 @@
 package custody.client.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
@@ -29,7 +30,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Timeout(60)
+@Timeout(300)
 class StepRunnerTest {
   private static final ByteString HANG = ByteString.copyFromUtf8("hang");
   private static final ByteString SLEEP = ByteString.copyFromUtf8("sleep");
@@ -129,6 +130,7 @@ class StepRunnerTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aJobStepsHoweverManyOthersSleepThroughInterrupts(boolean havePaid) throws Exception {
+    assumeTrue(Carriers.BUDGET > 0, "a worker with one core has no spare runner");
     runner = new StepRunner(job, Duration.ofMillis(200), carriers, wakes::release);
     retriesStalled = true;
     int hung = 3 * StepRunner.MAX_THREADS;

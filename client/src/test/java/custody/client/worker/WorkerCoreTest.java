@@ -25,6 +25,21 @@ class WorkerCoreTest {
   private final Bench bench = new Bench(Counter.every(1000));
 
   @Test
+  void aStopThatWantsNoStateGetsNone() {
+    bench.create("j");
+    bench.runFor(0);
+    Order.Builder stop = Orders.stop("j", 1).toBuilder();
+    stop.getStopBuilder().setWithoutState(true);
+
+    bench.order(stop.build());
+    long paid = bench.sink.lastStep("j");
+    bench.runFor(120_000);
+
+    assertThat(bench.reports(STOPPED)).singleElement().matches(report -> !report.hasState());
+    assertThat(bench.sink.lastStep("j")).isPositive().isEqualTo(paid);
+  }
+
+  @Test
   void paysItsFirstStepAtOnceAndThenFollowsTheDelay() {
     bench.create("j");
     bench.runFor(999);
@@ -264,7 +279,7 @@ class WorkerCoreTest {
     brief.create("j");
     brief.runFor(100);
     brief.core.onZoneConnected();
-    brief.runFor(2 * WorkerCore.REPEAT_FINISHED_MS);
+    brief.runFor(2 * Runs.REPEAT_FINISHED_MS);
     brief.order(stop("j", 1));
     brief.runFor(60_000);
     assertThat(brief.reports(FINISHED)).hasSize(2);

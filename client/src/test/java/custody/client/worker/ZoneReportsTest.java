@@ -77,6 +77,35 @@ class ZoneReportsTest {
   }
 
   @Test
+  void aLongListGoesAPageAtATimeAndLeavesOutJobsThatStopMeanwhile() {
+    List<String> jobs = IntStream.range(0, 10_000).mapToObj(i -> "x".repeat(100) + i).toList();
+    bench.order(jobs.stream().map(job -> Orders.start(job, 1, 0, 0)).toArray(Order[]::new));
+    bench.toZone.clear();
+    bench.core.onOrders(
+        Orders.of(2, 1).toBuilder().setSendInventory(true).setSendPages(true).build(), 0);
+    bench.poll();
+    assertThat(bench.toZone).singleElement().matches(it -> it.getPageCount() > 0);
+    assertThat(bench.core.nextPollMs()).isZero();
+
+    bench.core.onOrders(
+        Orders.of(2, 2, jobs.stream().map(job -> Orders.stop(job, 1)).toArray(Order[]::new)), 0);
+    bench.poll();
+    assertThat(bench.toZone.getLast().getInventory().getComplete()).isTrue();
+    assertThat(bench.toZone.getLast().getInventory().getJobsList()).isEmpty();
+  }
+
+  @Test
+  void aFloodOfStatesIsAcknowledgedBeforeTheNextInventoryIsDue() {
+    bench.toZone.clear();
+    for (String job : List.of("a", "b", "c")) {
+      Order.Builder order = Orders.start(job, 1, 0, 0).toBuilder();
+      order.getStartBuilder().setState(ByteString.copyFrom(new byte[Limits.STATE_BYTES]));
+      bench.order(order.build());
+    }
+    assertThat(bench.toZone).extracting(it -> it.getInventory().getSequence()).containsExactly(2L);
+  }
+
+  @Test
   void aLeaderThatTakesNoPagesGetsWhatFitsInAMessage() {
     String prefix = "x".repeat(Limits.NAME_CHARS - 6);
     bench.order(

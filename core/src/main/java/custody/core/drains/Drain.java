@@ -1,42 +1,36 @@
 package custody.core.drains;
 
-import static java.util.Objects.requireNonNull;
-
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
+import custody.api.DrainProgress.Limit;
 import custody.api.Head;
 import custody.api.LeftJob;
-import custody.api.Limits;
 import custody.api.MoveReply;
 import custody.core.Setting;
-import custody.core.log.Command;
-import custody.core.log.LeaveBehind;
 import custody.core.moves.Cause;
-import custody.core.moves.Destinations;
-import custody.core.moves.Loading;
 import custody.core.moves.Move;
 import custody.core.moves.Moves;
 import custody.core.moves.Outcomes;
-import custody.core.moves.Route;
+import custody.core.moves.Traffic;
 import custody.core.peers.Outbox;
+<<<<<<< HEAD
 import custody.core.peers.PeerRoom;
 import custody.core.queries.Previews;
+=======
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.core.rows.DrainRow;
 import custody.core.rows.JobRow;
 import custody.core.term.JobView;
 import custody.core.term.Term;
-import custody.core.workers.WorkerPool;
 import custody.core.zone.Drains;
 import custody.core.zone.Job;
-import custody.core.zone.Routing;
+import custody.core.zone.Restoration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -54,9 +48,6 @@ final class Drain implements Move.Listener {
 
   private static final int JOBS_BETWEEN_CLOCK_READS = 16;
 
-  /** Of names, while it winds up. The zone's other commands wait behind no more than these. */
-  private static final int PAGES_IN_FLIGHT = 2;
-
   private static final String CANCELLED = "the drain was cancelled";
 
   private enum Stage {
@@ -69,6 +60,7 @@ final class Drain implements Move.Listener {
     FINISHED
   }
 
+<<<<<<< HEAD
   /**
    * A destination's Abort. It holds while that zone's advert is the one that the job was sent by.
    *
@@ -83,9 +75,12 @@ final class Drain implements Move.Listener {
   /** However long it had been idle, a new leader gets this long to hear from the other zones. */
   private static final int LEAST_TRY_MS = 10_000;
 
+=======
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private final Term term;
   private final Moves moves;
-  private final Destinations zones;
+  private final DrainDestinations destinations;
+  private final LeftJobs left;
   private final DrainFeed feed;
   private final String id;
   private final long horizon;
@@ -93,41 +88,43 @@ final class Drain implements Move.Listener {
   private final Predicate<Job> hasEndedDispute;
   private final Function<Head, @Nullable LeftJob> failures;
   private final Cause cause;
-  private final Spread spread = new Spread();
-  private final Deque<Job> todo = new ArrayDeque<>();
+  private final DrainQueue todo = new DrainQueue(job -> Traffic.of(job.stateBytes()));
+  private final DueSoon dueSoon = new DueSoon();
+  private final DrainMeter meter = new DrainMeter();
   private final List<Job> later = new ArrayList<>();
-  private final Map<String, String> blocked = new LinkedHashMap<>();
-  private final Map<String, LeftJob> ruleFailed = new LinkedHashMap<>();
-  private final Map<String, Map<String, Abort>> aborts = new HashMap<>();
   private final Deque<Runnable> awaitingNames = new ArrayDeque<>();
   private Stage stage = Stage.MOVING;
-  private int sitesRevision = -1;
   private int underWay;
+<<<<<<< HEAD
 
   /** The next trial's place among the jobs that could be it, and how many this pass has met. */
   private int placeOfTrial;
 
   private int candidates;
   private int pagesInFlight;
+=======
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private double slotMs;
   private long retriedMs;
   private long progressMs;
   private int loggedIdleMs;
   private boolean hasProgressed;
-  private int refreshing;
   private boolean lookedAgain;
   private boolean isNew = true;
+
+  /** Selected jobs that the zone had begun to take over, until the sink has judged that. */
+  private final Set<String> beingTakenOver = new LinkedHashSet<>();
 
   Drain(Term term, Moves moves, DrainFeed feed, DrainRow drain, Predicate<Job> hasEndedDispute) {
     DrainPlan plan = drain.getInfo().getPlan();
     this.term = term;
     this.moves = moves;
-    this.zones = moves.destinations();
     this.feed = feed;
     this.id = plan.getId();
     this.horizon = drain.getHorizon();
     this.cause = new Cause(drain.getInfo().getRequestedBy(), Drains.reasonOf(plan), id);
-    addNewDestinations();
+    this.destinations = new DrainDestinations(term, moves, cause);
+    this.left = new LeftJobs(term, id, this::hasGone);
     this.slotMs = (double) term.nowMs();
     this.retriedMs = term.nowMs();
     this.loggedIdleMs = drain.getIdleMs();
@@ -138,18 +135,11 @@ final class Drain implements Move.Listener {
     this.hasEndedDispute = hasEndedDispute;
     this.failures = term.state().routing().failures(plan);
     todo.addAll(term.state().jobs().activeJobs());
-  }
-
-  /** A zone may join the federation while a drain runs. */
-  private void addNewDestinations() {
-    if (sitesRevision != term.state().trust().revision()) {
-      sitesRevision = term.state().trust().revision();
-      for (String to : term.state().routing().destinations(info().getPlan())) {
-        if (routes().noneMatch(route -> route.zone().equals(to))) {
-          spread.add(new Loading(term, moves, to, cause));
-        }
-      }
-    }
+    term.state().takeovers().batches().stream()
+        .flatMap(batch -> batch.getJobsList().stream())
+        .filter(takeover -> takeover.getLeaf() < horizon && selects.test(takeover.getHead()))
+        .map(takeover -> takeover.getHead().getJob())
+        .forEach(beingTakenOver::add);
   }
 
   /** An eviction that has been restarted needs a new one of these. */
@@ -189,7 +179,7 @@ final class Drain implements Move.Listener {
         takeTurn(term.nowMs(), this::name);
       }
       stage = Stage.FINISHING;
-      submitLeftJobs(false);
+      left.logAll(/* endsDrain= */ false, () -> stage = Stage.FINISHED);
     }
   }
 
@@ -208,15 +198,27 @@ final class Drain implements Move.Listener {
     return term.state().drains().get(id).getInfo();
   }
 
+  void tick() {
+    meter.observe(info(), limits(), term.nowMs());
+  }
+
+  private List<Limit> limits() {
+    return isPacing() && slotMs > term.nowMs() - CATCH_UP_MS / 2.0
+        ? List.of(Limit.PACE)
+        : destinations.answering().flatMap(to -> Stream.ofNullable(to.drainLimit())).toList();
+  }
+
+  DrainInfo withProgress() {
+    return meter.describe(info(), term.nowMs());
+  }
+
   void flush() {
     DrainInfo drain = info();
     long nowMs = term.nowMs();
     if (!awaitingNames.isEmpty()) {
       takeTurn(nowMs, this::name);
-      while (hasPagesToLog() && pagesInFlight < PAGES_IN_FLIGHT) {
-        pagesInFlight++;
-        term.proposals()
-            .submit(Command.newBuilder().setLeaveBehind(takePage()), _ -> pagesInFlight--);
+      if (stage == Stage.WINDING_UP) {
+        left.logSomePages();
       }
       while (todo.isEmpty() && !hasPagesToLog() && !awaitingNames.isEmpty()) {
         awaitingNames.remove().run();
@@ -236,39 +238,59 @@ final class Drain implements Move.Listener {
   }
 
   private boolean hasPagesToLog() {
-    return stage == Stage.WINDING_UP && hasMoreThanAPage();
-  }
-
-  private boolean hasMoreThanAPage() {
-    return ruleFailed.size() + blocked.size() > Limits.PAGE_ITEMS;
+    return stage == Stage.WINDING_UP && left.fillMoreThanAPage();
   }
 
   private void beginNaming(Stage why) {
     stage = why;
     todo.clear();
+    beingTakenOver.stream()
+        .filter(term.state().takeovers()::isPending)
+        .forEach(
+            job -> left.add(job, "the sink has yet to say whether this zone has taken it over"));
     term.state().jobs().activeJobs().stream()
-        .filter(job -> !blocked.containsKey(job.id()))
+        .filter(job -> !left.isBlocked(job.id()))
         .forEach(todo::add);
+  }
+
+  /** It waits for the moves under way, since one may be of such a job's earlier stay. */
+  private void addJudgedTakeovers() {
+    if (underWay == 0) {
+      List<String> judged =
+          beingTakenOver.stream().filter(job -> !term.state().takeovers().isPending(job)).toList();
+      judged.forEach(beingTakenOver::remove);
+      judged.stream()
+          .map(term.state().jobs()::find)
+          .filter(job -> job.standing() == JobRow.Standing.HELD)
+          .forEach(todo::add);
+    }
   }
 
   private void move(int perMinute, long nowMs) {
     double gapMs = perMinute == 0 ? 0 : 60_000.0 / Integer.toUnsignedLong(perMinute);
     slotMs = Math.clamp(slotMs, (double) nowMs - (perMinute == 0 ? 0 : CATCH_UP_MS), nowMs + gapMs);
-    addNewDestinations();
+    destinations.addNew();
     if (nowMs - retriedMs >= RETRY_MS && todo.isEmpty()) {
       retriedMs = nowMs;
       placeOfTrial = candidates == 0 ? placeOfTrial : placeOfTrial % candidates;
       candidates = 0;
       todo.addAll(later);
       later.clear();
+      addJudgedTakeovers();
     }
-    takeTurn(nowMs, job -> slotMs <= nowMs && dealWith(job, gapMs));
-    spread.all().forEach(Loading::dispatch);
+    dueSoon.takeDue(nowMs, todo::addFirst);
+    takeTurn(nowMs, job -> (slotMs <= nowMs || dueSoon.wasPutOff(job)) && dealWith(job, gapMs));
+    destinations.dispatch();
     if (hasProgressed || (slotMs > nowMs && !todo.isEmpty())) {
       hasProgressed = false;
       progressMs = nowMs;
     }
-    if (todo.isEmpty() && later.isEmpty() && underWay == 0 && refreshing == 0) {
+    if (todo.isEmpty()
+        && later.isEmpty()
+        && dueSoon.isEmpty()
+        && beingTakenOver.isEmpty()
+        && underWay == 0
+        && !destinations.isRefreshing()) {
       conclude();
     } else if (nowMs - progressMs > term.setting(Setting.DRAIN_PATIENCE_MS)) {
       beginNaming(Stage.NAMING);
@@ -311,7 +333,11 @@ final class Drain implements Move.Listener {
 
   private boolean takes(Job job) {
     boolean inTime =
-        job.hasStay() ? job.arrival() < horizon : job.standing() == JobRow.Standing.RETIRED;
+        job.hasStay()
+            ? job.arrival() < horizon
+            : job.standing() == JobRow.Standing.RETIRED
+                || job.standing() == JobRow.Standing.LOST
+                || job.standing() == JobRow.Standing.SEALED;
     return inTime && (job.isOwedTo(id) || !hasEndedDispute.test(job)) && selector.test(job);
   }
 
@@ -322,11 +348,10 @@ final class Drain implements Move.Listener {
       if (stage == Stage.MOVING) {
         later.add(job);
       } else {
-        blocked.put(job.id(), "it has come back, and the drain's move of it has not settled");
+        left.add(job.id(), "it has come back, and the drain's move of it has not settled");
       }
     } else if (job.standing() == JobRow.Standing.HELD && job.arrival() < horizon) {
-      Stream.ofNullable(failures.apply(job.head()))
-          .forEach(left -> ruleFailed.put(left.getJob(), left));
+      Stream.ofNullable(failures.apply(job.head())).forEach(left::addForFailedRule);
     }
   }
 
@@ -348,14 +373,16 @@ final class Drain implements Move.Listener {
           later.add(job);
         }
       }
-      case DISPUTED -> blocked.put(job.id(), Outcomes.disputed().getDetail());
-      case STRANDED -> blocked.put(job.id(), Outcomes.stranded().getDetail());
-      case STRANGER, UNRECOGNIZED -> {}
+      case DISPUTED -> left.add(job.id(), Outcomes.disputed().getDetail());
+      case STRANDED -> left.add(job.id(), Outcomes.stranded().getDetail());
+      case LOST -> left.add(job.id(), Restoration.STATE_LOST);
+      case STRANGER, TAKEN_OVER, UNRECOGNIZED -> {}
     }
     return true;
   }
 
   private boolean dispatch(Job job, double gapMs) {
+<<<<<<< HEAD
     var move = new Move(job, id, (long) slotMs, Long.MAX_VALUE, this);
     boolean isSent =
         spread.offer(move, todo.size(), to -> mayGo(job, to) && !isSuspect(job, to.route()));
@@ -365,24 +392,34 @@ final class Drain implements Move.Listener {
       boolean isRepeat =
           aborts.getOrDefault(job.id(), Map.of()).values().stream().anyMatch(Abort::isBrief);
       slotMs += isSent && !isRepeat ? gapMs : 0;
+=======
+    boolean hasHadSlot = dueSoon.wasPutOff(job);
+    var move = new Move(job, id, hasHadSlot ? term.nowMs() : (long) slotMs, Long.MAX_VALUE, this);
+    if (dueSoon.mayBePutOff(job)) {
+      move.allowDecline();
+    }
+    if (destinations.offer(move, todo.size())) {
+      underWay++;
+      slotMs += hasHadSlot ? 0 : gapMs;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       return true;
     }
-    if (isOnlyFull(job)) {
+    if (destinations.isOnlyFull(job)) {
       return false;
     }
-    if (routes().allMatch(to -> objection(job, to.zone()) != null)) {
-      blocked.put(
-          job.id(),
-          Previews.summarize(routes().map(to -> requireNonNull(objection(job, to.zone())))));
+    String objections = destinations.objectionsOfAll(job);
+    if (objections != null) {
+      left.add(job.id(), objections);
       return true;
     }
-    if (routes().allMatch(Drain::isSilent)) {
+    if (destinations.answering().findAny().isEmpty()) {
       return false;
     }
     later.add(job);
     return true;
   }
 
+<<<<<<< HEAD
   /**
    * If this job runs where its kind has failed, the suspicion ends and the rest follow. Bad jobs
    * are often neighbours, so each next one is taken from anywhere in the line.
@@ -447,11 +484,14 @@ final class Drain implements Move.Listener {
         : null;
   }
 
+=======
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   @Override
   public void onDone(Move move) {
     underWay--;
     hasProgressed = true;
     lookedAgain = false;
+    dueSoon.forget(move.job());
     feed.onDone(move);
   }
 
@@ -462,11 +502,14 @@ final class Drain implements Move.Listener {
       return;
     }
     underWay--;
-    if (outcome == null) {
+    if (move.wasDeclined()) {
+      dueSoon.add(move.job(), term.nowMs());
+    } else if (outcome == null) {
       later.add(move.job());
     } else if (outcome.getOutcome() != MoveReply.Outcome.RETURNED) {
-      blocked.put(move.job().id(), outcome.getDetail());
+      left.add(move.job().id(), outcome.getDetail());
     } else {
+<<<<<<< HEAD
       if (!outcome.getDetail().equals(Routing.reclaimedMessage(term.state().name()))) {
         boolean isBrief =
             outcome
@@ -478,40 +521,28 @@ final class Drain implements Move.Listener {
                 move.run().to(),
                 new Abort(outcome.getDetail(), move.run().advertVersion(), term.nowMs(), isBrief));
       }
+=======
+      destinations.onReturned(move, outcome.getDetail());
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       later.add(move.job());
     }
   }
 
   /** Before a job is left behind, it gets one more look under the destinations' newest adverts. */
   private void conclude() {
-    if (blocked.isEmpty() || lookedAgain) {
+    if (!left.hasBlocked() || lookedAgain) {
       finish();
       return;
     }
     lookedAgain = true;
-    refreshing = spread.all().size();
-    routes().forEach(route -> route.neighbour().afterRefresh(this::onRefreshed));
-  }
-
-  private void onRefreshed() {
-    if (--refreshing == 0) {
-      blocked.keySet().stream().map(term.state().jobs()::find).forEach(todo::add);
-      blocked.clear();
-      // Room is not in an advert, and the destinations have just said how much they have.
-      aborts
-          .values()
-          .forEach(byZone ->
-              byZone
-                  .entrySet()
-                  .removeIf(
-                      it -> it.getValue().reason().equals(WorkerPool.fullMessage(it.getKey()))));
-    }
+    destinations.refresh(
+        () -> left.takeBlocked().stream().map(term.state().jobs()::find).forEach(todo::add));
   }
 
   private boolean name(Job job) {
     String reason = whyUnfinished(job);
     if (reason != null) {
-      blocked.put(job.id(), reason);
+      left.add(job.id(), reason);
     }
     return true;
   }
@@ -528,7 +559,8 @@ final class Drain implements Move.Listener {
       case DEPARTED, RETIRED -> unfenced;
       case DISPUTED -> Outcomes.disputed().getDetail();
       case STRANDED -> Outcomes.stranded().getDetail();
-      case STRANGER, UNRECOGNIZED -> null;
+      case LOST -> Restoration.STATE_LOST;
+      case STRANGER, TAKEN_OVER, UNRECOGNIZED -> null;
     };
   }
 
@@ -541,16 +573,20 @@ final class Drain implements Move.Listener {
   private String whyHeld(Job job) {
     if (stage == Stage.WINDING_UP) {
       return CANCELLED;
-    } else if (!zones.sink().of(job.id()).isReachable()) {
+    } else if (!moves.destinations().sink().of(job.id()).isReachable()) {
       return "the sink is not answering";
     } else if (moves.isLeaving(job)) {
       return "another move of it is waiting; abort that, or see its transfer";
     }
+<<<<<<< HEAD
     return routes()
         .filter(to -> !isSilent(to) && objection(job, to.zone()) == null)
         .flatMap(to -> Stream.ofNullable(whyNotYet(job, to.zone())))
         .findFirst()
         .orElse("no destination that may admit it is answering");
+=======
+    return destinations.whyNoneTakes(job);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private @Nullable String whyNotYet(Job job, String to) {
@@ -569,35 +605,6 @@ final class Drain implements Move.Listener {
 
   private void finish() {
     stage = Stage.FINISHING;
-    submitLeftJobs(true);
-  }
-
-  private void submitLeftJobs(boolean finishes) {
-    while (hasMoreThanAPage()) {
-      term.proposals().submit(Command.newBuilder().setLeaveBehind(takePage()));
-    }
-    term.proposals()
-        .submit(
-            Command.newBuilder().setLeaveBehind(takePage().setLast(finishes)),
-            _ -> stage = Stage.FINISHED);
-  }
-
-  /** Forgets the names that it returns. */
-  private LeaveBehind.Builder takePage() {
-    var left = new ArrayList<LeftJob>();
-    fill(left, ruleFailed.values().iterator(), job -> job);
-    fill(
-        left,
-        blocked.entrySet().iterator(),
-        job -> LeftJob.newBuilder().setJob(job.getKey()).setReason(job.getValue()).build());
-    left.removeIf(job -> hasGone(term.state().jobs().find(job.getJob())));
-    return LeaveBehind.newBuilder().setDrain(id).addAllJobs(left);
-  }
-
-  private static <T> void fill(List<LeftJob> page, Iterator<T> from, Function<T, LeftJob> asLeft) {
-    while (page.size() < Limits.PAGE_ITEMS && from.hasNext()) {
-      page.add(asLeft.apply(from.next()));
-      from.remove();
-    }
+    left.logAll(/* endsDrain= */ true, () -> stage = Stage.FINISHED);
   }
 }

@@ -3,6 +3,7 @@ package custody.core.drains;
 import custody.api.DrainInfo;
 import custody.api.Head;
 import custody.api.LeftJob;
+import custody.api.RecordType;
 import custody.core.log.Command;
 import custody.core.moves.Destinations;
 import custody.core.peers.Outbox;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Knows which jobs the {@code stay} rule forbids, and starts its eviction again whenever one that
- * was left behind could go. No such job can arrive, so one scan for each rule finds them all.
+ * was left behind could go. One scan for each rule finds them, but for those whose Takeovers the
+ * sink had yet to judge.
  */
 public final class Evictor {
   private static final int FIRST_PAUSE_MS = 1000;
@@ -54,6 +56,8 @@ public final class Evictor {
   public void onChanged(Job job) {
     if (!isHere(job)) {
       outOfPlace.remove(job.id());
+    } else if (job.type() == RecordType.TAKEOVER && !eviction.isEmpty()) {
+      unjudged.add(job);
     }
   }
 

@@ -9,6 +9,7 @@ import custody.core.log.Command;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
 import custody.core.rows.JobRow.Standing;
+import custody.core.takeover.Takeovers;
 import custody.core.term.Term;
 import custody.core.zone.Job;
 import custody.core.zone.Jobs;
@@ -27,11 +28,13 @@ import java.util.Set;
 final class WriteOffs {
   private final Term term;
   private final SinkLinks sink;
+  private final Takeovers takeovers;
   private final Set<String> known;
   private final Set<String> inForce;
   private final Map<Integer, CatchUp> catchUpByShard = new HashMap<>();
 
-  WriteOffs(Term term, SinkLinks sink) {
+  WriteOffs(Term term, SinkLinks sink, Takeovers takeovers) {
+    this.takeovers = takeovers;
     this.term = term;
     this.sink = sink;
     this.known = new HashSet<>(term.state().trust().writtenOff());
@@ -102,9 +105,8 @@ final class WriteOffs {
       catchUp = new CatchUp(term, lost, job -> sink.shards().indexOf(job.id()) == shard.shard());
       catchUpByShard.put(shard.shard(), catchUp);
     }
-    if (catchUp.isDone()) {
-      shard.reportCaughtUpWith(lost);
-    }
+    shard.reportCaughtUpWith(
+        catchUp.isDone() && takeovers.haveFinished(shard.shard()) ? lost : List.of());
   }
 
   private boolean isBeingLogged(String zone) {

@@ -1,8 +1,10 @@
 package custody.core.leader;
 
+import com.google.common.annotations.VisibleForTesting;
 import custody.api.Caller;
 import custody.api.Calls;
 import custody.api.Cosignature;
+import custody.api.DrainInfo;
 import custody.api.Federation;
 import custody.api.Limits;
 import custody.api.PeerAnswer;
@@ -22,9 +24,15 @@ import custody.core.Leader;
 import custody.core.OpenCalls;
 import custody.core.Refused;
 import custody.core.Setting;
-import custody.core.drains.DrainDesk;
+import custody.core.drains.DrainHandler;
 import custody.core.drains.Evictor;
+import custody.core.drains.Undoing;
+import custody.core.live.ChangeHandler;
+import custody.core.live.CodeHandler;
+import custody.core.live.QueryHandler;
+import custody.core.live.SendHandler;
 import custody.core.moves.Advancer;
+import custody.core.moves.Arrivals;
 import custody.core.moves.Destinations;
 import custody.core.moves.MoveRequests;
 import custody.core.moves.Moves;
@@ -33,7 +41,11 @@ import custody.core.peers.Neighbours;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
 import custody.core.queries.Queries;
+import custody.core.restore.Recoveries;
 import custody.core.rows.JobRow;
+import custody.core.standby.Standbys;
+import custody.core.takeover.Obstacles;
+import custody.core.takeover.Takeovers;
 import custody.core.term.Lane;
 import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
@@ -63,17 +75,26 @@ public final class ZoneLeader implements Leader {
   private final Workers workers;
   private final Moves moves;
   private final Queries queries;
-  private final Reception reception;
+  private final PeerCallHandler peerCalls;
+  private final Standbys standbys;
+  private final Takeovers takeovers;
+  private final Recoveries recoveries;
   private final MoveRequests requests;
-  private final JobDesk jobs;
-  private final DrainDesk drains;
+  private final JobHandler jobs;
+  private final SendHandler sends;
+  private final QueryHandler jobQueries;
+  private final DrainHandler drains;
   private final Evictor evictor;
   private final WriteOffs writeOffs;
+<<<<<<< HEAD
   private final Rotations rotations;
   private final PeersRotations peersRotations;
   private final FalseCopies falseCopies;
   private final ForgottenAborts forgottenAborts;
   private final GovernanceDesk governance;
+=======
+  private final GovernanceHandler governance;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private final OpenCalls calls = new OpenCalls();
   private long comparedShards;
   private boolean open;
@@ -112,6 +133,7 @@ public final class ZoneLeader implements Leader {
     moves = new Moves(term, neighbours, destinations, workers);
     requests = new MoveRequests(term, moves, calls);
     evictor = new Evictor(term, destinations);
+<<<<<<< HEAD
     writeOffs = new WriteOffs(term, sink);
     rotations = new Rotations(term, sink);
     peersRotations = new PeersRotations(term, neighbours);
@@ -122,6 +144,32 @@ public final class ZoneLeader implements Leader {
     jobs = new JobDesk(term, sink, catalogue, reception.arrivals());
     drains = new DrainDesk(term, moves, queries, evictor, writeOffs::hasEndedDispute);
     governance = new GovernanceDesk(term, queries, reception.arrivals(), drains, sink, restores);
+=======
+    var arrivals = new Arrivals(term, sink);
+    standbys = new Standbys(term, neighbours, sink, arrivals);
+    takeovers = new Takeovers(term, sink, moves, arrivals, standbys::fetch);
+    moves.ignoreVerdictsWhile(job -> takeovers.isUnderWay(job) || !sink.maySign(job));
+    recoveries = new Recoveries(term, sink, neighbours, standbys);
+    writeOffs = new WriteOffs(term, sink, takeovers);
+    var zoneStatus =
+        new ZoneStatus(
+            term,
+            moves,
+            requests,
+            workers,
+            evictor,
+            writeOffs,
+            standbys.protection(),
+            recoveries,
+            this::withProgress);
+    queries = new Queries(state, host, term.barriers(), zoneStatus);
+    sends = new SendHandler(term, sink, workers);
+    jobQueries = new QueryHandler(term, sink, workers);
+    peerCalls = new PeerCallHandler(term, sink, restores, queries, arrivals, standbys);
+    jobs = new JobHandler(term, sink, zoneStatus, arrivals);
+    drains = new DrainHandler(term, moves, queries, writeOffs::hasEndedDispute);
+    governance = new GovernanceHandler(term, queries, arrivals, drains);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     governance.found(
         federation,
         foundingRoster,
@@ -129,6 +177,10 @@ public final class ZoneLeader implements Leader {
           open = true;
           term.barriers().release();
         });
+  }
+
+  private DrainInfo withProgress(DrainInfo logged) {
+    return drains.withProgress(logged);
   }
 
   @Override
@@ -143,10 +195,31 @@ public final class ZoneLeader implements Leader {
         return;
       }
       switch (request.getCallCase()) {
+<<<<<<< HEAD
         case CREATE_JOB, RETIRE_JOB, RETRY_JOB, ABORT, START_DRAIN ->
             calls.joinOrStart(ownerOf(request), request, answer, start);
         case SET_POLICY -> calls.joinOrLineUp(ownerOf(request), request, answer, start);
         case CLOSE, REOPEN, UPDATE_DRAIN, SET_ROSTER, SET_SITE -> {
+=======
+        case CREATE_JOB,
+            RETIRE_JOB,
+            RETRY_JOB,
+            PAUSE_JOB,
+            UPGRADE_JOB,
+            ABORT,
+            START_DRAIN,
+            UNDO_DRAIN,
+            SET_POLICY ->
+            calls.joinOrStart(ownerOf(request), request, answer, start);
+        case CLOSE,
+            REOPEN,
+            UPDATE_DRAIN,
+            SET_CODE,
+            SET_ROSTER,
+            SET_STANDBYS,
+            RECOVER_ZONE,
+            SET_SITE -> {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
           // The log keeps these in order, so a copy need join only where it would be refused.
           if (term.proposals().isBacklogged()) {
             calls.joinOrStart(ownerOf(request), request, answer, start);
@@ -164,6 +237,8 @@ public final class ZoneLeader implements Leader {
     return switch (request.getCallCase()) {
       case CREATE_JOB -> sink.shards().siteOf(request.getCreateJob().getJob()) + " to create";
       case RETIRE_JOB -> sink.shards().siteOf(request.getRetireJob().getJob()) + " to retire";
+      case PAUSE_JOB -> sink.shards().siteOf(request.getPauseJob().getJob()) + " to pause";
+      case UPGRADE_JOB -> sink.shards().siteOf(request.getUpgradeJob().getJob()) + " to upgrade";
       default -> request.getCallCase().name();
     };
   }
@@ -179,11 +254,28 @@ public final class ZoneLeader implements Leader {
   private void route(Caller caller, Request request, Answer answer) {
     switch (request.getCallCase()) {
       case MOVE -> requests.move(caller, request.getMove(), answer);
+<<<<<<< HEAD
       case CREATE_JOB -> jobs.create(caller, request.getCreateJob(), answer);
       case RETIRE_JOB -> retire(caller, request.getRetireJob(), answer);
+=======
+      case CREATE_JOB ->
+          jobs.create(
+              caller,
+              request.getCreateJob(),
+              standbys.protection().onceProtected(request.getCreateJob(), answer));
+      case RETIRE_JOB -> jobs.retire(caller, request.getRetireJob(), answer);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       case RETRY_JOB ->
           term.barriers().after(answer, () -> workers.retry(request.getRetryJob(), answer));
+      case PAUSE_JOB -> new ChangeHandler(term, sink).pause(caller, request.getPauseJob(), answer);
+      case UPGRADE_JOB ->
+          new ChangeHandler(term, sink).upgrade(caller, request.getUpgradeJob(), answer);
+      case SET_CODE -> new CodeHandler(term).onRequest(request.getSetCode(), answer);
+      case QUERY_JOB -> jobQueries.onRequest(request.getQueryJob(), answer);
+      case SEND_TO_JOB -> sends.onRequest(request.getSendToJob(), answer);
       case START_DRAIN -> drains.start(caller, request.getStartDrain().getPlan(), answer);
+      case UNDO_DRAIN ->
+          new Undoing(term, queries, drains).onRequest(caller, request.getUndoDrain(), answer);
       case UPDATE_DRAIN -> drains.update(request.getUpdateDrain(), answer);
       case WATCH_DRAIN -> drains.watch(caller, request.getWatchDrain(), answer);
       case ABORT -> requests.abort(request.getAbort(), answer);
@@ -191,10 +283,18 @@ public final class ZoneLeader implements Leader {
       case REOPEN -> governance.reopen(answer);
       case CLOSE -> governance.close(answer);
       case SET_ROSTER -> governance.setRoster(request.getSetRoster(), answer);
+      case SET_STANDBYS -> governance.setStandbys(request.getSetStandbys(), answer);
+      case RECOVER_ZONE -> recoveries.onRequest(caller, request.getRecoverZone(), answer);
       case FINALIZE ->
           new Finalization(term.state()::format, term.proposals(), term.barriers())
               .onRequest(request.getFinalize(), answer);
       case SET_SITE -> governance.setSite(request.getSetSite(), answer);
+      case GET_TAKEOVER_OBSTACLES ->
+          queries.work(
+              caller,
+              request,
+              answer,
+              to -> new Obstacles(term, sink, request.getGetTakeoverObstacles(), to));
       default -> queries.onRequest(caller, request, answer);
     }
   }
@@ -217,12 +317,17 @@ public final class ZoneLeader implements Leader {
   /** Takes a call from another zone's leader, whose name its certificate gave. */
   public void onPeerCall(String zone, PeerCall call, Consumer<PeerAnswer> reply) {
     if (open && term.state().trust().isZone(zone)) {
+<<<<<<< HEAD
       if (call.hasPing()) {
         rotations.onPing(zone, call.getPing());
       }
       reception.onCall(zone, call, reply);
+=======
+      peerCalls.onCall(zone, call, reply);
+      takeovers.onPeerCall(call.getReviewMoves());
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     } else if (call.hasEnvelopes()) {
-      Reception.answerer(call, reply)
+      PeerCallHandler.answerer(call, reply)
           .refuse(Refused.unavailable("this zone does not know " + zone + " yet"));
     }
   }
@@ -244,8 +349,15 @@ public final class ZoneLeader implements Leader {
       return;
     } else if (answer.hasRelayed() && sink.has(answer.getShard())) {
       sink.get(answer.getShard()).onRelayed(zone, answer.getRelayed());
+    } else if (answer.hasCopies()) {
+      standbys.onPeerAnswer(zone, answer);
     }
     neighbours.get(zone).onAnswer(answer);
+  }
+
+  @VisibleForTesting
+  public Standbys standbys() {
+    return standbys;
   }
 
   public void onSinkConnected(int shard) {
@@ -255,6 +367,9 @@ public final class ZoneLeader implements Leader {
 
   public void onSinkReply(int shard, Reply reply) {
     sink.get(shard).onReply(reply);
+    sends.onStillWoken(reply.getAdvance().getWokenList());
+    standbys.onSinkReply(reply);
+    takeovers.onSinkReply(shard, reply);
     if (reply.getGetHeads().getTimeMs() > 0) {
       workers.onOverdue(reply.getGetHeads());
     }
@@ -272,6 +387,7 @@ public final class ZoneLeader implements Leader {
       sink.onInventory(report.getInventory());
     }
     workers.onReport(stream, report);
+    report.getAnswersList().forEach(jobQueries::onAnswer);
   }
 
   public void onWorkerDetached(Consumer<WorkerOrders> stream) {
@@ -281,6 +397,7 @@ public final class ZoneLeader implements Leader {
   @Override
   public void apply(Committed entry) {
     var changed = new ArrayList<Job>();
+    var takenOver = new ArrayList<Job>(0);
     List<Applied> results =
         term.state()
             .apply(
@@ -292,8 +409,28 @@ public final class ZoneLeader implements Leader {
                   }
 
                   @Override
+                  public void onTakenOver(Job job) {
+                    takenOver.add(job);
+                  }
+
+                  @Override
                   public void onSealed(Job job, Transfer transfer) {
                     moves.onSealed(transfer);
+                  }
+
+                  @Override
+                  public void onSealRecovered(Transfer transfer) {
+                    moves.resume(transfer);
+                  }
+
+                  @Override
+                  public void onCheckpointed(Job job) {
+                    standbys.onCheckpointed(job);
+                  }
+
+                  @Override
+                  public void onLetGo(Job job, boolean isKept) {
+                    standbys.onLetGo(job, isKept);
                   }
 
                   @Override
@@ -307,6 +444,7 @@ public final class ZoneLeader implements Leader {
     changed.forEach(job -> onChanged(job, firstOfBacklog));
     term.proposals().onApplied(results);
     moves.onApplied();
+    takenOver.forEach(moves::onRefused);
   }
 
   private void onChanged(Job job, long firstOfBacklog) {
@@ -315,6 +453,7 @@ public final class ZoneLeader implements Leader {
     term.jobs().onChanged(job);
     evictor.onChanged(job);
     queries.onChanged(job.id());
+    standbys.onChanged(job);
   }
 
   private final class SinkNews implements Advancer.Listener {
@@ -351,7 +490,14 @@ public final class ZoneLeader implements Leader {
     if (job.standing() == JobRow.Standing.HELD || job.standing() == JobRow.Standing.DISPUTED) {
       workers.review(job);
     }
+    standbys.onChanged(job);
     term.jobs().onChanged(job);
+  }
+
+  @Override
+  public void exercise() {
+    term.barriers().afterConfirmation(() -> term.logged().after(() -> {}));
+    neighbours.pingNext();
   }
 
   @Override
@@ -361,6 +507,8 @@ public final class ZoneLeader implements Leader {
       restores.tick();
       neighbours.tick();
       sink.all().forEach(SinkLink::tick);
+      takeovers.tick();
+      recoveries.tick();
       writeOffs.tick();
       rotations.tick();
       peersRotations.tick();
@@ -369,9 +517,11 @@ public final class ZoneLeader implements Leader {
       }
       advancers.forEach(Advancer::tick);
       workers.tick();
+      jobQueries.tick();
       moves.tick();
       drains.tick();
       evictor.tick();
+      standbys.tick();
     }
   }
 
@@ -383,14 +533,16 @@ public final class ZoneLeader implements Leader {
       term.certifier().flush();
       moves.flush();
       advancers.forEach(Advancer::flush);
-      reception.flush();
+      peerCalls.flush();
       jobs.flush();
+      sends.flush();
       drains.flush();
       if (comparedShards != restores.comparedShards()) {
         comparedShards = restores.comparedShards();
         workers.onCompared();
       }
       workers.flush();
+      standbys.flush();
       term.logged().flush();
     }
     term.proposals().flush();

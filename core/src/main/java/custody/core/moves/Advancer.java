@@ -13,6 +13,8 @@ import custody.api.Shards;
 import custody.api.TakenHeads;
 import custody.core.log.Command;
 import custody.core.log.TakenLeaves;
+import custody.core.log.TakenOverJobs;
+import custody.core.log.TakeoverStep;
 import custody.core.peers.Outbox;
 import custody.core.peers.SinkLink;
 import custody.core.term.JobView;
@@ -38,6 +40,15 @@ import org.jspecify.annotations.Nullable;
 /** Takes every record that one shard of the sink has not confirmed to it, until it has. */
 public final class Advancer {
   private static final int STRANDED_SWEEP_MS = 1000;
+
+  /**
+   * An Admit waits this long for a Seal to travel with. They then share a request, an entry at the
+   * sink and a certificate.
+   */
+  private static final int LINGER_MS = 200;
+
+  /** Enough to linger, and then to reach the sink on a long link that loses packets. */
+  private static final int NOT_DUE_FOR_MS = 2000;
 
   /**
    * A command of this many jobs is part of a backlog, whose advances go apart from the rest and
@@ -68,12 +79,27 @@ public final class Advancer {
   }
 
   /**
+<<<<<<< HEAD
    * A job whose records all lie below this size of the tree. Its first try leaves out the peers'
    * rosters, which the sink nearly always has.
    */
   private record Due(Job job, long size, boolean isFirstTry, boolean omitsSeal) {
     Due(Job job, long size) {
       this(job, size, /* isFirstTry= */ false, /* omitsSeal= */ false);
+=======
+   * What a job's try carries. Only a repeat has the other zones' rosters, which are seldom needed.
+   */
+  private enum Try {
+    FIRST_OF_BACKLOG,
+    FIRST,
+    REPEAT
+  }
+
+  /** A job whose records all lie below this size of the tree. */
+  private record Due(Job job, long size, Try attempt) {
+    Due(Job job, long size) {
+      this(job, size, Try.REPEAT);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
   }
 
@@ -87,6 +113,8 @@ public final class Advancer {
   /** The jobs with lost transfers that it is asking about. It asks again only after the answer. */
   private final Set<Job> asking = new HashSet<>();
 
+  private final List<Due> lingering = new ArrayList<>();
+  private long lingerUntilMs = Long.MAX_VALUE;
   private long sweepAtMs = Long.MIN_VALUE;
 
   /** R4: resumes every unconfirmed job. */
@@ -127,11 +155,29 @@ public final class Advancer {
     List<Unconfirmed> records = job.unconfirmed();
     if (!records.isEmpty()) {
       boolean isBacklog = records.getLast().index() >= firstOfBacklog;
+<<<<<<< HEAD
       (isBacklog ? backlog : outbox)
           .add(
               new Due(
                   job, term.state().archive().tree().size(), /* isFirstTry= */ true, isBacklog));
+=======
+      long size = term.state().archive().tree().size();
+      if (isBacklog) {
+        backlog.add(new Due(job, size, Try.FIRST_OF_BACKLOG));
+      } else {
+        lingering.add(new Due(job, size, Try.FIRST));
+        lingerUntilMs = Math.min(lingerUntilMs, term.nowMs() + (mayLinger(job) ? LINGER_MS : 0));
+      }
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
+  }
+
+  /** Nothing waits for the sink to have an Admit until its job is due. */
+  private boolean mayLinger(Job job) {
+    return job.type() == RecordType.ADMIT
+        && job.stoppedEpoch() == job.epoch() - 1
+        && job.hasStay()
+        && sink.waitMs(job.stay().getDueMs()) > NOT_DUE_FOR_MS;
   }
 
   public void tick() {
@@ -174,6 +220,11 @@ public final class Advancer {
       // Z2: a restored zone's new checkpoint could displace the one that gives it away.
       return;
     }
+    if (!lingering.isEmpty() && term.nowMs() >= lingerUntilMs) {
+      lingering.forEach(outbox::add);
+      lingering.clear();
+      lingerUntilMs = Long.MAX_VALUE;
+    }
     outbox.flush();
     backlog.flush();
   }
@@ -195,7 +246,12 @@ public final class Advancer {
         sink.emptyAdvance()
             .setByLeaf(sink.isReachable())
             .addAllBundles(batch.places.prove(term.state().archive(), certificate));
+<<<<<<< HEAD
     if (batch.bringsRosters) {
+=======
+    if (batch.hasRepeats) {
+      // Z5: a record's writer may be unable to certify it under the roster that the sink goes by.
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       advance.addAllOtherRosters(peersRostersOf(advance.getBundlesList()));
     }
     Request request = Request.newBuilder().setAdvance(advance).build();
@@ -223,7 +279,11 @@ public final class Advancer {
     final Places places = new Places();
 
     boolean lacksSeals;
+<<<<<<< HEAD
     boolean bringsRosters;
+=======
+    boolean hasRepeats;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
     Batch(Certificate certificate) {
       this.certificate = certificate;
@@ -241,8 +301,13 @@ public final class Advancer {
     void add(Due due) {
       int before = places.count();
       List<Unconfirmed> records = firstBranch(due.job());
+<<<<<<< HEAD
       bringsRosters |= !due.isFirstTry();
       if (due.omitsSeal() && areSealAndVerdict(records)) {
+=======
+      hasRepeats |= due.attempt() == Try.REPEAT;
+      if (due.attempt() == Try.FIRST_OF_BACKLOG && areSealAndVerdict(records)) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         records = records.subList(1, 2);
         lacksSeals = true;
       }
@@ -258,7 +323,11 @@ public final class Advancer {
         }
       }
       if (places.count() > before) {
+<<<<<<< HEAD
         jobs.add(due.isFirstTry() ? new Due(due.job(), due.size()) : due);
+=======
+        jobs.add(new Due(due.job(), due.size()));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       } else {
         asking.remove(due.job());
       }
@@ -270,6 +339,12 @@ public final class Advancer {
         said.reply().getAdvance().getJobsList().forEach(Advancer.this::reportIfBehind);
       }
       take(said, !lacksSeals);
+      if (hasRepeats && !lacksSeals && !said.relayed()) {
+        said.reply().getAdvance().getJobsList().stream()
+            .filter(Advanced::getAwaitsLostZone)
+            .flatMap(heard -> Stream.ofNullable(term.state().jobs().findActive(heard.getJob())))
+            .forEach(listener::onAwaitsLostZone);
+      }
       boolean done = true;
       for (Due due : jobs) {
         asking.remove(due.job());
@@ -297,6 +372,7 @@ public final class Advancer {
       takeHeads(reply.getHeads());
     }
     var believed = AdvanceReply.newBuilder();
+    var takenOver = TakenOverJobs.newBuilder();
     var taken = new ArrayList<JobView.Taken>();
     var refused = new ArrayList<Job>();
     for (Advanced heard : reply.getJobsList()) {
@@ -304,6 +380,16 @@ public final class Advancer {
       if (job == null) {
         continue;
       }
+<<<<<<< HEAD
+=======
+      long takeover = takeoverAfter(heard, job);
+      if (takeover != 0) {
+        if (!said.relayed()) {
+          takenOver.addJobs(job.id()).addEpochs(takeover);
+        }
+        continue;
+      }
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       Advanced answer = ofOwnBranch(said.relayed() ? asHearsay(heard, job) : heard, job);
       if (answer.getResult() != Advanced.Result.STRANDED && !isDue(answer.getHash(), job)) {
         if (answer.getResult() == Advanced.Result.TAKEN) {
@@ -325,9 +411,29 @@ public final class Advancer {
         }
       }
     }
+    if (takenOver.getJobsCount() > 0) {
+      term.proposals()
+          .submit(
+              Command.newBuilder().setTakeover(TakeoverStep.newBuilder().setTakenOver(takenOver)));
+    }
     if (believed.getJobsCount() > 0) {
       log(Command.newBuilder().setConfirm(believed), taken, refused);
     }
+  }
+
+  /**
+   * The epoch of a Takeover that explains why the sink refused the record, or 0. That is no fork.
+   */
+  private long takeoverAfter(Advanced answer, Job job) {
+    long epoch = Succession.lastTakeoverEpoch(answer.getEndedEpoch() + 1);
+    int index = Confirmations.indexOf(job.unconfirmed(), answer.getHash());
+    boolean isVoid =
+        isFinal(answer)
+            && index >= 0
+            && term.state().format().has(5)
+            && term.state().archive().record(job.unconfirmed().get(index).place()).getEpoch()
+                < epoch;
+    return isVoid ? epoch : 0;
   }
 
   /** Whether the log has the record as unconfirmed, and no other branch must be judged first. */

@@ -1,6 +1,11 @@
 package custody.core.moves;
 
+<<<<<<< HEAD
 import com.google.protobuf.ByteString;
+=======
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.api.Bundle;
 import custody.api.Envelopes;
 import custody.api.Limits;
@@ -15,21 +20,24 @@ import custody.core.term.Rulings;
 import custody.core.term.Term;
 import custody.core.workers.AwaitedRehearsals;
 import custody.core.zone.Applied;
+import custody.core.zone.Restoration;
 import custody.lineage.OpenBundle;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+<<<<<<< HEAD
 import java.util.BitSet;
 import java.util.LinkedHashSet;
+=======
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import java.util.Objects;
 import java.util.Queue;
-import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Takes peers' runs into the log, and answers each with its verdicts or with a refusal. */
 public final class Arrivals {
-  /** Bigger commands let others overtake them on the way to the log. */
-  static final int URGENT_BYTES = 96 << 10;
+  private static final int URGENT_BYTES = 96 << 10;
+  private static final int LONE_URGENT_BYTES = 320 << 10;
 
   private static final int MAX_AWAITING_CERTIFICATE = 10_000;
 
@@ -54,8 +62,6 @@ public final class Arrivals {
     }
   }
 
-  private record Fenced(long number, Answerer answerer) {}
-
   /** The way back to a peer. */
   public interface Answerer {
     void send(PeerAnswer.Builder answer);
@@ -65,12 +71,17 @@ public final class Arrivals {
     }
   }
 
+  /** It learns a verdict only if it comes back and asks. */
+  private record AbsentSender() implements Answerer {
+    @Override
+    public void send(PeerAnswer.Builder answer) {}
+  }
+
   private final Term term;
   private final SinkLinks sink;
-  private final SequencedSet<Long> unanswered = new LinkedHashSet<>();
-  private final Queue<Fenced> fences = new ArrayDeque<>();
-  private long calls;
+  private final Fences fences = new Fences();
   private final Queue<Held> held = new ArrayDeque<>();
+  private final Multiset<String> bigProposalsByZone = HashMultiset.create();
   private long heldBytes;
   private boolean holding;
   private long putOffBytes;
@@ -78,6 +89,21 @@ public final class Arrivals {
   public Arrivals(Term term, SinkLinks sink) {
     this.sink = sink;
     this.term = term;
+  }
+
+  /**
+   * Whether a command may overtake backlogs on its way to the log. One with a medium state may, if
+   * it is the only one from its source, and so is no part of a backlog itself.
+   */
+  static boolean isUrgent(int bytes, boolean isAlone) {
+    return bytes <= (isAlone ? LONE_URGENT_BYTES : URGENT_BYTES);
+  }
+
+  /**
+   * T7: takes the sink's copies of an absent zone's Seals as a reclaim, even if that zone is lost.
+   */
+  public void reclaimFor(String absentZone, Envelopes envelopes) {
+    receive(absentZone, envelopes, new AbsentSender());
   }
 
   public void receive(String zone, Envelopes envelopes, Answerer answerer) {
@@ -104,7 +130,7 @@ public final class Arrivals {
             .filter(i -> sink.of(seals.records().get(i).record().getJob()).hasCompared())
             .toArray();
     if (offsets.length == 0) {
-      answerer.refuse(Refused.unavailable(Destinations.notCompared(term.state().name())));
+      answerer.refuse(Refused.unavailable(Restoration.notCompared(term.state().name())));
       return;
     }
     Envelopes.Builder part = envelopes.toBuilder().setSeals(seals.select(offsets)).clearParcels();
@@ -118,12 +144,17 @@ public final class Arrivals {
   }
 
   private void accept(String zone, Envelopes envelopes, Answerer answerer) {
+<<<<<<< HEAD
     unanswered.add(++calls);
     var rulings = new Rulings(term.state(), envelopes);
     var call =
         new Call(calls, zone, envelopes, rulings, new AwaitedRehearsals(term.pool()), answerer);
+=======
+    var call =
+        new Call(fences.onCall(), zone, envelopes, new Rulings(term.state(), envelopes), answerer);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     // A deposed leader would write the states to its disk by a policy that may have been replaced.
-    putOff(call, term.barriers()::after);
+    putOff(call, term.barriers()::afterConfirmation);
   }
 
   /** Takes the call when the occasion comes, if there is room for it to wait. */
@@ -145,21 +176,8 @@ public final class Arrivals {
     }
   }
 
-  /** Answers once every call that came before has been answered. */
-  public void fence(Answerer answerer) {
-    if (fences.size() < MAX_AWAITING_CERTIFICATE) {
-      fences.add(new Fenced(calls, answerer));
-      answerFences();
-    } else {
-      answerer.refuse(busy());
-    }
-  }
-
-  private void answerFences() {
-    while (!fences.isEmpty()
-        && (unanswered.isEmpty() || unanswered.getFirst() > fences.element().number())) {
-      fences.remove().answerer().send(PeerAnswer.newBuilder());
-    }
+  public Fences fences() {
+    return fences;
   }
 
   /**
@@ -216,7 +234,8 @@ public final class Arrivals {
   }
 
   private void propose(Call call) {
-    if (term.state().trust().isWrittenOff(call.zone())) {
+    if (term.state().trust().isWrittenOff(call.zone())
+        && !(call.answerer() instanceof AbsentSender)) {
       // The sink may have been told that this zone has no more jobs from there.
       refuse(call, Refused.denied(call.zone() + " is written off"));
       return;
@@ -226,7 +245,8 @@ public final class Arrivals {
       return;
     }
     Proposals<Applied> proposals = term.proposals();
-    boolean urgent = call.envelopes().getSerializedSize() <= URGENT_BYTES;
+    int bytes = call.envelopes().getSerializedSize();
+    boolean urgent = isUrgent(bytes, !bigProposalsByZone.contains(call.zone()));
     if (term.certifier().waiting() > MAX_AWAITING_CERTIFICATE
         || (urgent ? proposals.isBacklogged() : proposals.isBulkBacklogged())) {
       refuse(call, busy());
@@ -241,12 +261,26 @@ public final class Arrivals {
     }
     if (command == null) {
       refuse(call, malformed());
+<<<<<<< HEAD
     } else if (call.rehearsals().arePending()) {
       putOff(call, call.rehearsals()::whenOver);
     } else if (urgent) {
       proposals.submit(command, applied -> onApplied(call, applied));
+=======
+      return;
+    }
+    int big = bytes > URGENT_BYTES ? 1 : 0;
+    bigProposalsByZone.add(call.zone(), big);
+    Consumer<Applied> then =
+        applied -> {
+          bigProposalsByZone.remove(call.zone(), big);
+          onApplied(call, applied);
+        };
+    if (urgent) {
+      proposals.submit(command, then);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     } else {
-      proposals.submitBulk(command, applied -> onApplied(call, applied));
+      proposals.submitBulk(command, then);
     }
   }
 
@@ -273,8 +307,7 @@ public final class Arrivals {
   }
 
   private void end(Call call) {
-    unanswered.remove(call.number());
-    answerFences();
+    fences.onAnswered(call.number());
   }
 
   private static Refused busy() {

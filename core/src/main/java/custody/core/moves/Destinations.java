@@ -50,12 +50,22 @@ public record Destinations(
     return isUnfit ? lacksKind(to, job.getKind()) : null;
   }
 
+<<<<<<< HEAD
   public static String notCompared(String zone) {
     return zone + " has not heard from the sink and its peers since it restarted";
   }
 
   private static String lacksKind(String zone, String kind) {
     return "no worker in " + zone + " has the kind " + kind;
+=======
+  private String lacksKind(String zone, String kind) {
+    return neighbours
+        .get(zone)
+        .room()
+        .lackOfCode(kind)
+        .map(lack -> zone + " " + lack + "; see `custody code list`")
+        .orElse("no worker in " + zone + " has the kind " + kind);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /**
@@ -121,8 +131,13 @@ public record Destinations(
   }
 
   private @Nullable String whyNotYet(Head job, String zone, long aheadBytes) {
+<<<<<<< HEAD
     if (!sink.of(job.getJob()).hasCompared() || !restores.hasCompared(zone)) {
       return notCompared(term.state().name());
+=======
+    if (!sink.of(job.getJob()).hasCompared()) {
+      return Restoration.notCompared(term.state().name());
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
     if (!sink.of(job.getJob()).accepts(zone)) {
       return "the sink has not said that it knows " + zone;

@@ -10,6 +10,7 @@ import custody.api.Footprint;
 import custody.api.Parcel;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
+import custody.api.Refusal;
 import custody.core.peers.Outbox;
 import custody.core.peers.PeerRoom;
 import custody.core.term.Term;
@@ -59,7 +60,18 @@ record EnvelopePacker(Term term, String zone, PeerRoom room)
     return new Outbox.Letter<>(
         PeerCall.newBuilder().setEnvelopes(envelopes).build(),
         moves,
-        _ -> moves.stream().noneMatch(Move::awaitsVerdict));
+        answer -> onAnswer(moves, answer));
+  }
+
+  private static boolean onAnswer(List<Move> moves, PeerAnswer answer) {
+    if (answer.getRefusal().getCode() == Refusal.Code.FAILED_PRECONDITION) {
+      moves.forEach(move -> move.needsState = true);
+    }
+    return moves.stream().noneMatch(Move::awaitsVerdict);
+  }
+
+  private static boolean isFromCopy(Move move) {
+    return !move.needsState && transfer(move).isCopiedThere();
   }
 
   /** Whether a drain sends the job only so that it pays there. No zone may run it, though. */
@@ -78,6 +90,7 @@ record EnvelopePacker(Term term, String zone, PeerRoom room)
     move.shipment = shipment;
     shipment.seals().add(transfer(move));
     move.run().onSent();
+    move.run().route.pace().onSent(move);
     return parcel(move, isRefused);
   }
 
@@ -144,6 +157,10 @@ record EnvelopePacker(Term term, String zone, PeerRoom room)
     if (move.reclaiming || isRefused) {
       return Parcel.getDefaultInstance();
     }
+    if (isFromCopy(move)) {
+      Parcel.Builder bare = transfer.parcel(ByteString.EMPTY).toBuilder().clearState().clearSalt();
+      return bare.setFromCopy(true).setFootprintBytes(move.footprint).build();
+    }
     Parcel parcel = ready != null ? ready : transfer.parcel(term.state().jobs().state(transfer));
     return move.footprint > Footprint.of(transfer.stateBytes())
         ? parcel.toBuilder().setFootprintBytes(move.footprint).build()
@@ -155,7 +172,7 @@ record EnvelopePacker(Term term, String zone, PeerRoom room)
   }
 
   private static int stateBytes(Move move) {
-    return move.reclaiming ? 0 : transfer(move).stateBytes();
+    return move.reclaiming || isFromCopy(move) ? 0 : transfer(move).stateBytes();
   }
 
   private static Transfer transfer(Move move) {

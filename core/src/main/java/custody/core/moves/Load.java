@@ -15,6 +15,7 @@ final class Load {
     bytes[move.run().traffic.ordinal()] -= move.bytes;
   }
 
+<<<<<<< HEAD
   /** Whether that kind has less than its share of a limit. */
   boolean isBelow(long limit, Traffic traffic) {
     return of(traffic) < limit * traffic.share();
@@ -26,6 +27,10 @@ final class Load {
 
   boolean has(Traffic traffic) {
     return bytes[traffic.ordinal()] > 0;
+=======
+  long of(Traffic traffic) {
+    return bytes[traffic.ordinal()];
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   long total() {

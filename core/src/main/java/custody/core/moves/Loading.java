@@ -16,7 +16,7 @@ public final class Loading {
   private final List<Run> filling = new ArrayList<>(2);
 
   // What this turn has found: how many more jobs may go, and how many bytes of jobs like this one.
-  private int vacancies;
+  private int freeCapacity;
   private long spareBytes;
   private Head cleared = Head.getDefaultInstance();
 
@@ -65,16 +65,20 @@ public final class Loading {
    * window, or runs would shrink to the gaps that others leave.
    */
   public boolean offer(Move move) {
-    if (vacancies <= 0 && route.isOpen()) {
-      vacancies = route.vacancies();
+    if (freeCapacity <= 0 && route.isOpen()) {
+      freeCapacity = route.freeCapacity();
     }
     move.measure(term.pool().footprints());
-    Run run = vacancies > 0 ? runFor(move) : null;
+    Run run = freeCapacity > 0 ? runFor(move) : null;
     if (run == null) {
       return false;
     }
+<<<<<<< HEAD
     move.hadFailed = term.pool().isFailing(move.job);
     vacancies--;
+=======
+    freeCapacity--;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     spareBytes -= move.footprint;
     route.admit(run, move);
     all.remember(move);
@@ -92,7 +96,7 @@ public final class Loading {
         break;
       }
     }
-    if (!route.hasRoom(Traffic.BACKLOG)) {
+    if (route.pace().bottleneck(Traffic.BACKLOG) != null) {
       return null;
     }
     filling.add(new Run(term, route, cause, Traffic.BACKLOG, Traffic.isSmall(move.stateBytes)));
@@ -102,7 +106,7 @@ public final class Loading {
   public void dispatch() {
     filling.forEach(all::start);
     filling.clear();
-    vacancies = 0;
+    freeCapacity = 0;
     spareBytes = 0;
   }
 }

@@ -60,6 +60,9 @@ public final class Move {
   /** A certified verdict, which the log may not have yet. */
   @Nullable RecordType verdict;
 
+  /** Whether a caller asked this leader for it, so that {@link Admission} counts it. */
+  boolean isRequested;
+
   /** Whether the sink has ended the epoch. */
   boolean fenced;
 
@@ -69,14 +72,30 @@ public final class Move {
   /** Whether the log is about to close its transfer as stranded, whatever verdict may yet come. */
   boolean stranded;
 
+<<<<<<< HEAD
   /** Whether a drain took it after it had failed, so that it has nothing to lose. */
   boolean hadFailed;
+=======
+  /** T12: it is sealed with the stored state that its destination has, and not the latest. */
+  boolean usesCopy;
+
+  /** The destination has refused to use its copy. */
+  boolean needsState;
+
+  /** Whether its worker may keep the job if that is about to pay, and whether it has. */
+  boolean mayBeDeclined;
+
+  boolean declined;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
   boolean reclaiming;
   boolean answered;
 
   /** Whether it counts towards its route's load. */
   boolean weighs;
+
+  /** From its Stop until the link first takes it. */
+  boolean isUnsent;
 
   long leaf;
   long verdictMs;
@@ -102,10 +121,17 @@ public final class Move {
     this.footprint = Footprint.of(stateBytes);
   }
 
+  /** Call it before the move is in a run, and only for one to the zone that has the job's copy. */
+  public void useCopy() {
+    usesCopy = true;
+    stateBytes = 0;
+    bytes = bytes(job.labels(), 0);
+  }
+
   /** Goes by the job's present size. Call it only while the move is in no run. */
   void measure(Footprints footprints) {
     footprint = footprints.of(job);
-    if (footprint > Footprint.of(stateBytes)) {
+    if (!usesCopy && footprint > Footprint.of(stateBytes)) {
       stateBytes = (int) footprint - Footprint.JOB_BYTES;
       bytes = bytes(job.labels(), stateBytes);
     }
@@ -113,6 +139,15 @@ public final class Move {
 
   static int bytes(String labels, int stateBytes) {
     return BYTES_BESIDE_STATE + labels.length() + stateBytes;
+  }
+
+  /** Lets the move end unsealed if its job is about to pay. */
+  public void allowDecline() {
+    mayBeDeclined = true;
+  }
+
+  public boolean wasDeclined() {
+    return declined;
   }
 
   public Job job() {

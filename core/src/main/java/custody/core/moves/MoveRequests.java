@@ -1,6 +1,7 @@
 package custody.core.moves;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import custody.api.AbortReply;
 import custody.api.AbortRequest;
@@ -25,6 +26,7 @@ import custody.core.rows.JobRow;
 import custody.core.term.Term;
 import custody.core.zone.Job;
 import custody.core.zone.Obstacle;
+import custody.core.zone.Restoration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -375,11 +377,21 @@ public final class MoveRequests {
       return false;
     }
     CustodyRecord end = outcomes.endOf(move.job(), move.epoch());
-    return end != null
-        && end.getType() == RecordType.SEAL
-        && end.getRequestId().equals(move.requestId())
-        && end.getPeer().equals(move.to())
-        && end.getReason().equals(move.reason());
+    return end != null && isSealOf(move, end);
+  }
+
+  /** The true branch may have come here since, at the same epoch. */
+  private boolean hasRefusedSeal(Identity move, Job job) {
+    return Iterables.any(
+        job.refusedLeaves(), leaf -> isSealOf(move, term.state().archive().record(leaf)));
+  }
+
+  private static boolean isSealOf(Identity move, CustodyRecord record) {
+    return record.getType() == RecordType.SEAL
+        && record.getEpoch() == move.epoch()
+        && record.getRequestId().equals(move.requestId())
+        && record.getPeer().equals(move.to())
+        && record.getReason().equals(move.reason());
   }
 
   private void decide(Call call, boolean hasFreshAdvert) {
@@ -394,6 +406,8 @@ public final class MoveRequests {
     } else if (term.state().restoration().isRestored()) {
       // Z2: no outcome would be safe to give, since the zone may have forgotten the first.
       answer(call, term.state().restoration().refusal().reply());
+    } else if (hasRefusedSeal(move, job)) {
+      refuse(call, Outcomes.disputed());
     } else if (job.holds(move.epoch())) {
       decideHeld(call, job, hasFreshAdvert);
     } else if (job.standing() == JobRow.Standing.RETIRED) {
@@ -494,7 +508,8 @@ public final class MoveRequests {
       // A later copy of a request for an earlier epoch may have had its outcome elsewhere.
       case DISPUTED -> epoch < head.getEpoch() ? atOtherEpoch : Outcomes.disputed();
       case STRANDED -> epoch < head.getEpoch() ? atOtherEpoch : Outcomes.stranded();
-      case STRANGER, RETIRED, UNRECOGNIZED ->
+      case LOST -> here(job, Outcome.FORBIDDEN, Restoration.STATE_LOST);
+      case STRANGER, RETIRED, TAKEN_OVER, UNRECOGNIZED ->
           MoveReply.newBuilder().setOutcome(Outcome.EPOCH_NOT_HELD).build();
     };
   }

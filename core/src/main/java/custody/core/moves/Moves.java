@@ -43,8 +43,7 @@ import org.jspecify.annotations.Nullable;
 public final class Moves {
   private record Settled(Job job, Transfer transfer) {}
 
-  /** The moves between their Stop and their Seal. */
-  final Load stopped = new Load();
+  final Sealing sealing = new Sealing();
 
   private final Term term;
   private final Neighbours neighbours;
@@ -68,6 +67,8 @@ public final class Moves {
   /** The moves whose verdicts are in that entry. */
   private final List<Move> settling = new ArrayList<>();
 
+  private Predicate<String> verdictMustWait = _ -> false;
+
   public Moves(Term term, Neighbours neighbours, Destinations destinations, Workers workers) {
     this.term = term;
     this.ticks = new Rota(term.host());
@@ -85,8 +86,13 @@ public final class Moves {
         .forEach(this::resume);
   }
 
-  /** R4. */
-  private void resume(Transfer transfer) {
+  /** It could otherwise call a void move done (T9), or write a second Return (Z2). */
+  public void ignoreVerdictsWhile(Predicate<String> mustWait) {
+    verdictMustWait = mustWait;
+  }
+
+  /** R4: goes on with a transfer that this leader did not seal. */
+  public void resume(Transfer transfer) {
     Head seal = transfer.seal();
     Cause cause = Cause.inherited(transfer.drain());
     long sealedMs = term.nowMs() - Math.max(0, term.host().wallMs() - transfer.sealedMs());
@@ -121,7 +127,8 @@ public final class Moves {
   boolean isFull(String job, String to, int alsoWaiting) {
     Route route = routes.get(to);
     return route != null
-        && (route.waiting().isFullFor(job)
+        && (route.admission().isFull()
+            || route.waiting().isFullFor(job)
             || route.waiting().count() + alsoWaiting >= Waiting.MAX_MOVES_AFTER_FAULT);
   }
 
@@ -133,14 +140,11 @@ public final class Moves {
     return handoffs;
   }
 
-  int sinkRoundTripMs() {
-    return destinations.sink().leastRoundTripMs();
-  }
-
   /** Takes a requested move of a held job that {@linkplain #isLeaving is not leaving} already. */
   void request(String to, Cause cause, Move move) {
     remember(move);
     Route route = route(to);
+    route.admission().onRequested(move);
     route.waiting().add(cause, move);
     busy.add(route);
   }
@@ -226,7 +230,7 @@ public final class Moves {
     } else if (certificate == null || certificate.getSize() <= transfer.leaf()) {
       return "this zone's signatures";
     }
-    return (move.reclaiming ? "an answer to the reclaim from " : "a verdict from ")
+    return (move.reclaiming ? "an answer to its abort request from " : "a verdict from ")
         + move.run().to()
         + (move.run().route.neighbour().isSilent() ? ", which is silent" : "");
   }
@@ -364,12 +368,18 @@ public final class Moves {
         move.run().route.neighbour().onAbort(verdict.record().getPolicyVersion());
       }
     }
-    if (move == null || !move.awaitsVerdict() || move.stranded) {
+    if (move == null
+        || !move.awaitsVerdict()
+        || move.stranded
+        || verdictMustWait.test(move.job.id())) {
       return null;
     }
     move.verdict = type;
     move.verdictMs = nowMs;
     move.shipment = Shipment.NONE;
+    if (move.weighs) {
+      move.run().onVerdict(nowMs);
+    }
     move.run().route.release(move);
     return move;
   }
@@ -493,6 +503,7 @@ public final class Moves {
     if (!move.answered) {
       move.answered = true;
       move.run().onAnswered();
+      move.run().route.admission().onAnswered(move);
       if (isDone && move.run().isTimed()) {
         handoffs.onDone(move, nowMs);
       }

@@ -14,6 +14,7 @@ import custody.core.zone.Drains;
 import custody.core.zone.Job;
 import custody.core.zone.Transfer;
 import custody.core.zone.Unconfirmed;
+import custody.lineage.Succession;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ public record Outcomes(Term term) {
     Transfer transfer = job.transfer(epoch);
     Episode ending =
         transfer == null
-            ? requireNonNull(term.state().ending(job.id(), epoch))
+            ? requireNonNull(term.state().history().ending(job, epoch))
             : Episode.newBuilder().addRecords(Place.newBuilder().setIndex(transfer.leaf())).build();
     List<Long> own =
         ending.getRecordsList().stream()
@@ -37,6 +38,9 @@ public record Outcomes(Term term) {
             .map(Place::getIndex)
             .toList();
     if (own.stream().anyMatch(job::wasRefusedAt)) {
+      if (job.endedEpoch() + 1 >= Succession.nextTakeoverEpoch(epoch)) {
+        return takenOver();
+      }
       return job.standing() == JobRow.Standing.STRANDED ? stranded() : disputed();
     } else if (own.stream().anyMatch(leaf -> term.jobs().awaits(job, leaf))) {
       return null;
@@ -58,6 +62,7 @@ public record Outcomes(Term term) {
               .setEpoch(epoch + 1)
               .setDetail(term.state().archive().record(ending.getRecords(1)).getReason())
               .build();
+      case TAKEOVER -> takenOver();
       case SEAL -> stranded();
       default -> disputed();
     };
@@ -88,6 +93,13 @@ public record Outcomes(Term term) {
 
   static MoveReply done(String to, long epoch) {
     return MoveReply.newBuilder().setOutcome(Outcome.DONE).setZone(to).setEpoch(epoch + 1).build();
+  }
+
+  public static MoveReply takenOver() {
+    return MoveReply.newBuilder()
+        .setOutcome(Outcome.TAKEN_OVER)
+        .setDetail("it was taken over while a zone was absent")
+        .build();
   }
 
   public static MoveReply stranded() {

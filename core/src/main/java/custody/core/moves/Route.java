@@ -1,5 +1,6 @@
 package custody.core.moves;
 
+import custody.api.DrainProgress.Limit;
 import custody.api.LinkInfo;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
@@ -12,6 +13,7 @@ import custody.core.term.Term;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+<<<<<<< HEAD
 import java.util.TreeMap;
 
 /** The runs to one destination: it starts them as there is room, and sends them until answered. */
@@ -22,20 +24,30 @@ public final class Route {
   /** A window that has not been measured for so long says nothing of the link as it is now. */
   private static final int WINDOW_LASTS_MS = 5000;
 
+=======
+import org.jspecify.annotations.Nullable;
+
+/** The runs to one destination: it starts them as there is room, and sends them until answered. */
+public final class Route {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private final Term term;
   private final Moves all;
   private final Neighbour neighbour;
-  private final Window window = new Window();
+  private final Pace pace;
   private final Waiting waiting;
+  private final Admission admission;
   private final Durations handoffs = Handoffs.histogram();
   private final Outbox<Move, PeerCall, PeerAnswer> express;
   private final Outbox<Move, PeerCall, PeerAnswer> bulk;
 
+<<<<<<< HEAD
   /** The moves that have been stopped and have no verdict. */
   private final Load load = new Load();
 
   private final Map<Integer, Load> loadByShard = new TreeMap<>();
 
+=======
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   /** The runs that have unsettled transfers, oldest first, and those of them that are in time. */
   private final SequencedSet<Run> unsettled = new LinkedHashSet<>();
 
@@ -43,7 +55,7 @@ public final class Route {
   private int stoppedJobs;
   private long windowMeasuredMs;
 
-  /** When the load last shrank, or began. */
+  /** When the last verdict came, or the wait for one began. */
   private long progressMs;
 
   /** The same of its backlog, which can be stuck while requests overtake it. */
@@ -53,8 +65,14 @@ public final class Route {
     this.term = term;
     this.all = all;
     this.neighbour = neighbour;
+    this.pace = new Pace(all.sealing, neighbour, all.destinations().sink());
     this.waiting = new Waiting(term, all, this);
+<<<<<<< HEAD
     var packer = new EnvelopePacker(term, neighbour.zone(), neighbour.room());
+=======
+    this.admission = new Admission(term, neighbour, all.destinations().sink());
+    var packer = new EnvelopePacker(term, neighbour.zone());
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     this.express = new Outbox<>(term.host(), () -> neighbour.channel(Lane.EXPRESS), packer);
     this.bulk = new Outbox<>(term.host(), () -> neighbour.channel(Lane.BULK), packer);
   }
@@ -71,20 +89,25 @@ public final class Route {
     return waiting;
   }
 
+  Admission admission() {
+    return admission;
+  }
+
   /** Whether another job may be sealed to it. */
   public boolean isOpen() {
     return !neighbour.isSilent()
         && neighbour.room().isHeard()
         && !neighbour.hasUnheardPolicy()
-        && vacancies() > 0;
+        && freeCapacity() > 0;
   }
 
-  int vacancies() {
+  int freeCapacity() {
     return term.setting(Setting.MAX_UNSETTLED_PER_LINK)
         - term.state().transfers().countTo(zone())
         - stoppedJobs;
   }
 
+<<<<<<< HEAD
   /** Whether another run may start. A flood towards one zone leaves the rest a run's worth each. */
   boolean hasRoom(Traffic traffic) {
     if (term.nowMs() - windowMeasuredMs > WINDOW_LASTS_MS) {
@@ -104,6 +127,15 @@ public final class Route {
   private boolean isTrusted(Traffic traffic) {
     boolean isLate = neighbour.channel(traffic.lane()).isBehindWithNew(neighbour.pulse().heardMs());
     return traffic != Traffic.BACKLOG && !isLate && isBelow(Window.FIRST_BYTES, traffic);
+=======
+  Pace pace() {
+    return pace;
+  }
+
+  /** What a drain's next run waits for, or null if it may start. */
+  public @Nullable Limit drainLimit() {
+    return isOpen() ? pace.bottleneck(Traffic.BACKLOG) : Limit.DESTINATION;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /**
@@ -111,6 +143,7 @@ public final class Route {
    */
   boolean isStalled() {
     long longAgoMs = term.nowMs() - term.setting(Setting.SILENT_AFTER_MS);
+<<<<<<< HEAD
     return (progressMs < longAgoMs && load.total() > 0 && vacancies() <= 0)
         || (backlogProgressMs < longAgoMs
             && (neighbour.room().isCongested() || !isBelow(window.bytes(), Traffic.BACKLOG)));
@@ -133,26 +166,34 @@ public final class Route {
 
   boolean isWindowInUse() {
     return 2 * load.total() >= window.bytes();
+=======
+    return (progressMs < longAgoMs && pace.undecided().total() > 0 && freeCapacity() <= 0)
+        || (backlogProgressMs < longAgoMs && !pace.destinationHasRoom(Traffic.BACKLOG));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Takes a move into a run that is about to start. */
   void admit(Run run, Move move) {
     run.add(move);
     stoppedJobs++;
-    all.stopped.add(move);
+    pace.onStopped(move);
     weigh(move);
   }
 
   private void weigh(Move move) {
-    if (load.total() == 0) {
+    if (pace.undecided().total() == 0) {
       progressMs = term.nowMs();
     }
-    if (!load.has(Traffic.BACKLOG)) {
+    if (pace.undecided().of(Traffic.BACKLOG) == 0) {
       backlogProgressMs = term.nowMs();
     }
     move.weighs = true;
+<<<<<<< HEAD
     load.add(move);
     loadOfShard(move).add(move);
+=======
+    pace.undecided().add(move);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     neighbour.room().onSent(move.footprint);
   }
 
@@ -160,21 +201,26 @@ public final class Route {
   void release(Move move) {
     if (move.weighs) {
       move.weighs = false;
+      pace.onSent(move);
       progressMs = term.nowMs();
       if (move.run().traffic == Traffic.BACKLOG) {
         backlogProgressMs = progressMs;
       }
+<<<<<<< HEAD
       load.remove(move);
       loadOfShard(move).remove(move);
+=======
+      pace.undecided().remove(move);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       neighbour.room().onDecided(move.footprint);
     }
   }
 
   void onSealed(Run run) {
     stoppedJobs -= run.moves.size();
+    pace.onSealed(run);
     boolean cancelled = all.isCancelled(run.cause);
     for (Move move : run.moves) {
-      all.stopped.remove(move);
       move.reclaiming |= cancelled;
       outbox(move).add(move);
     }
@@ -197,6 +243,7 @@ public final class Route {
     }
   }
 
+<<<<<<< HEAD
   /** A handoff waits for the destination and the sink at once. */
   void onDone(int bytes, long tookMs) {
     windowMeasuredMs = term.nowMs();
@@ -204,6 +251,8 @@ public final class Route {
         bytes, tookMs, Math.max(neighbour.pulse().leastRoundTripMs(), all.sinkRoundTripMs()));
   }
 
+=======
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   void onSettled(Run run) {
     unsettled.remove(run);
     inTime.remove(run);
@@ -266,13 +315,17 @@ public final class Route {
   }
 
   boolean isIdle() {
-    return unsettled.isEmpty() && stoppedJobs == 0 && waiting.count() == 0;
+    return unsettled.isEmpty() && stoppedJobs == 0 && waiting.count() == 0 && admission.isIdle();
   }
 
   void tick() {
+<<<<<<< HEAD
     if (neighbour.room().isCongested()) {
       window.startOver();
     }
+=======
+    admission.tick();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     waiting.tick();
     long reclaimBeforeMs = term.nowMs() - term.setting(Setting.RECLAIM_AFTER_MS);
     while (!inTime.isEmpty() && sealedMs(inTime.getFirst()) < reclaimBeforeMs) {

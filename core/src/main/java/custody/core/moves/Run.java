@@ -3,11 +3,13 @@ package custody.core.moves;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import custody.api.Stop;
 import custody.core.Sidework;
 import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.log.SealJobs;
 import custody.core.term.Term;
+import custody.core.workers.StoppedRun;
 import custody.core.workers.Workers;
 import custody.core.zone.Applied;
 import custody.core.zone.Transfer;
@@ -55,6 +57,7 @@ public final class Run {
   private long advertVersion;
   private int bytes;
   private int unapplied;
+  private int undecided;
   private int unanswered;
   private int unsettled;
 
@@ -140,14 +143,25 @@ public final class Run {
             .setPeerPolicyVersion(
                 term.state().peers().get(to()).getAdvert().getPolicy().getVersion())
             .build();
+    int dueWithinMs = route.pace().lengthOfLongStopMs(bytes);
     workers.stop(
         Lists.transform(moves, move -> move.job),
-        stopped ->
-            term.sidework()
-                .run(
-                    moves.size() + bytes / Sidework.BYTES_LIKE_A_JOB,
-                    () -> commands(seals, stopped.takeCheckpoints()),
-                    commands -> seal(commands, all, () -> workers.release(stopped))));
+        index ->
+            Stop.newBuilder()
+                .setUnlessDueWithinMs(moves.get(index).mayBeDeclined ? dueWithinMs : 0)
+                .setWithoutState(moves.get(index).usesCopy),
+        stopped -> onStopped(stopped, seals, all, () -> workers.release(stopped)));
+  }
+
+  private void onStopped(StoppedRun stopped, SealJobs shared, Moves all, Runnable release) {
+    for (int i = 0; i < moves.size(); i++) {
+      moves.get(i).declined = stopped.wasDeclined(i);
+    }
+    term.sidework()
+        .run(
+            moves.size() + bytes / Sidework.BYTES_LIKE_A_JOB,
+            () -> commands(shared, stopped.takeCheckpoints()),
+            commands -> seal(commands, all, release));
   }
 
   /**
@@ -159,17 +173,22 @@ public final class Run {
     for (int next = 0; next < moves.size(); ) {
       SealJobs.Builder command = shared.toBuilder();
       for (int size = 0; next < moves.size() && size < MAX_BYTES; next++) {
-        size += addTo(command, moves.get(next), checkpoints.get(next));
+        if (!moves.get(next).declined) {
+          size += addTo(command, moves.get(next), checkpoints.get(next));
+        }
       }
       commands.add(command.build());
       // A message remembers its size, which spares the leader's thread a pass over it.
       var _ = commands.getLast().getSerializedSize();
     }
+    commands.removeIf(command -> command.getJobsCount() == 0);
     return commands;
   }
 
   /** Returns the size of the state. */
-  private int addTo(SealJobs.Builder command, Move move, Checkpoint checkpoint) {
+  private int addTo(SealJobs.Builder command, Move move, Checkpoint handed) {
+    // A job that starts from its copy needs the sink's last step, so it must not start early (R5).
+    Checkpoint checkpoint = move.usesCopy ? Checkpoint.getDefaultInstance() : handed;
     command.addJobs(move.jobId).addEpochs(move.epoch).addCheckpoints(checkpoint);
     if (!cause.isDrain()) {
       command.addRequestIds(move.requestId);
@@ -180,14 +199,15 @@ public final class Run {
   private void seal(List<SealJobs> commands, Moves all, Runnable release) {
     enter(Phase.SEALING);
     // The jobs took time to stop, and a Seal to a zone written off meanwhile would strand them.
-    if (all.destinations().isWrittenOff(to())) {
+    if (commands.isEmpty() || all.destinations().isWrittenOff(to())) {
       release.run();
       send(all);
       return;
     }
+    List<Move> stopped = moves.stream().filter(move -> !move.declined).toList();
     int first = 0;
     for (SealJobs command : commands) {
-      propose(command, moves.subList(first, first + command.getJobsCount()), all, release);
+      propose(command, stopped.subList(first, first + command.getJobsCount()), all, release);
       first += command.getJobsCount();
     }
   }
@@ -202,7 +222,8 @@ public final class Run {
             send(all);
           }
         };
-    if (traffic == Traffic.SMALL && command.getSerializedSize() <= Arrivals.URGENT_BYTES) {
+    boolean isAlone = traffic == Traffic.MEDIUM && route.pace().isOnlyUnsent(this);
+    if (traffic != Traffic.BACKLOG && Arrivals.isUrgent(command.getSerializedSize(), isAlone)) {
       term.proposals().submit(Command.newBuilder().setSeal(command), onApplied);
     } else {
       term.proposals().submitBulk(Command.newBuilder().setSeal(command), onApplied);
@@ -220,6 +241,7 @@ public final class Run {
 
   private void onSealed(Move move, Transfer transfer, Checkpoint handed) {
     unsettled++;
+    undecided++;
     move.transfer = transfer;
     move.leaf = transfer.leaf();
     if (handed.getStep() > 0 && handed.getStep() == transfer.step()) {
@@ -249,16 +271,20 @@ public final class Run {
     if (phase == Phase.SIGNING) {
       enter(Phase.IN_FLIGHT);
       timed = unanswered > 0;
-      filledWindow = timed && route.isWindowInUse();
+      filledWindow = timed && route.pace().isWindowInUse();
+    }
+  }
+
+  /** Counts the first verdict on each move. */
+  void onVerdict(long nowMs) {
+    if (--undecided == 0 && filledWindow) {
+      route.pace().onDecided(this, nowMs);
     }
   }
 
   /** Counts the first answer to each move of a run that this leader started. */
   void onAnswered() {
     if (unanswered > 0 && --unanswered == 0) {
-      if (filledWindow) {
-        route.onDone(bytes, term.nowMs() - enteredMs(Phase.STOPPING));
-      }
       enter(Phase.DONE);
     }
   }

@@ -4,7 +4,7 @@ import custody.core.peers.Channel;
 import custody.core.term.Lane;
 
 /** Kinds of run. Each has its own share of every limit, so that none waits for another. */
-enum Traffic {
+public enum Traffic {
   /** Requests, by the size of the state. */
   SMALL,
   MEDIUM,
@@ -19,10 +19,14 @@ enum Traffic {
    */
   private static final int REQUESTS_SHARE = 4;
 
+<<<<<<< HEAD
   /** The same bytes of small states stop far more jobs. */
   private static final int SMALL_SHARE = 2;
 
   static Traffic of(int stateBytes) {
+=======
+  public static Traffic of(int stateBytes) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     return isSmall(stateBytes) ? SMALL : stateBytes <= MEDIUM_BYTES ? MEDIUM : HUGE;
   }
 

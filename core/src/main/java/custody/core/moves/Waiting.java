@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The requested runs that have yet to start towards one destination. Their jobs are running. */
 final class Waiting {
-  /** About a second's work. A longer line would only delay the answer that the zone is full. */
-  static final int MAX_MOVES = 12_288;
-
   /** Moves that wait out a cut or an election are no sign of overload. */
   static final int MAX_MOVES_AFTER_FAULT = 50_000;
+
+  /** A burst of about a second's work on a few cores. {@link Admission} bounds a lasting flood. */
+  private static final int MAX_MOVES = 12_288;
 
   private static final int LOOK_EVERY_MS = 100;
 
@@ -141,7 +141,7 @@ final class Waiting {
   /** Each job is judged again as it starts, and under a new rule that can take 13 ms. */
   private void startFrom(Traffic traffic, Deque<Run> line) {
     long turnEndsMs = term.nowMs() + Outbox.TURN_MS;
-    while (!line.isEmpty() && route.isOpen() && route.hasRoom(traffic)) {
+    while (!line.isEmpty() && route.isOpen() && route.pace().bottleneck(traffic) == null) {
       start(line.remove(), line, turnEndsMs);
       if (!line.isEmpty() && term.nowMs() >= turnEndsMs) {
         term.host().askForTurn();
@@ -152,7 +152,7 @@ final class Waiting {
 
   private void start(Run run, Deque<Run> line, long turnEndsMs) {
     var rest = new Run(term, route, run.cause, run.traffic, run.hasSmallStates);
-    int vacancies = route.vacancies();
+    int freeCapacity = route.freeCapacity();
     boolean isFirst = true;
     for (Move move : run.takeAll()) {
       boolean hasTime = isFirst || term.nowMs() < turnEndsMs;
@@ -164,7 +164,7 @@ final class Waiting {
         rest.add(move);
       } else if (awaitedToPay(move.job) != null) {
         append(forSink, run.cause, run.traffic, move);
-      } else if (vacancies-- > 0) {
+      } else if (freeCapacity-- > 0) {
         count(move, -1);
         move.measure(term.pool().footprints());
         route.admit(run, move);

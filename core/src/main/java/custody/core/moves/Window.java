@@ -1,43 +1,50 @@
 package custody.core.moves;
 
-import custody.core.peers.Channel;
-
 /**
- * How many bytes may be on their way to one destination. A sealed job is not paying, so it aims at
- * what keeps the link and the sites busy with only a short queue before the slowest of them.
+ * How many bytes one stage of a move may hold. A stopped job does not pay, so the window aims at
+ * what keeps the stage busy with only a short queue before it.
  */
 final class Window {
-  /** A second of 2 Mbit/s. */
-  static final int LEAST_BYTES = 256 << 10;
-
-  static final int FIRST_BYTES = 1 << 20;
-
-  /** Busy sites take about 250 ms over a run, so much less would leave each idle in turn. */
-  static final int QUEUE_MS = 600;
+  static final int MOST_BYTES = 64 << 20;
 
   private static final int MOST_GROWTH = 4;
 
-  private double bytes = FIRST_BYTES;
+  private final int leastBytes;
+  private final int queueMs;
+  private double bytes;
+
+  /** {@code queueMs} is how much longer than it must a run may take. */
+  Window(int leastBytes, int firstBytes, int queueMs) {
+    this.leastBytes = leastBytes;
+    this.bytes = firstBytes;
+    this.queueMs = queueMs;
+  }
 
   long bytes() {
     return (long) bytes;
   }
 
+<<<<<<< HEAD
   /** It has grown on news that was false, or is old. */
   void startOver() {
     bytes = Math.min(bytes, FIRST_BYTES);
+=======
+  /** A run says nothing of a window that was mostly empty. */
+  boolean isInUse(long heldBytes) {
+    return 2 * heldBytes >= bytes;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /**
-   * Takes the time from a run's Stop to its last "done". In one round trip, the window becomes what
-   * would have been just in time.
+   * Takes the time that a run spent in the stage, and the least that it could have. Once a
+   * windowful of runs has passed, the window is what would have been just in time.
    */
-  void onDone(int runBytes, long tookMs, int roundTripMs) {
-    double queuedMs = Math.max(1, tookMs - roundTripMs);
+  void onPassed(int runBytes, long tookMs, long leastMs) {
+    double queuedMs = Math.max(1, tookMs - leastMs);
     double growth =
-        queuedMs <= QUEUE_MS
-            ? Math.min(QUEUE_MS / queuedMs, MOST_GROWTH)
-            : (double) (roundTripMs + QUEUE_MS) / tookMs;
-    bytes = Math.clamp(bytes + (growth - 1) * runBytes, LEAST_BYTES, Channel.MAX_BYTES);
+        queuedMs <= queueMs
+            ? Math.min(queueMs / queuedMs, MOST_GROWTH)
+            : (double) (leastMs + queueMs) / tookMs;
+    bytes = Math.clamp(bytes + (growth - 1) * runBytes, leastBytes, MOST_BYTES);
   }
 }

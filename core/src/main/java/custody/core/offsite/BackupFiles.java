@@ -8,9 +8,14 @@ import custody.core.log.BackupManifest;
 import custody.core.log.BackupPart;
 import custody.lineage.Hashes;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+<<<<<<< HEAD
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
+=======
+import java.util.Set;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +38,7 @@ public final class BackupFiles {
   }
 
   public @Nullable Backup newest() throws IOException {
+<<<<<<< HEAD
     for (long number : files.numbersIn(BACKUPS).reversed()) {
       Backup backup = whole(number);
       if (backup != null) {
@@ -61,7 +67,67 @@ public final class BackupFiles {
   public void read(Backup backup, BiConsumer<ByteString, ByteString> visitor) throws IOException {
     for (int part = 1; part <= backup.manifest().getPartsCount(); part++) {
       read(backup, part).getRowsList().forEach(row -> visitor.accept(row.getKey(), row.getValue()));
+=======
+    List<Backup> whole = all();
+    return whole.isEmpty() ? null : whole.getFirst();
+  }
+
+  /** The finished backups, newest first. */
+  public List<Backup> all() throws IOException {
+    var whole = new ArrayList<Backup>();
+    for (long number : files.numbersIn(BACKUPS).reversed()) {
+      BackupManifest manifest = manifestOrEmpty(number);
+      if (manifest.getPartsCount() > 0) {
+        whole.add(new Backup(number, manifest));
+      }
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
+    return whole;
+  }
+
+  /** A damaged manifest must not keep the other backups from being found, or a new one made. */
+  private BackupManifest manifestOrEmpty(long number) throws IOException {
+    try {
+      BackupManifest manifest = files.find(manifestOf(number), BackupManifest.parser());
+      return manifest == null ? BackupManifest.getDefaultInstance() : manifest;
+    } catch (NumberedFiles.Damaged _) {
+      return BackupManifest.getDefaultInstance();
+    }
+  }
+
+  /** Deletes every backup with a lower number, finished or not. */
+  public void deleteBefore(long kept) throws IOException {
+    for (long number : files.numbersIn(BACKUPS)) {
+      if (number < kept) {
+        storage.delete(manifestOf(number));
+        deleteParts(number);
+      }
+    }
+  }
+
+  /** A file that is gone, and that a rebuild from this backup through that file needs; or null. */
+  public @Nullable String findMissing(Backup backup, long lastFile) throws IOException {
+    Set<Long> listed = Set.copyOf(files.numbersIn(folderOf(backup.number())));
+    for (long part = 1; part <= backup.manifest().getPartsCount(); part++) {
+      if (!listed.contains(part) && !storage.exists(partOf(backup.number(), part))) {
+        return partOf(backup.number(), part);
+      }
+    }
+    return new LogFiles(storage).findMissing(backup.manifest().getNextFile(), lastFile);
+  }
+
+  /** The backup's parts, whose rows are in the order of their keys. */
+  public InOrder<BackupPart> parts(Backup backup, InOrder.Threads threads) {
+    return new InOrder<>(1, backup.manifest().getPartsCount(), threads, it -> read(backup, it));
+  }
+
+  private BackupPart read(Backup backup, long number) throws IOException {
+    String name = partOf(backup.number(), number);
+    BackupPart part = files.read(name, BackupPart.parser());
+    if (!Hashes.sha256(part.toByteString()).equals(backup.manifest().getParts((int) number - 1))) {
+      throw new IOException("its file " + name + " is of another backup");
+    }
+    return part;
   }
 
   BackupPart read(Backup backup, int number) throws IOException {
@@ -110,6 +176,7 @@ public final class BackupFiles {
   /** The backup's writer may still run, and this keeps it from finishing. */
   private void takeManifest(long number) throws IOException {
     var _ = files.create(manifestOf(number), BackupManifest.getDefaultInstance());
+<<<<<<< HEAD
   }
 
   private void deleteUnlessWhole(long number, List<Long> parts) throws IOException {
@@ -117,6 +184,16 @@ public final class BackupFiles {
       for (long part : parts) {
         storage.delete(partOf(number, part));
       }
+=======
+    if (manifestOrEmpty(number).getPartsCount() == 0) {
+      deleteParts(number);
+    }
+  }
+
+  private void deleteParts(long number) throws IOException {
+    for (long part : files.numbersIn(folderOf(number))) {
+      storage.delete(partOf(number, part));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
   }
 
@@ -160,6 +237,7 @@ public final class BackupFiles {
       BackupPart whole = part.build();
       requireCreated(files.create(partOf(number, manifest.getPartsCount() + 1), whole));
       manifest.addParts(Hashes.sha256(whole.toByteString()));
+      manifest.setRowBytes(manifest.getRowBytes() + partBytes);
       part.clear();
       partBytes = 0;
     }

@@ -8,6 +8,8 @@ import custody.core.log.OffsiteFile;
 import custody.core.log.OffsiteHeader;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** An off-site log's header and its numbered files of entries. Every method blocks. */
@@ -121,12 +123,53 @@ public final class LogFiles {
     return files.numbersIn(folderOf(number));
   }
 
-  /** Returns false if the file's number is taken. */
+  /** The name of a file in this range that is not there, or null. It lists, and reads no file. */
+  @Nullable String findMissing(long first, long last) throws IOException {
+    Set<Long> listed = Set.of();
+    for (long number = first; number <= last; number++) {
+      if (number == first || number % FILES_IN_FOLDER == 0) {
+        listed = Set.copyOf(files.numbersIn(folderOf(number)));
+      }
+      if (!listed.contains(number) && !has(number)) {
+        return nameOf(number);
+      }
+    }
+    return null;
+  }
+
+  /** Returns false if the file's number is taken, or once was. */
   public boolean append(OffsiteFile file) throws IOException {
     long number = file.getEnd().getFile();
     // The storage may have been emptied or put back since the last file, which would leave a gap.
+<<<<<<< HEAD
     requireReaches(number - 1);
     return files.create(nameOf(number), file);
+=======
+    String before = number == 1 ? HEADER : nameOf(number - 1);
+    if (!storage.exists(before)) {
+      throw NumberedFiles.missing(before);
+    }
+    // Trimming frees names, and a writer that was frozen just now must not take one for the end.
+    return files.create(nameOf(number), file)
+        && (number == 1 ? !endsAfter(number) : storage.exists(before));
+  }
+
+  private boolean endsAfter(long number) throws IOException {
+    OffsiteFile last = last();
+    return last != null && last.getEnd().getFile() > number;
+  }
+
+  /** Deletes the files before this one, oldest first, for as long as the caller still wants it. */
+  public void deleteBefore(long kept, BooleanSupplier isWanted) throws IOException {
+    for (long folder : files.numbersIn(ENTRIES)) {
+      for (long number : files.numbersIn(folderOf(folder))) {
+        if (number >= kept || !isWanted.getAsBoolean()) {
+          return;
+        }
+        storage.delete(nameOf(number));
+      }
+    }
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private static String folderOf(long number) {

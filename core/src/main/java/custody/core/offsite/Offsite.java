@@ -2,8 +2,10 @@ package custody.core.offsite;
 
 import static java.util.Objects.requireNonNull;
 
+import custody.core.Setting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +15,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param threads runs work on a thread of its own, and then what that returns on the loop, unless
  *     the term has ended
+ * @param backupEveryMs the longest time between two backups
  */
-public record Offsite(Storage storage, Consumer<Supplier<Runnable>> threads) {
+public record Offsite(Storage storage, Consumer<Supplier<Runnable>> threads, long backupEveryMs) {
+  public Offsite(Storage storage, Consumer<Supplier<Runnable>> threads) {
+    this(storage, threads, Setting.BACKUP_EVERY_MS.in(Map.of()));
+  }
+
   /** Work on the storage. It may touch nothing that the loop changes. */
   public interface Work<T extends @Nullable Object> {
     T run() throws IOException;
@@ -35,9 +42,15 @@ public record Offsite(Storage storage, Consumer<Supplier<Runnable>> threads) {
     });
   }
 
+<<<<<<< HEAD
   /** The message of one of Java's subclasses is often only a path. */
   private static String reasonOf(IOException e) {
     return e.getClass() == IOException.class || e instanceof BadFile
+=======
+  /** The message of a subclass is often only a path. */
+  public static String reasonOf(IOException e) {
+    return e.getClass() == IOException.class || e instanceof NumberedFiles.Damaged
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         ? String.valueOf(e.getMessage())
         : e.toString();
   }

@@ -62,6 +62,7 @@ public final class Channel<M extends MessageLite, A> {
 
   private record Call<A>(long id, long sentMs, int bytes, Outcome<A> outcome) {}
 
+  private final int maxBytes;
   private final LongSupplier clockMs;
   private final Wire<M> wire;
   private final SequencedMap<Long, Call<A>> calls = new LinkedHashMap<>();
@@ -101,18 +102,23 @@ public final class Channel<M extends MessageLite, A> {
 
   /** Channels whose answers come mixed need different numbers, from 0 to 3. */
   Channel(int number, LongSupplier clockMs, Wire<M> wire) {
+    this(number, MAX_BYTES, clockMs, wire);
+  }
+
+  Channel(int number, int maxBytes, LongSupplier clockMs, Wire<M> wire) {
+    this.maxBytes = maxBytes;
     this.lastId = 2L * number;
     this.clockMs = clockMs;
     this.wire = wire;
   }
 
   boolean isFull() {
-    return bytes >= MAX_BYTES;
+    return bytes >= maxBytes;
   }
 
   /** Whether what room it has should be left to new calls. */
   boolean isNearlyFull() {
-    return bytes >= MAX_BYTES - MAX_BYTES / 16;
+    return bytes >= maxBytes - maxBytes / 16;
   }
 
   /** Whether calls that it gave up are still on their way, so that copies would only queue. */

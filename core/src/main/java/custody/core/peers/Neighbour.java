@@ -15,7 +15,9 @@ import custody.core.Setting;
 import custody.core.log.Command;
 import custody.core.rows.PeerRow;
 import custody.core.term.Lane;
+import custody.core.term.SendQueue;
 import custody.core.term.Term;
+import custody.lineage.Roster;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
@@ -30,12 +32,18 @@ public final class Neighbour {
   /** A site, a roster and three rules at their limits take about half of this. */
   private static final int MAX_ADVERT_BYTES = 384 << 10;
 
+  /** All that QUIC lets one route have in flight, and what the receiver is logging meanwhile. */
+  private static final int MAX_BULK_BYTES = 32 << 20;
+
+  /** Enough for 180 Mbit/s on the longest route. */
+  private static final int MAX_BACKGROUND_BYTES = 8 << 20;
+
   private record Refresh(long askedMs, Runnable action) {}
 
   private final Term term;
   private final String zone;
-  private final Pulse pulse;
-  private final PeerRoom room = new PeerRoom();
+  private final Liveness liveness;
+  private final PeerRoom room;
   private final Map<Lane, Channel<PeerCall, PeerAnswer>> channels = new EnumMap<>(Lane.class);
   private final Queue<Refresh> refreshes = new ArrayDeque<>();
   private final long metMs;
@@ -52,10 +60,17 @@ public final class Neighbour {
   Neighbour(Term term, String zone) {
     this.term = term;
     this.zone = zone;
-    this.pulse = new Pulse(term::nowMs, () -> term.setting(Setting.SILENT_AFTER_MS));
+    this.liveness = new Liveness(term::nowMs, () -> term.setting(Setting.SILENT_AFTER_MS));
+    this.room = new PeerRoom(term.state().workers().code());
     this.metMs = term.nowMs();
     for (Lane lane : Lane.values()) {
-      channels.put(lane, new Channel<>(channels.size(), term::nowMs, wire(lane)));
+      int maxBytes =
+          switch (lane) {
+            case EXPRESS -> Channel.MAX_BYTES;
+            case BULK -> MAX_BULK_BYTES;
+            case BACKGROUND -> MAX_BACKGROUND_BYTES;
+          };
+      channels.put(lane, new Channel<>(channels.size(), maxBytes, term::nowMs, wire(lane)));
     }
     // Spread out, so that the zones do not all ask at once. By the date, so no election delays it.
     int spread = (term.state().name() + zone).hashCode() * 7919;
@@ -68,13 +83,17 @@ public final class Neighbour {
     return new Channel.Wire<>() {
       @Override
       public boolean send(long id, PeerCall call) {
-        pulse.onAsked();
+        liveness.onAsked();
         return term.host().toPeer(zone, lane, call.toBuilder().setId(id).build());
       }
 
       @Override
       public boolean fence(long id) {
-        return send(id, PeerCall.newBuilder().setFence(Fence.getDefaultInstance()).build());
+        return send(
+            id,
+            PeerCall.newBuilder()
+                .setFence(Fence.newBuilder().setAfterCopies(lane == Lane.BACKGROUND))
+                .build());
       }
 
       @Override
@@ -92,17 +111,21 @@ public final class Neighbour {
     return room;
   }
 
-  public Pulse pulse() {
-    return pulse;
+  public Liveness liveness() {
+    return liveness;
   }
 
   public Channel<PeerCall, PeerAnswer> channel(Lane lane) {
     return requireNonNull(channels.get(lane));
   }
 
+  public SendQueue sendQueue() {
+    return term.host().sendQueue(zone);
+  }
+
   public boolean isSilent() {
     hasAdvert = hasAdvert || advertVersion() > 0;
-    return pulse.isSilent() || !hasAdvert;
+    return liveness.isSilent() || !hasAdvert;
   }
 
   /** Whether it is too early for its silence to mean anything. */
@@ -121,7 +144,7 @@ public final class Neighbour {
 
   /** Whether it has just been heard, and said that it reaches this shard of the sink. */
   boolean canRelay(int shard) {
-    return (shardsReached & (1L << shard)) != 0 && !pulse.isUnheardFor(2L * IDLE_PING_MS);
+    return (shardsReached & (1L << shard)) != 0 && !liveness.isUnheardFor(2L * IDLE_PING_MS);
   }
 
   /** Runs the action once a ping sent from now on has brought the advert up to date, or is late. */
@@ -132,7 +155,11 @@ public final class Neighbour {
 
   /** Whether the logged advert is the one that it gave a ping sent at that time or later. */
   public boolean isFreshSince(long timeMs) {
+<<<<<<< HEAD
     return pulse.echoedMs() >= timeMs && !learning && !room.withholdsAdvert();
+=======
+    return liveness.echoedMs() >= timeMs && !learning;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** It has used a roster that this zone does not know. */
@@ -177,19 +204,19 @@ public final class Neighbour {
   }
 
   private void onHeard() {
-    if (pulse.isSilent()) {
+    if (liveness.isSilent()) {
       shardsReached = 0;
     }
-    pulse.onHeard();
+    liveness.onHeard();
   }
 
   private void onPong(Pong pong) {
-    if (pong.getSentMs() >= pulse.echoedMs()) {
+    if (pong.getSentMs() >= liveness.echoedMs()) {
       room.onHeard(pong);
     }
-    pulse.onEcho(pong.getSentMs());
+    liveness.onEcho(pong.getSentMs());
     shardsReached = pong.getShardsReachable();
-    Advert advert = pong.getAdvert();
+    Advert advert = loggable(pong.getAdvert());
     if (!learning
         && isNews(advert)
         && advert.getSerializedSize() <= MAX_ADVERT_BYTES
@@ -211,9 +238,19 @@ public final class Neighbour {
     endRefreshes();
   }
 
+  /** A zone that is not finalized may log no standby note. It asks again once it is. */
+  private Advert loggable(Advert advert) {
+    return advert.getStandbyNote().isEmpty() || term.state().format().has(5)
+        ? advert
+        : advert.toBuilder().clearStandbyNote().build();
+  }
+
   /** A zone that was restored may give its new keys under an old version. */
   private boolean isNews(Advert advert) {
     return advert.getVersion() > advertVersion()
+        || (advert.getVersion() == advertVersion()
+            && !advert.getStandbyNote().isEmpty()
+            && term.state().trust().standbyNote(zone) == null)
         || term.state().trust().isNewer(zone, advert.getRoster());
   }
 
@@ -232,7 +269,7 @@ public final class Neighbour {
   void tick(long nowMs, int beatsPerPing) {
     endRefreshes();
     for (Channel<PeerCall, PeerAnswer> channel : channels.values()) {
-      channel.tick(pulse.roundTripMs());
+      channel.tick(liveness.roundTripMs());
     }
     // All neighbours keep the same beat, so that their pings leave together.
     long beat = Math.floorDiv(nowMs, IDLE_PING_MS);
@@ -240,7 +277,7 @@ public final class Neighbour {
       boolean isDue = beat % beatsPerPing == 0 || lastBeat == Long.MIN_VALUE;
       lastBeat = beat;
       // A second ping would only add to a load that has made the first late.
-      if (isDue || (isInDoubt() && pulse.echoedMs() >= pingedMs)) {
+      if (isDue || (isInDoubt() && liveness.echoedMs() >= pingedMs)) {
         ping(0);
       }
     } else if (hasUnheardPolicy()) {
@@ -256,18 +293,31 @@ public final class Neighbour {
   private boolean isInDoubt() {
     long askedMs =
         Math.min(channel(Lane.EXPRESS).oldestSentMs(), channel(Lane.BULK).oldestSentMs());
-    return room.isStale() || askedMs <= term.nowMs() - Pulse.ANSWER_MS || pulse.isSilent();
+    return room.isStale() || askedMs <= term.nowMs() - Liveness.ANSWER_MS || liveness.isSilent();
+  }
+
+  void pingIfAnswering() {
+    if (!isSilent()) {
+      ping(1);
+    }
   }
 
   private void ping(int unlessWithinMs) {
     if (term.nowMs() - pingedMs >= unlessWithinMs) {
       pingedMs = term.nowMs();
-      pulse.onAsked();
+      liveness.onAsked();
+      Roster roster = term.state().trust().roster(zone);
       var ping =
           Ping.newBuilder()
               .setSentMs(pingedMs)
               .setAdvertVersion(advertVersion())
+<<<<<<< HEAD
               .setCaughtUpToRoster(caughtUpToRoster)
+=======
+              .setRosterVersion(roster == null ? 0 : roster.version())
+              .setLacksStandbyNote(
+                  term.state().format().has(5) && term.state().trust().standbyNote(zone) == null)
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
               .setLastSeen(term.state().peers().lastSeen(zone));
       term.host().toPeer(zone, Lane.EXPRESS, PeerCall.newBuilder().setPing(ping).build());
     }

@@ -17,6 +17,7 @@ public final class Neighbours {
   private final Map<String, Neighbour> byZone = new HashMap<>();
   private final List<Neighbour> all = new ArrayList<>();
   private int sitesKnown;
+  private int pinged;
 
   public Neighbours(Term term) {
     this.term = term;
@@ -36,12 +37,23 @@ public final class Neighbours {
   @Nullable Neighbour relay(int shard) {
     return all.stream()
         .filter(neighbour -> neighbour.canRelay(shard))
-        .min(Comparator.comparingInt(neighbour -> neighbour.pulse().roundTripMs()))
+        .min(Comparator.comparingInt(neighbour -> neighbour.liveness().roundTripMs()))
         .orElse(null);
   }
 
   List<String> heardSince(long timeMs) {
-    return all.stream().filter(it -> it.pulse().heardMs() >= timeMs).map(Neighbour::zone).toList();
+    return all.stream()
+        .filter(it -> it.liveness().heardMs() >= timeMs)
+        .map(Neighbour::zone)
+        .toList();
+  }
+
+  /** Pings each in turn, one for each call. */
+  public void pingNext() {
+    if (!all.isEmpty()) {
+      pinged = (pinged + 1) % all.size();
+      all.get(pinged).pingIfAnswering();
+    }
   }
 
   public void tick() {

@@ -1,5 +1,6 @@
 package custody.core.peers;
 
+<<<<<<< HEAD
 import custody.api.Certificate;
 import custody.api.Pong;
 import custody.api.Room;
@@ -8,6 +9,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+=======
+import custody.api.Code;
+import custody.api.Pong;
+import custody.api.Room;
+import custody.core.zone.AcceptedCode;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import org.jspecify.annotations.Nullable;
 
 /** What another zone's workers can still take: what it last said, less what has been sent since. */
@@ -16,6 +26,8 @@ public final class PeerRoom {
 
   private static final long STALE_BYTES = 1 << 20;
 
+  private final AcceptedCode ownCode;
+  private List<Code> code = List.of();
   private @Nullable List<Room> rooms;
   private boolean inDoubt = true;
   private boolean cannotSign;
@@ -30,9 +42,14 @@ public final class PeerRoom {
   private long onTheWayBytes;
   private long spentBytes;
 
+  PeerRoom(AcceptedCode ownCode) {
+    this.ownCode = ownCode;
+  }
+
   /** Jobs that still have no verdict may be counted twice, which errs on the safe side. */
   void onHeard(Pong pong) {
     rooms = pong.getRoomsList();
+    code = pong.getCodeList();
     inDoubt = pong.getRoomInDoubt();
     cannotSign = pong.getCannotSign();
     congested = pong.getCongested();
@@ -177,7 +194,12 @@ public final class PeerRoom {
     return Math.max(0, bytes - spentBytes);
   }
 
-  private static boolean takes(Room room, String kind) {
-    return room.getKindsList().contains(kind);
+  /** J4: the code that this zone accepts and that one does not, worded to follow its name. */
+  public Optional<String> lackOfCode(String kind) {
+    return ownCode.lackOf(kind, code);
+  }
+
+  private boolean takes(Room room, String kind) {
+    return room.getKindsList().contains(kind) && lackOfCode(kind).isEmpty();
   }
 }

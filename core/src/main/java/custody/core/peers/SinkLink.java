@@ -1,23 +1,34 @@
 package custody.core.peers;
 
 import com.google.common.collect.Iterables;
+<<<<<<< HEAD
 import custody.api.AdvanceReply;
+=======
+import custody.api.Absence;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.api.AdvanceRequest;
 import custody.api.Bundle;
 import custody.api.GetHeadsRequest;
 import custody.api.Inventory;
 import custody.api.LastSeen;
 import custody.api.Mark;
+import custody.api.Marks;
 import custody.api.PeerCall;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.ShardView;
+<<<<<<< HEAD
 import custody.api.SinkJob;
+=======
+import custody.api.Shards;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.core.Format;
 import custody.core.Lru;
+import custody.core.Refused;
 import custody.core.term.Lane;
 import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
+import custody.core.zone.Restoration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +36,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps up with one shard of the sink, and calls it directly or through a peer. */
 public final class SinkLink {
@@ -47,14 +59,20 @@ public final class SinkLink {
   private final Term term;
   private final Neighbours neighbours;
   private final RestoreCheck restores;
+  private final Shards shards;
   private final int shard;
-  private final Testimony testimony;
+  private final ColdStartReply coldStartReply;
   private final MarkKeeper marks;
+<<<<<<< HEAD
   private final Pulse pulse;
   private final Stoppage stoppage = new Stoppage();
   private final TimeWitness time;
   private final AdvertAtShard advert;
   private final AbortsAtShard aborts;
+=======
+  private final Liveness liveness;
+  private final ShippingWatch shipping = new ShippingWatch();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private final Channel<Request, Said> direct;
 
   /** One for each peer, since a fence through another says nothing of the calls before it. */
@@ -80,29 +98,41 @@ public final class SinkLink {
 
   private long rumouredMs = Long.MIN_VALUE;
   private List<String> caughtUpWith = List.of();
+<<<<<<< HEAD
   private long adoptableRoster = 1;
+=======
+  private @Nullable RecoveryReport recovery;
+  private long confirmedBelow;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private String relay = NO_RELAY;
   private Consumer<Said> late = _ -> {};
   private Consumer<AdvanceReply> probed = _ -> {};
   private long probedMs = Long.MIN_VALUE / 2;
   private long calendarMs;
   private long calendarHeardMs;
+  private long standbyNoteVersion = -1;
+  private boolean withholdsMarks;
 
-  SinkLink(Term term, Neighbours neighbours, RestoreCheck restores, int shard) {
+  SinkLink(Term term, Neighbours neighbours, RestoreCheck restores, Shards shards, int shard) {
+    this.shards = shards;
     this.restores = restores;
-    this.testimony = new Testimony(term);
+    this.coldStartReply = new ColdStartReply(term);
     this.shard = shard;
     this.term = term;
     this.neighbours = neighbours;
     this.marks = new MarkKeeper(term, shard);
+<<<<<<< HEAD
     this.advert = new AdvertAtShard(term.state());
     this.aborts = new AbortsAtShard(term, shard);
     this.time = new TimeWitness(term.host());
     this.pulse = new Pulse(term::nowMs, () -> UNREACHABLE_AFTER_MS);
+=======
+    this.liveness = new Liveness(term::nowMs, () -> UNREACHABLE_AFTER_MS);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     this.direct =
         new Channel<>(0, term::nowMs, wire(this::send, it -> term.host().afterDelivery(shard, it)));
     // A new leader tries the sink itself before it troubles a peer.
-    pulse.onHeard();
+    liveness.onHeard();
   }
 
   private Channel.Wire<Request> wire(
@@ -139,23 +169,61 @@ public final class SinkLink {
     return restores.hasCompared(shard);
   }
 
+<<<<<<< HEAD
   /** Z2: whether the zone may write the next record of one of the shard's jobs that it has. */
+=======
+  /** Z2: whether the zone may end an epoch of one of the shard's jobs, or write a Return. */
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   public boolean maySign() {
     return restores.maySign(shard);
   }
 
+<<<<<<< HEAD
   private boolean compare(Reply toProbe) {
     LastSeen seen = toProbe.getAdvance().getLastSeen();
     boolean lacksNothing =
         toProbe.hasAdvance() && restores.onShownByShard(shard, seen, toProbe.hasMark());
     if (lacksNothing) {
       advert.onShown(seen);
+=======
+  /** Throws {@link Refused} unless it {@linkplain #maySign may}. */
+  public void checkMaySign() {
+    if (term.state().restoration().isRestored()) {
+      throw term.state().restoration().refusal();
+    } else if (!hasCompared()) {
+      throw Refused.unavailable(Restoration.notCompared(term.state().name()));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
     return lacksNothing;
   }
 
-  public Pulse pulse() {
-    return pulse;
+  private void compare(Reply toProbe) {
+    if (toProbe.hasAdvance()) {
+      restores.onShownByShard(shard, toProbe.getAdvance().getLastSeen());
+      standbyNoteVersion = toProbe.getAdvance().getLastSeen().getStandbyNoteVersion();
+    }
+    if (toProbe.getAdvance().hasShipping()) {
+      shipping.onAnswer(toProbe.getId(), toProbe.getAdvance().getShipping());
+    }
+  }
+
+  /** Runs the action once all that the shard has confirmed so far would survive its loss. */
+  public void afterShipped(Runnable action) {
+    // Only a finalized shard ships, and one of 0.3.1 would never answer.
+    if ((hasSaidItsFormat() ? format() : term.state().format()).has(5)) {
+      shipping.add(lastProbeId, action);
+    } else {
+      action.run();
+    }
+  }
+
+  /** The same for one entry of the shard's log. It counts as lost if a recovery comes first. */
+  public void afterShipped(int recovery, long position, Runnable onShipped, Runnable onLost) {
+    shipping.add(recovery, position, onShipped, onLost);
+  }
+
+  public Liveness liveness() {
+    return liveness;
   }
 
   boolean hasLatelyStopped() {
@@ -163,7 +231,12 @@ public final class SinkLink {
   }
 
   public boolean isReachable() {
-    return !pulse.isSilent();
+    return !liveness.isSilent();
+  }
+
+  /** Whether it answers, but takes no payment from this zone. Only then does it give no mark. */
+  boolean refusesPayments() {
+    return isReachable() && withholdsMarks;
   }
 
   /** Whether an advance has a way there, directly or through a peer. */
@@ -172,7 +245,7 @@ public final class SinkLink {
   }
 
   boolean isBehind() {
-    return isReachable() && direct.isBehind(pulse.heardMs() - 2 * Channel.BEHIND_MS);
+    return isReachable() && direct.isBehind(liveness.heardMs() - 2 * Channel.BEHIND_MS);
   }
 
   /** Whether advances come faster than the link or the shard takes them. */
@@ -208,6 +281,31 @@ public final class SinkLink {
     return Format.orV4(view.getFormat());
   }
 
+  /** The version of the zone's standby note that the shard has, or -1 until it has said. */
+  public long standbyNoteVersion() {
+    return standbyNoteVersion;
+  }
+
+  private boolean lacksStandbyNote() {
+    return standbyNoteVersion >= 0
+        && format().has(5)
+        && standbyNoteVersion < term.state().trust().standbyNoteVersion(term.state().name());
+  }
+
+  /** Throws {@link Refused} unless the zone and the shard both have format 5. */
+  public void requireFinalized(String feature) {
+    if (!hasSaidItsFormat()) {
+      throw Refused.unavailable("the zone has not heard from the sink; see `custody status`");
+    } else if (!term.state().format().has(5) || !format().has(5)) {
+      throw Refused.notNow(
+          feature + " needs the zone and the sink to be finalized; see `custody finalize --help`");
+    }
+  }
+
+  public boolean hasSaidItsFormat() {
+    return view.getVersion() > 0;
+  }
+
   public List<String> writtenOff() {
     return view.getWrittenOffList();
   }
@@ -215,6 +313,21 @@ public final class SinkLink {
   /** The zones whose write-off it has begun, and has not made final. */
   public List<String> declaredLost() {
     return view.getDeclaredLostList();
+  }
+
+  /** Each zone's latest absence, which may have ended. */
+  public List<Absence> absences() {
+    return view.getAbsencesList();
+  }
+
+  /** Null unless the zone is absent. */
+  public @Nullable Absence absenceOf(String zone) {
+    for (Absence absence : absences()) {
+      if (absence.getZone().equals(zone) && !absence.getEnded()) {
+        return absence;
+      }
+    }
+    return null;
   }
 
   /** Whether the zone is at either stage of a write-off. */
@@ -251,7 +364,7 @@ public final class SinkLink {
     Neighbour neighbour = neighbours.get(zone);
     return neighbour.canRelay(shard)
         ? !hasGivenUp(zone)
-        : (viewedMs >= neighbour.pulse().heardSinceMs() && !lacks(zone))
+        : (viewedMs >= neighbour.liveness().heardSinceMs() && !lacks(zone))
             || isRumouredToPay(neighbour);
   }
 
@@ -262,7 +375,7 @@ public final class SinkLink {
   private boolean isRumouredToPay(Neighbour neighbour) {
     PeerRoom room = neighbour.room();
     return !isReachable()
-        && rumouredMs >= neighbour.pulse().heardSinceMs()
+        && rumouredMs >= neighbour.liveness().heardSinceMs()
         && rumoured.contains(neighbour.zone())
         && !hasGivenUp(neighbour.zone())
         && room.isHeard()
@@ -274,8 +387,14 @@ public final class SinkLink {
     return AdvanceRequest.newBuilder()
         .setZone(term.state().name())
         .setRoster(term.state().roster().note())
+<<<<<<< HEAD
         .setOwesEarlierRecords(term.state().roster().version() > adoptableRoster)
         .setViewVersion(viewVersion);
+=======
+        .setRestored(term.state().restoration().isRestoredOrSearching() && format().has(5))
+        .setConfirmedBelow(confirmedBelow)
+        .setViewVersion(view.getVersion());
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   public Channel<Request, Said> direct() {
@@ -366,7 +485,7 @@ public final class SinkLink {
 
   /** R14: what was asked before may have been answered by a sink that has since been restored. */
   public void onConnected() {
-    pulse.onHeard();
+    liveness.onHeard();
     probedMs = Long.MIN_VALUE / 2;
     connectedMs = term.nowMs();
     viewVersion = 0;
@@ -384,26 +503,42 @@ public final class SinkLink {
   }
 
   public void onReply(Reply reply) {
-    pulse.onHeard();
+    if (Marks.isSuperseded(reply, mark())) {
+      return;
+    }
+    liveness.onHeard();
     marks.onReply(reply);
+    if (Marks.recovery(mark()) > (recovery == null ? 0 : recovery.number())) {
+      recovery =
+          new RecoveryReport(
+              term, this, Marks.recovery(mark()), job -> shards.indexOf(job) == shard);
+      // The recovered shard may count its views from an earlier one.
+      view = view.toBuilder().clearVersion().build();
+    }
     hearCalendar(reply);
     Probe probe = probes.get(reply.getId());
     if (probe == null) {
       answer(direct, new Said(reply, false));
       return;
     }
+<<<<<<< HEAD
     pulse.onEcho(probe.sentMs());
     stoppage.onProbeAnswered(reply, term.nowMs());
     time.onReply(reply.getAdvance(), term.nowMs() - probe.sentMs());
     if (compare(reply)) {
       aborts.onPage(probe.abortsAdopted(), reply.getAdvance().getAbortsOnBackupsList());
     }
+=======
+    liveness.onEcho(probe.sentMs());
+    withholdsMarks = !reply.hasMark();
+    compare(reply);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     if (reply.hasAdvance()) {
       // A shard that is waiting gives no mark, so for the marks that is no answer.
       if (reply.hasMark()) {
         marks.onShown(probe.hearsay());
       }
-      testimony.onInquiry(reply.getAdvance().getInquiry());
+      coldStartReply.onInquiry(reply.getAdvance().getInquiry());
     }
     // The latest answer counts, not the highest version, which falls when a shard is restored.
     if (reply.getAdvance().hasView() && probe.sentMs() >= Math.max(viewedMs, connectedMs)) {
@@ -422,6 +557,7 @@ public final class SinkLink {
     if (shard < inventory.getMarksCount()) {
       marks.onWorkersMark(inventory.getWorker(), inventory.getMarks(shard));
     }
+<<<<<<< HEAD
   }
 
   void onMarksOfStates(String worker, List<Mark> ofEachShard) {
@@ -432,10 +568,16 @@ public final class SinkLink {
 
   Testimony testimony() {
     return testimony;
+=======
+    coldStartReply.onHeard(inventory.getWorker());
+    if (recovery != null) {
+      recovery.onInventory(inventory);
+    }
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   public void onRelayed(String peer, Reply reply) {
-    if (isReachable()) {
+    if (isReachable() || Marks.isSuperseded(reply, mark())) {
       return;
     }
     hearCalendar(reply);
@@ -475,15 +617,26 @@ public final class SinkLink {
         channel.abandon();
       }
     }
-    used.tick(pulse.roundTripMs());
-    if (testimony.tick() || term.nowMs() - probedMs >= IDLE_PROBE_MS) {
+    used.tick(liveness.roundTripMs());
+    if (recovery != null) {
+      recovery.tick();
+    }
+    if (coldStartReply.tick() || shipping.isWaiting() || term.nowMs() - probedMs >= IDLE_PROBE_MS) {
       probedMs = term.nowMs();
-      pulse.onAsked();
+      liveness.onAsked();
       marks.onProbing();
+      if (format().has(5)) {
+        confirmedBelow =
+            Math.min(
+                term.state().jobs().firstUnconfirmedLeaf(), term.state().archive().tree().size());
+      }
       lastProbeId += Channel.ID_STEP;
       List<Mark> hearsay = marks.hearsay();
       probes.put(lastProbeId, new Probe(probedMs, hearsay, aborts.adopted()));
       var probe = emptyAdvance().addAllHearsay(hearsay);
+      if (lacksStandbyNote()) {
+        probe.setStandbyNote(term.state().standbyNote());
+      }
       probe.addAllHeard(neighbours.heardSince(term.nowMs() - 2 * IDLE_PROBE_MS));
       if (maySign()) {
         advert.tell(probe);
@@ -498,7 +651,7 @@ public final class SinkLink {
                     .setId(lastProbeId)
                     .setAdvance(probe.clone().addHearsay(0, mark())));
       }
-      probe.setTestimony(testimony.given());
+      probe.setTestimony(coldStartReply.given());
       probe.addAllCaughtUpWith(caughtUpWith);
       time.tell(probe);
       send(Request.newBuilder().setId(lastProbeId).setAdvance(probe));

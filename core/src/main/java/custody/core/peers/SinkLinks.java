@@ -14,7 +14,7 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
     this(
         shards,
         IntStream.range(0, shards.count())
-            .mapToObj(i -> new SinkLink(term, neighbours, restores, i))
+            .mapToObj(i -> new SinkLink(term, neighbours, restores, shards, i))
             .toList());
   }
 
@@ -59,12 +59,23 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
     return all.stream().allMatch(SinkLink::hasCompared);
   }
 
+<<<<<<< HEAD
   /** A bit for each shard that it has not compared with. */
   public long uncompared() {
     return all.stream()
         .filter(link -> !link.hasCompared())
         .mapToLong(link -> 1L << link.shard())
         .sum();
+=======
+  /** As {@link SinkLink#maySign}. In the usual case it need not find the job's shard. */
+  public boolean maySign(String job) {
+    for (SinkLink link : all) {
+      if (!link.maySign()) {
+        return of(job).maySign();
+      }
+    }
+    return true;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** A peer may name any number. */
@@ -83,6 +94,14 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
   /** Whether every shard is. */
   public boolean isReachable() {
     return all.stream().allMatch(SinkLink::isReachable);
+  }
+
+  /** The names of the shards that answer, but take no payment from this zone. */
+  public List<String> notPaying() {
+    return all.stream()
+        .filter(SinkLink::refusesPayments)
+        .map(link -> shards.sites().get(link.shard()))
+        .toList();
   }
 
   /**
@@ -111,7 +130,7 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
   public int leastRoundTripMs() {
     int longest = 0;
     for (SinkLink link : all) {
-      longest = Math.max(longest, link.pulse().leastRoundTripMs());
+      longest = Math.max(longest, link.liveness().leastRoundTripMs());
     }
     return longest;
   }

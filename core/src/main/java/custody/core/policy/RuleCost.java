@@ -97,7 +97,7 @@ final class RuleCost {
     steps += more;
     if (steps > MAX_STEPS) {
       throw new IllegalArgumentException(
-          "it could take over %d steps for one job; use fewer or smaller patterns, and shorter text"
+          "it could need more than %d operations for one job; use fewer or smaller patterns, and shorter text"
               .formatted(MAX_STEPS));
     }
     return more;

@@ -1,6 +1,7 @@
 package custody.core.queries;
 
 import custody.api.Certificate;
+import custody.api.DrainInfo;
 import custody.api.Head;
 import custody.api.JobInfo;
 import custody.api.MoveRequest;
@@ -25,6 +26,9 @@ public interface LeaderView {
   String pageWaitingMoves(String after, int limit, Consumer<TransferInfo> visitor);
 
   ZoneInfo.Builder zone();
+
+  /** Adds the rates of a drain that is running. */
+  DrainInfo withProgress(DrainInfo logged);
 
   /**
    * Why the job could not be sealed there now, if this zone had that policy and had first sent so

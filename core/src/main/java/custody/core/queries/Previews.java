@@ -1,5 +1,6 @@
 package custody.core.queries;
 
+import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.DrainPreview;
 import custody.api.Head;
@@ -19,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,11 +64,18 @@ public final class Previews {
     return (double) sentBytes / (1 + sentBytes + freeBytes);
   }
 
-  /** How many jobs it selects. */
-  Work count(DrainPlan plan, LongConsumer next) {
+  /** Gives the {@code total} and the {@code total_bytes} of the jobs that it selects. */
+  Work count(DrainPlan plan, Consumer<DrainInfo> next) {
     Predicate<Head> selector = state.routing().selector(plan);
-    long[] total = {0};
-    return scan(job -> total[0] += selector.test(job) ? 1 : 0, () -> next.accept(total[0]));
+    var totals = DrainInfo.newBuilder();
+    return scan(
+        job -> {
+          if (selector.test(job)) {
+            int bytes = state.format().has(5) ? state.jobs().find(job.getJob()).stateBytes() : 0;
+            totals.setTotal(totals.getTotal() + 1).setTotalBytes(totals.getTotalBytes() + bytes);
+          }
+        },
+        () -> next.accept(totals.build()));
   }
 
   /** Where its jobs would go if the zone had that policy, and what blocks the rest. */
@@ -90,13 +97,26 @@ public final class Previews {
           } else if (selector.test(job)) {
             place(
                 job,
-                destinations,
+                plan.getToStandbys()
+                    ? preferStandby(job, destinations, policy, plannedBytes)
+                    : destinations,
                 policy,
                 plannedBytes,
                 preview.setMatching(preview.getMatching() + 1));
           }
         },
         () -> next.accept(preview));
+  }
+
+  /** Only the job's standby, if that is a destination and would take it. */
+  private List<String> preferStandby(
+      Head job, List<String> destinations, Policy policy, Map<String, Planned> plannedBytes) {
+    String standby = state.jobs().find(job.getJob()).standby();
+    long aheadBytes = plannedBytes.getOrDefault(standby, new Planned()).total;
+    return destinations.contains(standby)
+            && leader.objection(job, standby, policy, aheadBytes) == null
+        ? List.of(standby)
+        : destinations;
   }
 
   private void place(

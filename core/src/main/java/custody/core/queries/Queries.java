@@ -2,6 +2,7 @@ package custody.core.queries;
 
 import custody.api.Caller;
 import custody.api.Certificate;
+import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.DrainPreview;
 import custody.api.GetDrainReply;
@@ -81,7 +82,19 @@ public final class Queries {
           turns.work(line, bytes, answer, to -> new MovedPage(state, id, asked.getMovedFrom(), to));
         } else {
           turns.read(
+<<<<<<< HEAD
               caller, request, answer, () -> reply.setGetDrain(leftBy(id, asked.getAfter())));
+=======
+              caller,
+              request,
+              answer,
+              () ->
+                  reply.setGetDrain(
+                      state
+                          .drains()
+                          .describe(id, asked.getAfter())
+                          .setDrain(leader.withProgress(state.drains().get(id).getInfo()))));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         }
       }
       case LIST_JOBS ->
@@ -147,9 +160,14 @@ public final class Queries {
   }
 
   private ZoneInfo.Builder zone(GetZoneRequest asked) {
-    return asked.getWithAllRosters()
-        ? leader.zone().addAllAllRosters(state.archive().rostersOf(state.name()))
-        : leader.zone();
+    ZoneInfo.Builder info = leader.zone();
+    if (asked.getWithAllRosters()) {
+      info.addAllAllRosters(state.archive().rostersOf(state.name()));
+    }
+    if (asked.getWithStandbyNotes()) {
+      info.addAllStandbyNotes(state.archive().standbyNotes());
+    }
+    return info;
   }
 
   private JobInfo describe(GetJobRequest asked, boolean ownSite) {
@@ -182,9 +200,10 @@ public final class Queries {
    * Counts the jobs that a plan selects, and then goes on with the request, which owes the answer
    * that it is given. A drain of the whole zone gets 0 at once: it is counted as it is applied.
    */
-  public void count(Caller caller, DrainPlan plan, Answer answer, BiConsumer<Long, Answer> next) {
+  public void count(
+      Caller caller, DrainPlan plan, Answer answer, BiConsumer<DrainInfo, Answer> next) {
     if (Drains.takesEverything(plan)) {
-      barriers.after(answer, () -> next.accept(0L, answer));
+      barriers.after(answer, () -> next.accept(DrainInfo.getDefaultInstance(), answer));
     } else {
       turns.work(
           new Line(caller, CallCase.START_DRAIN),
@@ -192,6 +211,11 @@ public final class Queries {
           answer,
           to -> previews.count(plan, total -> next.accept(total, to)));
     }
+  }
+
+  /** Serves a query that another package answers, as {@link Turns#work} does. */
+  public void work(Caller caller, Request request, Answer answer, Function<Answer, Work> work) {
+    turns.work(caller, request, answer, work);
   }
 
   /** Gives turns to work that has waited for its barrier, and whose caller bounds it. */

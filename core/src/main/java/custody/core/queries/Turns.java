@@ -21,7 +21,11 @@ import java.util.function.Supplier;
  */
 public final class Turns {
   static final int WAITING_BYTES = 8 << 20;
+  private static final String WAITING = "reads are waiting";
   private static final int REQUEST_BYTES = 1 << 20;
+
+  /** A zone waits 5 s for heads, of which the link may take some. */
+  private static final int ZONES_WAIT_MS = 3000;
 
   /** One caller's queries of one kind, served in order. Its dry run delays none of its listings. */
   record Line(Caller caller, Request.CallCase call) {}
@@ -30,7 +34,7 @@ public final class Turns {
 
   private final Host host;
   private final Barriers barriers;
-  private final Allowance<Line> allowance = new Allowance<>(WAITING_BYTES, "reads are waiting");
+  private final Allowance<Line> allowance = new Allowance<>(WAITING_BYTES, WAITING);
   private final Lines<Query> lines = new Lines<>();
   private final Reader reader;
   private boolean hasJustWorked;
@@ -43,7 +47,23 @@ public final class Turns {
 
   /** Answers a query of one step. */
   public void read(Caller caller, Request request, Answer answer, Supplier<Reply.Builder> result) {
-    work(caller, request, answer, to -> Work.answering(to, result));
+    boolean isRepeated = caller.role() == Caller.Role.PEER && request.hasGetHeads();
+    Supplier<Reply.Builder> step = isRepeated ? unlessGivenUp(result) : result;
+    work(caller, request, answer, to -> Work.answering(to, step));
+  }
+
+  /**
+   * A zone asks again for what is slow, and ignores the first answer. If each of its reads were
+   * made, a backlog would feed itself and every answer would be too late.
+   */
+  private Supplier<Reply.Builder> unlessGivenUp(Supplier<Reply.Builder> result) {
+    long askedMs = host.monotonicMs();
+    return () -> {
+      if (host.monotonicMs() - askedMs > ZONES_WAIT_MS) {
+        throw Refused.overloaded(WAITING);
+      }
+      return result.get();
+    };
   }
 
   /** The work is made once the leader is known to be current, and owes the answer that it gets. */
@@ -78,6 +98,25 @@ public final class Turns {
       Supplier<Function<Store, Reply.Builder>> read) {
     var line = new Line(caller, request.getCallCase());
     admit(line, request.getSerializedSize(), answer, to -> addAside(line, to, read.get()));
+  }
+
+  /**
+   * The same for a query that then goes on on the loop. It counts against its line until it
+   * answers.
+   */
+  public void readAsideThen(
+      Caller caller, Request request, Answer answer, Consumer<Store> read, Consumer<Answer> then) {
+    var line = new Line(caller, request.getCallCase());
+    Function<Store, Reply.Builder> firstPart =
+        rows -> {
+          read.accept(rows);
+          return Reply.newBuilder();
+        };
+    admit(
+        line,
+        request.getSerializedSize(),
+        answer,
+        to -> addAside(line, new Answer(to.id(), _ -> then.accept(to)), firstPart));
   }
 
   void addAside(Line line, Answer answer, Function<Store, Reply.Builder> read) {

@@ -1,12 +1,12 @@
 package custody.core.sink;
 
+import custody.api.Absence;
 import custody.api.AdvanceReply;
 import custody.api.AdvanceRequest;
 import custody.api.Advanced;
 import custody.api.Advanced.Result;
 import custody.api.AdvertNews;
 import custody.api.Bundle;
-import custody.api.Certificate;
 import custody.api.CustodyRecord;
 import custody.api.Head;
 import custody.api.LastSeen;
@@ -19,21 +19,23 @@ import custody.api.Site;
 import custody.core.Checkpoints;
 import custody.core.Committed;
 import custody.core.Format;
+import custody.core.TakeoverRule;
 import custody.core.Trust;
 import custody.core.log.ShardNote;
 import custody.core.log.SinkCall;
+import custody.core.sink.OfferedRecords.Offered;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
+import custody.lineage.Pauses;
 import custody.lineage.Roster;
 import custody.lineage.Succession;
+import custody.lineage.Upgrades;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /** The rules of `advance`: which records extend their jobs' chains. */
+<<<<<<< HEAD
 record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals) {
   private static final Comparator<Sent> BY_POSITION = Comparator.comparingLong(Sent::position);
   private static final long NO_LEAF = -1;
@@ -57,6 +59,10 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
     }
   }
 
+=======
+record Advances(
+    Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals, StepsInDoubt inDoubt) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   /** The reply to an advance with no records, which tells the zone of the others. */
   AdvanceReply.Builder emptyReply(AdvanceRequest request) {
     var view = ShardView.newBuilder();
@@ -69,11 +75,14 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
         view.addZones(site.getName());
       }
     }
+    ledger.absences().latest().stream()
+        .filter(absence -> !trust.isWrittenOff(absence.getZone()))
+        .forEach(view::addAbsences);
     view.setFormat(totals.getFormat());
     // A zone is never forgotten, a write-off is never undone, and a format never falls.
     int zones = view.getZonesCount() + view.getDeclaredLostCount() + view.getWrittenOffCount();
     int stages = ledger.lostZones().all().size() + view.getWrittenOffCount();
-    view.setVersion(1 + zones + stages + view.getFormat());
+    view.setVersion(1 + zones + stages + ledger.absences().changes() + view.getFormat());
     var reply = AdvanceReply.newBuilder().setLastSeen(lastSeen(request));
     if (request.hasAbortsAdopted()) {
       reply.addAllAbortsOnBackups(
@@ -83,6 +92,7 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
   }
 
   private LastSeen.Builder lastSeen(AdvanceRequest request) {
+<<<<<<< HEAD
     Certificate checkpoint = ledger.checkpoints().of(request.getZone());
     AdvertNews advert = ledger.checkpoints().advertOf(request.getZone());
     var seen =
@@ -115,6 +125,14 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
 
   private boolean hasFormat6() {
     return Format.orV4(totals.getFormat()).has(6);
+=======
+    var seen = LastSeen.newBuilder().setCheckpoint(ledger.checkpoints().of(request.getZone()));
+    seen.setStandbyNoteVersion(trust.standbyNoteVersion(request.getZone()));
+    Roster roster = trust.roster(request.getZone());
+    return roster == null || roster.note().equals(request.getRoster())
+        ? seen
+        : seen.setRoster(roster.note());
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private boolean hasFormat5() {
@@ -123,20 +141,26 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
 
   AdvanceReply.Builder apply(SinkCall call, Committed entry) {
     AdvanceRequest request = call.getRequest().getAdvance();
+<<<<<<< HEAD
     var offered = new OfferedRosters(trust, call, hasFormat6());
     if (offersRoster(request)) {
       trust.learn(request.getZone(), request.getRoster());
     }
     if (offersAdvert(request)) {
       ledger.checkpoints().keepAdvertIn(request);
+=======
+    trust.learn(request.getZone(), request.getRoster());
+    if (hasFormat5() && !request.getStandbyNote().isEmpty()) {
+      trust.learn(trust.openStandbyNote(request.getZone(), request.getStandbyNote()));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
     if (request.getBundlesCount() == 0) {
       return emptyReply(request);
     }
-    LinkedHashMap<String, List<Sent>> byJob =
-        LinkedHashMap.newLinkedHashMap(request.getBundles(0).getRecordsCount());
+    var offered = new OfferedRecords(shard, ledger, trust, call, hasFormat5());
     for (Bundle bundle : request.getBundlesList()) {
       OpenBundle open = entry.opened(bundle);
+<<<<<<< HEAD
       if (open == null) {
         continue;
       }
@@ -148,14 +172,20 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
           long leaf = byLeaf ? bundle.getIndexes(i) : NO_LEAF;
           sort(new Sent(open, i, leaf), byJob);
         }
+=======
+      if (open != null) {
+        offered.add(open);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       }
     }
+    Map<String, List<Offered>> byJob = offered.believedByJob();
     ledger.expect(new ArrayList<>(byJob.keySet()));
     var reply = AdvanceReply.newBuilder();
     byJob.forEach((id, records) -> extend(id, records, call, entry.timeMs(), reply));
     return reply;
   }
 
+<<<<<<< HEAD
   /** Says which of a bundle's records count, and keeps its checkpoint if they all do. */
   private Predicate<CustodyRecord> certified(Certificate certificate, OfferedRosters offered) {
     if (trust.certifies(certificate)) {
@@ -205,14 +235,19 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
     if (records.isEmpty()) {
       return;
     }
+=======
+  private void extend(String id, List<Offered> records, SinkCall call, AdvanceReply.Builder reply) {
+    Job job = ledger.find(id);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     long headNumber = job.headNumber();
     Result result = Result.TAKEN;
-    Sent last = records.getFirst();
+    Offered last = records.getFirst();
     for (int i = 0; i < records.size() && result == Result.TAKEN; i++) {
       last = records.get(i);
       HashedRecord record = last.record();
       if (replacesAbort(job, record)) {
         append(id, job, last, ledger.previousRecordNumber(job.headNumber()));
+<<<<<<< HEAD
       }
       result = judge(job, record);
       if (result == Result.TAKEN && (!job.hasHead() || last.position() > job.position())) {
@@ -226,6 +261,20 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
             && hasFormat6()) {
           abortsOnBackups().addFinal(records.get(i - 1).bundle(), records.get(i - 1).offset());
         }
+=======
+      }
+      if (!job.hasHead() && ledger.history().wasRecovered()) {
+        new Reservations(ledger, totals).restore(job, record, call.getRequest().getAdvance());
+      }
+      result = judge(job, record);
+      if (result == Result.TAKEN && (!job.hasHead() || last.position() > job.position())) {
+        if (!job.hasHead() && job.lastStep() == 0 && call.getAnchorMs() != 0) {
+          job.beginSchedule(call.getAnchorMs(), Offset.in(totals, call.getOffsetMs()));
+        }
+        append(id, job, last, job.headNumber());
+        inDoubt.onRecord(job);
+        new DatabaseImport(ledger, totals).onRecord(job);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       }
     }
     if (job.headNumber() != headNumber) {
@@ -236,19 +285,24 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
       GrownLists.onExtended(job, trust, totals);
     }
     if (result == Result.FORKED) {
+<<<<<<< HEAD
       totals.setForksRefused(totals.getForksRefused() + 1);
     } else if (job.isStranded(trust) || awaitsALostCreate(job)) {
+=======
+      totals.setForksRefused(totals.getForksRefused() + (isVoid(job, last.record()) ? 0 : 1));
+    } else if (isStranded(job)) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       result = Result.STRANDED;
     } else if (result == Result.TAKEN && lacksReturn(job, last, call)) {
       result = Result.BEHIND;
     }
     long endedEpoch = job.hasHead() ? Succession.endedEpoch(job) : 0;
-    if (result == Result.TAKEN && last.leaf() != NO_LEAF && last.position() == job.position()) {
+    if (result == Result.TAKEN && answersByLeaf(last, call) && last.position() == job.position()) {
       reply
           .getHeadsBuilder()
           .addLeaves(last.leaf())
           .addEndedEpochs(endedEpoch)
-          .addLastSteps(job.lastStep());
+          .addLastSteps(job.lastStepToTell());
     } else {
       reply.addJobs(
           Advanced.newBuilder()
@@ -264,11 +318,12 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
               .setHash(last.record().hash())
               .setHeadPosition(job.position())
               .setEndedEpoch(endedEpoch)
-              .setLastStep(job.lastStep())
+              .setLastStep(job.lastStepToTell())
               .setDueMs(Steps.nextDueMs(job, ledger.offset())));
     }
   }
 
+<<<<<<< HEAD
   /** Its Create did not count, as under revoked keys, and its zone can never sign that again. */
   private boolean awaitsALostCreate(Job job) {
     return !job.hasHead() && trust.isWrittenOff(job.reservedBy()) && hasFormat6();
@@ -294,6 +349,22 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
   /** Z5: retired keys abort no move. They can only replace an Abort that the shard has taken. */
   private boolean isBesideOpenAbort(Job job, Sent sent) {
     return endsInOpenAbort(job) && sent.position() == job.position();
+=======
+  private static boolean answersByLeaf(Offered record, SinkCall call) {
+    AdvanceRequest request = call.getRequest().getAdvance();
+    return request.getByLeaf() && record.source().roster().zone().equals(request.getZone());
+  }
+
+  private void append(String id, Job job, Offered offered, long previousNumber) {
+    HashedRecord record = offered.record();
+    long bundle = hasFormat5() ? offered.storeIn(ledger) : 0;
+    long position = record.record().getPosition();
+    job.extend(record, ledger.addRecordHash(id, position, record.hash(), previousNumber, bundle));
+    job.setPaused(Pauses.isPausedAfter(record.record(), job.isPaused()) && hasFormat5());
+    if (hasFormat5()) {
+      job.setVersions(Upgrades.after(record.record(), job.versions()));
+    }
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /**
@@ -301,6 +372,10 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
    * its place, since the sender may have heard only that one. A sound zone never writes two.
    */
   private boolean replacesAbort(Job job, HashedRecord record) {
+    return followsAbortedSeal(job, record) && permission(job, record) == Result.TAKEN;
+  }
+
+  private boolean followsAbortedSeal(Job job, HashedRecord record) {
     if (!endsInOpenAbort(job)
         || record.record().getPosition() != job.position()
         || job.hasHash(record.hash())
@@ -313,19 +388,67 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
   }
 
   /** Z1: only its writer may forget such an Abort. The others must bring it with its Return. */
+<<<<<<< HEAD
   private boolean lacksReturn(Job job, Sent last, SinkCall call) {
     return isBesideOpenAbort(job, last)
+=======
+  private boolean lacksReturn(Job job, Offered last, SinkCall call) {
+    return endsInOpenAbort(job)
+        && last.position() == job.position()
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         && !job.zone().equals(call.getRequest().getAdvance().getZone());
+  }
+
+  /**
+   * An id that a written-off zone only reserved counts too, so that no zone waits for its Create.
+   */
+  private boolean isStranded(Job job) {
+    return job.hasHead()
+        ? job.isStranded(trust)
+        : trust.isWrittenOff(job.reservedBy()) && hasFormat5();
   }
 
   private boolean endsInOpenAbort(Job job) {
     return job.hasHead() && job.type() == RecordType.ABORT && hasFormat5();
   }
 
+  /** Whether an honest zone may have written this refused record, because of a takeover. */
+  private static boolean isVoid(Job job, HashedRecord refused) {
+    return refused.record().getType() == RecordType.TAKEOVER || isBeforeTakeover(job, refused);
+  }
+
+  private static boolean isBeforeTakeover(Job job, HashedRecord record) {
+    return record.record().getEpoch() < Succession.lastTakeoverEpoch(job.epoch());
+  }
+
+  /** T7: a Takeover needs its absence. It is refused for good only if that can never permit it. */
+  private Result permission(Job job, HashedRecord hashed) {
+    CustodyRecord record = hashed.record();
+    if (record.getType() != RecordType.TAKEOVER) {
+      return Result.TAKEN;
+    }
+    Absence permit =
+        new TakeoverRule(ledger.absences()::of, ledger.lostZones()::contains)
+            .permitting(record.getZone(), job);
+    if (permit != null) {
+      return permit.getNumber() == record.getAbsence() ? Result.TAKEN : Result.FORKED;
+    }
+    boolean lasts =
+        ledger.absences().latest().stream()
+            .anyMatch(it -> it.getNumber() == record.getAbsence() && !it.getEnded());
+    return lasts ? Result.BEHIND : Result.FORKED;
+  }
+
   private Result judge(Job job, HashedRecord record) {
     long position = record.record().getPosition();
     long next = job.hasHead() ? job.position() + 1 : 0;
-    if (Long.compareUnsigned(position, next) > 0 || (position == next && job.isStranded(trust))) {
+    if (position >= next && isBeforeTakeover(job, record)) {
+      return Result.FORKED;
+    } else if (record.record().getType() == RecordType.TAKEOVER
+        && followsAbortedSeal(job, record)) {
+      return permission(job, record);
+    }
+    if (Long.compareUnsigned(position, next) > 0 || (position == next && isStranded(job))) {
       return Result.BEHIND;
     }
     boolean fits;
@@ -345,7 +468,10 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
       // Z1: it may follow a verdict that has yet to replace this Abort.
       return position == next && endsInOpenAbort(job) ? Result.BEHIND : Result.FORKED;
     }
-    return position == next && leavesAwaitedZone(job, record) ? Result.BEHIND : Result.TAKEN;
+    if (position != next) {
+      return Result.TAKEN;
+    }
+    return leavesAwaitedZone(job, record) ? Result.BEHIND : permission(job, record);
   }
 
   /** Only 0.3.1 logs whom it awaits, and its entries must apply as they did. */

@@ -1,6 +1,8 @@
 package custody.core.sink;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Parser;
+import custody.api.ListPaymentsReply;
 import custody.api.Payment;
 import custody.core.Refused;
 import custody.core.log.ArchiveFile;
@@ -8,8 +10,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Where old payments are kept, outside the replicas. Each call ends in one of its callbacks, on the
- * loop, unless the term ends first.
+ * Where old payments and records are kept, outside the replicas. Each call ends in one of its
+ * callbacks, on the loop, unless the term ends first.
  */
 public interface ArchiveFiles {
   /** For a sink that has no such place. */
@@ -27,8 +29,12 @@ public interface ArchiveFiles {
         }
 
         @Override
-        public void read(
-            ArchiveFile file, int block, Consumer<List<Payment>> done, Consumer<Refused> failed) {
+        public <B> void read(
+            ArchiveFile file,
+            int block,
+            Parser<B> parser,
+            Consumer<B> done,
+            Consumer<Refused> failed) {
           failed.accept(unset());
         }
       };
@@ -39,8 +45,15 @@ public interface ArchiveFiles {
   /** Done once every replica has read and checked a file that was written earlier. */
   void check(ArchiveFile file, Runnable done, Consumer<Refused> failed);
 
-  /** Gives a block's payments, if they are what the file's description says. */
-  void read(ArchiveFile file, int block, Consumer<List<Payment>> done, Consumer<Refused> failed);
+  /** Gives a block, if it is what the file's description says. */
+  <B> void read(
+      ArchiveFile file, int block, Parser<B> parser, Consumer<B> done, Consumer<Refused> failed);
+
+  /** The same for a block of payments. */
+  default void read(
+      ArchiveFile file, int block, Consumer<List<Payment>> done, Consumer<Refused> failed) {
+    read(file, block, ListPaymentsReply.parser(), it -> done.accept(it.getPaymentsList()), failed);
+  }
 
   /** Whether nothing but its own files tells this place from an empty mount point. */
   default boolean needsLabel() {

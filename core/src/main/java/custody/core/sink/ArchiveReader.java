@@ -183,11 +183,8 @@ final class ArchiveReader {
       Long below = needs.lowerKey(sweptTo);
       long sequence = below == null ? needs.lastKey() : below;
       ArchiveFile file = payments.fileOf(sequence);
-      int block = 0;
-      while (file.getBlocks(block).getLast() < sequence) {
-        block++;
-      }
-      long first = block == 0 ? file.getFirst() : file.getBlocks(block - 1).getLast() + 1;
+      int block = ArchivedList.blockOf(file, sequence);
+      long first = ArchivedList.firstOf(file, block);
       long last = file.getBlocks(block).getLast();
       if (!reading.add(last)) {
         return;

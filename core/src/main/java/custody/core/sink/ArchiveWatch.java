@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import com.google.protobuf.Empty;
 import custody.core.Host;
 import custody.core.log.ArchiveFile;
 import java.util.function.BooleanSupplier;
@@ -13,7 +14,7 @@ import java.util.function.BooleanSupplier;
 final class ArchiveWatch {
   private static final int EVERY_MS = 1000;
 
-  private final Payments payments;
+  private final ArchivedList list;
   private final ArchiveFiles files;
   private final ArchiveIdentity identity;
   private final LostFiles lost;
@@ -23,6 +24,7 @@ final class ArchiveWatch {
   private long nextMs;
   private String problem = "";
 
+<<<<<<< HEAD
   /** Whether an operator has since given up what the last check could not read. */
   private BooleanSupplier isGivenUp = () -> false;
 
@@ -36,10 +38,14 @@ final class ArchiveWatch {
     this.identity = identity;
     this.lost = lost;
     this.payments = ledger.payments();
+=======
+  ArchiveWatch(ArchivedList list, ArchiveFiles files, Host host, long random) {
+    this.list = list;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     this.files = files;
     this.host = host;
     nextMs = host.monotonicMs();
-    checkedThrough = Math.floorMod(random, Math.max(1, payments.archived()));
+    checkedThrough = Math.floorMod(random, Math.max(1, list.archived()));
     pass = random >>> Integer.SIZE;
   }
 
@@ -47,6 +53,7 @@ final class ArchiveWatch {
     return isGivenUp.getAsBoolean() ? "" : problem;
   }
 
+<<<<<<< HEAD
   void tick(boolean isServing) {
     if (host.monotonicMs() < nextMs || identity.isLabelling()) {
       return;
@@ -68,12 +75,17 @@ final class ArchiveWatch {
   private void checkNextFile() {
     if (payments.archived() == 0) {
       onPassed();
+=======
+  void tick() {
+    if (list.archived() == 0 || host.monotonicMs() < nextMs) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       return;
     }
-    if (checkedThrough == payments.archived()) {
+    if (checkedThrough == list.archived()) {
       checkedThrough = 0;
       pass++;
     }
+<<<<<<< HEAD
     long first = checkedThrough + 1;
     Runnable goOn =
         () -> {
@@ -93,6 +105,19 @@ final class ArchiveWatch {
           lost.suspect(file);
           onChecked(refused.reason(), () -> lost.has(first));
         });
+=======
+    nextMs = Long.MAX_VALUE;
+    ArchiveFile file = list.fileOf(checkedThrough + 1);
+    files.read(
+        file,
+        (int) (pass % file.getBlocksCount()),
+        Empty.parser(),
+        _ -> {
+          checkedThrough = file.getLast();
+          onChecked("");
+        },
+        refused -> onChecked(refused.reason()));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private void onPassed() {

@@ -67,6 +67,7 @@ final class Archiver {
   private final LostFiles lost;
   private final Proposals<Reply.Builder> proposals;
   private final Host host;
+  private final BundleArchiver bundles;
   private LongSupplier delivered;
   private @Nullable Call call;
 
@@ -86,6 +87,7 @@ final class Archiver {
     this.lost = lost;
     this.proposals = proposals;
     this.host = host;
+    this.bundles = new BundleArchiver(ledger, files, proposals, host);
   }
 
   void awaitDelivery(LongSupplier lastDelivered) {
@@ -95,13 +97,19 @@ final class Archiver {
   /** {@code nowMs} is the present by the sink's calendar, or 0 if that is not known. */
   void start(long beforeMs, long nowMs, boolean acceptsLostFiles, Answer answer) {
     ledger.history().requireRunning();
-    if (call != null) {
+    if (call != null || bundles.isBusy()) {
       throw Refused.unavailable("the sink is archiving for an earlier call; try again shortly");
     }
+<<<<<<< HEAD
     if (acceptsLostFiles && !state.format().has(6)) {
       throw Refused.notNow(
           "%1$s cannot accept lost files until its upgrade is finished with `custody finalize %1$s`"
               .formatted(state.shard().site()));
+=======
+    if (bundles.hasWork()) {
+      bundles.start(answer);
+      return;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
     call =
         new Call(
@@ -168,7 +176,12 @@ final class Archiver {
 
   /** Gathers one block a turn, so that other calls wait for little. */
   void flush() {
+<<<<<<< HEAD
     if (call != null && call.next == null && !call.isSurveying) {
+=======
+    bundles.flush();
+    if (call != null && call.next == null) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       gatherBlock(call);
       if (call.next != null) {
         plan(call);
@@ -262,8 +275,12 @@ final class Archiver {
             var reply =
                 ArchivePaymentsReply.newBuilder()
                     .setArchived(payments.freed())
+<<<<<<< HEAD
                     .setLost(lost.count())
                     .setNext(current.next)
+=======
+                    .setNext(bundles.hasWork() ? Next.MORE : current.next)
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
                     .setNextTimeMs(current.nextTimeMs);
             end(current, Reply.newBuilder().setArchivePayments(reply));
           }

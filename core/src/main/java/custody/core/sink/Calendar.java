@@ -31,7 +31,7 @@ final class Calendar {
   private static final long IDLE_MS = 200;
 
   private final Host host;
-  private final Notebook notebook;
+  private final ShardMetadata metadata;
   private final ClockRounds rounds;
   private final ZoneClocks zones;
   private final Timekeeper timekeeper;
@@ -41,12 +41,20 @@ final class Calendar {
   private long reachedAtMs;
   private boolean agreed;
 
+<<<<<<< HEAD
   Calendar(Host host, Clocks clocks, Notebook notebook, SinkState state) {
+=======
+  Calendar(Host host, Clocks clocks, ShardMetadata metadata, Supplier<Format> format) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     this.host = host;
-    this.notebook = notebook;
+    this.metadata = metadata;
     this.rounds = new ClockRounds(host, clocks);
+<<<<<<< HEAD
     this.zones = new ZoneClocks(state, notebook, host);
     this.timekeeper = new Timekeeper(notebook, rounds, zones, state::format);
+=======
+    this.timekeeper = new Timekeeper(metadata, rounds, format);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** A date that a majority of the clocks has reached, or 0 if none is known. */
@@ -75,6 +83,11 @@ final class Calendar {
     return rounds.round() + 1;
   }
 
+  /** See {@link ClockRounds#roundTripMs}. */
+  long roundTripMs() {
+    return rounds.roundTripMs();
+  }
+
   /** Whether waiting any longer for this round's readings would be in vain. */
   boolean isOver(long round) {
     return rounds.since(round).size() == rounds.replicas()
@@ -98,6 +111,13 @@ final class Calendar {
     return agreement(
             dated(rounds.ofKnownAge()), it -> timekeeper.anchorMs(it) + rounds.ageMs(it.round()))
         .highestMs();
+  }
+
+  /** The same, but by the wall clocks alone while the shard doubts the length of an outage. */
+  long notBehindMs() {
+    return isUnknown()
+        ? agreement(rounds.ofKnownAge(), it -> it.wallMs() + rounds.ageMs(it.round())).highestMs()
+        : anchorNowMs();
   }
 
   /** The date now. It is only for advice, so the leader's own pace will do. */
@@ -199,7 +219,7 @@ final class Calendar {
 
   private void update() {
     // Whatever is decided by the new date must follow its note in the log.
-    notebook.flush();
+    metadata.flush();
     List<Reading> readings = dated(rounds.since(0));
     reachedMs = 0;
     reachedAtMs = host.monotonicMs();

@@ -2,7 +2,11 @@ package custody.core.sink;
 
 import static custody.core.sink.Clocks.TOLERANCE_MS;
 
+<<<<<<< HEAD
 import custody.core.Adjustments;
+=======
+import custody.api.RecentLeast;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.core.Host;
 import custody.core.log.ClockAdjustments;
 import custody.core.log.ClockReading;
@@ -18,6 +22,7 @@ final class ClockRounds {
   private static final long KEEP_MS = 2000;
 
   private static final int REMEMBERED_ROUNDS = 4096;
+  private static final int ROUND_TRIP_SPAN_MS = 5000;
   private static final int LEADER = -1;
 
   /**
@@ -37,6 +42,7 @@ final class ClockRounds {
   private final Clocks clocks;
   private final Map<Integer, Reading> readings = new HashMap<>();
   private final long[] askedMs = new long[REMEMBERED_ROUNDS];
+  private final RecentLeast roundTripMs = new RecentLeast(ROUND_TRIP_SPAN_MS, 0);
   private int replicas = 1;
   private long round;
 
@@ -105,7 +111,15 @@ final class ClockRounds {
             answer.hasAdjustments() ? answer.getAdjustments() : null,
             askedMs[(int) (ofRound % REMEMBERED_ROUNDS)],
             host.monotonicMs()));
+    if (since(ofRound).size() >= majority()) {
+      roundTripMs.add(ageMs(ofRound), host.monotonicMs());
+    }
     return true;
+  }
+
+  /** How soon a majority can answer. A commit would not show that, since it waits in the log. */
+  long roundTripMs() {
+    return roundTripMs.get();
   }
 
   /** Each replica's newest reading, if that is of this round or a later one. */

@@ -4,15 +4,15 @@ import custody.core.log.ClockReading;
 
 /** Knows whether the shard has a database, and whether this leader has compared itself with it. */
 final class DatabaseCopy implements OutsideCopy {
-  private final Notebook notebook;
+  private final ShardMetadata metadata;
   private final Processes processes;
   private boolean feeds;
   private boolean compared;
   private boolean saysNone;
 
-  DatabaseCopy(Notebook notebook, Processes processes) {
+  DatabaseCopy(ShardMetadata metadata, Processes processes) {
     this.processes = processes;
-    this.notebook = notebook;
+    this.metadata = metadata;
   }
 
   void onFeeding() {
@@ -60,12 +60,12 @@ final class DatabaseCopy implements OutsideCopy {
   }
 
   private boolean isRemembered() {
-    return notebook.note.getHasDatabase() || notebook.note.getAwaited().getDatabase();
+    return metadata.note.getHasDatabase() || metadata.note.getAwaited().getDatabase();
   }
 
   private void remember(boolean hasDatabase) {
-    if (notebook.note.getHasDatabase() != hasDatabase) {
-      notebook.edit().setHasDatabase(hasDatabase);
+    if (metadata.note.getHasDatabase() != hasDatabase) {
+      metadata.edit().setHasDatabase(hasDatabase);
     }
   }
 }

@@ -1,5 +1,7 @@
 package custody.core.sink;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import custody.api.Write;
 import custody.api.WriteRequest;
 import custody.core.Host;
@@ -14,10 +16,16 @@ final class EarlyWrites {
   /** The Admit left at about the same time, so one that is later than this has been lost. */
   static final int HOLD_MS = 250;
 
+  /** For a zone that is alone. It may take as much of the room as is still free. */
   static final int MAX_REQUESTS = 1024;
-  private static final int MAX_BYTES = 16 << 20;
+
+  private static final int ROOM_BYTES = 32 << 20;
+
+  /** A smaller request counts as this much, since each is looked at after every advance. */
+  private static final int LEAST_BYTES = ROOM_BYTES / 2 / MAX_REQUESTS;
 
   private final class Held {
+    final String zone;
     final WriteRequest request;
     final Runnable release;
     final long untilMs = host.monotonicMs() + HOLD_MS;
@@ -25,9 +33,14 @@ final class EarlyWrites {
     /** The writes before this one are no longer early. */
     int next;
 
-    Held(WriteRequest request, Runnable release) {
+    Held(String zone, WriteRequest request, Runnable release) {
+      this.zone = zone;
       this.request = request;
       this.release = release;
+    }
+
+    int bytes() {
+      return Math.max(LEAST_BYTES, request.getSerializedSize());
     }
 
     boolean isEarly() {
@@ -41,7 +54,7 @@ final class EarlyWrites {
   private final Steps steps;
   private final Host host;
   private final List<Held> held = new ArrayList<>();
-  private long bytes;
+  private final Multiset<String> bytesByZone = HashMultiset.create();
   private boolean advanced;
 
   EarlyWrites(Steps steps, Host host) {
@@ -50,14 +63,13 @@ final class EarlyWrites {
   }
 
   /** Runs {@code release} once no write is early or time is up, and at once if there is no room. */
-  void hold(WriteRequest request, Runnable release) {
-    var next = new Held(request, release);
+  void hold(String zone, WriteRequest request, Runnable release) {
+    var next = new Held(zone, request, release);
     if (request.getArrivals()
-        && held.size() < MAX_REQUESTS
-        && bytes < MAX_BYTES
+        && bytesByZone.count(zone) < ROOM_BYTES - bytesByZone.size()
         && next.isEarly()) {
       held.add(next);
-      bytes += request.getSerializedSize();
+      bytesByZone.add(zone, next.bytes());
     } else {
       release.run();
     }
@@ -74,7 +86,7 @@ final class EarlyWrites {
         if (each.untilMs > nowMs && each.isEarly()) {
           return false;
         }
-        bytes -= each.request.getSerializedSize();
+        bytesByZone.remove(each.zone, each.bytes());
         each.release.run();
         return true;
       });

@@ -7,6 +7,7 @@ import custody.api.Payment;
 import custody.core.Refused;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -20,25 +21,68 @@ public final class Feed {
   public record Page(List<Payment> payments, Cursor next) {}
 
   private final Ledger ledger;
-  private final MarkDesk marks;
-  private final Gate gate;
+  private final MarkHandler marks;
+  private final ColdStartGate gate;
   private final DatabaseCopy database;
   private final Shipper shipper;
   private final ArchiveReader archive;
+  private final RecoveryHandler recovery;
 
   Feed(
       Ledger ledger,
-      MarkDesk marks,
-      Gate gate,
+      MarkHandler marks,
+      ColdStartGate gate,
       DatabaseCopy database,
       Shipper shipper,
-      ArchiveReader archive) {
+      ArchiveReader archive,
+      RecoveryHandler recovery) {
+    this.recovery = recovery;
     this.gate = gate;
     this.shipper = shipper;
     this.database = database;
     this.archive = archive;
     this.ledger = ledger;
     this.marks = marks;
+  }
+
+  /**
+   * S6: while a recovery is importing the database, the sequence after which it wants the next
+   * payments. Pass them to {@link #importRows} until this is empty, and only then begin to feed.
+   */
+  public OptionalLong importsAfter() {
+    return recovery.isImporting()
+        ? OptionalLong.of(ledger.payments().last())
+        : OptionalLong.empty();
+  }
+
+  /** No payments means that the database has no more. Says why, if it cannot take them. */
+  public void importRows(Cursor cursor, List<Payment> next, Consumer<Optional<Refused>> done) {
+    long last = ledger.payments().last();
+    Refused gap =
+        Refused.notNow(
+            "its payments do not continue the ledger after sequence %d, so they cannot be imported; recover from a newer copy of the off-site log"
+                .formatted(last));
+    if (!next.isEmpty() && !ledger.history().gave(cursor.mark())) {
+      done.accept(Optional.of(ofAnotherSink()));
+    } else if (next.isEmpty() && cursor.sequence() > last) {
+      done.accept(Optional.of(gap));
+    } else {
+      recovery.importRows(
+          next,
+          () ->
+              done.accept(
+                  next.isEmpty() || ledger.payments().last() > last
+                      ? Optional.empty()
+                      : Optional.of(gap)));
+    }
+  }
+
+  /** Whether the cursor is of replicas whose payments were imported, though its mark is lost. */
+  private boolean wasImported(Cursor cursor) {
+    History history = ledger.history();
+    return history.predatesRecovery(cursor.mark())
+        && history.gave(cursor.mark())
+        && recovery.hasImportedThrough(cursor.sequence());
   }
 
   /** Call it before each read. Goes on when the next payment is at hand, or says why it is not. */
@@ -48,7 +92,13 @@ public final class Feed {
 
   /** Throws {@link Refused} if the cursor is not in this shard's history. */
   public Page after(Cursor cursor) {
+<<<<<<< HEAD
     requireOwn(cursor);
+=======
+    if (!wasImported(cursor) && !marks.isInHistory("the database", cursor.mark())) {
+      throw ofAnotherSink();
+    }
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     int shipped = Math.clamp(shipper.lastPayment() - cursor.sequence(), 0, Limits.PAGE_ITEMS);
     List<Payment> payments = shipped == 0 ? List.of() : payments(cursor.sequence(), shipped);
     boolean unclaimed = cursor.mark().getPosition() == 0;

@@ -7,7 +7,9 @@ import custody.api.Reply;
 import custody.api.SinkJob;
 import custody.core.Store;
 import custody.core.queries.Work;
+import custody.lineage.Succession;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** One page of a shard's heads. It can be long, since an audit waits a round trip for each. */
@@ -37,7 +39,9 @@ record HeadPage(ListHeadsRequest request, List<String> writtenOff, Offset offset
               return false;
             }
             SinkJob shown = Listings.shown(job, writtenOff, offset);
-            if (isWanted(shown)) {
+            if (request.getCountOnly()) {
+              page.setCount(page.getCount() + (isWanted(shown) ? 1 : 0));
+            } else if (isWanted(shown)) {
               page.addJobs(shown);
               bytes += job.getSerializedSize();
             }
@@ -52,6 +56,10 @@ record HeadPage(ListHeadsRequest request, List<String> writtenOff, Offset offset
 
   /** A stranded job that has paid its final step owes nothing, and must not be created again. */
   private boolean isWanted(SinkJob job) {
+    if (!request.getWaitingFor().isEmpty()
+        && !Succession.involves(job.getHead(), Set.of(request.getWaitingFor()))) {
+      return false;
+    }
     String zone = request.getStrandedBy();
     return zone.isEmpty() || (job.getStrandedBy().equals(zone) && !job.getFinished());
   }

@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import custody.api.Mark;
+import custody.api.Marks;
 import custody.core.Committed;
 import custody.core.Key;
 import custody.core.Pages;
@@ -70,8 +71,39 @@ public final class History {
   }
 
   Mark markAt(long position) {
-    var mark = Mark.newBuilder().setPosition(position).setHash(hashes.get(position - 1));
-    return mark.setTag(tag(mark.build())).build();
+    return mark(tagger(), end.getRecoveries(), position, hashes.get(position - 1));
+  }
+
+  /** The mark of the entry that begins the next recovery, for one who has only the key. */
+  static Mark markOfClaim(ByteString key, Mark last, Committed entry) {
+    return mark(
+        Hashing.hmacSha256(key.toByteArray()),
+        Marks.recovery(last) + 1,
+        Marks.entries(last) + 1,
+        hashAfter(last.getHash(), entry));
+  }
+
+  private static Mark mark(HashFunction tagger, int recovery, long entries, ByteString hash) {
+    var mark = Mark.newBuilder().setPosition(Marks.position(recovery, entries)).setHash(hash);
+    return mark.setTag(tag(tagger, mark.build())).build();
+  }
+
+  private static ByteString hashAfter(ByteString before, Committed entry) {
+    return Hashes.sha256(before.concat(entry.hash())).substring(0, BYTES);
+  }
+
+  /** Call it while applying the entry that begins this recovery. */
+  void onRecovery(int number) {
+    end.setRecoveries(number);
+  }
+
+  boolean wasRecovered() {
+    return end.getRecoveries() > 0;
+  }
+
+  /** Whether the mark was given before the latest recovery, which may have lost its entry. */
+  boolean predatesRecovery(Mark mark) {
+    return Marks.recovery(mark) < end.getRecoveries();
   }
 
   /** How many entries the chain has. */
@@ -85,13 +117,13 @@ public final class History {
   }
 
   boolean contains(Mark mark) {
-    long index = mark.getPosition() - 1;
+    long index = Marks.entries(mark) - 1;
     return index >= 0 && index < end.getPosition() && hashes.get(index).equals(mark.getHash());
   }
 
   boolean gave(Mark mark) {
     return hasBegun()
-        && MessageDigest.isEqual(tag(mark).toByteArray(), mark.getTag().toByteArray());
+        && MessageDigest.isEqual(tag(tagger(), mark).toByteArray(), mark.getTag().toByteArray());
   }
 
   /** Applies the command if it is one of its own, and says whether it was. */
@@ -109,7 +141,7 @@ public final class History {
     if (hasBegun()) {
       end.setIdle(decided || end.getPosition() == 0 ? 0 : end.getIdle() + 1)
           .setPosition(end.getPosition() + 1)
-          .setHash(Hashes.sha256(end.getHash().concat(entry.hash())).substring(0, BYTES));
+          .setHash(hashAfter(end.getHash(), entry));
       hashes.append(end.getHash());
       storedEnd.onChanged();
       newest = null;
@@ -118,18 +150,29 @@ public final class History {
 
   private void judge(JudgeMark shown) {
     Mark mark = shown.getMark();
-    if (halted().isEmpty() && gave(mark) && !contains(mark)) {
+    if (!halted().isEmpty() || !gave(mark) || contains(mark)) {
+      return;
+    }
+    if (Marks.recovery(mark) > end.getRecoveries()) {
+      end.setHalted(
+          "it has been recovered on other replicas, as %s shows. Stop these for good"
+              .formatted(shown.getShownBy()));
+    } else {
       end.setHalted(
           ("it has lost decisions that it confirmed, as after a restore from a backup: %s has seen"
-                  + " an entry %d that is not among its %d. See \"The sink has halted\" in the runbook")
-              .formatted(shown.getShownBy(), mark.getPosition(), end.getPosition()));
+                  + " an entry %d that is not among its %d. See \"The sink has halted\" in the manual")
+              .formatted(shown.getShownBy(), Marks.entries(mark), end.getPosition()));
     }
   }
 
-  private ByteString tag(Mark mark) {
+  private HashFunction tagger() {
     if (tagger == null) {
       tagger = Hashing.hmacSha256(end.getKey().toByteArray());
     }
+    return tagger;
+  }
+
+  private static ByteString tag(HashFunction tagger, Mark mark) {
     byte[] tag =
         tagger
             .newHasher()

@@ -10,9 +10,12 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import custody.api.CustodyRecord;
 import custody.api.Head;
+import custody.api.JobVersions;
+import custody.api.LiveState;
 import custody.api.Payment;
 import custody.api.RecordType;
 import custody.api.SinkJob;
+import custody.api.Versions;
 import custody.api.Write;
 import custody.core.Fields;
 import custody.core.Store;
@@ -32,8 +35,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Job implements ChainEnd {
   private static final Interner<String> NAMES = Interners.newWeakInterner();
+<<<<<<< HEAD
   private static final int OBJECT_BYTES = 160;
+=======
+  private static final int OBJECT_BYTES = 152;
+  private static final int LIVE_BYTES = 88;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
+  private static final int VERSION_BYTES = 56;
   private static final int ID = Hashes.BYTES;
 
   /** The head's hash, and then the id. */
@@ -62,6 +71,12 @@ public final class Job implements ChainEnd {
   private long storedDueMs;
   private long storedOffsetMs;
   private boolean finished;
+  private boolean paused;
+  private @Nullable LiveState live;
+  private JobVersions versions = JobVersions.getDefaultInstance();
+
+  /** See {@link Fingerprints}. It is not stored, so it is 0 until the job next pays. */
+  long lastFingerprint;
 
   // These three are the table's.
   @Nullable Job next;
@@ -89,9 +104,13 @@ public final class Job implements ChainEnd {
     retiredMs = row.getRetiredMs();
     lastStep = row.getLastStep();
     lastSequence = row.getLastSequence();
+    lastFingerprint = 0;
     storedDueMs = row.getDueMs();
     storedOffsetMs = row.getLeaptMs();
     finished = row.getFinished();
+    paused = row.getPaused();
+    live = row.hasLive() ? row.getLive() : null;
+    versions = row.getVersions();
   }
 
   public SinkJob row() {
@@ -112,7 +131,7 @@ public final class Job implements ChainEnd {
           .text(Head.KIND_FIELD_NUMBER, kind)
           .text(Head.LABELS_FIELD_NUMBER, labels);
     }
-    return row.clear()
+    row.clear()
         .bytes(SinkJob.JOB_FIELD_NUMBER, bytes, ID, bytes.length - ID)
         .text(SinkJob.RESERVED_BY_FIELD_NUMBER, reservedBy)
         .message(SinkJob.HEAD_FIELD_NUMBER, head)
@@ -124,8 +143,16 @@ public final class Job implements ChainEnd {
         .number(SinkJob.DUE_MS_FIELD_NUMBER, storedDueMs)
         .number(SinkJob.HEAD_NUMBER_FIELD_NUMBER, type == null ? 0 : headNumber)
         .number(SinkJob.LEAPT_MS_FIELD_NUMBER, storedOffsetMs)
+<<<<<<< HEAD
         .number(SinkJob.RESERVED_MS_FIELD_NUMBER, reservedMs)
         .number(SinkJob.RETIRED_MS_FIELD_NUMBER, retiredMs);
+=======
+        .number(SinkJob.PAUSED_FIELD_NUMBER, paused ? 1 : 0);
+    if (versions.getVersion() > 0) {
+      row.message(SinkJob.VERSIONS_FIELD_NUMBER, versions);
+    }
+    return live == null ? row : row.message(SinkJob.LIVE_FIELD_NUMBER, live);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Reads from each end of its two objects. The result means nothing. */
@@ -143,7 +170,12 @@ public final class Job implements ChainEnd {
 
   /** At most what it takes of the heap. */
   int footprint() {
-    return OBJECT_BYTES + bytes.length + kind.length() + labels.length();
+    return OBJECT_BYTES
+        + bytes.length
+        + kind.length()
+        + labels.length()
+        + (live == null ? 0 : LIVE_BYTES)
+        + (versions.getVersion() == 0 ? 0 : VERSION_BYTES * (2 + versions.getStartsCount()));
   }
 
   /** Whether it has a row. */
@@ -270,11 +302,60 @@ public final class Job implements ChainEnd {
 
   /** Whether its head is the record that the write names, and lets that zone write. */
   boolean isOpenTo(String writer, Write write) {
-    return type != null
-        && Succession.opensEpoch(type)
-        && epoch == write.getEpoch()
-        && hasHash(write.getOpening())
-        && zone.equals(writer);
+    return epoch == write.getEpoch() && isOpenTo(writer, write.getOpening());
+  }
+
+  boolean isOpenTo(String writer, ByteString opening) {
+    return type != null && Succession.opensEpoch(type) && hasHash(opening) && zone.equals(writer);
+  }
+
+  boolean isPaused() {
+    return paused;
+  }
+
+  void setPaused(boolean isPaused) {
+    paused = isPaused;
+  }
+
+  JobVersions versions() {
+    return versions;
+  }
+
+  void setVersions(JobVersions next) {
+    versions = next;
+  }
+
+  /** Fixes its version's first step, by the entry at this position of the log. */
+  void startVersion(long firstStep, long logPosition) {
+    JobVersions.Builder next = versions.toBuilder().clearStarts().setPosition(logPosition);
+    versions.getStartsList().stream()
+        .filter(start -> start.getFirstStep() < firstStep)
+        .forEach(next::addStarts);
+    next.addStartsBuilder().setVersion(next.getVersion()).setFirstStep(firstStep);
+    versions = next.build();
+  }
+
+  /** Whether it was upgraded, and no step has been fixed as the new version's first. */
+  boolean awaitsVersion() {
+    return Versions.at(versions, Long.MAX_VALUE) < versions.getVersion();
+  }
+
+  /** Whether its steps have read the time and its instructions. */
+  boolean isLive() {
+    return live != null;
+  }
+
+  LiveState live() {
+    return live == null ? LiveState.getDefaultInstance() : live;
+  }
+
+  void setLive(LiveState next) {
+    live = next;
+  }
+
+  /** Whether an instruction has made its next step due. */
+  boolean isWoken() {
+    return live().getWakes() && live().getOldestMs() > 0 && !paused && !isRetired();
   }
 
   /** Takes a payment that was made under this offset, and returns the row that records it. */
@@ -294,6 +375,14 @@ public final class Job implements ChainEnd {
 
   long lastStep() {
     return lastStep;
+  }
+
+  /**
+   * S9: a step that the job has certainly reached, which its zone may report to a recovery. A live
+   * job's last step may be unshipped, but the one before it never is.
+   */
+  long lastStepToTell() {
+    return isLive() ? lastStep - 1 : lastStep;
   }
 
   long lastSequence() {

@@ -14,6 +14,7 @@ import custody.core.log.LastPayment;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -142,7 +143,7 @@ final class JobTable {
 
   /** After a start, reading jobs in order is twenty times cheaper than finding each as it pays. */
   void warmUp() {
-    if (rowsToWarm <= 0 || bytes >= capacityBytes) {
+    if (isWarm()) {
       return;
     }
     List<SinkJob> rows = slice(store, warmedThrough);
@@ -153,6 +154,10 @@ final class JobTable {
         var _ = cache(warmedThrough, row);
       }
     }
+  }
+
+  boolean isWarm() {
+    return rowsToWarm <= 0 || bytes >= capacityBytes;
   }
 
   void savePayment(Job job, Payment payment, Offset offset) {
@@ -179,6 +184,14 @@ final class JobTable {
       following++;
     }
     return following >= LONGEST_CHAIN / 2;
+  }
+
+  /**
+   * The job's row without its last payment, in a store that has been given all that was held back.
+   */
+  static SinkJob storedHead(Store store, String id) {
+    return Objects.requireNonNullElse(
+        store.get(Key.of(TABLE, id), SinkJob.parser()), SinkJob.getDefaultInstance());
   }
 
   /** Visits the rows in the order of their ids' UTF-8 bytes, until the visitor returns false. */

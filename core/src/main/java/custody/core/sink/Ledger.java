@@ -15,8 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sink's data, in its replicated rows. All that one entry writes is atomic, and durable once
+<<<<<<< HEAD
  * answered. It has the tables C, S, a, c, e, f, i, j, k, l, n, o, q, r, t, u, v, w and z. 0.2.0
  * also had h, m, p and s.
+=======
+ * answered. It has the tables A, B, C, D, E, G, I, K, R, W, a, c, d, e, f, g, i, j, k, l, n, o, q,
+ * r, t, u, v, w and z. 0.2.0 also had h, m, p and s.
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
  */
 public class Ledger {
   /** So small that any test makes it forget. */
@@ -29,12 +34,18 @@ public class Ledger {
   private final Store store;
   private final JobTable jobs;
   private final RecordHashes hashes;
+  private final Bundles bundles;
+  private final Absences absences;
   private final ZoneCheckpoints checkpoints;
   private final Payments payments;
   private final History history;
   private final LostZones lostZones;
   private final Outbox outbox;
+<<<<<<< HEAD
   private final SetBack setBack;
+=======
+  private final Inboxes inboxes;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private final HeldRow<SinkInfo> storedTotals;
   private @Nullable ShardNote note;
   private long changes;
@@ -51,12 +62,19 @@ public class Ledger {
     totals = storedTotals.read(totals);
     jobs = new JobTable(store, cacheBytes);
     hashes = new RecordHashes(store);
+    bundles = new Bundles(store);
+    absences = new Absences(store);
     checkpoints = new ZoneCheckpoints(store);
     payments = new Payments(store, totals.getPayments());
     history = new History(store);
     lostZones = new LostZones(store);
+<<<<<<< HEAD
     outbox = new Outbox(store, history, payments);
     setBack = new SetBack(store);
+=======
+    inboxes = new Inboxes(store);
+    outbox = new Outbox(store, history, payments, hashes);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     note = store.get(NOTE, ShardNote.parser());
   }
 
@@ -70,6 +88,10 @@ public class Ledger {
 
   LostZones lostZones() {
     return lostZones;
+  }
+
+  Inboxes inboxes() {
+    return inboxes;
   }
 
   Outbox outbox() {
@@ -153,7 +175,24 @@ public class Ledger {
 
   public void save(Job job) {
     jobs.save(job);
+    if (job.isLive()) {
+      inboxes.onChanged(job);
+    }
     changes++;
+  }
+
+  /** Counts as a change, so that the entry is shipped and gets a mark. */
+  void onDecided() {
+    changes++;
+  }
+
+  long countRecords() {
+    return hashes.count();
+  }
+
+  /** The number of the job's first record, or 0 if that is from before records had numbers. */
+  long createNumber(SinkJob job) {
+    return hashes.numberOf(job, 0);
   }
 
   /** Rises whenever a job changes. */
@@ -168,7 +207,20 @@ public class Ledger {
 
   /** Takes the job's {@code head_number}, and returns its next. */
   public long addRecordHash(String job, long position, ByteString hash, long previous) {
-    return hashes.add(job, position, hash, previous);
+    return addRecordHash(job, position, hash, previous, 0);
+  }
+
+  /** The same for a record that is kept in this bundle. */
+  long addRecordHash(String job, long position, ByteString hash, long previous, long bundle) {
+    return hashes.add(job, position, hash, previous, bundle);
+  }
+
+  Absences absences() {
+    return absences;
+  }
+
+  Bundles bundles() {
+    return bundles;
   }
 
   /** Takes a job's {@code head_number}, and returns the one that it had before. */
@@ -187,7 +239,7 @@ public class Ledger {
   void pay(Job job, Payment payment, Offset offset) {
     jobs.savePayment(job, payment, offset);
     changes++;
-    addPayment(payment);
+    job.lastFingerprint = addPayment(payment);
   }
 
   /** Reads some more jobs into memory, if there are any. It changes no decision. */
@@ -195,7 +247,12 @@ public class Ledger {
     jobs.warmUp();
   }
 
-  public void addPayment(Payment payment) {
-    payments.add(payment);
+  boolean isWarm() {
+    return jobs.isWarm();
+  }
+
+  /** Returns the payment's {@linkplain Fingerprints fingerprint}. */
+  public long addPayment(Payment payment) {
+    return payments.add(payment);
   }
 }

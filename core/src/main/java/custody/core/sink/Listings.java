@@ -120,7 +120,7 @@ final class Listings {
     if (request.getAfter() > last) {
       throw Refused.outOfRange(
           ("after is %d, but %s ends at %d. If you did read that far, this is another shard, or"
-                  + " the sink has lost payments: see \"The sink has halted\" in the runbook")
+                  + " the sink has lost payments: see \"The sink has halted\" in the manual")
               .formatted(request.getAfter(), id.isEmpty() ? "the ledger" : "the job " + id, last));
     }
   }

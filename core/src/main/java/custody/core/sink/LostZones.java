@@ -1,20 +1,14 @@
 package custody.core.sink;
 
 import com.google.protobuf.ByteString;
-import custody.api.CustodyRecord;
-import custody.api.RecordType;
 import custody.api.Request;
 import custody.core.Key;
 import custody.core.Refused;
 import custody.core.Store;
 import custody.core.rows.LostZonesRow;
-import custody.lineage.HashedRecord;
 import custody.lineage.Succession;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 
 /**
  * The zones that a shard has declared lost, which is the first stage of a write-off. The second
@@ -54,30 +48,6 @@ final class LostZones {
     for (String zone : all()) {
       if (zone.equals(site) || zone.equals(request.getAdvance().getZone())) {
         throw Refused.denied(zone + " is declared lost, so the sink takes nothing from it");
-      }
-    }
-  }
-
-  /**
-   * Removes the lost zones' records from those of one job, which are in order. Two kinds stay: a
-   * verdict that the sender brings, and a record that leads to one of a remaining zone.
-   */
-  <T> void dropUncited(List<T> sent, Function<T, HashedRecord> recordOf, String bringer) {
-    if (all().isEmpty()) {
-      return;
-    }
-    var cited = new HashSet<ByteString>();
-    for (Iterator<T> newestFirst = sent.reversed().iterator(); newestFirst.hasNext(); ) {
-      HashedRecord hashed = recordOf.apply(newestFirst.next());
-      CustodyRecord record = hashed.record();
-      boolean isVerdict =
-          record.getType() == RecordType.ADMIT || record.getType() == RecordType.ABORT;
-      if (!contains(record.getZone())
-          || cited.contains(hashed.hash())
-          || (isVerdict && record.getPeer().equals(bringer))) {
-        cited.add(record.getPrevious());
-      } else {
-        newestFirst.remove();
       }
     }
   }

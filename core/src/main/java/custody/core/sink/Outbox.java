@@ -29,15 +29,17 @@ final class Outbox {
   private final Store store;
   private final History history;
   private final Payments payments;
+  private final RecordHashes records;
   private final OffsiteRow.Builder state = OffsiteRow.newBuilder();
   private final HeldRow<OffsiteRow> storedState;
   private final Map<Long, OutboxRow> heldBack = new LinkedHashMap<>();
   private long heldBackBytes;
 
-  Outbox(Store store, History history, Payments payments) {
+  Outbox(Store store, History history, Payments payments, RecordHashes records) {
     this.store = store;
     this.history = history;
     this.payments = payments;
+    this.records = records;
     storedState = new HeldRow<>(store, STATE, state::build);
     state.mergeFrom(storedState.read(OffsiteRow.getDefaultInstance()));
     store.holdBack(this::writeHeldBack);
@@ -72,7 +74,10 @@ final class Outbox {
       state
           .setLogId(command.getUseOffsiteLog())
           .setShipped(
-              OffsiteEnd.newBuilder().setPosition(history.position()).setPayments(payments.last()));
+              OffsiteEnd.newBuilder()
+                  .setPosition(history.position())
+                  .setPayments(payments.last())
+                  .setRecords(records.count()));
     } else if (command.hasNoteShipped()) {
       state.setShipped(command.getNoteShipped());
     } else {
@@ -86,7 +91,11 @@ final class Outbox {
   void add(Committed entry) {
     if (hasLog()) {
       OutboxRow row =
-          OutboxRow.newBuilder().setEntry(entry.bytes()).setPayments(payments.last()).build();
+          OutboxRow.newBuilder()
+              .setEntry(entry.bytes())
+              .setPayments(payments.last())
+              .setRecords(records.count())
+              .build();
       heldBack.put(history.position(), row);
       heldBackBytes += row.getEntry().size();
     }

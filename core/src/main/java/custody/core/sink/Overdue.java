@@ -1,6 +1,7 @@
 package custody.core.sink;
 
 import custody.api.HeadsReply;
+import custody.api.LiveState;
 import custody.api.SinkJob;
 
 /** Picks the jobs whose next step should have been paid by now. */
@@ -11,16 +12,22 @@ final class Overdue {
     var reply = HeadsReply.newBuilder().setTimeMs(nowMs);
     for (SinkJob job : heads.getJobsList()) {
       // A first step is due at once, even if its schedule has yet to begin.
-      boolean isLate =
-          job.getDueMs() == 0 ? job.getLastStep() == 0 : nowMs - job.getDueMs() >= byMs;
-      if (isLate && job.hasHead() && !job.getFinished()) {
+      long dueMs = dueMs(job);
+      boolean isLate = dueMs == 0 ? job.getLastStep() == 0 : nowMs - dueMs >= byMs;
+      if (isLate && job.hasHead() && !job.getFinished() && !job.getPaused()) {
         reply.addJobs(
             SinkJob.newBuilder()
                 .setJob(job.getJob())
                 .setLastStep(job.getLastStep())
-                .setDueMs(job.getDueMs()));
+                .setDueMs(dueMs));
       }
     }
     return reply;
+  }
+
+  private static long dueMs(SinkJob job) {
+    LiveState live = job.getLive();
+    long dueMs = Math.max(job.getDueMs(), live.getUntilMs());
+    return live.getWakes() && live.getOldestMs() > 0 ? Math.min(dueMs, live.getOldestMs()) : dueMs;
   }
 }

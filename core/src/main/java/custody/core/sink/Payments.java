@@ -1,6 +1,7 @@
 package custody.core.sink;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import custody.api.Payment;
 import custody.api.SinkJob;
 import custody.core.Key;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * many there are. Each links to its job's one before. The oldest may be only in the archive, and a
  * read that needs one of those throws {@link InArchive} unless it is at hand.
  */
-public final class Payments {
+public final class Payments implements ArchivedList {
   private static final ByteString EXTENT = Key.of('o');
   private static final char PAGES = 'q';
   private static final char MILESTONES = 'i';
@@ -76,11 +77,14 @@ public final class Payments {
     }
   }
 
-  void add(Payment payment) {
-    pages.append(payment.toByteString());
+  /** Returns the payment's {@linkplain Fingerprints fingerprint}. */
+  long add(Payment payment) {
+    byte[] encoded = payment.toByteArray();
+    pages.append(UnsafeByteOperations.unsafeWrap(encoded));
     milestones.add(payment.getJob(), payment.getStep(), payment.getSequence());
     extent.setLast(extent.getLast() + 1);
     storedExtent.onChanged();
+    return Fingerprints.of(encoded);
   }
 
   /** The newest payment's sequence. */
@@ -93,7 +97,8 @@ public final class Payments {
     return get(sequence, 0).getTimeMs();
   }
 
-  long archived() {
+  @Override
+  public long archived() {
     return extent.getArchived();
   }
 
@@ -153,6 +158,7 @@ public final class Payments {
         PAGES, Key.of(PAGES, Math.max(0, freed() - extent.getUnpaged()) / IN_PAGE));
   }
 
+<<<<<<< HEAD
   /** Of a payment that is in the archive. */
   ArchiveFile fileOf(long sequence) {
     return rowOf(sequence).getValue();
@@ -174,6 +180,11 @@ public final class Payments {
           return false;
         });
     return found.getFirst();
+=======
+  @Override
+  public ArchiveFile fileOf(long sequence) {
+    return ArchivedList.fileIn(store, FILES, sequence);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** What it takes of the room for payments at hand. */
@@ -269,7 +280,8 @@ public final class Payments {
     }
   }
 
-  private Payment readInSlice(long sequence, long downToStep) {
+  /** If it is in the archive, its job's earlier payments down to that step are fetched too. */
+  Payment readInSlice(long sequence, long downToStep) {
     if (bytesRead() >= sliceEndsAt) {
       throw new SliceOver();
     }

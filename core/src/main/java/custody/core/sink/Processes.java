@@ -21,16 +21,21 @@ final class Processes {
   /** Far more than a shard has replicas. */
   private static final int MOST_LOGGED = 32;
 
-  private final Notebook notebook;
+  private final ShardMetadata metadata;
   private final Clocks clocks;
   private final Supplier<Format> format;
 
   /** The other replicas' newest answers to this leader. */
   private final Map<Integer, ClockReading> answers = new TreeMap<>();
 
+<<<<<<< HEAD
   Processes(Notebook notebook, Clocks clocks, Supplier<Format> format) {
     this.format = format;
     this.notebook = notebook;
+=======
+  Processes(ShardMetadata metadata, Clocks clocks) {
+    this.metadata = metadata;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     this.clocks = clocks;
   }
 
@@ -47,11 +52,16 @@ final class Processes {
     return clocks.replicas().stream().map(answers::get).filter(Objects::nonNull).anyMatch(test);
   }
 
+<<<<<<< HEAD
   /** Whether every other replica has answered, and its newest answer passes the test. */
   boolean allOthers(Predicate<ClockReading> test) {
     return clocks.replicas().stream()
         .map(answers::get)
         .allMatch(answer -> answer != null && test.test(answer));
+=======
+  boolean areMostLogged() {
+    return holdsForMost(process -> metadata.process(process) != null);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   boolean areMostLogged() {
@@ -72,6 +82,7 @@ final class Processes {
 
   /** Call it only once the shard has resumed, since the next leader will take it that it has. */
   void log() {
+<<<<<<< HEAD
     log(clocks.replica(), clocks.process(), clocks.boot());
     answers.forEach((replica, answer) -> log(replica, answer.getProcess(), answer.getBoot()));
     dropUnownedOrigins();
@@ -86,6 +97,26 @@ final class Processes {
     if (logged != null && !logged.hasReplica() && boot != 0 && format.get().has(6)) {
       notebook.edit();
       logged.setReplica(replica);
+=======
+    log(clocks.process(), clocks.boot());
+    answers.values().forEach(answer -> log(answer.getProcess(), answer.getBoot()));
+    metadata.flush();
+  }
+
+  private void log(long id, long boot) {
+    if (metadata.process(id) != null) {
+      return;
+    }
+    // A monotonic clock outlasts its processes, and so shows a leap while all were stopped.
+    ShardNote.Process ofSameBoot =
+        metadata.note.getProcessesList().reversed().stream()
+            .filter(it -> boot != 0 && it.getBoot() == boot)
+            .findFirst()
+            .orElse(ShardNote.Process.getDefaultInstance());
+    metadata.edit().addProcesses(ofSameBoot.toBuilder().setId(id).setBoot(boot));
+    if (metadata.note.getProcessesCount() > MOST_LOGGED) {
+      metadata.edit().removeProcesses(0);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
   }
 

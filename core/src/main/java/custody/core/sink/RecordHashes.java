@@ -13,13 +13,15 @@ import java.nio.ByteBuffer;
 
 /**
  * The hash of every record, in the order that they were taken and numbered from 1. Each is followed
- * by the number of its job's one before, or by 0 if that is not here.
+ * by the number of its job's one before, or by 0 if that is not here. From format 5 on, the number
+ * of its bundle in {@link Bundles} comes after that.
  */
 final class RecordHashes {
   private static final ByteString COUNT = Key.of('n');
   private static final char PAGES = 'r';
   private static final char MILESTONES = 'k';
   private static final int IN_PAGE = 128;
+  private static final int BUNDLE_AT = Hashes.BYTES + Long.BYTES;
 
   private final Store store;
   private final Pages pages;
@@ -36,9 +38,16 @@ final class RecordHashes {
     milestones = new Milestones(store, MILESTONES);
   }
 
-  /** Returns its number. */
-  long add(String job, long position, ByteString hash, long previous) {
-    var item = new byte[Hashes.BYTES + Long.BYTES];
+  long count() {
+    return count;
+  }
+
+  /** Returns its number. The bundle is 0 if the record itself is not kept. */
+  long add(String job, long position, ByteString hash, long previous, long bundle) {
+    var item = new byte[BUNDLE_AT + (bundle == 0 ? 0 : Long.BYTES)];
+    if (bundle != 0) {
+      ByteBuffer.wrap(item).putLong(BUNDLE_AT, bundle);
+    }
     hash.copyTo(item, 0);
     ByteBuffer.wrap(item).putLong(Hashes.BYTES, previous);
     pages.append(UnsafeByteOperations.unsafeWrap(item));
@@ -56,14 +65,26 @@ final class RecordHashes {
 
   /** Of a record at or before the job's head. */
   ByteString get(SinkJob job, long position) {
+    long number = numberOf(job, position);
+    return number == 0
+        ? Format1Ledger.recordHash(store, job.getJob(), position)
+        : pages.get(number - 1).substring(0, Hashes.BYTES);
+  }
+
+  /** The bundle of a record at or before the job's head, or 0 if only its hash is kept. */
+  long bundleOf(SinkJob job, long position) {
+    long number = numberOf(job, position);
+    ByteString item = number == 0 ? ByteString.EMPTY : pages.get(number - 1);
+    return item.size() > BUNDLE_AT ? item.asReadOnlyByteBuffer().slice().getLong(BUNDLE_AT) : 0;
+  }
+
+  long numberOf(SinkJob job, long position) {
     long head = job.getHead().getPosition();
     long at = Milestones.startFor(position + 1, head + 1) - 1;
     long number = at == head ? job.getHeadNumber() : milestones.link(job.getJob(), at + 1);
     for (; at > position && number != 0; at--) {
       number = previous(number);
     }
-    return number == 0
-        ? Format1Ledger.recordHash(store, job.getJob(), position)
-        : pages.get(number - 1).substring(0, Hashes.BYTES);
+    return number;
   }
 }

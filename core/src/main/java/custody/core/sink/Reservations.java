@@ -1,9 +1,15 @@
 package custody.core.sink;
 
+import custody.api.AdvanceRequest;
 import custody.api.ReserveReply;
 import custody.api.ReserveRequest;
 import custody.api.SinkInfo;
+<<<<<<< HEAD
 import custody.core.Format;
+=======
+import custody.lineage.HashedRecord;
+import custody.lineage.Succession;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
 /**
  * The rules of `reserve` (R8): the first zone to ask keeps an id, unless it gives it back unused.
@@ -38,6 +44,18 @@ record Reservations(Ledger ledger, SinkInfo.Builder totals) {
           .addRetired(job.isRetired());
     }
     return reply;
+  }
+
+  /**
+   * A recovery may have lost an id's reservation, so a Create stands for it. One that is brought
+   * for the recovery also replaces another zone's reservation, whose release may have been lost.
+   */
+  void restore(Job job, HashedRecord create, AdvanceRequest advance) {
+    boolean isFree = !job.isKnown() || job.isReleased() || advance.getRecovery() > 0;
+    if (isFree && Succession.objection(null, create) == null) {
+      totals.setJobs(totals.getJobs() + (job.isKnown() ? 0 : 1));
+      job.reserve(create.record().getZone(), 0, false);
+    }
   }
 
   private static boolean supersedes(String zone, ReserveRequest request, Job job) {

@@ -27,6 +27,15 @@ final class Screening {
   /** How soon an early write is sent again while the clocks disagree. */
   private static final long RETRY_IN_DOUBT_MS = 1000;
 
+<<<<<<< HEAD
+=======
+  /** How soon a step that only format 4 holds back is sent again. See {@link Offset}. */
+  private static final long RETRY_WHILE_SET_BACK_MS = 5000;
+
+  /** A paused job need not ask again, since resuming it opens a new epoch. */
+  private static final long WAIT_WHILE_PAUSED_MS = 86_400_000;
+
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private static final class Item {
     final Write write;
 
@@ -51,15 +60,26 @@ final class Screening {
   private final Request request;
   private final List<Item> items = new ArrayList<>();
   private final ArchiveReader archive;
+  private final LiveScreening live;
+  private final Shipper shipper;
   private boolean wantsRound;
+  private boolean hasLiveJobs;
   private long round;
 
-  Screening(Steps steps, Calendar calendar, ArchiveReader archive, String zone, Request request) {
+  Screening(
+      Steps steps,
+      Calendar calendar,
+      ArchiveReader archive,
+      Shipper shipper,
+      String zone,
+      Request request) {
     this.steps = steps;
     this.calendar = calendar;
     this.zone = zone;
     this.request = request;
     this.archive = archive;
+    this.shipper = shipper;
+    this.live = new LiveScreening(steps, calendar, shipper);
     steps.expect(request.getWrite());
   }
 
@@ -87,9 +107,14 @@ final class Screening {
         item.answer = Steps.notYet(job);
       }
       items.add(item);
+      hasLiveJobs |= item.write.hasInput();
       wantsRound |= item.needsAnchor || (item.isNext && dueMs(item, job) > calendar.reachedMs());
     }
     return wantsRound;
+  }
+
+  boolean hasLiveJobs() {
+    return hasLiveJobs;
   }
 
   /** Whether it needs no newer reading of the clocks than the calendar has. */
@@ -138,7 +163,16 @@ final class Screening {
     var reply = WriteReply.newBuilder();
     for (Item item : items) {
       Written.Builder written = item.answer == null ? logged.next().toBuilder() : item.answer;
+      if (item.write.hasInput()) {
+        written = live.onceShipped(item.write, written);
+      }
       complete(item, written);
+      if (item.write.hasInput()) {
+        live.addNextInput(item.write, written);
+      }
+      if (awaitsResuming(item.write, written)) {
+        written.setWaitMs(WAIT_WHILE_PAUSED_MS);
+      }
       reply.addResults(written);
     }
     if (calendar.isAgreed()) {
@@ -147,18 +181,33 @@ final class Screening {
     return Reply.newBuilder().setWrite(reply);
   }
 
+  private boolean awaitsResuming(Write write, Written.Builder written) {
+    if (written.getResult() != Result.EARLY && written.getResult() != Result.OTHER_INPUT) {
+      return false;
+    }
+    Job job = steps.job(write.getJob());
+    return job.isPaused() && write.getStep() > job.lastStep();
+  }
+
   private void screen(Item item, Job job) {
     Write write = item.write;
+    if (write.getAsksVersions()) {
+      item.answer = versionsFor(job, write);
+      return;
+    } else if (LiveScreening.onlyAsks(write)) {
+      item.answer = live.answer(job, zone, write);
+      return;
+    }
     Written.Builder verdict = steps.judge(job, zone, write);
     Result result = verdict.getResult();
     if (result == Result.REPEATED || result == Result.CONFLICT || result == Result.INVALID) {
-      item.answer = verdict;
+      item.answer = result == Result.REPEATED && steps.showsLostEffects(write) ? null : verdict;
     } else if (result == Result.NOT_YET && request.getWrite().getArrivals()) {
       // It has been held in vain, and a zone that is cut off may have thousands more.
       item.answer = verdict;
     } else if (result != Result.STALE && write.getStep() > job.lastStep()) {
       // Entries in flight may yet open its epoch, or pay the step before it.
-      String objection = objection(write);
+      String objection = objection(job, write);
       if (objection != null) {
         item.answer = verdict.setResult(Result.INVALID).setProblem(objection);
       } else if (write.getStep() == job.lastStep() + 1 && job.hasHead()) {
@@ -171,10 +220,39 @@ final class Screening {
     }
   }
 
-  private static @Nullable String objection(Write write) {
-    if (!Steps.isHashed(write)) {
+  /**
+   * J4: null if the question must be logged, to fix a version's first step. A worker hears of that
+   * step only once it is shipped, so no recovery can fix another.
+   */
+  private Written.@Nullable Builder versionsFor(Job job, Write question) {
+    Written.Builder refusal = steps.refusalOfEpoch(job, zone, question);
+    if (refusal == null && steps.mayHaveLostVersionStart(job, question)) {
+      return Written.newBuilder()
+          .setResult(Result.INVALID)
+          .setProblem(
+              "is of a job whose upgrade was lost with the off-site log's end: retire the job, and create it again");
+    } else if (refusal != null || job.awaitsVersion()) {
+      return refusal;
+    } else if (job.versions().getPosition() > shipper.progress().getShipped()) {
+      return Steps.notYet(job).setWaitMs(shipper.hurry());
+    }
+    long dueMs = Steps.nextDueMs(job, steps.offset(calendar.offsetMs()));
+    return Written.newBuilder()
+        .setResult(Result.OTHER_INPUT)
+        .setLastStep(job.lastStepToTell())
+        .setWaitMs(dueMs == 0 || job.isLive() || !calendar.isAgreed() ? 0 : waitMs(job, dueMs))
+        .setVersions(job.versions());
+  }
+
+  private @Nullable String objection(Job job, Write write) {
+    String ofLiveJob = live.objection(job, write);
+    if (ofLiveJob != null) {
+      return ofLiveJob;
+    } else if (!Steps.isHashed(write)) {
       // Nothing would say when the step after it is due, or whether there is one.
       return "has no state hash: upgrade its worker, as the changelog says";
+    } else if (steps.lacksDueTime(job, write)) {
+      return "follows a step in doubt, and does not say when it is due: upgrade its worker";
     }
     return write.getStateHash().size() != Hashes.BYTES
         ? "has a state hash of " + write.getStateHash().size() + " bytes: use SHA-256"
@@ -186,6 +264,8 @@ final class Screening {
     Offset offset = steps.offset(calendar.offsetMs());
     if (item.write.getStep() <= job.lastStep()) {
       return 0;
+    } else if (item.write.hasInput() && item.afterUnhashedMs == 0) {
+      return live.dueMs(job, item.write);
     }
     return item.afterUnhashedMs > 0
         ? offset.dateAfterUnhashed(item.afterUnhashedMs)

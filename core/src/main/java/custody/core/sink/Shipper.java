@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import custody.api.Mark;
 import custody.api.OffsiteInfo;
 import custody.api.Reply;
-import custody.api.Site;
+import custody.api.Shipping;
 import custody.core.Host;
 import custody.core.Proposals;
 import custody.core.Refused;
@@ -36,11 +36,19 @@ final class Shipper implements OutsideCopy {
   /** The least time between two files that are not full. It is most of a busy shard's lag. */
   private static final int EVERY_MS = 200;
 
+  /** The same while a caller waits. Each file costs the storage a sync, or its owner a fee. */
+  private static final int AWAITED_EVERY_MS = 10;
+
   /** A file is gathered on the loop. */
   private static final int FILE_BYTES = 4 << 20;
 
   private static final int FILE_ENTRIES = 2048;
+<<<<<<< HEAD
   static final int RETRY_MS = 500;
+=======
+  private static final int RETRY_MS = 500;
+  private static final int USUAL_WRITE_MS = 20;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
   /** A shard that has nothing to ship looks this often whether its log still ends where it did. */
   private static final int IDLE_CHECK_MS = 2000;
@@ -65,9 +73,15 @@ final class Shipper implements OutsideCopy {
   private final Outbox outbox;
   private final Proposals<Reply.Builder> proposals;
   private final Host host;
+<<<<<<< HEAD
   private final MarkDesk marks;
   private final OffsiteChoice choice;
   private final BooleanSupplier hasPassed;
+=======
+  private final MarkHandler marks;
+  private final Processes processes;
+  private final BooleanSupplier isOpen;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private @Nullable Offsite offsite;
   private @Nullable Backups backups;
@@ -93,12 +107,17 @@ final class Shipper implements OutsideCopy {
   private long wanted;
 
   private int trustRevision;
-  private List<Site> sites;
+  private List<?> sites;
   private boolean noting;
   private boolean switchingLogs;
   private @Nullable Long workingSinceMs;
   private @Nullable Long behindSinceMs;
   private long nextMs;
+  private long unhurriedMs = Long.MIN_VALUE;
+
+  /** A caller waits until the log has this position. */
+  private long awaited;
+
   private long nextCheckMs;
   private String failure = "";
   private long workedMs;
@@ -112,9 +131,15 @@ final class Shipper implements OutsideCopy {
       SinkState shard,
       Proposals<Reply.Builder> proposals,
       Host host,
+<<<<<<< HEAD
       MarkDesk marks,
       OffsiteChoice choice,
       BooleanSupplier hasPassed) {
+=======
+      MarkHandler marks,
+      Processes processes,
+      BooleanSupplier isOpen) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     this.shard = shard;
     this.history = shard.ledger().history();
     this.outbox = shard.ledger().outbox();
@@ -125,7 +150,7 @@ final class Shipper implements OutsideCopy {
     this.hasPassed = hasPassed;
     shipped = outbox.shipped();
     trustRevision = shard.trust().revision();
-    sites = List.copyOf(shard.trust().sites());
+    sites = describeSites();
     nextMs = host.monotonicMs();
     workedMs = nextMs;
   }
@@ -158,6 +183,30 @@ final class Shipper implements OutsideCopy {
     return outbox.hasLog() ? shipped.getPayments() : shard.ledger().payments().last();
   }
 
+  Shipping progress() {
+    return Shipping.newBuilder()
+        .setRecovery(shard.recovery().number())
+        .setDecided(history.lastDecided())
+        .setShipped(outbox.hasLog() ? shipped.getPosition() : history.lastDecided())
+        .build();
+  }
+
+  /** The number of the last record that a recovery cannot lose. */
+  long lastRecord() {
+    return outbox.hasLog() ? shipped.getRecords() : shard.ledger().countRecords();
+  }
+
+  /** Whether some payment is not shipped, and the storage has not failed. */
+  boolean isAboutToShipPayments() {
+    return lastPayment() < shard.ledger().payments().last() && problem().isEmpty();
+  }
+
+  /** Ships every entry so far without the usual pause, and says about how long that will take. */
+  long hurry() {
+    awaited = Math.max(awaited, history.lastDecided());
+    return Math.max(0, nextMs - host.monotonicMs()) + USUAL_WRITE_MS;
+  }
+
   /** A mark that covers those payments, and that a sink rebuilt from the log would have. */
   Mark mark() {
     return outbox.hasLog() && shipped.getPosition() < history.lastDecided()
@@ -178,6 +227,7 @@ final class Shipper implements OutsideCopy {
     if (!outbox.hasLog()) {
       action.run();
     } else {
+<<<<<<< HEAD
       wanted = Math.max(wanted, position);
       waiters.add(new Waiter(position, action));
     }
@@ -203,6 +253,26 @@ final class Shipper implements OutsideCopy {
         },
         later -> isCurrent.accept(later == null || history.contains(lastDecisionOf(later))),
         _ -> isCurrent.accept(false));
+=======
+      wanted = history.position();
+      awaited = wanted;
+      waiters.add(new Waiter(wanted, action));
+    }
+  }
+
+  boolean hasShipped(long position) {
+    return position <= shipped.getPosition();
+  }
+
+  /** Starts a backup, unless one with a higher number than this is finished or under way. */
+  OffsiteInfo backUpAfter(long number) {
+    if (backups == null || !outbox.hasLog()) {
+      throw Refused.notNow(
+          shard.shard().site() + " ships to no off-site log; see `custody status` for it");
+    }
+    backups.requestAfter(number);
+    return describe().orElseThrow();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Why nothing is being shipped, or empty. */
@@ -306,11 +376,17 @@ final class Shipper implements OutsideCopy {
     if (offsite != null
         && workingSinceMs == null
         && !switchingLogs
-        && host.monotonicMs() >= nextMs) {
+        && host.monotonicMs() >= nextMs
+        && (host.monotonicMs() >= unhurriedMs || awaited > shipped.getPosition())) {
       work(offsite);
     }
+<<<<<<< HEAD
     if (backups != null && compared && hasPassed.getAsBoolean()) {
       backups.flush(shipped.getFile());
+=======
+    if (backups != null && compared && isOpen.getAsBoolean()) {
+      backups.flush(shipped);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
   }
 
@@ -338,14 +414,18 @@ final class Shipper implements OutsideCopy {
     return history.position() - due > FILE_ENTRIES ? history.position() : due;
   }
 
-  /** No mark covers a change of a site's keys or replicas, but a recovery needs it. */
+  /** No mark covers a change of a site's keys, replicas or standbys, but a recovery needs it. */
   private void watchSites() {
     if (trustRevision != shard.trust().revision()) {
       trustRevision = shard.trust().revision();
-      List<Site> before = sites;
-      sites = List.copyOf(shard.trust().sites());
+      List<?> before = sites;
+      sites = describeSites();
       wanted = sites.equals(before) ? wanted : history.position();
     }
+  }
+
+  private List<?> describeSites() {
+    return List.of(List.copyOf(shard.trust().sites()), List.copyOf(shard.trust().standbyNotes()));
   }
 
   private void propose() {
@@ -463,7 +543,11 @@ final class Shipper implements OutsideCopy {
     try {
       if (unusedLog != null) {
         startOver("", RETRY_MS);
+<<<<<<< HEAD
       } else if (last != null && !marks.isKnown("the off-site log", lastDecisionOf(last))) {
+=======
+      } else if (last != null && !marks.isInHistory("the off-site log", last.getMark())) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         throw Refused.notNow(
             "it is another sink's log, or this sink was restored from before its first payment");
       } else if (last != null && !history.contains(last.getMark())) {
@@ -507,7 +591,8 @@ final class Shipper implements OutsideCopy {
           if (hasAll) {
             hasEverCaughtUp = true;
             behindSinceMs = gatheredMs;
-            nextMs = gatheredMs + EVERY_MS;
+            nextMs = gatheredMs + AWAITED_EVERY_MS;
+            unhurriedMs = gatheredMs + EVERY_MS;
           }
         });
   }
@@ -522,8 +607,11 @@ final class Shipper implements OutsideCopy {
     for (int bytes = 0; bytes < FILE_BYTES && next.getPosition() < last; ) {
       OutboxRow row = outbox.get(next.getPosition() + 1);
       file.addEntries(row.getEntry());
-      next.setPosition(next.getPosition() + 1).setPayments(row.getPayments());
+      next.setPosition(next.getPosition() + 1)
+          .setPayments(row.getPayments())
+          .setRecords(row.getRecords());
       bytes += row.getEntry().size();
+      next.setBytes(after.getBytes() + bytes);
     }
     if (shard.format().has(6) && history.lastDecided() < next.getPosition()) {
       file.setLastDecision(history.newest());

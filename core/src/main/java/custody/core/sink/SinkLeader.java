@@ -7,6 +7,7 @@ import custody.api.AdvanceRequest;
 import custody.api.ArchivePaymentsRequest;
 import custody.api.Caller;
 import custody.api.Federation;
+import custody.api.HeadsConfirmation;
 import custody.api.HeadsReply;
 import custody.api.Limits;
 import custody.api.Mark;
@@ -29,10 +30,19 @@ import custody.core.log.Command;
 import custody.core.offsite.Offsite;
 import custody.core.queries.Turns;
 import custody.lineage.Hashes;
+<<<<<<< HEAD
+=======
+import custody.lineage.HeadTree;
+import custody.lineage.Roster;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /** Orders the sink's calls into its log, with advances ahead of queued payments. */
@@ -43,27 +53,39 @@ public final class SinkLeader implements Leader {
 
   private final SinkState state;
   private final Proposals<Reply.Builder> proposals;
-  private final Notebook notebook;
+  private final ShardMetadata metadata;
   private final Processes processes;
   private final DatabaseCopy database;
   private final OffsiteChoice offsiteChoice;
   private final Shipper shipper;
-  private final Gate gate;
+  private final RecoveryHandler recovery;
+  private final ColdStartGate gate;
   private final Calendar calendar;
+<<<<<<< HEAD
   private final DueTimeCheck dueTimeCheck;
   private final Payers payers;
+=======
+  private final WriteQueues writeQueues;
+  private final WaitingCalls calls;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private final EarlyWrites early;
+  private final Set<String> restoredZones = new TreeSet<>();
+  private final InstructionHandler instructions;
   private final Barriers barriers;
   private final Turns turns;
-  private final MarkDesk marks;
-  private final WriteOffDesk writeOffs;
+  private final MarkHandler marks;
+  private final WriteOffHandler writeOffs;
+  private final AbsenceHandler absences;
+  private final UnshippedTakeovers unshipped;
   private final LateReserves lateReserves = new LateReserves();
   private final ReservationNews reservationNews;
   private final ArchiveReader archive;
-  private final ArchiveWatch watch;
+  private final ArchiveFiles files;
+  private final List<ArchiveWatch> watches;
   private final Archiver archiver;
   private final WaitingLists waitingLists;
   private final PaymentReads paymentReads;
+  private final ConfirmedHeads confirmedHeads;
 
   /** Calls that came before a majority of the replicas had shown whether the start is cold. */
   private final Queue<Runnable> deferred = new ArrayDeque<>();
@@ -83,6 +105,7 @@ public final class SinkLeader implements Leader {
     this.barriers = new Barriers(host);
     this.reservationNews = new ReservationNews(state.ledger());
     this.turns = new Turns(host, barriers, state.ledger().store());
+<<<<<<< HEAD
     this.notebook = new Notebook(state.ledger().note(), proposals, state::format);
     this.processes = new Processes(notebook, clocks, state::format);
     this.database = new DatabaseCopy(notebook, processes);
@@ -94,10 +117,26 @@ public final class SinkLeader implements Leader {
             state,
             federation,
             notebook,
+=======
+    this.metadata = new ShardMetadata(state.ledger().note(), proposals);
+    this.processes = new Processes(metadata, clocks);
+    this.database = new DatabaseCopy(metadata, processes);
+    this.marks =
+        new MarkHandler(state.ledger().history(), proposals, host, secret, this::hasResumed);
+    this.shipper = new Shipper(state, proposals, host, marks, processes, this::hasPassedCheck);
+    this.calendar = new Calendar(host, clocks, metadata, state::format);
+    this.recovery = new RecoveryHandler(state, proposals, calendar, host);
+    this.gate =
+        new ColdStartGate(
+            state,
+            federation,
+            metadata,
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
             processes,
             marks,
             database,
             shipper,
+<<<<<<< HEAD
             offsiteChoice,
             host,
             secret);
@@ -114,6 +153,22 @@ public final class SinkLeader implements Leader {
     long random = Hashes.sha256(secret).asReadOnlyByteBuffer().getLong();
     var identity = new ArchiveIdentity(state, notebook, files, random);
     this.watch = new ArchiveWatch(state.ledger(), files, identity, lost, host, random);
+=======
+            recovery,
+            host,
+            secret);
+
+    this.writeOffs = new WriteOffHandler(state, proposals, shipper::afterShipped, host);
+    this.absences = new AbsenceHandler(state, proposals, shipper::afterShipped, writeOffs, host);
+    this.unshipped = new UnshippedTakeovers(state.ledger(), shipper, absences);
+    this.archive = new ArchiveReader(state.ledger(), files, host);
+    this.files = files;
+    long random = Hashes.sha256(secret).asReadOnlyByteBuffer().getLong();
+    this.watches =
+        List.of(
+            new ArchiveWatch(state.ledger().payments(), files, host, random),
+            new ArchiveWatch(state.ledger().bundles(), files, host, random));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     this.archiver =
         new Archiver(
             state,
@@ -123,11 +178,20 @@ public final class SinkLeader implements Leader {
             proposals,
             host,
             () -> database.isUnfed() ? 0 : shipper.lastPayment());
+<<<<<<< HEAD
     this.waitingLists = new WaitingLists(shipper, host);
     this.paymentReads =
         new PaymentReads(state.ledger(), turns, archive, shipper, gate, waitingLists);
     this.payers = new Payers(state.steps(), calendar, archive, proposals, barriers, host);
     this.dueTimeCheck = new DueTimeCheck(state, archive, calendar, proposals);
+=======
+    this.paymentReads = new PaymentReads(state.ledger(), turns, archive, shipper, gate, host);
+    this.confirmedHeads = new ConfirmedHeads(state, turns, shipper, host);
+    this.writeQueues =
+        new WriteQueues(state.steps(), calendar, archive, shipper, proposals, barriers, host);
+    this.instructions = new InstructionHandler(state, proposals, calendar, shipper, host);
+    this.calls = new WaitingCalls(proposals);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     this.early = new EarlyWrites(state.steps(), host);
     state.trust().newsIn(federation).forEach(site -> proposals.submit(learn(site)));
     // This only marks the start of the term, so it must bring no description that is not news.
@@ -140,7 +204,7 @@ public final class SinkLeader implements Leader {
   public Feed feed(LongSupplier delivered) {
     archiver.awaitDelivery(delivered);
     database.onFeeding();
-    return new Feed(state.ledger(), marks, gate, database, shipper, archive);
+    return new Feed(state.ledger(), marks, gate, database, shipper, archive, recovery);
   }
 
   /** The operator says that the shard no longer has a database. */
@@ -150,6 +214,11 @@ public final class SinkLeader implements Leader {
 
   public void setWriteOffSilenceMs(int ms) {
     writeOffs.setSilenceMs(ms);
+  }
+
+  /** Gives this leader the means to confirm exports. */
+  public void signWith(Function<HeadTree, HeadsConfirmation> signer) {
+    confirmedHeads.signWith(signer);
   }
 
   /** Has the shard ship to this off-site log. Call it before the first flush. */
@@ -168,6 +237,7 @@ public final class SinkLeader implements Leader {
     return shipper.keepsFailing();
   }
 
+<<<<<<< HEAD
   public boolean failsToShip() {
     return !shipper.problem().isEmpty();
   }
@@ -190,6 +260,10 @@ public final class SinkLeader implements Leader {
     return offsiteChoice.lacksLog() && !shipper.hasFoundEmptyLog()
         ? "has no off-site log. " + OffsiteChoice.HOW
         : "";
+=======
+  private boolean hasPassedCheck() {
+    return gate.hasPassedCheck();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private boolean hasResumed() {
@@ -218,12 +292,18 @@ public final class SinkLeader implements Leader {
 
   @Override
   public void onRequest(Caller caller, Request marked, Consumer<Reply> reply) {
-    Answer answer = marks.answer(caller, marked, new Answer(marked.getId(), reply));
+    Answer answer =
+        unshipped.hideFrom(
+            caller, marked, marks.answer(caller, marked, new Answer(marked.getId(), reply)));
     answer.attempt(() -> {
       SinkRequests.check(state.shard(), caller, marked);
       writeOffs.hear(caller, marked);
+<<<<<<< HEAD
       waitingLists.hear(caller);
       calendar.hear(caller, marked.getAdvance());
+=======
+      absences.hear(caller);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       updateGate();
       if (gate.hasResumed() || isWaiting()) {
         admit(caller, marked, answer);
@@ -237,18 +317,19 @@ public final class SinkLeader implements Leader {
   /** R14: every call passes the gate here. */
   private void admit(Caller caller, Request marked, Answer answer) {
     Request request = marks.admit(caller, marked);
-    if (SinkRequests.passesShutGate(request)) {
+    if (SinkRequests.passesShutGate(request)
+        || (gate.hasPassedCheck() && recovery.wants(caller, request))) {
       serve(caller, request, answer);
-    } else if (gate.isOpen()) {
+    } else if (gate.isOpen() && !recovery.holdsBack(caller, request)) {
       if (state.ledger().totals().getJobs() == 0) {
         marks.requireNoStrangers(caller);
       }
       serve(caller, request, answer);
-    } else if (request.hasAdvance()) {
+    } else if (request.hasAdvance() && request.getAdvance().getRecovery() == 0) {
       // It takes no record. A zone of 0.3.1 answers the inquiry only if that is not a refusal.
       answer.send(Reply.newBuilder().setAdvance(probe(caller, request.getAdvance())));
     } else if (gate.awaitedZones().contains(request.getWriteOff().getZone())) {
-      throw WriteOffDesk.mustExcuseFirst(request.getWriteOff().getZone(), gate.describe());
+      throw WriteOffHandler.mustExcuseFirst(request.getWriteOff().getZone(), gate.describe());
     } else {
       throw gate.refusal();
     }
@@ -264,8 +345,15 @@ public final class SinkLeader implements Leader {
                   caller, zone, answer, it -> listHeads(caller, request, it)));
     } else if (request.hasListHeads()) {
       listHeads(caller, request, answer);
+    } else if (request.hasGetTakenRecords()) {
+      RecordPage.serve(caller, request, answer, state, turns, files);
     } else if (request.hasExcuseZones()) {
       answer.send(Reply.newBuilder().setExcuseZones(gate.excuse(request.getExcuseZones())));
+    } else if (request.hasReportSteps()) {
+      recovery.onReport(caller, request.getReportSteps(), answer);
+    } else if (request.hasBackUp()) {
+      answer.send(
+          Reply.newBuilder().setBackUp(shipper.backUpAfter(request.getBackUp().getAfter())));
     } else if (request.hasFinalize()) {
       if (!noOffsiteLog().isEmpty()) {
         throw Refused.notNow(state.shard().site() + " " + noOffsiteLog());
@@ -276,15 +364,34 @@ public final class SinkLeader implements Leader {
     } else if (request.hasAcceptClocks()) {
       Reply.Builder reply =
           Reply.newBuilder().setAcceptClocks(calendar.accept(request.getAcceptClocks()));
+<<<<<<< HEAD
       proposals.submit(
           Command.newBuilder().setNoteShard(notebook.loggable()), _ -> answer.send(reply));
     } else if (request.hasWriteOff()) {
       ifStillServing(answer, () -> writeOffs.onRequest(caller, request.getWriteOff(), answer));
+=======
+      proposals.submit(Command.newBuilder().setNoteShard(metadata.note), _ -> answer.send(reply));
+    } else if (request.hasOrderTakeover()) {
+      absences.onOrder(caller, request.getOrderTakeover(), answer);
+    } else if (request.getAdvance().getHasTakeovers()) {
+      Answer shipped = absences.onceShipped(caller, request.getSerializedSize(), answer);
+      shipped.attempt(() -> submit(caller, request, shipped));
+    } else if (request.hasWriteOff()) {
+      writeOffs.onRequest(caller, request.getWriteOff(), answer);
+    } else if (request.hasAddInstructions()) {
+      instructions.add(caller.site(), request, answer);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     } else if (request.hasArchivePayments()) {
       ArchivePaymentsRequest call = request.getArchivePayments();
       archiver.start(limitMs(call), calendar.reachedMs(), call.getAcceptLostFiles(), answer);
     } else if (request.hasListPayments()) {
       paymentReads.list(caller, request, answer);
+    } else if (request.getGetHeads().getConfirm()) {
+      confirmedHeads.onRequest(caller, request, answer);
+    } else if (request.getGetHeads().getStateStepsCount() > 0) {
+      turns.work(caller, request, answer, to -> new StateHashRead(state, archive, request, to));
+    } else if (request.getGetHeads().getOnceShipped()) {
+      read(caller, request, absences.onceShipped(caller, request.getSerializedSize(), answer));
     } else if (!SinkRequests.changesState(request)) {
       read(caller, request, answer);
     } else if (request.hasWrite()) {
@@ -293,13 +400,22 @@ public final class SinkLeader implements Leader {
         var _ = calendar.nextRound();
       }
       early.hold(
+          caller.site(),
           request.getWrite(),
+<<<<<<< HEAD
           () -> answer.attempt(() -> payers.queue(caller.site(), request, answer)));
     } else if (SinkRequests.isProbe(request, state.advances()::offersRoster)) {
       keepAdvert(caller, request);
       answer.send(dated(Reply.newBuilder().setAdvance(probe(caller, request.getAdvance()))));
+=======
+          () -> answer.attempt(() -> writeQueues.queue(caller.site(), request, answer)));
+    } else if (SinkRequests.isProbe(request, this::rosterNote)) {
+      var reply = probe(caller, request.getAdvance()).setShipping(shipper.progress());
+      answer.send(dated(Reply.newBuilder().setAdvance(reply)));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     } else {
-      submit(caller, request, answer);
+      calls.add(
+          caller.site(), request.getSerializedSize(), answer, it -> submit(caller, request, it));
     }
   }
 
@@ -359,9 +475,6 @@ public final class SinkLeader implements Leader {
   }
 
   private void submit(Caller caller, Request request, Answer answer) {
-    if (proposals.isBacklogged()) {
-      throw Refused.overloaded(WAITING);
-    }
     lateReserves.check(caller.site(), request.getReserve());
     proposals.submit(
         anchored(SinkRequests.command(caller.site(), request)),
@@ -391,11 +504,21 @@ public final class SinkLeader implements Leader {
       var _ = marks.isKnown(holder, mark);
     }
     if (direct) {
+<<<<<<< HEAD
       reservationNews.tell(probe.getZone(), reply);
       reply.setInquiry(gate.onCall(probe));
       reply.setCountMs(calendar.countMs()).setNotedMs(notebook.note.getElapsedMs());
     }
     return reply;
+=======
+      var _ =
+          probe.getRestored()
+              ? restoredZones.add(probe.getZone())
+              : restoredZones.remove(probe.getZone());
+      reply.addAllWoken(instructions.takeReminders(probe.getZone()));
+    }
+    return direct ? reply.setInquiry(gate.onCall(probe)) : reply;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** R12: a job's schedule begins when its Create arrives, if the time is known then. */
@@ -405,7 +528,8 @@ public final class SinkLeader implements Leader {
           .getSinkCallBuilder()
           .setDoubtsRetiredKeys(state.format().has(6))
           .setAnchorMs(calendar.anchorNowMs())
-          .setOffsetMs(calendar.offsetMs());
+          .setOffsetMs(calendar.offsetMs())
+          .addAllRestoredZones(restoredZones);
     }
     return command;
   }
@@ -416,6 +540,14 @@ public final class SinkLeader implements Leader {
     }
     answer.attempt(
         () -> turns.read(caller, request, answer, () -> withOwn(request, state.read(request))));
+  }
+
+  private String archiveProblem() {
+    return watches.stream()
+        .map(ArchiveWatch::problem)
+        .filter(problem -> !problem.isEmpty())
+        .findFirst()
+        .orElse(archive.problem());
   }
 
   /** Adds what only the leader knows. */
@@ -438,9 +570,18 @@ public final class SinkLeader implements Leader {
           .setAwaiting(gate.describe())
           .setNoOffsiteLog(gate.hasResumed() && !offsiteChoice.expectsLog() ? noOffsiteLog() : "")
           .addAllDeclaredLost(writeOffs.describe())
+          .addAllAbsences(absences.describe())
           .addAllAwaitedZones(gate.awaitedZones())
+<<<<<<< HEAD
           .setArchiveProblem(watch.problem().isEmpty() ? archive.problem() : watch.problem());
       shipper.describe(calendar.reachedMs()).ifPresent(reply.getGetSinkBuilder()::setOffsite);
+=======
+          .setArchiveProblem(archiveProblem());
+      shipper.describe().ifPresent(reply.getGetSinkBuilder()::setOffsite);
+      if (state.recovery().number() > 0) {
+        reply.getGetSinkBuilder().setRecovery(recovery.describe());
+      }
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       if (database.isUnfed()) {
         reply.getGetSinkBuilder().getDatabaseBuilder().setProblem(NO_SETTING);
       }
@@ -460,7 +601,7 @@ public final class SinkLeader implements Leader {
 
   /** Takes another replica's answer to {@link Clocks#ask}. */
   public void onClock(int replica, ClockReading answer) {
-    if (gate.hasResumed() && notebook.process(answer.getProcess()) == null) {
+    if (gate.hasResumed() && metadata.process(answer.getProcess()) == null) {
       // A leader that was deposed unawares may hear from a restored replica. It must not log that
       // process, since a later election could commit the entry, and the start would then look warm.
       barriers.after(() -> takeClock(replica, answer));
@@ -485,10 +626,18 @@ public final class SinkLeader implements Leader {
 
   @Override
   public void tick() {
+<<<<<<< HEAD
     watch.tick(gate.isOpen());
     if (gate.isOpen()) {
       writeOffs.tick();
       dueTimeCheck.tick();
+=======
+    watches.forEach(ArchiveWatch::tick);
+    if (gate.isOpen()) {
+      writeOffs.tick();
+      absences.tick();
+      instructions.tick();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
     shipper.tick();
     gate.tick();
@@ -502,13 +651,21 @@ public final class SinkLeader implements Leader {
   @Override
   public void flush() {
     updateGate();
-    notebook.flush();
+    metadata.flush();
     shipper.flush();
+<<<<<<< HEAD
     waitingLists.flush();
+=======
+    recovery.flush();
+    paymentReads.flush();
+    confirmedHeads.flush();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     early.flush();
-    payers.flush();
+    writeQueues.flush();
     archiver.flush();
-    proposals.flush();
+    do {
+      proposals.flush();
+    } while (calls.flush());
     barriers.flush();
     turns.runSlice();
   }

@@ -1,7 +1,10 @@
 package custody.core.sink;
 
+import custody.api.AddInstructionsRequest;
+import custody.api.AddInstructionsRequest.Addition;
 import custody.api.AdvanceRequest;
 import custody.api.Caller;
+import custody.api.EncryptedInstruction;
 import custody.api.Limits;
 import custody.api.Request;
 import custody.api.Write;
@@ -11,6 +14,7 @@ import custody.core.Inputs;
 import custody.core.Refused;
 import custody.core.log.Command;
 import custody.core.log.SinkCall;
+import custody.lineage.InboxKey;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -37,6 +41,7 @@ public final class SinkRequests {
     if (request.hasWrite()) {
       check(request.getWrite());
     }
+    check(request.getAddInstructions());
     jobsOf(request).forEach(shard::requireOwn);
   }
 
@@ -48,6 +53,8 @@ public final class SinkRequests {
                   request.getReserve().getReleasedList().stream())
               .toList();
       case WRITE -> request.getWrite().getWritesList().stream().map(Write::getJob).toList();
+      case ADD_INSTRUCTIONS ->
+          request.getAddInstructions().getAdditionsList().stream().map(Addition::getJob).toList();
       case GET_HEADS -> request.getGetHeads().getJobsList();
       case LIST_PAYMENTS ->
           Stream.of(request.getListPayments().getJob()).filter(job -> !job.isEmpty()).toList();
@@ -58,6 +65,24 @@ public final class SinkRequests {
   private static void check(WriteRequest request) {
     Inputs.name("the worker's id", request.getWorker());
     Inputs.atMost("the request", request.getWritesCount(), Limits.WRITES_PER_REQUEST, "writes");
+  }
+
+  private static void check(AddInstructionsRequest request) {
+    Inputs.atMost("the request", request.getAdditionsCount(), Limits.PAGE_ITEMS, "jobs");
+    for (Addition addition : request.getAdditionsList()) {
+      Inputs.atMost(
+          "a job's batch",
+          addition.getInstructionsCount(),
+          Limits.BATCH_INSTRUCTIONS,
+          "instructions");
+      for (EncryptedInstruction each : addition.getInstructionsList()) {
+        int bodyBytes = each.getCiphertext().size() - InboxKey.OVERHEAD_BYTES;
+        Inputs.atMost("an instruction", bodyBytes, Limits.JOB_MESSAGE_BYTES, "bytes");
+        if (bodyBytes < 0 || each.getKeyHash().size() != InboxKey.KEY_HASH_BYTES) {
+          throw Refused.invalid("an instruction is not encrypted; send it through the job's zone");
+        }
+      }
+    }
   }
 
   /** Whether a shard takes the request even while it waits after a cold start, or has halted. */
@@ -91,7 +116,12 @@ public final class SinkRequests {
     return request.hasAdvance()
         && advance.getBundlesCount() == 0
         && !advance.getFence()
+<<<<<<< HEAD
         && !offersRoster.test(advance);
+=======
+        && advance.getStandbyNote().isEmpty()
+        && advance.getRoster().equals(knownRosters.apply(advance.getZone()));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   public static Command.Builder command(String site, Request request) {

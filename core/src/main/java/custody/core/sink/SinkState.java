@@ -1,5 +1,7 @@
 package custody.core.sink;
 
+import custody.api.Absence;
+import custody.api.RecoveringZone;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SetSiteReply;
@@ -24,6 +26,8 @@ public final class SinkState {
   private final Reservations reservations;
   private final Advances advances;
   private final Steps steps;
+  private final Recovery recovery;
+  private final StepsInDoubt inDoubt;
 
   /** It has applied no entry yet. */
   private boolean isNew;
@@ -33,9 +37,11 @@ public final class SinkState {
     this.ledger = ledger;
     this.trust = new Trust(ledger.trust(), ledger::putTrust);
     this.totals = ledger.totals().toBuilder();
+    this.recovery = new Recovery(ledger, trust);
+    this.inDoubt = new StepsInDoubt(ledger, trust, recovery, totals);
     this.reservations = new Reservations(ledger, totals);
-    this.advances = new Advances(shard, ledger, trust, totals);
-    this.steps = new Steps(ledger, trust, totals);
+    this.advances = new Advances(shard, ledger, trust, totals, inDoubt);
+    this.steps = new Steps(ledger, trust, totals, inDoubt);
     this.isNew = !ledger.hasTotals() && trust.sites().isEmpty();
     Committed.checkFormat(totals.getFormat());
   }
@@ -51,6 +57,14 @@ public final class SinkState {
 
   Steps steps() {
     return steps;
+  }
+
+  Recovery recovery() {
+    return recovery;
+  }
+
+  StepsInDoubt inDoubt() {
+    return inDoubt;
   }
 
   Shard shard() {
@@ -70,6 +84,11 @@ public final class SinkState {
     return ledger.lostZones().all().stream().filter(zone -> !trust.isWrittenOff(zone)).toList();
   }
 
+  /** How far each zone has got in the latest recovery. */
+  public List<RecoveringZone> recoveringZones() {
+    return recovery.describe().getZonesList();
+  }
+
   /** Returns each command's reply. The commands must have passed {@link SinkRequests#check}. */
   public List<Reply.Builder> apply(Committed entry) {
     isNew = false;
@@ -82,7 +101,7 @@ public final class SinkState {
     boolean writesOff = false;
     for (Command command : entry.commands()) {
       writesOff |= command.getSinkCall().getRequest().getSetSite().getSite().getWrittenOff();
-      writesOff |= command.hasDeclareLost();
+      writesOff |= command.hasNoteAbsence() || command.hasDeclareLost();
       try {
         replies.add(apply(command, entry));
       } catch (Refused refused) {
@@ -98,14 +117,28 @@ public final class SinkState {
   private Reply.Builder apply(Command command, Committed entry) {
     if (command.hasPlanArchiveFile()) {
       ledger.payments().planFile(command.getPlanArchiveFile());
+    } else if (command.getAddArchiveFile().getOfRecords()) {
+      ledger.bundles().addFile(command.getAddArchiveFile());
     } else if (command.hasAddArchiveFile()) {
       ledger.payments().addFile(command.getAddArchiveFile());
     } else if (command.hasFreePayments()) {
       ledger.payments().free(command.getFreePayments());
     } else if (command.hasDeclareLost()) {
       ledger.lostZones().declare(command.getDeclareLost());
+<<<<<<< HEAD
     } else if (command.hasDueTimesChecked()) {
       ledger.setBack().apply(command.getDueTimesChecked(), ledger);
+=======
+      note(Absence.newBuilder().setZone(command.getDeclareLost()).build());
+    } else if (command.hasNoteAbsence()) {
+      note(command.getNoteAbsence());
+    } else if (command.hasRecovery()) {
+      if (recovery.isImporting()) {
+        new DatabaseImport(ledger, totals)
+            .apply(command.getRecovery().getImportRows().getPaymentsList());
+      }
+      recovery.apply(command.getRecovery());
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     } else if (command.hasNoteShard()) {
       ledger.putNote(command.getNoteShard());
     } else if (!command.hasUseFormat()
@@ -124,6 +157,7 @@ public final class SinkState {
     }
     var reply = Reply.newBuilder();
     return switch (request.getCallCase()) {
+<<<<<<< HEAD
       case RESERVE ->
           reply.setReserve(
               reservations.apply(call.getSite(), request.getReserve(), entry.timeMs()));
@@ -135,12 +169,41 @@ public final class SinkState {
         GrownLists.onNoted(request.getWriteOff(), totals);
         yield reply;
       }
+=======
+      case RESERVE -> reply.setReserve(reservations.apply(call.getSite(), request.getReserve()));
+      case ADVANCE -> {
+        reply.setAdvance(advances.apply(call, entry));
+        recovery.onAdvance(call.getSite(), request.getAdvance(), format());
+        yield reply;
+      }
+      case REPORT_STEPS ->
+          reply.setReportSteps(
+              inDoubt.apply(call.getSite(), request.getReportSteps(), call.getAnchorMs()));
+      case WRITE ->
+          reply.setWrite(
+              steps.apply(Format1Writes.translate(call, entry.timeMs()), entry.timeMs()));
+      case ADD_INSTRUCTIONS ->
+          reply.setAddInstructions(new Instructions(ledger, trust).apply(call));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       case SET_SITE -> {
         trust.learn(request.getSetSite().getSite());
+        recovery.addNewZones();
         yield reply.setSetSite(SetSiteReply.getDefaultInstance());
       }
       default -> throw new IllegalStateException("the sink's log holds a " + request.getCallCase());
     };
+  }
+
+  /** T10: the absence of a zone that is declared lost never ends. */
+  private void note(Absence change) {
+    String zone = change.getZone();
+    if (change.getEnded() && !ledger.lostZones().contains(zone)) {
+      ledger.absences().end(zone);
+    } else if (!change.getEnded() && ledger.outbox().hasLog()) {
+      ledger
+          .absences()
+          .begin(zone, trust.standbyNote(zone), change.getRequestedBy(), recovery.number());
+    }
   }
 
   /** Answers a call that changes nothing. */
@@ -150,6 +213,7 @@ public final class SinkState {
       case GET_HEADS -> reply.setGetHeads(Listings.heads(ledger, trust, request.getGetHeads()));
       case LIST_PAYMENTS ->
           reply.setListPayments(Listings.payments(ledger, request.getListPayments()));
+      case LIST_IN_DOUBT -> reply.setListInDoubt(inDoubt.list(request.getListInDoubt()));
       case GET_SINK ->
           reply.setGetSink(
               totals
@@ -157,6 +221,7 @@ public final class SinkState {
                   .setFormat(format().number())
                   .setArchived(ledger.payments().freed())
                   .setFederation(Shards.federationOf(trust.sites()))
+                  .addAllStandbyNotes(trust.standbyNotes())
                   .setLateness(steps.lateness().describe()));
       default -> throw new IllegalArgumentException(request.getCallCase() + " is not a read");
     };

@@ -2,21 +2,27 @@ package custody.core.sink;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import custody.api.Effects;
 import custody.api.Payment;
 import custody.api.SinkInfo;
+import custody.api.StepInput;
+import custody.api.Versions;
 import custody.api.Write;
 import custody.api.WriteReply;
 import custody.api.WriteRequest;
 import custody.api.Written;
 import custody.api.Written.Result;
 import custody.core.Durations;
+import custody.core.Format;
 import custody.core.Trust;
 import custody.core.log.SinkCall;
+import custody.lineage.Hashes;
 import custody.lineage.Receipts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The rules of `write`: which steps are paid, and when. */
 final class Steps {
@@ -34,14 +40,20 @@ final class Steps {
 
   private final Ledger ledger;
   private final Trust trust;
+  private final StepsInDoubt inDoubt;
   private final SinkInfo.Builder totals;
   private final Durations lateness = new Durations(50, 250, 1000, 5000, 30_000, 300_000);
   private List<Payment> readAhead = List.of();
 
-  Steps(Ledger ledger, Trust trust, SinkInfo.Builder totals) {
+  Steps(Ledger ledger, Trust trust, SinkInfo.Builder totals, StepsInDoubt inDoubt) {
+    this.inDoubt = inDoubt;
     this.ledger = ledger;
     this.trust = trust;
     this.totals = totals;
+  }
+
+  long countPayments() {
+    return totals.getPayments();
   }
 
   Durations lateness() {
@@ -67,6 +79,14 @@ final class Steps {
     return ledger.find(id);
   }
 
+  boolean takesLiveJobs() {
+    return Format.orV4(totals.getFormat()).has(5);
+  }
+
+  LiveStep liveStep(Job job, long offsetMs) {
+    return new LiveStep(ledger.inboxes(), job, offset(offsetMs));
+  }
+
   void expect(WriteRequest request) {
     ledger.expect(Lists.transform(request.getWritesList(), Write::getJob));
   }
@@ -86,20 +106,41 @@ final class Steps {
 
   private Written.Builder apply(SinkCall call, Write write, long timeMs) {
     Job job = job(write.getJob());
+    if (write.getAsksVersions() && takesLiveJobs()) {
+      startVersion(job, call.getSite(), write);
+      return notYet(job);
+    }
     Written.Builder written;
     try {
       written = judge(job, call.getSite(), write);
     } catch (InArchive _) {
-      // Only a repeat reads a payment, and that changes nothing whether or not it is at hand.
+      // Only a repeat reads a payment, and it must have one effect whether or not that is at hand.
+      inDoubt.onRepeated(write);
       return notYet(job);
     }
     Result result = written.getResult();
     if (result == Result.PAID) {
       payIfDue(call, job, write, timeMs, written);
+    } else if (result == Result.REPEATED || result == Result.OTHER_INPUT) {
+      inDoubt.onRepeated(write);
+    } else if (result == Result.OUT_OF_ORDER && inDoubt.fillGapBefore(job, write, timeMs)) {
+      return notYet(job);
     } else if (result == Result.STALE || (result == Result.NOT_YET && !isHashed(write))) {
       totals.setStaleRejected(totals.getStaleRejected() + 1);
     }
     return written;
+  }
+
+  /** J4: the first worker that asks after an upgrade fixes the new version's first step. */
+  private void startVersion(Job job, String zone, Write question) {
+    if (refusalOfEpoch(job, zone, question) == null
+        && job.awaitsVersion()
+        && !mayHaveLostVersionStart(job, question)) {
+      // After a recovery, a worker's state may be ahead of the ledger.
+      job.startVersion(
+          Math.max(job.lastStep() + 1, question.getStep()), ledger.history().position() + 1);
+      ledger.save(job);
+    }
   }
 
   /**
@@ -107,9 +148,18 @@ final class Steps {
    * step, so a stale writer never hears that it was right.
    */
   Written.Builder judge(Job job, String zone, Write write) {
+    Written.Builder refusal = refusalOfEpoch(job, zone, write);
+    if (refusal != null) {
+      return refusal;
+    }
     var written = Written.newBuilder().setLastStep(job.lastStep());
-    if (!job.isOpenTo(zone, write) || job.isStranded(trust)) {
-      return written.setResult(mayOpen(job, write.getEpoch()) ? Result.NOT_YET : Result.STALE);
+    int version = Math.max(Versions.FIRST, write.getVersion());
+    if (job.awaitsVersion() || version != Versions.at(job.versions(), write.getStep())) {
+      return written
+          .setResult(Result.INVALID)
+          .setProblem(
+              "is of a job at version %d: give its worker that version"
+                  .formatted(Versions.of(job.versions())));
     }
     if (write.getStep() == job.lastStep() + 1) {
       return job.isFinished()
@@ -119,21 +169,78 @@ final class Steps {
     if (write.getStep() < 1 || write.getStep() > job.lastStep()) {
       return written.setResult(Result.OUT_OF_ORDER);
     }
-    return compare(payment(job, write.getStep()), write, written);
+    Payment recalled = recall(job, write);
+    return compare(recalled == null ? payment(job, write.getStep()) : recalled, write, written);
+  }
+
+  /**
+   * The parts of the job's last payment that a repeat is compared with, if the write has exactly
+   * those. Otherwise null, and the payment must be read.
+   */
+  @Nullable Payment recall(Job job, Write write) {
+    if (write.getStep() != job.lastStep() || !isHashed(write)) {
+      return null;
+    }
+    Payment repeated =
+        Payment.newBuilder()
+            .setStep(write.getStep())
+            .addAllEffects(write.getEffectsList())
+            .setStateHash(write.getStateHash())
+            .setFinishes(write.getFinishes())
+            .setNextDueMs(job.dueMs(offset(ledger.offset().ms())))
+            .build();
+    return Fingerprints.of(repeated.toByteArray()) == job.lastFingerprint ? repeated : null;
+  }
+
+  /** Null if the write's epoch is open to that zone. */
+  Written.@Nullable Builder refusalOfEpoch(Job job, String zone, Write write) {
+    if (job.isOpenTo(zone, write) && !job.isStranded(trust)) {
+      return null;
+    }
+    return notYet(job).setResult(mayOpen(job, write.getEpoch()) ? Result.NOT_YET : Result.STALE);
+  }
+
+  /** Whether this repeat is the first to show the effects of a step in doubt, and so is logged. */
+  boolean showsLostEffects(Write write) {
+    return inDoubt.lacksEffects(write.getJob(), write.getStep())
+        && write.getStateHash().size() == Hashes.BYTES
+        && Effects.objection(write.getEffectsList()) == null;
+  }
+
+  /** Whether a recovery lost the due time of the write's step, and the write does not give it. */
+  boolean lacksDueTime(Job job, Write write) {
+    return followsUnhashed(job, write)
+        && !write.hasPreviousDelayMs()
+        && write.getDueMs() == 0
+        && endsInDoubt(job);
+  }
+
+  /**
+   * The new version may have begun at any step in doubt, so a guess could convert a state twice.
+   */
+  boolean mayHaveLostVersionStart(Job job, Write question) {
+    return job.awaitsVersion() && inDoubt.mayLackShippedSteps(job, question.getStep());
+  }
+
+  boolean endsInDoubt(Job job) {
+    return inDoubt.endsInDoubtOrImported(job);
   }
 
   static Written.Builder notYet(Job job) {
-    return Written.newBuilder().setResult(Result.NOT_YET).setLastStep(job.lastStep());
+    return Written.newBuilder().setResult(Result.NOT_YET).setLastStep(job.lastStepToTell());
   }
 
   /**
    * When the step after one with no hash falls due. That one set no due time, so the write may say
-   * what its delay was. Failing that, it errs late: the longest of the write's own delay and of the
-   * recent gaps between payments, even if an outage made that gap.
+   * what its delay was, or what due time was stored with its state. Neither may be known of a step
+   * that 0.2.0 paid. This then errs late: the longest of the write's own delay and of the recent
+   * gaps between payments, even if an outage made that gap.
    */
   long dueAfterUnhashedMs(Job job, Write write) {
     if (write.hasPreviousDelayMs()) {
       return payment(job, job.lastStep()).getTimeMs() + bounded(write.getPreviousDelayMs());
+    } else if (endsInDoubt(job)) {
+      return bounded(write.getDueMs());
     }
     List<Long> paidMs =
         ledger.payments().timesOf(job.row(), Math.max(0, job.lastStep() - CHECKPOINT_STEPS));
@@ -181,7 +288,10 @@ final class Steps {
 
   /** R13. */
   private static Written.Builder compare(Payment paid, Write write, Written.Builder written) {
-    if (!paid.getEffectsList().equals(write.getEffectsList())) {
+    if (paid.hasInput() && write.hasInput() && !isSame(paid.getInput(), write.getInput())) {
+      return written.setResult(Result.OTHER_INPUT);
+    }
+    if (!paid.getInDoubt() && !paid.getEffectsList().equals(write.getEffectsList())) {
       return written.setResult(Result.CONFLICT).setProblem("was paid with other effects");
     }
     if (!isHashed(write)) {
@@ -205,13 +315,25 @@ final class Steps {
         .setReceipt(receipt(write, paid.getNextDueMs()));
   }
 
-  /** R12. */
+  private static boolean isSame(StepInput one, StepInput other) {
+    return one.getTimeMs() == other.getTimeMs()
+        && one.getConsumed() == other.getConsumed()
+        && one.getHash().equals(other.getHash());
+  }
+
+  /** R12, J2 and J3. */
   private void payIfDue(SinkCall call, Job job, Write write, long timeMs, Written.Builder written) {
     Offset offset = offset(call.getOffsetMs());
-    long dueMs =
-        followsUnhashed(job, write)
-            ? call.getDueAfterOrDefault(job.lastSequence(), 0)
-            : nextDueMs(job, offset);
+    LiveStep live = write.hasInput() ? liveStep(job, call.getOffsetMs()) : null;
+    StepInput input = live == null ? null : live.accept(write);
+    if (job.isPaused() || (input == null && (live != null || job.isLive()))) {
+      written.setResult(live == null ? Result.EARLY : Result.OTHER_INPUT);
+      return;
+    }
+    long dueMs = live == null || input == null ? nextDueMs(job, offset) : live.dueMs(input);
+    if (followsUnhashed(job, write)) {
+      dueMs = call.getDueAfterOrDefault(job.lastSequence(), 0);
+    }
     // The leader supplies these unless the job changed after it looked.
     boolean unprepared =
         (needsAnchor(job, write) && call.getAnchorMs() == 0)
@@ -228,11 +350,20 @@ final class Steps {
       if (needsAnchor(job, write)) {
         job.beginSchedule(Math.max(call.getAnchorMs(), timeMs), offset);
       }
-      nextDueMs = job.dueMs(offset) + delayMs(write);
+      nextDueMs =
+          live == null || input == null
+              ? job.dueMs(offset) + delayMs(write)
+              : live.take(write, input);
       written.setDueMs(nextDueMs);
     }
     written.setLastStep(write.getStep());
-    ledger.pay(job, newPayment(call, job, write, timeMs, nextDueMs), offset);
+    Payment payment = newPayment(call, job, write, timeMs, nextDueMs);
+    if (input == null) {
+      ledger.pay(job, payment, offset);
+    } else {
+      ledger.pay(job, payment.toBuilder().setInput(input).build(), offset);
+      ledger.save(job);
+    }
   }
 
   /** What the next step waits for. A first one waits for nothing, however the clocks differ. */
@@ -260,6 +391,10 @@ final class Steps {
   }
 
   private Payment payment(Job job, long step) {
+    if (step == job.lastStep()) {
+      // Most replays write only this one.
+      return ledger.payments().readInSlice(job.lastSequence(), step);
+    }
     long index = readAhead.isEmpty() ? -1 : step - readAhead.getFirst().getStep();
     if (index < 0 || index >= readAhead.size() || !readAhead.getFirst().getJob().equals(job.id())) {
       readAhead = payments(job, step, READ_AHEAD_STEPS);
@@ -277,7 +412,7 @@ final class Steps {
     return bounded(write.getDelayMs());
   }
 
-  private static long bounded(long unsignedMs) {
+  static long bounded(long unsignedMs) {
     return Long.compareUnsigned(unsignedMs, LONGEST_DELAY_MS) > 0 ? LONGEST_DELAY_MS : unsignedMs;
   }
 }

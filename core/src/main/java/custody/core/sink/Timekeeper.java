@@ -48,6 +48,7 @@ final class Timekeeper {
     }
   }
 
+<<<<<<< HEAD
   /**
    * Readings that were all taken in the last {@code tookMs}.
    *
@@ -61,6 +62,9 @@ final class Timekeeper {
   }
 
   private final Notebook notebook;
+=======
+  private final ShardMetadata metadata;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private final ClockRounds rounds;
   private final ZoneClocks zones;
   private final Supplier<Format> format;
@@ -69,6 +73,7 @@ final class Timekeeper {
   /** By process, how far its wall clock was ahead of the count. */
   private final Map<Long, Long> wallGapsMs = new HashMap<>();
 
+<<<<<<< HEAD
   /** A jump that the date has not followed. */
   private @Nullable Jump doubt;
 
@@ -85,13 +90,17 @@ final class Timekeeper {
 
   Timekeeper(Notebook notebook, ClockRounds rounds, ZoneClocks zones, Supplier<Format> format) {
     this.notebook = notebook;
+=======
+  Timekeeper(ShardMetadata metadata, ClockRounds rounds, Supplier<Format> format) {
+    this.metadata = metadata;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     this.rounds = rounds;
     this.zones = zones;
     this.format = format;
   }
 
   long offsetMs() {
-    return notebook.note.getOffsetMs();
+    return metadata.note.getOffsetMs();
   }
 
   long uncountedMs() {
@@ -100,7 +109,11 @@ final class Timekeeper {
 
   /** The most by which a due time that was once given out can be later than it now is. */
   long setBackMs() {
+<<<<<<< HEAD
     return SetBack.ms(notebook.note);
+=======
+    return Math.max(0, metadata.note.getHighestOffsetMs() - offsetMs());
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /**
@@ -111,6 +124,7 @@ final class Timekeeper {
     return byBothClocks(reading, Math::min);
   }
 
+<<<<<<< HEAD
   /** The later of the two, for a schedule's beginning. */
   long anchorMs(Reading reading) {
     return byBothClocks(reading, Math::max);
@@ -151,15 +165,36 @@ final class Timekeeper {
     return reading.adjustments() != null && process.hasAdjustments()
         ? countedMs - Adjustments.gainedMs(process.getAdjustments(), reading.adjustments())
         : countedMs;
+=======
+  private long countedMs(Reading reading) {
+    ShardNote.Process.Builder process = metadata.process(reading.process());
+    return process == null || !process.hasOriginMs()
+        ? 0
+        : reading.monotonicMs() + process.getOriginMs() + offsetMs();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Compares the clocks that were read in this round or later. Any change is in the note. */
   void compare(long number) {
     List<Reading> readings =
+<<<<<<< HEAD
         rounds.since(number).stream().filter(it -> notebook.process(it.process()) != null).toList();
     long tookMs = rounds.ageMs(number);
     if (tookMs > TOLERANCE_MS) {
       return; // An origin that is taken from another machine's clock is behind by the whole round.
+=======
+        rounds.since(round).stream().filter(it -> metadata.process(it.process()) != null).toList();
+    // Even right clocks differ by the time between their readings.
+    long tookMs = rounds.ageMs(round);
+    long slackMs = TOLERANCE_MS + tookMs;
+    long wallMs =
+        Agreement.among(readings, Reading::wallMs, rounds.majority(), slackMs).reachedMs();
+    long nowMs = count(readings, wallMs, slackMs);
+    // An origin that is taken from another machine's clock may be behind by the whole round.
+    if (nowMs == 0
+        || (tookMs > TOLERANCE_MS && readings.stream().anyMatch(it -> isOut(it, nowMs, tookMs)))) {
+      return;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
     Agreement walls =
         Agreement.among(readings, Reading::wallMs, rounds.majority(), TOLERANCE_MS + tookMs);
@@ -183,6 +218,7 @@ final class Timekeeper {
     }
   }
 
+<<<<<<< HEAD
   /**
    * Whether every replica that answers in time has been heard. The last may have the best clock.
    */
@@ -205,6 +241,14 @@ final class Timekeeper {
   private Agreement recount(Round round) {
     if (notebook.note.getElapsedMs() == 0) {
       return new Agreement(round.wallMs(), round.wallMs() + TOLERANCE_MS); // The shard is new.
+=======
+  /** The date by the monotonic clocks, or 0. {@code wallMs} is 0 if the wall clocks disagree. */
+  private long count(List<Reading> readings, long wallMs, long slackMs) {
+    List<Long> counts = readings.stream().map(this::countedMs).filter(it -> it > 0).toList();
+    Agreement most = Agreement.among(counts, it -> it, rounds.majority(), slackMs);
+    if (most.exists() || wallMs == 0 || awaitsReplica(readings)) {
+      return most.reachedMs();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
     long survivingMs = survivingMs(round);
     long ownMs = survivingMs > 0 ? survivingMs : round.wallMs();
@@ -251,9 +295,10 @@ final class Timekeeper {
 
   /** A date that the shard is known to have reached. */
   private long notedMs() {
-    return notebook.note.getElapsedMs() + offsetMs();
+    return metadata.note.getElapsedMs() + offsetMs();
   }
 
+<<<<<<< HEAD
   /** A wall clock that leaps ahead of the count may be making up for a suspension. */
   private long takeLeapMs(Round round, long nowMs) {
     long leaptMs = 0;
@@ -266,6 +311,55 @@ final class Timekeeper {
         leaptMs = Math.max(leaptMs, Math.min(byMs, reading.wallMs() - nowMs));
       } else {
         hasOneRunOn |= Math.abs(countedMs(reading) - nowMs) <= round.slackMs();
+=======
+  private boolean awaitsReplica(List<Reading> readings) {
+    if (readings.size() == rounds.replicas() || metadata.note.getElapsedMs() == 0) {
+      return false;
+    }
+    long nowMs = readings.stream().mapToLong(Reading::heardMs).max().orElseThrow();
+    if (awaitedSinceMs == null) {
+      awaitedSinceMs = nowMs;
+    }
+    return nowMs - awaitedSinceMs < PATIENCE_MS;
+  }
+
+  /** Every machine has rebooted, so only the wall clocks can say how long that took. */
+  private long afterOutage(long wallMs) {
+    if (metadata.note.getElapsedMs() == 0) {
+      return wallMs; // The shard is new.
+    }
+    long outageMs = wallMs - notedMs();
+    if (Math.abs(outageMs) > BELIEVED_MS) {
+      doubt = new Doubt(wallMs, notedMs(), /* isOutage= */ true);
+      return 0;
+    }
+    moveDate(Math.min(0, outageMs));
+    return wallMs;
+  }
+
+  private void follow(Doubt jump) {
+    if (Math.abs(jump.aheadMs()) <= BELIEVED_MS) {
+      moveDate(jump.aheadMs());
+    } else {
+      doubt = jump;
+    }
+  }
+
+  /** Gives an origin to each clock that is new or is out. Once a minute it also takes out drift. */
+  private void noteOrigins(List<Reading> readings, long nowMs, long tookMs) {
+    boolean isTime = metadata.note.getElapsedMs() == 0 || nowMs >= notedMs() + NOTE_EVERY_MS;
+    if (isTime) {
+      metadata.edit().setElapsedMs(nowMs - offsetMs());
+    }
+    for (Reading reading : readings) {
+      if (Math.abs(reading.wallMs() - nowMs) <= TOLERANCE_MS) {
+        if (isTime || dateMs(reading) != reading.wallMs()) {
+          noteOrigin(reading, reading.wallMs());
+        }
+      } else if (isOut(reading, nowMs, tookMs)) {
+        // It may have been read first, and to err behind pays nothing early.
+        noteOrigin(reading, nowMs - tookMs);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       }
     }
     return leaptMs > round.slackMs() && !hasOneRunOn ? leaptMs : 0;
@@ -317,8 +411,14 @@ final class Timekeeper {
     noteOrigin(reading, countedMs(reading));
   }
 
+  /** Whether neither of the replica's clocks gives the date. */
+  private boolean isOut(Reading reading, long nowMs, long tookMs) {
+    return Math.abs(reading.wallMs() - nowMs) > TOLERANCE_MS
+        && Math.abs(countedMs(reading) - nowMs) > TOLERANCE_MS + tookMs;
+  }
+
   private void noteOrigin(Reading reading, long dateMs) {
-    for (ShardNote.Process.Builder process : notebook.edit().getProcessesBuilderList()) {
+    for (ShardNote.Process.Builder process : metadata.edit().getProcessesBuilderList()) {
       if (process.getId() == reading.process()) {
         process.setOriginMs(dateMs - offsetMs() - reading.monotonicMs()).clearAdjustments();
         if (reading.adjustments() != null) {
@@ -361,10 +461,10 @@ final class Timekeeper {
   private void moveDate(long byMs) {
     if (byMs != 0) {
       long offsetMs = offsetMs() + byMs;
-      notebook
+      metadata
           .edit()
           .setOffsetMs(offsetMs)
-          .setHighestOffsetMs(Math.max(offsetMs, notebook.note.getHighestOffsetMs()));
+          .setHighestOffsetMs(Math.max(offsetMs, metadata.note.getHighestOffsetMs()));
     }
   }
 
@@ -383,8 +483,24 @@ final class Timekeeper {
       }
       return endOutage(outage, overdue);
     }
+<<<<<<< HEAD
     long aheadMs = doubt == null ? 0 : doubt.aheadMs();
     acceptJump(aheadMs);
+=======
+    if (needsFinalizing(doubt)) {
+      throw Refused.notNow("the shard " + problem());
+    }
+    long aheadMs = doubt.aheadMs();
+    boolean mayHavePassed = doubt.isOutage() && aheadMs > 0;
+    if (mayHavePassed && overdue == OverdueSteps.PAY) {
+      metadata.edit().setElapsedMs(metadata.note.getElapsedMs() + aheadMs);
+    } else if (!mayHavePassed || overdue == OverdueSteps.POSTPONE) {
+      moveDate(aheadMs);
+    } else {
+      throw Refused.invalid("the shard " + problem());
+    }
+    doubt = null;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     return aheadMs;
   }
 

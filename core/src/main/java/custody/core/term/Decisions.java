@@ -1,5 +1,7 @@
 package custody.core.term;
 
+import static custody.core.zone.Parcels.isReclaim;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.CustodyRecord;
@@ -21,7 +23,7 @@ import custody.core.log.ReceiveJobs;
 import custody.core.log.SettleJobs;
 import custody.core.workers.AwaitedRehearsals;
 import custody.core.workers.Footprints;
-import custody.core.workers.Vacancies;
+import custody.core.workers.FreeCapacity;
 import custody.core.workers.WorkerPool;
 import custody.core.zone.Governance;
 import custody.core.zone.Job;
@@ -57,7 +59,7 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
    * Null if the envelopes are malformed. Each replica checks that they are certified. The command
    * is void if it leaves rehearsals pending.
    *
-   * @throws Refused if it is not yet known whether there is room for them
+   * @throws Refused if it is not yet known whether there is room for them, or a state is needed
    */
   public Command.@Nullable Builder receive(
       Envelopes envelopes, Rulings rulings, AwaitedRehearsals rehearsals) {
@@ -71,11 +73,30 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
             .setIfOtherBranch("this zone has another branch of the job's chain")
             .setIfWrongState("the state does not match its seal");
     try {
+<<<<<<< HEAD
       judge(envelopes, rulings, rehearsals, run);
+=======
+      requireCopies(envelopes);
+      judge(envelopes, rulings, run);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     } catch (LineageException | InvalidProtocolBufferException _) {
       return null;
     }
     return Command.newBuilder().setReceive(run);
+  }
+
+  /** T12: a Seal that has its verdict needs no copy, since an Admit has used that up. */
+  private void requireCopies(Envelopes envelopes) throws InvalidProtocolBufferException {
+    for (int offset = 0; offset < envelopes.getParcelsCount(); offset++) {
+      if (envelopes.getParcels(offset).getFromCopy()) {
+        CustodyRecord seal = CustodyRecord.parseFrom(envelopes.getSeals().getRecords(offset));
+        if (!zone.format().has(5)
+            || (zone.copies().sealedBy(seal) == null
+                && zone.jobs().find(seal.getJob()).judgedEpoch() < seal.getEpoch())) {
+          throw Refused.notNow(zone.name() + " lacks a standby copy; send the states");
+        }
+      }
+    }
   }
 
   /** Rules see only a job's kind, labels and sender, which neighbours in a run mostly share. */
@@ -84,22 +105,38 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
       throws InvalidProtocolBufferException {
     Head like = null;
     String byRule = null;
+<<<<<<< HEAD
     Vacancies vacancies = workers.vacancies();
     BitSet paying = BitSet.valueOf(envelopes.getPaying().asReadOnlyByteBuffer());
+=======
+    FreeCapacity freeCapacity = workers.freeCapacity();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     for (int offset = 0; offset < envelopes.getParcelsCount(); offset++) {
       ByteString bytes = envelopes.getSeals().getRecords(offset);
       Parcel parcel = envelopes.getParcels(offset);
       CustodyRecord seal = CustodyRecord.parseFrom(bytes);
       if (like == null
+<<<<<<< HEAD
           || parcel.hasState() != envelopes.getParcels(offset - 1).hasState()
           || !areAlike(like, seal)) {
+=======
+          || isReclaim(parcel) != isReclaim(envelopes.getParcels(offset - 1))
+          || !areAlike(like, CustodyRecord.parseFrom(bytes))) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         like = Succession.headAfter(null, HashedRecord.parse(bytes));
         byRule = rulings.objectionTo(like);
         if (byRule == null) {
-          byRule = zone.routing().objectionToArrival(like.getZone(), !parcel.hasState());
+          byRule = zone.routing().objectionToArrival(like.getZone(), isReclaim(parcel));
         }
       }
+      if (parcel.getState().size() >= Store.LEAST_LARGE_BYTES && hasVerdict(bytes)) {
+        // The Seal keeps that verdict, so its state need not enter the log again.
+        run.addRefusals("this is a repeat").addWorkers("");
+        run.getEnvelopesBuilder().setParcels(offset, Parcel.getDefaultInstance());
+        continue;
+      }
       long footprint = Footprints.toStart(parcel.getState().size(), parcel.getFootprintBytes());
+<<<<<<< HEAD
       String kind = like.getKind();
       boolean isPaying = paying.get(offset);
       String worker = "";
@@ -123,6 +160,13 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
             isPaying && vacancies.includeUnsound(kind, footprint)
                 ? WorkerPool.unsoundMessage(zone.name(), kind)
                 : WorkerPool.fullMessage(zone.name());
+=======
+      String worker = byRule == null ? freeCapacity.choose(like.getKind(), footprint) : "";
+      boolean isFull = byRule == null && worker.isEmpty() && workers.has(like.getKind());
+      if (isFull && freeCapacity.areInDoubt()) {
+        freeCapacity.cancel();
+        throw Refused.unavailable(zone.name() + " has yet to hear how much room its workers have");
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       }
       run.addRefusals(Objects.requireNonNullElse(refusal, "")).addWorkers(worker);
       if (refusal != null) {
@@ -132,6 +176,12 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
     if (rehearsals.arePending()) {
       vacancies.cancel();
     }
+  }
+
+  private boolean hasVerdict(ByteString sealBytes) {
+    HashedRecord seal = HashedRecord.parse(sealBytes);
+    Job job = zone.jobs().findActive(seal.record().getJob());
+    return job != null && zone.history().verdictOn(job, seal, zone.archive()) >= 0;
   }
 
   /** Notes how big the jobs that were admitted will be, once they have been replayed. */

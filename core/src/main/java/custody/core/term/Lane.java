@@ -1,7 +1,10 @@
 package custody.core.term;
 
-/** One of the two streams to a peer. A backlog or a big state holds up only the bulk one. */
+/** A class of calls to a peer. None waits behind the calls of a class that is listed after it. */
 public enum Lane {
   EXPRESS,
-  BULK
+  /** Backlogs and big states. */
+  BULK,
+  /** Work that nobody waits for. It gets only what the others leave of a link. */
+  BACKGROUND
 }

@@ -19,6 +19,11 @@ public interface ZoneHost extends Host {
   /** Returns false if the message was dropped at once. */
   boolean toPeer(String zone, Lane lane, PeerCall call);
 
+  /** What waits to leave for that zone. */
+  default SendQueue sendQueue(String zone) {
+    return SendQueue.UNKNOWN;
+  }
+
   /** Runs the action once later messages on this lane can overtake none that it has taken. */
   default void afterDelivery(String zone, Lane lane, Runnable action) {
     action.run();

@@ -5,19 +5,32 @@ import static custody.core.workers.WorkerLink.CANNOT_PAY;
 
 import custody.api.DrainInfo;
 import custody.api.Footprint;
+<<<<<<< HEAD
+=======
+import custody.api.Head;
+import custody.api.Shards;
+import custody.api.Stop;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.core.Sidework;
 import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.rows.JobRow;
 import custody.core.zone.Job;
+<<<<<<< HEAD
 import java.util.ArrayDeque;
+=======
+import custody.core.zone.JobCursor;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+<<<<<<< HEAD
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Predicate;
+=======
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import org.jspecify.annotations.Nullable;
 
 /** Takes jobs, with their states, from a worker that is leaving, cannot pay or has too many. */
@@ -63,11 +76,11 @@ final class Handovers {
   /** One pass over a worker's jobs. */
   private static final class Pass {
     final Cause cause;
-    final Queue<Job> jobs;
+    final JobCursor jobs;
     int runs;
     long nextRunMs = Long.MIN_VALUE;
 
-    Pass(Cause cause, Queue<Job> jobs) {
+    Pass(Cause cause, JobCursor jobs) {
       this.cause = cause;
       this.jobs = jobs;
     }
@@ -209,22 +222,24 @@ final class Handovers {
   }
 
   private void begin(WorkerLink worker, Cause cause) {
-    passes.put(worker, new Pass(cause, scheduler.placements.jobsOf(worker)));
+    var jobs = new JobCursor(pool.state.jobs());
+    jobs.restart();
+    passes.put(worker, new Pass(cause, jobs));
   }
 
   private boolean isOver(WorkerLink from, Pass pass) {
     if (!pool.isLive(from) || (from.leaving && pass.cause != Cause.LEAVING)) {
-      pass.jobs.clear();
+      pass.jobs.stop();
     }
     int places = pass.cause.runsAtOnce - pass.runs;
     for (; places > 0 && mayStartRun(pass); places--) {
       startRun(from, pass);
     }
-    return pass.jobs.isEmpty() && pass.runs == 0;
+    return pass.jobs.isDone() && pass.runs == 0;
   }
 
   private boolean mayStartRun(Pass pass) {
-    return !pass.jobs.isEmpty() && nowMs() >= pass.nextRunMs && stoppedBytes < STOPPED_BYTES;
+    return !pass.jobs.isDone() && nowMs() >= pass.nextRunMs && stoppedBytes < STOPPED_BYTES;
   }
 
   private void startRun(WorkerLink from, Pass pass) {
@@ -232,18 +247,21 @@ final class Handovers {
     var rows = new ArrayList<JobRow>();
     var heirs = new ArrayList<String>();
     long bytes = 0;
-    for (int seen = 0; seen < RUN_JOBS && bytes < RUN_BYTES && !pass.jobs.isEmpty(); seen++) {
-      Job job = pass.jobs.remove();
+    int seen = 0;
+    for (int slots = Sweep.SLICE_JOBS; slots > 0 && seen < RUN_JOBS && bytes < RUN_BYTES; slots--) {
+      Job job = pass.jobs.isDone() ? null : pass.jobs.next();
       Placement placement = scheduler.placements.get(job);
-      if (placement == null || !placement.worker.equals(from) || scheduler.isBusy(job)) {
+      if (job == null || placement == null || !placement.worker.equals(from)) {
         continue;
       }
+      seen++;
       // It pays where it is, and would pay nowhere until the sink had its Reassign.
-      if (pass.cause == Cause.UNEVEN && !scheduler.sink.canConfirm(job)) {
+      if ((pass.cause == Cause.UNEVEN && !scheduler.sink.canConfirm(job))
+          || scheduler.isBusy(job)) {
         continue;
       }
       JobRow row = job.row();
-      WorkerLink heir = scheduler.hasRoom(job) ? heir(row, placement, pass.cause, bytes) : null;
+      WorkerLink heir = scheduler.mayReassign(job) ? heir(row, placement, pass.cause, bytes) : null;
       // With no heir, a leaving worker's state is still stored, which spares the next a replay.
       if (heir != null || pass.cause == Cause.LEAVING) {
         jobs.add(job);
@@ -255,13 +273,17 @@ final class Handovers {
         heir.load.promise(placement.bytes);
       }
     }
-    pass.nextRunMs = nowMs() + pass.cause.pauseMs;
+    pass.nextRunMs = nowMs() + (seen > 0 ? pass.cause.pauseMs : 0);
+    if (seen == 0 && !pass.jobs.isDone()) {
+      pool.host.askForTurn();
+    }
     if (!jobs.isEmpty()) {
       pass.runs++;
       long runBytes = bytes;
       stoppedBytes += runBytes;
       scheduler.stop(
           jobs,
+          _ -> Stop.newBuilder(),
           run ->
               sidework.run(
                   rows.size(),
@@ -323,16 +345,20 @@ final class Handovers {
       Cause cause,
       Runnable onLogged) {
     var commands = new ArrayList<Command.Builder>();
+    var assignments = new Assignments(pool.state);
     for (int i = 0; i < rows.size(); i++) {
+      Head head = rows.get(i).getHead();
       Checkpoint checkpoint = checkpoints.get(i);
       if (checkpoint.getStep() > 0) {
-        commands.add(Stops.storing(rows.get(i), checkpoint));
+        commands.add(Stops.storing(head.getJob(), head.getEpoch(), checkpoint));
       }
       // A move may have asked for the job meanwhile, and it names this epoch.
       if (!heirs.get(i).isEmpty() && scheduler.stops.isIn(run.jobs().get(i), run)) {
-        commands.add(scheduler.assignment(rows.get(i), heirs.get(i), cause.reason));
+        assignments.add(
+            head.getJob(), head.getEpoch(), rows.get(i).getWorker(), heirs.get(i), cause.reason);
       }
     }
+    commands.addAll(assignments.take());
     if (commands.isEmpty()) {
       onLogged.run();
       return;
@@ -345,7 +371,7 @@ final class Handovers {
   private void end(Pass pass, StoppedRun run, long runBytes) {
     stoppedBytes -= runBytes;
     scheduler.release(run);
-    if (--pass.runs == 0 && pass.jobs.isEmpty() && pass.cause == Cause.CUT_OFF) {
+    if (--pass.runs == 0 && pass.jobs.isDone() && pass.cause == Cause.CUT_OFF) {
       onChange(true);
     }
   }

@@ -84,6 +84,11 @@ final class Load {
     promisedBytes = Math.max(0, promisedBytes - bytes);
   }
 
+  /** No job counts as started until it is listed. */
+  void onListBegun() {
+    startedBytes = 0;
+  }
+
   void onStarted(long bytes) {
     startedBytes += bytes;
   }

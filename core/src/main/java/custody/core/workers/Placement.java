@@ -7,11 +7,13 @@ final class Placement {
   final long epoch;
   long bytes;
 
-  /** Whether the worker is known to have it. */
-  boolean started;
+  /** How many lists of its jobs the worker had begun by then. */
+  private final int lists;
 
-  /** When the wait in its Start ends, by the leader's monotonic clock. */
-  long wakesAtMs = Long.MIN_VALUE;
+  private boolean started;
+
+  /** {@link WorkerPool#codeChanges} at its Start. */
+  int codeChanges;
 
   /** Why it has failed, if it has. This may quote its state. */
   String problem = "";
@@ -23,10 +25,25 @@ final class Placement {
     this.worker = worker;
     this.epoch = epoch;
     this.bytes = bytes;
+    this.lists = worker.lists;
+  }
+
+  /** Whether the worker has begun a list since, and the job has not been in that. */
+  boolean isOutdated() {
+    return lists != worker.lists;
+  }
+
+  /** Whether the worker is known to have it. */
+  boolean isStarted() {
+    return started && !isOutdated();
+  }
+
+  void onStarted() {
+    started = true;
   }
 
   boolean hasFailed() {
-    return !problem.isEmpty();
+    return !problem.isEmpty() && !isOutdated();
   }
 
   /** R16: what a caller from this zone, or from another site, is told. */

@@ -1,19 +1,14 @@
 package custody.core.workers;
 
 import custody.core.zone.Job;
-import custody.core.zone.Jobs;
 import custody.core.zone.Notes;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Which job is on which worker. It keeps each worker's counts. */
 final class Placements {
-  private final Jobs jobs;
   private final Notes.Column<Placement> byJob;
 
-  Placements(Jobs jobs, Notes notes) {
-    this.jobs = jobs;
+  Placements(Notes notes) {
     this.byJob = notes.newColumn();
   }
 
@@ -24,19 +19,14 @@ final class Placements {
   /** The job's placement, if this worker has started that epoch of it. */
   @Nullable Placement startedAt(Job job, WorkerLink worker, long epoch) {
     Placement at = byJob.get(job);
-    return at != null && at.started && at.worker.equals(worker) && at.epoch == epoch ? at : null;
+    return at != null && at.isStarted() && at.worker.equals(worker) && at.epoch == epoch
+        ? at
+        : null;
   }
 
-  /** By its id, since a worker that was forgotten comes back as a new link. */
-  Queue<Job> jobsOf(WorkerLink worker) {
-    var found = new ArrayDeque<Job>();
-    for (Job job : jobs.activeJobs()) {
-      Placement placement = byJob.get(job);
-      if (placement != null && placement.worker.id.equals(worker.id)) {
-        found.add(job);
-      }
-    }
-    return found;
+  boolean isStarted(@Nullable Job job) {
+    Placement placement = byJob.get(job);
+    return placement != null && placement.isStarted();
   }
 
   Placement add(Job job, WorkerLink worker, long bytes) {
@@ -49,7 +39,7 @@ final class Placements {
   }
 
   void start(Placement placement) {
-    placement.started = true;
+    placement.onStarted();
     placement.worker.jobs++;
     placement.worker.load.onStarted(placement.bytes);
   }
@@ -76,10 +66,16 @@ final class Placements {
   private static void uncount(@Nullable Placement placement) {
     if (placement != null) {
       placement.worker.placed--;
+<<<<<<< HEAD
       placement.worker.jobs -= placement.started ? 1 : 0;
       placement.worker.failed.remove(placement.job);
       placement.worker.record.onLeft(placement.job);
       placement.worker.load.onRemoved(placement.bytes, placement.started);
+=======
+      placement.worker.jobs -= placement.isStarted() ? 1 : 0;
+      placement.worker.failed -= placement.hasFailed() ? 1 : 0;
+      placement.worker.load.onRemoved(placement.bytes, placement.isStarted());
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
   }
 }

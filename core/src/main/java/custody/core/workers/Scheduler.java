@@ -1,10 +1,12 @@
 package custody.core.workers;
 
 import com.google.protobuf.ByteString;
+import custody.api.JobReport;
 import custody.api.Order;
 import custody.api.RecordType;
 import custody.api.Start;
-import custody.core.log.AssignJob;
+import custody.api.Stop;
+import custody.core.Store;
 import custody.core.log.Command;
 import custody.core.log.Quarantine;
 import custody.core.log.SaltJob;
@@ -16,6 +18,7 @@ import custody.core.zone.Notes;
 import custody.core.zone.ZoneState;
 import custody.lineage.Hashes;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class Scheduler {
   private static final int STOP_TIMEOUT_MS = 100;
 
+<<<<<<< HEAD
   /** More than two answers of the sink differ about the time, unless its date was set. */
   private static final int OVERSLEEP_MS = 3000;
 
@@ -38,6 +42,8 @@ final class Scheduler {
   /** Each try costs a record, so the rest go slowly, to all such workers together. */
   private static final int TRIES_PER_LOOK = 4;
 
+=======
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private static final int LOOK_FOR_ROOM_MS = 500;
   private static final int LOOK_FOR_ROOM_JOBS = 1024;
 
@@ -47,9 +53,12 @@ final class Scheduler {
   /** So much may go to any worker, however far behind the others are. */
   private static final int LEAST_UNOBEYED_BYTES = 32 << 10;
 
+  /** Reading so much of stored states keeps the loop for about 10 ms. */
+  private static final int STATE_BYTES_PER_TURN = 4 << 20;
+
   final Placements placements;
   final Stops stops;
-  final Trials trials = new Trials();
+  final Trials trials;
 
   private final long term;
   private final WorkerPool pool;
@@ -65,11 +74,21 @@ final class Scheduler {
   /** Jobs to leave alone until a command about them has been applied. */
   private final Set<String> setAside = new HashSet<>();
 
+<<<<<<< HEAD
   /** Failed jobs on suspected workers, which no other worker could have, longest waiting first. */
   private final Set<String> toTryElsewhere = new LinkedHashSet<>();
 
   private int triesLeft;
+=======
+  private final Sweep sweep;
+  private final Assignments assignments;
+
+  /** The jobs in {@link #assignments}. */
+  private final List<String> assigned = new ArrayList<>();
+
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private long runs;
+  private long stateBytesThisTurn;
   private long unobeyedBytes;
 
   /** The part of that which waits in the streams of workers that have been dropped. */
@@ -77,6 +96,7 @@ final class Scheduler {
 
   private long lookForRoomMs = Long.MIN_VALUE;
   private int withoutRoomAtLastLook;
+  private long signedForShards;
 
   Scheduler(
       long term, WorkerPool pool, Notes notes, SinkView sink, IntFunction<ByteString> randomBytes) {
@@ -84,8 +104,12 @@ final class Scheduler {
     this.pool = pool;
     this.state = pool.state;
     this.sink = sink;
+    this.signedForShards = sink.shardsItMaySignFor();
     this.randomBytes = randomBytes;
-    this.placements = new Placements(state.jobs(), notes);
+    this.placements = new Placements(notes);
+    this.trials = new Trials(state.jobs());
+    this.sweep = new Sweep(pool);
+    this.assignments = new Assignments(state);
     this.stops = new Stops(notes);
     state.workers().quarantined().keySet().forEach(this::review);
     state
@@ -100,6 +124,10 @@ final class Scheduler {
 
   void review(String id) {
     review(state.jobs().find(id));
+  }
+
+  void reviewAll() {
+    sweep.restart();
   }
 
   /** Why no worker may be given the job, if that is so. */
@@ -119,18 +147,25 @@ final class Scheduler {
     return job.holds(epoch) && job.worker().equals(worker.id);
   }
 
+<<<<<<< HEAD
   /** Whether the job may get another worker: by Z2, and by R10 and what the sink has confirmed. */
   boolean hasRoom(Job job) {
     return sink.maySign(job)
         ? job.hasRoom() || Confirmations.hasRoom(sink.row(job))
         : sink.keepsEpoch(job);
+=======
+  /** Z2, and R10 by what the sink has confirmed. */
+  boolean mayReassign(Job job) {
+    return sink.maySign(job) && (job.hasRoom() || Confirmations.hasRoom(sink.row(job)));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   boolean isBusy(Job job) {
     return stops.has(job) || setAside.contains(job.id());
   }
 
-  StoppedRun stop(List<Job> jobs, Consumer<StoppedRun> onStopped) {
+  StoppedRun stop(
+      List<Job> jobs, IntFunction<Stop.Builder> options, Consumer<StoppedRun> onStopped) {
     ByteString token = ByteString.copyFromUtf8(term + "." + ++runs);
     var run = new StoppedRun(jobs, token, pool.host.monotonicMs() + STOP_TIMEOUT_MS, onStopped);
     for (Job job : run.jobs()) {
@@ -138,10 +173,26 @@ final class Scheduler {
         run.unsalted++;
         pool.proposals.submit(salting(job), _ -> stops.onSalted(run));
       }
-      stops.add(run, job, takeAway(job, token), sink.hasAllOf(job));
+      boolean asked = takeAway(job, token, options.apply(run.slots.size()));
+      stops.add(run, job, asked, sink.hasAllOf(job));
     }
     stops.await(run);
     return run;
+  }
+
+  /**
+   * The worker has kept a job that it was asked to stop. It may keep it only if that is in time.
+   */
+  void onDeclined(WorkerLink worker, @Nullable Job job, JobReport report) {
+    if (job != null
+        && isRightful(job, worker, report.getEpoch())
+        && worker.isReady()
+        && stops.decline(job, report)) {
+      pool.footprints().hear(job, report.getFootprintBytes());
+      placements.start(placements.add(job, worker, pool.footprints().of(job)));
+    } else if (job == null || placements.startedAt(job, worker, report.getEpoch()) == null) {
+      worker.stop(report.getJob(), report.getEpoch(), report.getToken());
+    }
   }
 
   void release(StoppedRun run) {
@@ -155,10 +206,14 @@ final class Scheduler {
 
   /** Returns whether a worker was told. One that is not ready is told when its inventory comes. */
   boolean takeAway(Job job, ByteString token) {
+    return takeAway(job, token, Stop.newBuilder());
+  }
+
+  private boolean takeAway(Job job, ByteString token, Stop.Builder options) {
     Placement placement = placements.remove(job);
-    boolean told = placement != null && placement.started && placement.worker.isReady();
+    boolean told = placement != null && placement.isStarted() && placement.worker.takesStops();
     if (placement != null && told) {
-      placement.worker.stop(job.id(), placement.epoch, token);
+      placement.worker.stop(job.id(), placement.epoch, token, options);
       trials.callOff(job.id(), placement.worker);
     }
     return told;
@@ -170,8 +225,8 @@ final class Scheduler {
     String chosen = pool.choose(job, bytes);
     if (chosen.isEmpty()) {
       pool.unplaced.add(job.id(), job.kind(), bytes, pool.has(job.kind()));
-    } else if (hasRoom(job)) {
-      decide(job, assignment(job.row(), chosen, why));
+    } else if (mayReassign(job)) {
+      assign(job, chosen, why);
     }
   }
 
@@ -184,18 +239,23 @@ final class Scheduler {
             shard,
             failed.bytes,
             it ->
+<<<<<<< HEAD
                 !it.equals(failed.worker)
                     && it.isReady()
                     && mayTry(it, job)
                     && it.rank(job.kind(), shard) <= failed.worker.rank(job.kind(), shard));
     if (other == null || !hasRoom(job)) {
+=======
+                !it.equals(failed.worker) && it.isReady() && !it.failingKinds.contains(job.kind()));
+    if (other == null || !mayReassign(job)) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       return false;
     }
     triesLeft -= other.record.tried(job.kind()).size() < FIRST_TRIES ? 0 : 1;
     failed.worker.record.noteTried(job.kind(), job.id());
     other.record.noteTried(job.kind(), job.id());
     other.load.promise(failed.bytes);
-    decide(job, assignment(job.row(), other.id, "failed its step"));
+    assign(job, other.id, "failed its step");
     return true;
   }
 
@@ -207,6 +267,7 @@ final class Scheduler {
 
   /** Call this when a worker's rank may have changed. */
   void reviewFailed() {
+<<<<<<< HEAD
     toTryElsewhere.forEach(this::review);
   }
 
@@ -220,6 +281,32 @@ final class Scheduler {
                 .setKeepsEpoch(state.restoration().isRestored() && state.format().has(6))
                 .setWorker(chosen)
                 .setReason("worker " + row.getWorker() + " " + why));
+=======
+    for (WorkerLink worker : pool.all()) {
+      if (worker.failed > 0 && !worker.failingKinds.isEmpty()) {
+        reviewAll();
+      }
+    }
+  }
+
+  private void assign(Job job, String chosen, String why) {
+    if (trySetAside(job)) {
+      assignments.add(job.id(), job.epoch(), job.worker(), chosen, why);
+      assigned.add(job.id());
+    }
+  }
+
+  private void logAssignments() {
+    if (assigned.isEmpty()) {
+      return;
+    }
+    List<String> jobs = List.copyOf(assigned);
+    assigned.clear();
+    List<Command.Builder> commands = assignments.take();
+    Command.Builder last = commands.removeLast();
+    commands.forEach(pool.proposals::submit);
+    pool.proposals.submit(last, _ -> jobs.forEach(this::onDecided));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Has the log keep the job from every worker or, with no problem, let it run again. */
@@ -234,8 +321,12 @@ final class Scheduler {
         });
   }
 
+  private boolean trySetAside(Job job) {
+    return !stops.has(job) && setAside.add(job.id());
+  }
+
   void decide(Job job, Command.Builder command) {
-    if (!stops.has(job) && setAside.add(job.id())) {
+    if (trySetAside(job)) {
       pool.proposals.submit(command, _ -> onDecided(job.id()));
     }
   }
@@ -243,6 +334,10 @@ final class Scheduler {
   void tick() {
     long nowMs = pool.host.monotonicMs();
     stops.expire(nowMs);
+    if (signedForShards != sink.shardsItMaySignFor()) {
+      signedForShards = sink.shardsItMaySignFor();
+      reviewAll();
+    }
     Set<String> withoutRoom = pool.unplaced.withoutRoom;
     // Once some have found room the rest may too, and must not be reported as lacking it.
     if (nowMs >= lookForRoomMs || withoutRoom.size() < withoutRoomAtLastLook) {
@@ -255,20 +350,56 @@ final class Scheduler {
   }
 
   void flush() {
+    stateBytesThisTurn = 0;
     unobeyedBytes = 0;
     abandonedBytes = 0;
     for (WorkerLink worker : pool.all()) {
       unobeyedBytes += worker.unobeyedBytes();
       abandonedBytes += pool.isLive(worker) ? 0 : worker.unobeyedBytes();
     }
+    for (WorkerLink worker : pool.all()) {
+      startDeferred(worker.deferredMoves);
+    }
     while (!toReview.isEmpty()) {
       bringInLine(toReview.remove());
     }
+    int starting = setAside.size();
     for (WorkerLink worker : pool.all()) {
+      startDeferred(worker.deferredOthers);
       for (String job = trials.next(worker); job != null; job = trials.next(worker)) {
         bringInLine(state.jobs().find(job));
       }
+      starting += worker.isReady() && pool.isLive(worker) ? worker.placed - worker.jobs : 0;
     }
+    if (!sweep.isDone()) {
+      sweep.takeTurn(starting, this::reassignsOnReview);
+    }
+    if (sweep.isDone()) {
+      pool.onPlaced();
+    }
+    logAssignments();
+  }
+
+  /** Tries a slice of them in each turn, for as long as any starts. */
+  private void startDeferred(DeferredStarts deferred) {
+    int before = deferred.mayStart ? deferred.jobs.size() : 0;
+    for (int left = Math.min(before, Sweep.GROUP_JOBS); left > 0 && !isTurnFull(); left--) {
+      bringInLine(state.jobs().find(deferred.jobs.removeFirst()));
+    }
+    deferred.mayStart = deferred.jobs.size() < before || (before > 0 && isTurnFull());
+    if (deferred.mayStart) {
+      pool.host.askForTurn();
+    }
+  }
+
+  private boolean isTurnFull() {
+    return stateBytesThisTurn >= STATE_BYTES_PER_TURN;
+  }
+
+  private boolean reassignsOnReview(Job job) {
+    int before = assigned.size();
+    bringInLine(job);
+    return assigned.size() > before;
   }
 
   /**
@@ -299,12 +430,16 @@ final class Scheduler {
     boolean quarantined = quarantineOf(id) != null;
     Placement placement = placements.get(job);
     pool.unplaced.remove(id);
+<<<<<<< HEAD
     toTryElsewhere.remove(id);
     keepRoomIfSealed(job);
     if (placement != null
         && (quarantined
             || !isRightful(job, placement.worker, placement.epoch)
             || oversleeps(job, placement))) {
+=======
+    if (placement != null && (quarantined || !isRightful(job, placement.worker, placement.epoch))) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       takeAway(job, ByteString.EMPTY);
     }
     if (job.standing() != JobRow.Standing.HELD) {
@@ -320,27 +455,44 @@ final class Scheduler {
     }
   }
 
-  /**
-   * R12: a job that started before the sink confirmed it may have a due time from a newer date than
-   * this zone had heard. The confirmation brings that date, and the job then starts again.
-   */
-  private boolean oversleeps(Job job, Placement placement) {
-    long soonMs = pool.host.monotonicMs() + OVERSLEEP_MS;
-    return placement.wakesAtMs > soonMs
-        && placement.wakesAtMs > soonMs + sink.waitMs(job.id(), job.stay().getDueMs());
+  /** Drops a placement that its worker's list lacked, or whose worker has been forgotten. */
+  private @Nullable Placement validPlacement(Job job, @Nullable WorkerLink worker) {
+    Placement placement = placements.get(job);
+    if (placement != null
+        && (!placement.worker.equals(worker)
+            || (placement.worker.isReady() && placement.isOutdated()))) {
+      placements.remove(job);
+      return null;
+    }
+    return placement;
+  }
+
+  private void restartIfCodeChanged(Job job) {
+    Placement placement = placements.get(job);
+    if (placement != null && placement.hasFailed() && placement.codeChanges != pool.codeChanges()) {
+      takeAway(job, ByteString.EMPTY);
+    }
   }
 
   private void place(Job job) {
+<<<<<<< HEAD
     Placement placement = placements.get(job);
     if (placement != null && placement.started && pool.isLive(placement.worker)) {
       if (placement.hasFailed()
           && placement.worker.record.isSuspected(job.kind())
           && !tryElsewhere(job, placement)) {
         toTryElsewhere.add(job.id());
+=======
+    WorkerLink worker = pool.get(job.worker());
+    restartIfCodeChanged(job);
+    Placement placement = validPlacement(job, worker);
+    if (placement != null && placement.isStarted() && pool.isLive(placement.worker)) {
+      if (placement.hasFailed() && placement.worker.failingKinds.contains(job.kind())) {
+        var _ = tryElsewhere(job, placement);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       }
       return;
     }
-    WorkerLink worker = pool.get(job.worker());
     if (worker == null || !pool.isLive(worker)) {
       boolean died = !job.worker().isEmpty() && (worker == null || !worker.leaving);
       if (died) {
@@ -367,15 +519,22 @@ final class Scheduler {
     String id = job.id();
     Stay stay = job.stay();
     boolean trial = trials.isSuspect(id) && worker.answersTrials();
+    boolean endsMove = job.type() == RecordType.ADMIT || job.type() == RecordType.RETURN;
+    DeferredStarts deferred = endsMove ? worker.deferredMoves : worker.deferredOthers;
     if (stay.getSalt().isEmpty()) {
       decide(job, salting(job));
     } else if (isBehind(worker, job)) {
-      worker.deferred.add(id);
+      deferred.jobs.add(id);
+    } else if (isTurnFull() && job.stateBytes() >= Store.LEAST_LARGE_BYTES) {
+      deferred.jobs.add(id);
+      deferred.mayStart = true;
+      pool.host.askForTurn();
     } else if (!trial || trials.begin(id, worker)) {
       boolean isTest = worker.record.onStart(job.kind(), id);
       long waitMs = isTest ? 0 : sink.waitMs(id, stay.getDueMs());
       placements.start(placement);
-      placement.wakesAtMs = pool.host.monotonicMs() + waitMs;
+      placement.codeChanges = pool.codeChanges();
+      stateBytesThisTurn += job.stateBytes();
       unobeyedBytes -= worker.unobeyedBytes();
       worker.order(
           Order.newBuilder()
@@ -389,10 +548,19 @@ final class Scheduler {
                       .setStep(stay.getStep())
                       .setLastStep(sink.lastStep(job))
                       .setSalt(stay.getSalt())
+<<<<<<< HEAD
                       .setWaitMs(waitMs)
                       .setDueMs(stay.getDueMs())
                       .setFootprintBytes(placement.bytes)
                       .setTrial(trial || (isTest && worker.answersTrials()))));
+=======
+                      .setWaitMs(sink.waitMs(id, stay.getDueMs()))
+                      .setDueMs(stay.getDueMs())
+                      .setFootprintBytes(placement.bytes)
+                      .addAllUnacceptedVersions(
+                          state.workers().unacceptedVersions(worker.id, job.kind()))
+                      .setTrial(trial)));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       unobeyedBytes += worker.unobeyedBytes();
     }
   }

@@ -37,6 +37,11 @@ public final class StoppedRun {
     return jobs;
   }
 
+  /** Whether the job at this index was about to pay, and so is still running. Ask this first. */
+  public boolean wasDeclined(int index) {
+    return slots.get(index).declined;
+  }
+
   /**
    * One for each job, to seal it with. It has a state only if the sink confirmed that state. Call
    * this once, when the run has stopped. It hashes the states, on any thread.

@@ -6,7 +6,6 @@ import custody.api.Limits;
 import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.log.StoreCheckpoint;
-import custody.core.rows.JobRow;
 import custody.core.zone.Job;
 import custody.core.zone.Notes;
 import custody.lineage.Hashes;
@@ -22,18 +21,24 @@ final class Stops {
     private final StoppedRun run;
     private String worker = "";
     private long epoch;
+    private long storedStep;
     private ByteString salt = ByteString.EMPTY;
     private boolean opened;
     private @Nullable JobReport answer;
+    boolean declined;
 
     private Slot(StoppedRun run) {
       this.run = run;
     }
 
     Checkpoint checkpoint() {
-      return answer == null
-          ? Checkpoint.getDefaultInstance()
-          : proved(answer, salt).setStopped(opened && answer.getToken().equals(run.token)).build();
+      if (answer == null) {
+        return Checkpoint.getDefaultInstance();
+      }
+      // A state that the zone has stored already is neither hashed nor logged again.
+      Checkpoint.Builder handed =
+          answer.getStep() > storedStep ? proved(answer, salt) : Checkpoint.newBuilder();
+      return handed.setStopped(opened && answer.getToken().equals(run.token)).build();
     }
   }
 
@@ -67,6 +72,7 @@ final class Stops {
       run.unanswered++;
       slot.worker = job.worker();
       slot.epoch = job.epoch();
+      slot.storedStep = job.step();
       slot.salt = job.salt();
       slot.opened = opened;
     }
@@ -85,11 +91,29 @@ final class Stops {
       return;
     }
     if (report.getToken().equals(slot.run.token) || report.getToken().isEmpty()) {
-      slot.worker = "";
       slot.answer = report;
-      if (--slot.run.unanswered <= 0) {
-        over.add(slot.run);
-      }
+      onAnswered(slot);
+    }
+  }
+
+  /** Takes the job out of its run. Returns false if the run no longer waits for this answer. */
+  boolean decline(Job job, JobReport report) {
+    Slot slot = slots.get(job);
+    if (slot == null
+        || slot.run.told
+        || slot.worker.isEmpty()
+        || !report.getToken().equals(slot.run.token)) {
+      return false;
+    }
+    slot.declined = true;
+    onAnswered(slot);
+    return true;
+  }
+
+  private void onAnswered(Slot slot) {
+    slot.worker = "";
+    if (--slot.run.unanswered <= 0) {
+      over.add(slot.run);
     }
   }
 
@@ -111,12 +135,12 @@ final class Stops {
     return checkpoint;
   }
 
-  static Command.Builder storing(JobRow row, Checkpoint proved) {
+  static Command.Builder storing(String job, long epoch, Checkpoint proved) {
     return Command.newBuilder()
         .setCheckpoint(
             StoreCheckpoint.newBuilder()
-                .setJob(row.getHead().getJob())
-                .setEpoch(row.getHead().getEpoch())
+                .setJob(job)
+                .setEpoch(epoch)
                 .setState(proved.getState())
                 .setStateHash(proved.getStateHash())
                 .setStep(proved.getStep())

@@ -1,26 +1,40 @@
 package custody.core.workers;
 
-import custody.api.HeldJob;
-import custody.api.Inventory;
+import custody.core.zone.Jobs;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
+<<<<<<< HEAD
  * Finds a job that ends its worker's process. A dead worker's jobs start on trial, some hundreds at
  * a time. If that worker dies too, those that were on trial start one at a time on the next. Any
  * death would take some job's trial with it, so a job is blamed only at its second alone. That
  * trial waits until its worker has outlived the last one, which may have died of itself.
+=======
+ * Finds a job that ends its worker's process. A dead worker's jobs start on trial, a group at a
+ * time. If that worker dies too, those that were on trial start one at a time on the next. Any
+ * death would take some job's trial with it, so a job is blamed only at its second alone.
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
  *
  * <p>A replay may take minutes, and only its end clears a job. Meanwhile it soon gives up its place
  * to the next, unless one more death would have it blamed.
  */
 final class Trials {
-  static final int GROUP_JOBS = 512;
+  /**
+   * A large group starts sooner, but takes long to try one at a time. So a group is this share of
+   * the zone's jobs, within limits.
+   */
+  private static final int GROUPS = 128;
+
+  private static final int LEAST_GROUP_JOBS = 512;
+  private static final int MOST_GROUP_JOBS = 4096;
 
   /**
    * Every trial of a worker that has died unnoticed would seem to have killed it. A lone one begins
@@ -63,8 +77,16 @@ final class Trials {
 
   private final Map<String, Suspicion> suspects = new HashMap<>();
 
+<<<<<<< HEAD
   /** How long the last worker lasted that died with one job on trial. */
   private long fatalAgeMs;
+=======
+  private final Jobs jobs;
+
+  Trials(Jobs jobs) {
+    this.jobs = jobs;
+  }
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
   void suspect(String job) {
     suspects.putIfAbsent(job, Suspicion.ONE_OF_ALL);
@@ -115,18 +137,17 @@ final class Trials {
     return worker.docket.onTrial.remove(job);
   }
 
-  void onInventory(WorkerLink worker, Inventory inventory) {
-    Docket docket = worker.docket;
-    if (inventory.getComplete() && !docket.onTrial.isEmpty()) {
-      // Its reports, and its Starts, may have been lost with a stream.
-      var missing = new HashSet<>(docket.onTrial);
-      for (HeldJob held : inventory.getJobsList()) {
-        if (missing.remove(held.getJob()) && !held.getOnTrial()) {
-          onTried(held.getJob(), worker);
-        }
+  /** Call it after a worker's list, since Starts may have been lost with a stream. */
+  void callOffUnless(WorkerLink worker, Predicate<String> isListed) {
+    for (String job : List.copyOf(worker.docket.onTrial)) {
+      if (!isListed.test(job)) {
+        callOff(job, worker);
       }
-      missing.forEach(job -> callOff(job, worker));
     }
+  }
+
+  void onInventory(WorkerLink worker) {
+    Docket docket = worker.docket;
     docket.places.replaceAll((_, left) -> left - 1);
     docket.places.values().removeIf(left -> left == 0);
   }
@@ -151,6 +172,13 @@ final class Trials {
     return suspects.getOrDefault(job, Suspicion.ONE_OF_ALL);
   }
 
+<<<<<<< HEAD
+=======
+  private int groupJobs() {
+    return Math.clamp(jobs.countHeld() / GROUPS, LEAST_GROUP_JOBS, MOST_GROUP_JOBS);
+  }
+
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private boolean hasPlace(WorkerLink worker, Suspicion suspicion) {
     Docket docket = worker.docket;
     if (!worker.isReady()
@@ -158,7 +186,7 @@ final class Trials {
       return false;
     }
     return switch (suspicion) {
-      case ONE_OF_ALL -> docket.places.size() < (docket.latest == suspicion ? GROUP_JOBS : 1);
+      case ONE_OF_ALL -> docket.places.size() < (docket.latest == suspicion ? groupJobs() : 1);
       case ONE_OF_A_GROUP -> docket.places.isEmpty() && docket.awaitingGroup.isEmpty();
       case ALONE ->
           docket.onTrial.isEmpty()

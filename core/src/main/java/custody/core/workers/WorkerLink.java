@@ -1,16 +1,18 @@
 package custody.core.workers;
 
 import com.google.protobuf.ByteString;
-import custody.api.HeldJob;
 import custody.api.Inventory;
 import custody.api.Order;
 import custody.api.Stop;
 import custody.api.WorkerInfo;
 import custody.api.WorkerOrders;
 import java.util.ArrayDeque;
+<<<<<<< HEAD
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+=======
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -39,13 +41,16 @@ final class WorkerLink {
 
   final String id;
 
-  /** Jobs whose Start waits until the worker has taken in earlier ones. */
-  final Set<String> deferred = new LinkedHashSet<>();
+  /** Jobs that a move has stopped. They go first, since a takeover's jobs can wait for a minute. */
+  final DeferredStarts deferredMoves = new DeferredStarts();
+
+  final DeferredStarts deferredOthers = new DeferredStarts();
 
   final Load load = new Load();
   final OrderNumbers numbers = new OrderNumbers();
   Trials.Docket docket = new Trials.Docket();
   List<String> kinds = List.of();
+  private List<String> refusedKinds = List.of();
 
   final KindRecord record = new KindRecord();
 
@@ -68,6 +73,9 @@ final class WorkerLink {
 
   long silentMs;
 
+  /** For how long it has had no stream, since one that it had with this leader ended. */
+  long detachedMs;
+
   /** When its first inventory came, unless the log had it before this term, and its last. */
   long metMs = Long.MIN_VALUE;
 
@@ -83,17 +91,23 @@ final class WorkerLink {
   boolean changing;
 
   boolean leaving;
+  boolean answersQueries;
 
-  private final List<HeldJob> pages = new ArrayList<>();
+  /** How many lists of its jobs it has begun, and how many jobs the latest has had. */
+  int lists;
+
+  int listedJobs;
+
   private final Queue<Order> orders = new ArrayDeque<>();
   private final Queue<Sent> unobeyed = new ArrayDeque<>();
   private @Nullable Consumer<WorkerOrders> stream;
   private long unobeyedBytes;
   private boolean ready;
+  private boolean listing;
   private boolean heard;
   private boolean inventoryWanted;
   private boolean dismissed;
-  private boolean dismissalWanted;
+  private boolean hasNews;
 
   /** R14: a new worker has seen nothing, and would pay a restored sink's lost steps again. */
   private boolean marksWanted;
@@ -139,6 +153,7 @@ final class WorkerLink {
     return !heard && metMs == Long.MIN_VALUE;
   }
 
+<<<<<<< HEAD
   /** How long it is known to have lasted, up to {@link #STEADY_MS}. */
   long ageMs() {
     return heardMs - Math.max(metMs, heardMs - STEADY_MS);
@@ -153,6 +168,8 @@ final class WorkerLink {
     heard = true;
   }
 
+=======
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   /** Whether its jobs may soon need another worker. */
   boolean isInDoubt() {
     return leaving || !heard || !isAttached() || silentMs > DOUBT_AFTER_MS;
@@ -212,17 +229,22 @@ final class WorkerLink {
 
   void onTimePassed(long ms) {
     silentMs += ms;
+    detachedMs = heard && stream == null ? detachedMs + ms : 0;
     boolean isBetweenStreams = stream == null && unobeyedMs > 0;
     unobeyedMs += isBetweenStreams || !unobeyed.isEmpty() ? ms : 0;
   }
 
   void hear(Inventory inventory) {
     silentMs = 0;
+    detachedMs = 0;
     marksWanted = true;
-    kinds = inventory.getKindsList();
     protocol = inventory.getProtocol();
+<<<<<<< HEAD
     threadlessKinds = Set.copyOf(inventory.getThreadlessKindsList());
     stalledJobs = inventory.getStalledJobsList().stream().limit(MOST_STALLED_JOBS).toList();
+=======
+    answersQueries = inventory.getAnswersQueries();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     leaving |= inventory.getLeaving();
     unreachableShards = Math.max(0, inventory.getUnreachableShards());
     long bits = inventory.getUnreachableShardBits();
@@ -231,6 +253,15 @@ final class WorkerLink {
     clockMs =
         inventory.hasClockMs() ? OptionalLong.of(inventory.getClockMs()) : OptionalLong.empty();
     load.setRoom(inventory);
+  }
+
+  /** Says whether they have changed. */
+  boolean setKinds(WorkerInfo logged) {
+    boolean differ = !kinds.equals(logged.getKindsList());
+    kinds = logged.getKindsList();
+    hasNews |= !refusedKinds.equals(logged.getRefusedKindsList());
+    refusedKinds = logged.getRefusedKindsList();
+    return differ;
   }
 
   WorkerInfo.Builder describe(WorkerInfo logged) {
@@ -252,14 +283,19 @@ final class WorkerLink {
     ready = next != null;
     inventoryWanted = false;
     dismissed = false;
+<<<<<<< HEAD
     record.onOrdersLost();
     pages.clear();
+=======
+    listing = false;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     orders.clear();
     unobeyed.clear();
     inquiriesSent = inquiriesAnswered;
     unobeyedBytes = 0;
   }
 
+<<<<<<< HEAD
   /** It has ignored this leader's orders so far, so it must say again what it runs. */
   void overtake(Inventory obeyed, long term) {
     numbers.overtake(obeyed, term);
@@ -273,11 +309,31 @@ final class WorkerLink {
     if (pages.size() < mostJobs) {
       pages.addAll(page);
     }
+=======
+  void beginList(Consumer<WorkerOrders> from) {
+    attach(from);
+    listing = true;
+    lists++;
+    listedJobs = 0;
+    jobs = 0;
+    failed = 0;
+    load.onListBegun();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
-  /** A complete inventory, with the jobs of the pages that came before it. */
-  Inventory withPages(Inventory inventory) {
-    return pages.isEmpty() ? inventory : inventory.toBuilder().addAllJobs(pages).build();
+  boolean isListingOn(Consumer<WorkerOrders> candidate) {
+    return listing && isOn(candidate);
+  }
+
+  void endList() {
+    listing = false;
+    ready = true;
+    heard = true;
+  }
+
+  /** Whether it must be told to stop a job that it has. Otherwise its next list will show that. */
+  boolean takesStops() {
+    return ready || listing;
   }
 
   void order(Order.Builder builder) {
@@ -287,12 +343,15 @@ final class WorkerLink {
   }
 
   void stop(String job, long epoch, ByteString token) {
-    order(
-        Order.newBuilder().setStop(Stop.newBuilder().setJob(job).setEpoch(epoch).setToken(token)));
+    stop(job, epoch, token, Stop.newBuilder());
+  }
+
+  void stop(String job, long epoch, ByteString token, Stop.Builder options) {
+    order(Order.newBuilder().setStop(options.setJob(job).setEpoch(epoch).setToken(token)));
   }
 
   void dismiss() {
-    dismissalWanted |= !dismissed;
+    hasNews |= !dismissed;
     dismissed = true;
   }
 
@@ -312,12 +371,12 @@ final class WorkerLink {
       inquiriesAnswered = unobeyed.element().inquiries();
       unobeyedBytes -= unobeyed.remove().bytes();
     }
-    if (!orders.isEmpty() || !unobeyed.isEmpty()) {
+    if (listing || !orders.isEmpty() || !unobeyed.isEmpty()) {
       return;
     }
     // The worker may have jobs whose Starts are deferred, if its list was cut short.
-    boolean isExplained =
-        inventory.getCount() >= jobs && inventory.getCount() <= jobs + deferred.size();
+    int deferred = deferredMoves.jobs.size() + deferredOthers.jobs.size();
+    boolean isExplained = inventory.getCount() >= jobs && inventory.getCount() <= jobs + deferred;
     if (!ready || !isExplained) {
       ready = false;
       inventoryWanted = true;
@@ -328,15 +387,20 @@ final class WorkerLink {
   }
 
   void flush(long term, LongSupplier nextSequence, SinkView sink, long nowMs) {
+<<<<<<< HEAD
     long inquiries = sink.inquiries();
     while (stream != null
         && (inventoryWanted || dismissalWanted || inquiriesSent < inquiries || !orders.isEmpty())) {
+=======
+    while (stream != null && (inventoryWanted || hasNews || !orders.isEmpty())) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       var message =
           WorkerOrders.newBuilder()
               .setTerm(numbers.term(term))
               .setSequence(numbers.sequence(nextSequence.getAsLong()))
               .setSendInventory(inventoryWanted)
               .setSendPages(inventoryWanted)
+              .addAllRefusedKinds(refusedKinds)
               .setDismissed(dismissed);
       clockMs.ifPresent(thenMs -> message.setClockMs(thenMs + nowMs - heardMs));
       if (marksWanted) {
@@ -351,9 +415,14 @@ final class WorkerLink {
         message.addOrders(orders.remove());
       }
       inventoryWanted = false;
+<<<<<<< HEAD
       dismissalWanted = false;
       inquiriesSent = inquiries;
       unobeyed.add(new Sent(message.getSequence(), bytes, inquiries));
+=======
+      hasNews = false;
+      unobeyed.add(new Sent(message.getSequence(), bytes));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       stream.accept(message.build());
     }
   }

@@ -1,9 +1,14 @@
 package custody.core.workers;
 
+import custody.api.Code;
 import custody.api.Inventory;
 import custody.api.Limits;
+<<<<<<< HEAD
 import custody.api.RecordType;
 import custody.api.Shards;
+=======
+import custody.api.Versions;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.api.WorkerInfo;
 import custody.api.WorkerOrders;
 import custody.core.Host;
@@ -68,6 +73,7 @@ public final class WorkerPool {
   private final List<WorkerLink> changed = new ArrayList<>();
   private Shards shards = Shards.ONE;
   private long changes;
+  private int codeChanges;
   private boolean unsettled;
   private boolean wasInDoubt;
 
@@ -90,7 +96,7 @@ public final class WorkerPool {
     for (WorkerInfo worker : state.workers().all()) {
       WorkerLink link = links.computeIfAbsent(worker.getId(), WorkerLink::new);
       link.silentMs = -GRACE_MS;
-      link.kinds = worker.getKindsList();
+      var _ = link.setKinds(worker);
     }
   }
 
@@ -159,8 +165,8 @@ public final class WorkerPool {
     return footprints;
   }
 
-  public Vacancies vacancies() {
-    return new Vacancies(this);
+  public FreeCapacity freeCapacity() {
+    return new FreeCapacity(this);
   }
 
   /** Whether workers have changed or reported, and the zone's own jobs have yet to be placed. */
@@ -236,7 +242,7 @@ public final class WorkerPool {
         .filter(worker -> worker.isReady() && worker.unreachableBits() != ofAll)
         .flatMap(worker -> worker.kinds.stream())
         .distinct()
-        .limit(Vacancies.MAX_LISTED_KINDS)
+        .limit(FreeCapacity.MAX_LISTED_KINDS)
         .forEach(kind -> kinds.put(kind, unpayableShards(kind) & ~ofAll));
     kinds.values().removeIf(bits -> bits == 0);
     return kinds;
@@ -330,8 +336,13 @@ public final class WorkerPool {
     if (!Limits.isName(id)
         || inventory.getKindsCount() > MAX_KINDS
         || inventory.getFailingKindsCount() > MAX_KINDS
+<<<<<<< HEAD
         || inventory.getUnprovenKindsCount() > MAX_KINDS
         || inventory.getThreadlessKindsCount() > MAX_KINDS
+=======
+        || inventory.getCodeCount() > MAX_KINDS
+        || !inventory.getCodeList().stream().allMatch(Versions::isValid)
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         || !inventory.getKindsList().stream().allMatch(Limits::isName)
         || (links.size() >= MAX_WORKERS && !links.containsKey(id))) {
       return null;
@@ -340,13 +351,37 @@ public final class WorkerPool {
     worker.hear(inventory);
     worker.heardMs = host.monotonicMs();
     unsettled |= inventory.getComplete();
-    if (!isLive(worker) && !worker.leaving) {
+    WorkerInfo logged = state.workers().get(id);
+    List<Code> code = state.format().has(5) ? inventory.getCodeList() : List.of();
+    if (!worker.leaving && !(isLive(worker) && logged.getCodeList().equals(code))) {
       worker.metMs = worker.heardMs;
       judgeAge(worker);
       var info = WorkerInfo.newBuilder().setId(id).addAllKinds(inventory.getKindsList());
-      change(worker, Command.newBuilder().setJoinWorker(info));
+      change(worker, Command.newBuilder().setJoinWorker(info.addAllCode(code)));
     }
     return worker;
+  }
+
+  /**
+   * An operator has changed the accepted code. Failed jobs may have lacked it, so they start again.
+   */
+  public void onCodeChanged() {
+    codeChanges++;
+    links.values().stream().filter(it -> it.failed > 0 && isLive(it)).forEach(changed::add);
+    updateKinds();
+  }
+
+  /** How often that has happened in this term. */
+  int codeChanges() {
+    return codeChanges;
+  }
+
+  private void updateKinds() {
+    for (WorkerLink worker : links.values()) {
+      if (isLive(worker) && worker.setKinds(state.workers().get(worker.id))) {
+        changed.add(worker);
+      }
+    }
   }
 
   void drop(WorkerLink worker) {
@@ -369,8 +404,12 @@ public final class WorkerPool {
       links.values().forEach(worker -> worker.load.expirePromises());
     }
     links.values().removeIf(worker -> hasGone(worker, elapsedMs));
+<<<<<<< HEAD
     links.values().forEach(this::judgeAge);
     if (wasInDoubt != vacancies().areInDoubt()) {
+=======
+    if (wasInDoubt != freeCapacity().areInDoubt()) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       wasInDoubt = !wasInDoubt;
       changes++;
     }
@@ -389,7 +428,10 @@ public final class WorkerPool {
   private boolean hasGone(WorkerLink worker, long elapsedMs) {
     worker.onTimePassed(elapsedMs);
     int doublings = worker.isAttached() ? Math.min(worker.drops, MOST_DOUBLINGS) : 0;
-    if (worker.silentMs <= (long) timeoutMs << doublings || worker.changing) {
+    // A process that dies closes its stream. A live one that loses its stream dials again at once.
+    boolean isOverdue =
+        worker.silentMs > (long) timeoutMs << doublings || worker.detachedMs > timeoutMs / 2;
+    if (!isOverdue || worker.changing) {
       return false;
     }
     if (isLive(worker)) {
@@ -411,6 +453,7 @@ public final class WorkerPool {
           command,
           _ -> {
             worker.changing = false;
+            updateKinds();
             changed.add(worker);
             unsettled = true;
             droppedMs = isLive(worker) ? droppedMs : host.monotonicMs();

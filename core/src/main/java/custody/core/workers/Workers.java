@@ -2,14 +2,17 @@ package custody.core.workers;
 
 import com.google.protobuf.ByteString;
 import custody.api.HeadsReply;
-import custody.api.HeldJob;
 import custody.api.Inventory;
 import custody.api.JobInfo;
 import custody.api.JobReport;
+import custody.api.Order;
+import custody.api.Query;
 import custody.api.Reply;
 import custody.api.RetryJobReply;
 import custody.api.RetryJobRequest;
 import custody.api.Shards;
+import custody.api.Stop;
+import custody.api.Wake;
 import custody.api.WorkerInfo;
 import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
@@ -17,6 +20,7 @@ import custody.api.ZoneInfo;
 import custody.core.Answer;
 import custody.core.Barriers;
 import custody.core.Inputs;
+import custody.core.Refused;
 import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.log.RetireJob;
@@ -27,18 +31,19 @@ import custody.core.zone.ZoneState;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What the rest of a zone's leader sees of its workers. It takes their reports. */
 public final class Workers {
   /** A worker paces its checkpoints. If it does not, those past this are dropped. */
   private static final int CHECKPOINT_BYTES_IN_FLIGHT = 2 << 20;
 
-  /** A worker may list this many more jobs than the zone has. The rest wait for its next list. */
-  private static final int MOST_STALE_JOBS = 100_000;
+  /** Wakes and queries are dropped past this, since they are repeated. */
+  private static final int MOST_UNOBEYED_BYTES = 64 << 20;
 
   private static final String NOT_FINISHED =
       "its worker calls it finished, but the ledger has no final step";
-  private static final String QUARANTINED = ": mend its code, and run `custody job retry`";
+  private static final String QUARANTINED = ": fix its code, and run `custody job retry`";
 
   private final long term;
   private final Barriers barriers;
@@ -47,11 +52,11 @@ public final class Workers {
   private final SinkView sink;
   private final Scheduler scheduler;
   private final Placements placements;
+  private final JobLists lists;
   private final Handovers handovers;
   private final Finishes finishes;
-  private final Arrears arrears;
+  private final OverdueJobs overdueJobs;
   private long sequence;
-  private boolean hasReviewedAll;
   private long checkpointBytes;
 
   public Workers(
@@ -69,9 +74,14 @@ public final class Workers {
     pool.setShards(new Shards(sink.marks().size()));
     this.scheduler = new Scheduler(term, pool, notes, sink, randomBytes);
     this.placements = scheduler.placements;
+<<<<<<< HEAD
     this.handovers = new Handovers(pool, scheduler);
+=======
+    this.lists = new JobLists(pool, scheduler);
+    this.handovers = new Handovers(pool, scheduler, new Shards(sink.marks().size()));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     this.finishes = new Finishes(sink, this::onFinished);
-    this.arrears = new Arrears(pool, sink, this::shouldPay);
+    this.overdueJobs = new OverdueJobs(pool, sink, this::shouldPay);
   }
 
   /** Call this when the job's row changes, and when the sink confirms a record of it. */
@@ -89,9 +99,12 @@ public final class Workers {
   /**
    * Keeps these held jobs from running until {@link #release}, and asks their workers for their
    * states. {@code onStopped} is called once, later, when they may be sealed.
+   *
+   * @param options by a job's index, a new Stop that has only its optional fields
    */
-  public StoppedRun stop(List<Job> jobs, Consumer<StoppedRun> onStopped) {
-    return scheduler.stop(jobs, onStopped);
+  public StoppedRun stop(
+      List<Job> jobs, IntFunction<Stop.Builder> options, Consumer<StoppedRun> onStopped) {
+    return scheduler.stop(jobs, options, onStopped);
   }
 
   /** Lets those of the jobs that are still held run again. It may be called at any time. */
@@ -121,6 +134,33 @@ public final class Workers {
     answer.send(reply);
   }
 
+  /** A job that has not started needs no waking, since it reads its inbox when it does. */
+  public void wake(Wake.Builder wake) {
+    WorkerLink worker = runnerOf(state.jobs().findActive(wake.getJob()));
+    if (worker != null && worker.unobeyedBytes() < MOST_UNOBEYED_BYTES) {
+      worker.order(Order.newBuilder().setWake(wake));
+    }
+  }
+
+  /** Passes a query on to the job's worker. Returns false if none can take it now. */
+  public boolean ask(Job job, Query.Builder query) {
+    WorkerLink worker = runnerOf(job);
+    if (worker == null || worker.unobeyedBytes() >= MOST_UNOBEYED_BYTES) {
+      return false;
+    } else if (!worker.answersQueries) {
+      throw Refused.notNow("the worker of " + job.id() + " answers no queries; upgrade it");
+    }
+    worker.order(Order.newBuilder().setQuery(query));
+    return true;
+  }
+
+  private @Nullable WorkerLink runnerOf(@Nullable Job job) {
+    Placement placement = placements.get(job);
+    return placement != null && placement.isStarted() && placement.worker.isAttached()
+        ? placement.worker
+        : null;
+  }
+
   /** Pass the same {@code stream} with every report that came on it. It must be reliable. */
   public void onReport(Consumer<WorkerOrders> stream, WorkerReport report) {
     if (report.hasInventory()) {
@@ -129,8 +169,14 @@ public final class Workers {
     WorkerLink worker = pool.on(stream);
     if (worker != null) {
       worker.silentMs = 0;
+<<<<<<< HEAD
       worker.onPage(report.getPageList(), state.jobs().activeJobs().size() + MOST_STALE_JOBS);
       sink.keep(worker.id, report.getMarksList());
+=======
+      if (report.getPageCount() > 0) {
+        lists.onPage(worker, stream, report.getPageList());
+      }
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       report.getJobsList().forEach(job -> onReport(worker, job));
     }
   }
@@ -146,11 +192,11 @@ public final class Workers {
     pool.tick();
     scheduler.tick();
     handovers.tick();
-    arrears.tick();
+    overdueJobs.tick();
   }
 
   public void onOverdue(HeadsReply late) {
-    arrears.onOverdue(late);
+    overdueJobs.onOverdue(late);
   }
 
   /** A job that has failed is reported as that. */
@@ -166,13 +212,12 @@ public final class Workers {
     List<WorkerLink> changed = pool.takeChanged();
     changed.forEach(this::onJoinedOrDropped);
     if (!changed.isEmpty()) {
-      state.jobs().activeJobs().forEach(this::review);
+      scheduler.reviewAll();
     }
     handovers.flush();
     scheduler.stops.tellThoseOver();
     finishes.flush();
     scheduler.flush();
-    pool.onPlaced();
     pool.footprints().log(pool.proposals);
     for (WorkerLink worker : pool.all()) {
       worker.flush(term, () -> ++sequence, sink, pool.host.monotonicMs());
@@ -187,13 +232,21 @@ public final class Workers {
       return info.setStatus(JobInfo.Status.FAILED).setProblem(quarantine);
     }
     boolean placed = placement != null && pool.isLive(placement.worker);
-    if (placement != null && placed && placement.started) {
+    if (placement != null && placed && placement.isStarted()) {
       return info.setStatus(placement.hasFailed() ? JobInfo.Status.FAILED : JobInfo.Status.RUNNING)
           .setProblem(placement.problemFor(ownSite));
     }
     String awaited = "waiting for its worker";
-    if (!pool.has(info.getKind())) {
-      awaited = "no worker has the kind " + info.getKind();
+    if (state.restoration().isRestored()) {
+      awaited = state.restoration().objection();
+    } else if (!pool.has(info.getKind())) {
+      boolean isRefused =
+          state.workers().all().stream()
+              .anyMatch(it -> it.getRefusedKindsList().contains(info.getKind()));
+      awaited =
+          isRefused
+              ? "no worker has the code that the zone accepts; see `custody code list`"
+              : "no worker has the kind " + info.getKind();
     } else if (!placed && pool.isFull(state.jobs().find(info.getJob()))) {
       awaited = "no worker has room for it";
     } else if (row.getUnconfirmedCount() > 0) {
@@ -205,7 +258,7 @@ public final class Workers {
   /** Adds the workers, and the counts of jobs that run, have failed or have no worker. */
   public void describe(ZoneInfo.Builder zone) {
     int quarantined = scheduler.countQuarantined();
-    zone.setFailed(quarantined);
+    zone.setFailed(quarantined).addAllCode(state.workers().code().all());
     for (WorkerInfo logged : state.workers().all()) {
       WorkerLink worker = pool.get(logged.getId());
       WorkerInfo info =
@@ -216,7 +269,7 @@ public final class Workers {
           .setRunning(zone.getRunning() + info.getRunning())
           .setFailed(zone.getFailed() + (worker == null ? 0 : worker.failed.size()));
     }
-    arrears.describe(zone);
+    overdueJobs.describe(zone);
     // With no worker at all, a new leader has reviewed no job.
     zone.setWithoutWorker(
         state.workers().all().isEmpty()
@@ -241,17 +294,21 @@ public final class Workers {
     if (worker == null) {
       return;
     }
+<<<<<<< HEAD
     if (!worker.numbers.isConfirming && worker.numbers.areBehind(inventory, term, sequence)) {
       worker.numbers.isConfirming = true;
       // If the worker has obeyed a true successor, this leader passes no barrier.
       barriers.after(() -> worker.overtake(inventory, term));
     }
     Inventory whole = inventory.getComplete() ? worker.withPages(inventory) : inventory;
+=======
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     if (inventory.getComplete()) {
-      onListed(worker, stream, whole);
+      lists.onComplete(worker, stream, inventory);
     } else {
       worker.onCount(stream, inventory, term);
     }
+<<<<<<< HEAD
     if (worker.hasAnswered(sink.inquiries())) {
       sink.onAnswered(worker.id);
     }
@@ -303,13 +360,28 @@ public final class Workers {
       placements.fail(placement, held.getProblem(), held.getPublicProblem());
       review(job);
     }
+=======
+    scheduler.trials.onInventory(worker);
+    Set<String> failingKinds = Set.copyOf(inventory.getFailingKindsList());
+    if (!failingKinds.equals(worker.failingKinds)) {
+      worker.failingKinds = failingKinds;
+      scheduler.reviewFailed();
+    }
+    worker.deferredMoves.mayStart = true;
+    worker.deferredOthers.mayStart = true;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private void onReport(WorkerLink worker, JobReport report) {
     Job job = state.jobs().findActive(report.getJob());
     if (report.getEvent() == JobReport.Event.TRIED) {
       scheduler.trials.onTried(report.getJob(), worker);
+<<<<<<< HEAD
       worker.record.onComputed(report.getJob());
+=======
+    } else if (report.getEvent() == JobReport.Event.DECLINED) {
+      scheduler.onDeclined(worker, job, report);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     } else if (job != null && report.getEvent() == JobReport.Event.STOPPED) {
       scheduler.stops.onAnswer(worker, job, report);
     } else if (job != null && Scheduler.isRightful(job, worker, report.getEpoch())) {
@@ -322,7 +394,7 @@ public final class Workers {
 
   private void onReport(Placement placement, Job job, JobReport report) {
     switch (report.getEvent()) {
-      case CHECKPOINT -> store(job.row(), report);
+      case CHECKPOINT -> store(job, report);
       case RESIZED -> {
         pool.footprints().hear(job, report.getFootprintBytes());
         placements.resize(placement, pool.footprints().of(job));
@@ -343,19 +415,20 @@ public final class Workers {
         review(job);
       }
       case FINISHED -> finishes.ask(job.id(), placement);
-      case STOPPED, TRIED, EVENT_UNSPECIFIED, UNRECOGNIZED -> {}
+      case STOPPED, DECLINED, TRIED, EVENT_UNSPECIFIED, UNRECOGNIZED -> {}
     }
   }
 
-  private void store(JobRow row, JobReport report) {
+  private void store(Job job, JobReport report) {
     if (checkpointBytes > CHECKPOINT_BYTES_IN_FLIGHT || pool.proposals.isBulkBacklogged()) {
       return;
     }
-    Checkpoint proved = Stops.proved(report, row.getStay().getSalt()).build();
+    Checkpoint proved = Stops.proved(report, job.salt()).build();
     if (proved.getStep() > 0) {
       int bytes = proved.getSerializedSize();
       checkpointBytes += bytes;
-      pool.proposals.submitBulk(Stops.storing(row, proved), _ -> checkpointBytes -= bytes);
+      pool.proposals.submitBulk(
+          Stops.storing(job.id(), job.epoch(), proved), _ -> checkpointBytes -= bytes);
     }
   }
 
@@ -364,8 +437,13 @@ public final class Workers {
     if (!finished && claimed.equals(placements.get(job))) {
       placements.fail(claimed, NOT_FINISHED, NOT_FINISHED);
     } else if (finished
+<<<<<<< HEAD
         && sink.maySign(job)
         && Scheduler.isRightful(job, claimed.worker, claimed.epoch)) {
+=======
+        && Scheduler.isRightful(job, claimed.worker, claimed.epoch)
+        && sink.maySign(job)) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       var retire =
           RetireJob.newBuilder()
               .setJob(id)

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * The result of one command.
  *
  * @param refusal why it changed nothing, if it was refused
- * @param leaves of the verdicts on envelopes, new or stored; or of new Creates or Seals
+ * @param leaves of the verdicts on envelopes, new or stored; or of new Creates or Seals. For
+ *     copies, the places in the command of those that are stored
  */
 @SuppressWarnings("ArrayRecordComponent") // None is changed or compared.
 public record Applied(@Nullable Refused refusal, long[] leaves) {

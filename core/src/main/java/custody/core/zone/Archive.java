@@ -8,17 +8,20 @@ import com.google.protobuf.StringValue;
 import custody.api.Bundle;
 import custody.api.Certificate;
 import custody.api.CustodyRecord;
+import custody.api.DatedStandbyNote;
 import custody.api.RosterLeaf;
 import custody.core.Key;
 import custody.core.Lru;
 import custody.core.Pages;
 import custody.core.Store;
+import custody.core.rows.Episode;
 import custody.core.rows.Place;
 import custody.core.rows.ZoneRow;
 import custody.lineage.HashedRecord;
 import custody.lineage.MerkleTree;
 import custody.lineage.OpenBundle;
 import custody.lineage.Roster;
+import custody.lineage.StandbyNote;
 import custody.lineage.TileStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -87,8 +90,28 @@ public final class Archive {
 
   /** A roster is a leaf too, but is kept elsewhere. */
   void append(Roster roster) {
-    tree.append(Roster.leafHash(roster.note()));
+    appendNote(roster.note());
+  }
+
+  /** So is a standby note. */
+  void append(StandbyNote note, long timeMs) {
+    long leaf = tree.size();
+    store.put(
+        Key.of(Keys.STANDBY_NOTES, leaf),
+        DatedStandbyNote.newBuilder().setNote(note.note()).setTimeMs(timeMs).setLeaf(leaf).build());
+    appendNote(note.note());
+  }
+
+  private void appendNote(String note) {
+    tree.append(Roster.leafHash(note));
     leaves.append(ByteString.EMPTY);
+  }
+
+  /** Each standby note that the zone has had, oldest first. */
+  public List<DatedStandbyNote> standbyNotes() {
+    var notes = new ArrayList<DatedStandbyNote>();
+    store.forEach(Key.of(Keys.STANDBY_NOTES), DatedStandbyNote.parser(), (_, it) -> notes.add(it));
+    return notes;
   }
 
   /** Keeps a peer's bundle, the first time that a place in it is asked for. */
@@ -113,7 +136,18 @@ public final class Archive {
     }
   }
 
-  /** The record at a leaf, or null if the leaf is a roster. */
+  /** S7: if their zone is lost with the sink, only these copies can bring those records back. */
+  void noteCarried(long verdict, List<Place> records) {
+    store.put(Key.of(Keys.CARRIED, verdict), Episode.newBuilder().addAllRecords(records).build());
+  }
+
+  /** The records that came with the Seal which this leaf judges. */
+  public List<Place> carriedBefore(long leaf) {
+    Episode carried = store.get(Key.of(Keys.CARRIED, leaf), Episode.parser());
+    return carried == null ? List.of() : carried.getRecordsList();
+  }
+
+  /** The record at a leaf, or null if the leaf is a roster or a standby note. */
   public @Nullable ByteString leaf(long leaf) {
     ByteString bytes = leaves.get(leaf);
     return bytes.isEmpty() ? null : bytes;
@@ -138,13 +172,18 @@ public final class Archive {
     return bundle.setProof(tree.prove(certificate.getSize(), ascendingLeaves)).build();
   }
 
-  /** Certifies the zone's own roster at this leaf. */
+  /** Certifies the zone's own roster or standby note at this leaf. */
   public RosterLeaf proveRoster(Certificate certificate, long leaf) {
     var proven = RosterLeaf.newBuilder().setIndex(leaf).setCertificate(certificate);
     for (String note : rostersOf(certificate.getZone())) {
       if (Roster.leafHash(note).equals(tree.leafHash(leaf))) {
         proven.setRoster(note);
       }
+    }
+    DatedStandbyNote standbys =
+        store.get(Key.of(Keys.STANDBY_NOTES, leaf), DatedStandbyNote.parser());
+    if (standbys != null) {
+      proven.setStandbyNote(standbys.getNote());
     }
     return proven.addAllProof(tree.proveInclusion(leaf, certificate.getSize())).build();
   }

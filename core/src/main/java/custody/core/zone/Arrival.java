@@ -10,17 +10,18 @@ import custody.lineage.Hashes;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One Seal of a {@link Consignment}.
+ * One Seal of a {@link PreparedSeals}.
  *
  * @param sealed has the Seal for its head and, if there is an Admit, the stay that came with it
  * @param admit null unless the leader allows it, and its parcel holds the very state that was
  *     sealed
  */
 record Arrival(int offset, HashedRecord seal, Job sealed, @Nullable Admit admit) {
-  /** The record that would admit the job, and the state that it would then have. */
-  record Admit(ByteString record, ByteString hash, ByteString state) {
+  /** The record that would admit the job, and its state unless that is the zone's copy. */
+  record Admit(ByteString record, ByteString hash, @Nullable ByteString state) {
     static Admit of(ByteString record, Parcel parcel) {
-      return new Admit(record, Hashes.leaf(record), parcel.getState());
+      return new Admit(
+          record, Hashes.leaf(record), parcel.getFromCopy() ? null : parcel.getState());
     }
   }
 

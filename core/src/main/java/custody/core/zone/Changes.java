@@ -10,4 +10,16 @@ public interface Changes {
   default void onSealed(Job job, Transfer transfer) {}
 
   default void onSettled(Job job, Transfer transfer) {}
+
+  /** The held job has a later stored state. */
+  default void onCheckpointed(Job job) {}
+
+  /** The stay that this job still shows has ended. Its state was kept as a copy, or erased. */
+  default void onLetGo(Job job, boolean isKept) {}
+
+  /** A Takeover has ended what the zone was doing with the job, moves included. */
+  default void onTakenOver(Job job) {}
+
+  /** Z4: the zone has a transfer again for a Seal that it had forgotten. */
+  default void onSealRecovered(Transfer transfer) {}
 }

@@ -172,6 +172,19 @@ public final class Confirmations {
     }
   }
 
+<<<<<<< HEAD
+=======
+  /** T9: the sink takes no more records from before a Takeover, so their moves count as refused. */
+  static void dropBefore(long takeoverEpoch, Job job, Archive archive) {
+    List<Unconfirmed> dropped =
+        job.unconfirmed.stream()
+            .filter(it -> archive.record(it.place()).getEpoch() < takeoverEpoch)
+            .toList();
+    job.unconfirmed = job.unconfirmed.stream().filter(it -> !dropped.contains(it)).toList();
+    onRefused(job, dropped, archive);
+  }
+
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   /** A stranded job's chain ends at the sink's head. */
   static void onStranded(Job job, Advanced answer, Archive archive) {
     onRefused(

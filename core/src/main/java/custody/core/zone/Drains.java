@@ -55,6 +55,9 @@ public final class Drains {
   /** The jobs that each drain has moved in the entry that is being applied. */
   private final Map<String, Counted> moved = new TreeMap<>();
 
+  /** The size of their states, which counts from the verdict on. */
+  private final Map<String, Long> admittedBytes = new TreeMap<>();
+
   Drains(Store store, BooleanSupplier usesFormat4) {
     this.usesFormat4 = usesFormat4;
     this.store = store;
@@ -68,7 +71,7 @@ public final class Drains {
   }
 
   public static boolean takesEverything(DrainPlan plan) {
-    return plan.getLabelsCount() == 0 && plan.getUnless().isEmpty();
+    return plan.getLabelsCount() == 0 && plan.getUnless().isEmpty() && !plan.hasUndoes();
   }
 
   /** What its Seals give as their reason. */
@@ -94,11 +97,13 @@ public final class Drains {
   /** Whether the two take the same jobs. */
   public static boolean selectAlike(DrainPlan one, DrainPlan other) {
     return one.getLabelsMap().equals(other.getLabelsMap())
-        && one.getUnless().equals(other.getUnless());
+        && one.getUnless().equals(other.getUnless())
+        && one.getUndoes().equals(other.getUndoes());
   }
 
   public static boolean isSamePlan(DrainPlan one, DrainPlan other) {
     return one.toBuilder().clearTo().build().equals(other.toBuilder().clearTo().build())
+        && one.getToStandbys() == other.getToStandbys()
         && Set.copyOf(one.getToList()).equals(Set.copyOf(other.getToList()));
   }
 
@@ -253,7 +258,9 @@ public final class Drains {
     long epoch = transfer.epoch();
     if (transfer.drain().isEmpty()) {
       return;
-    } else if (isFenced(job, epoch, transfer.leaf())) {
+    }
+    admittedBytes.merge(transfer.drain(), (long) transfer.stateBytes(), Long::sum);
+    if (isFenced(job, epoch, transfer.leaf())) {
       count(transfer.drain(), job, transfer.leaf());
     } else {
       job.uncounted = Few.with(job.uncounted, moveOf(transfer));
@@ -333,6 +340,22 @@ public final class Drains {
   void flush() {
     moved.forEach(this::countMoved);
     moved.clear();
+    admittedBytes.forEach(this::countBytes);
+    admittedBytes.clear();
+  }
+
+  /** A drain that began before format 5 has no total, and counts no bytes. States can grow. */
+  private void countBytes(String id, long bytes) {
+    DrainRow row = get(id);
+    DrainInfo drain = row.getInfo();
+    if (drain.getTotalBytes() > 0) {
+      long movedBytes = drain.getMovedBytes() + bytes;
+      put(
+          row,
+          drain.toBuilder()
+              .setMovedBytes(movedBytes)
+              .setTotalBytes(Math.max(drain.getTotalBytes(), movedBytes)));
+    }
   }
 
   /** A move can end after its drain gave up on it, and then the job is no longer left behind. */

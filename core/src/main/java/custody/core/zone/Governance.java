@@ -11,6 +11,7 @@ import custody.api.UpdateDrainRequest;
 import custody.core.Key;
 import custody.core.Refused;
 import custody.core.log.AdoptPolicy;
+import custody.lineage.StandbyNote;
 import java.util.Objects;
 
 /** What operators and peers change about a zone: its policy, drains, keys and neighbours. */
@@ -66,9 +67,14 @@ public record Governance(ZoneState zone, long timeMs) {
     zone.drains().checkRoom();
     zone.routing().destinations(plan);
     long total = Drains.takesEverything(plan) ? zone.jobs().countHeld() : asked.getTotal();
+    long bytes =
+        Drains.takesEverything(plan) && zone.format().has(5)
+            ? zone.jobs().heldStateBytes()
+            : asked.getTotalBytes();
     zone.drains()
         .start(
-            asked.toBuilder().setTotal(total).setStartedMs(timeMs), zone.archive().tree().size());
+            asked.toBuilder().setTotal(total).setTotalBytes(bytes).setStartedMs(timeMs),
+            zone.archive().tree().size());
     if (Drains.takesEverything(plan)) {
       zone.readvertise().setClosed(true);
     }
@@ -84,7 +90,7 @@ public record Governance(ZoneState zone, long timeMs) {
           throw Refused.notNow(
               "drain " + plan.getId() + " is emptying the zone; wait for it or cancel it");
         });
-    zone.readvertise().setClosed(false);
+    zone.readvertise().setClosed(false).setEmptied(false);
   }
 
   void learnSite(Site site) {
@@ -105,6 +111,20 @@ public record Governance(ZoneState zone, long timeMs) {
     }
   }
 
+  void setStandbys(String text) {
+    StandbyNote note = zone.trust().openStandbyNote(zone.name(), text);
+    note.standbys().forEach(zone.routing()::checkZone);
+    if (zone.trust().learn(note)) {
+      zone.onDated(timeMs);
+      zone.archive().append(note, timeMs);
+      zone.readvertise();
+    } else if (!zone.standbyNote().equals(text)) {
+      throw Refused.notNow(
+          "standby note %d is in force; send a higher version"
+              .formatted(zone.trust().standbyNoteVersion(zone.name())));
+    }
+  }
+
   /** A peer may move its replicas and change its TLS authority, but only speaks for itself. */
   void learnAdvert(Advert advert) {
     Site site = advert.getSite();
@@ -113,7 +133,11 @@ public record Governance(ZoneState zone, long timeMs) {
       zone.trust().learn(site);
     }
     learnRoster(site.getName(), advert.getRoster());
+    if (!advert.getStandbyNote().isEmpty()) {
+      zone.trust().learn(zone.trust().openStandbyNote(site.getName(), advert.getStandbyNote()));
+    }
     zone.peers().learn(advert);
+    zone.peers().acceptRecovery(site.getName(), zone.trust());
   }
 
   /** Old rosters are kept, so that copies of records certified under them can still be checked. */

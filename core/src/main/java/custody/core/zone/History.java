@@ -7,6 +7,7 @@ import custody.core.Key;
 import custody.core.Store;
 import custody.core.rows.Episode;
 import custody.core.rows.JobRow;
+import custody.lineage.HashedRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -54,13 +55,28 @@ public final class History {
     store.put(Keys.ending(job.id, epoch), episode);
   }
 
-  @Nullable Episode ending(Job job, long epoch) {
+  /** How an epoch that this zone held was ended. Null while its transfer is unsettled. */
+  public @Nullable Episode ending(Job job, long epoch) {
     Episode other = store.get(Keys.ending(job.id, epoch), Episode.parser());
     Hop hop = hop(job, Hop.rank(epoch, true));
     // A peer that lies can make the zone end one epoch twice.
     return hop == null || (other != null && other.getRecords(0).getIndex() > hop.leaf())
         ? other
         : hop.episode();
+  }
+
+  /** The leaf of the zone's verdict on the job's Seal, or -1 if it has given none. */
+  public long verdictOn(Job job, HashedRecord seal, Archive archive) {
+    // This is the usual case, and needs no read from the disk.
+    if (seal.record().getEpoch() > job.judgedEpoch) {
+      return -1;
+    }
+    Hop hop = hop(job, Hop.rank(seal.record().getEpoch(), false));
+    if (hop != null && archive.record(hop.leaf()).getPrevious().equals(seal.hash())) {
+      return hop.leaf();
+    }
+    Episode stored = store.get(Keys.verdict(seal), Episode.parser());
+    return stored == null ? -1 : stored.getRecords(0).getIndex();
   }
 
   /** Whether the stay in which the job had this epoch began at or after the leaf. */
@@ -75,6 +91,25 @@ public final class History {
     Stream.ofNullable(hop(job, Hop.rank(opening, false))).map(Hop::episode).forEach(openings::add);
     return !openings.isEmpty()
         && openings.stream().allMatch(it -> it.getRecords(0).getIndex() >= leaf);
+  }
+
+  /** The Admit by which the job's stay began and its Seal, or null if it began otherwise. */
+  @Nullable Episode arrivalOf(Job job) {
+    for (Hop hop : Hop.unpack(ByteString.copyFrom(job.hops))) {
+      if (hop.leaf() == job.arrival) {
+        return hop.episode();
+      }
+    }
+    // Releases up to 0.2.0 gave every verdict a row of its own.
+    var rows = new ArrayList<Episode>();
+    if (job.judgedEpoch > 0) {
+      store.forEach(
+          Keys.ending(job.id, job.judgedEpoch), Episode.parser(), (_, it) -> rows.add(it));
+    }
+    return rows.stream()
+        .filter(it -> it.getRecordsCount() > 1 && it.getRecords(0).getIndex() == job.arrival)
+        .findFirst()
+        .orElse(null);
   }
 
   @Nullable Hop hop(Job job, long rank) {

@@ -1,23 +1,31 @@
 package custody.core.zone;
 
 import com.google.protobuf.ByteString;
+import custody.api.CustodyRecord;
 import custody.api.Head;
 import custody.api.RecordType;
+import custody.api.Versions;
 import custody.core.Refused;
 import custody.core.log.AssignJob;
+import custody.core.log.AssignJobs;
+import custody.core.log.ChangeJob;
 import custody.core.log.Checkpoint;
 import custody.core.log.CreateJob;
+import custody.core.log.PlaceCopies;
 import custody.core.log.RetireJob;
 import custody.core.log.SaltJob;
 import custody.core.log.StoreCheckpoint;
+import custody.core.rows.CopyRow;
 import custody.core.rows.Episode;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Stay;
-import custody.core.zone.Scribe.Inscribed;
+import custody.core.zone.RecordWriter.Inscribed;
 import custody.lineage.Hashes;
+import custody.lineage.Upgrades;
+import java.util.stream.LongStream;
 
 /** What a zone does with a job that stays: create, checkpoint, assign and retire. */
-record Holder(ZoneState zone, Scribe scribe) {
+record Holder(ZoneState zone, RecordWriter recordWriter) {
   /** The leader has reserved the id at the sink (R8). Returns the leaf, unless it exists. */
   long[] create(CreateJob command) {
     Job job = zone.jobs().find(command.getJob());
@@ -25,14 +33,15 @@ record Holder(ZoneState zone, Scribe scribe) {
       return new long[0];
     }
     zone.checkDecidedBy(command.getPolicyVersion(), !zone.isClosed());
+    int version = zone.workers().code().versionToCreate(command.getKind(), command.getVersion());
     ByteString hash = Hashes.state(command.getSalt(), command.getState());
     job.endedEpoch = 0;
     job.lastStep = 0;
     Inscribed create =
-        scribe.write(
+        recordWriter.write(
             job,
             null,
-            scribe
+            recordWriter
                 .draft(RecordType.CREATE, job.id, null)
                 .setKind(zone.jobs().shared(command.getKind()))
                 .setLabels(zone.jobs().shared(command.getLabels()))
@@ -47,6 +56,7 @@ record Holder(ZoneState zone, Scribe scribe) {
             Episode.newBuilder()
                 .addRecords(create.place())
                 .setFirstStateHash(Hashes.sha256(command.getState()))
+                .setFirstVersion(version == Versions.FIRST ? 0 : version)
                 .build());
     var stay =
         Stay.newBuilder()
@@ -56,7 +66,11 @@ record Holder(ZoneState zone, Scribe scribe) {
     job.setHead(create.head());
     job.setStay(stay.build());
     zone.states().put(job, command.getState());
-    scribe.hold(job, command.getWorker());
+    if (version > Versions.FIRST) {
+      var reassign = ending(job, RecordType.REASSIGN, command.getRequestedBy(), "");
+      job.setHead(end(job, reassign.setLabels(Upgrades.createdAt(version))));
+    }
+    recordWriter.hold(job, command.getWorker());
     return new long[] {create.place().getIndex()};
   }
 
@@ -72,6 +86,25 @@ record Holder(ZoneState zone, Scribe scribe) {
               .build();
       zone.states().replace(job, checkpoint);
       zone.jobs().save(job);
+      recordWriter.changes().onCheckpointed(job);
+    }
+  }
+
+  /** T2: an acknowledgement counts only for the stay in which its copy was sent. */
+  void placeCopies(PlaceCopies command) {
+    if (zone.standbyPositions().of(command.getStandby()).getLost()) {
+      return;
+    }
+    if (command.hasPosition()) {
+      zone.standbyPositions().add(command.getStandby(), command.getPosition());
+    }
+    for (int i = 0; i < command.getJobsCount(); i++) {
+      Job job = zone.jobs().findActive(command.getJobs(i));
+      if (job != null && job.standing == Standing.HELD && job.arrival == command.getArrivals(i)) {
+        job.standby = zone.jobs().shared(command.getStandby());
+        job.copiedStep = command.getSteps(i);
+        zone.jobs().save(job);
+      }
     }
   }
 
@@ -85,22 +118,42 @@ record Holder(ZoneState zone, Scribe scribe) {
     }
   }
 
+<<<<<<< HEAD
   /** R7: a sound zone writes a Reassign, unless no worker ever had the epoch. */
+=======
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   void assign(AssignJob command) {
-    Job job = held(command.getJob(), command.getEpoch());
+    assign(held(command.getJob(), command.getEpoch()), command);
+  }
+
+  /** Returns the leaves of the Reassigns. */
+  long[] assign(AssignJobs group) {
+    long first = zone.archive().tree().size();
+    for (int i = 0; i < group.getJobsCount(); i++) {
+      Job job = zone.jobs().findActive(group.getJobs(i));
+      if (job != null && job.holds(group.getEpochs(i))) {
+        assign(job, group.getEach());
+      }
+    }
+    return LongStream.range(first, zone.archive().tree().size()).toArray();
+  }
+
+  /** R7: only an epoch that no worker ever had can be given to one without a Reassign. */
+  private void assign(Job job, AssignJob command) {
     String chosen = zone.workers().ifLive(command.getWorker());
     if (chosen.isEmpty() || (zone.workers().isLive(job.worker) && !command.getFenced())) {
       return;
     }
     if (job.worker.isEmpty() || command.getKeepsEpoch()) {
       job.worker = chosen;
-      scribe.save(job);
+      recordWriter.save(job);
     } else if (job.hasRoom()) {
       Head reassign = end(job, RecordType.REASSIGN, zone.name(), command.getReason());
-      scribe.open(job, reassign, job.stay(), chosen);
+      recordWriter.open(job, reassign, job.stay(), chosen);
     }
   }
 
+<<<<<<< HEAD
   /** Z2: the job has gone on by records that the zone has lost, so this is a false copy. */
   void dispute(Head atSink) {
     Job job = zone.jobs().find(atSink.getJob());
@@ -109,30 +162,65 @@ record Holder(ZoneState zone, Scribe scribe) {
       job.forkedBy = zone.name();
       scribe.save(job);
     }
+=======
+  /** J3 and J4. Returns the Reassign's leaf, unless the zone cannot end that epoch now. */
+  long[] change(ChangeJob command) {
+    Job job = zone.jobs().findActive(command.getJob());
+    if (job == null || !job.holds(command.getEpoch()) || !job.hasRoom()) {
+      return new long[0];
+    }
+    if (command.getVersion() > 0) {
+      zone.workers().code().require(job.kind, command.getVersion());
+    }
+    long leaf = zone.archive().tree().size();
+    var reassign = ending(job, RecordType.REASSIGN, command.getRequestedBy(), command.getReason());
+    recordWriter.open(
+        job, end(job, reassign.setLabels(command.getChange())), job.stay(), job.worker);
+    return new long[] {leaf};
+  }
+
+  /** Z4: opens a new epoch of a lost job. Its worker replays the steps since the copy. */
+  void resume(Job job, CopyRow copy, String worker) {
+    String requestedBy = zone.restoration().recovery().getRequestedBy();
+    job.setHead(end(job, RecordType.REASSIGN, requestedBy, "recovered after a restore"));
+    zone.copies().beginStay(job, copy, zone.restoration().recoveryLeaf());
+    recordWriter.hold(job, worker);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   void retire(RetireJob command) {
     Job job = zone.jobs().find(command.getJob());
-    if (job.standing == Standing.HELD) {
+    if (job.canBeRetired()) {
       job.setHead(end(job, RecordType.RETIRE, command.getRequestedBy(), command.getReason()));
       job.standing = Standing.RETIRED;
       job.worker = "";
     } else if (job.standing != Standing.STRANDED || !job.hasStay()) {
       return;
     }
-    zone.states().erase(job);
+    // T4: until the sink has taken the Retire, a standby could still take the job over.
+    recordWriter.letGo(job, job.standing == Standing.RETIRED);
     job.setStay(Stay.getDefaultInstance());
-    scribe.save(job);
+    recordWriter.save(job);
   }
 
   private Head end(Job job, RecordType type, String requestedBy, String reason) {
-    Inscribed written =
-        scribe.write(
-            job,
-            job.head(),
-            scribe.draft(type, job.id, job.head()).setRequestedBy(requestedBy).setReason(reason));
-    zone.history()
-        .putEnding(job, job.epoch, Episode.newBuilder().addRecords(written.place()).build());
+    return end(job, ending(job, type, requestedBy, reason));
+  }
+
+  private CustodyRecord.Builder ending(
+      Job job, RecordType type, String requestedBy, String reason) {
+    return recordWriter
+        .draft(type, job.id, job.head())
+        .setRequestedBy(requestedBy)
+        .setReason(reason);
+  }
+
+  private Head end(Job job, CustodyRecord.Builder ending) {
+    Inscribed written = recordWriter.write(job, job.head(), ending);
+    Hop hop = Hop.withoutPeer(job.epoch, written.place().getIndex());
+    if (!zone.format().has(5) || !zone.history().add(job, hop)) {
+      zone.history().putEnding(job, job.epoch, hop.episode());
+    }
     return written.head();
   }
 

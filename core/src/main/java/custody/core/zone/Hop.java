@@ -13,13 +13,17 @@ import java.util.List;
 
 /**
  * The episode of an admitted move, at either end: the zone's own record and its peer's. It is
- * stored as four varints.
+ * stored as four varints. From format 5, a Reassign or a Retire is stored as a hop with no peer.
  *
- * @param rank twice the sealed epoch, and one more if the job left
+ * @param rank twice the sealed epoch, and one more if this zone ended that epoch
  */
 record Hop(long rank, long leaf, long copy, long offset) {
   static long rank(long epoch, boolean left) {
     return 2 * epoch + (left ? 1 : 0);
+  }
+
+  static Hop withoutPeer(long endedEpoch, long leaf) {
+    return new Hop(rank(endedEpoch, true), leaf, 0, 0);
   }
 
   static List<Hop> unpack(ByteString hops) {
@@ -53,8 +57,11 @@ record Hop(long rank, long leaf, long copy, long offset) {
   }
 
   Episode episode() {
-    return Episode.newBuilder()
-        .addRecords(Place.newBuilder().setIndex(leaf))
+    var episode = Episode.newBuilder().addRecords(Place.newBuilder().setIndex(leaf));
+    if (copy == 0) {
+      return episode.build();
+    }
+    return episode
         .addRecords(Place.newBuilder().setCopy(copy).setIndex(offset))
         .setOutcome(rank % 2 == 1 ? RecordType.ADMIT : RecordType.RECORD_TYPE_UNSPECIFIED)
         .build();

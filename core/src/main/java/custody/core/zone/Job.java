@@ -61,10 +61,17 @@ public final class Job {
   // Its stay.
   boolean hasStay;
   boolean isPaged;
+  boolean isLarge;
   long arrival;
+
+  /** As in a {@link Stay}. */
+  long stateNumber;
+
   long step;
   long dueMs;
   long stoppedEpoch;
+  String standby = "";
+  long copiedStep;
   int stateBytes;
   int saltBytes;
 
@@ -72,6 +79,9 @@ public final class Job {
   @Nullable Standing countedStanding;
   List<Unconfirmed> countedUnconfirmed = List.of();
   int countedBytes;
+  int countedStateBytes;
+  String countedStandby = "";
+  int slot = -1;
   boolean isStoredAsActive;
   boolean isHeldBack;
 
@@ -98,6 +108,14 @@ public final class Job {
 
   public String id() {
     return id;
+  }
+
+  /**
+   * Its place among the active jobs of this replica, or -1 if it was never active. Once it is not
+   * active, another job may get the slot. Replicas differ, so a slot is never logged or sent.
+   */
+  public int slot() {
+    return slot;
   }
 
   public Standing standing() {
@@ -177,6 +195,15 @@ public final class Job {
     return hasStay;
   }
 
+  /** Whether the zone stores the state of its stay. A disputed job may have left or retired. */
+  public boolean hasState() {
+    return hasStay
+        && (standing == Standing.HELD
+            || standing == Standing.SEALED
+            || (standing == Standing.DISPUTED
+                && (type != RecordType.SEAL || transfer(epoch) != null)));
+  }
+
   public Stay stay() {
     return hasStay
         ? Stay.newBuilder()
@@ -186,8 +213,12 @@ public final class Job {
             .setStateBytes(stateBytes)
             .setSalt(salt())
             .setDueMs(dueMs)
+            .setStandby(standby)
+            .setCopiedStep(copiedStep)
             .setStoppedEpoch(stoppedEpoch)
             .setPaged(isPaged)
+            .setStateNumber(stateNumber)
+            .setLarge(isLarge)
             .build()
         : Stay.getDefaultInstance();
   }
@@ -201,12 +232,21 @@ public final class Job {
     stateBytes = stay.getStateBytes();
     setSalt(stay.getSalt());
     dueMs = stay.getDueMs();
+    standby = stay.getStandby();
+    copiedStep = stay.getCopiedStep();
     stoppedEpoch = stay.getStoppedEpoch();
     isPaged = stay.getPaged();
+    stateNumber = stay.getStateNumber();
+    isLarge = stay.getLarge();
   }
 
   public long arrival() {
     return arrival;
+  }
+
+  /** Of its stored state. */
+  public long step() {
+    return step;
   }
 
   public int stateBytes() {
@@ -215,6 +255,21 @@ public final class Job {
 
   public long stoppedEpoch() {
     return stoppedEpoch;
+  }
+
+  /** The standby that has its copy, or "", or {@link Copies#FORBIDDEN}. */
+  public String standby() {
+    return standby;
+  }
+
+  /** Whether it has a later checkpoint than the one that its standby has. */
+  public boolean isCopyOutdated() {
+    return copiedStep < step;
+  }
+
+  /** Whether that zone has acknowledged a copy of its stored state. */
+  public boolean isCopiedIn(String standbyZone) {
+    return standby.equals(standbyZone) && !isCopyOutdated();
   }
 
   public boolean hasSalt() {
@@ -247,6 +302,11 @@ public final class Job {
   /** Whether the sink has refused the zone's Seal or Return at this leaf. */
   public boolean wasRefusedAt(long leaf) {
     return refusedSeals.contains(leaf);
+  }
+
+  /** The leaves of all such records. */
+  public List<Long> refusedLeaves() {
+    return refusedSeals;
   }
 
   public List<Unconfirmed> unconfirmed() {
@@ -288,13 +348,23 @@ public final class Job {
     return standing == Standing.HELD && this.epoch == epoch;
   }
 
+<<<<<<< HEAD
   public boolean holdsOrSeals(long epoch) {
     return holds(epoch) || (standing == Standing.SEALED && this.epoch == epoch);
+=======
+  public boolean canBeRetired() {
+    return standing == Standing.HELD || (standing == Standing.LOST && type != RecordType.SEAL);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** R5: whether its opening record is known to be the sink's head. */
   public boolean mayRun() {
     return standing == Standing.HELD && unconfirmed.isEmpty();
+  }
+
+  /** Whether the sink has yet to judge a record that this zone wrote. */
+  public boolean awaitsSink() {
+    return unconfirmed.stream().anyMatch(Unconfirmed::isOwn);
   }
 
   /** R10: whether it may get another Seal or Reassign. */
@@ -306,6 +376,7 @@ public final class Job {
   public boolean isActive() {
     return standing == Standing.HELD
         || standing == Standing.SEALED
+        || standing == Standing.LOST
         || standing == Standing.DISPUTED
         || (standing == Standing.STRANDED && hasStay())
         || !unconfirmed.isEmpty()

@@ -126,7 +126,11 @@ final class JobRows {
         .number(Stay.STATE_BYTES_FIELD_NUMBER, job.stateBytes)
         .bytes(Stay.SALT_FIELD_NUMBER, job.hashes, Job.SALT, job.saltBytes)
         .number(Stay.DUE_MS_FIELD_NUMBER, job.dueMs)
+        .text(Stay.STANDBY_FIELD_NUMBER, job.standby)
+        .number(Stay.COPIED_STEP_FIELD_NUMBER, job.copiedStep)
         .number(Stay.STOPPED_EPOCH_FIELD_NUMBER, job.stoppedEpoch)
-        .number(Stay.PAGED_FIELD_NUMBER, job.isPaged ? 1 : 0);
+        .number(Stay.PAGED_FIELD_NUMBER, job.isPaged ? 1 : 0)
+        .number(Stay.STATE_NUMBER_FIELD_NUMBER, job.stateNumber)
+        .number(Stay.LARGE_FIELD_NUMBER, job.isLarge ? 1 : 0);
   }
 }

@@ -2,23 +2,28 @@ package custody.core.zone;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
+import custody.api.Footprint;
 import custody.core.Key;
 import custody.core.Lru;
 import custody.core.Store;
 import custody.core.rows.JobRow;
 import custody.core.rows.JobRow.Standing;
+import custody.core.rows.StoredState;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,19 +40,29 @@ public final class Jobs {
 
   private static final int SHARED_TEXTS = 1024;
 
-  private final Store store;
-  private final States states;
-  private final Map<String, Job> active = new LinkedHashMap<>();
+  /** About half of what the jobs themselves take. */
+  private static final int UNWRITTEN_BYTES_PER_JOB = 190;
 
+  private static final int MOST_UNWRITTEN_BYTES = 32 << 20;
+
+  private final Store store;
+  final RowsByJob<JobRow> pastRows;
+  private final States states;
+  private final ActiveJobs active;
   private final Awaited awaiting = new Awaited();
   private final Lru<String, String> texts = new Lru<>(SHARED_TEXTS);
   private final List<Job> heldBack = new ArrayList<>();
   private final int[] counts = new int[Standing.values().length];
+  private final Multiset<String> heldByStandby = HashMultiset.create();
+  private final Map<String, Map<String, long[]>> footprints = new HashMap<>();
   private int unconfirmed;
   private long activeBytes;
+  private long heldStateBytes;
 
-  Jobs(Store store, States states) {
+  Jobs(Store store, States states, long hashSeed) {
+    active = new ActiveJobs(hashSeed);
     this.store = store;
+    this.pastRows = new RowsByJob<>(store, Keys.PAST_JOBS, JobRow.parser());
     this.states = states;
     var loaded = new ArrayList<Job>();
     store.forEach(
@@ -61,6 +76,7 @@ public final class Jobs {
     Job job = JobRows.decode(Key.name(key), row);
     job.isStoredAsActive = true;
     job.worker = shared(job.worker);
+    job.standby = shared(job.standby);
     job.zone = shared(job.zone);
     job.peer = shared(job.peer);
     job.kind = shared(job.kind);
@@ -79,26 +95,7 @@ public final class Jobs {
   /** The job, which is a stranger if the zone has never heard of it. */
   public Job find(String id) {
     Job job = active.get(id);
-    return job != null ? job : past(id, store.get(Key.of(Keys.PAST_JOBS, id), JobRow.parser()));
-  }
-
-  /** The rows that some jobs have if they are not active. Only the reader may use them. */
-  record Past(Jobs reader, IntFunction<@Nullable JobRow> rows) {}
-
-  /** On any thread. */
-  Past readAhead(List<String> ids) {
-    var keys = new ArrayList<ByteString>(ids.size());
-    ids.forEach(id -> keys.add(Key.of(Keys.PAST_JOBS, id)));
-    return new Past(this, store.getAhead(keys, JobRow.parser()));
-  }
-
-  /** As {@link #find(String)}, given the job's number among those that were read ahead. */
-  Job find(String id, @Nullable Past past, int number) {
-    if (past == null || !equals(past.reader())) {
-      return find(id);
-    }
-    Job job = active.get(id);
-    return job != null ? job : past(id, past.rows().apply(number));
+    return job != null ? job : past(id, pastRows.get(id));
   }
 
   private static Job past(String id, @Nullable JobRow row) {
@@ -132,11 +129,21 @@ public final class Jobs {
 
   /** Roughly in order of arrival, which is that of their states on the disk. Replicas differ. */
   public Collection<Job> activeJobs() {
-    return Collections.unmodifiableCollection(active.values());
+    return active;
+  }
+
+  /** Every active job's {@link Job#slot} is below this. */
+  public int slots() {
+    return active.slots();
+  }
+
+  /** Null if the slot is free. Walking by slots may go on in a later turn, unlike an iterator. */
+  public @Nullable Job atSlot(int slot) {
+    return active.at(slot);
   }
 
   public Stream<String> activeIds() {
-    return active.keySet().stream();
+    return active.stream().map(Job::id);
   }
 
   /** Visits a page of active jobs in order. Returns the job to go on after, or "" at the end. */
@@ -161,12 +168,41 @@ public final class Jobs {
     return states.get(transfer.sealed);
   }
 
+  public ByteString state(StoredState stored) {
+    return states.get(stored);
+  }
+
   public int countHeld() {
     return counts[Standing.HELD_VALUE];
   }
 
+  /** How many held jobs have this {@link Job#standby}, which must not be "". */
+  public int countHeldWithStandby(String standby) {
+    return heldByStandby.count(standby);
+  }
+
+  /** By kind, the room on workers that held jobs need, if their {@link Job#standby} is wanted. */
+  public SortedMap<String, Long> footprints(Predicate<String> wantedStandbys) {
+    var sums = new TreeMap<String, Long>();
+    footprints.forEach((standby, byKind) -> {
+      if (wantedStandbys.test(standby)) {
+        byKind.forEach((kind, sum) -> sums.merge(kind, sum[0], Long::sum));
+      }
+    });
+    return sums;
+  }
+
+  /** The size of the stored states of the held jobs. */
+  long heldStateBytes() {
+    return heldStateBytes;
+  }
+
   public int countDisputed() {
     return counts[Standing.DISPUTED_VALUE];
+  }
+
+  public int countLost() {
+    return counts[Standing.LOST_VALUE];
   }
 
   public int countStranded() {
@@ -217,15 +253,16 @@ public final class Jobs {
 
   @SuppressWarnings("ReferenceEquality") // A list that has not been replaced has not changed.
   private void recount(Job job) {
+    recountFootprint(job);
     boolean isActive = job.isActive();
     if (job.countedStanding != null) {
       counts[job.countedStanding.getNumber()]--;
       if (!isActive) {
-        active.remove(job.id);
+        active.delete(job);
       }
     } else if (isActive) {
       checkState(!job.isPast, "a job is changing while its row is being stored");
-      active.put(job.id, job);
+      active.insert(job);
     }
     job.countedStanding = isActive ? job.standing : null;
     counts[job.standing.getNumber()] += isActive ? 1 : 0;
@@ -233,10 +270,46 @@ public final class Jobs {
     int bytes = isActive ? BYTES_BESIDE_TEXT + Character.BYTES * chars : 0;
     activeBytes += bytes - job.countedBytes;
     job.countedBytes = bytes;
+    int heldBytes = job.standing == JobRow.Standing.HELD ? job.stateBytes : 0;
+    heldStateBytes += heldBytes - job.countedStateBytes;
+    job.countedStateBytes = heldBytes;
+    recountStandby(job);
     if (job.unconfirmed != job.countedUnconfirmed) {
       index(job.countedUnconfirmed, null);
       index(job.unconfirmed, job);
       job.countedUnconfirmed = job.unconfirmed;
+    }
+  }
+
+  /** Call it before the job's other counts change. A job's kind never does. */
+  private void recountFootprint(Job job) {
+    long before = job.countedStanding == Standing.HELD ? Footprint.of(job.countedStateBytes) : 0;
+    long now = job.standing == Standing.HELD ? Footprint.of(job.stateBytes) : 0;
+    if (before != now || !job.countedStandby.equals(job.standby)) {
+      addFootprint(job.kind, job.countedStandby, -before);
+      addFootprint(job.kind, job.standby, now);
+    }
+  }
+
+  private void addFootprint(String kind, String standby, long bytes) {
+    if (bytes == 0) {
+      return;
+    }
+    Map<String, long[]> byKind = footprints.computeIfAbsent(standby, _ -> new HashMap<>());
+    long[] sum = byKind.computeIfAbsent(kind, _ -> new long[1]);
+    sum[0] += bytes;
+    if (sum[0] == 0) {
+      byKind.remove(kind);
+    }
+  }
+
+  private void recountStandby(Job job) {
+    if (!job.countedStandby.isEmpty()) {
+      heldByStandby.remove(job.countedStandby);
+    }
+    job.countedStandby = job.standing == Standing.HELD ? job.standby : "";
+    if (!job.countedStandby.isEmpty()) {
+      heldByStandby.add(job.countedStandby);
     }
   }
 
@@ -251,6 +324,16 @@ public final class Jobs {
         awaiting.put(record.index(), job);
       }
     }
+  }
+
+  /**
+   * Call it after each entry. Each batch of rows must store the moves that are half way, so a drain
+   * is cheaper with fewer. A zone that has had room for more jobs has room for bigger batches.
+   */
+  void limitUnwritten() {
+    int bytes = Math.clamp((long) UNWRITTEN_BYTES_PER_JOB * slots(), 0, MOST_UNWRITTEN_BYTES);
+    store.allowUnwritten(bytes);
+    states.limitHeldBack(bytes / 2);
   }
 
   private void writeHeldBack() {

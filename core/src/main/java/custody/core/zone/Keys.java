@@ -1,8 +1,9 @@
 package custody.core.zone;
 
 import com.google.protobuf.ByteString;
+import custody.api.Head;
 import custody.core.Key;
-import custody.core.rows.Stay;
+import custody.core.rows.StoredState;
 import custody.lineage.HashedRecord;
 import java.util.List;
 
@@ -16,15 +17,32 @@ final class Keys {
   static final char PEERS = 'p';
   static final char ROSTERS = 'r';
 
+  /** By leaf: DatedStandbyNote, for each of the zone's own. */
+  static final char STANDBY_NOTES = 'b';
+
+  /** By standby: StandbyRow. */
+  static final char STANDBYS = 'w';
+
+  /** By job: CopyRow. By holder: how many there are. With no holder: the last serial. */
+  static final char JOB_COPIES = 'y';
+
+  static final char JOB_COPY_COUNTS = 'Y';
+
+  /** By the random number of each leader that has stored copies: the serial that it reached. */
+  static final char COPY_POSITIONS = 'x';
+
   /** By job: JobRow. Only active jobs are loaded at start; the rest are history. */
   static final char ACTIVE_JOBS = 'a';
 
   static final char PAST_JOBS = 'j';
 
-  /** By {@link Stay#getArrival}: a state that is not in a page. By number: StatePage. */
+  /** By {@link StoredState#getNumber}: a state that is not in a page. By number: StatePage. */
   static final char STATES = 's';
 
   static final char STATE_PAGES = 'g';
+
+  /** How many states have been stored with no stay. */
+  static final ByteString STATE_COUNT = Key.of('N');
 
   /** By number: a piece of the command that is entering the log. */
   static final char PIECES = 'u';
@@ -43,6 +61,9 @@ final class Keys {
 
   static final char HOPS = 'i';
 
+  /** By a verdict's leaf: Episode, with the unconfirmed records that came with its Seal. */
+  static final char CARRIED = 'E';
+
   /** By drain: DrainRow. By drain and job: LeftJob. */
   static final char DRAINS = 'd';
 
@@ -59,6 +80,14 @@ final class Keys {
 
   static final char DATE_SLOTS = 'S';
 
+  /** By number: TakeoverBatch. By shard: CheckedAbsence. */
+  static final char TAKEOVERS = 'U';
+
+  static final char CHECKED_ABSENCES = 'V';
+
+  /** By kind: ZoneInfo, with only the accepted code. */
+  static final char CODE = 'K';
+
   /** By shard: Mark. */
   static final char SINK_MARKS = 'M';
 
@@ -74,7 +103,8 @@ final class Keys {
   static final char QUARANTINED = 'Q';
 
   /** The tables that hold states, or the salts with which a small state could be guessed. */
-  static final List<Character> WITH_SECRETS = List.of(ACTIVE_JOBS, STATES, STATE_PAGES, PIECES);
+  static final List<Character> WITH_SECRETS =
+      List.of(ACTIVE_JOBS, JOB_COPIES, STATES, STATE_PAGES, PIECES);
 
   private Keys() {}
 
@@ -86,6 +116,11 @@ final class Keys {
   /** The episode that holds the verdict on a seal. The hash keeps two branches' seals apart. */
   static ByteString verdict(HashedRecord seal) {
     return ending(seal.record().getJob(), seal.record().getEpoch()).concat(seal.hash());
+  }
+
+  /** The episode that holds a Takeover. It sorts where the verdict that opens an epoch would. */
+  static ByteString takeover(Head takeover) {
+    return ending(takeover.getJob(), takeover.getEpoch() - 1).concat(takeover.getHash());
   }
 
   /** Above the keys of that epoch's ending and verdicts, and below the next epoch's. */

@@ -23,4 +23,16 @@ public final class Parcels {
   public static ByteString hashOf(Parcel parcel) {
     return Hashes.state(parcel.getSalt(), parcel.getState());
   }
+
+  /** Whether it asks for an Abort. */
+  public static boolean isReclaim(Parcel parcel) {
+    return !parcel.hasState() && !parcel.getFromCopy();
+  }
+
+  /** Whether a parcel that leaves its state to the receiver's copy is well formed. */
+  static boolean isBare(Parcel parcel, CustodyRecord seal) {
+    return !parcel.hasState()
+        && parcel.getSalt().isEmpty()
+        && seal.getStateHash().size() == Hashes.BYTES;
+  }
 }

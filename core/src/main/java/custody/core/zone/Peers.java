@@ -10,9 +10,11 @@ import custody.core.Checkpoints;
 import custody.core.Format;
 import custody.core.Key;
 import custody.core.Store;
+import custody.core.Trust;
 import custody.core.rows.PeerRow;
 import custody.lineage.LineageException;
 import custody.lineage.Proofs;
+import custody.lineage.Roster;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -40,7 +42,31 @@ public final class Peers {
 
   void learn(Advert advert) {
     String zone = advert.getSite().getName();
-    put(zone, get(zone).toBuilder().setAdvert(advert.toBuilder().clearSite().clearRoster()));
+    put(
+        zone,
+        get(zone).toBuilder()
+            .setAdvert(advert.toBuilder().clearSite().clearRoster().clearStandbyNote()));
+  }
+
+  /** Whether the zone says that it has been recovered from a restore. */
+  public boolean isRecovered(String zone) {
+    return get(zone).getAdvert().getRecoveredRosterVersion() != 0;
+  }
+
+  /**
+   * Z4: forgets the peer's checkpoints from before its recovery, and any alarm about them. Only
+   * those of replaced rosters can go, so each recovery needs the peer's root key.
+   */
+  void acceptRecovery(String zone, Trust trust) {
+    Roster roster = trust.roster(zone);
+    if (roster == null || !isRecovered(zone) || !ownFormat.get().has(5)) {
+      return;
+    }
+    PeerRow.Builder row = get(zone).toBuilder();
+    long version = Math.min(row.getAdvert().getRecoveredRosterVersion(), roster.version());
+    if (row.getWitnessed().getRosterVersion() < version) {
+      put(zone, row.clearWitnessed().clearAlarm());
+    }
   }
 
   /** Z2: what this zone shows the peer, so that the peer finds out if it was restored. */
@@ -118,7 +144,11 @@ public final class Peers {
     }
   }
 
+<<<<<<< HEAD
   /** What to ask the peer, to check that its tree only grows or to end an alarm. */
+=======
+  /** What to ask the peer, to check that its tree only grows. */
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   public GetConsistencyRequest question(String zone) {
     PeerRow row = get(zone);
     Alarm alarm = row.getAlarm();
@@ -135,7 +165,11 @@ public final class Peers {
    */
   public boolean endsAlarm(ConsistencyReply answer) {
     PeerRow row = get(answer.getCertificate().getZone());
+<<<<<<< HEAD
     if (!row.hasAlarm() || !ownFormat.get().has(6)) {
+=======
+    if (!row.hasAlarm() || !ownFormat.get().has(5)) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       return false;
     }
     Certificate part = row.getAlarm().getLater().getCertificate();

@@ -1,5 +1,6 @@
 package custody.core.zone;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import custody.core.Committed;
@@ -41,11 +42,23 @@ public final class Pieces {
     return !pieces.isEmpty();
   }
 
-  /** The command that this piece would complete, if it is the last of one. */
-  public @Nullable Command completedBy(Piece piece) {
-    return piece.getLast() && piece.getNumber() == pieces.size()
-        ? Cutting.join(piece, bytesThrough(piece))
-        : null;
+  /** The big commands that applying this entry would complete. */
+  public List<Command> completedBy(Committed entry) {
+    var soFar = new ArrayList<>(pieces);
+    var whole = new ArrayList<Command>();
+    for (Command command : Iterables.filter(entry.commands(), Command::hasPiece)) {
+      Piece piece = command.getPiece();
+      if (piece.getNumber() == 0) {
+        soFar.clear();
+      }
+      if (piece.getNumber() == soFar.size()) {
+        soFar.add(piece.getBytes());
+        if (piece.getLast()) {
+          whole.add(Cutting.join(piece, ByteString.copyFrom(soFar)));
+        }
+      }
+    }
+    return whole;
   }
 
   /** It copies nothing. */

@@ -1,13 +1,15 @@
 package custody.core.zone;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Head;
 import custody.api.RecordType;
 import custody.core.Refused;
 import custody.core.log.ReceiveJobs;
-import custody.core.rows.Episode;
-import custody.core.zone.Scribe.Inscribed;
+import custody.core.rows.CopyRow;
+import custody.core.zone.RecordWriter.Inscribed;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
 import custody.lineage.Succession;
@@ -17,6 +19,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The receiving end of a move: one verdict for each seal, kept for ever (R2, R3). */
 final class Receiver {
@@ -27,65 +30,53 @@ final class Receiver {
   private record Foreign(HashedRecord record, Archive.Copy copy, int offset) {}
 
   private final ZoneState zone;
-  private final Scribe scribe;
+  private final RecordWriter recordWriter;
   private final Map<ByteString, Foreign> carriedByHash = new HashMap<>();
   private int admitted;
 
   /** The carried records need no signature check here: the seals' hashes vouch for them (R10). */
-  Receiver(ZoneState zone, Scribe scribe, List<OpenBundle> carried) {
+  Receiver(ZoneState zone, RecordWriter recordWriter, List<OpenBundle> carried) {
     this.zone = zone;
-    this.scribe = scribe;
+    this.recordWriter = recordWriter;
     for (OpenBundle bundle : carried) {
       foreign(bundle).forEach(record -> carriedByHash.put(record.record().hash(), record));
     }
   }
 
   /** Returns the leaves of the verdicts. */
-  long[] receive(OpenBundle seals, Consignment consignment) {
-    ReceiveJobs run = consignment.run;
+  long[] receive(OpenBundle seals, PreparedSeals preparedSeals) {
+    ReceiveJobs run = preparedSeals.run;
     if (run.getEnvelopes().getParcelsCount() != seals.records().size()) {
       throw Refused.invalid("each seal needs one parcel");
     }
     zone.checkDecidedBy(
         run.getPolicyVersion(), !zone.isClosed() || !run.getRefusalsList().contains(""));
     Archive.Copy copy = zone.archive().new Copy(seals);
-    var verdicts = new long[consignment.arrivals.size()];
+    var verdicts = new long[preparedSeals.arrivals.size()];
     int judged = 0;
-    for (int i = 0; i < verdicts.length; i++) {
-      verdicts[judged] = verdict(consignment, i, copy);
+    for (Arrival arrival : preparedSeals.arrivals) {
+      verdicts[judged] = verdict(arrival, copy, run);
       judged += verdicts[judged] < 0 ? 0 : 1;
     }
     return Arrays.copyOf(verdicts, judged);
   }
 
   /** Its leaf, or -1 if the Seal is meant for another zone. */
-  private long verdict(Consignment consignment, int number, Archive.Copy copy) {
-    Arrival arrival = consignment.arrivals.get(number);
+  private long verdict(Arrival arrival, Archive.Copy copy, ReceiveJobs run) {
     Job sealed = arrival.sealed();
     if (!sealed.peer.equals(zone.name())) {
       return -1;
     }
-    Job job = zone.jobs().find(sealed.id, consignment.past, number);
-    // A higher epoch is the usual case, which needs no read from the disk.
-    long leaf = sealed.epoch > job.judgedEpoch ? -1 : verdictOn(job, arrival.seal());
-    return leaf >= 0 ? leaf : judge(job, arrival, copy, consignment.run);
-  }
-
-  /** The leaf of the stored verdict, or -1 if there is none. */
-  private long verdictOn(Job job, HashedRecord seal) {
-    Hop hop = zone.history().hop(job, Hop.rank(seal.record().getEpoch(), false));
-    if (hop != null && zone.archive().record(hop.leaf()).getPrevious().equals(seal.hash())) {
-      return hop.leaf();
-    }
-    Episode stored = zone.store().get(Keys.verdict(seal), Episode.parser());
-    return stored == null ? -1 : stored.getRecords(0).getIndex();
+    Job job = zone.jobs().find(sealed.id);
+    long leaf = zone.history().verdictOn(job, arrival.seal(), zone.archive());
+    return leaf >= 0 ? leaf : judge(job, arrival, copy, run);
   }
 
   private long judge(Job job, Arrival arrival, Archive.Copy copy, ReceiveJobs run) {
     var seal = new Foreign(arrival.seal(), copy, arrival.offset());
     Job sealed = arrival.sealed();
     job.judgedEpoch = Math.max(job.judgedEpoch, sealed.epoch);
-    if (!follows(job, sealed)) {
+    if (!follows(job, sealed) || zone.takeovers().isPending(job.id)) {
       // The sink is not told, since that would displace the branch that this zone has.
       long leaf = abort(seal, run, run.getIfOtherBranch()).place().getIndex();
       zone.jobs().save(job);
@@ -96,22 +87,27 @@ final class Receiver {
     }
     expect(
         job, new Unconfirmed(sealed.position, arrival.seal().hash(), copy.number(), seal.offset()));
-    if (arrival.admit() != null) {
-      return admit(job, seal, sealed, arrival.admit(), run.getWorkers(seal.offset()));
+    Arrival.Admit admit = arrival.admit();
+    CopyRow standbyCopy =
+        admit != null && admit.state() == null
+            ? zone.copies().sealedBy(arrival.seal().record())
+            : null;
+    if (admit != null && (admit.state() != null || standbyCopy != null)) {
+      return admit(job, seal, sealed, admit, standbyCopy, run.getWorkers(seal.offset()));
     }
     String refusal = run.getRefusals(seal.offset());
     Inscribed abort = abort(seal, run, refusal.isEmpty() ? run.getIfWrongState() : refusal);
     Confirmations.expect(job, abort.head().getPosition(), abort.head().getHash(), abort.place());
-    scribe.save(job);
+    recordWriter.save(job);
     return abort.place().getIndex();
   }
 
   private Inscribed abort(Foreign seal, ReceiveJobs run, String reason) {
     Head head = Succession.headAfter(null, seal.record());
     Inscribed abort =
-        scribe.write(
+        recordWriter.write(
             head,
-            scribe
+            recordWriter
                 .draft(RecordType.ABORT, head.getJob(), head)
                 .setPeer(head.getZone())
                 .setReason(reason)
@@ -120,14 +116,20 @@ final class Receiver {
     return abort;
   }
 
-  private long admit(Job job, Foreign seal, Job sealed, Arrival.Admit admit, String worker) {
+  private long admit(
+      Job job,
+      Foreign seal,
+      Job sealed,
+      Arrival.Admit admit,
+      @Nullable CopyRow standbyCopy,
+      String worker) {
     long leaf = zone.archive().tree().size();
-    scribe.leaveDispute(job, leaf);
+    recordWriter.leaveDispute(job, leaf);
     takeOver(job, sealed, leaf);
     if (admitted++ == 0) {
-      scribe.beginHops(job, admit.record(), scribe.timeMs());
+      recordWriter.beginHops(job, admit.record(), recordWriter.timeMs());
     }
-    var _ = scribe.writeHop(job, admit.record(), admit.hash());
+    var _ = recordWriter.writeHop(job, admit.record(), admit.hash());
     job.type = RecordType.ADMIT;
     job.epoch++;
     job.peer = job.zone;
@@ -136,8 +138,13 @@ final class Receiver {
     if (!zone.history().add(job, hop)) {
       file(seal, hop);
     }
-    zone.states().put(job, admit.state());
-    scribe.hold(job, worker);
+    if (standbyCopy == null) {
+      zone.states().put(job, requireNonNull(admit.state()));
+    } else {
+      job.setSalt(standbyCopy.getSalt());
+      zone.copies().giveTo(job, standbyCopy);
+    }
+    recordWriter.hold(job, worker);
     return leaf;
   }
 
@@ -158,6 +165,8 @@ final class Receiver {
     job.saltBytes = sealed.saltBytes;
     job.dueMs = sealed.dueMs;
     job.stoppedEpoch = sealed.stoppedEpoch;
+    job.standby = "";
+    job.copiedStep = 0;
   }
 
   private static Hop hop(Foreign seal, long epoch, long verdict) {
@@ -172,8 +181,8 @@ final class Receiver {
   private static boolean follows(Job job, Job sealed) {
     return sealed.epoch >= job.endedEpoch
         && switch (job.standing) {
-          case STRANGER, DISPUTED -> true;
-          case SEALED, DEPARTED -> sealed.epoch > job.epoch && sealed.position > job.position;
+          case STRANGER, DISPUTED, TAKEN_OVER -> true;
+          case SEALED, DEPARTED, LOST -> sealed.epoch > job.epoch && sealed.position > job.position;
           case HELD, RETIRED, STRANDED, UNRECOGNIZED -> false;
         };
   }
@@ -194,6 +203,11 @@ final class Receiver {
       expect(
           job,
           new Unconfirmed(position, record.record().hash(), record.copy().place(record.offset())));
+    }
+    if (!earlier.isEmpty() && zone.format().has(5)) {
+      long verdict = zone.archive().tree().size();
+      zone.archive()
+          .noteCarried(verdict, earlier.stream().map(it -> it.copy().place(it.offset())).toList());
     }
   }
 

@@ -10,32 +10,44 @@ import custody.api.Certificate;
 import custody.api.CertificateOrBuilder;
 import custody.api.Head;
 import custody.api.LastSeen;
+<<<<<<< HEAD
 import custody.api.Site;
 import custody.core.Key;
+=======
+import custody.api.ZoneRecovery;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.core.Refused;
 import custody.core.log.AbortsAdopted;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.ZoneRow;
 import custody.lineage.LineageException;
 import custody.lineage.MerkleTree;
+<<<<<<< HEAD
 import custody.lineage.RevokedKeys;
 import custody.lineage.Roster;
 import custody.lineage.Succession;
+=======
+import custody.lineage.Roster;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import java.security.MessageDigest;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Z2: whether the zone was restored from a backup, and what proves that.
+ * Z2 and Z4: whether the zone was restored from a backup, what proves that, and what ends it.
  *
  * <p>The zone believes only what it made itself: a checkpoint that its replicas signed, a roster
  * that its root key signed, or the tag of one of its adverts or checkpoints.
  */
 public final class Restoration {
+<<<<<<< HEAD
   private static final int CHECKPOINT_TAG_BYTES = 16;
 
   /** So that no advert's tag is also a checkpoint's. */
   private static final byte[] CHECKPOINT = "checkpoint".getBytes(UTF_8);
+=======
+  public static final String STATE_LOST = "its state was lost when its zone was restored";
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
   private final ZoneState zone;
   private final ZoneRow.Builder row;
@@ -63,6 +75,11 @@ public final class Restoration {
     return !finding().isEmpty();
   }
 
+  /** Z5: whether other zones may still have to bring the sink records that this one forgot. */
+  public boolean isRestoredOrSearching() {
+    return isRestored() || recovery().getSearching();
+  }
+
   public boolean isLogged() {
     return !row.getRestored().isEmpty();
   }
@@ -76,8 +93,18 @@ public final class Restoration {
     return zone + " was restored from a backup";
   }
 
+  public static String notCompared(String zone) {
+    return zone + " has not heard from the sink since it restarted";
+  }
+
   public Refused refusal() {
+<<<<<<< HEAD
     return refusal("it creates and moves no job");
+=======
+    return Refused.notNow(
+        "%s, so it creates, moves and changes no job; see `custody status %s`"
+            .formatted(objection(), zone.name()));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   public Refused refusal(String consequence) {
@@ -90,6 +117,7 @@ public final class Restoration {
     unlogged = finding;
   }
 
+<<<<<<< HEAD
   /** Whether the zone holds an epoch of the job that the sink has ended. */
   public static boolean isFalseCopy(Job job, Head atSink) {
     return job.standing == Standing.HELD && Succession.endedEpoch(atSink) >= job.epoch;
@@ -112,6 +140,76 @@ public final class Restoration {
 
   void note(AbortsAdopted adopted) {
     zone.store().put(Key.of(Keys.ABORTS_ADOPTED, adopted.getShard()), adopted);
+=======
+  void note(String finding) {
+    if (!isLogged()) {
+      row.setRestored(finding).setRestoredRosterVersion(zone.roster().version());
+      if (row.hasRecovery()) {
+        zone.readvertise().getRecoveryBuilder().setSearching(false);
+      }
+    }
+    unlogged = "";
+  }
+
+  /** The latest, which is empty if there has been none. */
+  public ZoneRecovery recovery() {
+    return row.getRecovery();
+  }
+
+  /**
+   * The last leaf before the latest recovery. A resumed job counts as having arrived here, so a
+   * drain that began meanwhile takes it.
+   */
+  public long recoveryLeaf() {
+    return row.getRecoveryLeaf();
+  }
+
+  /** Z4. New keys make the sink refuse whatever the zone's true disks might still sign. */
+  void beginRecovery(String requestedBy, long timeMs) {
+    if (!isLogged() && !row.hasRecovery()) {
+      throw Refused.notNow(
+          "%1$s has found no sign that it was restored. If it was, run `custody zone recover %1$s --declare-restored`"
+              .formatted(zone.name()));
+    } else if (isLogged() && !recovery().getSearching()) {
+      if (zone.roster().version() <= row.getRestoredRosterVersion()) {
+        throw Refused.notNow(
+            "%1$s needs new signing keys first. Run `custody keys add-signing` for each replica, and then `custody keys rotate-signing %1$s`"
+                .formatted(zone.name()));
+      }
+      // With a new key, the tags of forgotten adverts prove nothing any more.
+      zone.readvertise()
+          .clearAdvertTagKey()
+          .setRecoveryLeaf(zone.archive().tree().size() - 1)
+          .setRecovery(
+              ZoneRecovery.newBuilder()
+                  .setTimeMs(timeMs)
+                  .setRequestedBy(requestedBy)
+                  .setRosterVersion(zone.roster().version()));
+      zone.standbyPositions().forgetCopies();
+    }
+    zone.readvertise().getRecoveryBuilder().setSearching(true);
+  }
+
+  void endRestored(long rosterVersion) {
+    if (recovery().getSearching() && recovery().getRosterVersion() == rosterVersion) {
+      row.clearRestored();
+    }
+  }
+
+  void endSearch(long rosterVersion) {
+    if (!isLogged() && recovery().getRosterVersion() == rosterVersion) {
+      zone.readvertise().getRecoveryBuilder().setSearching(false);
+    }
+  }
+
+  void count(int resumedJobs, int departedJobs) {
+    if (row.hasRecovery()) {
+      ZoneRecovery.Builder recovery = row.getRecoveryBuilder();
+      recovery
+          .setResumedJobs(recovery.getResumedJobs() + resumedJobs)
+          .setDepartedJobs(recovery.getDepartedJobs() + departedJobs);
+    }
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   public boolean tagsAdverts() {
@@ -175,9 +273,11 @@ public final class Restoration {
   /**
    * Names what another site has from this zone and this replica lacks, or returns null. Only a
    * leader that has passed a barrier can conclude from it that the whole zone lacks it.
+   *
+   * @param earlier a roster of the zone that counts beside its present one
    */
-  public @Nullable String lacking(LastSeen seen) {
-    if (lacks(seen.getCheckpoint())) {
+  public @Nullable String lacking(LastSeen seen, @Nullable Roster earlier) {
+    if (lacks(seen.getCheckpoint(), earlier)) {
       return "its own checkpoint of size " + seen.getCheckpoint().getSize();
     } else if (lacksRoster(seen.getRoster())) {
       return "its newest roster of signing keys";
@@ -185,13 +285,18 @@ public final class Restoration {
     return lacksAdvert(seen) ? "a change of its own policy, keys or closure" : null;
   }
 
+<<<<<<< HEAD
   private boolean lacks(Certificate checkpoint) {
+=======
+  private boolean lacks(Certificate checkpoint, @Nullable Roster earlier) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     MerkleTree tree = zone.archive().tree();
     long size = checkpoint.getSize();
     return size > 0
         && !checkpoint.getByRestoredZone()
         && checkpoint.getZone().equals(zone.name())
         && (size > tree.size() || !tree.root(size).equals(checkpoint.getRoot()))
+<<<<<<< HEAD
         && (isTagged(checkpoint) || believes(checkpoint));
   }
 
@@ -245,6 +350,21 @@ public final class Restoration {
 
   private Site site() {
     return Objects.requireNonNull(zone.trust().site(zone.name()));
+=======
+        && (zone.trust().certifies(checkpoint)
+            || (earlier != null
+                && earlier.version() >= recovery().getRosterVersion()
+                && certifies(earlier, checkpoint)));
+  }
+
+  private static boolean certifies(Roster roster, Certificate checkpoint) {
+    try {
+      roster.check(checkpoint);
+      return true;
+    } catch (LineageException _) {
+      return false;
+    }
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private boolean lacksAdvert(LastSeen seen) {

@@ -1,6 +1,8 @@
 package custody.core.zone;
 
 import custody.api.Advert;
+import custody.api.CustodyRecord;
+import custody.api.DrainName;
 import custody.api.DrainPlan;
 import custody.api.Head;
 import custody.api.LeftJob;
@@ -11,6 +13,7 @@ import custody.core.Lru;
 import custody.core.Refused;
 import custody.core.log.CreateJob;
 import custody.core.policy.Ruling;
+import custody.core.rows.Episode;
 import custody.lineage.Labels;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +79,22 @@ public final class Routing {
     return rules.objectionToEntry(zone.policy(), job, from, zone.name());
   }
 
+  /**
+   * T3: why the two zones' rules, as this zone knows them, keep the job's copy from the standby.
+   */
+  public @Nullable String objectionToCopy(Head job, String holder, String standby) {
+    String objection = rules.objectionToExit(policyOf(holder), job, holder, standby);
+    return objection != null
+        ? objection
+        : rules.objectionToEntry(policyOf(standby), job, holder, standby);
+  }
+
+  private Policy policyOf(String name) {
+    return name.equals(zone.name())
+        ? zone.policy()
+        : zone.peers().get(name).getAdvert().getPolicy();
+  }
+
   /** Why it would not admit a job that they allow. */
   public @Nullable String objectionToArrival(String from, boolean reclaimed) {
     if (reclaimed) {
@@ -126,6 +145,9 @@ public final class Routing {
 
   /** Where a drain may send jobs. Throws {@link Refused} if its list is wrong. */
   public List<String> destinations(DrainPlan plan) {
+    if (plan.getToStandbys() && zone.standbyNote().isEmpty()) {
+      throw Refused.notNow(zone.name() + " has named no standby; drain it without --to-standbys");
+    }
     plan.getToList().forEach(this::checkZone);
     if (plan.getToList().contains(zone.name())) {
       throw Refused.invalid(zone.name() + " cannot be drained into itself; list other zones");
@@ -138,7 +160,20 @@ public final class Routing {
   /** Which jobs a drain takes. It takes none on which its {@code unless} rule fails. */
   public Predicate<Head> selector(DrainPlan plan) {
     Predicate<Head> labelled = labelled(plan.getLabelsMap());
-    return job -> labelled.test(job) && (plan.getUnless().isEmpty() || unless(plan, job).forbids());
+    return job ->
+        labelled.test(job)
+            && (plan.getUnless().isEmpty() || unless(plan, job).forbids())
+            && (!plan.hasUndoes() || cameBy(plan.getUndoes(), zone.jobs().find(job.getJob())));
+  }
+
+  /** Whether the job's present stay began with a Seal of that drain, which has the drain's id. */
+  private boolean cameBy(DrainName drain, Job job) {
+    Episode arrival = zone.history().arrivalOf(job);
+    if (arrival == null) {
+      return false;
+    }
+    CustodyRecord seal = zone.archive().record(arrival.getRecords(1));
+    return seal.getZone().equals(drain.getZone()) && seal.getRequestId().equals(drain.getId());
   }
 
   /** Names a job if the drain's rule fails on it, and says why. */

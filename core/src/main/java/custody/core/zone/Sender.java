@@ -13,7 +13,7 @@ import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Place;
 import custody.core.rows.Stay;
 import custody.core.rows.UncountedMove;
-import custody.core.zone.Scribe.Inscribed;
+import custody.core.zone.RecordWriter.Inscribed;
 import custody.lineage.HashedRecord;
 import custody.lineage.Hashes;
 import custody.lineage.OpenBundle;
@@ -23,7 +23,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 
 /** The sending end of a move: seal, then settle by the receiver's verdict and nothing else (R2). */
-record Sender(ZoneState zone, Scribe scribe) {
+record Sender(ZoneState zone, RecordWriter recordWriter) {
   /** Returns the leaves of the Seals, which are neighbours. */
   long[] seal(SealJobs run) {
     Advert advert = zone.peers().get(run.getTo()).getAdvert();
@@ -58,17 +58,18 @@ record Sender(ZoneState zone, Scribe scribe) {
         run.getRequestIdsCount() > 0 ? run.getRequestIds(number) : run.getRequestId();
     ByteString record = zone.hopRecords().seal(job, run, requestId);
     if (zone.archive().tree().size() == firstLeaf) {
-      scribe.beginHops(job, record, run.getStoppedMs());
+      recordWriter.beginHops(job, record, run.getStoppedMs());
     }
-    Unconfirmed seal = scribe.writeHop(job, record, Hashes.leaf(record));
+    Unconfirmed seal = recordWriter.writeHop(job, record, Hashes.leaf(record));
     job.type = RecordType.SEAL;
     job.peer = run.getTo();
     job.standing = Standing.SEALED;
     job.worker = "";
-    var transfer = new Transfer(job, seal.hash(), seal.index(), scribe.timeMs(), run.getDrain());
+    var transfer =
+        new Transfer(job, seal.hash(), seal.index(), recordWriter.timeMs(), run.getDrain());
     zone.transfers().add(job, transfer);
-    scribe.save(job);
-    scribe.changes().onSealed(job, transfer);
+    recordWriter.save(job);
+    recordWriter.changes().onSealed(job, transfer);
   }
 
   void reclaim(String id) {
@@ -98,10 +99,18 @@ record Sender(ZoneState zone, Scribe scribe) {
       OpenBundle verdicts, Archive.Copy copy, int offset, Map<Integer, String> workers) {
     HashedRecord verdict = verdicts.records().get(offset);
     Job job = zone.jobs().findActive(verdict.record().getJob());
+<<<<<<< HEAD
     Transfer transfer = job == null ? null : Transfers.decidedBy(job.transfers, verdict);
     if (transfer != null && zone.format().has(6)) {
       zone.dates().onVerdict(transfer.leaf(), transfer.sealedMs, verdict.record().getTimeMs());
     }
+=======
+    // T9: a zone takes no verdict while the sink has yet to judge its Takeover.
+    Transfer transfer =
+        job == null || zone.takeovers().isPending(job.id)
+            ? null
+            : Transfers.decidedBy(job.transfers, verdict);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     if (job != null && transfer != null && verdict.record().getType() == RecordType.ADMIT) {
       long rank = Hop.rank(transfer.epoch(), true);
       if (!zone.history().add(job, new Hop(rank, transfer.leaf(), copy.number(), offset))) {
@@ -126,14 +135,17 @@ record Sender(ZoneState zone, Scribe scribe) {
       int offset,
       Map<Integer, String> workers) {
     boolean stillAway = job.isStillAwayBy(transfer);
-    if (job.standing == (stillAway ? Standing.SEALED : Standing.DISPUTED)) {
+    long takeover = Succession.lastTakeoverEpoch(job.endedEpoch);
+    if (takeover > transfer.epoch() && zone.format().has(5)) {
+      // The job was taken over, and has come back before this zone heard so.
+      new Taker(zone, recordWriter).dropBefore(takeover, job, /* isOwn= */ false);
+      recordWriter.save(job);
+    } else if (job.standing == (stillAway ? Standing.SEALED : Standing.DISPUTED)) {
       HashedRecord abort = verdicts.records().get(offset);
       bringBack(job, transfer, abort, copy.place(offset), workers.getOrDefault(offset, ""));
     } else if (stillAway || job.unconfirmed.isEmpty()) {
       // Somebody lied, and the sink has said which branch it took. Until then this waits.
-      zone.states().erase(transfer.sealed);
-      file(job, transfer, RecordType.ABORT, copy.place(offset));
-      close(job, transfer);
+      closeAsFalse(job, transfer, copy.place(offset));
       zone.jobs().save(job);
     } else {
       return false;
@@ -151,6 +163,19 @@ record Sender(ZoneState zone, Scribe scribe) {
       file(job, transfer, RecordType.ADMIT);
       depart(job, transfer);
     }
+  }
+
+  /** Closes a transfer of a branch that the sink has refused. */
+  void closeAsFalse(Job job, Transfer transfer, Place... abort) {
+    zone.states().erase(transfer.sealed);
+    file(job, transfer, RecordType.ABORT, abort);
+    close(job, transfer);
+  }
+
+  /** The caller deals with the transfer's state. */
+  void closeAsTakenOver(Job job, Transfer transfer) {
+    file(job, transfer, RecordType.TAKEOVER);
+    close(job, transfer);
   }
 
   /** The job never pays again, so nothing about it is awaited any more. Its state is kept. */
@@ -179,12 +204,12 @@ record Sender(ZoneState zone, Scribe scribe) {
     job.unconfirmed = List.of();
     if (zone.usesFormat4()) {
       job.endedEpoch = Math.max(job.endedEpoch, Math.min(epoch, answer.getEndedEpoch()));
-      zone.drains().onStranded(job, admitted, scribe.timeMs());
+      zone.drains().onStranded(job, admitted, recordWriter.timeMs());
     }
     job.uncounted = List.of();
     job.worker = "";
     job.endedEpoch = Math.max(job.endedEpoch, epoch);
-    scribe.save(job);
+    recordWriter.save(job);
   }
 
   /**
@@ -215,7 +240,8 @@ record Sender(ZoneState zone, Scribe scribe) {
   }
 
   private void depart(Job job, Transfer transfer) {
-    zone.states().erase(transfer.sealed);
+    boolean willBeCopied = !zone.trust().standbysOf(transfer.peer()).isEmpty();
+    recordWriter.letGo(transfer.sealed, willBeCopied && !Governance.isEviction(transfer.drain()));
     if (job.standing == Standing.SEALED && job.isStillAwayBy(transfer)) {
       job.standing = Standing.DEPARTED;
       job.setSalt(ByteString.EMPTY);
@@ -234,11 +260,20 @@ record Sender(ZoneState zone, Scribe scribe) {
     Confirmations.expect(job, abort, abortPlace);
     Head aborted = Succession.headAfter(seal, abort);
     Inscribed back =
-        scribe.write(
-            job, aborted, scribe.draft(RecordType.RETURN, job.id, aborted).setPeer(seal.getPeer()));
+        recordWriter.write(
+            job,
+            aborted,
+            recordWriter.draft(RecordType.RETURN, job.id, aborted).setPeer(seal.getPeer()));
     file(job, transfer, RecordType.RETURN, abortPlace, back.place());
     close(job, transfer);
-    scribe.open(job, back.head(), transfer.stay(), worker);
+    if (transfer.sealed.hasStay) {
+      recordWriter.open(job, back.head(), transfer.stay(), worker);
+    } else {
+      // Z4: the zone had forgotten this Seal, and has yet to find a state for the job.
+      job.setHead(back.head());
+      job.standing = Standing.LOST;
+      recordWriter.save(job);
+    }
   }
 
   private void file(Job job, Transfer transfer, RecordType outcome, Place... afterSeal) {
@@ -249,7 +284,7 @@ record Sender(ZoneState zone, Scribe scribe) {
 
   private void close(Job job, Transfer transfer) {
     zone.transfers().remove(job, transfer);
-    scribe.changes().onSettled(job, transfer);
+    recordWriter.changes().onSettled(job, transfer);
   }
 
   private static Place sealPlace(Transfer transfer) {

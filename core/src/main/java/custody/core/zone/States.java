@@ -4,30 +4,47 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import com.google.protobuf.UInt64Value;
 import custody.api.Limits;
+import custody.core.Format;
 import custody.core.Key;
 import custody.core.Store;
 import custody.core.log.Checkpoint;
 import custody.core.rows.StatePage;
+import custody.core.rows.StoredState;
 import custody.lineage.Hashes;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored state of each stay. A row costs about the same whatever its size, so small states that
- * arrived together share one. Changes are held back: a leaving job's is usually erased unwritten.
+ * Every state that the zone stores, by number. There are three places for one:
+ *
+ * <ul>
+ *   <li>A row costs about the same whatever its size, so small states share one: a page.
+ *   <li>From format 5, a large state is a {@linkplain Store#putLarge large value}.
+ *   <li>Any other has a row of its own.
+ * </ul>
+ *
+ * <p>Changes to pages and rows are held back, so a leaving job's state is usually erased unwritten.
  */
 final class States {
-  /** Both are part of the stored format. */
+  /** These three are part of the stored format. */
   private static final int STATES_IN_PAGE = 16;
 
-  private static final int MAX_PAGED_BYTES = 2 << 10;
+  /** Changing one state rewrites its page, which should cost no more than a few rows do. */
+  private static final int MAX_PAGED_BYTES = 512;
+
+  private static final int MAX_PAGED_BYTES_BEFORE_FORMAT_5 = 2 << 10;
 
   /** Room for the biggest state, which its Start is about to read. */
-  private static final int MAX_HELD_BACK_BYTES = Limits.STATE_BYTES + (1 << 20);
+  private static final int LEAST_HELD_BACK_BYTES = Limits.STATE_BYTES + (1 << 20);
 
   private static final int BYTES_BESIDE_STATES = 512;
+
+  /** Above every leaf, and so above every stay's number. */
+  private static final long FIRST_WITHOUT_STAY = 1L << 48;
 
   /** The states of one page's stays. */
   private static final class Page {
@@ -36,10 +53,17 @@ final class States {
     /** A bit for each that has been put or erased. */
     int changed;
 
+    /** A bit for each of those that belongs in the page's row, and not in one of its own. */
+    int paged;
+
+    /** Whether any of them is in the page's row, or was. */
+    boolean changesRow;
+
     int bytes = BYTES_BESIDE_STATES;
   }
 
   private final Store store;
+  private final Supplier<Format> format;
   private final SequencedMap<Long, Page> heldBack = new LinkedHashMap<>();
   private int heldBackBytes;
 
@@ -48,42 +72,103 @@ final class States {
 
   private Page lastRead = new Page();
 
-  States(Store store) {
+  private long storedWithoutStay;
+
+  States(Store store, Supplier<Format> format) {
     this.store = store;
+    this.format = format;
+    store.purgeDeletedFrom(Store.LARGE_VALUES);
+    UInt64Value count = store.get(Keys.STATE_COUNT, UInt64Value.parser());
+    storedWithoutStay = count == null ? 0 : count.getValue();
     store.holdBack(() -> writeDownTo(0));
   }
 
+  /** The state of the job's stay. Keep this, in place of erasing it, to keep it after the stay. */
+  static StoredState of(Job job) {
+    return StoredState.newBuilder()
+        .setNumber(number(job))
+        .setBytes(job.stateBytes)
+        .setPaged(job.isPaged)
+        .setLarge(job.isLarge)
+        .build();
+  }
+
+  /** Makes a stored state that of the job's stay, which must have none. It writes nothing. */
+  static void give(Job job, StoredState stored) {
+    job.stateNumber = stored.getNumber();
+    job.stateBytes = stored.getBytes();
+    job.isPaged = stored.getPaged();
+    job.isLarge = stored.getLarge();
+  }
+
+  /** Stores a state that belongs to no stay, such as a copy of another zone's. Needs format 5. */
+  StoredState put(ByteString state) {
+    var owner = new Job("");
+    owner.arrival = FIRST_WITHOUT_STAY + storedWithoutStay++;
+    store.put(Keys.STATE_COUNT, UInt64Value.of(storedWithoutStay));
+    put(owner, state);
+    return of(owner);
+  }
+
+  ByteString get(StoredState stored) {
+    return get(ownerOf(stored));
+  }
+
+  void erase(StoredState stored) {
+    erase(ownerOf(stored));
+  }
+
+  private static Job ownerOf(StoredState stored) {
+    var owner = new Job("");
+    give(owner, stored);
+    return owner;
+  }
+
+  private static long number(Job job) {
+    return job.stateNumber == 0 ? job.arrival : job.stateNumber;
+  }
+
   ByteString get(Job job) {
-    long number = job.arrival / STATES_IN_PAGE;
-    int offset = (int) (job.arrival % STATES_IN_PAGE);
+    if (job.isLarge) {
+      return requireNonNull(store.getLarge(largeKey(job)));
+    }
+    long number = number(job) / STATES_IN_PAGE;
+    int offset = (int) (number(job) % STATES_IN_PAGE);
     Page page = heldBack.get(number);
     if (page != null && (page.changed & (1 << offset)) != 0) {
       return requireNonNull(page.states[offset]);
     }
     return job.isPaged
         ? requireNonNull(read(number).states[offset])
-        : requireNonNull(store.get(ownKey(job.arrival), BytesValue.parser())).getValue();
+        : requireNonNull(store.get(ownKey(number(job)), BytesValue.parser())).getValue();
   }
 
   /** Keeps the first state of the job's stay, which must already have its hash and step. */
   void put(Job job, ByteString state) {
+    job.stateNumber = 0;
     hold(job, state);
     // No more can arrive in this page, and the collector would only copy it.
-    if (job.arrival % STATES_IN_PAGE == STATES_IN_PAGE - 1) {
+    if (job.arrival % STATES_IN_PAGE == STATES_IN_PAGE - 1
+        && heldBack.containsKey(job.arrival / STATES_IN_PAGE)) {
       write(job.arrival / STATES_IN_PAGE);
     }
   }
 
   private void hold(Job job, ByteString state) {
-    change(job.arrival, state);
     job.stateBytes = state.size();
     job.isPaged = isPaged(state);
+    job.isLarge = isLarge(state);
+    if (job.isLarge) {
+      store.putLarge(largeKey(job), state);
+    } else {
+      change(job, state);
+    }
   }
 
   /** Gives the job's stay a later state. */
   void replace(Job job, Checkpoint next) {
-    if (!job.isPaged && isPaged(next.getState())) {
-      store.delete(ownKey(job.arrival));
+    if (job.isPaged != isPaged(next.getState()) || job.isLarge != isLarge(next.getState())) {
+      erase(job);
     }
     ByteString hash = next.getStateHash();
     (hash.isEmpty() ? Hashes.state(job.salt(), next.getState()) : hash)
@@ -95,30 +180,36 @@ final class States {
 
   /** Residency rules apply to a job's state, so it goes when the job does. */
   void erase(Job job) {
-    if (!job.isPaged) {
-      store.delete(ownKey(job.arrival));
+    if (job.isLarge) {
+      store.delete(largeKey(job));
+      return;
     }
-    change(job.arrival, null);
+    if (!job.isPaged) {
+      store.delete(ownKey(number(job)));
+    }
+    change(job, null);
   }
 
-  private void change(long arrival, @Nullable ByteString state) {
-    Page page = heldBack.get(arrival / STATES_IN_PAGE);
+  private void change(Job job, @Nullable ByteString state) {
+    Page page = heldBack.get(number(job) / STATES_IN_PAGE);
     if (page == null) {
       page = new Page();
-      heldBack.put(arrival / STATES_IN_PAGE, page);
+      heldBack.put(number(job) / STATES_IN_PAGE, page);
       heldBackBytes += page.bytes;
     }
-    int offset = (int) (arrival % STATES_IN_PAGE);
+    int offset = (int) (number(job) % STATES_IN_PAGE);
     int grown = size(state) - size(page.states[offset]);
     page.states[offset] = state;
     page.changed |= 1 << offset;
+    page.paged =
+        job.isPaged && state != null ? page.paged | (1 << offset) : page.paged & ~(1 << offset);
+    page.changesRow |= job.isPaged;
     page.bytes += grown;
     heldBackBytes += grown;
   }
 
-  /** Call it after each entry. */
-  void limitHeldBack() {
-    writeDownTo(MAX_HELD_BACK_BYTES);
+  void limitHeldBack(int bytes) {
+    writeDownTo(Math.max(bytes, LEAST_HELD_BACK_BYTES));
   }
 
   private void writeDownTo(int bytes) {
@@ -130,19 +221,30 @@ final class States {
   private void write(long number) {
     Page page = requireNonNull(heldBack.remove(number));
     heldBackBytes -= page.bytes;
+    for (int offset = 0; offset < STATES_IN_PAGE; offset++) {
+      ByteString state = page.states[offset];
+      if (state != null && (page.paged & (1 << offset)) == 0) {
+        store.put(ownKey(number * STATES_IN_PAGE + offset), BytesValue.of(state));
+      }
+    }
+    if (page.changesRow) {
+      writeRow(number, page);
+    }
+  }
+
+  private void writeRow(long number, Page page) {
     Page stored = Integer.bitCount(page.changed) == STATES_IN_PAGE ? null : read(number);
     var row = StatePage.newBuilder();
     boolean erases = false;
     for (int offset = 0; offset < STATES_IN_PAGE; offset++) {
-      boolean isKept = stored != null && (page.changed & (1 << offset)) == 0;
-      ByteString state = (stored != null && isKept ? stored : page).states[offset];
-      if (state != null && isPaged(state)) {
-        row.setOffsets(row.getOffsets() | (1 << offset)).addStates(state);
-        continue;
+      ByteString state = (page.paged & (1 << offset)) != 0 ? page.states[offset] : null;
+      if (stored != null && (page.changed & (1 << offset)) == 0) {
+        state = stored.states[offset];
       }
-      erases |= stored == null || stored.states[offset] != null;
       if (state != null) {
-        store.put(ownKey(number * STATES_IN_PAGE + offset), BytesValue.of(state));
+        row.setOffsets(row.getOffsets() | (1 << offset)).addStates(state);
+      } else {
+        erases |= stored == null || stored.states[offset] != null;
       }
     }
     // Only what is deleted is purged from the files.
@@ -170,8 +272,17 @@ final class States {
     return lastRead;
   }
 
-  private static boolean isPaged(ByteString state) {
-    return state.size() <= MAX_PAGED_BYTES;
+  private boolean isPaged(ByteString state) {
+    return state.size()
+        <= (format.get().has(5) ? MAX_PAGED_BYTES : MAX_PAGED_BYTES_BEFORE_FORMAT_5);
+  }
+
+  private boolean isLarge(ByteString state) {
+    return state.size() >= Store.LEAST_LARGE_BYTES && format.get().has(5);
+  }
+
+  private static ByteString largeKey(Job job) {
+    return Key.of(Store.LARGE_VALUES, number(job));
   }
 
   private static int size(@Nullable ByteString state) {

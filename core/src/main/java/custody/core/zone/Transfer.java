@@ -157,6 +157,11 @@ public final class Transfer implements ChainEnd {
         .build();
   }
 
+  /** Whether the destination has acknowledged a copy of the sealed state. */
+  public boolean isCopiedThere() {
+    return sealed.isCopiedIn(peer);
+  }
+
   /** Any thread may ask. */
   public boolean isDecidedBy(HashedRecord verdict) {
     return verdict.record().getJob().equals(job)

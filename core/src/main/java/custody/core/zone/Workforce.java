@@ -1,7 +1,13 @@
 package custody.core.zone;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Table;
+import custody.api.SetCodeRequest;
+import custody.api.Versions;
 import custody.api.WorkerInfo;
 import custody.core.Key;
+import custody.core.Refused;
 import custody.core.Store;
 import custody.core.log.Quarantine;
 import custody.core.rows.QuarantinedJob;
@@ -12,6 +18,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** The worker processes that the log names as live, and the jobs that it keeps from them. */
@@ -21,15 +28,19 @@ public final class Workforce {
 
   private final Map<String, WorkerInfo> live = new TreeMap<>();
   private final Map<String, List<String>> idsByKind = new HashMap<>();
+  private final Table<String, String, List<Integer>> unaccepted = HashBasedTable.create();
   private final Map<String, String> quarantined = new TreeMap<>();
   private final Map<String, String> quarantinedView = Collections.unmodifiableMap(quarantined);
 
   private final Map<String, QuarantinedJob> listed = new TreeMap<>();
   private final Store store;
+  private final AcceptedCode code;
 
   Workforce(Store store, ZoneRow stored) {
     this.store = store;
-    stored.getWorkersList().forEach(this::join);
+    this.code = new AcceptedCode(store);
+    stored.getWorkersList().forEach(worker -> live.put(worker.getId(), worker));
+    index();
     stored.getQuarantinedList().forEach(each -> listed.put(each.getJob(), each));
     listed.values().forEach(this::hold);
     store.forEach(Key.of(Keys.QUARANTINED), QuarantinedJob.parser(), (_, each) -> hold(each));
@@ -52,7 +63,7 @@ public final class Workforce {
 
   /** The worker's id, as all of its jobs share it, or "" if it is not live. */
   String ifLive(String worker) {
-    return live.getOrDefault(worker, WorkerInfo.getDefaultInstance()).getId();
+    return get(worker).getId();
   }
 
   /** The jobs that no worker may be given, each with the reason. */
@@ -65,9 +76,58 @@ public final class Workforce {
     return idsByKind.getOrDefault(kind, List.of());
   }
 
+  /** J4: the versions of a kind that this worker has, and may not run. */
+  public List<Integer> unacceptedVersions(String worker, String kind) {
+    return Objects.requireNonNullElse(unaccepted.get(worker, kind), List.of());
+  }
+
   void join(WorkerInfo worker) {
+    code.addNewKinds(worker.getCodeList());
     live.put(worker.getId(), worker);
     index();
+  }
+
+  /** The worker as the log has it, or a blank one if it is not live. */
+  public WorkerInfo get(String worker) {
+    return live.getOrDefault(worker, WorkerInfo.getDefaultInstance());
+  }
+
+  public AcceptedCode code() {
+    return code;
+  }
+
+  void setCode(SetCodeRequest change) {
+    String kind = change.getCode().getKind();
+    int version = change.getCode().getVersion();
+    if (change.getDrop()) {
+      code.drop(kind, version);
+    } else {
+      having(kind).forEach(worker -> requireHas(get(worker), kind, version));
+      code.add(change.getCode());
+    }
+    index();
+  }
+
+  /** A worker that lacks an accepted version would get no more jobs of the kind. */
+  private static void requireHas(WorkerInfo worker, String kind, int version) {
+    if (Versions.ofKind(kind, worker.getCodeList()).stream()
+        .noneMatch(it -> it.getVersion() == version)) {
+      throw Refused.notNow(
+          "worker %s lacks version %d of %s; restart it with that version first"
+              .formatted(worker.getId(), version, kind));
+    }
+  }
+
+  /** Sorts the worker's kinds into those that it may be given, and the rest. */
+  private WorkerInfo judged(WorkerInfo worker) {
+    WorkerInfo.Builder judged = worker.toBuilder().clearKinds().clearRefusedKinds();
+    for (String kind : Iterables.concat(worker.getKindsList(), worker.getRefusedKindsList())) {
+      var _ =
+          code.lackOf(kind, worker.getCodeList()).isEmpty()
+              ? judged.addKinds(kind)
+              : judged.addRefusedKinds(kind);
+    }
+    return judged.build();
   }
 
   void drop(String worker) {
@@ -97,10 +157,13 @@ public final class Workforce {
   }
 
   private void index() {
+    live.replaceAll((_, worker) -> judged(worker));
     idsByKind.clear();
+    unaccepted.clear();
     for (WorkerInfo worker : live.values()) {
       for (String kind : worker.getKindsList()) {
         idsByKind.computeIfAbsent(kind, _ -> new ArrayList<>()).add(worker.getId());
+        unaccepted.put(worker.getId(), kind, code.unaccepted(kind, worker.getCodeList()));
       }
     }
   }

@@ -1,10 +1,10 @@
 package custody.core.zone;
 
-import com.google.common.collect.Lists;
 import custody.api.Advanced;
 import custody.api.Advert;
 import custody.api.Certificate;
 import custody.api.Envelopes;
+import custody.api.Parcel;
 import custody.api.Policy;
 import custody.api.Site;
 import custody.core.Committed;
@@ -25,6 +25,7 @@ import custody.core.rows.UncountedMove;
 import custody.core.rows.ZoneRow;
 import custody.lineage.OpenBundle;
 import custody.lineage.Roster;
+import custody.lineage.StandbyNote;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -48,12 +49,15 @@ public final class ZoneState {
   private final States states;
   private final Jobs jobs;
   private final Transfers transfers;
+  private final Copies copies;
+  private final StandbyPositions standbyPositions;
   private final History history;
   private final Workforce workers;
   private final Peers peers;
   private final Drains drains;
   private final Dates dates;
   private final Pieces pieces;
+  private final PendingTakeovers takeovers;
   private final RefusedMoves refusedMoves;
   private final Restoration restoration;
   private final HopRecords hopRecords = new HopRecords();
@@ -67,7 +71,13 @@ public final class ZoneState {
   /** It has applied no entry yet. */
   private boolean isNew;
 
+  /** For a zone whose ids nobody chooses to collide, as in a simulation. */
   public ZoneState(String name, Store store) {
+    this(name, store, 0);
+  }
+
+  /** The seed is for hashing ids in memory, and should be secret. No result depends on it. */
+  public ZoneState(String name, Store store, long hashSeed) {
     this.name = name;
     this.store = store;
     ZoneRow found = store.get(Keys.ZONE, ZoneRow.parser());
@@ -79,9 +89,11 @@ public final class ZoneState {
     row = stored.toBuilder();
     trust = new Trust(sites, site -> store.put(Key.of(Keys.TRUST, site.getSite().getName()), site));
     archive = new Archive(store, stored);
-    states = new States(store);
-    jobs = new Jobs(store, states);
+    states = new States(store, this::format);
+    jobs = new Jobs(store, states, hashSeed);
     transfers = new Transfers(jobs);
+    copies = new Copies(this);
+    standbyPositions = new StandbyPositions(this);
     history = new History(store);
     Format2Transfers.moveIntoJobs(store, this::adopt);
     workers = new Workforce(store, stored);
@@ -89,6 +101,7 @@ public final class ZoneState {
     drains = new Drains(store, this::usesFormat4);
     dates = new Dates(store);
     pieces = new Pieces(store);
+    takeovers = new PendingTakeovers(store);
     refusedMoves = new RefusedMoves(store, row);
     restoration = new Restoration(this, row);
     store.holdBack(this::writeRow);
@@ -105,21 +118,22 @@ public final class ZoneState {
   public List<Applied> apply(Committed entry, Changes changes) {
     isNew = false;
     entryTimeMs = entry.timeMs();
+    entry.readAhead().forEach(Runnable::run);
     if (entry.format() > Format.V4.number()) {
       raiseFormat(entry.format());
     }
-    var scribe = new Scribe(this, entry.timeMs(), changes);
+    var recordWriter = new RecordWriter(this, entry.timeMs(), changes);
     var results = new ArrayList<Applied>(entry.commands().size());
     for (Command command : entry.commands()) {
       try {
         Command decided = entry.format() == 1 ? format1.decide(command, entry) : command;
-        results.add(decided == null ? Applied.OK : apply(decided, entry, scribe));
+        results.add(decided == null ? Applied.OK : apply(decided, entry, recordWriter));
       } catch (Refused refused) {
         results.add(new Applied(refused, new long[0]));
       }
     }
     drains.flush();
-    states.limitHeldBack();
+    jobs.limitUnwritten();
     changed = true;
     return results;
   }
@@ -138,16 +152,16 @@ public final class ZoneState {
       row.setFormat(format);
       if (format >= 5) {
         var _ = readvertise();
+        otherZones().forEach(peer -> peers.acceptRecovery(peer, trust));
       }
     }
   }
 
   /** Reads from the disk what applying the entry will need. Any one thread may call it first. */
   public void readAhead(Committed entry) {
-    for (Consignment consignment : entry.consignments()) {
-      consignment.past =
-          jobs.readAhead(Lists.transform(consignment.arrivals, it -> it.sealed().id));
-    }
+    var needed = new NeededRows(entry, takeovers);
+    entry.readAhead().add(jobs.pastRows.readAhead(needed.pastJobs));
+    entry.readAhead().add(copies.rows.readAhead(needed.copies));
   }
 
   public Pieces pieces() {
@@ -160,6 +174,10 @@ public final class ZoneState {
       store.put(Keys.ZONE, workers.writeTo(row).build());
       changed = false;
     }
+  }
+
+  public PendingTakeovers takeovers() {
+    return takeovers;
   }
 
   public RefusedMoves refusedMoves() {
@@ -189,28 +207,34 @@ public final class ZoneState {
     row.setLatestTimeMs(Math.max(row.getLatestTimeMs(), timeMs));
   }
 
-  private Applied apply(Command command, Committed entry, Scribe scribe) {
-    var holder = new Holder(this, scribe);
-    var sender = new Sender(this, scribe);
+  private Applied apply(Command command, Committed entry, RecordWriter recordWriter) {
+    var holder = new Holder(this, recordWriter);
+    var sender = new Sender(this, recordWriter);
     var governance = new Governance(this, entry.timeMs());
     switch (command.getCommandCase()) {
       case RECEIVE -> {
         Envelopes envelopes = command.getReceive().getEnvelopes();
         governance.learnRoster(
             envelopes.getSeals().getCertificate().getZone(), envelopes.getRoster());
-        OpenBundle seals = certified(entry.opened(envelopes.getSeals()));
+        OpenBundle seals = certifiedSeals(envelopes, entry.opened(envelopes.getSeals()));
         List<OpenBundle> carried =
             envelopes.getUnconfirmedList().stream()
                 .flatMap(bundle -> Stream.ofNullable(entry.opened(bundle)))
                 .toList();
+<<<<<<< HEAD
         peers.onSeals(seals.bundle().getCertificate());
         var receiver = new Receiver(this, scribe, carried);
         return new Applied(null, receiver.receive(seals, entry.consignment(command.getReceive())));
+=======
+        var receiver = new Receiver(this, recordWriter, carried);
+        return new Applied(
+            null, receiver.receive(seals, entry.preparedSeals(command.getReceive())));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       }
       case PIECE -> {
         Committed whole = pieces.add(command.getPiece(), entry.timeMs());
         if (whole != null) {
-          return apply(whole.commands().getFirst(), whole, scribe);
+          return apply(whole.commands().getFirst(), whole, recordWriter);
         }
       }
       case CREATE -> {
@@ -223,6 +247,7 @@ public final class ZoneState {
           sender.settle(
               certified(entry.opened(command.getSettle().getVerdicts())),
               command.getSettle().getWorkersMap());
+      case TAKEOVER -> new Taker(this, recordWriter).apply(command.getTakeover());
       case RECLAIM -> sender.reclaim(command.getReclaim());
       case CONFIRM -> command.getConfirm().getJobsList().forEach(answer -> confirm(answer, sender));
       case TAKEN -> confirm(command.getTaken());
@@ -230,9 +255,16 @@ public final class ZoneState {
       case RESTART_EVICTION ->
           drains.restartEviction(command.getRestartEviction(), policy(), archive.tree().size());
       case ASSIGN -> holder.assign(command.getAssign());
+      case ASSIGN_JOBS -> {
+        return new Applied(null, holder.assign(command.getAssignJobs()));
+      }
       case CHECKPOINT -> holder.checkpoint(command.getCheckpoint());
       case SALT -> holder.salt(command.getSalt());
+      case CHANGE -> {
+        return new Applied(null, holder.change(command.getChange()));
+      }
       case RETIRE -> holder.retire(command.getRetire());
+      case SET_CODE -> workers.setCode(command.getSetCode());
       case JOIN_WORKER -> workers.join(command.getJoinWorker());
       case QUARANTINE -> workers.quarantine(command.getQuarantine(), usesFormat4());
       case NOTE_SIZES -> sizes().note(command.getNoteSizes());
@@ -240,12 +272,20 @@ public final class ZoneState {
       case ADOPT_POLICY -> governance.adopt(command.getAdoptPolicy());
       case USE_FORMAT -> raiseFormat(command.getUseFormat());
       case START_DRAIN -> governance.startDrain(command.getStartDrain());
+      case NOTE_EMPTIED -> readvertise().setEmptied(isEmptied());
       case UPDATE_DRAIN -> drains.update(command.getUpdateDrain(), entry.timeMs());
       case LEAVE_BEHIND -> drains.leaveBehind(command.getLeaveBehind(), entry.timeMs());
       case REOPEN -> governance.reopen();
       case CLOSE -> readvertise().setClosed(true);
       case LEARN_SITE -> governance.learnSite(command.getLearnSite());
       case SET_ROSTER -> governance.setRoster(command.getSetRoster());
+      case SET_STANDBYS -> governance.setStandbys(command.getSetStandbys());
+      case STORE_COPIES -> {
+        return new Applied(null, copies.store(command.getStoreCopies()));
+      }
+      case CHECK_STANDBY -> standbyPositions.apply(command.getCheckStandby());
+      case ERASE_COPIES -> copies.erase(command.getEraseCopies());
+      case PLACE_COPIES -> holder.placeCopies(command.getPlaceCopies());
       case LEARN_ADVERT -> governance.learnAdvert(command.getLearnAdvert());
       case WITNESS -> {
         if (trust.certifies(command.getWitness().getCertificate())) {
@@ -253,7 +293,8 @@ public final class ZoneState {
         }
       }
       case REFUSE_MOVE -> refusedMoves.add(command.getRefuseMove(), archive.tree().size());
-      case NOTE_RESTORED -> row.setRestored(command.getNoteRestored());
+      case NOTE_RESTORED -> restoration.note(command.getNoteRestored());
+      case ZONE_RECOVERY -> new Repairer(this, recordWriter).apply(command.getZoneRecovery());
       case START_ADVERT_TAGS -> restoration.startTags(command.getStartAdvertTags());
       case NOTE_FORCED_ROSTER -> row.setForcedRoster(command.getNoteForcedRoster());
       case ADOPT_RECORDS -> {
@@ -272,9 +313,14 @@ public final class ZoneState {
           FREE_PAYMENTS,
           NOTE_SHARD,
           DECLARE_LOST,
+          NOTE_ABSENCE,
           USE_OFFSITE_LOG,
           NOTE_SHIPPED,
+<<<<<<< HEAD
           DUE_TIMES_CHECKED,
+=======
+          RECOVERY,
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
           UNDECIDED_SEAL,
           UNDECIDED_RECEIVE,
           UNDECIDED_SETTLE,
@@ -284,6 +330,16 @@ public final class ZoneState {
               "the zone's log holds an unknown command; run a newer release");
     }
     return Applied.OK;
+  }
+
+  /** T7: an absent sender cannot sign again, so any of its rosters will do for a mere reclaim. */
+  private OpenBundle certifiedSeals(Envelopes envelopes, @Nullable OpenBundle seals) {
+    return seals != null
+            && format().has(5)
+            && envelopes.getParcelsList().stream().allMatch(Parcel.getDefaultInstance()::equals)
+            && trust.certifiesUnder(envelopes.getRoster(), seals.bundle().getCertificate())
+        ? seals
+        : certified(seals);
   }
 
   private OpenBundle certified(@Nullable OpenBundle bundle) {
@@ -298,12 +354,18 @@ public final class ZoneState {
     if (answer.getResult() == Advanced.Result.STRANDED) {
       sender.strand(answer);
     } else if (job != null && !job.unconfirmed.isEmpty()) {
+<<<<<<< HEAD
       boolean wasDisputed = job.standing == Standing.DISPUTED;
       if (answer.getResult() == Advanced.Result.FORKED && format().has(6)) {
         Confirmations.dropCopiesBefore(answer.getHash(), job);
       }
       boolean namesForks = answer.getResult() == Advanced.Result.FORKED && format().has(6);
       List<UncountedMove> admitted = namesForks ? Drains.admitted(job) : List.of();
+=======
+      if (answer.getResult() == Advanced.Result.FORKED && format().has(5)) {
+        Confirmations.dropCopiesBefore(answer.getHash(), job);
+      }
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       if (usesFormat4()) {
         Confirmations.takeIn(job, answer, archive);
       } else {
@@ -348,11 +410,25 @@ public final class ZoneState {
         .setVersion(advertVersion())
         .setSite(Objects.requireNonNull(trust.site(name)))
         .setRoster(roster().note())
+        .setStandbyNote(standbyNote())
         .setPolicy(policy())
         .setClosed(isClosed())
+        .setEmptied(row.getEmptied())
         .setTag(restoration.tag(advertVersion()))
+        .setRecovering(restoration.recovery().getSearching())
+        .setRecoveredRosterVersion(restoration.recovery().getRosterVersion())
         .setFormat(format().has(5) ? format().number() : 0)
         .build();
+  }
+
+  /** A restored zone may have forgotten jobs, which then wait for it. */
+  private boolean isEmptied() {
+    return isClosed() && jobs.activeJobs().isEmpty() && !restoration.isRestoredOrSearching();
+  }
+
+  /** Whether the advert has yet to say that the zone has been emptied, or that it is no longer. */
+  public boolean hasOutdatedEmptied() {
+    return format().has(5) && isEmptied() != row.getEmptied();
   }
 
   /** The roster that signed a certificate which this zone made or keeps. */
@@ -367,6 +443,12 @@ public final class ZoneState {
 
   public Roster roster() {
     return Objects.requireNonNull(trust.roster(name));
+  }
+
+  /** The signed text of the zone's standby note, or "". */
+  public String standbyNote() {
+    StandbyNote note = trust.standbyNote(name);
+    return note == null ? "" : note.note();
   }
 
   public String name() {
@@ -409,6 +491,14 @@ public final class ZoneState {
 
   public Jobs jobs() {
     return jobs;
+  }
+
+  public Copies copies() {
+    return copies;
+  }
+
+  public StandbyPositions standbyPositions() {
+    return standbyPositions;
   }
 
   public Transfers transfers() {

@@ -2,7 +2,6 @@ package custody.core.moves;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import custody.core.peers.Channel;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -10,7 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WindowTest {
   private static final int RUN_BYTES = 64 << 10;
 
-  private final Window window = new Window();
+  private final Window window = Pace.newWindow();
 
   /** Sends windowfuls over a link, and returns how long the last one took. */
   private long rounds(int count, int bytesPerMs, int roundTripMs) {
@@ -19,7 +18,7 @@ class WindowTest {
       long bytes = window.bytes();
       tookMs = Math.max(roundTripMs, bytes / bytesPerMs);
       for (long sent = 0; sent < bytes; sent += RUN_BYTES) {
-        window.onDone(RUN_BYTES, tookMs, roundTripMs);
+        window.onPassed(RUN_BYTES, tookMs, roundTripMs);
       }
     }
     return tookMs;
@@ -29,7 +28,14 @@ class WindowTest {
   void aLongWideLinkIsFilledWithinFourRoundTrips() {
     rounds(4, 125_000, 340);
 
-    assertThat(window.bytes()).isEqualTo(Channel.MAX_BYTES);
+    assertThat(window.bytes()).isGreaterThanOrEqualTo(125_000 * 340);
+  }
+
+  @Test
+  void itHasALimitHoweverWideTheLink() {
+    rounds(10, 10_000_000, 340);
+
+    assertThat(window.bytes()).isEqualTo(Window.MOST_BYTES);
   }
 
   @ParameterizedTest

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import custody.api.Caller;
 import custody.api.Certificate;
 import custody.api.CustodyRecord;
+import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.GetRecordsRequest;
 import custody.api.Head;
@@ -249,6 +250,11 @@ class QueriesTest {
     @Override
     public TransferInfo describe(Transfer transfer) {
       return TransferInfo.getDefaultInstance();
+    }
+
+    @Override
+    public DrainInfo withProgress(DrainInfo logged) {
+      return logged;
     }
 
     @Override

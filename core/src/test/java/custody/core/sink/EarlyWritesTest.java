@@ -16,6 +16,8 @@ final class EarlyWritesTest {
   private final EarlyWrites early = new EarlyWrites(sink.state.steps(), sink);
   private final List<String> released = new ArrayList<>();
 
+  private String zone = PayingSink.ZONE;
+
   @BeforeEach
   void openEpochOne() {
     sink.open("a", "b");
@@ -46,6 +48,16 @@ final class EarlyWritesTest {
   }
 
   @Test
+  void aZoneThatHasFilledItsShareLeavesRoomForAnother() {
+    for (int i = 0; i <= EarlyWrites.MAX_REQUESTS; i++) {
+      hold("a");
+    }
+    zone = "z02";
+    hold("b");
+    assertThat(released).containsExactly("a");
+  }
+
+  @Test
   void theClocksAreReadWhileAWriteIsHeld() {
     sink.write(PayingSink.step("a", 1, 50));
     sink.pass(50);
@@ -67,7 +79,7 @@ final class EarlyWritesTest {
   private void hold(String... jobs) {
     var request = WriteRequest.newBuilder().setArrivals(true);
     List.of(jobs).forEach(job -> request.addWrites(PayingSink.step(job, 1, 0).setEpoch(2)));
-    early.hold(request.build(), () -> released.add(String.join("", jobs)));
+    early.hold(zone, request.build(), () -> released.add(String.join("", jobs)));
   }
 
   private void admit(String job) {

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.UInt64Value;
 import custody.api.Head;
+import custody.api.HeadsReply;
+import custody.api.Limits;
 import custody.api.ListHeadsRequest;
 import custody.api.Payment;
 import custody.api.RecordType;
@@ -64,6 +66,24 @@ final class LedgerTest {
         .containsExactly(sealed.build());
     ledger.putJob(sealed.setLastStep(1).build());
     assertThat(restart().job("a")).isEqualTo(sealed.build());
+  }
+
+  @Test
+  void onePageCountsMoreOfAZonesJobsThanItCouldList() {
+    Ledger ledger = restart();
+    int each = Limits.PAGE_HEADS + 1;
+    for (int i = 0; i < 2 * each; i++) {
+      var head = Head.newBuilder().setJob("j" + i).setType(RecordType.CREATE).setZone("z" + i % 2);
+      ledger.putJob(SinkJob.newBuilder().setJob(head.getJob()).setHead(head).build());
+    }
+    var count = ListHeadsRequest.newBuilder().setWaitingFor("z1").setCountOnly(true).build();
+
+    HeadsReply page =
+        new HeadPage(count, List.of(), Offset.exact(0)).read(ledger.store()).getListHeads();
+
+    assertThat(page.getCount()).isEqualTo(each);
+    assertThat(page.getJobsList()).isEmpty();
+    assertThat(page.getNext()).isEmpty();
   }
 
   private void checkAll(Ledger ledger, int steps) {

@@ -1,10 +1,10 @@
 package custody.core.sink;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
 import com.google.protobuf.ByteString;
-import custody.api.ListPaymentsReply;
-import custody.api.Payment;
+import com.google.protobuf.Parser;
 import custody.core.Refused;
-import custody.core.Store;
 import custody.core.log.ArchiveFile;
 import custody.lineage.Hashes;
 import java.util.List;
@@ -41,8 +41,8 @@ record MemoryArchive(
   }
 
   @Override
-  public void read(
-      ArchiveFile file, int block, Consumer<List<Payment>> done, Consumer<Refused> failed) {
+  public <B> void read(
+      ArchiveFile file, int block, Parser<B> parser, Consumer<B> done, Consumer<Refused> failed) {
     pending.add(() -> {
       List<ByteString> blocks = files.get(file);
       if (blocks == null) {
@@ -50,7 +50,7 @@ record MemoryArchive(
       } else if (!Hashes.sha256(blocks.get(block)).equals(file.getBlocks(block).getHash())) {
         failed.accept(Refused.notNow("the file is damaged"));
       } else {
-        done.accept(Store.parse(blocks.get(block), ListPaymentsReply.parser()).getPaymentsList());
+        done.accept(assertDoesNotThrow(() -> parser.parseFrom(blocks.get(block))));
       }
     });
   }

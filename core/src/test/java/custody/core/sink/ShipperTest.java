@@ -10,9 +10,13 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.google.protobuf.ByteString;
 import custody.api.ArchivePaymentsReply;
 import custody.api.ArchivePaymentsRequest;
+<<<<<<< HEAD
 import custody.api.ExcuseZonesRequest;
 import custody.api.FinalizeRequest;
 import custody.api.GetHeadsRequest;
+=======
+import custody.api.BackUpRequest;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.api.GetSinkRequest;
 import custody.api.ListHeadsRequest;
 import custody.api.ListPaymentsRequest;
@@ -22,8 +26,14 @@ import custody.api.Payment;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkInfo;
+<<<<<<< HEAD
 import custody.core.Committed;
+=======
+import custody.core.Key;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.core.MemoryStore;
+import custody.core.offsite.BackupComparison;
+import custody.core.offsite.BackupFiles;
 import custody.core.offsite.LogFiles;
 import custody.core.offsite.MemoryStorage;
 import custody.core.offsite.Offsite;
@@ -36,6 +46,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -901,6 +912,143 @@ final class ShipperTest {
       }
       storage.files().putAll(whole);
     });
+  }
+
+  @Test
+  void aMissingFileIsReportedUntilANewBackupMakesItNeedless() throws IOException {
+    for (int file = 0; file < 3; file++) {
+      shard.pay(1);
+      shard.pass(500);
+    }
+    shard.pass(2000);
+    Map<String, ByteString> whole = new TreeMap<>(storage.files());
+    PayingSink before = shard.sink;
+    String last = whole.keySet().stream().filter(it -> it.startsWith("entries")).toList().getLast();
+    List<String> inTheMiddle = whole.keySet().stream().takeWhile(it -> !it.equals(last)).toList();
+    assertThat(inTheMiddle).hasSizeGreaterThan(4);
+
+    for (String name : inTheMiddle) {
+      storage = new MemoryStorage();
+      storage.files().putAll(whole);
+      shard = new Copy(before.restarted());
+      shard.pass(2000);
+      storage.files().remove(name);
+      storage.refuseNew("backups/");
+
+      shard.pass(70_000);
+      assertThat(shard.log().getBackupProblem()).as(name).isNotEmpty();
+      assertThat(shard.log().getBackupTimeMs()).as(name).isZero();
+      assertThat(shard.log().getMissingFile()).isEqualTo(name.contains("manifest") ? "" : name);
+
+      storage.refuseNew(null);
+      shard.pass(11_000);
+      assertThat(shard.log().getBackupProblem() + shard.log().getMissingFile()).isEmpty();
+      assertRebuilds();
+    }
+  }
+
+  @Test
+  void aShardBacksUpEachDayAndKeepsOnlyWhatItsTwoNewestBackupsNeed() throws IOException {
+    for (int day = 0; day < 4; day++) {
+      payInFiles(20);
+      shard.sink.pass(86_400_000);
+      shard.pass(3000);
+      assertThat(shard.log().getBackup()).isEqualTo(day + 2);
+      assertThat(shard.log().getBackupAgeMs()).isLessThan(3100);
+    }
+
+    assertThat(storage.files().keySet())
+        .filteredOn(it -> it.startsWith("entries"))
+        .hasSizeBetween(20, 24);
+    List<BackupFiles.Backup> kept = new BackupFiles(storage).all();
+    assertThat(kept).map(BackupFiles.Backup::number).containsExactly(5L, 4L);
+    assertThat(compareTheBackups(_ -> {})).isGreaterThan(5);
+    assertRebuilds();
+  }
+
+  @Test
+  void itBacksUpSoonerOnceTheLogWouldTakeLongToReplay() {
+    for (int round = 0; round < 45; round++) {
+      assertThat(shard.log().getBackup()).isEqualTo(1);
+      for (int i = 0; i < 100; i++) {
+        // Refused, so that only the log grows.
+        shard.sink.write(
+            step(JOB, 100, 0).setEffects(0, effect(1).setReference("x".repeat(60_000))));
+      }
+      payInFiles(1);
+    }
+    shard.pass(3000);
+
+    assertThat(shard.log().getBackup()).isEqualTo(2);
+  }
+
+  @Test
+  void theCheckOfABackupNoticesARowThatIsMissingExtraOrChanged() {
+    payInFiles(3);
+    backUp();
+
+    ByteString job = Key.of('j', JOB);
+    for (Consumer<MemoryStore> damage :
+        List.<Consumer<MemoryStore>>of(
+            rows -> rows.delete(job),
+            rows -> rows.rows().remove(Key.of('z')),
+            rows -> rows.put(job, new byte[1]),
+            rows -> rows.put(Key.of('j', "other"), new byte[1]))) {
+      assertThatIOException()
+          .isThrownBy(() -> compareTheBackups(damage))
+          .withMessageContaining("differ");
+    }
+  }
+
+  @Test
+  void aCopyThatWasFrozenWhileItsNextFileWasTrimmedReleasesNothing() {
+    Copy frozen = shard.next();
+    frozen.pass(1000);
+    payInFiles(1);
+    frozen.pay(3, "false");
+    var calls = new AtomicInteger();
+    // It has seen that the file before is there, and is about to create its own.
+    storage.failWhen(() -> {
+      for (int i = calls.incrementAndGet() == 2 ? 0 : 3; i < 3; i++) {
+        payInFiles(3);
+        backUp();
+      }
+      return false;
+    });
+
+    frozen.calls.remove().get().run();
+
+    assertThat(shard.log().getBackup()).isEqualTo(4);
+    assertThat(frozen.log().getSequence()).isEqualTo(10);
+  }
+
+  private void payInFiles(int files) {
+    for (int file = 0; file < files; file++) {
+      shard.pay(1);
+      shard.pass(1500);
+    }
+  }
+
+  private void backUp() {
+    var request = BackUpRequest.newBuilder().setAfter(shard.log().getBackup());
+    for (int repeat = 0; repeat < 2; repeat++) {
+      var _ = shard.call(Request.newBuilder().setBackUp(request));
+      shard.pass(1000);
+      assertThat(shard.log().getBackup()).isEqualTo(request.getAfter() + 1);
+    }
+  }
+
+  private long compareTheBackups(Consumer<MemoryStore> damage) throws IOException {
+    var files = new BackupFiles(storage);
+    BackupFiles.Backup live = files.all().getFirst();
+    var rows = new MemoryStore();
+    var _ =
+        new Rebuild(storage, Shard.WHOLE, () -> rows)
+            .run(files.all().get(1), live.manifest().getPosition());
+    rows.writeHeldBack();
+    damage.accept(rows);
+    return new BackupComparison(files.parts(live, Runnable::run), rows::mayBeAhead)
+        .requireSame(requireNonNull(rows.copy()));
   }
 
   private void initialize(String id) throws IOException {

@@ -60,8 +60,52 @@ final class SinkLeaderTest implements Host, Clocks {
           ArchiveFiles.NONE,
           ByteString.copyFromUtf8("secret"));
 
+<<<<<<< HEAD
   SinkLeaderTest() {
     leader.forgetOffsiteLog();
+=======
+  private String zone = "z01";
+  private long nowMs;
+
+  @Test
+  void aZonesPaymentOvertakesAnotherZonesFlood() {
+    pay(1000);
+    replies.clear();
+    zone = "z02";
+    send(1, Caller.Role.WORKER, PAYMENT.toBuilder().setId(1).build());
+    commitAll();
+    assertThat(replies).hasSizeGreaterThan(400).allMatch(Reply::hasWrite);
+    assertThat(replies.subList(0, 11)).anyMatch(reply -> reply.getId() == 1);
+  }
+
+  @Test
+  void aZonesAdvanceOvertakesAnotherZonesFloodButNotItsOwn() {
+    var padded = Bundle.newBuilder().addRecords(ByteString.copyFrom(new byte[100_000]));
+    Request.Builder big =
+        Request.newBuilder().setAdvance(AdvanceRequest.newBuilder().addBundles(padded));
+    for (int id = 100; id < 300; id++) {
+      send(1, Caller.Role.PEER, big.setId(id).build());
+    }
+    send(1, Caller.Role.PEER, ADVANCE.toBuilder().setId(2).build());
+    zone = "z02";
+    send(1, Caller.Role.PEER, ADVANCE);
+    commitAll();
+    assertThat(replies).hasSize(202);
+    assertThat(replies.subList(0, 20)).anyMatch(reply -> reply.getId() == ADVANCE.getId());
+    assertThat(replies.getLast().getId()).isEqualTo(2);
+  }
+
+  @Test
+  void aZoneWhosePaymentsHaveWaitedTooLongIsRefusedAndOthersAreNot() {
+    pay(20);
+    nowMs += WriteQueues.LONGEST_WAIT_MS;
+    send(1, Caller.Role.WORKER, PAYMENT.toBuilder().setId(1).build());
+    zone = "z02";
+    send(1, Caller.Role.WORKER, PAYMENT.toBuilder().setId(2).build());
+    commitAll();
+    assertThat(replies).hasSize(22);
+    assertThat(replies).filteredOn(Reply::hasRefusal).extracting(Reply::getId).containsExactly(1L);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   @Test
@@ -164,7 +208,7 @@ final class SinkLeaderTest implements Host, Clocks {
 
   private void send(int copies, Caller.Role role, Request request) {
     for (int i = 0; i < copies; i++) {
-      leader.onRequest(new Caller("z01", role, "test"), request, replies::add);
+      leader.onRequest(new Caller(zone, role, "test"), request, replies::add);
       leader.flush();
     }
   }
@@ -191,7 +235,7 @@ final class SinkLeaderTest implements Host, Clocks {
 
   @Override
   public long monotonicMs() {
-    return 0;
+    return nowMs;
   }
 
   @Override

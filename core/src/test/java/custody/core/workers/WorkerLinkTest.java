@@ -18,11 +18,11 @@ class WorkerLinkTest {
     var count = Inventory.newBuilder().setCount(5).build();
     worker.attach(stream);
     worker.jobs = 4;
-    worker.deferred.add("fifth");
+    worker.deferredOthers.jobs.add("fifth");
     worker.onCount(stream, count, 1);
     assertThat(worker.isReady()).isTrue();
 
-    worker.deferred.clear();
+    worker.deferredOthers.jobs.clear();
     worker.onCount(stream, count, 1);
     assertThat(worker.isReady()).as("nothing explains the difference now").isFalse();
   }

@@ -70,7 +70,7 @@ class PiecesTest {
   }
 
   private static boolean admits(Committed entry) {
-    return entry.consignments().iterator().next().arrivals.getFirst().admit() != null;
+    return entry.allPreparedSeals().iterator().next().arrivals.getFirst().admit() != null;
   }
 
   private static Committed apply(List<Piece> all, int restartBefore) {

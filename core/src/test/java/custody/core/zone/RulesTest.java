@@ -84,7 +84,7 @@ class RulesTest {
   void partsThatAreEachAllowedCanTogetherCostTooMuch(String part) {
     Rules.check("stay", part);
     assertThatThrownBy(() -> Rules.check("stay", String.join("||", nCopies(20, part))))
-        .hasMessageContaining("steps for one job");
+        .hasMessageContaining("operations for one job");
   }
 
   @Test

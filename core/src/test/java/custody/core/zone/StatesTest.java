@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import custody.core.Format;
 import custody.core.Key;
 import custody.core.MemoryStore;
+import custody.core.Store;
 import custody.core.log.Checkpoint;
+import custody.core.rows.StoredState;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 class StatesTest {
@@ -28,11 +32,56 @@ class StatesTest {
     assertThat(play(37, true).rows()).isEmpty();
   }
 
-  /** States come, grow, shrink and go. The first have rows of their own, as in format 2. */
+  @Test
+  void aStateWithNoStayOutlivesARestartAndBecomesAJobsWithoutAWrite() {
+    for (int bytes : new int[] {0, 40, 3000, 70_000}) {
+      var store = new MemoryStore();
+      ByteString state = ByteString.copyFromUtf8("s".repeat(bytes));
+      StoredState copy = new States(store, () -> Format.NEWEST).put(state);
+      store.writeHeldBack();
+      var states = new States(store, () -> Format.NEWEST);
+      StoredState other = states.put(ByteString.copyFromUtf8("o".repeat(bytes)));
+      var before = Map.copyOf(store.rows());
+
+      Job job = arrived(7);
+      States.give(job, copy);
+      Job loaded = JobRows.decode(job.id, job.row());
+
+      assertThat(store.rows()).isEqualTo(before);
+      assertThat(states.get(loaded)).isEqualTo(state);
+      states.erase(loaded);
+      assertThat(states.get(other).toStringUtf8()).isEqualTo("o".repeat(bytes));
+      states.erase(other);
+      assertThat(store.rows().keySet()).containsExactly(Keys.STATE_COUNT);
+    }
+  }
+
+  @Test
+  void aLargeStateHasAnOrdinaryRowUntilTheZoneIsFinalizedAndItChanges() {
+    var store = new MemoryStore();
+    Job job = arrived(7);
+    ByteString old = ByteString.copyFromUtf8("o".repeat(70_000));
+    ByteString next = ByteString.copyFromUtf8("n".repeat(70_000));
+
+    new States(store, () -> Format.V4).put(job, old);
+    assertThat(store.rows().keySet()).containsExactly(Key.of(Keys.STATES, 7));
+
+    var finalized = new States(store, () -> Format.NEWEST);
+    assertThat(finalized.get(job)).isEqualTo(old);
+    finalized.replace(job, Checkpoint.newBuilder().setState(next).build());
+    assertThat(store.rows().keySet()).containsExactly(Key.of(Store.LARGE_VALUES, 7));
+    assertThat(finalized.get(job)).isEqualTo(next);
+  }
+
+  /**
+   * States come, grow, shrink and go. The first have rows of their own, as in format 2. The zone is
+   * finalized half way.
+   */
   private static MemoryStore play(int changesInBatch, boolean erasesAll) {
     var random = new Random(1);
     var store = new MemoryStore();
-    var states = new States(store);
+    var format = new AtomicReference<>(Format.V4);
+    var states = new States(store, format::get);
     Map<Long, Job> jobs = new HashMap<>();
     Map<Long, ByteString> expected = new HashMap<>();
     long next = 0;
@@ -42,6 +91,7 @@ class StatesTest {
       store.put(Key.of(Keys.STATES, next), BytesValue.of(expected.get(next)));
     }
     for (int change = 1; change <= 3000; change++) {
+      format.set(change < 1500 ? Format.V4 : Format.NEWEST);
       long arrival = Math.max(0, next - 1 - random.nextInt(40));
       Job job = jobs.get(arrival);
       ByteString state = state(random);
@@ -78,7 +128,7 @@ class StatesTest {
   }
 
   private static ByteString state(Random random) {
-    var bytes = new byte[new int[] {0, 40, 40, 3000}[random.nextInt(4)]];
+    var bytes = new byte[new int[] {0, 40, 40, 1000, 3000, 5000}[random.nextInt(6)]];
     random.nextBytes(bytes);
     return ByteString.copyFrom(bytes);
   }

@@ -21,9 +21,14 @@ final class JvmFlags {
   /** A replica keeps its states on disk, and holds only those that are on their way. */
   private static final long MOST_STATE_MIB_IN_REPLICA = 1024;
 
-  private static final int CORES_FOR_SOME_INLINING = 5;
-  private static final int CORES_FOR_TRAINED_COMPILING = 8;
-  private static final int ZONES_FOR_EARLY_COMPILING = 8;
+  private static final long MANY_STATES_MIB = 512;
+
+  private static final int CORES_FOR_PRACTICE = 5;
+
+  private static final int MANY_ZONES = 8;
+
+  /** For many zones, whose young generations would otherwise take a fifth of their memory. */
+  private static final long SMALL_YOUNG_MIB = 32;
 
   private JvmFlags() {}
 
@@ -31,12 +36,21 @@ final class JvmFlags {
     long roomyMib = roomyHeapMib(node, plan);
     long heapMib = isHeldToFloor(node, plan) ? Math.min(roomyMib, FLOOR_HEAP_MIB) : roomyMib;
     int processors = processors(node, plan);
-    long youngMib = Math.clamp(Math.min(roomyMib / 4, heapMib / 3), 48, 512);
+    long youngMib =
+        !node.isOfSink() && plan.zones() >= MANY_ZONES && processors == 2
+            ? SMALL_YOUNG_MIB
+            : Math.clamp(Math.min(roomyMib / 4, heapMib / 3), 48, 512);
+    // Serial is the smallest. Parallel shortens pauses where there are cores.
+    String collector = processors > 2 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC";
+    if (!node.isReplica() && plan.stateMibPerZone() > MANY_STATES_MIB) {
+      // A young collection copies every state that has arrived, and a full one would move them all.
+      collector = "-XX:+UseG1GC";
+      youngMib = SMALL_YOUNG_MIB;
+    }
     var flags =
         new ArrayList<>(
             List.of(
-                // Serial is the smallest. Parallel shortens pauses where there are cores.
-                processors > 2 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
+                collector,
                 "-Xmn" + youngMib + "m",
                 // Untouched pages cost nothing, and growing the heap costs a full collection.
                 "-Xms" + heapMib + "m",
@@ -48,38 +62,26 @@ final class JvmFlags {
                 "-Xmx" + Math.max(heapMib, LEAST_HEAP_LIMIT_MIB) + "m",
                 // The quick compiler's default is so small that its code causes full collections.
                 "-XX:ReservedCodeCacheSize=240m",
+                // Otherwise new classes and new code each cause full collections too.
+                "-XX:MetaspaceSize=256m",
+                "-XX:SweeperThreshold=100",
                 "-XX:ActiveProcessorCount=" + processors,
                 // Writing this file's mapped pages can stall a safepoint behind others' fsyncs.
                 "-XX:-UsePerfData",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
-    if (!node.isOfSink() || processors < CORES_FOR_SOME_INLINING) {
-      // Shallow inlining makes compiling 6 times cheaper, and the code about a tenth slower. A
-      // zone's replicas and worker share its cores, and all compile the same code at once.
-      flags.addAll(
-          List.of(
-              "-XX:FreqInlineSize=35",
-              "-XX:MaxInlineLevel=4",
-              "-XX:InlineSmallCode=400",
-              "-XX:LoopOptsCount=5"));
-    } else {
-      // A burst of a few seconds is over before fully inlined code has been compiled.
-      flags.addAll(
-          List.of("-XX:FreqInlineSize=120", "-XX:MaxInlineLevel=7", "-XX:InlineSmallCode=1000"));
-    }
+    flags.addAll(compiler(node));
     int cores = Runtime.getRuntime().availableProcessors();
     boolean isCrowdedByShards = plan.shards().count() > 1 && plan.shards().count() >= cores;
     if (isCrowdedByShards || (!node.isOfSink() && plan.zones() > cores / 2)) {
-      // Each of so many sites is too idle to repay profiling and optimising its code.
+      // So many processes would take minutes to optimize their code, and again after restarts.
       flags.add("-XX:TieredStopAtLevel=1");
-      if (plan.zones() >= ZONES_FOR_EARLY_COMPILING) {
+      if (plan.zones() >= MANY_ZONES) {
         // Its code would take long to earn compiling. This doubles the compiler's cost at a start.
         flags.add("-XX:CompileThresholdScaling=0.1");
       }
-    } else if (cores >= CORES_FOR_TRAINED_COMPILING) {
-      flags.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:+AOTReplayTraining"));
     }
-    if (cores < CORES_FOR_TRAINED_COMPILING) {
+    if (cores < CORES_FOR_PRACTICE) {
       flags.add(NO_PRACTICE);
     }
     if (node.isReplica()) {
@@ -91,6 +93,28 @@ final class JvmFlags {
     // Last, so that they win.
     String extra = Objects.requireNonNullElse(System.getenv("CUSTODY_JAVA_OPTS"), "");
     Splitter.onPattern("\\s+").omitEmptyStrings().split(extra).forEach(flags::add);
+    return flags;
+  }
+
+  /** Exactly the launcher's, which explains them. */
+  static List<String> compiler(Node node) {
+    var flags =
+        new ArrayList<>(
+            List.of(
+                "-XX:Tier4InvocationThreshold=1000",
+                "-XX:Tier4MinInvocationThreshold=100",
+                "-XX:Tier4LoadFeedback=1000",
+                "-XX:Tier3DelayOn=1000",
+                "-XX:TieredCompileTaskTimeout=600000",
+                "-XX:-UseDynamicNumberOfCompilerThreads"));
+    flags.addAll(
+        node.isOfSink()
+            ? List.of("-XX:FreqInlineSize=120", "-XX:MaxInlineLevel=7", "-XX:InlineSmallCode=1000")
+            : List.of(
+                "-XX:FreqInlineSize=35",
+                "-XX:MaxInlineLevel=4",
+                "-XX:InlineSmallCode=400",
+                "-XX:LoopOptsCount=5"));
     return flags;
   }
 

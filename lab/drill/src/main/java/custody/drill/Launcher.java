@@ -92,7 +92,6 @@ public record Launcher(List<String> java, List<String> jvmFlags, @Nullable Strin
         "-XX:+UnlockDiagnosticVMOptions",
         "-XX:-AOTAdapterCaching",
         "-Xlog:aot=off",
-        // Processes that start together on few cores would all compile before any could serve.
         "-XX:-AOTReplayTraining");
   }
 

@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -196,6 +197,19 @@ public final class LocalCluster implements AutoCloseable {
                 .map(obstacle -> obstacle + ". See the logs in " + layout.logs() + ".");
           });
     }
+  }
+
+  /** Waits until no replica is still compiling its code, and returns how many are after all. */
+  public long awaitWarm(Duration patience) {
+    var warming = new ArrayList<>(nodes().stream().filter(Node::isReplica).toList());
+    return Await.poll(
+        patience,
+        Duration.ofSeconds(1),
+        () -> {
+          warming.removeIf(node -> !describe(node).map(ReplicaInfo::getWarming).orElse(false));
+          return warming.size();
+        },
+        left -> left == 0);
   }
 
   private void failIfCrashed(Node node) {

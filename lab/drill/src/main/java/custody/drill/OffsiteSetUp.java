@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,7 +13,7 @@ final class OffsiteSetUp {
 
   static void run(ClusterLayout layout, ClusterPlan plan, Launcher launcher) throws IOException {
     String named = plan.settings().get(ClusterPlan.OFFSITE);
-    Path directory = named == null ? Files.createDirectory(layout.offsite()) : Path.of(named);
+    String location = named == null ? Files.createDirectory(layout.offsite()).toString() : named;
     var command = new ArrayList<>(launcher.java());
     command.addAll(launcher.shortLived().jvmFlags());
     command.addAll(
@@ -22,7 +21,7 @@ final class OffsiteSetUp {
             Launcher.MAIN_CLASS,
             "ledger",
             "init-offsite",
-            directory.toString(),
+            location,
             "--federation=" + layout.federationFile()));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);

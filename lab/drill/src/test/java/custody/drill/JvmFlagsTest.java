@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,12 +34,25 @@ class JvmFlagsTest {
   @ValueSource(ints = {1, 3, 4, 5, 40})
   void everyFlagIsTheLaunchersOrInTheManual(int zones) throws IOException {
     String known =
-        Files.readString(Path.of("../../docs/deploying.md"))
+        Files.readString(Path.of("../../docs/servers.md"))
             + Files.readString(Path.of("../../cli/src/main/sh/custody"));
     for (Node node : List.of(REPLICA, Node.replica("sink", 1), Node.worker("z01", 1))) {
       assertThat(JvmFlags.of(node, ClusterPlan.ofZones(zones)))
           .allSatisfy(flag -> assertThat(known).contains(flag.replaceAll("\\d+m?$", "")));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"z01, zone_inlining", "sink, sink_inlining"})
+  void theCompilerHasExactlyTheLaunchersFlags(String site, String inlining) throws IOException {
+    String launchers =
+        Pattern.compile("(?:optimizing|" + inlining + ")=\\(([^)]*)")
+            .matcher(Files.readString(Path.of("../../cli/src/main/sh/custody")))
+            .results()
+            .map(array -> array.group(1))
+            .collect(Collectors.joining(" "));
+    assertThat(String.join(" ", JvmFlags.compiler(Node.replica(site, 1))))
+        .isEqualToNormalizingWhitespace(launchers);
   }
 
   @Test

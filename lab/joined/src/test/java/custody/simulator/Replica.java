@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One process of a replica, with rows and a state machine of its own. It plays the part of the
- * server's {@code Seat}. The state machine stays in memory whether the replica leads or follows.
+ * server's {@code SiteStateMachine}. The state machine stays in memory whether the replica leads or
+ * follows.
  */
 abstract class Replica<T extends Term> implements TimedGroup.Threaded {
   final World world;
@@ -121,6 +122,10 @@ abstract class Replica<T extends Term> implements TimedGroup.Threaded {
 
   void propose(Entry entry) {
     site.raft.propose(number, raftTerm, entry.toByteString());
+  }
+
+  void afterConfirmation(T asker, Runnable action) {
+    site.raft.afterConfirmation(number, raftTerm, () -> then(() -> asker.loop().run(action)));
   }
 
   void afterBarrier(T asker, Runnable action) {

@@ -105,6 +105,11 @@ final class ZoneReplica extends Replica<ZoneTerm> {
     }
 
     @Override
+    public void afterConfirmation(Runnable action) {
+      ZoneReplica.this.afterConfirmation(this, action);
+    }
+
+    @Override
     public void afterBarrier(Runnable action) {
       ZoneReplica.this.afterBarrier(this, action);
     }

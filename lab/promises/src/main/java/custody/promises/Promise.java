@@ -47,8 +47,16 @@ public enum Promise {
   TRUTHFUL_ANSWERS,
   /** No job is sealed or admitted against policy, and no state stays behind its job. */
   RESIDENCY,
+  /** T2, T4: a job that counts as protected has a whole copy, and each job that can be is. */
+  PROTECTED_HAS_COPY,
+  /** T4, T13: a job's last copy is erased only if it has ended, or its holder can make none. */
+  LAST_COPY_KEPT,
   /** A write-off lists exactly the jobs that it strands, and none of them pays again. */
   EXACT_WRITE_OFF,
+  /** Exactly one step consumes each acknowledged instruction, in order of number and of time. */
+  INSTRUCTED_ONCE,
+  /** A paused job pays nothing. */
+  PAUSE_HOLDS,
   /** An honest federation disputes no job and raises no alarm. */
   NO_FALSE_ALARM,
   /**

@@ -70,6 +70,8 @@ final class Answers {
     }
     if (reply.getMove().getOutcome() == MoveReply.Outcome.STRANDED) {
       checkStranded(request.getMove().getJob());
+    } else if (reply.getMove().getOutcome() == MoveReply.Outcome.TAKEN_OVER) {
+      checkTakenOver(request.getMove());
     } else if (reply.hasMove()) {
       onMove(zone, request.getMove(), reply.getMove());
     } else if (reply.hasCreateJob()) {
@@ -102,6 +104,22 @@ final class Answers {
     if (job.getStatus() == JobInfo.Status.RETIRED) {
       checkTaken(zone, job.getJob(), RecordType.RETIRE, job.getEpoch(), "");
     } else if (job.getStatus() == JobInfo.Status.DEPARTED && job.getEpoch() > 0) {
+      checkDeparted(zone, job);
+    }
+  }
+
+  /** A job has no destination if it was taken over, or if a recovery has let go of it. */
+  private void checkDeparted(String zone, JobInfo job) {
+    if (job.getDestination().isEmpty() && job.getProblem().isEmpty()) {
+      Promise.DONE_MEANS_FENCED.require(
+          books.hasTaken(job.getJob(), it -> !it.getZone().equals(zone)) || anyZoneIsWrittenOff,
+          "%s says that %s has left, though the sink has it nowhere else",
+          zone,
+          job.getJob());
+    } else if (!job.getDestination().isEmpty()
+        || !books.hasTaken(
+            job.getJob(),
+            it -> it.getType() == RecordType.TAKEOVER && it.getEpoch() > job.getEpoch())) {
       checkSealTaken(zone, job.getJob(), job.getEpoch(), job.getDestination());
     }
   }
@@ -192,6 +210,13 @@ final class Answers {
 
   private void checkDone(String job, long epoch, String to) {
     List<CustodyRecord> hop = lineages.fromSeal(job, epoch);
+    if (anyZoneIsWrittenOff
+        && hop.size() > 1
+        && hop.get(1).getType() == RecordType.TAKEOVER
+        && !hop.get(1).getZone().equals(hop.getFirst().getZone())) {
+      // T7: a sender that is declared lost may still run, and hear an absent receiver's void Admit.
+      return;
+    }
     Promise.DONE_IS_DURABLE.require(
         hop.size() > 1
             && hop.get(1).getType() == RecordType.ADMIT
@@ -201,6 +226,17 @@ final class Answers {
         epoch,
         to);
     checkFenced(job, epoch);
+  }
+
+  private void checkTakenOver(MoveRequest move) {
+    MoveReply.Outcome first = outcomes.computeIfAbsent(move, _ -> MoveReply.Outcome.TAKEN_OVER);
+    Promise.TRUTHFUL_ANSWERS.require(
+        first == MoveReply.Outcome.TAKEN_OVER
+            && lineages.wasTakenOverSince(move.getJob(), move.getEpoch()),
+        "%s first heard %s, and wrongly heard that %s was taken over",
+        move.getRequestId(),
+        first,
+        move.getJob());
   }
 
   private void checkStranded(String job) {

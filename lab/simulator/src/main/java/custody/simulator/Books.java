@@ -2,6 +2,8 @@ package custody.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multimap;
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Payment;
@@ -13,12 +15,14 @@ import custody.lineage.Succession;
 import custody.promises.Promise;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +32,40 @@ final class Books {
   private static final class Account {
     @Nullable CustodyRecord head;
     ByteString headHash = ByteString.EMPTY;
+    ByteString beforeTakeover = ByteString.EMPTY;
     ByteString state = ByteString.EMPTY;
     ByteString previousState = ByteString.EMPTY;
     long steps;
+
+    /** How many of those the ledger lacks, since a recovery lost them. */
+    long lostSteps;
+
+    final List<Long> stepsAtRecoveries = new ArrayList<>();
+    ByteString salt = ByteString.EMPTY;
+    boolean isLive;
+    boolean isPaused;
+    final LiveBooks live = new LiveBooks();
+
+    /** The version that the lineage states, and the one that left the state after each step. */
+    int version = 1;
+
+    final List<Integer> versions = new ArrayList<>(List.of(1));
+    ByteString firstState = ByteString.EMPTY;
+
+    /** By step: of the state after it, and of what each upgrade then made of that. */
+    final Multimap<Long, Integer> hashCodes = HashMultimap.create();
+
+    ByteString stateFor(long step, ByteString before) {
+      int next = versions.get((int) step);
+      return LaterVersion.forStep(
+          LaterVersion.converted(before, versions.get((int) step - 1), next), next);
+    }
+
+    void noteHashCode() {
+      if (!state.isEmpty()) {
+        hashCodes.put(steps, LaterVersion.converted(state, versions.getLast(), version).hashCode());
+      }
+    }
 
     /** Of the state after each step. */
     final List<ByteString> stateHashes = new ArrayList<>();
@@ -44,7 +79,9 @@ final class Books {
   private final Map<String, Account> accounts = new HashMap<>();
   private final Set<ByteString> requested = new HashSet<>();
   private final Map<ByteString, ByteString> firstStates = new HashMap<>();
+  private final Map<ByteString, ByteString> salts = new HashMap<>();
   private boolean isBackupServing;
+  private boolean mayLoseSteps;
 
   Books(Lineages lineages, Timetable timetable) {
     this.timetable = timetable;
@@ -67,6 +104,7 @@ final class Books {
   void onCreate(ByteString salt, ByteString state) {
     Promise.PAID_ONCE.require(requested.contains(state), "a job has a state that nobody gave it");
     firstStates.put(Hashes.state(salt, state), state);
+    salts.put(Hashes.state(salt, state), salt);
   }
 
   void onJob(SinkJob job) {
@@ -90,11 +128,29 @@ final class Books {
     Promise.SIGNED_IS_COMMITTED.require(
         record != null, "the sink took a record that no zone has committed");
     extend(account, requireNonNull(record).getPrevious());
+    if (record.getType() == RecordType.TAKEOVER) {
+      account.beforeTakeover = account.headHash;
+      lineages.onTakenOver(record);
+    }
     account.head = record;
     account.headHash = hash;
     account.misused |= record.getReason().equals(Liar.REASON);
     if (record.getType() == RecordType.CREATE) {
       account.state = requireNonNull(firstStates.get(record.getStateHash()));
+      account.salt = requireNonNull(salts.get(record.getStateHash()));
+      account.isLive = record.getKind().equals(ListeningJob.KIND);
+      account.firstState = account.state;
+      account.noteHashCode();
+    } else if (record.getType() == RecordType.REASSIGN && record.getLabels().contains("version=")) {
+      account.version =
+          Math.max(account.version, Integer.parseInt(record.getLabels().replaceAll("\\D", "")));
+      if (record.getLabels().startsWith("first")) {
+        account.versions.set(0, account.version);
+      }
+      account.noteHashCode();
+      recompute(account);
+    } else if (record.getType() == RecordType.REASSIGN && !record.getLabels().isEmpty()) {
+      account.isPaused = record.getLabels().equals("paused=true");
     } else if (record.getType() == RecordType.SEAL && record.getStep() > 0 && !account.misused) {
       Promise.PAID_ONCE.require(
           record.getStep() <= account.steps
@@ -128,24 +184,149 @@ final class Books {
       return;
     }
     Promise.PAID_ONCE.require(!hasFinished(job), "%s paid after its last step", job);
-    Step step = PayingJob.next(account.state, ++account.steps);
+    Promise.PAUSE_HOLDS.require(!account.isPaused, "%s paid while it was paused", job);
+    account.steps++;
+    account.versions.add(account.version);
+    ByteString from = account.stateFor(account.steps, account.state);
+    Step step =
+        account.isLive
+            ? account.live.onPayment(payment, account.salt, from)
+            : PayingJob.next(from, account.steps);
+    Promise.INSTRUCTED_ONCE.require(
+        !account.live.endedBeforeAnInstruction(), "%s ended with an instruction in its inbox", job);
     Promise.PAID_ONCE.require(
         step.effects().equals(payment.getEffectsList()),
         "step %d of %s was computed from a wrong state",
         payment.getStep(),
         job);
-    timetable.onPayment(payment, step instanceof Step.Continue next ? next.delay() : Duration.ZERO);
+    // A live job's delays count from the times that it saw, which its own books check.
+    timetable.onPayment(
+        payment,
+        !account.isLive && step instanceof Step.Continue next ? next.delay() : Duration.ZERO);
     account.stateHashes.add(payment.getStateHash());
     account.previousState = account.state;
     account.state = ByteString.EMPTY;
-    if (step instanceof Step.Continue next) {
+    if (step instanceof Step.Ongoing next) {
       account.state = next.state();
+    }
+    account.noteHashCode();
+  }
+
+  LiveBooks live(String job) {
+    return account(job).live;
+  }
+
+  Stream<Integer> hashesOfState(String job, long step) {
+    return account(job).hashCodes.get(step).stream();
+  }
+
+  List<String> pausedJobs() {
+    return accounts.keySet().stream().filter(job -> account(job).isPaused).sorted().toList();
+  }
+
+  /**
+   * A replay is not checked against a lost step, so from now on no step counts as the last paid.
+   */
+  void expectLostSteps() {
+    mayLoseSteps = true;
+  }
+
+  /** A recovered shard has a new line for a step that it had paid and lost. */
+  void onLostStep(Payment line) {
+    timetable.onLostStep(line);
+    Account account = account(line.getJob());
+    account.lostSteps--;
+    // A step that is in doubt or was imported has no hash, and keeps its version.
+    if (!line.getStateHash().isEmpty() && account.version > 1 && !account.misused) {
+      // It is paid again, and the job may have been upgraded since it was lost.
+      Collections.fill(
+          account.versions.subList((int) line.getStep(), account.versions.size()), account.version);
+      recompute(account);
+    }
+  }
+
+  /** After a recovery, a new version can take over from any step that the ledger has lost. */
+  private void recompute(Account account) {
+    if (!mayLoseSteps || account.isLive || account.misused) {
+      return;
+    }
+    account.state = account.firstState;
+    for (int step = 1; step < account.versions.size(); step++) {
+      ByteString upgraded =
+          LaterVersion.converted(account.state, account.versions.get(step - 1), account.version);
+      account.hashCodes.put(step - 1L, upgraded.hashCode());
+      account.state =
+          PayingJob.next(account.stateFor(step, account.state), step) instanceof Step.Ongoing next
+              ? next.state()
+              : ByteString.EMPTY;
+      account.stateHashes.set(step - 1, Hashes.state(account.salt, account.state));
+    }
+    account.noteHashCode();
+  }
+
+  /** Counts the steps that the ledger has now, less any that a recovery has lost since. */
+  LongSupplier stepsPaidAndNotLost(String job) {
+    Account account = account(job);
+    long now = account.steps - account.lostSteps;
+    int earlier = account.stepsAtRecoveries.size();
+    return () -> account.stepsAtRecoveries.stream().skip(earlier).reduce(now, Math::min);
+  }
+
+  /** A script is about to report a step of this job that the shard never had. */
+  void expectFalseReport(String job) {
+    account(job).steps++;
+  }
+
+  /** A script has destroyed every copy of the record that followed this one. */
+  void expectOtherBranchAfter(String job, ByteString hash) {
+    Account account = account(job);
+    account.headHash = hash;
+    account.head = lineages.withHash(hash);
+  }
+
+  /** A Takeover that a recovery loses never happened. Nor did a live job's last step (S9). */
+  void onRecovery(String job, SinkJob row, boolean logLostItsEnd) {
+    Account account = account(job);
+    if (account.head != null
+        && account.head.getType() == RecordType.TAKEOVER
+        && !account.headHash.equals(row.getHead().getHash())) {
+      account.headHash = account.beforeTakeover;
+      account.head = lineages.withHash(account.headHash);
+      lineages.onTakeoverLost(job);
+    }
+    account.stepsAtRecoveries.add(row.getLastStep());
+    long lost = account.steps - row.getLastStep();
+    if (!account.isLive || logLostItsEnd) {
+      account.lostSteps = lost;
+      return;
+    }
+    account.live.onRecovery(row.getLive().getAccepted());
+    Promise.PAID_ONCE.require(lost <= 1, "%s went on from a step that was not shipped", job);
+    if (lost == 1) {
+      account.steps--;
+      account.state = account.previousState;
+      account.stateHashes.removeLast();
+      account.hashCodes.removeAll(account.steps + 1);
+      account.versions.removeLast();
+      account.noteHashCode();
+      account.live.forgetLastStep();
+      timetable.forgetLastStep(job);
     }
   }
 
   /** Whether some job's last paid step was computed from this state. */
   boolean wasLastPaidFrom(ByteString state) {
-    return accounts.values().stream().anyMatch(account -> account.previousState.equals(state));
+    return !mayLoseSteps
+        && accounts.values().stream().anyMatch(account -> account.previousState.equals(state));
+  }
+
+  List<String> jobs() {
+    return accounts.keySet().stream().sorted().toList();
+  }
+
+  /** Whether a holder lied about its state, and so about the key of its inbox. */
+  boolean wasMisused(String job) {
+    return account(job).misused;
   }
 
   long steps(String job) {

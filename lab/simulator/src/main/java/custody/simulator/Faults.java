@@ -361,6 +361,12 @@ final class Faults {
       Policy.Builder policy = anyPolicy();
       later(dice.spread(1, 5000), () -> zone.operator.setPolicy(policy));
     }
+    if (dice.percent(50)) {
+      // Amid the other faults. The zone refuses it if it has not noticed, or has no new keys.
+      int rotateMs = dice.spread(500, 10_000);
+      later(rotateMs, zone.operator::rotateKeys);
+      later(rotateMs + dice.spread(100, 2000), zone.operator::beginRecovery);
+    }
     if (dice.percent(80)) {
       raceTheComparison(zone);
     }

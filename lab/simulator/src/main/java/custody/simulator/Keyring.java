@@ -5,6 +5,7 @@ import custody.api.Site;
 import custody.lineage.Descriptions;
 import custody.lineage.NoteSigner;
 import custody.lineage.Roster;
+import custody.lineage.StandbyNote;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -28,6 +29,7 @@ final class Keyring {
   private final NoteSigner root;
   private final Map<Long, List<NoteSigner>> signersByVersion = new HashMap<>();
   private boolean areMisused;
+  private long standbyNotes;
 
   Keyring(String zone, String owner) {
     this.zone = zone;
@@ -66,6 +68,11 @@ final class Keyring {
   String roster(long version) {
     return Roster.issue(
         zone, version, signers(version).stream().map(NoteSigner::verifierKey).toList(), root);
+  }
+
+  /** Each call signs the next version. */
+  String nextStandbyNote(List<String> standbys, long takeoverAfterMs) {
+    return StandbyNote.issue(zone, ++standbyNotes, standbys, takeoverAfterMs, root).note();
   }
 
   NoteSigner signer(long version, int replica) {

@@ -12,8 +12,10 @@ import custody.promises.Promise;
 import custody.promises.Violation;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,10 @@ final class Lineages {
   private final Map<ByteString, Seen> byHash = new HashMap<>();
   private boolean honest = true;
   private boolean anythingGoes;
+  private final Set<String> withTakeovers = new HashSet<>();
+
+  /** By job, its chain as it would be without its last Takeover. */
+  private final Map<String, Chain> displaced = new HashMap<>();
 
   Lineages(Timeline time, Trace trace) {
     this.time = time;
@@ -64,6 +70,18 @@ final class Lineages {
               : Rarity.REFUSED_BY_RECEIVER);
     }
     byHash.put(hashed.hash(), new Seen(record, time.nowMs()));
+    if (record.getType() == RecordType.TAKEOVER) {
+      // It joins the chain only if the sink takes it.
+      withTakeovers.add(record.getJob());
+      return;
+    } else if (wasTakenOverSince(record.getJob(), record.getEpoch())) {
+      trace.reach(Rarity.VOID_RECORD_AFTER_TAKEOVER);
+      Chain other = displaced.get(record.getJob());
+      if (honest && other != null && other.head().getHash().equals(record.getPrevious())) {
+        other.append(hashed);
+      }
+      return;
+    }
     try {
       if (honest) {
         chains.computeIfAbsent(record.getJob(), Chain::new).append(hashed);
@@ -76,10 +94,41 @@ final class Lineages {
           null);
     }
     Promise.NO_FALSE_ALARM.require(
-        !honest || !record.getReason().contains("another branch"),
+        !honest
+            || withTakeovers.contains(record.getJob())
+            || !record.getReason().contains("another branch"),
         "%s took %s for a fork",
         record.getZone(),
         record.getJob());
+  }
+
+  /** The sink has taken this Takeover, so whatever else followed the record before it is void. */
+  void onTakenOver(CustodyRecord takeover) {
+    trace.reach(
+        takeover.getZone().equals(takeover.getPeer())
+            ? Rarity.SENDER_TOOK_BACK
+            : Rarity.STANDBY_TOOK_OVER);
+    if (honest) {
+      var chain = new Chain(takeover.getJob());
+      Chain former = requireNonNull(chains.put(takeover.getJob(), chain));
+      displaced.put(takeover.getJob(), former);
+      former.records().stream().limit(takeover.getPosition()).forEach(chain::append);
+      chain.append(HashedRecord.of(takeover));
+    }
+  }
+
+  /** The sink was destroyed before it had shipped the job's last Takeover. */
+  void onTakeoverLost(String job) {
+    trace.reach(Rarity.TAKEOVER_LOST_WITH_SINK);
+    if (honest) {
+      chains.put(job, requireNonNull(displaced.remove(job)));
+    }
+  }
+
+  boolean wasTakenOverSince(String job, long epoch) {
+    return withTakeovers.contains(job)
+        && of(job).stream()
+            .anyMatch(it -> it.getType() == RecordType.TAKEOVER && it.getEpoch() > epoch);
   }
 
   Collection<Chain> chains() {

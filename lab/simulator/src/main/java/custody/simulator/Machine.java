@@ -9,15 +9,23 @@ import java.util.List;
 final class Machine {
   private static final int MACHINES = 3;
 
+  /** How long a leader goes on using a reading of a clock. */
+  private static final int READING_KEPT_MS = 2000;
+
   final int number;
 
   private final Timeline time;
   private final List<Loop> leaders = new ArrayList<>();
   private long wallAheadMs;
   private long monotonicAheadMs;
+<<<<<<< HEAD
   private long slewedMs;
   private long sleptMs;
   private boolean knowsItSleeps;
+=======
+  private boolean hasJumped;
+  private long aheadUntilMs = Long.MIN_VALUE;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private long boots;
   private long starts;
   private long suspendedSinceMs = -1;
@@ -75,11 +83,18 @@ final class Machine {
   }
 
   void setWallAhead(long ms) {
+    aheadUntilMs = wallAheadMs > 0 ? time.nowMs() : aheadUntilMs;
     wallAheadMs = ms;
   }
 
   void jumpMonotonic(long ms) {
     monotonicAheadMs += ms;
+    hasJumped = true;
+  }
+
+  /** Whether a leader may have a reading of one of its clocks that is ahead of the true time. */
+  boolean wasAheadLately() {
+    return hasJumped || wallAheadMs > 0 || time.nowMs() <= aheadUntilMs + READING_KEPT_MS;
   }
 
   /** NTP moves the monotonic clock together with the wall clock, which the caller sets. */
@@ -119,7 +134,11 @@ final class Machine {
 
   void suspend() {
     suspendedSinceMs = runningMs();
+<<<<<<< HEAD
     leaders.forEach(it -> it.setSuspended(true));
+=======
+    leaders.forEach(leader -> leader.setSuspended(true));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Its monotonic clock has missed the time in between, and its wall clock makes up for that. */
@@ -129,7 +148,11 @@ final class Machine {
       sleptMs += knowsItSleeps ? time.nowMs() - suspendedSinceMs : 0;
       knowsItSleeps = false;
       suspendedSinceMs = -1;
+<<<<<<< HEAD
       leaders.forEach(it -> it.setSuspended(false));
+=======
+      leaders.forEach(leader -> leader.setSuspended(false));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
   }
 }

@@ -1,6 +1,7 @@
 package custody.simulator;
 
 import com.google.protobuf.Message;
+import custody.core.term.SendQueue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,6 +26,8 @@ final class Network {
   private final Dice dice;
   private final Trace trace;
   private final Map<Way, Integer> delaysMs = new HashMap<>();
+  private final Map<Way, Integer> bytesPerSecond = new HashMap<>();
+  private final Map<Way, Double> busyUntilMs = new HashMap<>();
   private final Set<Way> cuts = new HashSet<>();
   private final List<Tap> taps = new ArrayList<>();
   private final Map<Predicate<Packet>, Integer> queuesMs = new LinkedHashMap<>();
@@ -39,6 +42,21 @@ final class Network {
   void setRoundTrip(String one, String other, int roundTripMs) {
     delaysMs.put(new Way(one, other), roundTripMs / 2);
     delaysMs.put(new Way(other, one), roundTripMs / 2);
+  }
+
+  /** Makes envelopes cross one after another, at this rate. */
+  void setRate(String from, String to, int rate) {
+    bytesPerSecond.put(new Way(from, to), rate);
+  }
+
+  SendQueue sendQueue(String from, String to) {
+    var way = new Way(from, to);
+    int rate = bytesPerSecond.getOrDefault(way, 0);
+    return new SendQueue((long) (queuedMs(way) * rate / 1000), rate);
+  }
+
+  private double queuedMs(Way way) {
+    return Math.max(0, busyUntilMs.getOrDefault(way, 0.0) - time.nowMs());
   }
 
   void setWeather(Weather next) {
@@ -102,6 +120,11 @@ final class Network {
       return;
     }
     int delayMs = delaysMs.getOrDefault(way, DEFAULT_DELAY_MS);
+    Integer rate = bytesPerSecond.get(way);
+    if (rate != null && packet.isEnvelope()) {
+      busyUntilMs.put(way, time.nowMs() + queuedMs(way) + 1e3 * body.getSerializedSize() / rate);
+      delayMs += (int) queuedMs(way);
+    }
     for (var queue : queuesMs.entrySet()) {
       delayMs += queue.getKey().test(packet) ? queue.getValue() : 0;
     }

@@ -12,20 +12,28 @@ import custody.api.GetJobRequest;
 import custody.api.GetZoneRequest;
 import custody.api.MoveRequest;
 import custody.api.Policy;
+import custody.api.RecoverZoneRequest;
 import custody.api.ReopenRequest;
+import custody.api.Reply;
 import custody.api.Request;
 import custody.api.RetireJobRequest;
 import custody.api.SetPolicyRequest;
 import custody.api.SetRosterRequest;
+import custody.api.SetStandbysRequest;
 import custody.api.StartDrainRequest;
 import custody.api.UpdateDrainRequest;
 import custody.api.WatchDrainRequest;
+import custody.promises.Promise;
+import java.util.List;
 
 /** What one zone's operator can ask of it. Each method starts a call, and lets no time pass. */
 final class Operator {
   private final World world;
   private final SimulatedZone zone;
   private int requests;
+
+  /** 0 leaves it to the zone. */
+  int versionOfNewJobs;
 
   Operator(World world, SimulatedZone zone) {
     this.world = world;
@@ -47,6 +55,11 @@ final class Operator {
 
   @CanIgnoreReturnValue
   Call create(String job, String region, int periodMs, int steps, int stateBytes) {
+    return create(PayingJob.KIND, job, region, periodMs, steps, stateBytes);
+  }
+
+  private Call create(
+      String kind, String job, String region, int periodMs, int steps, int stateBytes) {
     String id = nextRequestId();
     // Two creates of one job differ in their states, so the books show which one ran.
     ByteString state = PayingJob.firstState(id, periodMs, steps, stateBytes);
@@ -56,7 +69,8 @@ final class Operator {
             .setCreateJob(
                 CreateJobRequest.newBuilder()
                     .setJob(job)
-                    .setKind(PayingJob.KIND)
+                    .setKind(kind)
+                    .setVersion(versionOfNewJobs)
                     .putLabels("region", region)
                     .setState(state)
                     .setRequestId(id)));
@@ -65,6 +79,15 @@ final class Operator {
   @CanIgnoreReturnValue
   Call create(String job, String region) {
     return create(job, region, 1000, PayingJob.FOR_EVER);
+  }
+
+  @CanIgnoreReturnValue
+  Call createLive(String job, String region, int periodMs) {
+    return create(ListeningJob.KIND, job, region, periodMs, PayingJob.FOR_EVER, PayingJob.SMALL);
+  }
+
+  LiveCalls live() {
+    return new LiveCalls(world, zone);
   }
 
   @CanIgnoreReturnValue
@@ -154,6 +177,33 @@ final class Operator {
   @CanIgnoreReturnValue
   Call forceNewKeys() {
     return rotateKeys(SetRosterRequest.newBuilder().setAcceptRisk(true));
+  }
+
+  /** As the manual says: new keys first. A zone that has not noticed its restore is told of it. */
+  void recover() {
+    if (!zone.view().hasLoggedRestore()) {
+      call(Request.newBuilder()
+              .setRecoverZone(RecoverZoneRequest.newBuilder().setDeclareRestored(true)))
+          .await();
+    }
+    rotateKeys().await();
+    Reply reply = beginRecovery().await();
+    Promise.SETTLES.require(
+        reply.hasRecoverZone(), "%s refused its recovery: %s", zone.name, reply);
+  }
+
+  @CanIgnoreReturnValue
+  Call beginRecovery() {
+    var request =
+        RecoverZoneRequest.newBuilder().setPolicyVersion(zone.view().policy().getVersion());
+    return call(Request.newBuilder().setRecoverZone(request));
+  }
+
+  /** Names the zone's standbys. With a time of 0, a takeover needs an order. */
+  @CanIgnoreReturnValue
+  Call setStandbys(long takeoverAfterMs, String... standbys) {
+    String note = zone.keys.nextStandbyNote(List.of(standbys), takeoverAfterMs);
+    return call(Request.newBuilder().setSetStandbys(SetStandbysRequest.newBuilder().setNote(note)));
   }
 
   String nextRequestId() {

@@ -48,6 +48,15 @@ final class PayingJob implements Job {
         state.putLong(seed.hashCode()).putInt(periodMs).putInt(steps).array());
   }
 
+  static ByteString addToBalance(ByteString state, long amount) {
+    if (amount == 0) {
+      return state;
+    }
+    ByteBuffer fields = ByteBuffer.wrap(state.toByteArray());
+    return ByteString.copyFrom(
+        fields.putLong(MARK.length(), fields.getLong(MARK.length()) + amount).array());
+  }
+
   /** A state that no operator gave. */
   static ByteString loot() {
     return firstState("loot", 1000, FOR_EVER, SMALL);
@@ -61,6 +70,11 @@ final class PayingJob implements Job {
   @Override
   public Step step(ByteString state, long number) {
     return next(state, number);
+  }
+
+  @Override
+  public String query(ByteString state, String question) {
+    return question + state.hashCode();
   }
 
   static Step next(ByteString state, long number) {

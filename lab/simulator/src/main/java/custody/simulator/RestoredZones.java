@@ -27,12 +27,23 @@ import java.util.TreeSet;
  *
  * <p>Only these may go wrong. Two zones may compute one epoch. A move may return after "done", if
  * both of its ends were restored. A restored zone may give a request a new outcome. And a job may
+<<<<<<< HEAD
  * stay stopped, if a zone that is still on its backup sealed it, or has lost its last record.
+=======
+ * stay stopped, if a restored zone has it, sealed it, or has lost the Admit that its sender heard.
+ * Once the zone is recovered, a job may stay stopped only if no zone has a state of it.
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
  */
 final class RestoredZones {
   private static final int REST_MS = 300_000;
   private static final int LATE_MS = 30_000;
   private static final int STEP_MS = 250;
+<<<<<<< HEAD
+=======
+
+  /** A zone's first restore, if these shards had taken records that it lost. */
+  private record Exposed(Set<String> shards, long rosterVersion) {}
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
   private record Done(String job, long epoch, String from, String to) {}
 
@@ -102,7 +113,8 @@ final class RestoredZones {
     CustodyRecord record = hashed.record();
     String job = record.getJob();
     jobs.add(job);
-    if (!world.lineages.hasOnlyRestoredZones()) {
+    // A zone may write a Takeover beside its own Abort, or again in a later absence.
+    if (!world.lineages.hasOnlyRestoredZones() || record.getType() == RecordType.TAKEOVER) {
       return;
     }
     Promise.ONE_CHAIN.require(
@@ -111,7 +123,11 @@ final class RestoredZones {
         zone.name,
         job);
     Promise.RESTORE_IS_NOTICED.require(
+<<<<<<< HEAD
         record.getType() == RecordType.ABORT
+=======
+        !mustAwaitComparison(record.getType())
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
             || !shardsThatExpose(zone).contains(world.shards.siteOf(job)),
         "%s wrote a %s of %s, though the sink had records that it had lost",
         zone.name,
@@ -122,6 +138,13 @@ final class RestoredZones {
         "%s created %s again, though the sink had its first Create",
         zone.name,
         job);
+  }
+
+  /** A shard that was restored too may have lost the proof. */
+  private boolean mustAwaitComparison(RecordType type) {
+    return world.sinks.stream().anyMatch(SimulatedSink::hasBeenRestored)
+        ? Set.of(RecordType.CREATE, RecordType.SEAL, RecordType.ADMIT).contains(type)
+        : type != RecordType.ABORT;
   }
 
   void onReply(String zone, Request request, Reply reply) {
@@ -176,6 +199,66 @@ final class RestoredZones {
       }
     }
     world.zones().forEach(this::checkBlame);
+    if (!restored.isEmpty()) {
+      checkRecovers();
+    }
+  }
+
+  /** Z4: afterwards every job pays, unless no zone has a state of it, and nothing is in dispute. */
+  private void checkRecovers() {
+    List<SimulatedZone> zones = world.remainingZones();
+    zones.stream()
+        .filter(it -> world.startingFormats.containsKey(it.name))
+        .forEach(SimulatedZone::finalizeFormat);
+    world.time.runFor(2000);
+    zones.stream().filter(it -> restored.contains(it.name)).forEach(it -> it.operator.recover());
+    boolean isAtRest = world.time.runUntil(() -> unrecovered().isEmpty(), STEP_MS, REST_MS);
+    Promise.SETTLES.require(isAtRest, "after a recovery: %s", unrecovered());
+    done.forEach(this::checkKept);
+    for (SimulatedZone zone : zones) {
+      world.trace.reachIf(zone.view().recovery().getResumedJobs() > 0, Rarity.JOB_RECOVERED);
+      world.trace.reachIf(jobs.stream().anyMatch(zone.view()::hasLost), Rarity.JOB_LOST);
+    }
+  }
+
+  private List<String> unrecovered() {
+    var problems = new ArrayList<String>();
+    for (SimulatedZone zone : world.remainingZones()) {
+      ZoneView view = zone.view();
+      if (view.isRestored() || view.recovery().getSearching()) {
+        problems.add(zone.name + " is not recovered");
+      }
+      view.alarms().stream()
+          .filter(it -> !world.writeOffs.isLost(it.getZone()))
+          .forEach(it -> problems.add(zone.name + " suspects " + it.getZone()));
+      view.unsettledSeals().forEach(it -> problems.add(zone.name + " has sealed " + it.getJob()));
+      for (String job : jobs) {
+        if ((view.disputes(job) || view.unconfirmedRecords(job) > 0)
+            && restored.stream().noneMatch(world.writeOffs::isLost)) {
+          problems.add(zone.name + " and the sink disagree about " + job);
+        }
+      }
+    }
+    jobs.stream()
+        .filter(job -> !pays(job) && !isBeyondRecovery(job))
+        .forEach(job -> problems.add(job + " does not pay"));
+    return problems;
+  }
+
+  private boolean isBeyondRecovery(String job) {
+    CustodyRecord head = world.books.head(job);
+    if (head == null || head.getType() == RecordType.RETIRE || world.writeOffs.isGone(job)) {
+      return mayStayStopped(job);
+    }
+    return world.zone(head.getZone()).view().hasLost(job)
+        && world.remainingZones().stream().noneMatch(zone -> zone.view().hasStateOf(job));
+  }
+
+  /** Whether the zone was restored, and may fetch the job's state as its holder. */
+  boolean wasHolder(SimulatedZone zone, String job) {
+    return restored.contains(zone.name)
+        && world.books.hasTaken(
+            job, it -> Succession.opensEpoch(it.getType()) && it.getZone().equals(zone.name));
   }
 
   /** Once the true disks are back, no false copy or state is left anywhere. */

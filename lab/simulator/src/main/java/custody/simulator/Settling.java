@@ -4,14 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import custody.api.Bundle;
+import custody.api.Caller;
 import custody.api.Certificate;
 import custody.api.CustodyRecord;
 import custody.api.DrainInfo;
 import custody.api.GetRecordsRequest;
+import custody.api.GetTakenRecordsRequest;
 import custody.api.Head;
 import custody.api.Limits;
 import custody.api.RecordType;
 import custody.api.RecordsReply;
+import custody.api.Reply;
 import custody.api.Request;
 import custody.core.zone.Governance;
 import custody.lineage.CertifiedRecord;
@@ -28,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -69,10 +73,22 @@ final class Settling {
         Promise.SETTLES,
         REST_MS,
         () ->
+<<<<<<< HEAD
             Stream.of(unanswered(_ -> false), runningDrains(), outOfPlace(), misplaced())
+=======
+            Stream.of(
+                    unanswered(),
+                    runningDrains(),
+                    outOfPlace(),
+                    misplaced(),
+                    world.copies.misplaced())
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
                 .flatMap(Function.identity()));
     world.remainingZones().forEach(this::checkAtRest);
     checkVerifiable();
+    world.sinks.stream()
+        .filter(shard -> !world.startingFormats.containsKey(shard.name))
+        .forEach(this::checkSinkHasWholeChains);
   }
 
   /** This much must hold after a zone's restore too, though some jobs may stay stopped. */
@@ -160,7 +176,7 @@ final class Settling {
         problems.add("the sink lacks the end of " + job);
       } else if (live && !world.runners.wasReady(job, head.getEpoch())) {
         problems.add(job + " is not ready to step in epoch " + head.getEpoch());
-      } else if (live && isOverdue(job)) {
+      } else if (live && (isOverdue(job) || ignoresAnInstruction(job))) {
         problems.add(job + " has a step overdue");
       }
       for (SimulatedZone zone : world.remainingZones()) {
@@ -186,6 +202,13 @@ final class Settling {
     return problems.stream();
   }
 
+  /** A job takes an instruction only once its own time has reached the instruction's. */
+  private boolean ignoresAnInstruction(String job) {
+    return world.books.live(job).owesAStep()
+        && !world.timetable.isCatchingUpWithTheDate(job)
+        && !world.timetable.isWaitingByASlowDate(job);
+  }
+
   private boolean isOverdue(String job) {
     return world.timetable.promisedMs(job) + PROMISED_MS < world.time.nowMs();
   }
@@ -196,7 +219,10 @@ final class Settling {
         "%s suspects an honest peer",
         zone.name);
     // A stranded job's state is kept until it is retired.
-    long states = PayingJob.countStatesIn(zone.store()) - zone.view().countStranded();
+    long states =
+        PayingJob.countStatesIn(zone.store())
+            - zone.view().countStranded()
+            - zone.view().copies().size();
     Promise.RESIDENCY.require(
         states == zone.view().countHeld(),
         "%s keeps %d states for %d jobs",
@@ -239,6 +265,41 @@ final class Settling {
       } while (!request.getAfter().isEmpty());
     }
     Promise.VERIFIABLE.require(wanted.isEmpty(), "no zone serves %d of the records", wanted.size());
+  }
+
+  /** Z6: the sink alone gives enough to verify the chain. */
+  private void checkSinkHasWholeChains(SimulatedSink shard) {
+    var request = GetTakenRecordsRequest.newBuilder();
+    var wanted = new HashSet<ByteString>();
+    chains().stream()
+        .filter(chain -> world.shards.siteOf(chain.job()).equals(shard.name))
+        .flatMap(chain -> chain.records().stream())
+        .filter(it -> world.books.hasTaken(it.record().getJob(), it.hash()))
+        .limit(Limits.PAGE_ITEMS)
+        .forEach(it -> {
+          request
+              .addRecordsBuilder()
+              .setJob(it.record().getJob())
+              .setPosition(it.record().getPosition());
+          wanted.add(it.hash());
+        });
+    var auditor = new Caller(Caller.SINK, Caller.Role.AUDITOR, "ada");
+    Request call = Request.newBuilder().setGetTakenRecords(request).build();
+    long deadlineMs = world.time.nowMs() + PROMISED_MS;
+    Reply reply = new Call(world, shard, auditor, call).await();
+    // If no job owes a step, the run may have settled while the shard still checks a cold start.
+    while (reply.hasRefusal() && world.time.nowMs() < deadlineMs) {
+      world.time.runFor(STEP_MS);
+      reply = new Call(world, shard, auditor, call).await();
+    }
+    List<ByteString> given =
+        certifiedIn(reply.getGetTakenRecords(), new Rosters(world.federation()));
+    Promise.VERIFIABLE.require(
+        wanted.equals(Set.copyOf(given)),
+        "%s gives %d records of the %d that it took",
+        shard.name,
+        given.size(),
+        wanted.size());
   }
 
   private static List<ByteString> certifiedIn(RecordsReply page, Rosters rosters) {

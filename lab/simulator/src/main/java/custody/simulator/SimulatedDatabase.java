@@ -6,19 +6,23 @@ import custody.core.Refused;
 import custody.core.sink.Feed;
 import custody.core.sink.SinkLeader;
 import custody.promises.Promise;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 
 /** The database that a shard feeds. It outlasts any restore of the shard. */
 final class SimulatedDatabase {
   private static final int FEED_EVERY_MS = 100;
+  private static final int IMPORT_ROWS = 7;
 
   private final Timeline time;
   private final LongConsumer onReleased;
   private final Map<String, Long> lastSteps = new HashMap<>();
   private Feed.Cursor cursor = new Feed.Cursor(0, Mark.getDefaultInstance());
   private boolean isDown;
+  private final List<Payment> rows = new ArrayList<>();
 
   /** The listener hears the sequence of each payment that the database gets. */
   SimulatedDatabase(Timeline time, LongConsumer onReleased) {
@@ -44,7 +48,16 @@ final class SimulatedDatabase {
         FEED_EVERY_MS,
         () ->
             loop.run(() -> {
-              if (!isDown) {
+              if (!isDown && feed.importsAfter().isPresent()) {
+                long after = feed.importsAfter().getAsLong();
+                feed.importRows(
+                    cursor,
+                    rows.stream()
+                        .filter(it -> it.getSequence() > after)
+                        .limit(IMPORT_ROWS)
+                        .toList(),
+                    _ -> {});
+              } else if (!isDown) {
                 takePage(feed);
               }
               poll(feed, loop);
@@ -61,6 +74,15 @@ final class SimulatedDatabase {
     feed.onCompared();
     for (Payment payment : page.payments()) {
       onReleased.accept(payment.getSequence());
+      if (!payment.getInDoubt()) {
+        rows.add(
+            payment.toBuilder()
+                .clearStateHash()
+                .clearFinishes()
+                .clearNextDueMs()
+                .clearInput()
+                .build());
+      }
       Promise.PAID_ONCE.require(
           payment.getStep() == lastSteps.merge(payment.getJob(), 1L, Long::sum),
           "the database got step %d of %s out of turn",

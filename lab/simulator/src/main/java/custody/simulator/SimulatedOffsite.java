@@ -12,6 +12,7 @@ import custody.core.offsite.BackupFiles;
 import custody.core.offsite.LogFiles;
 import custody.core.offsite.MemoryStorage;
 import custody.core.offsite.Offsite;
+import custody.core.sink.LogClaim;
 import custody.core.sink.Rebuild;
 import custody.core.sink.Shard;
 import custody.core.sink.SinkState;
@@ -21,7 +22,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+<<<<<<< HEAD
 import java.util.function.Supplier;
+=======
+import java.util.Map;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
 /** The storage of one shard's off-site log. It outlasts whatever happens to the shard. */
 final class SimulatedOffsite {
@@ -50,6 +55,8 @@ final class SimulatedOffsite {
 
   /** The payments that were made before the shard began the log, which need not be in it. */
   private long paidBeforeLog = Long.MAX_VALUE;
+
+  private boolean hasLostItsEnd;
 
   SimulatedOffsite(World world, Shard shard) {
     this.world = world;
@@ -174,6 +181,7 @@ final class SimulatedOffsite {
         sequence);
   }
 
+<<<<<<< HEAD
   private long lastShipped() {
     return Math.max(paidInEarlierLogs, lastFile().getEnd().getPayments());
   }
@@ -192,6 +200,42 @@ final class SimulatedOffsite {
     }
   }
 
+=======
+  /** Returns a way to put the storage back as it is now. */
+  Runnable snapshot() {
+    var files = Map.copyOf(storage.files());
+    return () -> {
+      storage.files().clear();
+      storage.files().putAll(files);
+      hasLostItsEnd = true;
+    };
+  }
+
+  boolean hasLostItsEnd() {
+    return hasLostItsEnd;
+  }
+
+  void claim() {
+    try {
+      var _ =
+          new LogClaim(storage, shard.site())
+              .take(4, World.START_OF_TIME_MS + world.time.nowMs(), hasLostItsEnd);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  MemoryStore rebuild() {
+    var rows = new MemoryStore();
+    try {
+      var _ = Rebuild.from(storage, shard, rows);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return rows;
+  }
+
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   boolean hasBackup() {
     try {
       return new BackupFiles(storage).newest() != null;

@@ -7,6 +7,7 @@ import custody.api.Caller;
 import custody.api.ExcuseZonesRequest;
 import custody.api.Federation;
 import custody.api.Payment;
+import custody.api.RecoveringZone;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Shards;
@@ -57,6 +58,8 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
   private boolean hasLostData;
 
   private boolean mayHalt;
+  private long firstAbsenceAt = Long.MAX_VALUE;
+  private @Nullable SinkRecovery recovery;
 
   SimulatedSink(World world, Shard shard) {
     super(world, shard.site());
@@ -78,16 +81,16 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
                     "%s has a second home in %s",
                     job.getJob(),
                     name);
-                if (!hasLostData) {
+                if (!hasLostData && !isRecovering(job)) {
                   world.books.onJob(job);
                 }
                 super.save(changed);
               }
 
               @Override
-              public void addPayment(Payment payment) {
+              public long addPayment(Payment payment) {
                 onPayment(payment);
-                super.addPayment(payment);
+                return super.addPayment(payment);
               }
             });
     return state::apply;
@@ -112,6 +115,12 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
         !requireNonNull(state).declaredLost().contains(payment.getZone()),
         "%s paid after it was declared lost",
         payment.getZone());
+    if (recovery != null && payment.getStep() <= world.books.steps(payment.getJob())) {
+      recovery.onLostStep(payment);
+      world.books.onLostStep(payment);
+      return;
+    }
+    Promise.PAID_ONCE.require(!payment.getInDoubt(), "a step that was never paid is in doubt");
     checkDate(payment);
     world.books.onPayment(payment);
   }
@@ -123,6 +132,9 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
 
   @Override
   void beforeApply(Committed entry) {
+    if (entry.commands().stream().anyMatch(Command::hasNoteAbsence)) {
+      firstAbsenceAt = Math.min(firstAbsenceAt, ledger().history().position());
+    }
     if (offsite != null) {
       offsite.onEntry(entry, ledger().totals().getPayments());
     }
@@ -157,6 +169,14 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
 
   @Nullable SimulatedDatabase database() {
     return database;
+  }
+
+  boolean hasShippedAnAbsence() {
+    return requireNonNull(offsite).lastFile().getEnd().getPosition() > firstAbsenceAt;
+  }
+
+  List<RecoveringZone> recoveringZones() {
+    return requireNonNull(state).recoveringZones();
   }
 
   boolean hasHalted() {
@@ -236,6 +256,13 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
     return new Call(world, this, operator(), Request.newBuilder().setExcuseZones(excuse).build());
   }
 
+  /** Call it after a clock has been set. The manual allows a second if several are ahead. */
+  void allowForWrongClocks() {
+    if (machines.stream().filter(Machine::wasAheadLately).count() > 1) {
+      world.timetable.allowForSeveralWrongClocks();
+    }
+  }
+
   /** From now on its clocks agree, and it has no reason to doubt them. */
   void expectRightDates() {
     expectsRightDates = true;
@@ -270,6 +297,24 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
         !world.books.isBackupServing(), "the restored %s gave a mark", name);
     restore(backup);
     hasLostData = mayHalt = !isTrueData;
+  }
+
+  /** Starts new replicas on rows that were rebuilt from the off-site log. */
+  void recoverOn(Backup rebuilt, SinkRecovery by) {
+    recovery = by;
+    restore(rebuilt);
+    mayHalt = false;
+    payments = ledger().totals().getPayments();
+  }
+
+  /** Its log has been claimed. */
+  void expectHalt() {
+    mayHalt = true;
+  }
+
+  /** Whether a recovered shard has only got back to a record that the books have already. */
+  private boolean isRecovering(SinkJob job) {
+    return recovery != null && world.books.hasTaken(job.getJob(), job.getHead().getHash());
   }
 
   /** A restored shard must confirm nothing, so no zone has cause to fork. */

@@ -36,6 +36,7 @@ abstract class SimulatedSite<T extends Term> {
   private MemoryStore store = new MemoryStore();
   private @Nullable T leader;
   private @Nullable Runnable atNextProposal;
+  private Runnable afterEachEntry = () -> {};
   private boolean applying;
   private long terms;
   private int quorumDelayMs = 2;
@@ -80,8 +81,16 @@ abstract class SimulatedSite<T extends Term> {
     atNextProposal = action;
   }
 
+  void afterEachEntry(Runnable action) {
+    afterEachEntry = action;
+  }
+
   int countEntries() {
     return log.size();
+  }
+
+  long loggedBytes() {
+    return log.stream().mapToLong(Entry::getSerializedSize).sum();
   }
 
   void onProposal() {
@@ -104,6 +113,7 @@ abstract class SimulatedSite<T extends Term> {
       store.writeHeldBack();
     }
     showWrites();
+    afterEachEntry.run();
   }
 
   /** Whom a caller finds: now and then a deposed leader that does not know it yet. */

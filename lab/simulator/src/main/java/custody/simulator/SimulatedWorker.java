@@ -8,6 +8,7 @@ import custody.api.Order;
 import custody.api.Replies;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.Versions;
 import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
 import custody.client.worker.Computed;
@@ -56,13 +57,20 @@ final class SimulatedWorker {
     this.world = world;
     this.zone = zone;
     this.id = id;
-    this.core = new WorkerCore(id, List.of(PayingJob.KIND), world.shards, roomBytes);
+    this.core =
+        new WorkerCore(id, List.of(PayingJob.KIND, ListeningJob.KIND), world.shards, roomBytes);
+    IntStream.rangeClosed(Versions.FIRST, zone.newestVersion).forEach(this::addVersion);
     this.loop = new Loop(world.time, this::poll);
   }
 
   void start() {
     loop.run(() -> IntStream.range(0, world.shards.count()).forEach(core::onSinkConnected));
     loop.run(this::keepConnected);
+  }
+
+  void addVersion(int version) {
+    core.addCode(LaterVersion.of(new PayingJob(), version), zone.build);
+    core.addCode(LaterVersion.of(new ListeningJob(), version), "");
   }
 
   long epochOf(String job) {
@@ -254,14 +262,22 @@ final class SimulatedWorker {
   }
 
   private void compute(Task task) {
+<<<<<<< HEAD
     if (!hasThreads) {
       core.onComputed(new Computed.Stalled(task, 0), clockMs());
     } else if (task.job().equals(fatalJob)) {
+=======
+    Job code =
+        LaterVersion.of(
+            task.kind().equals(PayingJob.KIND) ? job : new ListeningJob(), task.version());
+    if (task.job().equals(fatalJob)) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       world.time.after(fatalAfterMs, this::kill);
     } else if (task.job().equals(slowJob)) {
-      world.time.after(slowMs, () -> loop.run(() -> core.onComputed(task.compute(job), clockMs())));
+      world.time.after(
+          slowMs, () -> loop.run(() -> core.onComputed(task.compute(code), clockMs())));
     } else {
-      core.onComputed(task.compute(job), clockMs());
+      core.onComputed(task.compute(code), clockMs());
     }
   }
 

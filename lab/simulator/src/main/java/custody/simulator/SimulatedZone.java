@@ -16,6 +16,7 @@ import custody.core.log.Command;
 import custody.core.term.ComparedShards;
 import custody.core.zone.Changes;
 import custody.core.zone.Cosigning;
+import custody.core.zone.Parcels;
 import custody.core.zone.Rules;
 import custody.core.zone.ZoneState;
 import custody.lineage.HashedRecord;
@@ -47,6 +48,11 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   private int restores;
   private long newestRosterBeforeRestore;
 
+  int newestVersion = 1;
+
+  /** The fingerprint of the paying job that new workers get. */
+  String build = "";
+
   SimulatedZone(World world, String name) {
     super(world, name);
     keys = new Keyring(name, name);
@@ -65,6 +71,12 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
 
   void addWorker() {
     addWorker(SimulatedWorker.ROOM_BYTES);
+  }
+
+  /** Gives its present and future workers one more version of each kind. */
+  void deployNextVersion() {
+    newestVersion++;
+    workers.forEach(worker -> worker.addVersion(newestVersion));
   }
 
   void addWorker(long roomBytes) {
@@ -235,11 +247,11 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
 
   @Override
   void beforeApply(Committed entry) {
+    for (Command whole : state.pieces().completedBy(entry)) {
+      beforeApply(new Committed(Committed.entry(entry.timeMs(), List.of(whole))));
+    }
     for (Command command : entry.commands()) {
-      Command whole = state.pieces().completedBy(command.getPiece());
-      if (whole != null) {
-        beforeApply(new Committed(Committed.entry(entry.timeMs(), List.of(whole))));
-      }
+      world.copies.beforeApply(this, command);
       if (command.hasCreate()) {
         world.books.onCreate(command.getCreate().getSalt(), command.getCreate().getState());
       }
@@ -260,7 +272,7 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
             seal.getJob());
         long epoch = view().head(seal.getJob()).getEpoch();
         world.trace.reachIf(
-            epoch == seal.getEpoch() + 1 && !envelopes.getParcels(i).hasState(),
+            epoch == seal.getEpoch() + 1 && Parcels.isReclaim(envelopes.getParcels(i)),
             Rarity.ADMIT_BEAT_RECLAIM);
         world.trace.reachIf(epoch > seal.getEpoch() + 1, Rarity.ENVELOPE_AFTER_JOB_MOVED_ON);
       }

@@ -10,6 +10,7 @@ import custody.core.Setting;
 import custody.promises.Promise;
 import custody.promises.Violation;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ public final class Simulation {
       Set<Rarity> reached,
       @Nullable Violation violation) {}
 
+  /** From the backup of a zone until it is put back. */
+  private static final int LONGEST_RESTORE_MS = 11_000;
+
   private final World world;
   private final Dice dice;
 
@@ -38,12 +42,22 @@ public final class Simulation {
   private final boolean losesZones;
   private final boolean restoresZones;
   private final boolean restoresSink;
+  private final boolean hasLiveJobs;
+  private final boolean namesStandbys;
+
+  /** Whether the run is sure to have standbys and a takeover, and likely to have more disasters. */
+  private final boolean hasDisasters;
+
+  private final boolean losesSink;
 
   private Simulation(long seed, Format format, @Nullable Consumer<String> printer) {
     var shape = new Dice(~seed);
     int zones = shape.between(2, 4);
     int tickMs = shape.between(Leader.TICK_MS, 100);
-    var shards = shape.percent(30) ? new Shards(shape.between(2, 3)) : Shards.ONE;
+    hasDisasters = shape.percent(30);
+    losesSink = hasDisasters && shape.percent(60);
+    var shards =
+        shape.percent(hasDisasters ? 50 : 30) ? new Shards(shape.between(2, 3)) : Shards.ONE;
     forks = shape.percent(10);
     restoresZones = shape.percent(20);
     restoresSink = shape.percent(30);
@@ -54,9 +68,14 @@ public final class Simulation {
     dice = world.dice;
     losesZones = shape.percent(20) && format.has(5);
     world.settings.put(Setting.WRITE_OFF_SILENCE_MS, shape.spread(2000, 10_000));
+<<<<<<< HEAD
     if (!format.equals(Format.NEWEST)) {
       world.sites().forEach(site -> world.startingFormats.put(site.name, format));
     }
+=======
+    hasLiveJobs = shape.percent(hasDisasters ? 50 : 25);
+    namesStandbys = hasDisasters || shape.percent(25);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Runs a seed, and tells the printer each thing that happens, if there is one. */
@@ -90,12 +109,18 @@ public final class Simulation {
         violation);
   }
 
+  /** Half of the links tell their senders their rate and their queue, as QUIC does. */
+  private void link(String from, String to, int roundTripMs) {
+    world.network.setRoundTrip(from, to, roundTripMs);
+    if (roundTripMs % 2 == 0) {
+      world.network.setRate(from, to, 10_000_000);
+    }
+  }
+
   private void run() {
     for (SimulatedSite<?> one : world.sites()) {
       one.setQuorumDelay(dice.between(1, 20));
-      world
-          .zones()
-          .forEach(other -> world.network.setRoundTrip(one.name, other.name, dice.spread(2, 340)));
+      world.zones().forEach(other -> link(one.name, other.name, dice.spread(2, 340)));
     }
     if (dice.percent(50)) {
       // Short timeouts race more often.
@@ -104,7 +129,7 @@ public final class Simulation {
       world.settings.put(Setting.DRAIN_PATIENCE_MS, dice.spread(2000, 60_000));
       world.settings.put(Setting.MAX_UNSETTLED_PER_LINK, dice.spread(1, 50));
     }
-    if (dice.percent(restoresSink ? 40 : 80)) {
+    if (hasDisasters || dice.percent(restoresSink ? 40 : 80)) {
       world.sinks.forEach(SimulatedSink::setUpOffsiteLog);
     }
     world.start(dice.between(1, 2));
@@ -116,20 +141,47 @@ public final class Simulation {
     for (int jobs = crowding * dice.spread(1, 12); jobs > 0; jobs--) {
       workload.create();
     }
-    int durationMs = dice.spread(3000, 70_000);
+    int durationMs = dice.spread(hasDisasters ? 25_000 : 3000, 70_000);
     scatter(crowding * dice.spread(5, 60), durationMs, List.of(workload::move));
     scatter(crowding * dice.spread(3, 40), durationMs, someOf(workload.kinds()));
     scatter(crowding * dice.spread(2, 30), durationMs, someOf(faults.kinds()));
+    if (hasLiveJobs) {
+      for (int jobs = dice.between(1, 4); jobs > 0; jobs--) {
+        workload.createLive();
+      }
+      scatter(dice.spread(10, 150), durationMs, workload.kindsForLiveJobs());
+      if (dice.percent(60)) {
+        scatter(dice.spread(20, 100), durationMs, workload.deployVersions());
+      }
+    }
+    if (namesStandbys) {
+      world.zones().forEach(zone -> world.copies.nameSome(zone, hasDisasters ? 95 : 70));
+      scatter(dice.spread(1, 8) - 1, durationMs, List.of(world.copies::changeANote));
+      scatter(dice.between(0, 3), durationMs, List.of(world.writeOffs::takeOverAZone));
+    }
+    if (hasDisasters) {
+      world.time.after(dice.between(1000, durationMs / 3), world.writeOffs::takeOverAZone);
+    }
+    Optional<SinkLosses> sinkLosses =
+        losesSink ? Optional.of(new SinkLosses(world)) : Optional.empty();
+    sinkLosses.ifPresent(it -> scatter(dice.between(1, 2), durationMs / 2, List.of(it::begin)));
     if (restoresZones) {
       scatter(
           dice.between(1, 2),
           durationMs,
+<<<<<<< HEAD
           List.of(faults::restoreFromBackup, faults::restoreAfterAborts, faults::restoreByMistake));
+=======
+          List.of(
+              apartFromRecoveries(faults::restoreFromBackup),
+              apartFromRecoveries(faults::restoreAfterAborts)));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
-    if (dice.percent(35)) {
+    // A recovery is a reboot of every machine, which ClockFaults would have to allow for.
+    if (!losesSink && dice.percent(40)) {
       scatter(dice.spread(1, 12), durationMs, someOf(faults.ofManyClocks()));
     }
-    if (forks) {
+    if (forks && !losesSink) {
       world.time.after(
           dice.between(1000, durationMs / 2),
           () -> {
@@ -137,7 +189,7 @@ public final class Simulation {
             workload.tourEveryBranch(dice.spread(10, 60));
           });
     }
-    if (dice.percent(5)) {
+    if (!losesSink && dice.percent(6)) {
       scatter(dice.spread(1, 30), durationMs, List.of(new Liar(world)::lie));
     }
     if (losesZones) {
@@ -155,19 +207,32 @@ public final class Simulation {
     }
     world.time.runFor(durationMs);
     sinkRestores.stop();
+    sinkLosses.ifPresent(SinkLosses::stop);
     workload.stop();
     faults.stop();
     world.settle();
+    sinkLosses.ifPresent(SinkLosses::checkLostNoRecord);
     readers.forEach(LedgerReader::checkCatchesUp);
     if (dice.percent(25)) {
       world.sites().forEach(SimulatedSite::checkReplay);
     }
   }
 
+<<<<<<< HEAD
   private void askToFinalize(SimulatedSite<?> site) {
     var operator = new Caller(site.name, Caller.Role.OPERATOR, "admin");
     var request = Request.newBuilder().setFinalize(FinalizeRequest.getDefaultInstance());
     world.calls.add(new Call(world, site, operator, request.build()));
+=======
+  /** The restore of a zone, which is left out if a shard is being recovered. */
+  private Runnable apartFromRecoveries(Runnable restore) {
+    return () -> {
+      if (world.dataLosses.beginRestore()) {
+        restore.run();
+        world.time.after(LONGEST_RESTORE_MS, world.dataLosses::endRestore);
+      }
+    };
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** A run that has only some kinds of event has enough of each for them to meet. */

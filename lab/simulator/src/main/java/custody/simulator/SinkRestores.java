@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import custody.api.Caller;
 import custody.api.ExcuseZonesRequest;
+import custody.api.Marks;
 import custody.api.Request;
 import custody.api.WriteOffRequest;
 import custody.core.Format;
@@ -86,6 +87,11 @@ final class SinkRestores {
   }
 
   private void restore(SimulatedSite.Backup backup, Set<String> unaware, String job) {
+    if (!world.dataLosses.beginRestore()) {
+      endSilences();
+      later(1000, () -> restore(backup, unaware, job));
+      return;
+    }
     if (sink.leader() != null) {
       sink.depose().loop().kill();
     }
@@ -135,12 +141,18 @@ final class SinkRestores {
     }
     int silentMs = dice.spread(2000, 30_000);
     later(silentMs, this::endSilences);
-    later(dice.between(silentMs / 2, silentMs + 10_000), this::putTrueDataBack);
+    later(
+        dice.between(silentMs / 2, silentMs + 10_000),
+        () -> {
+          putTrueDataBack();
+          world.dataLosses.endRestore();
+        });
   }
 
   private static MemoryStore rowsOf(SimulatedSite.Backup backup) {
     var rows = new MemoryStore();
     rows.rows().putAll(backup.rows());
+<<<<<<< HEAD
     return rows;
   }
 
@@ -156,6 +168,10 @@ final class SinkRestores {
 
   private static Format formatOf(SimulatedSite.Backup backup) {
     return new SinkState(Shard.WHOLE, new Ledger(rowsOf(backup))).format();
+=======
+    HistoryRow end = requireNonNull(rows.get(Key.of('e'), HistoryRow.parser()));
+    return Marks.position(end.getRecoveries(), end.getPosition());
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private void addMishaps() {

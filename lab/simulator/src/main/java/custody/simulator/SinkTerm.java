@@ -1,6 +1,7 @@
 package custody.simulator;
 
 import com.google.protobuf.ByteString;
+import custody.api.HeadsConfirmation;
 import custody.core.Setting;
 import custody.core.log.ClockAdjustments;
 import custody.core.log.ClockReading;
@@ -45,6 +46,9 @@ class SinkTerm extends Term implements Clocks {
             ArchiveFiles.NONE,
             ByteString.copyFromUtf8(site.name + number));
     leader.setWriteOffSilenceMs(Setting.WRITE_OFF_SILENCE_MS.in(world.settings));
+    // Simulated replicas have no TLS keys. Only when a signature is given out is simulated.
+    leader.signWith(_ ->
+        HeadsConfirmation.newBuilder().setSignature(ByteString.copyFromUtf8(site.name)).build());
     if (site.offsite != null) {
       leader.shipTo(site.offsite.reachedFrom(loop()));
     } else if (site.waivesOffsiteLog) {
@@ -61,6 +65,7 @@ class SinkTerm extends Term implements Clocks {
   void setWrongClock(long byMs) {
     world.trace.note("clock %d of %s is %d ms ahead", wrong.number, site.name, byMs);
     site.machines.forEach(it -> it.setWallAhead(it.equals(wrong) ? byMs : 0));
+    site.allowForWrongClocks();
   }
 
   void shiftEveryClock(long byMs) {
@@ -81,6 +86,10 @@ class SinkTerm extends Term implements Clocks {
     world.trace.note("replica %d of %s is down", downReplica, site.name);
   }
 
+  boolean isDown(Machine machine) {
+    return machine.number == downReplica;
+  }
+
   void startFollower() {
     downReplica = NOBODY;
   }
@@ -90,6 +99,7 @@ class SinkTerm extends Term implements Clocks {
   void jumpClocks(long monotonicMs, long wallMs) {
     site.machines.getFirst().jumpMonotonic(monotonicMs);
     site.machines.forEach(it -> it.setWallAhead(it.number == 0 ? wallMs : 0));
+    site.allowForWrongClocks();
   }
 
   @Override

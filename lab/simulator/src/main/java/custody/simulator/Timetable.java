@@ -6,6 +6,7 @@ import custody.api.AdvanceRequest;
 import custody.api.Bundle;
 import custody.api.Payment;
 import custody.core.Committed;
+import custody.core.sink.Clocks;
 import custody.lineage.OpenBundle;
 import custody.promises.Promise;
 import java.time.Duration;
@@ -27,11 +28,17 @@ final class Timetable {
     long firstLateMs;
 
     long delayMs;
+    boolean readsTheDate;
+    long behindTheDateMs;
+    long namedMs;
+    boolean mayBeginAgain;
 
     /**
      * When the sink said that the next step falls due or, if that had passed, when it last paid.
      */
     long promisedMs;
+
+    long promisedBeforeMs;
 
     Schedule(long dueMs) {
       this.dueMs = dueMs;
@@ -40,15 +47,25 @@ final class Timetable {
 
   private final Timeline time;
   private final Map<String, Schedule> schedules = new HashMap<>();
+<<<<<<< HEAD
 
   /** By shard and zone, the note that the last probe's count of the time is from, or 0. */
   private final Table<String, String, Long> citedNotes = HashBasedTable.create();
 
+=======
+  private long toleranceMs;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private long excusedEarlyMs;
   private long excusedLateMs;
+  private long clocksSetByMs;
 
   Timetable(Timeline time) {
     this.time = time;
+  }
+
+  /** Several clocks may now be out by as much as clocks that agree may differ. */
+  void allowForSeveralWrongClocks() {
+    toleranceMs = Clocks.TOLERANCE_MS;
   }
 
   /** The sink cannot tell this much of a wrong time from time that has passed. */
@@ -61,8 +78,14 @@ final class Timetable {
     excusedLateMs += ms;
   }
 
+<<<<<<< HEAD
   boolean doesAnyZoneCount(String shard, long fromNoteMs) {
     return citedNotes.row(shard).containsValue(fromNoteMs);
+=======
+  /** A live job that sees a wrong date may name an instant that is wrong by as much. */
+  void onClockSet(long byMs) {
+    clocksSetByMs += byMs;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** A first step is due when the sink first hears of its job's Create. */
@@ -84,22 +107,56 @@ final class Timetable {
     Schedule schedule = schedule(payment.getJob());
     long earlyMs = schedule.dueMs - time.nowMs();
     Promise.NEVER_EARLY.require(
-        earlyMs <= excusedEarlyMs,
+        earlyMs <= toleranceMs + excusedEarlyMs,
         "step %d of %s was paid %d ms early",
         payment.getStep(),
         payment.getJob(),
         earlyMs);
-    if (payment.getStep() == 1) {
+    if (payment.getStep() == 1 || schedule.mayBeginAgain) {
+      schedule.mayBeginAgain = false;
       schedule.firstLateMs = -earlyMs;
     }
+    schedule.readsTheDate = payment.hasInput();
+    schedule.namedMs = payment.getNextDueMs() - World.START_OF_TIME_MS;
+    schedule.behindTheDateMs = payment.getTimeMs() - payment.getNextDueMs();
     schedule.delayMs = delay.toMillis();
     schedule.dueMs += schedule.delayMs;
+    schedule.promisedBeforeMs = schedule.promisedMs;
     schedule.promisedMs = time.nowMs() + Math.max(0, payment.getNextDueMs() - payment.getTimeMs());
+  }
+
+  /** Only for a live job, whose delays are not added up here. */
+  void forgetLastStep(String job) {
+    schedule(job).promisedMs = schedule(job).promisedBeforeMs;
+  }
+
+  /** A recovery may have lost the job's due time, and its schedule then begins again. */
+  void onLostStep(Payment line) {
+    Schedule schedule = schedule(line.getJob());
+    schedule.mayBeginAgain = true;
+    schedule.promisedMs = Math.max(schedule.promisedMs, time.nowMs() + schedule.delayMs);
   }
 
   /** The latest that the job's next step falls due or, if the job is behind, when it last paid. */
   long promisedMs(String job) {
-    return schedule(job).promisedMs + excusedLateMs;
+    Schedule schedule = schedule(job);
+    return schedule.promisedMs + excusedLateMs + (schedule.readsTheDate ? clocksSetByMs : 0);
+  }
+
+  /** Whether a live job is still taking the steps whose instants a jump of the date has passed. */
+  boolean isCatchingUpWithTheDate(String job) {
+    long behindMs = schedule(job).behindTheDateMs;
+    return behindMs > 0 && behindMs <= clocksSetByMs;
+  }
+
+  /**
+   * Whether a live job named an instant by a date that was behind, and that wait is still being
+   * counted.
+   */
+  boolean isWaitingByASlowDate(String job) {
+    Schedule schedule = schedule(job);
+    return schedule.namedMs <= time.nowMs()
+        && time.nowMs() < Math.min(schedule.promisedMs, schedule.namedMs + clocksSetByMs);
   }
 
   /** How much later the job's next step is by now than it may be. */

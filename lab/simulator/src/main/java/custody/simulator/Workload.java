@@ -28,6 +28,9 @@ final class Workload {
   private final World world;
   private final Dice dice;
   private final List<String> jobs = new ArrayList<>();
+  private final List<String> liveJobs = new ArrayList<>();
+  private final List<String> keys = new ArrayList<>();
+  private boolean hasVersions;
   private boolean stopped;
 
   Workload(World world) {
@@ -53,13 +56,74 @@ final class Workload {
         this::read);
   }
 
+  /** Every zone ends up accepting every version, so that none is a reason to leave a job. */
   void stop() {
     stopped = true;
+    if (hasVersions) {
+      world.zones().forEach(this::acceptVersions);
+    }
   }
 
   void create() {
     jobs.add("job-" + jobs.size());
     createIn(anyZone(), jobs.getLast());
+  }
+
+  void createLive() {
+    jobs.add("job-" + jobs.size());
+    liveJobs.add(jobs.getLast());
+    int periodMs = dice.percent(30) ? 3_600_000 : dice.spread(500, 8000);
+    anyZone().operator.createLive(jobs.getLast(), dice.pick(REGIONS), periodMs);
+  }
+
+  List<Runnable> kindsForLiveJobs() {
+    return List.of(this::send, this::send, this::send, this::send, this::pause, this::query);
+  }
+
+  /** Some keys are old ones, as from a client that never heard its answer. */
+  private void send() {
+    var sent = new ArrayList<String>();
+    for (int count = dice.spread(1, 4); count > 0; count--) {
+      String order = dice.pick(List.of("", "", "", "", ListeningJob.SLEEP, ListeningJob.DELAY));
+      keys.add("secret-" + keys.size() + (dice.percent(1) ? ListeningJob.END : order));
+      sent.add(dice.percent(20) ? dice.pick(keys) : keys.getLast());
+    }
+    String job = dice.pick(liveJobs);
+    holderOf(job).operator.live().send(job, sent);
+  }
+
+  private void pause() {
+    String job = dice.pick(jobs);
+    holderOf(job).operator.live().setPaused(job, dice.percent(50));
+  }
+
+  /** Each zone accepts the new versions in its own time, so moves and upgrades meet refusals. */
+  List<Runnable> deployVersions() {
+    for (SimulatedZone zone : world.zones()) {
+      zone.deployNextVersion();
+      zone.deployNextVersion();
+    }
+    hasVersions = true;
+    return List.of(() -> acceptVersions(anyZone()), this::upgrade, this::upgrade);
+  }
+
+  private void acceptVersions(SimulatedZone zone) {
+    Operator operator = zone.operator;
+    operator.versionOfNewJobs = dice.between(0, 2);
+    for (String kind : List.of(PayingJob.KIND, ListeningJob.KIND)) {
+      operator.live().accept(kind, 2);
+      operator.live().accept(kind, 3);
+    }
+  }
+
+  private void upgrade() {
+    String job = dice.pick(jobs);
+    holderOf(job).operator.live().upgrade(job, dice.between(2, 3));
+  }
+
+  private void query() {
+    String job = dice.pick(jobs);
+    holderOf(job).operator.live().query(job);
   }
 
   private void createTwice() {
@@ -153,7 +217,8 @@ final class Workload {
   }
 
   private void drain() {
-    Operator operator = anyZone().operator;
+    SimulatedZone zone = anyZone();
+    Operator operator = zone.operator;
     var plan =
         DrainPlan.newBuilder()
             .setId("drain-" + operator.nextRequestId())
@@ -164,6 +229,7 @@ final class Workload {
     if (dice.percent(30)) {
       plan.addTo(anyZone().name);
     }
+    plan.setToStandbys(!zone.view().standbysOf(zone.name).isEmpty() && dice.percent(70));
     operator.drain(plan).then(_ -> operator.watchDrain(plan.getId()));
   }
 

@@ -34,6 +34,8 @@ final class World {
   final Runners runners;
   final Answers answers;
   final RestoredZones restoredZones = new RestoredZones(this);
+  final StandbyCopies copies = new StandbyCopies(this);
+  final DataLosses dataLosses = new DataLosses();
   final WriteOffs writeOffs;
   final Shards shards;
   final List<SimulatedSink> sinks;
@@ -45,6 +47,11 @@ final class World {
 
   /** By site, the format that it starts with, if an earlier release founded it. */
   final Map<String, Format> startingFormats = new TreeMap<>();
+
+  /**
+   * Set by a script, so that zones can build on heads which an older copy of the log would lack.
+   */
+  boolean zonesReadUnshippedHeads;
 
   private final Map<String, SimulatedZone> zones = new TreeMap<>();
 
@@ -144,6 +151,7 @@ final class World {
   /** Heals, and checks all that must be so soon afterwards. */
   void settle() {
     heal();
+    LiveCalls.keepResuming(this);
     writeOffs.finish();
     new Settling(this).check();
     restoredZones.settle();

@@ -7,6 +7,7 @@ import com.google.common.collect.Multiset;
 import custody.api.Caller;
 import custody.api.CustodyRecord;
 import custody.api.ListHeadsRequest;
+import custody.api.OrderTakeoverRequest;
 import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
@@ -99,6 +100,30 @@ final class WriteOffs {
     }
   }
 
+  /**
+   * A zone falls silent in the middle of moves, and the operator orders a takeover at most shards.
+   */
+  void takeOverAZone() {
+    SimulatedZone zone = dice.pick(world.zones());
+    moveJobsToAndFrom(zone);
+    world.time.after(dice.spread(1, 2000), () -> silence(zone.name));
+    var order = OrderTakeoverRequest.newBuilder().setZone(zone.name);
+    for (SimulatedSink shard : world.sinks) {
+      for (int tries = dice.between(1, 4); tries > 0; tries--) {
+        world.time.after(
+            dice.between(3000, 10_000),
+            () -> {
+              if (!healed) {
+                send(
+                    new Part(shard, zone.name),
+                    Request.newBuilder().setOrderTakeover(order),
+                    _ -> {});
+              }
+            });
+      }
+    }
+  }
+
   private void moveJobsToAndFrom(SimulatedZone lostZone) {
     for (Chain chain : world.lineages.chains()) {
       for (SimulatedZone holder : world.zones()) {
@@ -135,7 +160,14 @@ final class WriteOffs {
       part.shard().restartProcesses();
       part.shard().replaceLeader();
       world.trace.reachIf(isLost(part.zone()), Rarity.COLD_START_AFTER_A_LOSS);
-      world.time.after(dice.spread(100, 10_000), () -> part.shard().excuse(part.zone()));
+      world.time.after(dice.spread(100, 10_000), () -> excuse(part));
+    }
+  }
+
+  /** Not from a recovery, which would give up the zone's lost records. */
+  private void excuse(Part part) {
+    if (!world.dataLosses.isRecovering()) {
+      var _ = part.shard().excuse(part.zone());
     }
   }
 
@@ -239,7 +271,10 @@ final class WriteOffs {
             Promise.EXACT_WRITE_OFF.require(
                 listed.put(job, step) == null, "%s is on two lists", job);
             Promise.EXACT_WRITE_OFF.require(
-                world.books.steps(job) == step, "%s has paid past its listed step %d", job, step);
+                world.books.stepsPaidAndNotLost(job).getAsLong() == step,
+                "%s has paid past its listed step %d",
+                job,
+                step);
           });
     }
     world.trace.reachIf(!listed.isEmpty(), Rarity.JOB_STRANDED);

@@ -10,6 +10,7 @@ import custody.api.Request;
 import custody.core.leader.ZoneLeader;
 import custody.core.term.ComparedShards;
 import custody.core.term.Lane;
+import custody.core.term.SendQueue;
 import custody.core.term.ZoneHost;
 import custody.core.zone.ZoneState;
 import java.util.ArrayList;
@@ -32,10 +33,12 @@ class ZoneTerm extends Term implements ZoneHost {
   private final SimulatedZone zone;
   private final ComparedShards compared;
   private final ZoneLeader leader;
+  private final ZoneView view;
 
   ZoneTerm(World world, SimulatedZone zone, ZoneState state, long number) {
     super(world, zone, number);
     this.zone = zone;
+    this.view = new ZoneView(state);
     this.compared = zone.comparedShards();
     this.leader =
         new ZoneLeader(
@@ -109,9 +112,17 @@ class ZoneTerm extends Term implements ZoneHost {
         .call(
             zone.name,
             new Caller(zone.name, Caller.Role.PEER, "1"),
-            request,
+            asSent(request),
             reply -> loop().run(() -> leader.onSinkReply(shard, shown(reply))));
     return true;
+  }
+
+  private Request asSent(Request request) {
+    return world.zonesReadUnshippedHeads && request.hasGetHeads()
+        ? request.toBuilder()
+            .setGetHeads(request.getGetHeads().toBuilder().clearOnceShipped())
+            .build()
+        : request;
   }
 
   @Override
@@ -125,10 +136,16 @@ class ZoneTerm extends Term implements ZoneHost {
       world.trace.reachIf(
           call.getEnvelopes().getUnconfirmedCount() > 0, Rarity.UNCONFIRMED_RECORDS_CARRIED);
     }
+    world.copies.onSent(zone.name, view, name, call.getCopies());
     world.trace.reachIf(call.hasRelay(), Rarity.ADVANCE_RELAYED);
     world.network.send(
         zone.name, name, call, () -> world.zone(name).deliver(peer -> peer.answer(this, call)));
     return true;
+  }
+
+  @Override
+  public SendQueue sendQueue(String name) {
+    return world.network.sendQueue(zone.name, name);
   }
 
   @Override
@@ -151,6 +168,7 @@ class ZoneTerm extends Term implements ZoneHost {
         caller.zone.name,
         shown(call),
         answer -> {
+          world.copies.onAnswered(view, caller.zone.name, call.getCopies(), answer.getCopies());
           if (answer.hasVerdicts()) {
             checkSigned(answer.getVerdicts());
           }

@@ -11,11 +11,15 @@ import custody.api.LastSeen;
 import custody.api.LeftJob;
 import custody.api.Policy;
 import custody.api.RecordType;
+import custody.api.ZoneRecovery;
+import custody.core.rows.CopyRow;
 import custody.core.rows.DrainRow;
 import custody.core.rows.Episode;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.PeerRow;
+import custody.core.zone.Copies;
 import custody.core.zone.Job;
+import custody.core.zone.Rules;
 import custody.core.zone.Transfer;
 import custody.core.zone.ZoneState;
 import custody.lineage.Roster;
@@ -31,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What a zone has committed, in the API's terms. Only this class knows how a zone stores it. */
 final class ZoneView {
+  private static final ThreadLocal<Rules> RULES = ThreadLocal.withInitial(Rules::new);
+
   private final ZoneState state;
 
   ZoneView(ZoneState state) {
@@ -43,6 +49,12 @@ final class ZoneView {
         .mapToLong(slot -> state.sinkMarks().of(slot).getPosition())
         .max()
         .orElseThrow();
+  }
+
+  /** The last step of the job that the zone knows the sink to have confirmed. */
+  long lastKnownStep(String job) {
+    Job known = find(job);
+    return known.hasHead() ? Math.max(known.lastStep(), known.stay().getStep()) : 0;
   }
 
   ByteString salt(String job) {
@@ -184,6 +196,19 @@ final class ZoneView {
     return state.restoration().isRestored();
   }
 
+  ZoneRecovery recovery() {
+    return state.restoration().recovery();
+  }
+
+  boolean hasLost(String job) {
+    return find(job).standing() == Standing.LOST;
+  }
+
+  /** Of a stay or as a copy. */
+  boolean hasStateOf(String job) {
+    return find(job).hasState() || copy(job) != null;
+  }
+
   Set<ByteString> recordHashes() {
     return LongStream.range(0, treeSize())
         .filter(leaf -> record(leaf) != null)
@@ -209,6 +234,46 @@ final class ZoneView {
 
   Roster roster() {
     return state.roster();
+  }
+
+  /** By the newest note of that zone's that this one has. */
+  List<String> standbysOf(String zone) {
+    return state.trust().standbysOf(zone);
+  }
+
+  /** The standby that has acknowledged the held job's copy, or "". */
+  String standbyOf(String job) {
+    String standby = holds(job) ? find(job).standby() : "";
+    return standby.equals(Copies.FORBIDDEN) ? "" : standby;
+  }
+
+  long storedStep(String job) {
+    return find(job).stay().getStep();
+  }
+
+  /** Its standbys that may have the job, by the rules that it knows, and are not written off. */
+  List<String> standbysFor(Head job) {
+    return standbysOf(state.name()).stream()
+        .filter(standby -> !state.trust().isWrittenOff(standby) && mayCopy(job, standby))
+        .toList();
+  }
+
+  /** Whether its note and the rules that it knows let it send the job's copy there. */
+  boolean mayCopy(Head job, String to) {
+    Rules rules = RULES.get();
+    return standbysOf(state.name()).contains(to)
+        && rules.allows(policy().getLeave(), job, state.name(), to)
+        && rules.objectionToEntry(advertOf(to).getPolicy(), job, state.name(), to) == null;
+  }
+
+  @Nullable CopyRow copy(String job) {
+    return state.copies().find(job);
+  }
+
+  List<CopyRow> copies() {
+    var copies = new ArrayList<CopyRow>();
+    var _ = state.copies().page("", Integer.MAX_VALUE - 1, copies::add);
+    return copies;
   }
 
   Advert advert() {

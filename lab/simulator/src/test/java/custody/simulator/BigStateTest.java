@@ -63,6 +63,19 @@ class BigStateTest extends Script {
     lost.remove();
   }
 
+  @Test
+  void aRepeatedEnvelopeGetsItsVerdictWithoutLoggingItsStateAgain() {
+    int bytes = 100_000;
+    z2.operator.create("big", "eu", 20_000, PayingJob.FOR_EVER, bytes).await();
+    Network.Tap lost = network.hold(Packet::isVerdict);
+    z2.operator.drain(DrainPlan.newBuilder().setId("night").addTo("z3"));
+    until(() -> lost.packets().size() >= 3);
+    lost.remove();
+
+    assertThat(awaitEnd(z2, "night").getDrain().getMoved()).isEqualTo(1);
+    assertThat(z3.loggedBytes()).isBetween((long) bytes, 2L * bytes);
+  }
+
   private static boolean hasPieces(SimulatedZone zone) {
     return zone.store().rows().values().stream().anyMatch(row -> row.size() / 1024 == 128);
   }

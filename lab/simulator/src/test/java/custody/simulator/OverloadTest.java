@@ -34,6 +34,28 @@ class OverloadTest extends Script {
     assertThat(refused.stream().map(Call::again).toList()).allMatch(move -> move.outcome() == DONE);
   }
 
+  /** No move waits for its turn here. They all wait for the sink's answer, after their Seals. */
+  @Test
+  void movesAreRefusedWhereverTheEarlierOnesQueueAndTakenAgainAfterwards() {
+    List<String> jobs = createJobs(z1, "us", 3000, 600_000);
+    seconds(4);
+    world.sinks.getFirst().setQuorumDelay(1200);
+    var moves = new ArrayList<Call>();
+    for (String job : jobs) {
+      moves.add(z1.operator.move(job, "z2"));
+      world.time.runFor(moves.size() % 2);
+    }
+    world.sinks.getFirst().setQuorumDelay(2);
+    List<Call> refused = moves.stream().filter(move -> move.await().hasRefusal()).toList();
+
+    assertThat(refused)
+        .hasSizeBetween(1000, 2000)
+        .allMatch(move -> move.await().getRefusal().getCode() == Refusal.Code.RESOURCE_EXHAUSTED);
+    seconds(2);
+    assertThat(z1.view().countHeld()).isEqualTo(refused.size() + 1);
+    assertThat(refused.stream().map(Call::again).toList()).allMatch(move -> move.outcome() == DONE);
+  }
+
   @Test
   void nothingMoreIsSealedToADestinationThatIsFarBehind() {
     List<String> jobs = IntStream.range(0, 1000).mapToObj(i -> "queued-" + i).toList();

@@ -20,6 +20,8 @@ import custody.core.log.HistoryRow;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** R14. Each story that loses data ends by finding it again, after which everything must settle. */
 final class RestoredSinkTest extends Script {
@@ -202,6 +204,7 @@ final class RestoredSinkTest extends Script {
     assertHaltsThoughZ1LosesItsLeaderAndWorker(old);
   }
 
+<<<<<<< HEAD
   @Test
   void andOneThatIsLowerThanAnotherWorkersMadeUpMark() {
     z1.addWorker();
@@ -269,6 +272,70 @@ final class RestoredSinkTest extends Script {
         network.hold(it -> it.body() instanceof Request request && !request.hasWrite());
     seconds(1);
     return tap;
+=======
+  /** The limit of a sink with no off-site log: there is nothing left to ask. */
+  @Test
+  void aPaymentLeavesNoTraceIfItsWorkerAndEveryZoneDieBeforeTheirNextProbe() {
+    List<SimulatedZone> zones = List.of(z1, z2, z3);
+    Network.Tap writes =
+        network.hold(it -> it.body() instanceof Request request && request.hasWrite());
+    seconds(2);
+    SimulatedSite.Backup old = sink.backUp();
+    var rowsBefore = zones.stream().map(zone -> zone.backUp().rows()).toList();
+    Network.Tap probes =
+        network.hold(it -> it.body() instanceof Request request && request.hasAdvance());
+    writes.remove();
+    awaitPayment(JOB);
+    z1.workers().getFirst().kill();
+    zones.forEach(zone -> zone.depose().loop().kill());
+    SimulatedSite.Backup whole = sink.backUp();
+
+    assertThat(zones.stream().map(zone -> zone.backUp().rows())).isEqualTo(rowsBefore);
+    sink.restore(old);
+    probes.remove();
+    zones.forEach(SimulatedZone::elect);
+    seconds(30);
+    assertThat(info().getHalted() + info().getAwaiting()).as("it serves").isEmpty();
+
+    sink.restore(whole);
+    z1.addWorker();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200, 300, 400, 500})
+  void aZoneThatOutlivesAPaymentByOneSecondKnowsOfItWhateverBecameOfTheWorker(int phaseMs) {
+    List.of(z2, z3).forEach(zone -> network.cut(zone.name, SINK));
+    Network.Tap writes =
+        network.hold(it -> it.body() instanceof Request request && request.hasWrite());
+    world.time.runFor(2000 + phaseMs);
+    SimulatedSite.Backup old = sink.backUp();
+    writes.remove();
+    awaitPayment(JOB);
+    z1.workers().getFirst().pause();
+    seconds(1);
+
+    assertHaltsThoughZ1LosesItsLeaderAndWorker(old);
+  }
+
+  @Test
+  void aWorkerThatOutlivesItsZoneHaltsItThoughItHasNoStepToPay() {
+    List.of(z2, z3).forEach(zone -> network.cut(zone.name, SINK));
+    z1.depose().loop().kill();
+    SimulatedSite.Backup old = sink.backUp();
+    awaitPayment(JOB);
+    Network.Tap writes =
+        network.hold(it -> it.body() instanceof Request request && request.hasWrite());
+    seconds(1);
+    SimulatedSite.Backup whole = sink.backUp();
+
+    sink.restore(old);
+    z1.elect();
+
+    until(() -> !info().getHalted().isEmpty());
+    assertThat(info().getHalted()).contains("a worker or relay of z1");
+    sink.restore(whole);
+    writes.remove();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private long newestMark() {

@@ -13,6 +13,7 @@ import custody.api.Certificate;
 import custody.api.CloseRequest;
 import custody.api.CustodyRecord;
 import custody.api.DrainPlan;
+import custody.api.Head;
 import custody.api.LastSeen;
 import custody.api.LeftJob;
 import custody.api.LinkInfo;
@@ -29,6 +30,7 @@ import custody.api.SetSiteRequest;
 import custody.api.ZoneInfo;
 import custody.knownbug.KnownBug;
 import custody.lineage.HashedRecord;
+import custody.lineage.Succession;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +185,79 @@ class RestoredZoneTest extends Script {
     moveAndWait(z2, z1);
   }
 
+  /** Each would fork a lineage, and the true disks would then lack the zone's newest checkpoint. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoredZoneSignsNothingForItsJobs(boolean hasNewWorker) {
+    z1.operator.create("finishing", "eu", 1000, 8).await();
+    z1.operator.create("returning", "eu").await();
+    z1.operator.create("staying", "eu").await();
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    Call returning = z1.operator.move("returning", "z2");
+    awaitPacket(envelopes);
+    SimulatedSite.Backup backup = z1.backUp();
+    envelopes.remove();
+    z1.operator.abort("returning");
+    assertThat(returning.outcome()).isEqualTo(Outcome.RETURNED);
+    moveAndWait(z1, z2);
+    seconds(10);
+    SimulatedSite.Backup trueDisks = z1.backUp();
+    int records = world.lineages.count();
+
+    Network.Tap proofs = network.hold(it -> it.to().equals("z1") && it.showsLastSeen());
+    z1.restore(backup);
+    if (hasNewWorker) {
+      worker(z1).kill();
+      z1.addWorker();
+    }
+    Call retire = z1.operator.retire("staying");
+    seconds(15);
+    proofs.remove();
+    seconds(15);
+
+    assertThat(world.lineages.count()).isEqualTo(records);
+    assertThat(retire.await().getRefusal().getMessage()).contains("has not heard from the sink");
+    assertRefused(retire.again(), "z1 was restored from a backup");
+    z1.restore(trueDisks);
+    seconds(3);
+    assertThat(info(z1).getRestored()).isEmpty();
+    awaitPayment("staying");
+  }
+
+  @Test
+  void itsPeersThenEndTheirAlarms() {
+    seconds(2);
+    SimulatedSite.Backup backup = backUpAndCreate();
+    seconds(61);
+    SimulatedSite.Backup trueDisks = z1.backUp();
+    z1.restore(backup);
+    within(61_000, () -> !z2.view().alarms().isEmpty());
+    seconds(61);
+    assertThat(z2.view().alarms()).hasSize(1);
+
+    z1.restore(trueDisks);
+
+    within(61_000, () -> z2.view().alarms().isEmpty());
+  }
+
+  @Test
+  void anAlarmStaysIfTheZoneSignedAnotherHistory() {
+    world.lineages.expectForks();
+    seconds(2);
+    SimulatedSite.Backup backup = backUpAndCreate();
+    z1.operator.create("last", "eu").await();
+    seconds(61);
+    SimulatedSite.Backup trueDisks = z1.backUp();
+    z1.restoreUnnoticed(backup);
+    z1.operator.create("other", "eu").await();
+    within(61_000, () -> !z2.view().alarms().isEmpty());
+
+    z1.restore(trueDisks);
+    seconds(121);
+
+    assertThat(z2.view().alarms()).hasSize(1);
+  }
+
   @Test
   void itStaysRestoredThoughNobodyShowsItTheProofAgain() {
     z1.restore(backUpAndCreate());
@@ -286,6 +361,25 @@ class RestoredZoneTest extends Script {
     moveAndWait(z1, z2);
   }
 
+  /** After a clock that was ahead, each change only adds one to the version of the advert. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void peersLearnNewKeysThatHaveTheVersionOfAForgottenChange(int forgotten) {
+    requireNonNull(z2.leader()).jumpClocks(0, 86_400_000);
+    z2.operator.reopen().await();
+    requireNonNull(z2.leader()).jumpClocks(0, -86_400_000);
+    SimulatedSite.Backup backup = z2.backUp();
+    for (int i = 0; i < forgotten; i++) {
+      z2.operator.reopen().await();
+    }
+    seconds(1);
+    z2.restoreUnnoticed(backup);
+
+    z2.operator.rotateKeys().await();
+
+    moveAndWait(z1, z2);
+  }
+
   @Test
   void aDisputeIsCountedAgainstTheZoneThatBeganItsBranch() {
     SimulatedSite.Backup backup = z2.backUp();
@@ -302,6 +396,30 @@ class RestoredZoneTest extends Script {
         .filteredOn(it -> it.getDisputed() == 1)
         .extracting(LinkInfo::getZone)
         .containsExactly("z2");
+  }
+
+  @Test
+  void aDisputedMoveKeepsItsOutcomeWhenTheTrueBranchArrivesAtItsEpoch() {
+    SimulatedSite.Backup backup = z1.backUp();
+    Network.Tap ofOthers = network.hold(it -> it.isAdvance() && !it.goes("z1", SINK));
+    Network.Tap forgotten = network.hold(Packet::isAdvance);
+    z1.operator.move(JOB, 1, "z3", 0);
+    until(() -> holds(z3));
+    z3.operator.move(JOB, 2, "z2", 0);
+    until(() -> holds(z2));
+    Call move = z2.operator.move(JOB, 3, "z3", 0);
+    until(() -> holds(z3));
+    z1.restoreUnnoticed(backup);
+    forgotten.remove();
+    worker(z1).kill();
+    z1.addWorker();
+    until(() -> world.books.hasTaken(JOB, it -> it.getType() == RecordType.REASSIGN));
+    ofOthers.remove();
+    assertThat(move.outcome()).isEqualTo(Outcome.DISPUTED);
+    moveAndWait(z1, z2);
+
+    assertThat(move.again().outcome()).isEqualTo(Outcome.DISPUTED);
+    assertPaysIn(z2);
   }
 
   @Test
@@ -511,6 +629,26 @@ class RestoredZoneTest extends Script {
     assertPaysIn(z1);
   }
 
+  /** Only the job's last zone has z2's Admit and Seal, under keys that z2 has since replaced. */
+  @ParameterizedTest
+  @ValueSource(strings = {"z1", "z3"})
+  void aJobPaysThoughAZoneOnItsWayForgotItAndChangedKeys(String last) {
+    SimulatedSite.Backup backup = z2.backUp();
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    z2.operator.move(JOB, last);
+    until(() -> count(RecordType.ADMIT) == 2);
+    seconds(1);
+
+    z2.restore(backup);
+    z2.operator.rotateKeys().await();
+    seconds(2);
+    advances.remove();
+
+    assertPaysIn(world.zone(last));
+  }
+
   @Test
   void aReturnIsNotRefusedWhileTheSinkHasAnotherAbortThanItsOwn() {
     SimulatedSite.Backup backup = z2.backUp();
@@ -561,7 +699,11 @@ class RestoredZoneTest extends Script {
   }
 
   @Test
+<<<<<<< HEAD
   void anOlderRosterCountsOnlyForAnAbortThatItsSenderBrings() {
+=======
+  void aLoneRecordCountsUnderAnOlderRosterOnlyIfItIsAVerdictThatItsSenderBrings() {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     world.lineages.expectForks();
     z2.operator.create("own", "eu").await();
     var _ = network.hold(Packet::isEnvelope);
@@ -605,13 +747,33 @@ class RestoredZoneTest extends Script {
     assertThat(headAtSink()).as("the head after a forgery").isEqualTo(RecordType.SEAL);
   }
 
+  @Test
+  void retiredKeysAndASecondZoneCannotTakeAJobFromASoundZone() {
+    world.lineages.expectForks();
+    z2.operator.create("own", "eu").await();
+    z2.operator.rotateKeys().await();
+    seconds(2);
+    var thief = new Forger("z2", z2.keys);
+    var seal = thief.seal(z2.view().head("own"), "z1", ByteString.EMPTY);
+    Head sealed = Succession.headAfter(null, HashedRecord.of(seal.build()));
+    Bundle admit = new Forger("z1", z1.keys).verdict(sealed, RecordType.ADMIT).getVerdicts();
+
+    bringUnderOldRoster("z1", thief.certify(seal), admit);
+
+    assertThat(world.books.endedEpoch("own")).isZero();
+  }
+
   /** The request says that it is z1's, whoever the caller is. */
-  private void bringUnderOldRoster(String caller, Bundle bundle) {
+  private void bringUnderOldRoster(String caller, Bundle... bundles) {
     var advance =
         AdvanceRequest.newBuilder()
             .setZone("z1")
             .setRoster(z1.foundingRoster)
+<<<<<<< HEAD
             .addBundles(bundle)
+=======
+            .addAllBundles(List.of(bundles))
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
             .addOtherRosters(z2.foundingRoster);
     assertThat(
             callSink(caller, Caller.Role.PEER, Request.newBuilder().setAdvance(advance))

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Jobs that share a run, and jobs that must not. */
 class RunsTest extends Script {
@@ -56,8 +56,8 @@ class RunsTest extends Script {
 
   /** A Seal, a verdict and a settlement. Confirmations and their marks ride on those. */
   @ParameterizedTest
-  @ValueSource(ints = {80, 700})
-  void aLoneMoveCostsThreeEntriesAndFourMessages(int gapMs) {
+  @CsvSource({"80, 17", "700, 50"})
+  void aLoneMoveCostsThreeEntriesAndThreeMessagesAndItsAdmitSharesAFourth(int gapMs, int shared) {
     List<String> jobs = createJobs(z1, "eu", 50, 600_000);
     network.setRoundTrip("z1", "z2", 340);
     seconds(3);
@@ -74,7 +74,36 @@ class RunsTest extends Script {
     int probes = 2 * (jobs.size() * gapMs + 1000) / 500;
     assertThat(z1.countEntries() + z2.countEntries() - before - probes)
         .isLessThanOrEqualTo(3 * jobs.size());
-    assertThat(all.packets()).hasSize(4 * jobs.size());
+    assertThat(all.packets()).hasSize(3 * jobs.size() + shared);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"600000, 0", "1000, 1"})
+  void anAdmitGoesToTheSinkAtOnceOnlyIfItsJobIsNearlyDue(int stepMs, int sentAtOnce) {
+    String job = createJobs(z1, "eu", 1, stepMs).getFirst();
+    seconds(3);
+    Network.Tap admits = network.record(packet -> packet.isAdvance() && packet.goes("z2", "sink"));
+
+    assertThat(z1.operator.move(job, "z2").outcome()).isEqualTo(MoveReply.Outcome.DONE);
+    assertThat(admits.packets()).hasSize(sentAtOnce);
+    world.time.runFor(300);
+    assertThat(admits.packets()).hasSize(1);
+  }
+
+  @Test
+  void anExerciseUsesTheLogAndTheLinksAndSendsNoRecord() {
+    seconds(3);
+    int before = z1.countEntries();
+    Network.Tap pings = network.record(packet -> packet.goes("z1", "z2"));
+    Network.Tap records = network.record(packet -> packet.isEnvelope() || packet.isAdvance());
+    for (int i = 0; i < 40; i++) {
+      z1.deliver(term -> term.leader().exercise());
+      world.time.runFor(25);
+    }
+
+    assertThat(z1.countEntries() - before).isGreaterThan(30);
+    assertThat(pings.packets()).hasSizeGreaterThan(10);
+    assertThat(records.packets()).isEmpty();
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.MoveReply;
+import custody.api.PeerAnswer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +42,25 @@ final class ScheduleTest extends Script {
     assertThat(world.books.steps("rent")).isEqualTo(4);
   }
 
+<<<<<<< HEAD
+=======
+  /** One wrong clock allows no early step at all. This is why two allow a second. */
+  @Test
+  void twoClocksThatAreAheadPayAStepEarlyByTheSmallerError() {
+    SimulatedSink sink = world.sinks.getFirst();
+    awaitPayment(JOB);
+    long paidMs = world.time.nowMs();
+    requireNonNull(sink.leader()).jumpClocks(900, -86_400_000);
+    sink.machines.get(1).setWallAhead(116);
+    sink.allowForWrongClocks();
+
+    worker(z1).jumpClock(1000);
+    awaitPayment(JOB);
+
+    assertThat(world.time.nowMs() - paidMs).isBetween(850L, 950L);
+  }
+
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   /** Such a clock agrees with the others in some rounds, by the order in which they are read. */
   @ParameterizedTest
   @ValueSource(ints = {-1015, -1005, -1001, 1001, 1005, 1015})
@@ -54,6 +74,33 @@ final class ScheduleTest extends Script {
     assertThat(world.books.steps(JOB)).isBetween(100L, 101L);
   }
 
+<<<<<<< HEAD
+=======
+  @Test
+  void aLeaderThatFreezesWhileItLearnsTwoRebootedClocksLosesNoTime() {
+    SimulatedSink sink = world.sinks.getFirst();
+    var _ = sink.setUpOffsiteLog();
+    sink.replaceLeader();
+    seconds(3);
+    sink.depose().loop().kill();
+    for (Machine machine : sink.machines.subList(0, 2)) {
+      machine.reboot();
+      machine.setWallAhead(-600_000);
+    }
+    // The cold start's check waits 10 s for z3, and so ends as the leader wakes.
+    network.cut("z3", SINK);
+    sink.elect();
+    world.time.runFor(8100);
+    requireNonNull(sink.leader()).loop().pause();
+    seconds(8);
+
+    requireNonNull(sink.leader()).loop().resume();
+    seconds(10);
+
+    assertThat(world.timetable.behindMs(JOB)).isZero();
+  }
+
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   @Test
   void aJobThatMovesJustAfterTheClocksAreSetBackPaysOnTime() {
     String job = createJobs(z1, "us", 1, 20_000).getFirst();
@@ -72,27 +119,59 @@ final class ScheduleTest extends Script {
 
   @Test
   void soDoesOneThatStartsInAZoneWhichHasYetToHearThatTheyWereSetForward() {
+<<<<<<< HEAD
     assertPaysOnTimeWithin(5, () -> {});
+=======
+    assertPaysOnceTheNewDateArrives(() -> {});
+  }
+
+  @Test
+  void andSoDoesOneWhoseWorkerThenDialsAgain() {
+    assertPaysOnceTheNewDateArrives(() -> {
+      worker(z2).redial();
+      seconds(2);
+    });
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   @Test
   void andOneWhoseZoneThenElectsAnotherLeader() {
+<<<<<<< HEAD
     assertPaysOnTimeWithin(5, z2::replaceLeader);
   }
 
   private void assertPaysOnTimeWithin(int limitSeconds, Runnable afterItsStart) {
+=======
+    assertPaysOnceTheNewDateArrives(() -> {
+      z2.replaceLeader();
+      seconds(3);
+    });
+  }
+
+  /** A job starts in z2 with a due time from a new date, which z2 hears only afterwards. */
+  private void assertPaysOnceTheNewDateArrives(Runnable meanwhile) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     String job = createJobs(z1, "us", 1, 1000).getFirst();
-    Network.Tap news = network.hold(it -> it.from().equals(SINK) && it.to().equals(z2.name));
+    Network.Tap news =
+        network.hold(it -> it.to().equals(z2.name) && (it.from().equals(SINK) || isRelayed(it)));
     requireNonNull(world.sinks.getFirst().leader()).shiftEveryClock(1_800_000);
     long before = world.books.steps(job);
     until(() -> world.books.steps(job) == before + 1);
     z1.operator.move(job, z2.name);
     until(() -> z2.workers().getFirst().epochOf(job) == 2);
+<<<<<<< HEAD
     afterItsStart.run();
+=======
+    meanwhile.run();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     news.deliver();
 
     long steps = world.books.steps(job);
     seconds(limitSeconds);
     assertThat(world.books.steps(job)).isGreaterThanOrEqualTo(steps + limitSeconds - 1);
+  }
+
+  private static boolean isRelayed(Packet packet) {
+    return packet.body() instanceof PeerAnswer answer && answer.hasRelayed();
   }
 }

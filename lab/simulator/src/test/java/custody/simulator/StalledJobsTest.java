@@ -276,8 +276,30 @@ final class StalledJobsTest extends Script {
   }
 
   @Test
+<<<<<<< HEAD
   void aZoneKnowsByItselfThatTheSinkIsWaitingOrHasJustResumed() {
     seconds(15);
+=======
+  void aResumedJobIsCalledCatchingUpUntilItStops() {
+    String resumed = createJobs(z1, "eu", 1, 500).getFirst();
+    z1.operator.live().setPaused(resumed, true).await();
+    seconds(120);
+    network.delay(packet -> packet.goes("z1", SINK), 200);
+    z1.operator.live().setPaused(resumed, false).await();
+    seconds(8);
+    assertThat(describe().getWorkers(0).getOverdueJob()).isEqualTo(resumed);
+    assertThat(describe().getWorkers(0).getCatchingUp()).isTrue();
+
+    worker(z1).setMistake(StalledJobsTest::admittingNothing);
+    var _ = network.hold(it -> it.body() instanceof Request request && request.hasWrite());
+    seconds(12);
+    assertThat(describe().getWorkers(0).getOverdueMs()).isGreaterThan(8000);
+    assertThat(describe().getWorkers(0).getCatchingUp()).isFalse();
+  }
+
+  @Test
+  void aZoneKnowsByItselfThatTheSinkIsWaiting() {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     assertThat(describe().getShardsNotPayingList()).isEmpty();
     network.cut("z3", SINK);
     SimulatedSink sink = world.sinks.getFirst();
@@ -287,8 +309,12 @@ final class StalledJobsTest extends Script {
 
     network.heal();
     awaitPayment(JOB);
+<<<<<<< HEAD
     assertThat(describe().getShardsNotPayingList()).containsExactly(SINK);
     seconds(11);
+=======
+    seconds(2);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     assertThat(describe().getShardsNotPayingList()).isEmpty();
   }
 

@@ -282,17 +282,70 @@ class WriteOffStagesTest extends Script {
     assertListsTheJob("z1");
   }
 
+<<<<<<< HEAD
   /** z1's new keys are revoked, so the sink can never take the Seal or z2's Admit. */
   @Test
   void recordsThatOnlyTheLostZoneCouldMakeGoodDoNotHoldItUp() {
     var revoke = SetSiteRequest.newBuilder().setSite(z1.keys.revoking(2));
     assertThat(call(Request.newBuilder().setSetSite(revoke)).await().hasSetSite()).isTrue();
+=======
+  /** From now on z1 signs with keys that it never tells the sink of. */
+  private void rotateKeysUnheard() {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     network.hold(packet -> packet.goes("z1", SINK));
     network.hold(packet -> packet.body() instanceof PeerCall call && call.hasRelay());
     z1.operator.rotateKeys();
     seconds(3);
+  }
+
+  /** The sink has only the reservation of the job "new", which z1 creates and sends to z2. */
+  private void createAndSendUnheard() {
+    Network.Tap creates = network.hold(packet -> packet.goes("z1", SINK) && packet.isAdvance());
+    z1.operator.create("new", "eu");
+    awaitPacket(creates);
+    rotateKeysUnheard();
+    z1.operator.move("new", "z2");
+    until(() -> z2.view().holds("new"));
+  }
+
+  /** The sink then takes nothing that z1 signed with its second roster. */
+  private void revokeNewKeys() {
+    var revoke = SetSiteRequest.newBuilder().setSite(z1.keys.revoking(2));
+    assertThat(call(Request.newBuilder().setSetSite(revoke)).await().hasSetSite()).isTrue();
+  }
+
+  @Test
+  void aJobGoesOnThoughItLeftUnderKeysThatTheSinkNeverHeardOf() {
+    createAndSendUnheard();
+
+    declareLost("z1");
+
+    assertListsTheJob("z1");
+    awaitPayment("new");
+  }
+
+  @Test
+  void aJobWhoseCreateTheSinkCanNeverTakeIsStranded() {
+    Network.Tap advances = network.hold(packet -> packet.goes("z2", SINK) && packet.isAdvance());
+    createAndSendUnheard();
+    revokeNewKeys();
+    advances.remove();
+
+    declareLost("z1");
+
+    assertListsTheJob("z1");
+    until(() -> !z2.view().holds("new"));
+    assertThat(world.books.steps("new")).isZero();
+  }
+
+  @Test
+  void recordsThatOnlyTheLostZoneCouldMakeGoodDoNotHoldItUp() {
+    Network.Tap advances = network.hold(packet -> packet.goes("z2", SINK) && packet.isAdvance());
+    rotateKeysUnheard();
     z1.operator.move(JOB, "z2");
     until(() -> holds(z2));
+    revokeNewKeys();
+    advances.remove();
     seconds(3);
     assertThat(z2.view().unconfirmedRecords(JOB)).isPositive();
 

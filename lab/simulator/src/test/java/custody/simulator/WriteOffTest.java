@@ -16,7 +16,11 @@ import custody.api.GetHeadsRequest;
 import custody.api.JobInfo;
 import custody.api.LeftJob;
 import custody.api.LinkInfo;
+<<<<<<< HEAD
 import custody.api.ListHeadsRequest;
+=======
+import custody.api.PeerCall;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.api.Policy;
 import custody.api.Reply;
 import custody.api.Request;
@@ -45,6 +49,18 @@ class WriteOffTest extends Script {
     seconds(91);
     assertThat(writeOff("z2", false).hasWriteOff()).isTrue();
     seconds(3);
+  }
+
+  @Test
+  void aWrittenOffZoneThatStillRunsCannotKeepItsCopiesFromBeingErased() {
+    z1.operator.setStandbys(0, "z2").await();
+    seconds(20);
+    assertThat(z2.view().copy(JOB)).isNotNull();
+    var _ = network.hold(packet -> packet.body() instanceof PeerCall call && call.hasRelay());
+    network.cut("z1", SINK);
+    seconds(91);
+    assertThat(writeOff("z1", true).hasWriteOff()).isTrue();
+    within(90_000, () -> z2.view().copy(JOB) == null);
   }
 
   private void loseZ2InOneStage() {

@@ -11,6 +11,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import custody.replication.proto.LogRecord;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -39,19 +41,23 @@ final class Segment {
   /** Syncing bytes that a file already has needs no journal commit, so files grow in strides. */
   private static final int STRIDE_BYTES = 256 << 10;
 
-  /** The JDK keeps a native buffer for each thread, as big as its biggest transfer. */
-  private static final int TRANSFER_BYTES = 256 << 10;
-
+  private static final int BIG_BATCH_BYTES = STRIDE_BYTES / 4;
   private static final int JOINED_BYTES = 16 << 10;
 
   private record Framed(LogRecord record, long synced, long end) {}
 
-  private final Path file;
+  /** Unlike its name, which a later segment may have too. */
+  final long id = ThreadLocalRandom.current().nextLong();
+
+  final Path file;
   private final FileChannel channel;
   private final long first;
   private final List<Long> offsets = Collections.synchronizedList(new ArrayList<>());
   private volatile long end;
   private volatile long allocated;
+
+  /** Zeros would only double the bytes written, if more big batches follow the last one. */
+  private long unpaddedUntil;
 
   Segment(Path directory, long first) throws IOException {
     this.first = first;
@@ -91,19 +97,31 @@ final class Segment {
     return end;
   }
 
+  /** The offset after an entry that has been synced. */
+  long endOf(long index) {
+    // In this order, since an append adds its offset before it moves the end.
+    long lastEnd = end;
+    return index < last() ? offsets.get((int) (index + 1 - first)) : lastEnd;
+  }
+
   /** One thread at a time may change a segment, while others read it. */
   void appendAndSync(List<LogRecord> records) throws IOException {
     long synced = end;
     for (LogRecord record : records) {
-      ByteString body = encode(record);
-      write(frame(body, synced), end);
+      if (record.getSerializedSize() <= JOINED_BYTES) {
+        Transfers.write(channel, frameJoined(record, synced), end);
+      } else {
+        writePieces(frame(encode(record), synced), end);
+      }
       offsets.add(end);
-      end = end + HEADER_BYTES + body.size();
+      end = end + HEADER_BYTES + record.getSerializedSize();
+    }
+    if (end - synced >= BIG_BATCH_BYTES) {
+      unpaddedUntil = end + STRIDE_BYTES;
     }
     if (end + HEADER_BYTES > allocated) {
-      // Zeros ahead of big batches would only double the bytes written.
-      int ahead = end - synced < STRIDE_BYTES / 4 ? STRIDE_BYTES : HEADER_BYTES;
-      write(unsafeWrap(new byte[ahead]), end);
+      int ahead = end < unpaddedUntil ? HEADER_BYTES : STRIDE_BYTES;
+      Transfers.write(channel, ByteBuffer.allocate(ahead), end);
       allocated = end + ahead;
     }
     channel.force(false);
@@ -112,8 +130,22 @@ final class Segment {
 
   /** It needs no sync: without it, damage to the last batch is only taken for a tear. */
   private void writeReceipt() throws IOException {
-    write(frame(ByteString.EMPTY, end), end);
+    Transfers.write(channel, receipt(end), end);
     allocated = Math.max(allocated, end + HEADER_BYTES);
+  }
+
+  private static ByteBuffer receipt(long offset) throws IOException {
+    return frameJoined(LogRecord.getDefaultInstance(), offset);
+  }
+
+  /** A small record is copied, since that costs less than a call for each of its pieces. */
+  private static ByteBuffer frameJoined(LogRecord record, long synced) throws IOException {
+    int length = record.getSerializedSize();
+    var framed = ByteBuffer.allocate(HEADER_BYTES + length).putInt(4, length).putLong(8, synced);
+    record.writeTo(CodedOutputStream.newInstance(framed.array(), HEADER_BYTES, length));
+    var crc = new CRC32C();
+    crc.update(framed.array(), 4, framed.capacity() - 4);
+    return framed.putInt(0, (int) crc.getValue());
   }
 
   private static ByteString frame(ByteString body, long synced) {
@@ -169,7 +201,7 @@ final class Segment {
   private boolean wasSynced(long bad) throws IOException {
     for (long at = bad + extentOf(bad); at + HEADER_BYTES <= allocated; ) {
       long from = at;
-      var window = ByteBuffer.wrap(read(from, (int) Math.min(TRANSFER_BYTES, allocated - from)));
+      var window = ByteBuffer.wrap(read(from, (int) Math.min(Transfers.BYTES, allocated - from)));
       while (at + HEADER_BYTES <= from + window.limit()) {
         long synced = window.getLong((int) (at - from) + 8);
         if (synced == at && at > bad && isReceipt(at)) {
@@ -186,7 +218,7 @@ final class Segment {
   }
 
   private boolean isReceipt(long offset) throws IOException {
-    return unsafeWrap(read(offset, HEADER_BYTES)).equals(frame(ByteString.EMPTY, offset));
+    return ByteBuffer.wrap(read(offset, HEADER_BYTES)).equals(receipt(offset));
   }
 
   /**
@@ -233,18 +265,12 @@ final class Segment {
 
   private byte[] read(long offset, int length) throws IOException {
     byte[] bytes = new byte[length];
-    for (int done = 0; done < length; ) {
-      var next = ByteBuffer.wrap(bytes, done, Math.min(TRANSFER_BYTES, length - done));
-      int count;
-      try {
-        count = channel.read(next, offset + done);
-      } catch (IOException e) {
-        throw new IOException("cannot read " + file + ": " + e.getMessage(), e);
-      }
-      if (count < 0) {
-        throw new CorruptionException(file + " has been cut short");
-      }
-      done += count;
+    try {
+      Transfers.read(channel, ByteBuffer.wrap(bytes), offset);
+    } catch (EOFException _) {
+      throw new CorruptionException(file + " has been cut short");
+    } catch (IOException e) {
+      throw new IOException("cannot read " + file + ": " + e.getMessage(), e);
     }
     return bytes;
   }
@@ -264,19 +290,12 @@ final class Segment {
     return head.toByteString().concat(record.getCommand());
   }
 
-  /** Small bytes are joined, since that costs less than a call for each of their pieces. */
-  private void write(ByteString bytes, long offset) throws IOException {
+  private void writePieces(ByteString bytes, long offset) throws IOException {
     long at = offset;
-    for (ByteBuffer piece :
-        bytes.size() <= JOINED_BYTES
-            ? List.of(bytes.asReadOnlyByteBuffer())
-            : bytes.asReadOnlyByteBufferList()) {
-      while (piece.hasRemaining()) {
-        int length = Math.min(TRANSFER_BYTES, piece.remaining());
-        int written = channel.write(piece.slice(piece.position(), length), at);
-        piece.position(piece.position() + written);
-        at += written;
-      }
+    for (ByteBuffer piece : bytes.asReadOnlyByteBufferList()) {
+      int length = piece.remaining();
+      Transfers.write(channel, piece, at);
+      at += length;
     }
   }
 

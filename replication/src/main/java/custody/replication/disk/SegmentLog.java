@@ -9,6 +9,7 @@ import custody.replication.proto.Position;
 import custody.replication.raft.Log;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -126,6 +127,47 @@ public final class SegmentLog implements Log, AutoCloseable {
       return at < 0 ? old.read(index) : segments.get(at).read(index);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read " + directory, e);
+    }
+  }
+
+  /** Where an entry ends on disk. Its command comes last in it. */
+  public record EntryEnd(long segmentId, long offset) {}
+
+  /** Null if the entry is not yet synced, or if the flushed rows have passed its segment. */
+  public synchronized @Nullable EntryEnd endOf(long index) {
+    for (Segment segment : segments.reversed()) {
+      if (segment.first() <= index && index <= synced) {
+        return new EntryEnd(segment.id, segment.endOf(index));
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Gives a segment's file another name. Returns false if the log no longer has the segment, or if
+   * the link fails, as it does between two file systems.
+   */
+  public boolean link(long segmentId, Path name) throws IOException {
+    Segment segment = withId(segmentId);
+    try {
+      if (segment != null) {
+        Files.createLink(name, segment.file);
+      }
+    } catch (FileSystemException _) {
+      return false;
+    }
+    // The lock is not held meanwhile, so another segment may have taken its place.
+    return withId(segmentId) != null;
+  }
+
+  private synchronized @Nullable Segment withId(long id) {
+    return segments.stream().filter(segment -> segment.id == id).findAny().orElse(null);
+  }
+
+  /** Those of all its segments. */
+  public List<Path> files() throws IOException {
+    try (var files = Files.list(directory)) {
+      return files.toList();
     }
   }
 
@@ -264,8 +306,13 @@ public final class SegmentLog implements Log, AutoCloseable {
     terms.headMap(oldestTerm == null ? 0 : oldestTerm).clear();
     boolean hasMoved = !base.equals(before);
     return () -> {
+<<<<<<< HEAD
       attempt(this::deleteDiscarded);
       if (hasMoved) {
+=======
+      if (hasMoved) {
+        attempt(this::deleteDiscarded);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         attempt(this::keepBase);
       }
     };
@@ -333,14 +380,12 @@ public final class SegmentLog implements Log, AutoCloseable {
   /** Releases up to 0.3.0 wrote names in the digits of the machine's locale. */
   private List<Long> listSegments() throws IOException {
     var byFirst = new TreeMap<Long, Path>();
-    try (var files = Files.list(directory)) {
-      for (Path file : files.toList()) {
-        String name = file.getFileName().toString();
-        if (!name.matches("\\p{Nd}{20}") || Integer.parseInt(name.substring(0, 2)) != 0) {
-          throw new IOException(file + " is not a log segment; move it away");
-        } else if (byFirst.put(Long.parseLong(name), file) != null) {
-          throw new CorruptionException("another segment begins where " + file + " does");
-        }
+    for (Path file : files()) {
+      String name = file.getFileName().toString();
+      if (!name.matches("\\p{Nd}{20}") || Integer.parseInt(name.substring(0, 2)) != 0) {
+        throw new IOException(file + " is not a log segment; move it away");
+      } else if (byFirst.put(Long.parseLong(name), file) != null) {
+        throw new CorruptionException("another segment begins where " + file + " does");
       }
     }
     for (var named : byFirst.entrySet()) {

@@ -17,6 +17,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,6 +35,10 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private static final int LENGTH_BYTES = Integer.BYTES;
   private static final int PART_BYTES = 1 << 20;
+
+  /** Parts cost three more copies, so a batch of entries or a state of 1 MiB should need none. */
+  private static final int MAX_WHOLE_BYTES = 2 * PART_BYTES;
+
   private static final int MAX_FRAME_BYTES = 32 << 20;
   private static final int MAX_BACKLOG_BYTES = 48 << 20;
 
@@ -66,7 +71,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
     if (out.bytesBeforeWritable() > MAX_BACKLOG_BYTES) {
       close("it is not reading");
-    } else if (frame.getSerializedSize() <= PART_BYTES) {
+    } else if (LENGTH_BYTES + frame.getSerializedSize() <= MAX_WHOLE_BYTES) {
       write(out, frame);
     } else {
       ByteString rest = Chunks.encode(frame);
@@ -106,7 +111,9 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   public void handlerAdded(ChannelHandlerContext context) {
     socket = context.channel();
     var lengths =
-        new LengthFieldBasedFrameDecoder(2 * PART_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES);
+        new LengthFieldBasedFrameDecoder(MAX_WHOLE_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES);
+    // Otherwise a big frame is copied again each time that it outgrows its buffer.
+    lengths.setCumulator(ByteToMessageDecoder.COMPOSITE_CUMULATOR);
     context.pipeline().addBefore(context.name(), null, new Progress());
     context.pipeline().addBefore(context.name(), null, lengths);
   }

@@ -21,8 +21,8 @@ final class Link {
   /** A cold JVM on a busy machine can take seconds over its first TLS handshake. */
   private static final int COLD_PATIENCE_TICKS = 200;
 
+  final Member peer;
   private final Mesh mesh;
-  private final Member peer;
   private @Nullable Call call;
   private @Nullable Call greeted;
   private int silentTicks;

@@ -1,6 +1,6 @@
 package custody.replication.link;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import custody.replication.proto.Frame;
 import custody.replication.proto.Hello;
@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandler;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,6 +52,7 @@ public final class Mesh {
   private final Listener listener;
   private final Map<Member, Link> links = new HashMap<>();
   private final Map<Member, Connection> callers = new HashMap<>();
+  private Set<Member> linked = Set.of();
   private boolean open;
 
   public Mesh(Member self, Peers peers, Executor raftThread, Listener listener) {
@@ -66,6 +68,10 @@ public final class Mesh {
 
   /** Keeps links to exactly these members. */
   public void linkTo(Set<Member> members) {
+    if (open && members.equals(linked)) {
+      return;
+    }
+    linked = open ? ImmutableSet.copyOf(members) : Set.of();
     links.entrySet().stream()
         .filter(link -> !members.contains(link.getKey()))
         .forEach(link -> link.getValue().close());
@@ -81,12 +87,20 @@ public final class Mesh {
 
   /** Redials silent links, but none silent for less than the grace. */
   public void tick(int graceTicks) {
-    links.values().forEach(link -> link.tick(graceTicks));
+    for (Link link : links.values()) {
+      link.tick(graceTicks);
+    }
   }
 
   /** Those that seem dead or frozen, but none that has been silent for less than the grace. */
   public Set<Member> silent(int graceTicks) {
-    return Set.copyOf(Maps.filterValues(links, link -> link.isSilent(graceTicks)).keySet());
+    var silent = new HashSet<Member>();
+    for (Link link : links.values()) {
+      if (link.isSilent(graceTicks)) {
+        silent.add(link.peer);
+      }
+    }
+    return silent;
   }
 
   /** Sends a request, or drops it if no socket is open. */

@@ -4,15 +4,16 @@ import custody.replication.proto.Append;
 import custody.replication.proto.Appended;
 import custody.replication.proto.Member;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 
 /** A follower's answers to its leader, each held until the entries that it covers are synced. */
 final class Acknowledgements {
   private record Owed(Member leader, long term, Appended answer, boolean isAwaited, long commits) {}
 
   private final Node node;
-  private final Queue<Owed> owed = new ArrayDeque<>();
+  private final Deque<Owed> owed = new ArrayDeque<>();
   private boolean answeredThisTick;
+  private long confirmedRound;
 
   Acknowledgements(Node node) {
     this.node = node;
@@ -40,6 +41,9 @@ final class Acknowledgements {
 
   /** Acts on all that is now synced, and answers it in one message. */
   void release() {
+    if (owed.isEmpty()) {
+      return;
+    }
     // A later leader may have replaced the entries.
     owed.removeIf(it -> it.term != node.term());
     Member leader = null;
@@ -56,8 +60,21 @@ final class Acknowledgements {
                 .setReadRound(Math.max(merged.getReadRound(), next.answer.getReadRound()));
       }
     }
+    Owed newest = owed.peekLast();
+    if (newest != null && newest.answer.getReadRound() != confirmedRound) {
+      // That it follows this leader is true already, so saying so waits for no sync.
+      leader = newest.leader;
+      merged =
+          newest.answer.toBuilder()
+              .setStored(Math.min(newest.answer.getStored(), node.log.synced()))
+              .setSequence(merged.getSequence());
+    }
     if (leader != null) {
+<<<<<<< HEAD
       node.silences.report(merged);
+=======
+      confirmedRound = merged.getReadRound();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       node.host.reply(leader, node.message().setAppended(merged).build());
     }
   }

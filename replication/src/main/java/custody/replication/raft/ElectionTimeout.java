@@ -21,7 +21,7 @@ final class ElectionTimeout {
 
   final int leastTicks;
 
-  private final Fitness fitness;
+  private final ReplicaHealth replicaHealth;
   private int graceTicks = START_GRACE_TICKS;
 
   /** Each term that began for no known cause adds {@link #STRIKE_TICKS}. */
@@ -30,16 +30,16 @@ final class ElectionTimeout {
   private long term;
   private boolean expectsTerm = true;
 
-  ElectionTimeout(int leastTicks, Fitness fitness, long term) {
+  ElectionTimeout(int leastTicks, ReplicaHealth replicaHealth, long term) {
     this.term = term;
     this.leastTicks = leastTicks;
-    this.fitness = fitness;
+    this.replicaHealth = replicaHealth;
   }
 
   int ticks() {
     int strikes = Math.ceilDiv(strikeTicks, STRIKE_TICKS);
     int backoff = Math.max(1 << Math.max(0, strikes - 1), graceTicks > 0 ? GRACE_FACTOR : 1);
-    double factor = Math.max(backoff, 1 + FACTOR_PER_DELAY * fitness.delayed());
+    double factor = Math.max(backoff, 1 + FACTOR_PER_DELAY * replicaHealth.delayed());
     return (int) (leastTicks * Math.min(MAX_FACTOR, factor));
   }
 

@@ -77,7 +77,7 @@ final class Elections {
     }
     if (message.hasAppend() && message.getTerm() >= node.term()) {
       holdOffTicks = 0;
-      skipsNextTrial = node.host.isBehind() || node.fitness.isIll();
+      skipsNextTrial = node.host.isBehind() || node.replicaHealth.isIll();
     } else if (message.getCanvass().getTrial() && isStandingIn(message.getTerm())) {
       // The library would encourage the rival, and so split the vote.
       return false;

@@ -171,6 +171,11 @@ final class Engine {
     if (elections.admit(from, message)) {
       library.handle(Messages.decode(from, noteProgress(from, message)));
     }
+    if (leadership != null && message.hasAppended() && !message.getAppended().hasGap()) {
+      Leadership leading = leadership;
+      // It runs after the library has counted the answer.
+      timers.execute(() -> leading.onStored(from));
+    }
   }
 
   /** Does all that is queued, and throws what the disk or the host threw meanwhile. */
@@ -191,6 +196,9 @@ final class Engine {
     }
     answering = Append.getDefaultInstance();
     acknowledgements.release();
+    if (leadership != null) {
+      leadership.reserve.watch();
+    }
     if (node.log.synced() < node.log.last().getIndex()) {
       node.host.onUnsynced();
     }
@@ -217,26 +225,23 @@ final class Engine {
       return message;
     }
     feed.behind = message.getAppended().getBehind();
+<<<<<<< HEAD
     requireNonNull(leadership).onReport(from, message.getAppended());
+=======
+    Leadership leading = requireNonNull(leadership);
+    leading.onReport(from, message.getAppended().getCondition());
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     if (!message.getAppended().hasGap()) {
-      feed.onStored(message.getAppended().getStored());
+      feed.onStored(message.getAppended().getStored(), message.getAppended().getReadRound());
       return message;
     }
     if (feed.onGap(message.getAppended().getGap())) {
-      timers.execute(() -> sendAgain(from));
+      timers.execute(() -> leading.sendAgain(from));
     }
     // The library would step back one entry for each refusal, so it must not know this one.
     Message.Builder anonymous = message.toBuilder();
     anonymous.getAppendedBuilder().getGapBuilder().clearRefused();
     return anonymous.build();
-  }
-
-  private void sendAgain(Member to) {
-    Feed feed = leadership == null ? null : leadership.feed(to);
-    if (feed != null) {
-      feed.stopBackingOff();
-      library.sendAppendEntriesRequest(new Entries.Peer(to));
-    }
   }
 
   /** What the library knows to be committed, as far as this replica's own disk has it. */
@@ -288,6 +293,8 @@ final class Engine {
   private void send(Member to, RaftMessage message) {
     switch (message) {
       case AppendEntriesRequest _, InstallSnapshotRequest _ when node.isCutOff(to) -> {}
+      case AppendEntriesRequest _ when requireNonNull(leadership).reserve.holdsBack(feed(to)) ->
+          feed(to).stopBackingOff();
       case AppendEntriesRequest request -> sendAppend(to, feed(to).encode(request));
       case InstallSnapshotRequest request -> sendAppend(to, feed(to).encode(request));
       default -> send(to, Messages.encode(message));
@@ -331,7 +338,7 @@ final class Engine {
       node.host.reply(leader, message.setCopying(true).build());
       return;
     }
-    answer.setBehind(node.host.isBehind()).setCondition(node.fitness.report());
+    answer.setBehind(node.host.isBehind()).setCondition(node.replicaHealth.report());
     if (answer.hasGap()) {
       answer.getGapBuilder().setNearest(node.log.positionAt(node.nearest(answering.getPrevious())));
       node.host.reply(leader, message.build());

@@ -26,6 +26,12 @@ final class Entries {
       return member.getNumber() + "@" + member.getAddress();
     }
 
+    /** The library compares peers several times a message, and a record's own method is slow. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Peer peer && member.equals(peer.member);
+    }
+
     /** A message's own hash differs between runs, and so would the order of the library's sends. */
     @Override
     public int hashCode() {
@@ -123,6 +129,9 @@ final class Entries {
   }
 
   static List<Member> all(Membership membership) {
+    if (membership.getLearnersCount() == 0) {
+      return membership.getVotersList();
+    }
     return Stream.concat(membership.getVotersList().stream(), membership.getLearnersList().stream())
         .toList();
   }

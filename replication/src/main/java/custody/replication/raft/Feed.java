@@ -44,6 +44,7 @@ final class Feed {
   private boolean awaitsAnswer;
 
   private long askedRound;
+  private long answeredRound;
   private boolean wantsFloor;
   private long announced;
   private int quietTicks = Timers.TICKS_PER_SECOND;
@@ -89,8 +90,23 @@ final class Feed {
     return needed;
   }
 
+  /** Whether it lacks fewer entries than these, and has had a request within so many ticks. */
+  boolean canWait(int entries, long ticks) {
+    return streamed > 0 && quietTicks < ticks && node.log.last().getIndex() - streamed < entries;
+  }
+
+  boolean hasBeenSent(long index) {
+    return streamed >= index;
+  }
+
+  /** Whether a commit or a read would wait for this follower, if it were the only one. */
+  boolean owesAnswer() {
+    return stored() < node.log.synced() || answeredRound < askedRound;
+  }
+
   /** Call before the library sees the acknowledgement. */
-  void onStored(long index) {
+  void onStored(long index, long readRound) {
+    answeredRound = Math.max(answeredRound, readRound);
     awaitsAnswer = false;
     if (streamed > 0 || index > stored() || index == node.log.last().getIndex()) {
       streamed = Math.max(Math.max(streamed, stored()), index);
@@ -167,7 +183,10 @@ final class Feed {
     Append.Builder append = between(streamed + 1, unansweredBytes < WINDOW_BYTES ? ready : 0);
     if (append.getRecordsCount() > 0) {
       streamed += append.getRecordsCount();
-      int bytes = append.getRecordsList().stream().mapToInt(LogRecord::getSerializedSize).sum();
+      int bytes = 0;
+      for (int index = 0; index < append.getRecordsCount(); index++) {
+        bytes += append.getRecords(index).getSerializedSize();
+      }
       unanswered.add(new Batch(streamed, bytes));
       unansweredBytes += bytes;
     }

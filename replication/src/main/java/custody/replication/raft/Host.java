@@ -3,6 +3,7 @@ package custody.replication.raft;
 import com.google.protobuf.ByteString;
 import custody.replication.proto.Member;
 import custody.replication.proto.Message;
+import java.time.Duration;
 import java.util.Set;
 
 /** What Raft asks of its surroundings. None of it may call back into Raft before returning. */
@@ -15,6 +16,12 @@ public interface Host {
 
   /** Runs the action, which may call Raft, once the messages that have arrived are passed in. */
   void afterInput(Runnable action);
+
+  /** Calls {@link Raft#onAlarm} after less than a tick. At most one alarm is set at a time. */
+  void setAlarm(Duration delay);
+
+  /** The alarm is no longer wanted. It does no harm if it rings all the same. */
+  void cancelAlarm();
 
   /** Those whom the site's own description lists. The log may lag behind it. */
   Set<Member> listed();

@@ -1,6 +1,7 @@
 package custody.replication.raft;
 
 import static java.util.Comparator.comparingDouble;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import custody.replication.proto.Appended;
@@ -14,6 +15,7 @@ import io.microraft.QueryPolicy;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +34,11 @@ final class Leadership {
 
   private static final int OVERDUE_TICKS = 20;
 
+<<<<<<< HEAD
   /** For so many election timeouts a leader waits for a confirmation that it must have. */
+=======
+  /** For so many election timeouts a leader waits for the confirmation that it must have. */
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private static final int CONFIRMATION_PATIENCE = 5;
 
   private record Barrier(long index, Runnable passed) {}
@@ -44,15 +50,18 @@ final class Leadership {
 
   final int electionTicks;
 
+  final Reserve reserve;
   private final Node node;
   private final RaftNodeImpl library;
   private final Timers timers;
   private final Map<Member, Feed> feeds = new HashMap<>();
   private final Suspensions suspensions;
   private final Queue<Barrier> confirmed = new ArrayDeque<>();
-  private final Heirs heirs;
+  private final List<Runnable> unasked = new ArrayList<>();
+  private final LeaderTransferPolicy transferPolicy;
   private @Nullable Member chosen;
   private @Nullable MemberChange change;
+  private boolean isConfirming;
   private boolean reconfiguring;
   private boolean established;
   private boolean leaving;
@@ -71,8 +80,9 @@ final class Leadership {
     this.timers = timers;
     this.electionTicks = electionTicks;
     suspensions = new Suspensions(node, suspendTicks);
-    heirs = new Heirs(node.fitness);
-    node.fitness.onLeading();
+    reserve = new Reserve(node, electionTicks, this::sendAgain);
+    transferPolicy = new LeaderTransferPolicy(node.replicaHealth);
+    node.replicaHealth.onLeading();
     term = node.term();
     termStart = node.log.last().getIndex() + 1;
   }
@@ -85,7 +95,8 @@ final class Leadership {
     if (change != null) {
       change.abandon();
     }
-    node.fitness.onDeposed();
+    reserve.end();
+    node.replicaHealth.onDeposed();
     node.host.onDeposed();
   }
 
@@ -137,8 +148,13 @@ final class Leadership {
 
   void propose(ByteString command) {
     if (!leaving) {
+<<<<<<< HEAD
       orStepDown(
           library.replicate(new Payload(command, node.past.stamp(node.committed()))), () -> {});
+=======
+      reserve.onProposing(command.size());
+      orStepDown(library.replicate(new Payload(command)), () -> {});
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
   }
 
@@ -148,7 +164,16 @@ final class Leadership {
     afterConfirmation(() -> confirmed.add(barrier));
   }
 
+<<<<<<< HEAD
   /** Steps down unless a majority confirms its lead. Does nothing while an earlier call waits. */
+=======
+  void afterConfirmation(Runnable passed) {
+    unasked.add(passed);
+    askForConfirmation();
+  }
+
+  /** The same, but it steps down if none comes. It does nothing while an earlier call waits. */
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   void requireConfirmation(Runnable passed) {
     if (confirmByTick == Long.MAX_VALUE && !invited) {
       confirmByTick = ticks + (long) CONFIRMATION_PATIENCE * electionTicks;
@@ -159,10 +184,29 @@ final class Leadership {
     }
   }
 
+<<<<<<< HEAD
   private void afterConfirmation(Runnable passed) {
     var read = new Payload(null);
     orStepDown(
         library.query(read, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()), passed);
+=======
+  /** One round at a time, or the library would let a newcomer join a round that began before it. */
+  private void askForConfirmation() {
+    if (isConfirming || unasked.isEmpty()) {
+      return;
+    }
+    List<Runnable> round = List.copyOf(unasked);
+    unasked.clear();
+    isConfirming = true;
+    var read = new Payload(null);
+    orStepDown(
+        library.query(read, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()),
+        () -> {
+          isConfirming = false;
+          round.forEach(Runnable::run);
+          askForConfirmation();
+        });
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Counts this replica's own disk, and tells the followers. */
@@ -213,6 +257,7 @@ final class Leadership {
    */
   void reconfigure(Membership.Builder next) {
     reconfiguring = true;
+    reserve.release();
     List<Member> suspended = node.membership().getSuspendedList();
     orStepDown(
         library.replicate(new Change(next.build())),
@@ -230,14 +275,48 @@ final class Leadership {
     }
   }
 
+<<<<<<< HEAD
   void onReport(Member member, Appended answer) {
     heirs.onReport(member, answer.getCondition());
     answer.getHeardList().forEach(suspensions::onAnswer);
+=======
+  /** Of two followers, the one that stores an entry first is relied on for the next. */
+  void onStored(Member member) {
+    Feed feed = isCurrent() ? feed(member) : null;
+    if (feed == null) {
+      return;
+    }
+    // The library skips this after an answer that brings a follower forward and commits nothing.
+    library.tryRunQueries();
+    reserve.onAnswer(feed);
+    if (reserve.isVacant() && mayReconfigure() && !feed.behind && committedIfStoredBy(member) > 0) {
+      for (Member other : otherVoters().toList()) {
+        Feed slower = requireNonNull(feed(other));
+        if (slower.stored() < feed.stored()) {
+          reserve.hold(other, slower, feed);
+        }
+      }
+    }
+  }
+
+  /** Has the library offer the member a request now. */
+  void sendAgain(Member to) {
+    Feed feed = isCurrent() ? feed(to) : null;
+    if (feed != null) {
+      feed.stopBackingOff();
+      library.sendAppendEntriesRequest(new Peer(to));
+    }
+  }
+
+  void onReport(Member member, Condition condition) {
+    transferPolicy.onReport(member, condition);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Takes no more proposals, and hands over once those taken are committed. */
   void leave() {
     leaving = true;
+    reserve.release();
   }
 
   void tick() {
@@ -247,9 +326,10 @@ final class Leadership {
       library.toFollower(library.state().term());
       return;
     }
-    heirs.tick();
+    transferPolicy.tick();
+    reserve.tick(transferPolicy.anyHearsMore());
     if (established && !leaving) {
-      heirs
+      transferPolicy
           .choose(otherVoters().filter(it -> isInTouch(it) && isReady(it)).toList())
           .ifPresent(this::handOver);
     }
@@ -274,6 +354,7 @@ final class Leadership {
       feed.forget();
       library.sendAppendEntriesRequest(new Peer(member));
     }
+    reserve.release();
   }
 
   /** R11, way 2. */
@@ -319,9 +400,13 @@ final class Leadership {
     return 2 * voters.stream().filter(this::isInTouch).count() > voters.size();
   }
 
-  private void handOver(Heirs.Choice choice) {
+  private void handOver(LeaderTransferPolicy.Choice choice) {
     node.host.onHandingOver(choice.heir(), choice.reason());
+<<<<<<< HEAD
     node.fitness.onLeaving(choice.slowdown(), choice.unheard());
+=======
+    node.replicaHealth.onLeaving(choice.slowdown(), choice.unheard(), choice.isTrade());
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     chosen = choice.heir();
     leave();
   }
@@ -332,7 +417,7 @@ final class Leadership {
       (chosen == null ? otherVoters() : Stream.of(chosen))
           .filter(voter -> stored(voter) == last)
           .filter(voter -> !isBehind(voter) || leavingTicks >= CHOOSY_TICKS)
-          .min(comparingDouble(heirs::speed).reversed().thenComparingLong(this::silence))
+          .min(comparingDouble(transferPolicy::speed).reversed().thenComparingLong(this::silence))
           .ifPresent(heir -> {
             invited = true;
             var _ = library.transferLeadership(new Peer(heir));

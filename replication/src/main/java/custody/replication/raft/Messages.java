@@ -10,6 +10,7 @@ import custody.replication.proto.Message;
 import custody.replication.proto.Position;
 import custody.replication.proto.Vote;
 import custody.replication.raft.Entries.Peer;
+import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.PreVoteRequest;
@@ -18,6 +19,7 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
+import java.util.ArrayList;
 
 /** Converts messages between the library's types and the wire's. {@link Feed} encodes appends. */
 final class Messages {
@@ -90,6 +92,10 @@ final class Messages {
   }
 
   private static RaftMessage append(Peer from, int term, Append append) {
+    var entries = new ArrayList<LogEntry>(append.getRecordsCount());
+    for (int index = 0; index < append.getRecordsCount(); index++) {
+      entries.add(Entries.entry(append.getRecords(index)));
+    }
     return MODEL
         .createAppendEntriesRequestBuilder()
         .setGroupId(GROUP)
@@ -97,7 +103,7 @@ final class Messages {
         .setTerm(term)
         .setPreviousLogTerm(term(append.getPrevious()))
         .setPreviousLogIndex(append.getPrevious().getIndex())
-        .setLogEntries(append.getRecordsList().stream().map(Entries::entry).toList())
+        .setLogEntries(entries)
         .setCommitIndex(append.getCommitted())
         .setQuerySequenceNumber(append.getReadRound())
         .setFlowControlSequenceNumber(append.getSequence())

@@ -1,5 +1,6 @@
 package custody.replication.raft;
 
+import com.google.common.collect.ImmutableSet;
 import custody.replication.proto.HardState;
 import custody.replication.proto.Member;
 import custody.replication.proto.Membership;
@@ -24,8 +25,12 @@ final class Node {
   final Member self;
   final Log log;
   final Host host;
+<<<<<<< HEAD
   final Fitness fitness = new Fitness();
   final Silences silences = new Silences();
+=======
+  final ReplicaHealth replicaHealth = new ReplicaHealth();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   final Recall recall = new Recall(this);
   final TermTags tags;
   final Past past;
@@ -35,6 +40,8 @@ final class Node {
   private long committed;
   private Position searched = Position.getDefaultInstance();
   private @Nullable Membership committedMembership;
+  private @Nullable Membership listedMembership;
+  private Set<Member> listedMembers = Set.of();
 
   Node(Member self, Set<Member> configured, Store store, Host host, int drawn) {
     lot = drawn >>> (Integer.SIZE - Integer.numberOfTrailingZeros(Survey.MOST_SKIPPED));
@@ -168,8 +175,16 @@ final class Node {
   }
 
   /** The voters and learners of the settled membership and of every later one. */
+  @SuppressWarnings("ReferenceEquality") // Each tick asks, and they seldom change.
   Set<Member> everyone() {
-    return collect(Entries::all);
+    if (!unsettled().isEmpty()) {
+      return collect(Entries::all);
+    }
+    if (listedMembership != settled()) {
+      listedMembership = settled();
+      listedMembers = ImmutableSet.copyOf(Entries.all(listedMembership));
+    }
+    return listedMembers;
   }
 
   /** The highest number among the members of its rows and of any later entry. */

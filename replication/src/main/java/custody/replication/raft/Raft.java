@@ -1,5 +1,6 @@
 package custody.replication.raft;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import custody.replication.proto.Append;
 import custody.replication.proto.Member;
@@ -17,12 +18,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One start of one replica: a {@link Gate}, and behind it an {@link Engine} that exists only once
- * there is a floor. Not thread-safe. A call returns when all that follows from it is done.
+ * One start of one replica: a {@link RestartCheck}, and behind it an {@link Engine} that exists
+ * only once there is a floor. Not thread-safe. A call returns when all that follows from it is
+ * done.
  */
 public final class Raft {
   private final Node node;
-  private final Gate gate;
+  private final RestartCheck restartCheck;
   private final MemberWatch watch;
   private final ElectionTimeout timeout;
   private final int suspendTicks;
@@ -53,10 +55,15 @@ public final class Raft {
       int electionTicks,
       int suspendTicks,
       Random random) {
+<<<<<<< HEAD
     node = new Node(self, configured, store, host, random.nextInt());
     gate = new Gate(node, this::restartEngine);
+=======
+    node = new Node(self, configured, store, host);
+    restartCheck = new RestartCheck(node, this::restartEngine);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     watch = new MemberWatch(node);
-    timeout = new ElectionTimeout(electionTicks, node.fitness, node.term());
+    timeout = new ElectionTimeout(electionTicks, node.replicaHealth, node.term());
     this.suspendTicks = suspendTicks;
     this.random = random;
   }
@@ -64,7 +71,7 @@ public final class Raft {
   /** Begins with rows that hold the snapshot. Call before anything else that changes state. */
   public void start(Snapshot snapshot) {
     node.restore(snapshot);
-    gate.start();
+    restartCheck.start();
   }
 
   /**
@@ -72,7 +79,7 @@ public final class Raft {
    * It kept the hard state, and knows that its disk is no old copy, so it needs no survey.
    */
   public void resume(Position promised) {
-    gate.resume(promised);
+    restartCheck.resume(promised);
   }
 
   /**
@@ -81,7 +88,7 @@ public final class Raft {
    */
   public Position prepareToDrop() {
     node.prepareToDrop();
-    return gate.promised();
+    return restartCheck.promised();
   }
 
   public long term() {
@@ -115,14 +122,14 @@ public final class Raft {
 
   /** All to whom it may send requests. */
   public Set<Member> contacts() {
-    Set<Member> contacts = node.everyone();
-    contacts.addAll(watch.strangers());
-    contacts.addAll(gate.surveyed());
+    Set<Member> contacts =
+        union(union(node.everyone(), watch.strangers()), restartCheck.surveyed());
     Leadership leadership = leadership();
-    if (leadership != null) {
-      contacts.addAll(leadership.target());
-    }
-    return contacts;
+    return leadership == null ? contacts : union(contacts, leadership.target());
+  }
+
+  private static Set<Member> union(Set<Member> usual, Set<Member> rare) {
+    return rare.isEmpty() ? usual : Sets.union(usual, rare).immutableCopy();
   }
 
   /** What keeps it from voting, signing and serving, in words for an operator; or empty. */
@@ -130,8 +137,8 @@ public final class Raft {
     if (disowned && leader() == null) {
       return "an empty data directory, since it has kept a halt that its leader's data does not have";
     }
-    if (!gate.isOpen()) {
-      return gate.waitingFor();
+    if (!restartCheck.isOpen()) {
+      return restartCheck.waitingFor();
     }
     return voters().contains(node.self)
         ? ""
@@ -151,9 +158,9 @@ public final class Raft {
   }
 
   public void tick() {
-    node.fitness.tick();
+    node.replicaHealth.tick();
     timeout.tick(term());
-    gate.tick(leader() == null);
+    restartCheck.tick(leader() == null);
     watch.tick(leader() == null);
     node.recall.tick(leader());
     drive(Engine::tick);
@@ -161,37 +168,47 @@ public final class Raft {
 
   /** Since the last tick, this replica's thread has been kept from running for that many. */
   public void onDelay(double ticks) {
-    node.fitness.onDelay(ticks);
+    node.replicaHealth.onDelay(ticks);
   }
 
   /** As {@link #onDelay}, but for a cause that another replica would be spared. */
   public void onStall(double ticks) {
-    node.fitness.onStall(ticks);
+    node.replicaHealth.onStall(ticks);
   }
 
   /** A replica of another site has got through to this one. */
   public void onHeardFrom(String site) {
-    node.fitness.onHeard(site);
+    node.replicaHealth.onHeard(site);
   }
 
   /** As {@link #onHeardFrom}, but it shows only that there is no cut, and not who is wanted. */
   public void onReachedBy(String site) {
-    node.fitness.onReached(site);
+    node.replicaHealth.onReached(site);
   }
 
   /** Since the last tick, its thread has spent these shares running, and waiting for a core. */
   public void onCpu(double working, double waiting) {
-    node.fitness.onCpu(working, waiting);
+    node.replicaHealth.onCpu(working, waiting);
   }
 
   /** A leader hands over to a follower that has more of it, and is well. */
   public void setEquipment(int equipment) {
-    node.fitness.setEquipment(equipment);
+    node.replicaHealth.setEquipment(equipment);
   }
 
   /** Has the leader hand over to this replica, once, when both are settled. */
   public void askForTurn() {
-    node.fitness.askForTurn();
+    node.replicaHealth.askForTurn();
+  }
+
+  /** The time that {@link Host#setAlarm} was given has passed. */
+  public void onAlarm() {
+    feedAll();
+  }
+
+  /** If it leads, sends each follower whatever was being kept for its next heartbeat. */
+  public void feedAll() {
+    ifLeading(term(), leadership -> leadership.reserve.release());
   }
 
   /** The log has been synced, as {@link Host#onUnsynced} asked. */
@@ -205,6 +222,11 @@ public final class Raft {
   }
 
   /** Runs the action once a quorum has confirmed, after this call, that it leads in that term. */
+  public void afterConfirmation(long term, Runnable passed) {
+    ifLeading(term, leadership -> leadership.afterConfirmation(passed));
+  }
+
+  /** As {@link #afterConfirmation}, and not before its present log is committed. */
   public void afterBarrier(long term, Runnable passed) {
     ifLeading(term, leadership -> leadership.afterBarrier(passed));
   }
@@ -224,7 +246,7 @@ public final class Raft {
   /** R11, way 3. */
   public void vouch() {
     node.recall.vouch();
-    gate.vouch();
+    restartCheck.vouch();
   }
 
   /** Hands over if it leads, and never campaigns again. */
@@ -244,7 +266,7 @@ public final class Raft {
 
   /** Requests now reach a new start of the member, and no earlier start's reply will arrive. */
   public void onStarted(Member member) {
-    gate.ask();
+    restartCheck.ask();
     ifLeading(term(), leadership -> leadership.onStarted(member));
   }
 
@@ -282,19 +304,24 @@ public final class Raft {
         node.silences.onStanding(from);
         watch.onStanding(message.getStanding());
         node.recall.onStanding(from, message.getStanding());
-        gate.onStanding(from, startId, message.getStanding());
+        restartCheck.onStanding(from, startId, message.getStanding());
       }
       case WAITING -> ifLeading(message.getTerm(), leadership -> leadership.onWaiting(from));
       case COPYING -> onHeard(from);
       case APPEND -> onAppend(from, message);
-      case CANVASS -> passIf(gate.mayVoteFor(message.getCanvass().getLast()), from, message);
+      case CANVASS ->
+          passIf(restartCheck.mayVoteFor(message.getCanvass().getLast()), from, message);
       case TAKE_OVER -> {
-        node.fitness.onInvited();
+        node.replicaHealth.onInvited();
         passIf(mayCampaign(), from, message);
       }
       case APPENDED ->
           passIf(
+<<<<<<< HEAD
               gate.hasFloor() && (isKnown(from, startId) || message.getTerm() > term()),
+=======
+              restartCheck.hasFloor() && (isKnown(from, startId) || message.getTerm() > term()),
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
               from,
               message);
       case VOTE -> onVote(from, message);
@@ -326,7 +353,7 @@ public final class Raft {
 
   /** After a stall, the heartbeat that makes a trial needless may be waiting on another socket. */
   private void onVote(Member from, Message message) {
-    Runnable count = () -> passIf(gate.hasFloor(), from, message);
+    Runnable count = () -> passIf(restartCheck.hasFloor(), from, message);
     if (message.getVote().getTrial()) {
       node.host.afterInput(count);
     } else {
@@ -336,7 +363,7 @@ public final class Raft {
 
   private void sendStanding(Member to, long round) {
     var standing = node.standing().toBuilder().setRound(round);
-    standing.setRestarting(!gate.hasFloor()).setLeading(leadership() != null);
+    standing.setRestarting(!restartCheck.hasFloor()).setLeading(leadership() != null);
     standing.setDismissed(leadership() != null && !counts(to) && node.host.isRetired(to));
     node.host.reply(to, node.message().setStanding(standing).build());
   }
@@ -380,9 +407,9 @@ public final class Raft {
     }
     spareThrough = message.getAppend().getSpareThrough();
     if (message.getAppend().hasFresh()) {
-      gate.onFreshEntry(message.getAppend().getFresh());
+      restartCheck.onFreshEntry(message.getAppend().getFresh());
     }
-    if (gate.hasFloor()) {
+    if (restartCheck.hasFloor()) {
       drive(running -> running.receive(leader, paced(message)));
     } else {
       node.host.reply(
@@ -411,7 +438,7 @@ public final class Raft {
   /** The library counts a candidate's own vote even if it is no longer a voter. */
   private boolean mayCampaign() {
     Membership newest = node.membership();
-    return gate.isOpen()
+    return restartCheck.isOpen()
         && !retired
         && newest.getVotersList().contains(node.self)
         && (!newest.getSuspendedList().contains(node.self) || node.recall.covers(node.self));
@@ -435,7 +462,7 @@ public final class Raft {
     if (running != null) {
       input.accept(running);
       running.run();
-      gate.openIfCaughtUp();
+      restartCheck.openIfCaughtUp();
     }
   }
 

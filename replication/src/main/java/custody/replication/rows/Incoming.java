@@ -1,6 +1,7 @@
 package custody.replication.rows;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
@@ -12,12 +13,14 @@ import custody.replication.proto.Range;
 import custody.replication.proto.Row;
 import custody.replication.proto.Snapshot;
 import custody.replication.proto.Spans;
+import custody.replication.proto.ValuePointer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,15 +34,15 @@ public final class Incoming implements AutoCloseable {
   private static final int BATCH_BYTES = 1 << 20;
   private static final long CACHE_BYTES = 4 << 20;
 
-  @SuppressWarnings("ArrayRecordComponent") // None is changed or compared.
-  private record Write(byte[] key, byte @Nullable [] value) {}
-
   private final RowStore own;
   private final Path root;
   private final RowStore store;
   private final Rocks rocks;
-  private final List<Write> batch = new ArrayList<>();
+  private final List<Consumer<Rocks.Batch>> batch = new ArrayList<>();
   private int batchBytes;
+
+  /** Meanwhile rows come to point into old value files, which therefore must not be swept. */
+  private volatile boolean isSalvaging;
 
   /**
    * Opens what an earlier attempt left. Failing that it begins with hard links to the replica's own
@@ -59,6 +62,7 @@ public final class Incoming implements AutoCloseable {
         Salvage.link(rows(directory.damaged()), spoilt(root));
       }
     }
+    isSalvaging = Files.exists(spoilt(root));
     store = new RowStore(root, CACHE_BYTES);
     rocks = store.rocks();
   }
@@ -74,8 +78,28 @@ public final class Incoming implements AutoCloseable {
 
   /** Takes in what can be read of damaged rows. Slow. */
   public void salvage() throws IOException {
-    Salvage.consume(spoilt(root), this::write);
+    for (Path file : ValueFiles.in(spoilt(root))) {
+      Files.move(file, rows(root).resolve(file.getFileName()), ATOMIC_MOVE);
+    }
+    Durable.sync(rows(root));
+    Salvage.consume(
+        spoilt(root),
+        (key, stored) -> {
+          if (!Rocks.isLarge(key) || isReadable(stored)) {
+            add(key.length + stored.length, sink -> sink.acceptStored(key, stored));
+          }
+        });
     writeBatch();
+    isSalvaging = false;
+  }
+
+  private boolean isReadable(byte[] pointer) {
+    try {
+      var _ = rocks.values().read(ValuePointer.parseFrom(pointer));
+      return true;
+    } catch (IOException | CorruptionException _) {
+      return false;
+    }
   }
 
   /** Describes the rows from a key on, in up to so many spans. The very last has no limit. */
@@ -120,13 +144,7 @@ public final class Incoming implements AutoCloseable {
 
   public void apply(Changes changes) {
     for (Range range : changes.getEmptiedList()) {
-      rocks.survey(
-          range.getFrom(),
-          range.getLimit(),
-          (key, _) -> {
-            write(key, null);
-            return true;
-          });
+      rocks.surveyKeys(range.getFrom(), range.getLimit(), key -> write(key, null));
     }
     for (Row row : changes.getRowsList()) {
       write(row.getKey().toByteArray(), row.hasValue() ? row.getValue().toByteArray() : null);
@@ -135,8 +153,15 @@ public final class Incoming implements AutoCloseable {
   }
 
   /** Gives back the room of deleted rows, which new ones with other keys would never displace. */
-  public void compact() {
+  public void compact() throws IOException {
+    sweep();
     rocks.compact();
+  }
+
+  private void sweep() throws IOException {
+    if (!isSalvaging) {
+      store.sweep();
+    }
   }
 
   /** Makes what has arrived durable. */
@@ -166,6 +191,7 @@ public final class Incoming implements AutoCloseable {
     for (byte table : own.rocks().purgedTables()) {
       rocks.purgeDeletedFrom(table, new byte[] {(byte) (table + 1)});
     }
+    sweep();
     store.purge();
   }
 
@@ -189,15 +215,19 @@ public final class Incoming implements AutoCloseable {
   }
 
   private void write(byte[] key, byte @Nullable [] value) {
-    batch.add(new Write(key, value));
-    batchBytes += key.length + (value == null ? 0 : value.length);
+    add(key.length + (value == null ? 0 : value.length), sink -> sink.accept(key, value));
+  }
+
+  private void add(int bytes, Consumer<Rocks.Batch> write) {
+    batch.add(write);
+    batchBytes += bytes;
     if (batchBytes >= BATCH_BYTES) {
       writeBatch();
     }
   }
 
   private void writeBatch() {
-    rocks.write(batchBytes, sink -> batch.forEach(row -> sink.accept(row.key, row.value)));
+    rocks.write(batchBytes, sink -> batch.forEach(write -> write.accept(sink)));
     batch.clear();
     batchBytes = 0;
   }

@@ -5,8 +5,10 @@ import com.google.common.collect.Streams;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,7 +16,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +27,34 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ByteBufferBackingArray") // An arena allocates its chunks itself.
 final class Overlay {
-  /** A row's value, or null if the row is deleted. */
-  @SuppressWarnings("ArrayRecordComponent") // Each is a copy, and none is compared.
-  record Write(byte @Nullable [] value) {}
+  /** A row's latest write. Its value is null if the row is deleted. */
+  final class Write {
+    private final int place;
+
+    private Write(int place) {
+      this.place = place;
+    }
+
+    byte @Nullable [] value() {
+      return Overlay.this.value(place);
+    }
+
+    /** The same, but a large value is not copied. */
+    @Nullable ByteString sharedValue() {
+      if (encoder(place) instanceof Large(ByteString value)) {
+        return value;
+      }
+      byte[] copy = value();
+      return copy == null ? null : UnsafeByteOperations.unsafeWrap(copy);
+    }
+  }
+
+  private record Large(ByteString value) implements Supplier<byte[]> {
+    @Override
+    public byte[] get() {
+      return value.toByteArray();
+    }
+  }
 
   // A write is two ints, its key and its value.
   private static final int KEY_BYTES = 0;
@@ -48,6 +74,7 @@ final class Overlay {
   private final List<Supplier<byte[]>> encoders = new ArrayList<>();
   private final Arena arena;
   private int unencodedBytes;
+  private int largeBytes;
 
   Overlay(Arena arena) {
     this.arena = arena;
@@ -58,11 +85,16 @@ final class Overlay {
     return Math.addExact(arena.bytes(), unencodedBytes);
   }
 
+  /** The part of that which is in large values. */
+  int largeBytes() {
+    return largeBytes;
+  }
+
   /** Null if the row has not been written here. */
   @Nullable Write get(byte[] key) {
     Table table = tables[Byte.toUnsignedInt(key[0])];
     int write = table == null ? 0 : table.latest(key);
-    return write == 0 ? null : new Write(value(write));
+    return write == 0 ? null : new Write(write);
   }
 
   void put(byte[] key, byte[] value) {
@@ -92,6 +124,11 @@ final class Overlay {
     unencodedBytes = Math.addExact(unencodedBytes, aboutBytes);
   }
 
+  void putLarge(byte[] key, ByteString value) {
+    putLater(key, new Large(value), value.size());
+    largeBytes += value.size();
+  }
+
   void delete(byte[] key) {
     var _ = append(key, DELETED);
   }
@@ -115,7 +152,7 @@ final class Overlay {
    * were put in that order already, which the sort makes use of. Earlier deletions are given too,
    * so that what they erased is purged.
    */
-  void encode(BiConsumer<byte[], byte @Nullable []> sink) {
+  void encode(RowSink sink) {
     record Keyed(@SuppressWarnings("ArrayRecordComponent") byte[] key, int write) {}
     for (Table table : tables) {
       if (table != null) {
@@ -126,10 +163,18 @@ final class Overlay {
           if (i + 1 == sorted.length
               || field(sorted[i].write(), VALUE_BYTES) == DELETED
               || !Arrays.equals(sorted[i].key(), sorted[i + 1].key())) {
-            sink.accept(sorted[i].key(), value(sorted[i].write()));
+            give(sink, sorted[i].key(), sorted[i].write());
           }
         }
       }
+    }
+  }
+
+  private void give(RowSink sink, byte[] key, int write) {
+    if (encoder(write) instanceof Large(ByteString value)) {
+      sink.acceptLarge(key, value);
+    } else {
+      sink.accept(key, value(write));
     }
   }
 
@@ -215,11 +260,17 @@ final class Overlay {
     return copy(write, keyAt(write), field(write, KEY_BYTES));
   }
 
-  private byte @Nullable [] value(int write) {
+  private @Nullable Supplier<byte[]> encoder(int write) {
     int size = field(write, VALUE_BYTES);
-    if (size <= FIRST_ENCODER) {
-      return encoders.get(FIRST_ENCODER - size).get();
+    return size <= FIRST_ENCODER ? encoders.get(FIRST_ENCODER - size) : null;
+  }
+
+  private byte @Nullable [] value(int write) {
+    Supplier<byte[]> encoder = encoder(write);
+    if (encoder != null) {
+      return encoder.get();
     }
+    int size = field(write, VALUE_BYTES);
     return size == DELETED ? null : copy(write, keyAt(write) + field(write, KEY_BYTES), size);
   }
 

@@ -1,21 +1,25 @@
 package custody.replication.rows;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import custody.replication.Database;
 import custody.replication.disk.CorruptionException;
+import custody.replication.proto.ValuePointer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -44,6 +48,9 @@ import org.rocksdb.WriteOptions;
 /**
  * One RocksDB database without a write-ahead log: after a crash it holds the batches up to some
  * flush, each one whole. Thread-safe, even against {@link #close}.
+ *
+ * <p>For {@link Database#LARGE_VALUES} it holds pointers into {@link ValueFiles}. Callers give and
+ * get the values themselves.
  */
 final class Rocks implements AutoCloseable {
   /**
@@ -63,12 +70,20 @@ final class Rocks implements AutoCloseable {
 
   private static final int SPARE_BATCH_BYTES = 4 << 10;
 
+  private static final byte[] FIRST_LARGE = {Database.LARGE_VALUES};
+  private static final byte[] AFTER_LARGE = {Database.LARGE_VALUES + 1};
+
   private interface Call<T extends @Nullable Object> {
-    T call() throws RocksDBException;
+    T call() throws RocksDBException, IOException;
   }
 
-  private interface Action {
-    void run() throws RocksDBException;
+  interface Action {
+    void run() throws RocksDBException, IOException;
+  }
+
+  private interface StoredRowVisitor {
+    /** Takes a row as RocksDB has it, and returns whether to go on. */
+    boolean visit(byte[] key, byte[] stored) throws RocksDBException, IOException;
   }
 
   private final List<AbstractNativeReference> owned = new ArrayList<>();
@@ -83,7 +98,12 @@ final class Rocks implements AutoCloseable {
   private final CompactRangeOptions mergeLevels;
   private final CompactRangeOptions rewriteAll;
   private final RocksDB db;
+  private final ValueFiles values;
+  private final Sweeper sweeper;
   private boolean closed;
+
+  /** How many large values have been put or deleted, from 1. Guarded by the watchers' lock. */
+  private long valueChanges = 1;
 
   Rocks(Path directory, long cacheBytes, Consumer<CorruptionException> onDamage)
       throws IOException {
@@ -102,6 +122,8 @@ final class Rocks implements AutoCloseable {
     String path = nativePath(directory.toAbsolutePath().toString());
     this.directory = directory;
     this.onDamage = onDamage;
+    values = new ValueFiles(directory);
+    sweeper = new Sweeper(this, values);
     unlogged = own(new WriteOptions().setDisableWAL(true));
     uncached = own(new ReadOptions().setFillCache(false));
     // setCanceled makes the flag. A compaction that began without one cannot be cancelled.
@@ -130,7 +152,42 @@ final class Rocks implements AutoCloseable {
   }
 
   byte @Nullable [] get(byte[] key) {
-    return this.<byte @Nullable []>call(() -> db.get(key));
+    return this.<byte @Nullable []>call(() -> valueOf(key, db.get(key)));
+  }
+
+  ValueFiles values() {
+    return values;
+  }
+
+  static boolean isLarge(byte[] key) {
+    return key[0] == Database.LARGE_VALUES;
+  }
+
+  /**
+   * Follows a pointer. The row may have changed since that was read, and its old value been erased.
+   * This then gives what the row has now.
+   */
+  private byte @Nullable [] valueOf(byte[] key, byte @Nullable [] stored)
+      throws RocksDBException, IOException {
+    if (stored == null || !isLarge(key)) {
+      return stored;
+    }
+    try {
+      return values.read(ValuePointer.parseFrom(stored));
+    } catch (CorruptionException e) {
+      byte[] present = db.get(key);
+      if (Arrays.equals(present, stored)) {
+        throw e;
+      }
+      return valueOf(key, present);
+    }
+  }
+
+  private StoredRowVisitor withValues(BiPredicate<byte[], byte[]> visitor) {
+    return (key, stored) -> {
+      byte[] value = valueOf(key, stored);
+      return value == null || visitor.test(key, value);
+    };
   }
 
   /** Null if it is closed. One by one, since RocksDB's multiGet takes a failed read for no row. */
@@ -140,11 +197,11 @@ final class Rocks implements AutoCloseable {
       return closed
           ? null
           : call(() -> {
-            var values = new ArrayList<byte @Nullable []>(keys.size());
+            var rows = new ArrayList<byte @Nullable []>(keys.size());
             for (byte[] key : keys) {
-              values.add(db.get(key));
+              rows.add(valueOf(key, db.get(key)));
             }
-            return values;
+            return rows;
           });
     } finally {
       open.readLock().unlock();
@@ -153,7 +210,7 @@ final class Rocks implements AutoCloseable {
 
   /** Visits the rows from one key up to, but not including, another, until told to stop. */
   void scan(byte[] from, byte @Nullable [] limit, BiPredicate<byte[], byte[]> visitor) {
-    run(() -> scan(null, from, limit, visitor));
+    run(() -> scan(null, from, limit, withValues(visitor)));
   }
 
   /**
@@ -161,6 +218,21 @@ final class Rocks implements AutoCloseable {
    * damage that it finds: a replica that gave up its data then might be giving up the last.
    */
   void survey(ByteString from, ByteString limit, BiPredicate<byte[], byte[]> visitor) {
+    surveyStored(from, limit, withValues(visitor));
+  }
+
+  /** The same, but it reads no large value. */
+  void surveyKeys(ByteString from, ByteString limit, Consumer<byte[]> visitor) {
+    surveyStored(
+        from,
+        limit,
+        (key, _) -> {
+          visitor.accept(key);
+          return true;
+        });
+  }
+
+  private void surveyStored(ByteString from, ByteString limit, StoredRowVisitor visitor) {
     var _ =
         call(
             () -> {
@@ -175,7 +247,8 @@ final class Rocks implements AutoCloseable {
   }
 
   byte @Nullable [] surveyOne(ByteString key) {
-    return this.<byte @Nullable []>call(() -> db.get(uncached, key.toByteArray()), _ -> {});
+    byte[] plain = key.toByteArray();
+    return this.<byte @Nullable []>call(() -> valueOf(plain, db.get(uncached, plain)), _ -> {});
   }
 
   WrittenKeys watchWrites() {
@@ -191,11 +264,11 @@ final class Rocks implements AutoCloseable {
     }
 
     byte @Nullable [] get(byte[] key) {
-      return Rocks.this.<byte @Nullable []>call(() -> db.get(options, key));
+      return Rocks.this.<byte @Nullable []>call(() -> valueOf(key, db.get(options, key)));
     }
 
     void scan(byte[] from, byte @Nullable [] limit, BiPredicate<byte[], byte[]> visitor) {
-      run(() -> Rocks.this.scan(options, from, limit, visitor));
+      run(() -> Rocks.this.scan(options, from, limit, withValues(visitor)));
     }
   }
 
@@ -217,16 +290,13 @@ final class Rocks implements AutoCloseable {
   }
 
   private void scan(
-      @Nullable ReadOptions like,
-      byte[] from,
-      byte @Nullable [] limit,
-      BiPredicate<byte[], byte[]> visitor)
-      throws RocksDBException {
+      @Nullable ReadOptions like, byte[] from, byte @Nullable [] limit, StoredRowVisitor visitor)
+      throws RocksDBException, IOException {
     try (var bound = limit == null ? null : new Slice(limit);
         var options = like == null ? new ReadOptions() : new ReadOptions(like);
         var rows = db.newIterator(bound == null ? options : options.setIterateUpperBound(bound))) {
       rows.seek(from);
-      while (rows.isValid() && visitor.test(rows.key(), rows.value())) {
+      while (rows.isValid() && visitor.visit(rows.key(), rows.value())) {
         rows.next();
       }
       rows.status();
@@ -234,36 +304,64 @@ final class Rocks implements AutoCloseable {
   }
 
   /** Writes atomically the rows, of about this size, that the source gives. Null deletes. */
-  void write(int bytes, Consumer<BiConsumer<byte[], byte @Nullable []>> source) {
+  void write(int bytes, Consumer<Batch> source) {
     synchronized (watchers) {
-      writeWatched(bytes, source);
+      try (var writes = new WriteBatch(bytes + SPARE_BATCH_BYTES)) {
+        var batch = new Batch(writes);
+        source.accept(batch);
+        run(() -> {
+          // RocksDB may flush a pointer at any time.
+          values.sync();
+          db.write(unlogged, writes);
+        });
+        Arrays.stream(batch.deleted).filter(Objects::nonNull).forEach(erasures::onDeleted);
+      }
     }
   }
 
-  private void writeWatched(int bytes, Consumer<BiConsumer<byte[], byte @Nullable []>> source) {
-    var deleted = new Erasures.Span[256];
-    WrittenKeys[] watching = watchers.toArray(WrittenKeys[]::new);
-    try (var batch = new WriteBatch(bytes + SPARE_BATCH_BYTES)) {
-      source.accept((key, value) -> {
-        for (WrittenKeys watcher : watching) {
-          watcher.add(key);
-        }
-        try {
-          if (value == null) {
-            batch.delete(key);
-            int table = Byte.toUnsignedInt(key[0]);
-            var span = new Erasures.Span(key, key);
-            deleted[table] = deleted[table] == null ? span : deleted[table].join(span);
-          } else {
-            batch.put(key, value);
-          }
-        } catch (RocksDBException e) {
-          throw translate(e, onDamage);
-        }
-      });
-      run(() -> db.write(unlogged, batch));
+  /** Gathers the rows of one write. */
+  final class Batch implements RowSink {
+    private final WriteBatch writes;
+    private final Erasures.Span[] deleted = new Erasures.Span[256];
+    private final WrittenKeys[] watching = watchers.toArray(WrittenKeys[]::new);
+
+    private Batch(WriteBatch writes) {
+      this.writes = writes;
     }
-    Arrays.stream(deleted).filter(Objects::nonNull).forEach(erasures::onDeleted);
+
+    @Override
+    public void accept(byte[] key, byte @Nullable [] value) {
+      if (value != null && isLarge(key)) {
+        acceptLarge(key, UnsafeByteOperations.unsafeWrap(value));
+      } else {
+        acceptStored(key, value);
+      }
+    }
+
+    @Override
+    public void acceptLarge(byte[] key, ByteString value) {
+      acceptStored(key, call(() -> values.add(value)).toByteArray());
+    }
+
+    /** Takes a row as RocksDB is to have it, which for a large value is its pointer. */
+    void acceptStored(byte[] key, byte @Nullable [] stored) {
+      for (WrittenKeys watcher : watching) {
+        watcher.add(key);
+      }
+      valueChanges += isLarge(key) ? 1 : 0;
+      try {
+        if (stored == null) {
+          writes.delete(key);
+          int table = Byte.toUnsignedInt(key[0]);
+          var span = new Erasures.Span(key, key);
+          deleted[table] = deleted[table] == null ? span : deleted[table].join(span);
+        } else {
+          writes.put(key, stored);
+        }
+      } catch (RocksDBException e) {
+        throw translate(e, onDamage);
+      }
+    }
   }
 
   /** Makes every earlier write durable, unless a newer database has taken this one's place. */
@@ -289,12 +387,70 @@ final class Rocks implements AutoCloseable {
   /** Rewrites the files that may hold values which have been deleted from those tables. */
   void purge() {
     var spans = erasures.take();
-    // A snapshot from before those deletions would keep their values, so this waits for its end.
-    var _ = atSnapshot(_ -> true);
+    // A snapshot from before those deletions would keep their values.
+    awaitSnapshots();
     for (Erasures.Span span : spans) {
       run(() ->
           db.compactRange(db.getDefaultColumnFamily(), span.first(), span.last(), rewriteAll));
     }
+  }
+
+  /** Waits for the end of any snapshot or checkpoint that has begun. */
+  void awaitSnapshots() {
+    var _ = atSnapshot(_ -> true);
+  }
+
+  /** Erases from the value files what no row points to. Slow. */
+  Duration sweep(Duration longest) throws IOException {
+    synchronized (sweeper) {
+      return sweeper.sweep(longest);
+    }
+  }
+
+  /**
+   * Waits for any write, and has later values appended to a new file. Returns a number that rises
+   * whenever a large value is put or deleted.
+   */
+  long finishValueFile() {
+    synchronized (watchers) {
+      run(values::finishFile);
+      return valueChanges;
+    }
+  }
+
+  void forEachPointer(Consumer<ValuePointer> visitor) {
+    StoredRowVisitor parsing =
+        (_, stored) -> {
+          visitor.accept(ValuePointer.parseFrom(stored));
+          return true;
+        };
+    run(() -> scan(uncached, FIRST_LARGE, AFTER_LARGE, parsing));
+  }
+
+  /**
+   * Checks about so many bytes of large values after a key. Returns the last key, if more follow.
+   */
+  byte[] verifyValues(byte[] after, long bytes) {
+    var checker =
+        new BiPredicate<byte[], byte[]>() {
+          long left = bytes;
+          byte[] last = {};
+
+          @Override
+          public boolean test(byte[] key, byte[] value) {
+            left -= value.length;
+            last = left > 0 ? last : key;
+            return left > 0;
+          }
+        };
+    byte[] from = after.length == 0 ? FIRST_LARGE : Arrays.copyOf(after, after.length + 1);
+    run(() -> scan(uncached, from, AFTER_LARGE, withValues(checker)));
+    return checker.last;
+  }
+
+  /** Runs work on the directory's files, which another database may have once this is closed. */
+  void whileOpen(Action action) {
+    run(action);
   }
 
   /** Merges every level into the last, so that deleted rows leave the files. Slow. */
@@ -304,19 +460,33 @@ final class Rocks implements AutoCloseable {
 
   /** Makes a database of hard links to this one's files. */
   void checkpoint(Path target) {
-    run(() -> {
-      try (var checkpoint = Checkpoint.create(db)) {
-        checkpoint.createCheckpoint(target.toAbsolutePath().toString());
-      }
-    });
+    snapshotting.lock();
+    try {
+      run(() -> {
+        try (var checkpoint = Checkpoint.create(db)) {
+          checkpoint.createCheckpoint(target.toAbsolutePath().toString());
+        }
+        ValueFiles.link(directory, target);
+      });
+    } finally {
+      snapshotting.unlock();
+    }
   }
 
-  long fileBytes() {
-    return call(() -> db.getLongProperty("rocksdb.total-sst-files-size"));
+  /** Whether {@link #verify()} would read no more than this. It reads no hole of a value file. */
+  boolean hasAtMost(long bytes) {
+    return call(() -> {
+      var left = new AtomicLong(bytes - db.getLongProperty("rocksdb.total-sst-files-size"));
+      StoredRowVisitor counting =
+          (_, stored) -> left.addAndGet(-ValueFiles.sizeOf(ValuePointer.parseFrom(stored))) >= 0;
+      scan(uncached, FIRST_LARGE, AFTER_LARGE, counting);
+      return left.get() >= 0;
+    });
   }
 
   void verify() {
     run(db::verifyChecksum);
+    var _ = verifyValues(new byte[0], Long.MAX_VALUE);
   }
 
   List<Path> tables() {
@@ -345,6 +515,7 @@ final class Rocks implements AutoCloseable {
       try {
         closed = true;
         release();
+        values.close();
       } finally {
         open.writeLock().unlock();
       }
@@ -416,6 +587,11 @@ final class Rocks implements AutoCloseable {
       return call.call();
     } catch (RocksDBException e) {
       throw translate(e, listener);
+    } catch (CorruptionException e) {
+      listener.accept(e);
+      throw e;
+    } catch (IOException e) {
+      throw new UncheckedIOException(directory + ": " + e.getMessage(), e);
     } finally {
       open.readLock().unlock();
     }

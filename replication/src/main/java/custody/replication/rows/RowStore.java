@@ -2,7 +2,11 @@ package custody.replication.rows;
 
 import custody.replication.disk.CorruptionException;
 import custody.replication.disk.Durable;
+<<<<<<< HEAD
 import custody.replication.disk.FileAge;
+=======
+import custody.replication.disk.SegmentLog;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.replication.proto.Snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,21 +20,32 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The rows' directories: the live database, and one that is about to replace it. */
 public final class RowStore implements AutoCloseable {
   /** Bigger databases are checked in the background, to keep restarts quick. */
   private static final long VERIFY_AT_START_BYTES = 256 << 20;
 
+  private static final long CHECKED_AT_ONCE_BYTES = 32 << 20;
+
   private final Path live;
   private final Path next;
   private final Path scratch;
   private final Path purged;
+<<<<<<< HEAD
   private volatile FileAge purgedAge;
+=======
+
+  /** Holds the key of the large value that was checked last, or nothing if they all have been. */
+  private final Path checked;
+
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private final long cacheBytes;
   private final AtomicInteger scratchNames = new AtomicInteger();
   private volatile Rocks rocks;
   private volatile Consumer<CorruptionException> onDamage = _ -> {};
+  private @Nullable SegmentLog log;
   private boolean closed;
 
   public RowStore(Path directory, long cacheBytes) throws IOException {
@@ -38,16 +53,19 @@ public final class RowStore implements AutoCloseable {
     next = directory.resolve("rows.next");
     scratch = directory.resolve("scratch");
     purged = directory.resolve("purged");
+    checked = directory.resolve("checked");
     this.cacheBytes = cacheBytes;
     Durable.delete(scratch);
     Durable.createDirectory(scratch);
-    if (!Files.exists(purged)) {
-      Files.createFile(purged);
+    for (Path file : List.of(purged, checked)) {
+      if (!Files.exists(file)) {
+        Files.createFile(file);
+      }
     }
     purgedAge = new FileAge(purged);
     rocks = open();
     try {
-      if (rocks.fileBytes() <= VERIFY_AT_START_BYTES) {
+      if (rocks.hasAtMost(VERIFY_AT_START_BYTES)) {
         rocks.verify();
       }
     } catch (RuntimeException e) {
@@ -59,6 +77,12 @@ public final class RowStore implements AutoCloseable {
   /** Tells the listener of damage to the live rows, whoever finds it and whatever they then do. */
   public void onDamage(Consumer<CorruptionException> listener) {
     onDamage = listener;
+  }
+
+  /** Lets large values stay in the files of this log, whose entries the rows are made from. */
+  public synchronized void shareFilesWith(SegmentLog shared) {
+    log = shared;
+    rocks.values().shareWith(shared);
   }
 
   /** How far the stored rows have got. */
@@ -171,6 +195,19 @@ public final class RowStore implements AutoCloseable {
     }
   }
 
+  /**
+   * Checks the next few large values, unless the last pass over them ended after that time. Returns
+   * how many bytes it may have read.
+   */
+  public long checkValues(Instant time) throws IOException {
+    byte[] after = Files.readAllBytes(checked);
+    if (after.length == 0 && Files.getLastModifiedTime(checked).toInstant().isAfter(time)) {
+      return 0;
+    }
+    unlessReplaced(it -> Durable.replace(checked, it.verifyValues(after, CHECKED_AT_ONCE_BYTES)));
+    return CHECKED_AT_ONCE_BYTES;
+  }
+
   /** Replaces the rows with a complete copy. A crash leaves one or the other. */
   public synchronized void adopt(Path copy, Instant copyPurged) throws IOException {
     if (!closed) {
@@ -193,12 +230,38 @@ public final class RowStore implements AutoCloseable {
 
   /** Removes from the files what has been deleted from the tables that asked for it. Slow. */
   public void purge() throws IOException {
-    Rocks purging = rocks;
-    try {
+    unlessReplaced(purging -> {
       purging.purge();
       onPurged(purging);
-    } catch (RuntimeException e) {
-      if (isLive(purging)) {
+    });
+  }
+
+  /** Erases the large values that no row has, and all else from the segments that the log left. */
+  void sweep() throws IOException {
+    sweep(Duration.ZERO, _ -> {});
+  }
+
+  /**
+   * The same, beside a log that is in use.
+   *
+   * @param longest the most time over which it spreads its steps, to let the log's syncs pass
+   * @param period is told how long after this sweep's start the next is worth its cost
+   */
+  public void sweep(Duration longest, Consumer<Duration> period) throws IOException {
+    unlessReplaced(rows -> period.accept(rows.sweep(longest)));
+  }
+
+  private interface Work {
+    void on(Rocks rows) throws IOException;
+  }
+
+  /** A failure is no fault if the rows have been closed or replaced meanwhile. */
+  private void unlessReplaced(Work work) throws IOException {
+    Rocks present = rocks;
+    try {
+      work.on(present);
+    } catch (IOException | RuntimeException e) {
+      if (isLive(present)) {
         throw e;
       }
     }
@@ -227,6 +290,8 @@ public final class RowStore implements AutoCloseable {
       Durable.rename(next, live);
     }
     Durable.createDirectory(live);
-    return new Rocks(live, cacheBytes, damage -> onDamage.accept(damage));
+    var opened = new Rocks(live, cacheBytes, damage -> onDamage.accept(damage));
+    opened.values().shareWith(log);
+    return opened;
   }
 }

@@ -26,12 +26,13 @@ final class Salvage {
 
   private Salvage() {}
 
-  /** Links the tables of a database, if there is one, into a directory. */
+  /** Links the tables and value files of a database, if there is one, into a directory. */
   static void link(Path database, Path directory) throws IOException {
     Durable.createDirectory(directory);
     for (Path table : tablesIn(database)) {
       Files.createLink(directory.resolve(table.getFileName()), table);
     }
+    ValueFiles.link(database, directory);
   }
 
   /**

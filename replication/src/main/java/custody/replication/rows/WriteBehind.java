@@ -52,6 +52,12 @@ public final class WriteBehind implements Database {
    */
   private static final int BATCH_BYTES = 9 << 20;
 
+  /**
+   * Large values stay on the heap until their batch is stored. The collector would copy a bigger
+   * batch's into the old generation, which a drain then fills every few seconds.
+   */
+  private static final int LARGE_BYTES = 6 << 20;
+
   private static final int AHEAD_BYTES = 3 << 20;
   private static final int SMALL_ROW_BYTES = 200;
 
@@ -68,6 +74,7 @@ public final class WriteBehind implements Database {
   private CompletableFuture<?> written = CompletableFuture.completedFuture(true);
   private final Snapshot.Builder applied;
   private final List<Runnable> heldBack = new ArrayList<>();
+  private int batchBytes = BATCH_BYTES;
   private boolean applying;
   private long handedOverIndex;
   private final AtomicLong batchesWritten = new AtomicLong();
@@ -85,6 +92,10 @@ public final class WriteBehind implements Database {
     return row == null ? Snapshot.getDefaultInstance() : parse(row, Snapshot.parser());
   }
 
+  boolean isGrowing(byte table) {
+    return growingTables.get(Byte.toUnsignedInt(table));
+  }
+
   public long appliedIndex() {
     return applied.getPositionOrBuilder().getIndex();
   }
@@ -94,13 +105,16 @@ public final class WriteBehind implements Database {
     checkArgument(record.getIndex() == appliedIndex() + 1, "a gap before %s", record.getIndex());
     checkState(!applying, "an earlier entry failed half way");
     applying = true;
+    rocks.values().onEntry(record);
     entry.run();
     applying = false;
     applied.getPositionBuilder().setTerm(record.getTerm()).setIndex(record.getIndex());
     if (record.hasMembership()) {
       applied.setMembership(record.getMembership());
     }
-    if (changing.bytes() >= BATCH_BYTES || written.isCompletedExceptionally()) {
+    if (changing.bytes() >= batchBytes
+        || (changing.largeBytes() >= LARGE_BYTES && written.isDone())
+        || written.isCompletedExceptionally()) {
       handOver();
     } else if (growing.bytes() >= (written.isDone() ? AHEAD_BYTES : BATCH_BYTES)) {
       write(List.of(growing), null);
@@ -148,6 +162,11 @@ public final class WriteBehind implements Database {
 
   private record Stored(Rocks.View rocks) implements RowReader {
     @Override
+    public @Nullable ByteString getLarge(ByteString key) {
+      return wrap(rocks.get(key.toByteArray()));
+    }
+
+    @Override
     public <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser) {
       byte[] row = rocks.get(key.toByteArray());
       return row == null ? null : parse(row, parser);
@@ -165,6 +184,16 @@ public final class WriteBehind implements Database {
   public <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser) {
     byte[] row = read(key.toByteArray());
     return row == null ? null : parse(row, parser);
+  }
+
+  @Override
+  public @Nullable ByteString getLarge(ByteString key) {
+    Overlay.Write recent = recent(key.toByteArray());
+    return recent == null ? wrap(rocks.get(key.toByteArray())) : recent.sharedValue();
+  }
+
+  private static @Nullable ByteString wrap(byte @Nullable [] value) {
+    return value == null ? null : UnsafeByteOperations.unsafeWrap(value);
   }
 
   @Override
@@ -198,6 +227,12 @@ public final class WriteBehind implements Database {
   }
 
   @Override
+  public void putLarge(ByteString key, ByteString value) {
+    checkArgument(key.byteAt(0) == LARGE_VALUES, "a large value must be in its own table");
+    toWrite(key).putLarge(key.toByteArray(), value);
+  }
+
+  @Override
   public void delete(ByteString key) {
     toWrite(key).delete(key.toByteArray());
   }
@@ -215,6 +250,11 @@ public final class WriteBehind implements Database {
   @Override
   public void holdBack(Runnable writer) {
     heldBack.add(writer);
+  }
+
+  @Override
+  public void allowUnwritten(int bytes) {
+    batchBytes = Math.max(BATCH_BYTES, bytes);
   }
 
   @Override

@@ -268,6 +268,31 @@ class SegmentLogTest {
   }
 
   @Test
+  void zerosAreWrittenAheadOnlyWhileBatchesAreSmall(@TempDir Path directory) throws IOException {
+    try (var log = new SegmentLog(directory, START)) {
+      Path file = directory.resolve(FIRST);
+      syncEntry(log, 1000);
+      assertThat(Files.size(file) - log.bytes()).isGreaterThan(100_000);
+
+      for (int i = 0; i < 3; i++) {
+        syncEntry(log, 300_000);
+        syncEntry(log, 1000);
+        assertThat(Files.size(file) - log.bytes()).isLessThan(100);
+      }
+
+      for (int i = 0; i < 10; i++) {
+        syncEntry(log, 30_000);
+      }
+      assertThat(Files.size(file) - log.bytes()).isGreaterThan(100_000);
+    }
+  }
+
+  private static void syncEntry(SegmentLog log, int bytes) {
+    log.append(record(log.last().getIndex() + 1, 1, bytes));
+    log.sync();
+  }
+
+  @Test
   void aFailedWriteIsNotCountedAsSynced(@TempDir Path directory) throws IOException {
     var log = new SegmentLog(directory, START);
     log.append(record(1, 1, 10));

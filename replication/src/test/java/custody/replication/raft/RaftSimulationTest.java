@@ -38,6 +38,8 @@ class RaftSimulationTest {
     assertThat(seen)
         .contains(
             "copy", "fresh entry", "gap", "handover", "ill leader", "read", "wipe", "rollback");
+    assertThat(seen).contains("confirmation");
+    assertThat(size > 3 || seen.contains("late follower")).isTrue();
     assertThat(size > 3 || seen.contains("commit known first to a follower")).isTrue();
     assertThat(seen.contains("change")).isEqualTo(changesMembers);
     assertThat(seen.contains("loss during a change")).isEqualTo(changesMembers);
@@ -156,6 +158,8 @@ class RaftSimulationTest {
         case 5 -> run.read(() -> world.seen.add("read"));
         case 6 -> run.link(any(world.runs()));
         case 7 -> run.finishCopy();
+        case 9 -> run.confirm(() -> world.seen.add("confirmation"));
+        case 10 -> run.ring();
         default -> deliver();
       }
     }

@@ -187,8 +187,12 @@ class RaftTest {
   }
 
   @Test
-  void followersLearnOfACommitWithoutWaitingForAHeartbeat() {
-    world.awaitLeader().propose();
+  void aMajorityLearnsOfACommitWithoutWaitingForAHeartbeatAndTheRestOnDemand() {
+    Run leader = world.awaitLeader();
+    leader.propose();
+    world.settle();
+    assertThat(world.runs()).filteredOn(run -> run.appliedIndex() == 2).hasSizeGreaterThan(1);
+    leader.raft.feedAll();
     world.settle();
     assertThat(world.runs()).allMatch(run -> run.appliedIndex() == 2);
   }

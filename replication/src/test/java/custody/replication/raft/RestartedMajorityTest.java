@@ -115,6 +115,72 @@ class RestartedMajorityTest {
   }
 
   @Test
+  void aLeaderOfTermsThatTheVouchedReplicasHaveForgottenHasAnEarlierTermThanTheirs() {
+    Run frozen = vouchBehindALaterLeader(5);
+
+    others.forEach(it -> assertThat(world.run(it).raft.term()).isGreaterThan(frozen.raft.term()));
+  }
+
+  /** The big number is as if that backup had been vouched for before. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 5, 1_000_000})
+  void itMustBeElectedAgainHoweverManyTermsTheyForgot(int terms) {
+    Run frozen = vouchBehindALaterLeader(terms);
+    long frozenTerm = frozen.raft.term();
+
+    world.cut = packet -> !packet.from().equals(frozen) && !packet.to().equals(frozen);
+    world.write();
+
+    assertThat(world.committed.getLast().getTerm()).isGreaterThan(frozenTerm);
+  }
+
+  private Run vouchBehindALaterLeader(int terms) {
+    Run frozen = restoreBehindALaterLeader(terms);
+    others.forEach(number -> world.run(number).raft.vouch());
+    return frozen;
+  }
+
+  /**
+   * Returns a leader that was elected so many terms after the backup, and is still cut off. The
+   * other two have been restored.
+   */
+  private Run restoreBehindALaterLeader(int terms) {
+    world.write();
+    List<MemoryStore> backups = others.stream().map(it -> world.disk(it).durablePart()).toList();
+    world.isolate(leader.number);
+    // Its log is now the longest, so it wins the next election.
+    leader.propose();
+    world.settle();
+    world.runs().forEach(run -> world.crash(run.number));
+    world.heal();
+    MemoryStore disk = world.disk(leader.number);
+    disk.save(disk.state().toBuilder().setTerm(term + terms).build());
+    Run frozen = world.start(leader.number);
+    others.forEach(world::start);
+    assertThat(world.awaitLeader()).isSameAs(frozen);
+
+    world.isolate(frozen.number);
+    for (int i = 0; i < others.size(); i++) {
+      world.replaceDisk(others.get(i), backups.get(i));
+      world.start(others.get(i));
+    }
+    return frozen;
+  }
+
+  @Test
+  void aFrozenLeaderCommitsNothingWithARestoredReplicaThatWasNotVouchedFor() {
+    Run frozen = restoreBehindALaterLeader(1_000_000);
+    long frozenTerm = frozen.raft.term();
+    Run vouched = world.run(others.getFirst());
+    vouched.raft.vouch();
+
+    world.cut = packet -> List.of(packet.from(), packet.to()).containsAll(List.of(frozen, vouched));
+    world.write();
+
+    assertThat(world.committed.getLast().getTerm()).isGreaterThan(frozenTerm);
+  }
+
+  @Test
   void followersThatRestartInTurnCauseNoElection() {
     for (int number : others) {
       world.crash(number);

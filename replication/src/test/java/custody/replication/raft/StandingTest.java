@@ -362,18 +362,18 @@ class StandingTest {
   @Test
   void aRemovedReplicaFindsOutThoughAllThatItKnewHaveGone() {
     world.crash(c.number);
-    Set<Member> heirs = World.members(IntStream.of(4, 5, 6));
+    Set<Member> transferPolicy = World.members(IntStream.of(4, 5, 6));
     IntStream.of(4, 5, 6).forEach(world::start);
     for (int i = 0;
-        i < LONG && !heirs.equals(Set.copyOf(world.membership().getVotersList()));
+        i < LONG && !transferPolicy.equals(Set.copyOf(world.membership().getVotersList()));
         i++) {
-      world.awaitLeader().raft.changeMembers(heirs, new CompletableFuture<>());
+      world.awaitLeader().raft.changeMembers(transferPolicy, new CompletableFuture<>());
       world.pass(ELECTION_TICKS);
     }
-    checkState(heirs.equals(Set.copyOf(world.membership().getVotersList())));
+    checkState(transferPolicy.equals(Set.copyOf(world.membership().getVotersList())));
     world.crash(a.number);
     world.crash(b.number);
-    world.listed = heirs;
+    world.listed = transferPolicy;
     world.retired = Set.of(a.self, b.self, c.self);
 
     Run removed = world.start(c.number);

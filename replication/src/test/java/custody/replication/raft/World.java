@@ -12,6 +12,7 @@ import custody.replication.proto.Membership;
 import custody.replication.proto.Message;
 import custody.replication.proto.Position;
 import custody.replication.proto.Snapshot;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -64,6 +65,8 @@ final class World {
   /** Whether a sync may be left for later, so that other events, and crashes, come before it. */
   boolean syncsLag;
 
+  boolean syncsHang;
+
   /** Whether a replica that needs a copy first gives up its log and rows. */
   Predicate<Run> drops = _ -> false;
 
@@ -81,6 +84,7 @@ final class World {
   private final IntFunction<Application> applications;
   private int proposals;
   private long starts;
+  private long alarms;
 
   World(long seed, int size) {
     this(seed, size, SUSPEND_TICKS);
@@ -268,11 +272,15 @@ final class World {
 
   void settle() {
     runs().forEach(Run::sync);
+    runs().stream().filter(_ -> packets.isEmpty()).forEach(Run::ring);
     for (int delivered = 0; !packets.isEmpty(); delivered++) {
       assertThat(delivered).as("messages before the group falls quiet").isLessThan(100_000);
       deliver(packets.removeFirst());
       if (packets.isEmpty()) {
         runs().forEach(Run::sync);
+      }
+      if (packets.isEmpty()) {
+        runs().forEach(Run::ring);
       }
     }
   }
@@ -363,6 +371,9 @@ final class World {
     private final Queue<Runnable> afterInput = new ArrayDeque<>();
     private boolean hasBacklog;
 
+    /** Tells each alarm from the others, and is 0 while none is set. */
+    long alarm;
+
     Run(int number) {
       this.number = number;
       self = members(IntStream.of(number)).iterator().next();
@@ -393,7 +404,7 @@ final class World {
     }
 
     void sync() {
-      if (unsynced) {
+      if (unsynced && !syncsHang) {
         unsynced = false;
         disk.sync();
         raft.onSynced();
@@ -417,6 +428,25 @@ final class World {
       afterInput.add(action);
     }
 
+    /** An alarm rings within a tick, but later than a prompt network delivers. */
+    void ring() {
+      if (alarm != 0) {
+        alarm = 0;
+        seen.add("late follower");
+        raft.onAlarm();
+      }
+    }
+
+    @Override
+    public void setAlarm(Duration delay) {
+      alarm = ++alarms;
+    }
+
+    @Override
+    public void cancelAlarm() {
+      alarm = 0;
+    }
+
     @Override
     public void onUnsynced() {
       unsynced = true;
@@ -434,6 +464,17 @@ final class World {
           () -> {
             assertThat(appliedIndex()).as("no read is stale").isGreaterThanOrEqualTo(known);
             answered.run();
+          });
+    }
+
+    void confirm(Runnable confirmed) {
+      long term = leadingTerm;
+      long newestTerm = committed.isEmpty() ? 0 : committed.getLast().getTerm();
+      raft.afterConfirmation(
+          term,
+          () -> {
+            assertThat(newestTerm).as("no later leader has committed").isLessThanOrEqualTo(term);
+            confirmed.run();
           });
     }
 

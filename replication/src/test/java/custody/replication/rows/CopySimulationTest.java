@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import custody.replication.Database;
 import custody.replication.disk.DataDirectory;
 import custody.replication.disk.Durable;
 import custody.replication.proto.Changes;
@@ -267,10 +268,14 @@ class CopySimulationTest {
             int version = random.nextInt(4);
             byte[] value = new byte[version * version * (number % 7 == 0 ? 8000 : 1500)];
             new Random(number).nextBytes(value);
+            var largeKey =
+                ByteString.copyFromUtf8("%c%d".formatted(Database.LARGE_VALUES, number % 20));
             if (version == 3) {
               rows.delete(key);
+              rows.delete(largeKey);
             } else {
               rows.put(key, value);
+              rows.putLarge(largeKey, ByteString.copyFrom(value));
             }
           }
         });

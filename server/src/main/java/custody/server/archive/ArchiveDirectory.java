@@ -2,39 +2,29 @@ package custody.server.archive;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.io.BaseEncoding;
 import com.google.protobuf.ByteString;
-import custody.api.ListPaymentsReply;
-import custody.api.Payment;
 import custody.core.log.ArchiveFile;
-import custody.lineage.Hashes;
 import custody.replication.disk.Durable;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import java.util.zip.ZipOutputStream;
 
 /**
- * One shard's archive: zip files with an entry for each block. A file's name comes from its
- * contents, so neither a deposed leader nor another sink can put other payments in its place. Every
- * method blocks.
+ * One shard's archive in a directory: zip files with an entry for each block.
  *
  * @param holdsLog whether the root also has the off-site log, and so must have the shard's folder
  */
-record ArchiveDirectory(Path root, String shard, boolean holdsLog) {
-  /** A few hundred full files. */
-  private static final long FOLDER_PAYMENTS = 100_000_000;
-
-  /** Above any block, so that a damaged one cannot fill the heap. */
-  private static final int MAX_BLOCK_BYTES = 8 << 20;
+record ArchiveDirectory(Path root, String shard, boolean holdsLog) implements ArchiveStore {
 
   Path pathOf(ArchiveFile file) {
+<<<<<<< HEAD
     List<ByteString> hashes = file.getBlocksList().stream().map(it -> it.getHash()).toList();
     byte[] hash = Hashes.sha256(ByteString.copyFrom(hashes)).substring(0, 8).toByteArray();
     String hex = BaseEncoding.base16().lowerCase().encode(hash);
@@ -45,9 +35,18 @@ record ArchiveDirectory(Path root, String shard, boolean holdsLog) {
         shard,
         digits(file.getFirst() / FOLDER_PAYMENTS * FOLDER_PAYMENTS),
         String.join("-", digits(file.getFirst()), digits(file.getLast()), hex) + ".zip");
+=======
+    return root.resolve(shard, ArchiveNames.of(file) + ".zip");
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
-  void write(ArchiveFile file, List<ByteString> blocks) throws IOException {
+  @Override
+  public String whereIs(ArchiveFile file) {
+    return pathOf(file).toString();
+  }
+
+  @Override
+  public void write(ArchiveFile file, List<ByteString> blocks) throws IOException {
     // A file that is written under a mount point is hidden once the storage is back.
     Path mounted = holdsLog ? root.resolve(shard) : root;
     if (!Files.isDirectory(mounted)) {
@@ -56,12 +55,12 @@ record ArchiveDirectory(Path root, String shard, boolean holdsLog) {
     Path path = pathOf(file);
     Path folder = requireNonNull(path.getParent());
     Durable.createDirectory(folder);
-    Path draft = Files.createTempFile(folder, digits(file.getFirst()), ".draft");
+    Path draft = Files.createTempFile(folder, ArchiveNames.digits(file.getFirst()), ".draft");
     try {
       try (var zip = new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(draft)))) {
         zip.setLevel(Deflater.BEST_SPEED);
         for (int block = 0; block < blocks.size(); block++) {
-          zip.putNextEntry(new ZipEntry(entryOf(file, block)));
+          zip.putNextEntry(new ZipEntry(ArchiveNames.ofBlock(file, block)));
           blocks.get(block).writeTo(zip);
         }
       }
@@ -78,8 +77,8 @@ record ArchiveDirectory(Path root, String shard, boolean holdsLog) {
     }
   }
 
-  /** Reads every block. */
-  void check(ArchiveFile file) throws IOException {
+  @Override
+  public void check(ArchiveFile file) throws IOException {
     try (var zip = new ZipFile(pathOf(file).toFile())) {
       for (int block = 0; block < file.getBlocksCount(); block++) {
         var _ = read(zip, file, block);
@@ -87,30 +86,16 @@ record ArchiveDirectory(Path root, String shard, boolean holdsLog) {
     }
   }
 
-  List<Payment> read(ArchiveFile file, int block) throws IOException {
+  @Override
+  public ByteString read(ArchiveFile file, int block) throws IOException {
     try (var zip = new ZipFile(pathOf(file).toFile())) {
-      return ListPaymentsReply.parseFrom(read(zip, file, block)).getPaymentsList();
+      return read(zip, file, block);
     }
   }
 
   private static ByteString read(ZipFile zip, ArchiveFile file, int block) throws IOException {
-    String name = entryOf(file, block);
-    ZipEntry entry = zip.getEntry(name);
-    ByteString bytes =
-        entry == null
-            ? ByteString.EMPTY
-            : ByteString.copyFrom(zip.getInputStream(entry).readNBytes(MAX_BLOCK_BYTES));
-    if (!Hashes.sha256(bytes).equals(file.getBlocks(block).getHash())) {
-      throw new IOException("its entry " + name + " is damaged");
-    }
-    return bytes;
-  }
-
-  private static String entryOf(ArchiveFile file, int block) {
-    return digits(block == 0 ? file.getFirst() : file.getBlocks(block - 1).getLast() + 1) + ".pb";
-  }
-
-  private static String digits(long sequence) {
-    return String.format(Locale.ROOT, "%016d", sequence);
+    ZipEntry entry = zip.getEntry(ArchiveNames.ofBlock(file, block));
+    return Blocks.read(
+        entry == null ? InputStream.nullInputStream() : zip.getInputStream(entry), file, block);
   }
 }

@@ -8,7 +8,7 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.SimpleTimeLimiter;
 import com.google.common.util.concurrent.TimeLimiter;
 import com.google.protobuf.ByteString;
-import custody.api.Payment;
+import com.google.protobuf.Parser;
 import custody.core.Refused;
 import custody.core.log.ArchiveCheck;
 import custody.core.log.ArchiveFile;
@@ -16,8 +16,11 @@ import custody.core.log.SinkMessage;
 import custody.core.sink.ArchiveFiles;
 import custody.server.Siblings;
 import java.io.IOException;
+<<<<<<< HEAD
 import java.nio.file.Path;
 import java.time.Duration;
+=======
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,8 +39,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The directory that all of a shard's replicas mount. Any of them may lead next, so a file counts
- * only once each has read it. A mount can hang, so the loop never touches it.
+ * The archive that all of a shard's replicas share. Any of them may lead next, so a file counts
+ * only once each has read it. Storage can hang, so the loop never touches it.
  */
 public final class SharedArchive {
   private static final int THREADS = 4;
@@ -51,12 +54,12 @@ public final class SharedArchive {
       Thread.ofPlatform().name("archive").daemon().factory();
 
   private interface Io<T> {
-    T run(ArchiveDirectory directory) throws IOException;
+    T run(ArchiveStore store) throws IOException;
   }
 
   private record Asked(int replica, ArchiveFile file) {}
 
-  private final @Nullable ArchiveDirectory directory;
+  private final @Nullable ArchiveStore store;
   private final Siblings siblings;
   private final Duration patience;
 
@@ -77,6 +80,7 @@ public final class SharedArchive {
   private final Map<Asked, CompletableFuture<String>> asked = new ConcurrentHashMap<>();
   private final Set<ArchiveFile> checking = ConcurrentHashMap.newKeySet();
 
+<<<<<<< HEAD
   /** {@code offsite} is the directory of the off-site log, which may be the same. */
   public SharedArchive(
       @Nullable Path root, @Nullable Path offsite, String shard, Siblings siblings) {
@@ -91,6 +95,10 @@ public final class SharedArchive {
       Duration patience) {
     this.patience = patience;
     this.directory = root == null ? null : new ArchiveDirectory(root, shard, root.equals(offsite));
+=======
+  public SharedArchive(@Nullable ArchiveStore store, Siblings siblings) {
+    this.store = store;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     this.siblings = siblings;
     threads.allowCoreThreadTimeOut(true);
   }
@@ -115,9 +123,17 @@ public final class SharedArchive {
       }
 
       @Override
-      public void read(
-          ArchiveFile file, int block, Consumer<List<Payment>> done, Consumer<Refused> failed) {
-        report(inBackground("read", file, from -> from.read(file, block)), loop, done, failed);
+      public <B> void read(
+          ArchiveFile file,
+          int block,
+          Parser<B> parser,
+          Consumer<B> done,
+          Consumer<Refused> failed) {
+        report(
+            inBackground("read", file, from -> parser.parseFrom(from.read(file, block))),
+            loop,
+            done,
+            failed);
       }
     };
   }
@@ -198,7 +214,7 @@ public final class SharedArchive {
 
   /** Fails with a {@link Refused} that names the file. */
   private <T> CompletableFuture<T> inBackground(String verb, ArchiveFile file, Io<T> io) {
-    ArchiveDirectory own = directory;
+    ArchiveStore own = store;
     if (own == null) {
       return CompletableFuture.failedFuture(ArchiveFiles.unset());
     }
@@ -222,7 +238,7 @@ public final class SharedArchive {
               "cannot %s %s: %s"
                   .formatted(
                       verb,
-                      own.pathOf(file),
+                      own.whereIs(file),
                       cause instanceof TimeoutException ? "it takes too long" : cause));
         });
   }

@@ -6,8 +6,10 @@ import static custody.server.health.Problem.Kind.CHANGE_UNFINISHED;
 import static custody.server.health.Problem.Kind.CLOCKS_DISAGREE;
 import static custody.server.health.Problem.Kind.CLOCKS_JUMPED;
 import static custody.server.health.Problem.Kind.DATABASE_BEHIND;
+import static custody.server.health.Problem.Kind.JOBS_CATCHING_UP;
 import static custody.server.health.Problem.Kind.JOBS_DISPUTED;
 import static custody.server.health.Problem.Kind.JOBS_FAILED;
+import static custody.server.health.Problem.Kind.JOBS_LOST;
 import static custody.server.health.Problem.Kind.JOBS_OUT_OF_PLACE;
 import static custody.server.health.Problem.Kind.JOBS_UNLISTED;
 import static custody.server.health.Problem.Kind.LINK_SILENT;
@@ -22,6 +24,7 @@ import static custody.server.health.Problem.Kind.WORKER_NOT_PAYING;
 import static custody.server.health.Problem.Kind.ZONE_FULL;
 import static custody.server.health.Problem.Kind.ZONE_RESTORED;
 import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
 
 import custody.api.Alarm;
 import custody.api.DrainInfo;
@@ -30,6 +33,7 @@ import custody.api.LinkInfo;
 import custody.api.Losses;
 import custody.api.LostZone;
 import custody.api.SinkInfo;
+import custody.api.Versions;
 import custody.api.WorkerInfo;
 import custody.api.ZoneInfo;
 import java.util.ArrayList;
@@ -37,7 +41,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** The one judge of sites' health. It asks nothing itself, so all who call it agree. */
 public final class Health {
@@ -49,15 +57,45 @@ public final class Health {
   private final RestoredZones restored;
   private final List<String> shutShards;
 
+  /** The shards that say that they are halted or waiting, and so pay nothing. */
+  private final List<String> shardsNotPaying;
+
+  /** Of each zone, what the peer that has heard its latest advert knows. */
+  private final Map<String, LinkInfo> lastHeard;
+
   /** Each site's knowledge of the others is compared with the newest that any of these has. */
   public Health(List<SiteReport> sites) {
     newestVersions = KeyProblems.versionsKnownTo(sites);
     restored = new RestoredZones(sites);
+<<<<<<< HEAD
     shutShards = sites.stream().filter(SiteReport::isShutShard).map(SiteReport::name).toList();
+=======
+    shardsNotPaying = sites.stream().filter(Health::paysNothing).map(SiteReport::name).toList();
+    lastHeard =
+        sites.stream()
+            .map(SiteReport::zone)
+            .filter(Objects::nonNull)
+            .flatMap(zone -> zone.getLinksList().stream())
+            .collect(
+                Collectors.toMap(
+                    LinkInfo::getZone,
+                    link -> link,
+                    BinaryOperator.maxBy(comparingLong(LinkInfo::getAdvertVersion))));
+  }
+
+  /** Whether it is a zone that was emptied and is now down. No job waits for such a zone. */
+  public boolean isStopped(SiteReport site) {
+    return !site.answered()
+        && site.replicas().stream().noneMatch(ReplicaReport::distrusted)
+        && lastHeard.getOrDefault(site.name(), LinkInfo.getDefaultInstance()).getEmptied();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** The worst first. A site is well only if there are none. */
   public List<Problem> of(SiteReport site) {
+    if (isStopped(site)) {
+      return List.of();
+    }
     var problems = new ArrayList<Problem>();
     ReplicaProblems.find(site, problems);
     KeyProblems.find(site, newestVersions, problems);
@@ -66,14 +104,16 @@ public final class Health {
       checkRestored(site, zone, problems);
       checkJobs(zone, problems);
       checkLinks(zone, problems);
+      ProtectionProblems.check(zone.getProtection(), problems);
     }
     if (site.sink() != null) {
       checkSink(site.sink(), problems);
     }
     problems.sort(comparing(Problem::kind));
-    return problems;
+    return problems.stream().distinct().toList();
   }
 
+<<<<<<< HEAD
   private void checkRestored(SiteReport site, ZoneInfo zone, List<Problem> problems) {
     if (!zone.getRestored().isEmpty()) {
       long disputed = restored.countDisputesCausedBy(zone.getSite().getName());
@@ -88,6 +128,58 @@ public final class Health {
     }
   }
 
+=======
+  private void checkRestored(ZoneInfo zone, List<Problem> problems) {
+    if (zone.getRecovery().getSearching()) {
+      problems.add(
+          ZONE_RESTORED.saying(
+              "it is being recovered from a restore. Follow that with `custody zone recover %s`",
+              zone.getSite().getName()));
+    } else if (!zone.getRestored().isEmpty()) {
+      long disputed = restored.countDisputesCausedBy(zone.getSite().getName());
+      problems.add(
+          ZONE_RESTORED.saying(
+              "it was restored from a backup: %s. It creates, moves and changes no job, and those that it has forgotten pay nowhere.%s Start it on its original disks, or else use `custody zone recover`. See \"A zone was restored\" in the manual",
+              zone.getRestored(),
+              disputed == 0
+                  ? ""
+                  : " It has put " + jobs(disputed) + " in dispute in other zones."));
+    } else if (zone.getLost() > 0) {
+      problems.add(
+          JOBS_LOST.saying(
+              "a restore has lost the state of %s. `custody zone recover %s` lists them",
+              jobs(zone.getLost()), zone.getSite().getName()));
+    }
+  }
+
+  private static boolean paysNothing(SiteReport site) {
+    SinkInfo shard = site.sink();
+    return shard != null && !(shard.getHalted().isEmpty() && shard.getAwaiting().isEmpty());
+  }
+
+  private Problem overdue(ZoneInfo zone, WorkerInfo worker) {
+    var notPaying = new TreeSet<>(shardsNotPaying);
+    notPaying.addAll(zone.getShardsNotPayingList());
+    if (!notPaying.isEmpty()) {
+      return SINK_UNREACHABLE.saying(
+          "its steps are overdue, and nothing is paid at %s. See `custody status sink`",
+          String.join(", ", notPaying));
+    } else if (worker.getCatchingUp()) {
+      return JOBS_CATCHING_UP.saying(
+          "%s is %d s behind its schedule, and is catching up",
+          worker.getOverdueJob(), worker.getOverdueMs() / 1000);
+    }
+    return WORKER_NOT_PAYING.saying(
+        "worker %s has had a step%s unpaid for %d s. %s",
+        worker.getId(),
+        worker.getOverdueJob().isEmpty() ? "" : " of " + worker.getOverdueJob(),
+        worker.getOverdueMs() / 1000,
+        worker.getUsedBytes() > worker.getRoomBytes() && worker.getRoomBytes() > 0
+            ? "Its jobs have outgrown its room: add a worker, or raise its -Xmx"
+            : "Check its log, its load, and its link to the sink");
+  }
+
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private void checkJobs(ZoneInfo zone, List<Problem> problems) {
     if (zone.getWorkersCount() == 0 && zone.getHeld() > 0) {
       problems.add(
@@ -99,16 +191,27 @@ public final class Health {
               jobs(zone.getWithoutWorker())));
     }
     for (WorkerInfo worker : zone.getWorkersList()) {
+      for (String kind : worker.getRefusedKindsList()) {
+        problems.add(
+            WORKER_NOT_PAYING.saying(
+                "worker %s %s, so it gets no job of that kind. Restart it with the accepted jars, or see `custody code accept --help`",
+                worker.getId(),
+                Versions.lack(kind, zone.getCodeList(), worker.getCodeList()).orElseThrow()));
+      }
       if (worker.getAvoidedKindsCount() > 0) {
         problems.add(
             WORKER_NOT_PAYING.saying(
                 "worker %s has failed every step of the kind %s, so other workers get those jobs. Check its jars and its log, and restart it",
                 worker.getId(), String.join(", ", worker.getAvoidedKindsList())));
       } else if (worker.getOverdueMs() >= OVERDUE_MS && zone.getSinkReachable()) {
+<<<<<<< HEAD
         Problem overdue = overdue(zone, worker);
         if (!problems.contains(overdue)) {
           problems.add(overdue);
         }
+=======
+        problems.add(overdue(zone, worker));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       } else if (worker.getUnobeyedMs() >= OVERDUE_MS) {
         problems.add(
             WORKER_NOT_PAYING.saying(
@@ -180,7 +283,9 @@ public final class Health {
               zone.getUnconfirmedMs() / 1000));
     }
     List<String> silent =
-        peers(zone, it -> it.getSilent() && !it.getDialling() && !it.getWrittenOff());
+        peers(
+            zone,
+            it -> it.getSilent() && !it.getDialling() && !it.getWrittenOff() && !it.getEmptied());
     if (!silent.isEmpty()) {
       problems.add(
           LINK_SILENT.saying(
@@ -242,7 +347,7 @@ public final class Health {
     for (LostZone lost : sink.getDeclaredLostList()) {
       problems.add(
           CHANGE_UNFINISHED.saying(
-              "its write-off of %s is not final%s. See the runbook",
+              "its write-off of %s is not final%s. See \"A zone is lost for good\" in the manual",
               lost.getZone(),
               lost.getWaitingForCount() == 0
                   ? ""
@@ -270,7 +375,9 @@ public final class Health {
       problems.add(ARCHIVE_UNREADABLE.saying("%s", sink.getArchiveProblem()));
     }
     OffsiteProblems.check(sink, problems);
+    ProtectionProblems.checkAbsences(sink, problems);
     long lag = sink.getPayments() - sink.getDatabase().getSequence();
+<<<<<<< HEAD
     String stops = sink.getHalted() + sink.getAwaiting() + sink.getClockProblem();
     if (!sink.getDatabase().getProblem().isEmpty()) {
       problems.add(
@@ -281,6 +388,16 @@ public final class Health {
       problems.add(
           DATABASE_BEHIND.saying(
               "%sits database is %d payments behind", stops.isEmpty() ? "it pays, but " : "", lag));
+=======
+    boolean failing = problems.stream().anyMatch(it -> it.severity() == Problem.Severity.FAILING);
+    String subject = failing ? "it" : "it pays, but";
+    if (!sink.getDatabase().getProblem().isEmpty()) {
+      problems.add(
+          DATABASE_BEHIND.saying(
+              "%s cannot feed its database: %s", subject, sink.getDatabase().getProblem()));
+    } else if (sink.hasDatabase() && lag > DATABASE_LAG_PAYMENTS) {
+      problems.add(DATABASE_BEHIND.saying("%s is %d payments ahead of its database", subject, lag));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
   }
 
@@ -288,7 +405,7 @@ public final class Health {
     return zone.getLinksList().stream().filter(wanted).map(LinkInfo::getZone).toList();
   }
 
-  private static String jobs(long count) {
+  static String jobs(long count) {
     return String.format(Locale.ROOT, count == 1 ? "%,d job" : "%,d jobs", count);
   }
 }

@@ -19,6 +19,7 @@ public record Problem(Kind kind, Severity severity, String text) {
     SINK_HALTED(Severity.FAILING),
     SINK_WAITING(Severity.FAILING),
     ZONE_RESTORED(Severity.FAILING),
+    JOBS_LOST(Severity.FAILING),
     ALARM(Severity.FAILING),
     JOBS_DISPUTED(Severity.FAILING),
     JOBS_UNLISTED(Severity.FAILING),
@@ -38,6 +39,7 @@ public record Problem(Kind kind, Severity severity, String text) {
     REPLICA_WAITING(Severity.WARNING),
     SIGNER_LOST(Severity.WARNING),
     NO_SPARE(Severity.WARNING),
+    CITIES(Severity.WARNING),
     LINK_SILENT(Severity.WARNING),
     MOVES_WAITING(Severity.WARNING),
     ZONE_FULL(Severity.WARNING),
@@ -45,7 +47,11 @@ public record Problem(Kind kind, Severity severity, String text) {
     CERTIFICATE_EXPIRING(Severity.WARNING),
     DATABASE_BEHIND(Severity.WARNING),
     BACKUP_FAILING(Severity.WARNING),
+    JOBS_CATCHING_UP(Severity.WARNING),
     JOBS_OUT_OF_PLACE(Severity.WARNING),
+    JOBS_UNPROTECTED(Severity.WARNING),
+    STANDBY_UNFIT(Severity.WARNING),
+    ZONE_ABSENT(Severity.WARNING),
     CHANGE_UNFINISHED(Severity.WARNING);
 
     private final Severity severity;

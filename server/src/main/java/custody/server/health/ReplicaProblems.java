@@ -29,6 +29,7 @@ final class ReplicaProblems {
         .flatMap(replica -> replica.getExpiringList().stream())
         .distinct()
         .forEach(certificate -> problems.add(expiring(certificate, site.name())));
+    CityProblems.find(site, problems);
     int all = site.replicas().size();
     if (!site.answered()) {
       problems.add(unanswered(site));

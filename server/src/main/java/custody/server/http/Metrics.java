@@ -3,15 +3,18 @@ package custody.server.http;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Ascii;
+import custody.api.Absence;
 import custody.api.Caller;
 import custody.api.CarrierInfo;
 import custody.api.DrainInfo;
 import custody.api.LinkInfo;
 import custody.api.OffsiteInfo;
+import custody.api.Protection;
 import custody.api.ReplicaInfo;
 import custody.api.Reply;
 import custody.api.SinkInfo;
 import custody.api.Site;
+import custody.api.StandbyInfo;
 import custody.api.ZoneInfo;
 import custody.server.health.Health;
 import custody.server.health.Problem;
@@ -106,6 +109,7 @@ final class Metrics {
 
   private void addReplica(ReplicaInfo replica, boolean serving) {
     out.flag("replica_leading", "1 if this replica leads and answers calls.", serving);
+    out.flag("replica_warm", "1 once it has compiled the code of moves.", !replica.getWarming());
     out.flag(
         "replica_waiting",
         "1 until this replica may vote after a start.",
@@ -186,6 +190,37 @@ final class Metrics {
         "Jobs that those drains have yet to move.",
         running.stream().mapToLong(it -> it.getTotal() - it.getMoved()).sum());
     zone.getLinksList().forEach(this::addLink);
+    if (zone.hasProtection()) {
+      addProtection(zone.getProtection());
+    }
+    zone.getStoredCopiesMap()
+        .forEach((holder, copies) ->
+            out.gauge(
+                "copies_stored",
+                "Copies stored here, by the zone that sent or kept them.",
+                copies,
+                "of",
+                holder));
+  }
+
+  private void addProtection(Protection protection) {
+    String unprotected = "Jobs that have no standby copy.";
+    out.gauge(
+        "jobs_protected",
+        "Jobs whose copy a standby has acknowledged.",
+        protection.getProtectedJobs());
+    out.gauge("jobs_unprotected", unprotected, protection.getWaitingJobs(), "reason", "waiting");
+    out.gauge(
+        "jobs_unprotected", unprotected, protection.getForbiddenJobs(), "reason", "forbidden");
+    for (StandbyInfo standby : protection.getStandbysList()) {
+      String[] peer = {"peer", standby.getZone()};
+      out.gauge("standby_copies", "Jobs whose copy is in the standby.", standby.getCopies(), peer);
+      out.flag(
+          "standby_ready",
+          "1 if the standby can take copies.",
+          standby.getProblem().isEmpty(),
+          peer);
+    }
   }
 
   private void addLink(LinkInfo link) {
@@ -194,6 +229,11 @@ final class Metrics {
         "link_silent",
         "1 if the peer does not answer, and is not written off.",
         link.getSilent() && !link.getWrittenOff(),
+        peer);
+    out.flag(
+        "link_emptied",
+        "1 if the peer last said that it is closed and has no job.",
+        link.getEmptied(),
         peer);
     out.gauge(
         "link_round_trip_seconds",
@@ -231,6 +271,14 @@ final class Metrics {
         "sink_clocks_disagree",
         "1 if no majority of the replicas' clocks agrees within a second.",
         sink.getClocksDisagree());
+    for (Absence absence : sink.getAbsencesList()) {
+      out.gauge(
+          "sink_zone_absent",
+          "1 for each zone whose standbys may take over its jobs.",
+          1,
+          "peer",
+          absence.getZone());
+    }
     out.counter("sink_archived_payments", "Steps moved to the archive.", sink.getArchived());
     if (sink.hasOffsite()) {
       OffsiteInfo log = sink.getOffsite();
@@ -246,6 +294,12 @@ final class Metrics {
           "sink_offsite_failing",
           "1 if the off-site log cannot be used.",
           !log.getProblem().isEmpty());
+      if (log.getBackup() > 0) {
+        out.gauge(
+            "sink_backup_age_seconds",
+            "The age of the newest backup in the off-site log.",
+            log.getBackupAgeMs() / 1000.0);
+      }
     }
     if (sink.hasDatabase()) {
       out.gauge(

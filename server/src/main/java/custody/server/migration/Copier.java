@@ -12,7 +12,7 @@ import custody.core.migration.CopyCheck;
 import custody.core.migration.LedgerCopy;
 import custody.server.postgres.Connector;
 import custody.server.postgres.DatabaseFailure;
-import custody.server.postgres.Errand;
+import custody.server.postgres.DatabaseTask;
 import custody.server.postgres.Sql;
 import custody.server.postgres.Tables;
 import java.util.List;
@@ -36,7 +36,7 @@ final class Copier implements AutoCloseable {
   private final LedgerCopy copy;
   private final CopyCheck check;
   private final Proposals<Command> proposals;
-  private final Errand errand;
+  private final DatabaseTask task;
   private Payment lastPayment = Payment.getDefaultInstance();
   private String lastJob = "";
   private CopiedHash lastHash = CopiedHash.getDefaultInstance();
@@ -45,22 +45,27 @@ final class Copier implements AutoCloseable {
     this.copy = copy;
     this.proposals = proposals;
     check = new CopyCheck(copy.ledger());
-    errand = new Errand(connector, loop, this::run);
-    errand.start();
+    task = new DatabaseTask(connector, loop, this::run);
+    task.start();
   }
 
+<<<<<<< HEAD
   Errand errand() {
     return errand;
+=======
+  String problem() {
+    return task.problem();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   @Override
   public void close() {
-    errand.close();
+    task.close();
   }
 
   private void run(Sql sql) throws InterruptedException {
     var tables = new Tables(sql);
-    LedgerMark floor = errand.onLoop(done -> done.accept(copy.floor()));
+    LedgerMark floor = task.onLoop(done -> done.accept(copy.floor()));
     sql.begin(OldTables.connectionName(floor));
     if (!tables.has("ledger")) {
       if (floor.getCommits() > 0) {
@@ -72,15 +77,19 @@ final class Copier implements AutoCloseable {
     }
     var old = new OldTables(sql);
     var frozen = Command.newBuilder().setLedgerMark(old.freeze(floor));
-    errand.<Command>onLoop(done -> proposals.submit(frozen, done));
+    task.<Command>onLoop(done -> proposals.submit(frozen, done));
     sql.begin(OldTables.connectionName(floor));
 
+<<<<<<< HEAD
     if (tables.has("feed")) {
       throw new DatabaseFailure(
           "this sink has copied it before, so the replicas were restored from before their upgrade."
               + " Leave the database as it is, and see \"The sink has halted\" in the runbook");
     }
     long last = errand.onLoop(done -> done.accept(copy.ledger().totals().getPayments()));
+=======
+    long last = task.onLoop(done -> done.accept(copy.ledger().totals().getPayments()));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     lastPayment = Payment.newBuilder().setSequence(last).build();
     copyAll(
         limit -> tables.paymentsAfter(lastPayment.getSequence(), limit),
@@ -119,11 +128,11 @@ final class Copier implements AutoCloseable {
 
   private void log(CopiedRows.Builder page) throws InterruptedException {
     CopiedRows rows = page.build();
-    errand.<Command>onLoop(done -> {
+    task.<Command>onLoop(done -> {
       check.check(rows);
       proposals.submit(Command.newBuilder().setCopyRows(rows), done);
     });
-    errand.onProgress();
+    task.onProgress();
   }
 
   /** The first of the rows, as many as suit one entry. */

@@ -129,7 +129,12 @@ public final class DirectoryStorage implements Storage {
 
   @Override
   public void delete(String name) throws IOException {
-    Files.deleteIfExists(root.resolve(name));
+    Path file = root.resolve(name);
+    Files.deleteIfExists(file);
+    if (!root.equals(file.getParent())) {
+      // This fails unless the folder is now empty.
+      var _ = requireNonNull(file.getParent()).toFile().delete();
+    }
   }
 
   @Override

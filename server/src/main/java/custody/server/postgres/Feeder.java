@@ -1,6 +1,7 @@
 package custody.server.postgres;
 
 import custody.api.DatabaseInfo;
+import custody.api.Limits;
 import custody.api.Payment;
 import custody.core.Refused;
 import custody.core.sink.Feed;
@@ -11,6 +12,7 @@ import custody.server.postgres.Tables.Ends;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -32,14 +34,19 @@ final class Feeder implements AutoCloseable {
   }
 
   private final Feed feed;
+<<<<<<< HEAD
   private final Errand errand;
   private final Mender mender;
   private final LineCounter counter;
   private final TransactionSize size = new TransactionSize(1 << 20);
+=======
+  private final DatabaseTask task;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private volatile long sequence;
   private @Nullable Ends left;
 
   Feeder(Connector connector, SinkLeader leader, Executor loop) {
+<<<<<<< HEAD
     errand = new Errand(connector, loop, this::run);
     feed = leader.feed(() -> errand.problem().isEmpty() ? sequence : 0);
     mender = new Mender(feed, errand);
@@ -55,17 +62,27 @@ final class Feeder implements AutoCloseable {
 
   Errand errand() {
     return errand;
+=======
+    task = new DatabaseTask(connector, loop, this::run);
+    feed = leader.feed(() -> task.problem().isEmpty() ? sequence : 0);
+    task.start();
+  }
+
+  DatabaseInfo info() {
+    return DatabaseInfo.newBuilder().setSequence(sequence).setProblem(task.problem()).build();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   @Override
   public void close() {
-    errand.close();
+    task.close();
   }
 
   private void run(Sql sql) throws InterruptedException {
     configure(sql);
     var tables = new Tables(sql);
     tables.createIfAbsent();
+    importLaterPayments(sql, tables);
     for (boolean first = true; ; first = false) {
       tables.hold();
       Ends found = tables.ends();
@@ -90,6 +107,7 @@ final class Feeder implements AutoCloseable {
       sql.commit();
       left = leaving;
       sequence = to.sequence();
+<<<<<<< HEAD
       if (mender.isDue()) {
         mend(sql, tables, leaving, mender::takeTurn);
       }
@@ -97,6 +115,9 @@ final class Feeder implements AutoCloseable {
         mend(sql, tables, leaving, counter::takeTurn);
       }
       errand.onProgress();
+=======
+      task.onProgress();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       if (payments.size() < FEW_PAYMENTS) {
         Thread.sleep(IDLE_MS);
       }
@@ -104,6 +125,7 @@ final class Feeder implements AutoCloseable {
     }
   }
 
+<<<<<<< HEAD
   /** It has a transaction of its own, so that its failure keeps no new payment out. */
   private void mend(Sql sql, Tables tables, Ends expected, Turn turn) throws InterruptedException {
     configure(sql);
@@ -113,6 +135,24 @@ final class Feeder implements AutoCloseable {
       turn.take(tables, sequence);
     }
     sql.commit();
+=======
+  private void importLaterPayments(Sql sql, Tables tables) throws InterruptedException {
+    while (true) {
+      OptionalLong after = task.onLoop(done -> done.accept(feed.importsAfter()));
+      if (after.isEmpty()) {
+        return;
+      }
+      tables.hold();
+      Cursor cursor = tables.ends().cursor();
+      List<Payment> next = tables.paymentsAfter(after.getAsLong(), Limits.PAGE_ITEMS);
+      sql.commit();
+      Optional<Refused> failure = task.onLoop(done -> feed.importRows(cursor, next, done));
+      if (failure.isPresent()) {
+        throw failure.get();
+      }
+      configure(sql);
+    }
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Refuses another sink's database, before any of its connections is ended. */
@@ -125,7 +165,7 @@ final class Feeder implements AutoCloseable {
     if (found.steps() > (cursor.mark().getPosition() == 0 ? 0 : cursor.sequence())) {
       checkLast(tables.paymentsAfter(found.steps() - 1, 1));
     }
-    errand.<Boolean>onLoop(done -> {
+    task.<Boolean>onLoop(done -> {
       feed.onCompared();
       done.accept(true);
     });
@@ -143,7 +183,7 @@ final class Feeder implements AutoCloseable {
         throw failure.get();
       }
     }
-    errand.<Boolean>onLoop(done -> {
+    task.<Boolean>onLoop(done -> {
       last.forEach(feed::requireOwn);
       done.accept(true);
     });
@@ -177,12 +217,22 @@ final class Feeder implements AutoCloseable {
   }
 
   private Page pageAfter(Cursor cursor) throws InterruptedException {
+<<<<<<< HEAD
     Optional<Refused> failure = prepare(cursor.sequence());
     if (failure.isEmpty()) {
       return errand.onLoop(done -> done.accept(feed.after(cursor)));
     }
     Cursor next = errand.onLoop(done -> done.accept(feed.skipLost(cursor)));
     if (next.equals(cursor)) {
+=======
+    prepare(cursor.sequence());
+    return task.onLoop(done -> done.accept(feed.after(cursor)));
+  }
+
+  private void prepare(long after) throws InterruptedException {
+    Optional<Refused> failure = task.onLoop(done -> feed.prepare(after, done));
+    if (failure.isPresent()) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       throw failure.get();
     }
     return new Page(List.of(), next);

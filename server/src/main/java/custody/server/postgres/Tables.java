@@ -154,7 +154,7 @@ public final class Tables {
         .isEmpty()) {
       throw new DatabaseFailure("another process is feeding it");
     }
-    addPayments(payments);
+    addPayments(payments.stream().filter(payment -> !payment.getInDoubt()).toList());
   }
 
   public List<Payment> paymentsAfter(long sequence, int limit) {

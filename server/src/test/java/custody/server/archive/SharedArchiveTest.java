@@ -13,7 +13,7 @@ import custody.core.log.SinkMessage;
 import custody.core.sink.ArchiveFiles;
 import custody.lineage.Hashes;
 import custody.server.Siblings;
-import custody.server.offsite.OffsiteDirectory;
+import custody.server.offsite.OffsiteLocation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -106,7 +106,7 @@ final class SharedArchiveTest {
         .hasMessageContaining("Mount its storage");
     assertThat(shared).isEmptyDirectory();
 
-    assertThat(new OffsiteDirectory(shared, "sink").initialize()).isTrue();
+    assertThat(OffsiteLocation.of(shared).initialize("sink")).isTrue();
     write(start(shared, shared), PAYMENTS);
   }
 
@@ -168,6 +168,7 @@ final class SharedArchiveTest {
     assertThat(refused).isGreaterThan(whole.length);
   }
 
+<<<<<<< HEAD
   /** Opening a pipe that nobody writes to hangs, as a call to a dead file server does. */
   @Test
   void aFileIsReadAgainThoughEarlierCallsHangForEver() throws IOException, InterruptedException {
@@ -189,14 +190,18 @@ final class SharedArchiveTest {
         .atMost(Duration.ofMinutes(1))
         .ignoreExceptions()
         .until(() -> read(files, 0).equals(PAYMENTS.subList(0, 1)));
+=======
+  private @Nullable ArchiveStore storeIn(@Nullable Path root) {
+    return root == null ? null : ArchiveStore.inDirectory(root, "sink", root.equals(offsite));
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Returns the leader's view. */
   private ArchiveFiles start(Path ofTwo, @Nullable Path ofThird) {
     replicas.clear();
-    replicas.add(new SharedArchive(ofTwo, offsite, "sink", siblingsOf(0)));
-    replicas.add(new SharedArchive(ofTwo, offsite, "sink", siblingsOf(1)));
-    replicas.add(new SharedArchive(ofThird, offsite, "sink", siblingsOf(2)));
+    replicas.add(new SharedArchive(storeIn(ofTwo), siblingsOf(0)));
+    replicas.add(new SharedArchive(storeIn(ofTwo), siblingsOf(1)));
+    replicas.add(new SharedArchive(storeIn(ofThird), siblingsOf(2)));
     return replicas.getFirst().filesFor(Runnable::run);
   }
 

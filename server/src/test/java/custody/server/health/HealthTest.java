@@ -134,8 +134,9 @@ class HealthTest {
     assertThat(health.of(restored))
         .filteredOn(it -> it.kind() == Kind.ZONE_RESTORED)
         .singleElement()
-        .satisfies(
-            it -> assertThat(it.text()).contains("it lacks X", "1 job in dispute", "write it off"));
+        .satisfies(it ->
+            assertThat(it.text())
+                .contains("it lacks X", "1 job in dispute", "custody zone recover"));
     assertKinds(Kind.ALARM, Kind.JOBS_DISPUTED);
     assertThat(problems().getLast().text()).contains("a false record of z09");
   }
@@ -213,6 +214,22 @@ class HealthTest {
   }
 
   @Test
+  void soDoesOneWhoseJobsGetNoCopiesOrWhoseNoteTheSinkLacks() {
+    zone.getProtectionBuilder().setForbiddenJobs(5).setWaitingJobs(2).setStalledMs(1000);
+    assertKinds();
+    zone.getProtectionBuilder().setStalledMs(31_000);
+    assertKinds(Kind.JOBS_UNPROTECTED);
+    zone.getProtectionBuilder().clear().addShardsWithoutNote("sink");
+    assertKinds(Kind.JOBS_UNPROTECTED);
+  }
+
+  @Test
+  void soDoesOneWhoseStandbyCouldNotRunItsJobs() {
+    zone.getProtectionBuilder().addStandbysBuilder().setZone("z02").setShortfall("has no worker");
+    assertKinds(Kind.STANDBY_UNFIT);
+  }
+
+  @Test
   void aLinkIsSilentUnlessItIsNewOrWrittenOff() {
     zone.addLinks(LinkInfo.newBuilder().setZone("z02").setSilent(true).setDialling(true));
     zone.addLinks(LinkInfo.newBuilder().setZone("z03").setSilent(true).setWrittenOff(true));
@@ -273,6 +290,24 @@ class HealthTest {
   }
 
   @Test
+  void aSinkThatPaysNothingIsNotSaidToPay() {
+    for (String problem : List.of("", "disk full")) {
+      for (SinkInfo.Builder sink :
+          List.of(
+              SinkInfo.newBuilder().setHalted("restored"),
+              SinkInfo.newBuilder().setAwaiting("waits for z01"),
+              SinkInfo.newBuilder().setClockProblem("pays nothing"))) {
+        sink.setPayments(200_000).getDatabaseBuilder().setSequence(1).setProblem(problem);
+        assertThat(judge(new SiteReport(site, replicas(), null, sink.build(), "")))
+            .filteredOn(it -> it.kind() == Kind.DATABASE_BEHIND)
+            .singleElement()
+            .asString()
+            .doesNotContain("pays");
+      }
+    }
+  }
+
+  @Test
   void anUnreadableArchiveAndClocksThatDisagreePageSinceJobsWaitForThem() {
     var sink = SinkInfo.newBuilder().setArchiveProblem("gone").setClocksDisagree(true);
     assertThat(judge(new SiteReport(site, replicas(), null, sink.build(), "")))
@@ -302,6 +337,21 @@ class HealthTest {
     zone.addWorkersBuilder().setId("w").setOverdueMs(12_000).setOverdueJob("loan-7");
     assertKinds(Kind.WORKER_NOT_PAYING);
     assertThat(problems().getFirst().text()).contains("a step of loan-7 unpaid for 12 s");
+  }
+
+  @Test
+  void aJobThatIsCatchingUpIsOnlyAWarning() {
+    zone.addWorkersBuilder().setOverdueMs(12_000).setOverdueJob("loan-7").setCatchingUp(true);
+    assertKinds(Kind.JOBS_CATCHING_UP);
+    assertThat(problems().getFirst().severity()).isEqualTo(Problem.Severity.WARNING);
+    assertThat(problems().getFirst().text()).contains("loan-7", "12 s");
+  }
+
+  @Test
+  void aWaitingSinkIsBlamedWithoutItsOwnReport() {
+    zone.addShardsNotPaying("sink").addWorkersBuilder().setId("w").setOverdueMs(12_000);
+    assertKinds(Kind.SINK_UNREACHABLE);
+    assertThat(problems().getFirst().text()).contains("nothing is paid at sink");
   }
 
   @Test

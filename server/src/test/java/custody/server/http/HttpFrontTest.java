@@ -127,7 +127,8 @@ class HttpFrontTest implements Backend {
             Reply.newBuilder().setCreateJob(CreateJobReply.newBuilder().setZone("z01")).build());
     var response = post(CREATE, stateOf(4 << 20));
     assertThat(response.body())
-        .isEqualTo("{\"created\":false,\"zone\":\"z01\",\"same\":false,\"ended\":false}");
+        .isEqualTo(
+            "{\"created\":false,\"zone\":\"z01\",\"same\":false,\"ended\":false,\"standby\":\"\",\"unprotected\":\"\"}");
     var call = calls.remove();
     assertThat(call.caller()).hasToString("z01/operator/operator");
     assertThat(call.request().getCreateJob().getState().size()).isEqualTo(4 << 20);

@@ -46,11 +46,11 @@ final class DirectoryStorageTest {
 
   @Test
   void nothingIsWrittenWhereTheStorageIsNotMounted() {
-    var unmounted = new OffsiteDirectory(root, "sink");
+    var unmounted = OffsiteLocation.of(root);
 
-    assertThatIOException().isThrownBy(() -> unmounted.storage().create("a/b", contents(0)));
+    assertThatIOException().isThrownBy(() -> unmounted.storage("sink").create("a/b", contents(0)));
     assertThatIOException()
-        .isThrownBy(() -> new LogFiles(unmounted.storage()).id("sink"))
+        .isThrownBy(() -> new LogFiles(unmounted.storage("sink")).id("sink"))
         .withMessageContaining("no log is there");
     assertThat(root).isEmptyDirectory();
   }
@@ -70,18 +70,19 @@ final class DirectoryStorageTest {
 
   @Test
   void theLastFileIsFoundPastStrayFilesAndAFolderThatACrashLeftEmpty() throws IOException {
-    var directory = new OffsiteDirectory(root, "sink");
-    assertThat(directory.initialize()).isTrue();
-    var log = new LogFiles(directory.storage());
+    var directory = OffsiteLocation.of(root);
+    assertThat(directory.initialize("sink")).isTrue();
+    var log = new LogFiles(directory.storage("sink"));
     assertThat(log.append(file(1))).isTrue();
     assertThat(log.append(file(2))).isTrue();
-    Files.createDirectory(directory.log().resolve("entries/0000000000010000"));
-    Files.createFile(directory.log().resolve("entries/0000000000000000/.nfs0001"));
+    Files.createDirectory(root.resolve("sink/log/entries/0000000000010000"));
+    Files.createFile(root.resolve("sink/log/entries/0000000000000000/.nfs0001"));
 
     assertThat(log.last()).isEqualTo(file(2));
     assertThat(log.append(file(2))).isFalse();
     assertThatIOException().isThrownBy(() -> log.append(file(4))).withMessageContaining("missing");
 
+<<<<<<< HEAD
     Files.delete(directory.log().resolve("header.pb.gz"));
     assertThatIOException().as("no new header for old files").isThrownBy(directory::initialize);
     assertThat(directory.log().resolve("header.pb.gz")).doesNotExist();
@@ -116,6 +117,10 @@ final class DirectoryStorageTest {
     assertThat(cached.exists("folder/file")).isFalse();
     assertThat(cached.read("folder/file")).isNotNull();
     assertThat(cached.read("folder/file")).isNull();
+=======
+    Files.delete(root.resolve("sink/log/header.pb.gz"));
+    assertThat(directory.initialize("sink")).as("no new header for old files").isFalse();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private static OffsiteFile file(long number) {

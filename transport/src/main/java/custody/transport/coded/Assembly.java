@@ -1,10 +1,10 @@
 package custody.transport.coded;
 
 import com.google.protobuf.ByteString;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** A piece that is arriving. Its data goes straight into its message's bytes. */
 final class Assembly {
@@ -44,14 +44,16 @@ final class Assembly {
     if (parity.isEmpty()) {
       return;
     }
-    var data = new long[cut.dataShards()][];
-    Arrays.setAll(data, i -> held.get(i) ? cut.toWords(cut.slice(message, i)) : new long[0]);
-    ReedSolomon.repair(
-        data,
-        parity.keySet().stream().mapToInt(Integer::intValue).toArray(),
-        parity.values().toArray(long[][]::new));
-    for (int i = held.nextClearBit(0); i < data.length; i = held.nextClearBit(i + 1)) {
-      cut.copyInto(message, i, Cut.toBytes(data[i]));
+    int[] missing = IntStream.range(0, cut.dataShards()).filter(i -> !held.get(i)).toArray();
+    long[][] repaired =
+        ReedSolomon.repair(
+            cut.reader(message),
+            cut.dataShards(),
+            missing,
+            parity.keySet().stream().mapToInt(Integer::intValue).toArray(),
+            parity.values().toArray(long[][]::new));
+    for (int i = 0; i < missing.length; i++) {
+      cut.copyInto(message, missing[i], Cut.toBytes(repaired[i]));
     }
   }
 }

@@ -14,6 +14,15 @@ public final class CodedLink {
 
   public static final long NO_TOPIC = 0;
 
+  /** A QUIC packet of this size fits an MTU of 1,500, with its number, UDP and IPv6. */
+  public static final int LARGE_PACKET_BYTES = 1448;
+
+  /** Shorter messages keep to small packets, since a burst of losses then costs fewer bytes. */
+  public static final int LARGE_MESSAGE_BYTES = Cut.PIECE_BYTES;
+
+  /** Half of these make the pace's rises bold, and half then double it from its least. */
+  private static final int RECOVERY_ROUNDS = 16;
+
   /** Of IP, UDP and QUIC. */
   private static final int HEADER_BYTES = 60;
 
@@ -29,6 +38,18 @@ public final class CodedLink {
       long roundTripUs, double loss, double mbitPerSecond, long laggingBytesPerSecond) {
     public boolean lags() {
       return laggingBytesPerSecond > 0;
+    }
+
+    /** How long the link may go on lagging once it is wide again, while its pace rises. */
+    public long recoveryUs() {
+      return RECOVERY_ROUNDS * Pace.feedbackUs(roundTripUs);
+    }
+  }
+
+  /** The bytes of messages that wait to be sent, and how fast they would leave. */
+  public record Unsent(long bytes, long bytesPerSecond) {
+    public Unsent plus(long moreBytes) {
+      return new Unsent(bytes + moreBytes, bytesPerSecond);
     }
   }
 
@@ -52,6 +73,11 @@ public final class CodedLink {
     sender.waitsForPeer = true;
   }
 
+  /** Big messages go in large packets from now on. Both the path and the peer must take those. */
+  public void useLargePackets() {
+    sender.hasLargePackets = true;
+  }
+
   /** Queues a message that is not empty. The caller bounds {@link #unsentBytes}. */
   public void send(byte[] message, long now) {
     send(message, NO_TOPIC, now);
@@ -60,6 +86,15 @@ public final class CodedLink {
   /** The same, for one that may be withdrawn. */
   public void send(byte[] message, long topic, long now) {
     sender.add(message, topic, now);
+  }
+
+  /**
+   * Queues a message that is begun only when the link has nothing else to send, and no other link
+   * of the process has a backlog. It counts for neither {@link #unsentBytes} nor {@link
+   * #afterDelivery} until then.
+   */
+  public void sendInBackground(byte[] message, long topic) {
+    sender.addInBackground(message, topic);
   }
 
   /** Drops the queued messages on this topic, but for those that have begun to leave. */
@@ -135,6 +170,11 @@ public final class CodedLink {
     return sender.unsentBytes();
   }
 
+  /** The pace, less what headers and parity take of it in big messages. */
+  public long bytesPerSecond(long now) {
+    return (long) (1e6 * sender.path.usefulRate(now));
+  }
+
   public Health health(long now) {
     Path path = sender.path;
     return new Health(
@@ -146,6 +186,7 @@ public final class CodedLink {
 
   public void close() {
     crowd.setLeaving(sender, false);
+    sender.path.isWaiting = false;
     sender.undelivered.clear();
     receiver.close();
   }

@@ -8,7 +8,7 @@ final class LossModel {
   /** A rise in loss shows soon in the one, and rare bursts are remembered by the other. */
   record History(Tally recent, Tally lasting) {
     History() {
-      this(new Tally(1000), new Tally(20_000));
+      this(new Tally(RECENT_DATAGRAMS), new Tally(20_000));
     }
 
     void add(long sent, long lost, long gaps, long now) {
@@ -26,6 +26,8 @@ final class LossModel {
     }
   }
 
+  private static final int RECENT_DATAGRAMS = 1000;
+  private static final int FEW_SHARDS = 8;
   private static final double MOST_SHARE = 0.1;
 
   /** A backlog finds its rate by overflowing now and then. Small messages beside it expect that. */
@@ -45,6 +47,10 @@ final class LossModel {
   private final Tally seen = new Tally(300);
   private final History own = new History();
   private final History all;
+  private double allSentBefore;
+
+  /** The part of the process's recent datagrams that this link has sent. */
+  private double ownPart;
 
   LossModel(History all) {
     this.all = all;
@@ -74,6 +80,9 @@ final class LossModel {
     if (isCredible(sent, lost, gaps)) {
       own.add(sent, lost, gaps, now);
       all.add(sent, lost, gaps, now);
+      double sentByAll = Math.max(1.0, all.lasting.total() - allSentBefore);
+      allSentBefore = all.lasting.total();
+      ownPart += (sent / sentByAll - ownPart) * Math.min(1, sentByAll / RECENT_DATAGRAMS);
     }
   }
 
@@ -94,12 +103,36 @@ final class LossModel {
         MOST_SHARE);
   }
 
+  /** The share that it has lost in the long run, with no margin. */
+  double usualShare() {
+    return Math.min(MOST_SHARE, own.lasting.share(0, GUESSED_DATAGRAMS));
+  }
+
+  /** An overflow makes many gaps. A burst or a stall makes one. */
+  boolean isOverflow(Sample sample) {
+    return isHeavy(sample) && sample.gaps() >= 4 + 2 * usualShare() * sample.sent();
+  }
+
+  boolean isHeavy(Sample sample) {
+    return sample.lost() > (0.08 + 1.5 * usualShare()) * sample.sent();
+  }
+
   Odds odds(int needed, boolean mayOverflow) {
     // Part of each burst falls on other connections' datagrams, so it is longer than it looks.
     double burst = 1 + 1.25 * (burst() - 1);
     return mayOverflow
         ? new Odds(needed, Math.max(OVERFLOW_SHARE, share()), Math.max(OVERFLOW_BURST, burst))
         : new Odds(needed, share(), burst);
+  }
+
+  /**
+   * A big message's parity is costly, so it allows for other connections only as far as the process
+   * uses any. Links that take turns see least of a burst on their shared uplink.
+   */
+  Odds oddsOfPaced(int needed, boolean takesTurns) {
+    boolean isCostly = needed > FEW_SHARDS;
+    double seenPart = Math.max(isCostly ? ownPart : 0, takesTurns ? 0.5 : 0.8);
+    return new Odds(needed, share(), 1 + (burst() - 1) / seenPart);
   }
 
   private double burst() {

@@ -2,12 +2,19 @@ package custody.transport.coded;
 
 import com.google.protobuf.ByteString;
 import custody.api.carrier.Shard;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A piece that the receiver has yet to confirm. It is sent in {@link Round}s. */
 final class Piece {
   private static final int MOST_REPAIRED = 64;
+
+  /** What has missed its deadline goes behind what can still meet it. */
+  private static final long LATE_US = 1_000_000;
+
+  /** Big messages get longer, or on a narrow link each would be overtaken just before its end. */
+  private static final long LATE_US_PER_BYTE = 20;
+
+  private static final int HUGE_BYTES = 400 << 10;
 
   final Message message;
 
@@ -27,20 +34,32 @@ final class Piece {
     final byte[] bytes;
     final long topic;
     final long serial;
-    final long queuedAt;
+    final boolean inBackground;
+    private long waitingSince;
     private long firstPiece;
 
-    Message(byte[] bytes, long topic, long serial, long queuedAt) {
+    Message(byte[] bytes, long topic, long serial, long queuedAt, boolean inBackground) {
+      this.inBackground = inBackground;
       this.topic = topic;
       this.serial = serial;
       this.bytes = bytes;
-      this.queuedAt = queuedAt;
+      waitingSince = queuedAt;
+    }
+
+    /** Whether a job waits for it, and it is bigger than a drain's usual message. */
+    boolean isHuge() {
+      return bytes.length > HUGE_BYTES && !inBackground;
+    }
+
+    /** Whether it has waited long to be begun, or to be finished since. */
+    boolean isLate(long now) {
+      return now - waitingSince > LATE_US + LATE_US_PER_BYTE * bytes.length;
     }
   }
 
-  Piece(Message message, int part) {
+  Piece(Message message, boolean isLarge, int part) {
     this.message = message;
-    cut = Cut.of(message.bytes.length, part);
+    cut = Cut.of(message.bytes.length, isLarge, part);
     needed = cut.dataShards();
   }
 
@@ -57,11 +76,17 @@ final class Piece {
     return cut.part() == 0 ? Cut.weight(cut.messageBytes()) : 0;
   }
 
-  void begin(long number) {
+  void begin(long number, long now) {
     this.number = number;
     if (cut.part() == 0) {
       message.firstPiece = number;
+      message.waitingSince = message.isLate(now) ? message.waitingSince : now;
     }
+  }
+
+  /** Whether the receiver holds so few shards that a full queue has dropped the rest. */
+  boolean hasOverflowed(int held) {
+    return 4L * held < 3L * cut.dataShards();
   }
 
   void topUp(int held) {
@@ -86,6 +111,7 @@ final class Piece {
         .setPart(cut.part())
         .setSinceFirst(number - message.firstPiece)
         .setMessageBytes(cut.messageBytes())
+        .setLarge(cut.isLarge())
         .setIndex(index)
         .setData(index < cut.dataShards() ? cut.slice(message.bytes, index) : parity(index))
         .build();
@@ -96,10 +122,10 @@ final class Piece {
   }
 
   /** Returns how long to rest before the next shard. */
-  long onSent(long sequence, LossModel losses, boolean mayOverflow) {
+  long onSent(long sequence, Path path, boolean isUrgent, long now) {
     lastSequence = sequence;
     if (round == null) {
-      round = new Round(needed, losses.odds(needed, mayOverflow));
+      round = new Round(needed, cut.parts(), path.odds(needed, isUrgent, now));
     }
     return round.onSent(sequence);
   }
@@ -118,9 +144,7 @@ final class Piece {
 
   /** The message's next piece, if it has more. */
   @Nullable Piece next() {
-    return cut.part() + 1 < Cut.parts(cut.messageBytes())
-        ? new Piece(message, cut.part() + 1)
-        : null;
+    return cut.part() + 1 < cut.parts() ? new Piece(message, cut.isLarge(), cut.part() + 1) : null;
   }
 
   boolean isWhole() {
@@ -132,8 +156,7 @@ final class Piece {
   }
 
   private ByteString parity(int index) {
-    var words = new long[cut.words()];
-    IntFunction<long[]> data = i -> Cut.toWords(cut.slice(message.bytes, i), words);
-    return Cut.toBytes(ReedSolomon.parity(data, cut.dataShards(), index, words.length));
+    return Cut.toBytes(
+        ReedSolomon.parity(cut.reader(message.bytes), cut.dataShards(), index, cut.words()));
   }
 }

@@ -35,11 +35,13 @@ final class Receiver {
   /** A message that is arriving, and which of its parts are begun and have enough shards. */
   private static final class Message {
     final byte[] bytes;
+    final boolean isLarge;
     final BitSet begun = new BitSet();
     final List<Assembly> whole = new ArrayList<>();
 
-    Message(int size) {
-      bytes = new byte[size];
+    Message(Shard first) {
+      bytes = new byte[first.getMessageBytes()];
+      isLarge = first.getLarge();
     }
   }
 
@@ -108,7 +110,7 @@ final class Receiver {
     long firstPiece = shard.getPiece() - shard.getSinceFirst();
     Message message = messages.get(firstPiece);
     if (message == null) {
-      message = newMessage(shard.getMessageBytes(), shard.getPiece() == shortPieces.first());
+      message = newMessage(shard, shard.getPiece() == shortPieces.first());
       if (message == null) {
         return;
       }
@@ -122,6 +124,7 @@ final class Receiver {
     Cut cut = piece.cut;
     require(
         cut.messageBytes() == shard.getMessageBytes()
+            && cut.isLarge() == shard.getLarge()
             && cut.part() == shard.getPart()
             && piece.firstPiece == firstPiece,
         "a piece has changed");
@@ -129,7 +132,7 @@ final class Receiver {
       assemblies.remove(shard.getPiece());
       shortPieces.remove(shard.getPiece());
       message.whole.add(piece);
-      if (message.whole.size() == Cut.parts(cut.messageBytes())) {
+      if (message.whole.size() == cut.parts()) {
         // Not before, or the rest of the message would overflow the socket meanwhile.
         message.whole.forEach(Assembly::repair);
         messages.remove(firstPiece);
@@ -143,7 +146,8 @@ final class Receiver {
    * Null if the process has no room just now. The piece is then reported as lost. Later messages
    * may be unable to finish until the oldest has, so their room must never keep it out.
    */
-  private @Nullable Message newMessage(int bytes, boolean isOldest) {
+  private @Nullable Message newMessage(Shard first, boolean isOldest) {
+    int bytes = first.getMessageBytes();
     require(bytes > 0 && bytes <= CodedLink.MESSAGE_BYTES, "a message is empty or too big");
     long wanted = heldWeight + Cut.weight(bytes);
     require(wanted <= ROOM, "there is no room for a message");
@@ -155,7 +159,7 @@ final class Receiver {
       return null;
     }
     hold(Cut.weight(bytes));
-    return new Message(bytes);
+    return new Message(first);
   }
 
   private void hold(long weight) {
@@ -169,10 +173,13 @@ final class Receiver {
 
   private static Assembly newPiece(int part, long firstPiece, Message message) {
     require(
-        part >= 0 && part < Cut.parts(message.bytes.length) && !message.begun.get(part),
+        part >= 0
+            && part < Cut.parts(message.bytes.length, message.isLarge)
+            && !message.begun.get(part),
         "a piece does not fit its message");
     message.begun.set(part);
-    return new Assembly(Cut.of(message.bytes.length, part), firstPiece, message.bytes);
+    return new Assembly(
+        Cut.of(message.bytes.length, message.isLarge, part), firstPiece, message.bytes);
   }
 
   byte @Nullable [] take() {
@@ -227,7 +234,12 @@ final class Receiver {
     }
     reportedGaps = report.getGaps();
     int backlogs = crowd.entering(now);
+<<<<<<< HEAD
     report.setBacklogs(backlogs).setPeakIntake(backlogs < Pace.MANY ? 0 : crowd.peakIntake());
     return report.setTaken(takenWeight).setFreshStarts(freshStarts).build();
+=======
+    report.setBacklogs(backlogs).setPeakIntake(backlogs <= 2 ? 0 : crowd.peakIntake());
+    return report.setTaken(takenWeight).build();
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 }

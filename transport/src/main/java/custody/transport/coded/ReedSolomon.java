@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 
 /**
  * A systematic erasure code, from a Cauchy matrix over GF(256). Shards 0 to k-1 are the data, the
@@ -17,6 +16,9 @@ final class ReedSolomon {
   private static final int[] EXP = new int[510];
   private static final int[] LOG = new int[256];
 
+  /** Working space, which would otherwise be more garbage than the messages themselves. */
+  private static final ThreadLocal<long[][]> SUMS = ThreadLocal.withInitial(() -> new long[32][0]);
+
   static {
     for (int i = 0, x = 1; i < 255; i++, x = (x << 1) ^ (x >= 128 ? 0x11d : 0)) {
       EXP[i] = x;
@@ -28,8 +30,8 @@ final class ReedSolomon {
   private ReedSolomon() {}
 
   /**
-   * Shard number {@code index}, of so many data shards. An empty one stands for zeros, and each is
-   * used only until the next is asked for.
+   * Shard number {@code index}, of so many data shards. Each is used only until the next is asked
+   * for.
    */
   static long[] parity(IntFunction<long[]> data, int shards, int index, int words) {
     var factors = new int[shards];
@@ -37,23 +39,26 @@ final class ReedSolomon {
     return combine(factors, data, words);
   }
 
-  /** Fills in the empty data shards, from as many parity shards with these indexes. */
-  static void repair(long[][] data, int[] indexes, long[][] parity) {
-    int[] missing = IntStream.range(0, data.length).filter(i -> data[i].length == 0).toArray();
+  /**
+   * Works out the missing data shards, from as many parity shards with these indexes. The data must
+   * give zeros for each that is missing.
+   */
+  static long[][] repair(
+      IntFunction<long[]> data, int shards, int[] missing, int[] indexes, long[][] parity) {
     int words = requireNonNull(parity[0]).length;
     var remainders = new long[missing.length][];
     var matrix = new int[missing.length][missing.length];
     for (int row = 0; row < missing.length; row++) {
-      remainders[row] = parity(i -> data[i], data.length, indexes[row], words);
+      remainders[row] = parity(data, shards, indexes[row], words);
       add(remainders[row], parity[row]);
       for (int column = 0; column < missing.length; column++) {
-        matrix[row][column] = factor(indexes[row], missing[column], data.length);
+        matrix[row][column] = factor(indexes[row], missing[column], shards);
       }
     }
     invert(matrix);
-    for (int row = 0; row < missing.length; row++) {
-      data[missing[row]] = combine(matrix[row], i -> remainders[i], words);
-    }
+    var repaired = new long[missing.length][];
+    Arrays.setAll(repaired, row -> combine(matrix[row], i -> remainders[i], words));
+    return repaired;
   }
 
   /**
@@ -83,21 +88,43 @@ final class ReedSolomon {
     }
   }
 
-  /** The sum of each shard times its factor, by Horner's rule over the factors' bits. */
+  /**
+   * The sum of each shard times its factor. Shards whose factors have a digit in common are first
+   * added up. Those sums are then multiplied by Horner's rule, a bit at a time.
+   */
   private static long[] combine(int[] factors, IntFunction<long[]> shards, int words) {
-    var byBit = new long[Byte.SIZE][words];
-    for (int i = 0; i < factors.length; i++) {
-      long[] shard = shards.apply(i);
-      for (int bits = factors[i]; bits != 0; bits &= bits - 1) {
-        add(byBit[Integer.numberOfTrailingZeros(bits)], shard);
+    // Longer digits save work for each shard, but make more sums.
+    int digitBits = factors.length < 32 ? 1 : 4;
+    int values = 1 << digitBits;
+    int places = Byte.SIZE / digitBits;
+    long[][] sums = SUMS.get();
+    for (int i = 0; i < places * values; i++) {
+      if (sums[i].length == words) {
+        Arrays.fill(sums[i], 0);
+      } else if (i % values != 0) {
+        sums[i] = new long[words];
       }
     }
-    long[] sum = byBit[Byte.SIZE - 1];
-    for (int bit = Byte.SIZE - 2; bit >= 0; bit--) {
-      twice(sum);
-      add(sum, byBit[bit]);
+    for (int i = 0; i < factors.length; i++) {
+      long[] shard = shards.apply(i);
+      for (int place = 0, rest = factors[i]; rest != 0; place++, rest >>= digitBits) {
+        if ((rest & (values - 1)) != 0) {
+          add(sums[place * values + (rest & (values - 1))], shard);
+        }
+      }
     }
-    return sum;
+    var total = new long[words];
+    for (int first = (places - 1) * values; first >= 0; first -= values) {
+      for (int bit = values / 2; bit > 0; bit /= 2) {
+        twice(total);
+        add(total, sums[first + bit]);
+        for (int lower = 1; lower < bit; lower++) {
+          add(total, sums[first + bit + lower]);
+          add(sums[first + lower], sums[first + bit + lower]);
+        }
+      }
+    }
+    return total;
   }
 
   private static void twice(long[] shard) {

@@ -19,19 +19,27 @@ final class Round {
   /** A burst may last a time, so the last group of so small a piece can replace all of it. */
   private static final int MOST_SHARDS_REPEATED = 4;
 
-  /** Bigger pieces are rarer, and may run more risk in proportion. */
+  /** Bigger messages are rarer, and may run more risk in proportion, between these sizes. */
   private static final double USUAL_SHARDS = 48;
+
+  private static final double RISKIEST_SHARDS = 128;
 
   private static final int MOST_PARITY = 100;
 
   private final int needed;
   private final Odds odds;
+
+  /** As a multiple of the usual risks. */
+  private final double riskAllowed;
+
   private int group;
   private int sent;
   private int groupEnd;
   private boolean isOver;
 
-  Round(int needed, Odds odds) {
+  /** The message's pieces share its risk. */
+  Round(int needed, int pieces, Odds odds) {
+    riskAllowed = Math.clamp(needed, USUAL_SHARDS, RISKIEST_SHARDS) / USUAL_SHARDS / pieces;
     this.needed = needed;
     this.odds = odds;
     group = odds.isBursty() ? 0 : GROUP_RISK.length - 1;
@@ -42,9 +50,9 @@ final class Round {
   /** Returns how long to rest before the next shard. */
   long onSent(long sequence) {
     odds.onSent(sequence);
-    double risk = odds.risk() / Math.max(1, needed / USUAL_SHARDS);
+    double risk = odds.risk() / riskAllowed;
     double wanted = (needed <= MOST_SHARDS_REPEATED ? SMALL_GROUP_RISK : GROUP_RISK)[group];
-    if (++sent < groupEnd || (risk > wanted && sent < needed + MOST_PARITY)) {
+    if (++sent < groupEnd || (risk > wanted && sent < mostShards())) {
       return 0;
     }
     isOver = group == GROUP_RISK.length - 1 || (group == 0 && risk <= RISK);
@@ -54,6 +62,10 @@ final class Round {
     boolean isLast = ++group == GROUP_RISK.length - 1;
     groupEnd = sent + (isLast && needed <= MOST_SHARDS_REPEATED ? needed : 1);
     return REST_US[group];
+  }
+
+  private int mostShards() {
+    return Math.min(needed + MOST_PARITY, ReedSolomon.SHARDS);
   }
 
   boolean isOver() {

@@ -2,6 +2,9 @@ package custody.transport.coded;
 
 /** What became of the datagrams between two reports. */
 record Sample(Progress start, Progress end) {
+  /** What a stall has held up arrives at once, which says nothing of the path's rate. */
+  private static final double LEAST_STRETCH = 0.75;
+
   long sent() {
     return end.sent().sequence() - start.sent().sequence();
   }
@@ -28,11 +31,33 @@ record Sample(Progress start, Progress end) {
 
   /** How much longer they took to arrive than to send. */
   double stretch() {
-    return (end.arrivedAt() - start.arrivedAt()) / (sentUs() + 1.0);
+    return Math.max(LEAST_STRETCH, (end.arrivedAt() - start.arrivedAt()) / (sentUs() + 1.0));
   }
 
-  boolean usedMostOf(double rate) {
-    return sentBytes() > 0.7 * sentUs() * rate;
+  /** Bytes a microsecond that the path has been shown to carry. */
+  double arrivalRate() {
+    return Math.clamp(arrivedShareOfBytes(), 0, 1)
+        * sentBytes()
+        / Math.max(Pace.SAMPLE_US, sentUs() * Math.max(1, stretch()));
+  }
+
+  /** The link's whole rate while they were sent, or more if urgent messages exceeded it. */
+  double rate() {
+    return sentBytes() / aloneUs() * Math.max(1, busyUs() / Math.max(Pace.SAMPLE_US, sentUs()));
+  }
+
+  /** Among how many links that rate was divided, on average. */
+  double sharers() {
+    return busyUs() / aloneUs();
+  }
+
+  /** For how long they took up the link's share. */
+  double busyUs() {
+    return end.sent().busyUs() - start.sent().busyUs();
+  }
+
+  private double aloneUs() {
+    return end.sent().aloneUs() - start.sent().aloneUs();
   }
 
   boolean isMostlyPaced() {

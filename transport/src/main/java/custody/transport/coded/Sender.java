@@ -2,6 +2,7 @@ package custody.transport.coded;
 
 import custody.api.carrier.Datagram;
 import custody.api.carrier.Report;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -27,8 +28,17 @@ final class Sender {
 
   private static final int BACKLOG_BYTES = 3 << 19;
 
-  /** Late and huge messages have one turn in so many, so that nothing starves them. */
+  /** A link that is behind its pace must not keep its thread from reading the sockets. */
+  private static final int SHARDS_AT_ONCE = 128;
+
+  /** Late messages have one turn in so many, so that nothing starves them. */
   private static final int TURNS = 4;
+
+  /** A backlog's sender keeps its queue short, so an empty one does not show that it has ended. */
+  private static final long BACKGROUND_WAITS_US = 50_000;
+
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Deferred(byte[] bytes, long topic) {}
 
   private record Resting(Piece piece, long until) {}
 
@@ -36,11 +46,13 @@ final class Sender {
   final Undelivered undelivered = new Undelivered();
   final Lag lag = new Lag();
   boolean waitsForPeer;
+  boolean hasLargePackets;
 
   private final Crowd crowd;
   private final Receiver receiver;
   private final Consumer<Datagram> out;
   private final Waiting waiting = new Waiting();
+  private final Queue<Deferred> background = new ArrayDeque<>();
   private final Blockage blockage = new Blockage();
   private final Queue<Resting> resting =
       new PriorityQueue<>(Comparator.comparingLong(Resting::until));
@@ -48,6 +60,7 @@ final class Sender {
   private long messages;
   private long pieces;
   private long unsentBytes;
+  private long unsentHugeBytes;
   private long begunWeight;
   private long takenWeight;
   private long turn;
@@ -67,16 +80,33 @@ final class Sender {
   }
 
   void add(byte[] bytes, long topic, long now) {
-    var message = new Piece.Message(bytes, topic, messages++, now);
+    add(new Piece.Message(bytes, topic, messages++, now, false), now);
+  }
+
+  private void add(Piece.Message message, long now) {
     undelivered.add(message);
-    waiting.add(new Piece(message, 0), now);
-    unsentBytes += bytes.length;
+    boolean isLarge = hasLargePackets && message.bytes.length > CodedLink.LARGE_MESSAGE_BYTES;
+    waiting.add(new Piece(message, isLarge, 0), now);
+    countUnsent(message, message.bytes.length);
     probeIfSilent(now + FIRST_PROBE_US, now);
   }
 
+  private void countUnsent(Piece.Message message, int change) {
+    unsentBytes += change;
+    if (message.isHuge()) {
+      unsentHugeBytes += change;
+      path.hasHuge = unsentHugeBytes > 0;
+    }
+  }
+
+  void addInBackground(byte[] bytes, long topic) {
+    background.add(new Deferred(bytes, topic));
+  }
+
   void withdraw(long topic) {
+    background.removeIf(message -> message.topic == topic);
     for (Piece.Message message : waiting.withdraw(topic)) {
-      unsentBytes -= message.bytes.length;
+      countUnsent(message, -message.bytes.length);
       undelivered.remove(message);
     }
   }
@@ -87,6 +117,7 @@ final class Sender {
       waiting.add(resting.remove().piece(), now);
     }
     long dueAt = sendShards(now);
+    path.isWaiting = pacedUntil != Long.MAX_VALUE;
     crowd.setLeaving(this, hasBacklog(now) && !isSilent(now));
     if ((unsentBytes > 0 || undelivered.isAwaited()) && !isAsking()) {
       ask(FIRST_PROBE_US, now);
@@ -104,23 +135,33 @@ final class Sender {
   }
 
   private long sendShards(long now) {
-    path.setBacklogsHere(crowd.leaving());
     path.onWoken(now - pacedUntil, now);
     pacedUntil = Long.MAX_VALUE;
+    long lastTurn = turn + SHARDS_AT_ONCE;
     while (true) {
-      boolean isUrgent = path.hasRoomForUrgent() && waiting.hasUrgent(room(), now);
+      boolean isUrgent = path.hasRoomForUrgent(now) && waiting.hasUrgent(room(), now);
       Piece piece = isUrgent ? waiting.chosen() : waiting.choose(turn % TURNS == 0, room(), now);
+      if (piece == null && !background.isEmpty() && now >= crowd.busyUntil) {
+        Deferred next = background.remove();
+        add(new Piece.Message(next.bytes, next.topic, messages++, now, true), now);
+        continue;
+      }
       if (piece == null) {
         heldBackSince = Long.MAX_VALUE;
-        return Long.MAX_VALUE;
+        return background.isEmpty() ? Long.MAX_VALUE : crowd.busyUntil;
       }
-      long dueAt = isUrgent ? now : isSilent(now) ? Long.MAX_VALUE : path.nextSendAt();
-      if (dueAt > now) {
+      long dueAt = isUrgent ? now : isSilent(now) ? Long.MAX_VALUE : path.nextSendAt(now);
+      if (dueAt > now || (!isUrgent && turn == lastTurn)) {
         heldBackSince = Math.min(heldBackSince, now);
         pacedUntil = dueAt;
-        return dueAt;
+        return Math.max(dueAt, now);
       }
       turn += isUrgent ? 0 : 1;
+      if (!isUrgent && !piece.message.inBackground) {
+        long twiceUs = (long) (2 * Cut.SHARD_BYTES / path.rate(now));
+        crowd.busyUntil =
+            Math.min(now + BACKGROUND_WAITS_US, Math.max(now, crowd.busyUntil) + twiceUs);
+      }
       sendShard(piece, isUrgent, now);
     }
   }
@@ -141,7 +182,7 @@ final class Sender {
       ask(reportUs + FIRST_PROBE_US, now);
     }
     var datagram = Datagram.newBuilder().setShard(piece.nextShard()).setReply(!isAsking());
-    long restUs = piece.onSent(path.nextSequence(), path.losses, isUrgent && path.backlogs() > 0);
+    long restUs = piece.onSent(path.nextSequence(), path, isUrgent, now);
     blockage.onSent(piece);
     boolean hasRider = receiver.canRideWith(datagram.getShard().getData().size());
     write(hasRider ? withReport(datagram, now) : datagram, !isUrgent, now);
@@ -154,10 +195,10 @@ final class Sender {
   }
 
   private void begin(Piece piece, long now) {
-    piece.begin(pieces);
+    piece.begin(pieces, now);
     unconfirmed.put(pieces++, piece);
     begunWeight += piece.weight();
-    unsentBytes -= piece.bytes();
+    countUnsent(piece.message, -piece.bytes());
     Piece next = piece.next();
     if (next != null) {
       waiting.add(next, now);
@@ -252,6 +293,9 @@ final class Sender {
         undelivered.onConfirmed(piece);
         entries.remove();
       } else if (piece.isRoundOver() && piece.lastSequence() <= report.getSequence()) {
+        if (piece.message.isHuge() && piece.hasOverflowed(report.getShardsHeld(listed))) {
+          path.onHugeOverflowed(now);
+        }
         piece.topUp(report.getShardsHeld(listed));
         waiting.add(piece, now);
       }

@@ -5,6 +5,7 @@ final class Tally {
   private static final long EPISODE_US = 1_000_000;
 
   private final int remembered;
+  private double total;
   private double sent;
   private double lost;
   private double gaps;
@@ -21,6 +22,7 @@ final class Tally {
   /** A late datagram makes {@code newLost} negative. */
   void add(long newSent, long newLost, long newGaps, long now) {
     double kept = Math.exp(-newSent / (double) remembered);
+    total += newSent;
     sent = sent * kept + newSent;
     lost = Math.max(0, lost * kept + newLost);
     gaps = gaps * kept + newGaps;
@@ -34,6 +36,11 @@ final class Tally {
     worstEpisodeGaps =
         episodeLost >= worstEpisodeLost * kept ? episodeGaps : worstEpisodeGaps * kept;
     worstEpisodeLost = Math.max(worstEpisodeLost * kept, episodeLost);
+  }
+
+  /** All that were ever sent. This alone does not fade. */
+  double total() {
+    return total;
   }
 
   void forget() {

@@ -12,13 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class Waiting {
   static final int URGENT_BYTES = 8 << 10;
 
-  private static final int[] LINE_BYTES = {URGENT_BYTES, 40 << 10, 100 << 10, 400 << 10};
-
-  /** What has missed its deadline goes behind what can still meet it. */
-  private static final long LATE_US = 1_000_000;
-
-  /** Big messages get longer, or on a narrow link each would be overtaken just before its end. */
-  private static final long LATE_US_PER_BYTE = 20;
+  /** A huge message keeps its place among a drain's others. A last line has all that are late. */
+  private static final int[] LINE_BYTES = {URGENT_BYTES, 40 << 10, 100 << 10, Integer.MAX_VALUE};
 
   /** So a top-up finishes its message, and does not queue behind all that were begun since. */
   private static final Comparator<Piece> OLDEST_FIRST =
@@ -101,8 +96,7 @@ final class Waiting {
 
   private static int lineOf(Piece piece, long now) {
     int bytes = piece.message.bytes.length;
-    int line =
-        now - piece.message.queuedAt > LATE_US + LATE_US_PER_BYTE * bytes ? LINE_BYTES.length : 0;
+    int line = piece.message.isLate(now) || piece.message.inBackground ? LINE_BYTES.length : 0;
     while (line < LINE_BYTES.length && bytes > LINE_BYTES[line]) {
       line++;
     }

@@ -3,17 +3,18 @@ package custody.transport.quic;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DatagramPacket;
 import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.Ticker;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
  * Packets are handed on a few at a time, and the sockets are emptied in between, so code that has
- * yet to be compiled loses none.
+ * yet to be compiled loses none. Packets that had to wait then get as much time as the thread gave
+ * its other work, or a backlog that it sends would starve them.
  *
  * <p>The packets that begin a dial wait apart, and not for long, since dialers repeat them. In one
  * line, a process that is short of CPU would begin each handshake for a dialer that has given up.
@@ -26,15 +27,18 @@ final class Inbox extends ChannelInboundHandlerAdapter {
   /** A dialer then has most of its time left. */
   static final long HELLO_LIFE_NANOS = SECONDS.toNanos(2);
 
+  private static final long LONGEST_TURN_NANOS = 20_000_000;
+
   private record Hello(Object packet, long cameNanos) {}
 
   private final Queue<Object> packets = new ArrayDeque<>();
   private final Queue<Hello> hellos = new ArrayDeque<>();
   private boolean hasTurn;
+  private long yieldedNanos;
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object packet) {
-    if (packet instanceof DatagramPacket datagram && isHello(datagram.content())) {
+    if (packet instanceof DatagramPacket datagram && Udp.isHello(datagram.content())) {
       hellos.add(new Hello(packet, context.executor().ticker().nanoTime()));
       if (hellos.size() > MOST_HELLOS) {
         ReferenceCountUtil.release(hellos.remove().packet());
@@ -63,13 +67,19 @@ final class Inbox extends ChannelInboundHandlerAdapter {
   }
 
   private void handOn(ChannelHandlerContext context) {
-    for (int i = 0; i < PACKETS_PER_TURN && !packets.isEmpty(); i++) {
-      context.fireChannelRead(packets.remove());
-    }
+    Ticker clock = context.executor().ticker();
+    long beganNanos = clock.nanoTime();
+    long owedNanos = hasTurn ? Math.min(beganNanos - yieldedNanos, LONGEST_TURN_NANOS) : 0;
+    do {
+      for (int i = 0; i < PACKETS_PER_TURN && !packets.isEmpty(); i++) {
+        context.fireChannelRead(packets.remove());
+      }
+    } while (!packets.isEmpty() && clock.nanoTime() - beganNanos < owedNanos);
     handOnHellos(context);
     context.fireChannelReadComplete();
     hasTurn = !packets.isEmpty() || !hellos.isEmpty();
     if (hasTurn) {
+      yieldedNanos = clock.nanoTime();
       // Unlike a plain task, a scheduled one waits until the loop has looked at its sockets.
       var _ = context.executor().schedule(() -> handOn(context), 0, NANOSECONDS);
     }
@@ -83,15 +93,5 @@ final class Inbox extends ChannelInboundHandlerAdapter {
     for (int i = 0; i < QuicDialer.HELLO_PACKETS && !hellos.isEmpty(); i++) {
       context.fireChannelRead(hellos.remove().packet());
     }
-  }
-
-  /**
-   * RFC 9000, section 17.2: a long header's sixth byte is the length of the receiver's id. A dialer
-   * that has had no answer makes one up, which quiche makes longer than ours.
-   */
-  private static boolean isHello(ByteBuf packet) {
-    return Udp.isOfHandshake(packet)
-        && packet.readableBytes() > 5
-        && packet.getByte(packet.readerIndex() + 5) != Udp.ID_BYTES;
   }
 }

@@ -78,7 +78,7 @@ public final class QuicDialer implements AutoCloseable {
         .keyManager(keys, null)
         .trustManager(trust)
         .endpointIdentificationAlgorithm(null)
-        .applicationProtocols(Udp.PROTOCOL)
+        .applicationProtocols(LargePackets.PROTOCOLS.toArray(String[]::new))
         .build();
   }
 

@@ -70,7 +70,7 @@ public final class QuicListener implements AutoCloseable {
                 QuicSslContextBuilder.forServer(keys, null)
                     .trustManager(trust)
                     .clientAuth(ClientAuth.REQUIRE)
-                    .applicationProtocols(Udp.PROTOCOL)
+                    .applicationProtocols(LargePackets.PROTOCOLS.toArray(String[]::new))
                     .build())
             .option(ChannelOption.ALLOCATOR, buffers)
             .handler(new Accept());

@@ -3,8 +3,6 @@ package custody.transport.quic;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import custody.transport.coded.CodedLink;
-import io.grpc.Attributes;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -16,7 +14,6 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -33,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The timer ends itself.
 public final class QuicPeer extends Channel {
+<<<<<<< HEAD
   /** An attribute of a call that has a connection. It need not be the peer's newest. */
   public static final Attributes.Key<CodedLink.Health> HEALTH = Attributes.Key.create("health");
 
@@ -42,6 +40,8 @@ public final class QuicPeer extends Channel {
   /** Another, which has the link {@linkplain CodedLink#startAfresh start afresh} first. */
   public static final Attributes.Key<Executor> AFTER_FRESH_START = Attributes.Key.create("afresh");
 
+=======
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   /** A connection is silent only after a second, so this makes two. */
   private static final long UNANSWERED_PROBE_US = 1_000_000;
 
@@ -174,11 +174,14 @@ public final class QuicPeer extends Channel {
     if (present.remove(connection)) {
       mayDialUs = Udp.nowUs() + PAUSE_AFTER_CLOSE_US;
     }
+<<<<<<< HEAD
   }
 
   void onDialled(QuicConnection connection) {
     dial = null;
     add(connection);
+=======
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   void onDialFailed(Status status) {
@@ -242,6 +245,7 @@ public final class QuicPeer extends Channel {
 
   private void keepDialling(long now) {
     if (dial != null && now - dial.waitingSinceUs() > DIAL_LIFE_US) {
+<<<<<<< HEAD
       dial.abandon();
       dial = null;
     }
@@ -251,6 +255,15 @@ public final class QuicPeer extends Channel {
     } else if (!awaitsTurn) {
       awaitsTurn = true;
       pacer.accept(this::takeTurn);
+=======
+      endDial();
+    }
+    if (dial == null) {
+      dial = dialer.dial(this, address.get(), tls.get());
+    } else {
+      long helloUs = Math.max(HELLO_REPEAT_US, (now - silentSinceUs) / SILENCE_PER_REPEAT);
+      dial.repeatIfOlderThan(dial.isAnswered() ? REPLY_REPEAT_US : helloUs);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
   }
 

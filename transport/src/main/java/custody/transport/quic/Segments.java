@@ -40,7 +40,9 @@ public final class Segments extends ChannelOutboundHandlerAdapter {
     if (!row.isEmpty() && !continuesRow(packet)) {
       writeRow(context);
     }
-    if (works && sizeOf(packet) >= LEAST_PACKET_BYTES && isWanted.getAsBoolean()) {
+    if (works
+        && sizeOf(packet) >= LEAST_PACKET_BYTES
+        && (!row.isEmpty() || isWanted.getAsBoolean())) {
       row.add(packet);
       promises.add(promise);
     } else {

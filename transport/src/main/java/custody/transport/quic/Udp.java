@@ -2,6 +2,7 @@ package custody.transport.quic;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import custody.transport.coded.CodedLink;
 import custody.transport.coded.Crowd;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -28,8 +29,6 @@ public final class Udp {
   /** What each socket asks of the kernel. A default one grants two fifths. */
   public static final int BUFFER_BYTES = (4 << 20) / Stripes.SOCKETS;
 
-  static final String PROTOCOL = "custody/1";
-
   /** Its own, since a default socket buffer overflows if the reader is away for 10 ms. */
   public static final EventLoop LOOP =
       new MultiThreadIoEventLoopGroup(
@@ -37,9 +36,6 @@ public final class Udp {
           .next();
 
   static final Crowd CROWD = new Crowd();
-
-  /** The least that QUIC allows, so that every path which completes a handshake carries it. */
-  private static final int PACKET_BYTES = 1200;
 
   static final int ID_BYTES = Long.BYTES;
   static final int RECEIVE_BYTES = 1500;
@@ -88,7 +84,8 @@ public final class Udp {
         .maxIdleTimeout(IDLE_SECONDS, SECONDS)
         .maxAckDelay(DelayedAcks.SECONDS_AT_MOST + 1, SECONDS)
         .flushStrategy((_, _) -> true)
-        .maxSendUdpPayloadSize(PACKET_BYTES)
+        .maxSendUdpPayloadSize(CodedLink.LARGE_PACKET_BYTES)
+        .discoverPmtu(true)
         .localConnectionIdLength(ID_BYTES)
         .activeMigration(false)
         .datagram(4096, 4096);
@@ -104,9 +101,10 @@ public final class Udp {
               protected void initChannel(EpollDatagramChannel socket) {
                 // Linux reports twice what it grants.
                 grantedBytes = socket.config().getReceiveBufferSize() / 2 * Stripes.SOCKETS;
+                LargePackets.forbidFragments(socket);
                 ChannelPipeline pipeline = socket.pipeline();
-                // A filter or queue on this machine would drop a whole row, parity and all.
-                pipeline.addLast(new Segments(CROWD::isClean), new Stripes(sockets(buffers)));
+                pipeline.addLast(
+                    new Segments(() -> CROWD.allowsRows(nowUs())), new Stripes(sockets(buffers)));
                 pipeline.addLast(new FlushConsolidationHandler(Stripes.PACKETS_PER_STRIPE, true));
                 pipeline.addLast(handlers);
                 pipeline.addBefore(pipeline.lastContext().name(), null, new Inbox());

@@ -45,7 +45,7 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private static final long UNCONFIRMED_REPLY_US = 2_000_000;
 
   /** QUIC would put two such datagrams in one packet, and lose data and parity together. */
-  private static final int HALF_PACKET_BYTES = 600;
+  private static final int HALF_PACKET_BYTES = CodedLink.LARGE_PACKET_BYTES / 2;
 
   /**
    * RFC 9001, appendix B.1, allows 2^28 packets of our size under one key, and quiche never renews
@@ -60,6 +60,7 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private final AtomicLong postedBytes = new AtomicLong();
   private final AtomicBoolean owesReady = new AtomicBoolean();
   private volatile long unsentBytes;
+  private volatile long bytesPerSecond;
   private volatile CodedLink.@Nullable Health health;
   private @Nullable Channel connection;
   private @Nullable Future<?> timer;
@@ -67,6 +68,8 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private long datagramsLeft;
   private boolean isWorking;
   private boolean hasTurn;
+  private boolean isSendingMore;
+  private boolean hasLargePackets;
 
   Wire(Owner owner) {
     this(owner, DATAGRAMS_PER_KEY);
@@ -101,11 +104,32 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     Udp.LOOP.execute(() -> {
       long topic =
           message == null ? CodedLink.NO_TOPIC : topicOf(frame.getCall(), frame.getAnswer());
-      link.send(Frames.encode(frame, message), topic, Udp.nowUs());
+      link.send(encode(frame, message), topic, Udp.nowUs());
       unsentBytes = link.unsentBytes();
       postedBytes.addAndGet(-bytes);
       workSoon();
     });
+  }
+
+  /** As {@link CodedLink#sendInBackground}. Any thread may call this. */
+  void sendInBackground(Frame heading, MessageLite message) {
+    Udp.LOOP.execute(() -> {
+      long topic = topicOf(heading.getCall(), heading.getAnswer());
+      link.sendInBackground(encode(heading, message), topic);
+      workSoon();
+    });
+  }
+
+  private byte[] encode(Frame heading, @Nullable MessageLite message) {
+    byte[] bytes = Frames.encode(heading, message);
+    if (!hasLargePackets
+        && bytes.length > CodedLink.LARGE_MESSAGE_BYTES
+        && connection != null
+        && LargePackets.areCarriedBy(connection)) {
+      hasLargePackets = true;
+      link.useLargePackets();
+    }
+    return bytes;
   }
 
   /**
@@ -162,11 +186,17 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     return health;
   }
 
+<<<<<<< HEAD
   /** The link leaves it to the peer to ask for a lost reply, which a dead peer never does. */
   void confirmReplies() {
     if (link.reliesOnPeer()) {
       keepAlive(UNCONFIRMED_REPLY_US);
     }
+=======
+  /** Any thread may call this. */
+  CodedLink.Unsent unsent() {
+    return new CodedLink.Unsent(postedBytes.get() + unsentBytes, bytesPerSecond);
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   void keepAlive(long idleUs) {
@@ -221,7 +251,12 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private void workSoon() {
     if (!hasTurn) {
       hasTurn = true;
-      Udp.LOOP.execute(takeTurn);
+      if (isSendingMore) {
+        // Netty runs plain tasks for up to a second before it looks at its sockets again.
+        Udp.LOOP.schedule(takeTurn, 0, MICROSECONDS);
+      } else {
+        Udp.LOOP.execute(takeTurn);
+      }
     }
   }
 
@@ -241,7 +276,9 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
         owner.onFrame(Frames.parse(frame));
       }
       long now = Udp.nowUs();
-      sleepUntil(link.flush(now), now);
+      long dueAt = link.flush(now);
+      isSendingMore = dueAt <= now + EARLY_US;
+      sleepUntil(dueAt, now);
       open.flush();
       tellOwner(now);
       if (datagramsLeft <= 0) {
@@ -256,6 +293,7 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void tellOwner(long now) {
     unsentBytes = link.unsentBytes();
+    bytesPerSecond = link.bytesPerSecond(now);
     health = link.health(now);
     if (hasRoom() && owesReady.getAndSet(false)) {
       owner.onReady();

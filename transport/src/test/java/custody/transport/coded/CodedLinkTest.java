@@ -4,7 +4,6 @@ import static custody.transport.coded.Wan.MS;
 import static custody.transport.coded.Wan.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import custody.knownbug.KnownBug;
 import custody.transport.coded.Wan.End;
 import custody.transport.coded.Wan.Flow;
 import custody.transport.coded.Wan.Wire;
@@ -18,8 +17,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Times are simulated, and one way: 170 ms is the least. Each case has broken some rate rule. */
 class CodedLinkTest {
   private static final long TRIP = 340 * MS;
+  private static final long SEED = Long.getLong("seed", 1);
 
-  private final Wan wan = new Wan(Long.getLong("seed", 1));
+  private final Wan wan = new Wan(SEED);
   private final Wire out = wan.new Wire();
   private final Wire back = wan.new Wire();
   private final End near = wan.connect(new Crowd(), out, new Crowd(), back, TRIP);
@@ -35,13 +35,18 @@ class CodedLinkTest {
     "0.01,1,20,1.6"
   })
   void lossCostsTheMixNoRoundTrip(double loss, int burst, int jitterMs, double wireBytesEach) {
-    lose(loss, burst);
-    out.jitterUs = jitterMs * MS;
-    Flow mix = near.sendFor(20 * SECOND, 250, wan::mix);
-    wan.run(25 * SECOND);
+    for (long seed = SEED; seed < SEED + 3; seed++) {
+      var seeded = new Wan(seed);
+      Wire there = seeded.new Wire().losing(loss, burst);
+      there.jitterUs = jitterMs * MS;
+      Wire home = seeded.new Wire().losing(loss, burst);
+      End end = seeded.connect(new Crowd(), there, new Crowd(), home, TRIP);
+      Flow mix = end.sendFor(20 * SECOND, 250, seeded::mix);
+      seeded.run(25 * SECOND);
 
-    assertThat(mix.percentileMs(99.5)).isLessThan(170 + 50 + jitterMs);
-    assertThat(out.bytes / (double) mix.bytes).isLessThan(wireBytesEach);
+      assertThat(mix.percentileMs(99.5)).as("seed %d", seed).isLessThan(170 + 50 + jitterMs);
+      assertThat(there.bytes / (double) mix.bytes).as("seed %d", seed).isLessThan(wireBytesEach);
+    }
   }
 
   @ParameterizedTest
@@ -357,7 +362,11 @@ class CodedLinkTest {
     assertThat(lateAfterAnOverflow(150, queueMs, narrowedTo, SECOND / 400)).isLessThan(0.01);
   }
 
+<<<<<<< HEAD
   /** Parity for bursts would keep this link full, and each sender meets one as they all begin. */
+=======
+  /** They see no moment without a queue, so they must not learn parity as the queue fills. */
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   @Test
   void norOneThatNeverLetsUp() {
     assertThat(lateAfterAnOverflow(200, 50, 0.3, 0)).isLessThan(0.01 + 200 / 8000.0);
@@ -484,12 +493,15 @@ class CodedLinkTest {
     assertThat(sizes.stream().filter(size -> size > 8000).count()).isBetween(2L, 4L);
   }
 
-  @Test
-  void everySizeArrivesWholeThoughAThirdIsLost() {
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void everySizeArrivesWholeThoughAThirdIsLost(boolean hasLargePackets) {
     lose(0.33, 1);
+    wan.hasLargePackets = hasLargePackets;
+    End end = wan.connect(new Crowd(), out, new Crowd(), back, TRIP);
     var flow = new Flow();
     for (int size = 8; size < 1 << 20; size += 1 + size / 7) {
-      near.send(flow, size);
+      end.send(flow, size);
     }
     wan.run(600 * SECOND);
 
@@ -509,9 +521,7 @@ class CodedLinkTest {
   }
 
   private void lose(double share, int burst) {
-    for (Wire wire : List.of(out, back)) {
-      wire.loss = share;
-      wire.burst = burst;
-    }
+    out.losing(share, burst);
+    back.losing(share, burst);
   }
 }

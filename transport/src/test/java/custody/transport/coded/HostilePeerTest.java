@@ -32,7 +32,7 @@ class HostilePeerTest {
     var shard =
         Shard.newBuilder()
             .setMessageBytes(1 << 20)
-            .setData(ByteString.copyFrom(new byte[Cut.of(1 << 20, 0).sizeOf(0)]));
+            .setData(ByteString.copyFrom(new byte[Cut.of(1 << 20, false, 0).sizeOf(0)]));
     assertThatIllegalArgumentException()
         .isThrownBy(() -> {
           for (int piece = 0; piece <= Receiver.ROOM >> 20; piece++) {

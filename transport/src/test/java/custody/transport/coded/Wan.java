@@ -19,12 +19,17 @@ final class Wan {
   static final long MS = 1000;
   static final long SECOND = 1000 * MS;
 
+  private static final int QUIC_BYTES = 31;
+
   private record Event(long at, long order, Runnable action) {}
 
   private record Posted(ByteBuffer bytes, long at, Flow flow) {}
 
   final Random random;
   long now = SECOND;
+
+  /** For the near ends of the links that are connected from now on. */
+  boolean hasLargePackets = Boolean.getBoolean("large");
 
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
@@ -76,6 +81,12 @@ final class Wan {
     private boolean isLosing;
     private int buffered;
 
+    Wire losing(double share, int inBurstsOf) {
+      loss = share;
+      burst = inBurstsOf;
+      return this;
+    }
+
     void carry(int size, long delayUs, Runnable arrive) {
       bytes += size;
       packets++;
@@ -118,6 +129,7 @@ final class Wan {
   /** Messages of one kind, and how long each took. */
   static final class Flow {
     final List<Long> tookUs = new ArrayList<>();
+    boolean inBackground;
     int sent;
     long bytes;
     long lastArrivedAt;
@@ -143,8 +155,12 @@ final class Wan {
     /** How long it waits for a core when a timer is due. */
     long wakesLateUs;
 
+<<<<<<< HEAD
     boolean readsOnlyWhenWoken;
 
+=======
+    private int mostBytes = 1200 - QUIC_BYTES;
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     private End peer = this;
     private long wakeAt = Long.MAX_VALUE;
 
@@ -153,11 +169,19 @@ final class Wan {
           new CodedLink(
               crowd,
               datagram -> {
-                assertThat(datagram.getSerializedSize() <= 1169).as("it fits a packet").isTrue();
+                assertThat(datagram.getSerializedSize() <= mostBytes)
+                    .as("it fits a packet")
+                    .isTrue();
                 if (!out.loses.test(datagram)) {
                   out.carry(CodedLink.wireBytes(datagram), delayUs, () -> peer.receive(datagram));
                 }
               });
+    }
+
+    private End withLargePackets() {
+      link.useLargePackets();
+      mostBytes = CodedLink.LARGE_PACKET_BYTES - QUIC_BYTES;
+      return this;
     }
 
     void send(Flow flow, int size) {
@@ -166,7 +190,11 @@ final class Wan {
       ByteBuffer.wrap(bytes).putLong(++order);
       underWay.put(order, new Posted(ByteBuffer.wrap(bytes.clone()), now, flow));
       flow.sent++;
-      link.send(bytes, now);
+      if (flow.inBackground) {
+        link.sendInBackground(bytes, CodedLink.NO_TOPIC);
+      } else {
+        link.send(bytes, now);
+      }
       flush();
     }
 
@@ -243,6 +271,6 @@ final class Wan {
     var one = new End(near, out, roundTripUs / 2);
     one.peer = new End(far, back, roundTripUs / 2);
     one.peer.peer = one;
-    return one;
+    return hasLargePackets ? one.withLargePackets() : one;
   }
 }

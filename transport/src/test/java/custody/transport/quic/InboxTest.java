@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.DatagramPacket;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,6 +18,7 @@ import org.junit.jupiter.api.Test;
 
 class InboxTest {
   private final EmbeddedChannel socket = new EmbeddedChannel(new Inbox());
+  private final List<Integer> handedOn = new ArrayList<>();
   private final List<ByteBuf> packets =
       IntStream.rangeClosed(0, Inbox.MOST_PACKETS).mapToObj(Unpooled::copyInt).toList();
 
@@ -26,6 +30,33 @@ class InboxTest {
     assertThat(socket.inboundMessages())
         .containsExactlyElementsOf(packets.subList(0, Inbox.MOST_PACKETS));
     assertThat(packets.getLast().refCnt()).isZero();
+  }
+
+  @Test
+  void packetsThatHaveWaitedGetAsMuchTimeAsTheOtherWorkTook() {
+    socket.freezeTime();
+    socket
+        .pipeline()
+        .addLast(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object packet) {
+                socket.advanceTimeBy(10_000, NANOSECONDS);
+                context.fireChannelRead(packet);
+              }
+
+              @Override
+              public void channelReadComplete(ChannelHandlerContext context) {
+                handedOn.add(socket.inboundMessages().size());
+              }
+            });
+    packets.forEach(socket.pipeline()::fireChannelRead);
+    socket.pipeline().fireChannelReadComplete();
+    int before = socket.inboundMessages().size();
+    socket.advanceTimeBy(320 * 10_000, NANOSECONDS);
+    socket.runScheduledPendingTasks();
+
+    assertThat(handedOn).containsSequence(before, before + 320);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package custody.drill.check;
 
+import com.google.common.collect.Iterables;
 import custody.api.CustodyRecord;
 import custody.api.Head;
 import custody.api.RecordType;
@@ -11,6 +12,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One job's lineage, put together from every zone's records. */
@@ -18,7 +21,7 @@ final class Chain {
   /**
    * A Seal and what came of it.
    *
-   * @param opening the Admit or Return that opened the next epoch, if there is one
+   * @param opening the Admit, Return or Takeover that opened the next epoch, if there is one
    */
   record Transfer(CustodyRecord seal, @Nullable CustodyRecord opening) {
     boolean endedIn(RecordType type) {
@@ -36,7 +39,7 @@ final class Chain {
     }
   }
 
-  private final List<CustodyRecord> openings = new ArrayList<>();
+  private final NavigableMap<Long, CustodyRecord> openings = new TreeMap<>();
   private final List<Transfer> transfers = new ArrayList<>();
   private final Map<Long, Transfer> transfersByEpoch = new HashMap<>();
 
@@ -44,11 +47,14 @@ final class Chain {
     records.stream()
         .map(HashedRecord::record)
         .filter(record -> Succession.opensEpoch(record.getType()))
-        .forEach(openings::add);
+        .forEach(record -> openings.put(record.getEpoch(), record));
     for (HashedRecord link : records) {
       CustodyRecord record = link.record();
       if (record.getType() == RecordType.SEAL) {
-        transfers.add(new Transfer(record, opening(record.getEpoch() + 1)));
+        transfers.add(
+            new Transfer(
+                record,
+                Iterables.getFirst(openings.tailMap(record.getEpoch(), false).values(), null)));
         transfersByEpoch.put(record.getEpoch(), transfers.getLast());
       }
     }
@@ -124,7 +130,12 @@ final class Chain {
 
   /** The record that opened an epoch. */
   @Nullable CustodyRecord opening(long epoch) {
-    return epoch >= 1 && epoch <= openings.size() ? openings.get((int) epoch - 1) : null;
+    return openings.get(epoch);
+  }
+
+  /** In order. */
+  List<CustodyRecord> takeovers() {
+    return openings.values().stream().filter(it -> it.getType() == RecordType.TAKEOVER).toList();
   }
 
   boolean opened(long epoch, String zone) {

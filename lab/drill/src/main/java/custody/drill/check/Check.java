@@ -40,6 +40,10 @@ public enum Check {
   HELD_JOB_STARTS(Promise.SETTLES),
   /** A job pays in its last epoch, unless its step is over a minute long and not yet due. */
   HELD_JOB_PAYS(Promise.SETTLES),
+  /** If one zone is lost and fenced, and all name standbys, no job of the set-up is stranded. */
+  PROTECTED_JOB_SURVIVES(Promise.PROTECTED_HAS_COPY),
+  INSTRUCTIONS_PAID_ONCE_IN_ORDER(Promise.INSTRUCTED_ONCE),
+
   DRAIN_ENDS(Promise.DRAINS_END),
   DRAIN_NAMES_WHAT_IS_LEFT(Promise.DRAINS_END);
 

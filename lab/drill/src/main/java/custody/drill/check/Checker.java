@@ -29,9 +29,12 @@ public final class Checker {
 
   private final Timeline timeline;
   private final Findings findings = new Findings();
+  private final InstructionChecks instructions = new InstructionChecks(findings);
+  private final TakeoverChecks takeovers;
 
   private Checker(Timeline timeline) {
     this.timeline = timeline;
+    this.takeovers = new TakeoverChecks(timeline, findings);
   }
 
   /** Checks the record in a directory, and writes report.json there. */
@@ -63,7 +66,7 @@ public final class Checker {
       shards.forEach(ShardChecks::checkEnd);
       var lateness = new Lateness(timeline);
       Parallel.run(shuffle.tasks(facts -> checkJob(facts, lateness)), threads());
-      return new Reporter(timeline, findings, lateness).report();
+      return new Reporter(timeline, findings, lateness, takeovers, instructions).report();
     }
   }
 
@@ -94,7 +97,15 @@ public final class Checker {
       List<MoveAttempts> moves = MoveAttempts.of(history);
       new PaymentChecks(timeline, findings).check(history);
       new ReplyChecks(timeline, findings).check(history, moves);
-      new SettlementChecks(timeline, findings).check(history, moves);
+      takeovers.check(history);
+      if (!takeovers.isStranded(history)) {
+        new SettlementChecks(timeline, findings).check(history, moves);
+        instructions.check(
+            history.job(),
+            facts.getCallsList(),
+            history.ledger().payments(),
+            timeline.measuredFromUs());
+      }
       new MoveTally(timeline, findings).count(history, moves);
       lateness.measure(history);
     }

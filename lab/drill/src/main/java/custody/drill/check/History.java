@@ -3,10 +3,12 @@ package custody.drill.check;
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Payment;
+import custody.drill.job.LiveSettlementJob;
 import custody.drill.record.Call;
 import custody.drill.record.JobFacts;
 import custody.drill.record.Started;
 import custody.drill.scenario.Op;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -36,6 +38,20 @@ record History(
     return new History(facts, creator, state, chain, ledger, pace, startedUs);
   }
 
+  boolean isLive() {
+    return facts.getAtSink().getHead().getKind().equals(LiveSettlementJob.KIND);
+  }
+
+  /** Its payments, less those that paid only instructions. */
+  List<Payment> periodicPayments() {
+    return isLive()
+        ? ledger.payments().stream()
+            .filter(
+                it -> !it.getEffectsList().stream().allMatch(LiveSettlementJob::paysAnInstruction))
+            .toList()
+        : ledger.payments();
+  }
+
   String job() {
     return facts.getJob();
   }
@@ -59,6 +75,9 @@ record History(
   /** When the first step that is left to this epoch was due, at the latest. */
   long dueUs(long epoch) {
     Payment last = ledger.lastUpTo(epoch - 1);
+    if (last != null && isLive()) {
+      return last.getNextDueMs() * 1000;
+    }
     return last == null
         ? 0
         : Math.min(last.getTimeMs() + pace.delayAfterMs(last.getStep()), Long.MAX_VALUE / 2000)

@@ -54,7 +54,7 @@ final class Lateness {
     }
     long endMs = timeline.lastCountUs(timeline.shardOf(history.job())) / 1000;
     long firstDueMs = history.firstDueMs(timeline.sharedClock());
-    List<Payment> payments = history.ledger().payments();
+    List<Payment> payments = history.periodicPayments();
     for (long step = 1; ; step++) {
       long dueMs = firstDueMs + history.pace().sinceFirstMs(step);
       if (dueMs > endMs) {

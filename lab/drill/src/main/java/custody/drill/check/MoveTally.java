@@ -52,6 +52,7 @@ record MoveTally(Timeline timeline, Findings findings) {
             RETIRED,
             DISPUTED,
             STRANDED,
+            TAKEN_OVER,
             OUTCOME_UNSPECIFIED,
             UNRECOGNIZED ->
             findings.failed.merge(name(MoveAttempts.outcome(ending)), 1L, Long::sum);

@@ -7,13 +7,15 @@ import custody.api.CustodyRecord;
 import custody.api.Payment;
 import custody.api.Written;
 import custody.client.worker.Step;
+import custody.drill.job.LiveSettlementJob;
 import custody.drill.job.SettlementJob;
 import custody.drill.record.Call;
 import custody.drill.record.JobFacts;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.ToLongFunction;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /** Promise 1: each step is paid once, when and as the job's state dictates, by its holder. */
 record PaymentChecks(Timeline timeline, Findings findings) {
@@ -43,21 +45,23 @@ record PaymentChecks(Timeline timeline, Findings findings) {
   }
 
   private void checkTimes(History history) {
-    List<Payment> payments = history.ledger().payments();
+    List<Payment> payments = history.periodicPayments();
     long slackMs = timeline.sharedClock() ? 0 : CLOCKS_AGREE_MS;
     long firstDueMs = history.firstDueMs(timeline.sharedClock());
-    ToLongFunction<Payment> earlyMs =
-        payment ->
-            firstDueMs + history.pace().sinceFirstMs(payment.getStep()) - payment.getTimeMs();
-    List<Payment> early =
-        payments.stream().filter(it -> earlyMs.applyAsLong(it) > slackMs).toList();
+    IntToLongFunction earlyMs =
+        i -> firstDueMs + history.pace().sinceFirstMs(i + 1L) - payments.get(i).getTimeMs();
+    List<Integer> early =
+        IntStream.range(0, payments.size())
+            .filter(i -> earlyMs.applyAsLong(i) > slackMs)
+            .boxed()
+            .toList();
     findings.early.add(early.size());
     if (!early.isEmpty()) {
       findings.violation(
           Check.PAID_WHEN_DUE,
           history.job(),
           "%s is %d ms early",
-          show(early.getFirst()),
+          show(payments.get(early.getFirst())),
           earlyMs.applyAsLong(early.getFirst()));
     }
   }
@@ -128,9 +132,15 @@ record PaymentChecks(Timeline timeline, Findings findings) {
 
   /** Runs the job from its first state, and compares each payment. */
   private void replay(History history) {
-    ByteString state = history.firstState();
+    ByteString state =
+        history.isLive()
+            ? LiveSettlementJob.initialState(history.firstState())
+            : history.firstState();
     for (Payment payment : history.ledger().payments()) {
-      Step.Continue step = JOB.step(state, payment.getStep());
+      Step.Ongoing step =
+          history.isLive()
+              ? new LiveSettlementJob().step(state, InstructionChecks.contextOf(payment))
+              : JOB.step(state, payment.getStep());
       if (!step.effects().equals(payment.getEffectsList())) {
         findings.violation(
             Check.EFFECTS_FOLLOW_STATE,

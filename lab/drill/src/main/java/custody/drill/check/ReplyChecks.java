@@ -44,7 +44,9 @@ record ReplyChecks(Timeline timeline, Findings findings) {
     if (sealed.size() > 1) {
       findings.violation(
           Check.REQUEST_SEALS_ONCE, history.job(), "%s made %s", move.requestId(), sealed);
-    } else if (sealed.size() == 1 && !MoveAttempts.claimsSeal(move.ending())) {
+    } else if (sealed.size() == 1
+        && !MoveAttempts.claimsSeal(move.ending())
+        && !wasTakenOver(move, sealed.getFirst())) {
       if (move.calls().stream().allMatch(Call::hasReply)) {
         findings.violation(
             Check.REPLY_MATCHES_CHAIN,
@@ -62,6 +64,11 @@ record ReplyChecks(Timeline timeline, Findings findings) {
             sealed.getFirst());
       }
     }
+  }
+
+  private static boolean wasTakenOver(MoveAttempts move, Transfer transfer) {
+    return MoveAttempts.outcome(move.ending()) == Outcome.TAKEN_OVER
+        && transfer.endedIn(RecordType.TAKEOVER);
   }
 
   private void checkMoved(History history, Call call) {

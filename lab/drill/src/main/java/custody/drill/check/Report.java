@@ -58,6 +58,8 @@ public record Report(
     Map<String, Spread> latenessByPrefix,
     List<Drain> drains,
     List<CutOff> cutOffs,
+    List<Takeover> takeovers,
+    @Nullable Instructions instructions,
     long peakUnsettled,
     double settleAfterHealMs,
     double longestStallMs,
@@ -142,6 +144,29 @@ public record Report(
 
   /** What the ledger shows. The probes' writes are left out of {@code staleRejected}. */
   public record Payments(long accepted, long staleRejected, long doubled, long lost, long early) {}
+
+  /**
+   * What came of a {@code fence} line.
+   *
+   * @param stranded the jobs that were left with the zone at the end
+   * @param seconds from the line until the last job had replayed, and paid if it was due
+   */
+  public record Takeover(String zone, long jobs, long stranded, double seconds) {}
+
+  /**
+   * Counts the instructions that were acknowledged.
+   *
+   * @param unanswered those that were not, and that may or may not have been paid
+   * @param waitMs from a line's {@code at_ms} to its payment
+   */
+  public record Instructions(
+      long sent,
+      long paid,
+      long doubled,
+      long lost,
+      long reordered,
+      long unanswered,
+      Spread waitMs) {}
 
   /** How the {@code audit} lines ended. */
   public record Audits(long verified, long failed) {}

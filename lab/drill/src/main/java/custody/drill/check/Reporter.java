@@ -19,7 +19,12 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the checks that are not about one job's history, and puts the report together. */
-record Reporter(Timeline timeline, Findings findings, Lateness lateness) {
+record Reporter(
+    Timeline timeline,
+    Findings findings,
+    Lateness lateness,
+    TakeoverChecks takeovers,
+    InstructionChecks instructions) {
   Report report() {
     var speeds = new Speeds(timeline, findings.handoffs);
     List<Report.Drain> drains = checkDrains(speeds);
@@ -49,6 +54,8 @@ record Reporter(Timeline timeline, Findings findings, Lateness lateness) {
         lateness.byPrefix(),
         drains,
         lateness.cutOffs(),
+        takeovers.report(),
+        instructions.report(),
         timeline.peakUnsettled,
         afterHeal.max(),
         findings.longestStallUs.get() / 1e3,
@@ -101,9 +108,11 @@ record Reporter(Timeline timeline, Findings findings, Lateness lateness) {
       if (line.op() instanceof Op.Drain drain) {
         Timeline.DrainNews news = timeline.drainsByLine.get(line.number());
         if (news == null || !news.ended()) {
-          findings.violation(
-              Check.DRAIN_ENDS, "", "the drain on line %d was never heard to end", line.number());
-        } else if (drain.labels().isEmpty()) {
+          if (!timeline.scenario.lostZones().contains(drain.zone())) {
+            findings.violation(
+                Check.DRAIN_ENDS, "", "the drain on line %d was never heard to end", line.number());
+          }
+        } else if (leavesZoneEmpty(line, drain)) {
           checkEmptied(drain.zone(), news.drain().getLeft());
         }
         if (news != null) {
@@ -112,6 +121,19 @@ record Reporter(Timeline timeline, Findings findings, Lateness lateness) {
       }
     }
     return drains;
+  }
+
+  private boolean leavesZoneEmpty(Line line, Op.Drain drain) {
+    boolean isUndone =
+        timeline
+            .scenario
+            .lines()
+            .anyMatch(later ->
+                later.number() > line.number()
+                    && later.op() instanceof Op.Drain it
+                    && it.undoes()
+                    && it.to().contains(drain.zone()));
+    return drain.labels().isEmpty() && !drain.undoes() && !isUndone;
   }
 
   private Report.Drain drain(int line, String zone, Timeline.DrainNews news, Speeds speeds) {

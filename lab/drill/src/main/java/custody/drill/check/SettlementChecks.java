@@ -43,7 +43,7 @@ record SettlementChecks(Timeline timeline, Findings findings) {
       if (transfer.opening() == null) {
         findings.violation(
             Check.TRANSFER_SETTLES, history.job(), "%s was never admitted or returned", transfer);
-      } else {
+      } else if (!transfer.endedIn(RecordType.TAKEOVER)) {
         checkResumes(history, transfer, next, heardUs);
       }
     }
@@ -82,7 +82,11 @@ record SettlementChecks(Timeline timeline, Findings findings) {
   private void checkResumes(
       History history, Transfer transfer, @Nullable Transfer next, long heardUs) {
     long epoch = transfer.seal().getEpoch() + 1;
-    long lastEpoch = next == null ? Long.MAX_VALUE : next.seal().getEpoch();
+    // A wait for a takeover is no part of the move.
+    long lastEpoch =
+        Math.min(
+            Succession.nextTakeoverEpoch(epoch) - 1,
+            next == null ? Long.MAX_VALUE : next.seal().getEpoch());
     Payment paid = history.ledger().firstFrom(epoch);
     boolean pays = paid != null && paid.getEpoch() <= lastEpoch;
     // It may have been moved on before it could pay.

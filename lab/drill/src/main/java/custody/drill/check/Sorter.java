@@ -1,5 +1,6 @@
 package custody.drill.check;
 
+import com.google.common.collect.Lists;
 import custody.api.Bundle;
 import custody.api.Certificate;
 import custody.api.DrainedJob;
@@ -10,6 +11,7 @@ import custody.api.Payment;
 import custody.api.RecordsReply;
 import custody.api.Request;
 import custody.api.SinkJob;
+import custody.api.Site;
 import custody.drill.DrillException;
 import custody.drill.record.Call;
 import custody.drill.record.Drained;
@@ -43,9 +45,11 @@ record Sorter(RecordFiles files, Timeline timeline, Shuffle shuffle, Findings fi
     tasks.add(this::sortEvents);
     shards.forEach(shard -> tasks.add(() -> sortLedger(shard)));
     shards.forEach(shard -> tasks.add(() -> sortHeads(shard)));
-    federation
-        .getZonesList()
-        .forEach(zone -> tasks.add(() -> sortRecords(zone.getName(), rosters)));
+    List<String> keepers =
+        timeline.scenario.mayHaveTakeovers()
+            ? timeline.scenario.shards().sites()
+            : Lists.transform(federation.getZonesList(), Site::getName);
+    keepers.forEach(site -> tasks.add(() -> sortRecords(site, rosters)));
     WorkerLogs.in(files.logs()).forEach(log -> tasks.add(() -> sortStarts(log)));
     return tasks;
   }
@@ -74,6 +78,8 @@ record Sorter(RecordFiles files, Timeline timeline, Shuffle shuffle, Findings fi
       shuffle.add(about(request.getMove().getJob()).addCalls(call).build());
     } else if (request.hasCreateJob()) {
       shuffle.add(about(request.getCreateJob().getJob()).addCalls(call).build());
+    } else if (request.hasSendToJob()) {
+      shuffle.add(about(request.getSendToJob().getJob()).addCalls(call).build());
     } else if (request.hasWrite()) {
       shuffle.add(about(request.getWrite().getWrites(0).getJob()).addCalls(call).build());
     }

@@ -21,6 +21,8 @@ public enum Recipe {
   CUT_OFF(Evacuations::cutOff, new Knobs(5, 3, 1, 200_000, 30_000, 0, 340)),
   SICK_ZONE(Evacuations::sickZone, new Knobs(5, 3, 1, 200_000, 30_000, 0, 340)),
   BIG_STATES(Evacuations::bigStates, new Knobs(3, 3, 1, 1000, 0, 0, 0)),
+  INSTRUCTIONS(Instructions::atPeak, new Knobs(5, 3, 1, 50_000, 30_000, 30, 340)),
+  INSTRUCTIONS_IN_CHAOS(Instructions::inChaos, new Knobs(5, 3, 1, 50_000, 30_000, 92, 340)),
   TIMEOUT_RACE(Troubles::timeoutRace, new Knobs(5, 3, 1, 50_000, 600_000, 60, 340)),
   CUTS(Troubles::cuts, new Knobs(5, 3, 1, 100_000, 30_000, 112, 340)),
   MINORITY(Troubles::minority, new Knobs(5, 3, 1, 100_000, 30_000, 144, 340)),

@@ -12,19 +12,24 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param runId tells this drill's requests from an earlier one's on the same cluster
  */
-record Calls(CustodyClient client, Recorder recorder, String runId) {
+record Calls(CustodyClient client, Recorder recorder, String runId, LostZones lost) {
   String requestId(Cue cue) {
     return "drill-" + runId + "-" + cue.line();
   }
 
   /** Takes a refusal for overload as the answer, as an open loop must. */
   CompletableFuture<Call> offer(Cue cue, String site, Request request) {
-    return recorder.call(cue, site, request, it -> client.exchange(site, it, client.timeout()));
+    return recorder.call(
+        cue,
+        site,
+        request,
+        it -> lost.unlessDestroyed(site, client.exchange(site, it, client.timeout())));
   }
 
   /** Waits out overload. */
   CompletableFuture<Call> insist(Cue cue, String site, Request request) {
-    return recorder.call(cue, site, request, it -> client.call(site, it));
+    return recorder.call(
+        cue, site, request, it -> lost.unlessDestroyed(site, client.call(site, it)));
   }
 
   /** Blocks for a call that must succeed. */

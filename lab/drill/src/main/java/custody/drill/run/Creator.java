@@ -1,9 +1,11 @@
 package custody.drill.run;
 
+import com.google.protobuf.ByteString;
 import custody.api.CreateJobRequest;
 import custody.api.MoveReply;
 import custody.api.Request;
 import custody.drill.DrillException;
+import custody.drill.job.LiveSettlementJob;
 import custody.drill.record.Call;
 import custody.drill.scenario.Op;
 import java.util.ArrayDeque;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -28,13 +31,18 @@ final class Creator {
   private final Calls calls;
   private final Moves moves;
   private final List<String> zones;
-  private final String kind;
+  private final Function<Op.Create, String> kind;
   private final RunStart start;
 
   /** Bounds the number and the size of all lines' unanswered requests. */
   private final Semaphore window;
 
-  Creator(Calls calls, Moves moves, List<String> zones, String kind, RunStart start) {
+  Creator(
+      Calls calls,
+      Moves moves,
+      List<String> zones,
+      Function<Op.Create, String> kind,
+      RunStart start) {
     this.calls = calls;
     this.moves = moves;
     this.zones = zones;
@@ -71,12 +79,14 @@ final class Creator {
 
   private CompletableFuture<Call> send(Cue cue, Op.Create create, String job) {
     long firstDelayMs = create.dueAtMs().isEmpty() ? 0 : start.msUntil(create.dueAtMs().getAsInt());
+    ByteString state = create.terms(firstDelayMs).initialState(job);
+    boolean isLive = kind.apply(create).equals(LiveSettlementJob.KIND);
     var request =
         CreateJobRequest.newBuilder()
             .setJob(job)
-            .setKind(kind)
+            .setKind(kind.apply(create))
             .putAllLabels(create.labels())
-            .setState(create.terms(firstDelayMs).initialState(job))
+            .setState(isLive ? LiveSettlementJob.initialState(state) : state)
             .setRequestId(calls.requestId(cue));
     return calls.insist(
         new Cue(cue.line(), cue.dueUs(), firstDelayMs),

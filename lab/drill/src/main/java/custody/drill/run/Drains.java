@@ -1,13 +1,16 @@
 package custody.drill.run;
 
 import custody.api.DrainInfo;
+import custody.api.DrainName;
 import custody.api.DrainPlan;
 import custody.api.GetDrainRequest;
 import custody.api.Request;
 import custody.api.StartDrainRequest;
+import custody.api.UndoDrainRequest;
 import custody.api.UpdateDrainRequest;
 import custody.api.WatchDrainReply;
 import custody.api.WatchDrainRequest;
+import custody.client.CustodyClient;
 import custody.drill.DrillException;
 import custody.drill.record.Call;
 import custody.drill.record.Event;
@@ -15,12 +18,14 @@ import custody.drill.record.Sent;
 import custody.drill.scenario.Op;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Carries out {@code drain} and {@code cancel} lines. One thread calls it, and is never blocked.
+ * Carries out {@code drain}, {@code undo} and {@code cancel} lines. One thread calls it, and is
+ * never blocked.
  */
 final class Drains {
   /** A line's drain, which may still be waiting for its turn. */
@@ -41,18 +46,25 @@ final class Drains {
     this.onProgress = onProgress;
   }
 
-  /** A zone refuses a second drain of the same jobs while the first runs, so that one waits. */
+  /**
+   * A zone refuses a second drain of the same jobs while the first runs, so that one waits. An undo
+   * waits for the drain that it undoes.
+   */
   CompletableFuture<?> drain(Cue cue, Op.Drain op) {
+    Optional<Issued> undone =
+        issued.reversed().stream()
+            .filter(it -> op.undoes() && !it.op().undoes() && op.to().contains(it.op().zone()))
+            .findFirst();
     CompletableFuture<?>[] earlier =
-        open(op.zone())
-            .filter(it -> it.op().labels().equals(op.labels()))
+        Stream.concat(
+                open(op.zone()).filter(it -> it.op().labels().equals(op.labels())), undone.stream())
             .map(Issued::ended)
             .toArray(CompletableFuture<?>[]::new);
     var started = new CompletableFuture<Boolean>();
     CompletableFuture<?> ended =
         CompletableFuture.allOf(earlier)
             .handle((_, _) -> true)
-            .thenRunAsync(() -> run(cue, op, started), Thread::startVirtualThread)
+            .thenRunAsync(() -> run(cue, op, undone, started), Thread::startVirtualThread)
             .whenComplete((_, _) -> started.complete(false));
     issued.add(new Issued(op, calls.requestId(cue), started, ended));
     return ended;
@@ -92,17 +104,35 @@ final class Drains {
         == DrainInfo.State.FINISHED;
   }
 
-  private void run(Cue cue, Op.Drain drain, CompletableFuture<Boolean> started) {
+  private DrainInfo start(Cue cue, Op.Drain drain) {
     var plan =
         DrainPlan.newBuilder()
             .setId(calls.requestId(cue))
             .addAllTo(drain.to())
+            .setToStandbys(drain.toStandbys())
             .putAllLabels(drain.labels())
             .setPerMinute(drain.perMinute())
             .setReason("drill");
-    OptionalLong sentBefore = stage.sentBytes(drain.zone());
     var start = Request.newBuilder().setStartDrain(StartDrainRequest.newBuilder().setPlan(plan));
-    long moved = calls.require(cue, drain.zone(), start).getStartDrain().getMoved();
+    return calls.require(cue, drain.zone(), start).getStartDrain();
+  }
+
+  private DrainInfo startUndo(Cue cue, Op.Drain drain, Issued undone) {
+    String home = undone.op().zone();
+    var _ = CustodyClient.await(calls.client().zone(home).reopen());
+    var undo =
+        UndoDrainRequest.newBuilder()
+            .setDrain(DrainName.newBuilder().setZone(home).setId(undone.id()))
+            .setId(calls.requestId(cue))
+            .setPerMinute(drain.perMinute());
+    return calls.require(cue, drain.zone(), Request.newBuilder().setUndoDrain(undo)).getUndoDrain();
+  }
+
+  private void run(
+      Cue cue, Op.Drain drain, Optional<Issued> undone, CompletableFuture<Boolean> started) {
+    OptionalLong sentBefore = stage.sentBytes(drain.zone());
+    long moved =
+        undone.map(it -> startUndo(cue, drain, it)).orElseGet(() -> start(cue, drain)).getMoved();
     started.complete(true);
     watch(cue, drain.zone(), moved);
     sentBefore.ifPresent(before -> {

@@ -3,13 +3,16 @@ package custody.drill.run;
 import static custody.client.CustodyClient.await;
 
 import com.google.protobuf.MessageLite;
+import custody.api.GetTakenRecordsRequest;
 import custody.api.HeadsReply;
+import custody.api.Limits;
 import custody.api.ListPaymentsReply;
 import custody.api.ListRecordsRequest;
 import custody.api.RecordsReply;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Site;
+import custody.api.WantedRecord;
 import custody.client.CustodyClient;
 import custody.client.CustodyException;
 import custody.drill.Await;
@@ -27,6 +30,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Copies each shard's heads, then its ledger, then every zone's records. Jobs keep paying
@@ -47,9 +53,22 @@ final class Evidence {
     this.jobs = jobs;
   }
 
-  /** Returns what could not be fetched. */
-  List<String> collect() {
-    Parallel.forEach(client.directory().shards().sites(), this::copyShard);
+  /**
+   * Returns what could not be fetched.
+   *
+   * @param recordsFromSink for a run in which zones may have lost their records, or signed void
+   *     ones
+   */
+  List<String> collect(boolean recordsFromSink) {
+    List<String> shards = client.directory().shards().sites();
+    Parallel.forEach(shards, this::copyShard);
+    if (recordsFromSink) {
+      Parallel.forEach(
+          shards,
+          shard ->
+              this.<RecordsReply>copy(files.records(shard), file -> copyTakenRecords(shard, file)));
+      return List.copyOf(missing);
+    }
     Parallel.forEach(
         client.directory().zones().stream().map(Site::getName).toList(),
         zone -> this.<RecordsReply>copy(files.records(zone), file -> copyRecords(zone, file)));
@@ -96,6 +115,34 @@ final class Evidence {
       list.setFromIndex(page.getNextIndex());
     }
     return size;
+  }
+
+  /** Copies each chain up to the head that was copied. Returns how many records it asked for. */
+  private long copyTakenRecords(String shard, MessageFile<RecordsReply> file) {
+    try (Stream<HeadsReply> heads = MessageFile.read(files.heads(shard), HeadsReply.parser())) {
+      return heads
+          .flatMap(page -> page.getJobsList().stream())
+          .flatMap(job ->
+              LongStream.rangeClosed(0, job.getHead().getPosition())
+                  .mapToObj(position ->
+                      WantedRecord.newBuilder().setJob(job.getJob()).setPosition(position).build()))
+          .gather(Gatherers.windowFixed(Limits.PAGE_ITEMS))
+          .mapToLong(wanted -> copyTakenRecords(shard, wanted, file))
+          .sum();
+    }
+  }
+
+  private long copyTakenRecords(
+      String shard, List<WantedRecord> wanted, MessageFile<RecordsReply> file) {
+    for (int next = 0; next < wanted.size(); ) {
+      var rest =
+          GetTakenRecordsRequest.newBuilder().addAllRecords(wanted.subList(next, wanted.size()));
+      RecordsReply page =
+          ask(shard, Request.newBuilder().setGetTakenRecords(rest)).getGetTakenRecords();
+      file.append(page);
+      next += (int) page.getNextIndex();
+    }
+    return wanted.size();
   }
 
   private Function<Request, CompletableFuture<Reply>> callerOf(String shard) {

@@ -1,5 +1,6 @@
 package custody.drill.run;
 
+import com.google.common.base.Splitter;
 import custody.api.ReplicaInfo;
 import custody.drill.Await;
 import custody.drill.LocalCluster;
@@ -28,6 +29,8 @@ final class Harms {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration RESTART_POLL_INTERVAL = Duration.ofMillis(200);
 
+  private static final long SILENT_DEATH_US = 10_000_000;
+
   private record Victim(Node node, boolean leads) {}
 
   private final LocalCluster cluster;
@@ -45,6 +48,9 @@ final class Harms {
 
   /** Blocks until the harm is over. */
   Outage.Builder inflict(Harm harm, String site, Span span) {
+    if (harm.kind() == Harm.Kind.DESTROY) {
+      return destroy(site, Splitter.on(',').splitToList(harm.who()));
+    }
     Victim victim =
         Await.value(
             PATIENCE,
@@ -71,6 +77,22 @@ final class Harms {
     } finally {
       harmed.remove(node);
     }
+  }
+
+  /** They stop before they die, since a lost machine closes none of its connections. */
+  private Outage.Builder destroy(String site, List<String> numbers) {
+    List<Node> victims =
+        numbers.stream().map(it -> Node.replica(site, Integer.parseInt(it))).toList();
+    boolean wasLeader = cluster.currentLeader(free(site)).filter(victims::contains).isPresent();
+    harmed.addAll(victims);
+    victims.forEach(meter::sample);
+    var outage =
+        Outage.newBuilder().setBeginUs(Clock.nowUs()).setSite(site).setWasLeader(wasLeader);
+    victims.stream().filter(cluster::isRunning).forEach(cluster::pause);
+    outage.setEndUs(Clock.nowUs()).setProcess(victims.getFirst().name());
+    Clock.sleepUntil(Clock.nowUs() + SILENT_DEATH_US);
+    victims.forEach(cluster::wipe);
+    return outage;
   }
 
   private Optional<Victim> claim(Harm harm, String site) {
@@ -126,7 +148,7 @@ final class Harms {
       case PAUSE -> until(node, cluster::pause, cluster::resume);
       case ISOLATE -> wiring.isolate(node);
       case MAROON -> wiring.maroon(node);
-      case SLOW -> () -> {};
+      case SLOW, DESTROY -> () -> {};
     };
   }
 

@@ -23,12 +23,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A fresh cluster on this machine, behind the drill's proxies. Only its logs outlive it. */
@@ -129,6 +131,7 @@ final class LocalStage implements Stage {
   public List<CompletableFuture<Outage.Builder>> inflict(Op.Fault fault, Span span) {
     return switch (fault) {
       case Op.Cut cut -> List.of(wiring.cut(cut, span));
+      case Op.Disaster disaster -> List.of(inBackground(() -> strike(disaster)));
       case Op.Harm harm when harm.who().equals(Op.Harm.DATABASE) ->
           List.of(inBackground(() -> killDatabase(harm, span)));
       case Op.Harm harm ->
@@ -143,6 +146,21 @@ final class LocalStage implements Stage {
     return CompletableFuture.supplyAsync(harm, Thread.ofPlatform().daemon()::start);
   }
 
+  private synchronized Outage.Builder strike(Op.Disaster disaster) {
+    List<Node> nodes = cluster.nodes(disaster.zone());
+    List<Node> replicas = nodes.stream().filter(Node::isReplica).toList();
+    nodes.forEach(meter::sample);
+    var outage = Outage.newBuilder().setBeginUs(Clock.nowUs()).setSite(disaster.zone());
+    Parallel.forEach(disaster.restores() ? replicas : nodes, cluster::kill);
+    if (disaster.restores()) {
+      replicas.forEach(cluster::restoreDisk);
+      nodes.forEach(cluster::start);
+    } else {
+      replicas.forEach(cluster::wipe);
+    }
+    return outage.setEndUs(Clock.nowUs());
+  }
+
   private synchronized Outage.Builder killDatabase(Op.Harm harm, Span span) {
     long beginUs = Clock.nowUs();
     requireNonNull(database).kill();
@@ -151,15 +169,25 @@ final class LocalStage implements Stage {
     return Outage.newBuilder().setBeginUs(beginUs).setEndUs(Clock.nowUs()).setProcess(harm.who());
   }
 
-  /** Starts to count lost packets, and saves the disks that a rollback may need. */
+  @Override
+  public long awaitWarm(Duration patience) {
+    return cluster.awaitWarm(patience);
+  }
+
+  /** Starts to count lost packets, and saves the disks that a rollback or a restore may need. */
   @Override
   public void endSetUp() {
     wiring.endSetUp();
     List<String> sites =
-        scenario
-            .ops(Op.Harm.class)
-            .filter(harm -> harm.kind() == Op.Harm.Kind.ROLLBACK)
-            .flatMap(harm -> harm.sites().stream())
+        Stream.concat(
+                scenario
+                    .ops(Op.Harm.class)
+                    .filter(harm -> harm.kind() == Op.Harm.Kind.ROLLBACK)
+                    .flatMap(harm -> harm.sites().stream()),
+                scenario
+                    .ops(Op.Disaster.class)
+                    .filter(Op.Disaster::restores)
+                    .map(Op.Disaster::zone))
             .distinct()
             .toList();
     Parallel.forEach(

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
@@ -90,34 +91,35 @@ final class Lookout implements AutoCloseable {
 
   private void takeCensus() {
     var census = Census.newBuilder().setTimeUs(Clock.nowUs());
-    askZones(CENSUS_PATIENCE).forEach((zone, it) -> census.putUnsettled(zone, it.getUnsettled()));
+    ask(zones, CENSUS_PATIENCE).forEach((zone, it) -> census.putUnsettled(zone, it.getUnsettled()));
     recorder.add(Event.newBuilder().setCensus(census));
   }
 
   /** What some zone has yet to finish, if anything. */
-  Optional<String> unfinishedWork() {
-    Map<String, ZoneInfo> answers = askZones(PATIENCE);
-    return zones.stream()
+  Optional<String> unfinishedWork(Set<String> lostZones) {
+    List<String> remaining = zones.stream().filter(zone -> !lostZones.contains(zone)).toList();
+    Map<String, ZoneInfo> answers = ask(remaining, PATIENCE);
+    return remaining.stream()
         .map(zone ->
             answers.containsKey(zone)
-                ? unfinishedWork(zone, answers.get(zone))
+                ? unfinishedWork(zone, answers.get(zone), remaining.size() - 1)
                 : Optional.of(zone + " does not answer"))
         .flatMap(Optional::stream)
         .findFirst();
   }
 
-  private Optional<String> unfinishedWork(String name, ZoneInfo zone) {
+  private static Optional<String> unfinishedWork(String name, ZoneInfo zone, int peers) {
     long waiting = zone.getHeld() - zone.getRunning() - zone.getFailed();
     if (zone.getUnsettled() > 0 || zone.getUnconfirmed() > 0 || waiting > 0) {
       return Optional.of(
           "%s has %d unsettled transfers, %d jobs that the sink lags on and %d waiting to run"
               .formatted(name, zone.getUnsettled(), zone.getUnconfirmed(), waiting));
     }
-    return Readiness.obstacle(zone, 1, zones.size() - 1);
+    return Readiness.obstacle(zone, 1, peers);
   }
 
   /** Leaves out the zones that do not answer in time. */
-  private Map<String, ZoneInfo> askZones(Duration patience) {
+  private Map<String, ZoneInfo> ask(List<String> zones, Duration patience) {
     var request = Request.newBuilder().setGetZone(GetZoneRequest.getDefaultInstance()).build();
     var answers = new ConcurrentSkipListMap<String, ZoneInfo>();
     zones.stream()

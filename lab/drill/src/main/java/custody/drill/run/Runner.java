@@ -3,6 +3,8 @@ package custody.drill.run;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.partitioningBy;
 
+import com.google.common.collect.Lists;
+import custody.api.Limits;
 import custody.client.CustodyClient;
 import custody.drill.Await;
 import custody.drill.DrillException;
@@ -18,8 +20,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Plays a scenario on a stage, from its set-up to a complete raw record. It judges nothing. */
@@ -30,6 +34,7 @@ final class Runner implements AutoCloseable {
   /** Outlasts any fault worth drilling. */
   private static final Duration CALL_TIMEOUT = Duration.ofMinutes(15);
 
+  private static final Duration WARMING = Duration.ofSeconds(45);
   private static final Duration AFTER_DUE_TIME = Duration.ofSeconds(10);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
@@ -46,6 +51,7 @@ final class Runner implements AutoCloseable {
   private final Underway underway;
   private final Traffic traffic;
   private final RunStart start = new RunStart();
+  private boolean hasAwaitedWarm;
 
   Runner(Scenario scenario, Stage stage, RecordFiles files, Consumer<String> narrator) {
     this.scenario = scenario;
@@ -56,7 +62,8 @@ final class Runner implements AutoCloseable {
     operator = clients.operator(CALL_TIMEOUT);
     observer = clients.operator(CustodyClient.DEFAULT_TIMEOUT);
     recorder = new Recorder(files);
-    var calls = new Calls(operator, recorder, Long.toString(Clock.nowUs() / 1000, 36));
+    var calls =
+        new Calls(operator, recorder, Long.toString(Clock.nowUs() / 1000, 36), new LostZones());
     probes = new Probes(calls, clients.workers(), scenario.shards());
     lookout = new Lookout(observer, recorder, scenario);
     underway = new Underway(recorder);
@@ -71,11 +78,24 @@ final class Runner implements AutoCloseable {
     play(setUpBeganUs);
     narrator.accept("Waiting for every move to settle");
     settle();
+    awaitEmptyInboxes();
     narrator.accept("Fetching the ledger and the lineages");
-    List<String> missing = new Evidence(observer, files, scenario.jobs()).collect();
+    List<String> missing =
+        new Evidence(observer, files, scenario.jobs()).collect(scenario.mayHaveTakeovers());
     stage.mishaps().forEach(recorder::problem);
     var ended = Ended.newBuilder().setTimeUs(Clock.nowUs()).setSharedClock(stage.sharesClock());
     recorder.add(Event.newBuilder().setEnded(ended.addAllMissing(missing)));
+  }
+
+  /** If that takes too long, the checker reports the instructions that are left as lost. */
+  private void awaitEmptyInboxes() {
+    List<String> jobs = scenario.ops(Op.Send.class).map(Op.Send::job).distinct().toList();
+    Supplier<Boolean> areEmpty =
+        () ->
+            Lists.partition(jobs, Limits.PAGE_ITEMS).stream()
+                .flatMap(page -> CustodyClient.await(observer.sink().heads(page)).stream())
+                .allMatch(job -> job.getLive().getConsumed() == job.getLive().getAccepted());
+    var _ = Await.poll(PATIENCE, POLL_INTERVAL, areEmpty, empty -> empty);
   }
 
   private void setUp() {
@@ -94,6 +114,11 @@ final class Runner implements AutoCloseable {
       next += Math.max(1, creates.size());
     }
     awaitPayments(payments);
+    scenario.setUp().stream()
+        .map(Line::op)
+        .filter(Op.Standby.class::isInstance)
+        .forEach(op -> new StandbyNotes(stage, observer).awaitCopies(((Op.Standby) op).zone()));
+    awaitWarmOnce();
     stage.endSetUp();
     awaitQuiet();
   }
@@ -109,8 +134,9 @@ final class Runner implements AutoCloseable {
     if (!due.isEmpty()) {
       awaitPayments(expected);
       awaitQuiet();
-      start.fixAfter(
-          Stream.concat(creates(due), creates(later)), creates(plain), Clock.nowUs() - beganUs);
+      long tookUs = Clock.nowUs() - beganUs;
+      awaitWarmOnce();
+      start.fixAfter(Stream.concat(creates(due), creates(later)), creates(plain), tookUs);
       expected += create(due, start.pacedUs(creates(due)));
     }
     return expected;
@@ -151,13 +177,25 @@ final class Runner implements AutoCloseable {
                 : Optional.empty());
   }
 
+  /** Call it before the start of the run is fixed. */
+  private void awaitWarmOnce() {
+    if (!hasAwaitedWarm) {
+      hasAwaitedWarm = true;
+      narrator.accept("Waiting for the replicas to warm up");
+      long cold = stage.awaitWarm(WARMING);
+      if (cold > 0) {
+        narrator.accept("Going on, though " + cold + " replicas are still warming up");
+      }
+    }
+  }
+
   private void awaitQuiet() {
     Await.until(
         PATIENCE,
         POLL_INTERVAL,
         () -> {
           failOnMishap();
-          return lookout.unfinishedWork();
+          return lookout.unfinishedWork(Set.of());
         });
   }
 
@@ -220,7 +258,11 @@ final class Runner implements AutoCloseable {
       operator.close();
       var _ = underway.await(PATIENCE);
     }
-    Await.poll(PATIENCE, POLL_INTERVAL, lookout::unfinishedWork, Optional::isEmpty)
+    Await.poll(
+            PATIENCE,
+            POLL_INTERVAL,
+            () -> lookout.unfinishedWork(scenario.lostZones()),
+            Optional::isEmpty)
         .ifPresent(work -> recorder.problem("When the drill stopped waiting, " + work + "."));
     stage.readMeter().ifPresent(usage -> recorder.add(Event.newBuilder().setUsage(usage)));
     stage.relayed().ifPresent(this::recordProxies);

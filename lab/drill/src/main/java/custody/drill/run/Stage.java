@@ -7,6 +7,7 @@ import custody.drill.record.Relayed;
 import custody.drill.record.Usage;
 import custody.drill.scenario.Op;
 import custody.transport.Route;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -40,6 +41,11 @@ interface Stage extends AutoCloseable {
 
   /** Each outage that the fault causes, which completes when it has healed. */
   List<CompletableFuture<Outage.Builder>> inflict(Op.Fault fault, Span span);
+
+  /** Gives the replicas that the drill started time to warm up. Returns how many have not. */
+  default long awaitWarm(Duration patience) {
+    return 0;
+  }
 
   void endSetUp();
 

@@ -106,6 +106,20 @@ final class Fields {
         .toList();
   }
 
+  List<Integer> wholes(String name, int min, int max) {
+    Predicate<JsonElement> valid =
+        value ->
+            value.isJsonArray()
+                && !value.getAsJsonArray().isEmpty()
+                && value.getAsJsonArray().asList().stream()
+                    .allMatch(it -> isWithin(it, min, max) && isWhole(it));
+    String expected = "a list of one or more whole numbers from %d to %d".formatted(min, max);
+    return get(name, expected, valid).getAsJsonArray().asList().stream()
+        .map(JsonElement::getAsInt)
+        .distinct()
+        .toList();
+  }
+
   /** An object of strings. Empty if absent. */
   Map<String, String> labels(String name) {
     return map(name, "an object whose values are strings", Fields::isString);

@@ -145,20 +145,53 @@ public sealed interface Op {
   /** Replaces a zone's policy. */
   record Policy(String zone, Map<String, String> denyLabels) implements Op {}
 
+  /**
+   * Names a zone's standbys.
+   *
+   * @param afterMs the silence after which it consents to a takeover, or 0 if that needs an order
+   */
+  record Standby(String zone, List<String> in, long afterMs) implements Op {}
+
   /** Moves a job from wherever it is. */
   record Move(String job, String to, int copies) implements Op {}
+
+  /** One instruction. Every job of its {@code create} line is then a live one. */
+  record Send(String job, int copies) implements Op {}
 
   /**
    * Moves jobs out of a zone.
    *
    * @param to empty for every other zone
    * @param perMinute 0 for no cap
+   * @param undoes whether it only sends back what the last drain of the one zone in {@code to} gave
    */
-  record Drain(String zone, List<String> to, Map<String, String> labels, int perMinute)
+  record Drain(
+      String zone,
+      List<String> to,
+      Map<String, String> labels,
+      int perMinute,
+      boolean toStandbys,
+      boolean undoes)
       implements Op {}
 
   /** Cancels a zone's open drains. */
   record Cancel(String zone) implements Op {}
+
+  /** Ends all of a zone's replicas at once: for good, or to start them from an old backup. */
+  record Disaster(String zone, boolean restores) implements Fault {
+    @Override
+    public long forMs() {
+      return 0;
+    }
+
+    @Override
+    public String until() {
+      return "";
+    }
+  }
+
+  /** Orders a takeover of a zone's jobs. */
+  record Fence(String zone) implements Op {}
 
   /** Verifies a job's lineage. */
   record Audit(String job) implements Op {}
@@ -187,7 +220,9 @@ public sealed interface Op {
       ISOLATE,
       MAROON,
       WIPE,
-      ROLLBACK;
+      ROLLBACK,
+      /** For good. Its {@code who} is replicas' numbers, joined by commas. */
+      DESTROY;
 
       /** Its name in a scenario. */
       public String op() {

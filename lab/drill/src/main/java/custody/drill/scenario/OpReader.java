@@ -2,6 +2,7 @@ package custody.drill.scenario;
 
 import static java.lang.Integer.MAX_VALUE;
 
+import com.google.common.base.Joiner;
 import custody.api.Caller;
 import custody.api.Limits;
 import custody.api.Shards;
@@ -71,12 +72,17 @@ final class OpReader {
       case "move" ->
           new Op.Move(
               job(fields), zone(fields.text("to")), fields.whole("copies", 1, MAX_COPIES, 1));
+      case "send" -> new Op.Send(job(fields), fields.whole("copies", 1, MAX_COPIES, 1));
       case "link" -> link(fields);
       case "site" -> site(fields);
       case "create" -> create(fields, atMs);
       case "policy" -> new Op.Policy(zone(fields.text("zone")), labels(fields, "deny_labels"));
+      case "standby" -> standby(fields);
       case "drain" -> drain(fields);
       case "cancel" -> cancel(fields, timed);
+      case "fence" -> new Op.Fence(lostZone(fields, timed));
+      case "undo" -> undo(fields);
+      case "restore" -> new Op.Disaster(lostZone(fields, timed), /* restores= */ true);
       case "audit" -> new Op.Audit(job(fields));
       case "cut" ->
           new Op.Cut(
@@ -92,13 +98,14 @@ final class OpReader {
       case "isolate" -> harm(Harm.Kind.ISOLATE, fields, timed);
       case "wipe" -> harm(Harm.Kind.WIPE, fields, timed);
       case "rollback" -> harm(Harm.Kind.ROLLBACK, fields, timed);
+      case "destroy" -> destroy(fields, timed);
       case "cluster" -> throw new BadLine("only the first line describes the cluster. Remove it.");
       default ->
           throw new BadLine(
               "there is no op "
                   + Fields.quote(op)
-                  + ". Use link, site, create, policy, move, drain, cancel, audit, cut, kill,"
-                  + " pause, slow, isolate, maroon, wipe or rollback.");
+                  + ". Use link, site, create, policy, standby, move, send, drain, undo, cancel, audit, cut, kill,"
+                  + " pause, slow, isolate, maroon, wipe, rollback, destroy, fence or restore.");
     };
   }
 
@@ -181,6 +188,15 @@ final class OpReader {
     return create;
   }
 
+  private Op.Standby standby(Fields fields) {
+    String zone = zone(fields.text("zone"));
+    List<String> in = fields.texts("in").stream().map(this::zone).distinct().toList();
+    if (in.contains(zone)) {
+      throw new BadLine("a zone cannot be its own standby. Take " + zone + " out of \"in\".");
+    }
+    return new Op.Standby(zone, in, fields.whole("after_ms", 1, MAX_VALUE, 0));
+  }
+
   private Op.Drain drain(Fields fields) {
     String zone = zone(fields.text("zone"));
     List<String> to =
@@ -190,7 +206,34 @@ final class OpReader {
     }
     drained.add(zone);
     return new Op.Drain(
-        zone, to, labels(fields, "labels"), fields.whole("per_minute", 1, MAX_VALUE, 0));
+        zone,
+        to,
+        labels(fields, "labels"),
+        fields.whole("per_minute", 1, MAX_VALUE, 0),
+        fields.flag("to_standbys"),
+        /* undoes= */ false);
+  }
+
+  private Op.Drain undo(Fields fields) {
+    String zone = zone(fields.text("zone"));
+    String from = zone(fields.text("from"));
+    if (!drained.contains(zone) || from.equals(zone)) {
+      throw new BadLine("no earlier line drains %s into %s.".formatted(zone, from));
+    }
+    return new Op.Drain(
+        from,
+        List.of(zone),
+        Map.of(),
+        fields.whole("per_minute", 1, MAX_VALUE, 0),
+        /* toStandbys= */ false,
+        /* undoes= */ true);
+  }
+
+  private String lostZone(Fields fields, boolean timed) {
+    if (!timed) {
+      throw new BadLine("set-up needs every zone. Give the line an \"at_ms\".");
+    }
+    return zone(fields.text("zone"));
   }
 
   private Op.Cancel cancel(Fields fields, boolean timed) {
@@ -238,6 +281,15 @@ final class OpReader {
       throw new BadLine("a rollback goes back to the end of set-up. Give it an \"at_ms\".");
     }
     return harm;
+  }
+
+  private Op destroy(Fields fields, boolean timed) {
+    List<String> sites = sites(fields.text("zone"));
+    if (!Shards.isSink(sites.getFirst())) {
+      return new Op.Disaster(lostZone(fields, timed), /* restores= */ false);
+    }
+    List<Integer> numbers = fields.wholes("who", 1, cluster.sinkReplicas());
+    return new Harm(Harm.Kind.DESTROY, sites, Joiner.on(',').join(numbers), 0, "", 0, 0);
   }
 
   private static int forMs(Fields fields) {

@@ -4,6 +4,8 @@ import com.google.common.collect.Lists;
 import custody.api.Shards;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -34,5 +36,17 @@ public record Scenario(Op.Cluster cluster, JobNames jobs, List<Line> setUp, List
   /** Every op of one type, in order. */
   public <T extends Op> Stream<T> ops(Class<T> type) {
     return lines().map(Line::op).filter(type::isInstance).map(type::cast);
+  }
+
+  /** The zones that some line destroys, restores or fences. */
+  public Set<String> lostZones() {
+    return Stream.concat(
+            ops(Op.Disaster.class).map(Op.Disaster::zone), ops(Op.Fence.class).map(Op.Fence::zone))
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Whether zones may rightly sign records that the sink never takes. */
+  public boolean mayHaveTakeovers() {
+    return !lostZones().isEmpty() || ops(Op.Standby.class).anyMatch(line -> line.afterMs() > 0);
   }
 }

@@ -194,6 +194,19 @@ class CheckerTest {
               s.count.getReplyBuilder().getGetSinkBuilder().setPayments(0);
             }),
         new Flaw(
+            Check.INSTRUCTIONS_PAID_ONCE_IN_ORDER,
+            "an instruction was never paid",
+            s -> {
+              Call.Builder send = Story.call(0, "", 1, 2);
+              send.getRequestBuilder()
+                  .getSendToJobBuilder()
+                  .setJob(Story.JOB)
+                  .addInstructionsBuilder()
+                  .setKey("k");
+              send.getReplyBuilder().getSendToJobBuilder().addAcceptedBuilder().setNumber(1);
+              s.moreCalls.add(send);
+            }),
+        new Flaw(
             Check.STALE_WRITE_REJECTED,
             "the old epoch is still open",
             s ->
@@ -278,6 +291,19 @@ class CheckerTest {
             }),
         new Flaw(Check.HELD_JOB_STARTS, "no worker took it", s -> s.starts.remove(3L)),
         new Flaw(Check.HELD_JOB_PAYS, "admitted and never run", s -> s.ledger.removeLast()),
+        new Flaw(
+            Check.PROTECTED_JOB_SURVIVES,
+            "a job that no standby took over",
+            s -> {
+              String standbys =
+                  """
+                  {"op":"standby","zone":"z01","in":["z02"]}
+                  {"op":"standby","zone":"z02","in":["z01"]}
+                  """;
+              // In place of the link and the cut, so that the other lines keep their numbers.
+              s.rewrite = text -> text.replaceFirst(".*\"link\".*\n.*\n", standbys);
+              s.moreLines = "{\"at_ms\":80000,\"op\":\"fence\",\"zone\":\"z01\"}\n";
+            }),
         new Flaw(
             Check.DRAIN_ENDS, "an endless drain", s -> s.drain().setState(DrainInfo.State.RUNNING)),
         new Flaw(

@@ -16,6 +16,7 @@ import custody.api.ListPaymentsReply;
 import custody.api.MoveReply;
 import custody.api.Payment;
 import custody.api.RecordType;
+import custody.api.RecordsReply;
 import custody.api.Shards;
 import custody.api.SinkJob;
 import custody.api.Written;
@@ -260,11 +261,16 @@ final class Story {
     spoilRecords.accept(records);
     spoilSink.accept(atSink);
     save(files.heads(own), List.of(HeadsReply.newBuilder().addJobs(atSink).build()));
+    var pages = new ArrayList<RecordsReply>();
     for (Notary notary : sites) {
       String zone = notary.site().getName();
       var own = records.stream().filter(it -> it.record().getZone().equals(zone)).toList();
-      save(files.records(zone), List.of(notary.certify(own, signatures)));
+      pages.add(notary.certify(own, signatures));
+      save(files.records(zone), List.of(pages.getLast()));
     }
+    shards
+        .sites()
+        .forEach(shard -> save(files.records(shard), shard.equals(own) ? pages : List.of()));
   }
 
   private static <M extends MessageLite> void save(Path path, List<M> messages) {

@@ -58,7 +58,7 @@ class ScenarioReaderTest {
     assertThat(scenario.timed())
         .containsExactly(
             new Line(3, 0, new Op.Move("eu-17", "z02", 1)),
-            new Line(5, 500, new Op.Drain("z01", List.of(), Map.of(), 30_000)),
+            new Line(5, 500, new Op.Drain("z01", List.of(), Map.of(), 30_000, false, false)),
             new Line(6, 900, new Op.Cut(List.of("z01"), List.of("z03", "sink"), 8000, "", false)),
             new Line(7, 900, new Op.Harm(Op.Harm.Kind.WIPE, List.of("sink"), "2", 1, "", 0, 0)));
   }
@@ -138,6 +138,7 @@ class ScenarioReaderTest {
           {"op":"audit","job":"eu-1"},                                | no array around them
           {"op":"site","zone":"z01","uplink_mbit_s":0}                | Leave it out for no cap
           {"op":"site","zone":"z01","burst":0}                        | 1 or more
+          {"op":"undo","zone":"z01","from":"z02","at_ms":1}           | no earlier line drains z01
           {"op":"cancel","zone":"z01","at_ms":1}                      | no earlier line drains z01
           {"op":"create","zone":"z01","prefix":"a","count":1,"churn":2} | a number from 0 to 1
           {"op":"create","zone":"z01","prefix":"a","count":1,"at_ms":5,"due_at_ms":5} | before they exist

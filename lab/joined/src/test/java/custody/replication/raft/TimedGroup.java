@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -61,6 +62,7 @@ public final class TimedGroup {
   private final World world;
   private final int mostDelayMs;
   private final Map<Way, Long> lastArrivalsMs = new HashMap<>();
+  private final Map<Integer, Long> lastAlarms = new HashMap<>();
   private final Set<Integer> isolated = new HashSet<>();
 
   /** Each message and each sync takes up to {@code mostDelayMs}. */
@@ -82,6 +84,11 @@ public final class TimedGroup {
     carryOut();
   }
 
+  public void afterConfirmation(int number, long term, Runnable passed) {
+    world.run(number).raft.afterConfirmation(term, passed);
+    carryOut();
+  }
+
   public void afterBarrier(int number, long term, Runnable passed) {
     world.run(number).raft.afterBarrier(term, passed);
     carryOut();
@@ -99,6 +106,10 @@ public final class TimedGroup {
               arrival.run();
             }
           });
+      if (!toLeader) {
+        world.run(from).raft.feedAll();
+        carryOut();
+      }
     }
   }
 
@@ -226,9 +237,21 @@ public final class TimedGroup {
     }
     world.packets.clear();
     for (Run run : world.runs()) {
+      long alarm = run.alarm;
+      if (alarm != 0 && !Objects.equals(lastAlarms.put(run.number, alarm), alarm)) {
+        clock.after(Reserve.PATIENCE.toMillis(), () -> ring(run, alarm));
+      }
       if (run.needsSync()) {
         clock.after(delayMs(), () -> sync(run));
       }
+    }
+  }
+
+  private void ring(Run run, long alarm) {
+    lastAlarms.remove(run.number, alarm);
+    if (run.alarm == alarm && world.runs().contains(run)) {
+      run.ring();
+      carryOut();
     }
   }
 

@@ -1,0 +1,189 @@
+package custody.cli.job;
+
+import static custody.client.CustodyClient.await;
+import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.toMap;
+
+import custody.api.Code;
+import custody.api.JobInfo;
+import custody.api.JobVersions;
+import custody.api.SinkJob;
+import custody.api.Versions;
+import custody.api.ZoneInfo;
+import custody.cli.Connection;
+import custody.cli.Failure;
+import custody.cli.Sites;
+import custody.cli.Text;
+import custody.cli.output.Listing;
+import custody.client.CustodyClient;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code custody code}. */
+@Command(
+    name = "code",
+    description = "Choose the builds of jobs' code that zones run.",
+    synopsisSubcommandLabel = "COMMAND")
+public final class CodeCommand {
+  private static final String NO_CHANGE = "Nothing needed changing.";
+
+  static final class Zones {
+    @Option(names = "--zone", paramLabel = "ZONE", description = "Only this zone.")
+    @Nullable String zone;
+
+    List<String> of(CustodyClient client) {
+      return Sites.zones(client.directory(), zone);
+    }
+  }
+
+  @Command(
+      name = "list",
+      description = "List the builds that zones accept, or that their workers have.")
+  void list(@Mixin Zones zones, @Mixin Connection connection, @Mixin Listing listing) {
+    try (CustodyClient client = connection.open()) {
+      listing.print(
+          "zone kind version fingerprint accepted workers",
+          "No code.",
+          rows ->
+              Sites.each(
+                  zones.of(client),
+                  zone -> {
+                    ZoneInfo info = await(client.zone(zone).info());
+                    Stream.concat(info.getCodeList().stream(), offered(info))
+                        .distinct()
+                        .sorted(comparing(Code::getKind).thenComparingInt(Code::getVersion))
+                        .forEach(code -> rows.add(cells(zone, info, code)));
+                  }));
+    }
+  }
+
+  private static Object[] cells(String zone, ZoneInfo info, Code code) {
+    return new Object[] {
+      zone,
+      code.getKind(),
+      code.getVersion(),
+      code.getFingerprint(),
+      isAccepted(info, code) ? "yes" : "no",
+      offered(info).filter(code::equals).count()
+    };
+  }
+
+  @Command(
+      name = "accept",
+      description =
+          "Accept the new versions and changed builds that the workers have now."
+              + " A changed build takes effect at once, and must give the old results for steps that were paid.")
+  void accept(
+      @Parameters(paramLabel = "KIND", arity = "0..1", description = "Only this kind.")
+          @Nullable String kind,
+      @Parameters(
+              paramLabel = "VERSION",
+              arity = "0..1",
+              description = "Only this version. Name one to accept it again after `code drop`.")
+          @Nullable Integer version,
+      @Mixin Zones zones,
+      @Mixin Connection connection,
+      @Mixin Listing listing) {
+    try (CustodyClient client = connection.open()) {
+      var found = new ArrayList<Code>();
+      listing.print(
+          "zone kind version fingerprint",
+          NO_CHANGE,
+          rows ->
+              Sites.each(
+                  zones.of(client),
+                  zone -> {
+                    ZoneInfo info = await(client.zone(zone).info());
+                    for (Code code : offered(info).distinct().toList()) {
+                      if ((kind == null || kind.equals(code.getKind()))
+                          && (version == null
+                              ? !isSuperseded(info, code)
+                              : version == code.getVersion())) {
+                        found.add(code);
+                        if (await(client.zone(zone).acceptCode(code))) {
+                          rows.add(zone, code.getKind(), code.getVersion(), code.getFingerprint());
+                        }
+                      }
+                    }
+                  }));
+      if (found.isEmpty() && kind != null) {
+        throw Failure.failed(
+            "no worker of a finalized zone has %s %s",
+            version == null ? "the kind" : "version " + version + " of", kind);
+      }
+    }
+  }
+
+  @Command(
+      name = "drop",
+      description =
+          "Stop requiring a version that no job needs, so that workers can do without it.")
+  void drop(
+      @Parameters(paramLabel = "KIND", description = "The kind.") String kind,
+      @Parameters(paramLabel = "VERSION", description = "The version.") int version,
+      @Mixin Zones zones,
+      @Mixin Connection connection,
+      @Mixin Listing listing) {
+    try (CustodyClient client = connection.open()) {
+      Map<String, JobVersions> jobs =
+          client
+              .sink()
+              .heads()
+              .filter(job -> UpgradeCommand.stillSteps(job, kind))
+              .collect(toMap(SinkJob::getJob, SinkJob::getVersions));
+      for (String zone : zones.of(client)) {
+        List<String> needy =
+            client
+                .zone(zone)
+                .jobs(Map.of())
+                .filter(job -> needs(job, jobs.get(job.getJob()), version))
+                .map(JobInfo::getJob)
+                .toList();
+        if (!needy.isEmpty()) {
+          throw Failure.failed(
+              "version %d is still needed by %s in %s, such as %s, so nothing was dropped. Upgrade those, and wait until their states are stored and copied to any standby",
+              version, Text.count(needy.size(), "job"), zone, needy.getFirst());
+        }
+      }
+      listing.print(
+          "zone kind dropped",
+          NO_CHANGE,
+          rows ->
+              Sites.each(
+                  zones.of(client),
+                  zone -> {
+                    if (await(client.zone(zone).dropCode(kind, version))) {
+                      rows.add(zone, kind, version);
+                    }
+                  }));
+    }
+  }
+
+  private static boolean needs(JobInfo job, @Nullable JobVersions versions, int version) {
+    return versions != null
+        && Versions.neededAfter(versions, job.getStoredStep()).anyMatch(it -> it == version);
+  }
+
+  /** Workers keep a dropped version until they restart, and new jobs would start at it again. */
+  static boolean isSuperseded(ZoneInfo zone, Code code) {
+    List<Integer> accepted =
+        Versions.ofKind(code.getKind(), zone.getCodeList()).stream().map(Code::getVersion).toList();
+    return !accepted.contains(code.getVersion()) && code.getVersion() < Collections.max(accepted);
+  }
+
+  private static boolean isAccepted(ZoneInfo zone, Code code) {
+    return Versions.lack(code.getKind(), List.of(code), zone.getCodeList()).isEmpty();
+  }
+
+  private static Stream<Code> offered(ZoneInfo zone) {
+    return zone.getWorkersList().stream().flatMap(worker -> worker.getCodeList().stream());
+  }
+}

@@ -1,0 +1,171 @@
+package custody.cli.ledger;
+
+import static custody.client.CustodyClient.await;
+
+import custody.api.Member;
+import custody.api.RecoveryInfo;
+import custody.api.Shards;
+import custody.api.SinkInfo;
+import custody.api.Site;
+import custody.cli.Connection;
+import custody.cli.Failure;
+import custody.cli.Text;
+import custody.cli.output.Output;
+import custody.cli.output.Table;
+import custody.cli.site.Federations;
+import custody.client.CustodyClient;
+import custody.client.CustodyException;
+import custody.core.offsite.Offsite;
+import custody.core.offsite.Storage;
+import custody.core.sink.LogClaim;
+import custody.keys.SiteDirectory;
+import custody.keys.SiteKeys;
+import custody.server.offsite.OffsiteLocation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code custody ledger recover}. */
+@Command(
+    name = "recover",
+    description = "Bring a destroyed or halted shard back, on new replicas, from its off-site log.",
+    footer =
+        "%nRun it with the addresses where the shard's root keys are. It claims the log, and makes the"
+            + " new replicas' directories. Start those replicas, and run it again with only SHARD. It"
+            + " then tells the zones, follows the recovery and reports the steps in doubt. Either run can"
+            + " be stopped and repeated. Do not restart workers first. See docs/disasters.md.")
+final class RecoverCommand implements Runnable {
+  /** A shard that serves answers well within this. */
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  @Parameters(index = "0", paramLabel = "SHARD", description = "sink, or a shard like sink-1-of-4.")
+  String shard = "";
+
+  @Parameters(
+      index = "1..*",
+      paramLabel = "HOST:PORT",
+      description = "Where its 3 or 5 new replicas will listen.")
+  List<String> addresses = List.of();
+
+  @Option(
+      names = "--from",
+      paramLabel = "LOG",
+      description = "As in the replicas' setting offsite.")
+  @Nullable String location;
+
+  @Option(
+      names = "--accept-risk",
+      description = "Go ahead. The old replicas can never serve again.")
+  boolean accepted;
+
+  @Option(
+      names = "--import-database",
+      description =
+          "Take the payments that the log has lost from the database. Read the manual first.")
+  boolean importsDatabase;
+
+  @Mixin Connection connection = new Connection();
+  @Mixin Output output = new Output();
+
+  @Override
+  public void run() {
+    if (!Shards.isSink(shard)) {
+      throw Failure.badInput("%s is not the sink or a shard of it", shard);
+    } else if (addresses.isEmpty() && location == null && !importsDatabase) {
+      new RecoveryWatch(connection, shard, output).run();
+    } else if (location == null || (addresses.size() != 3 && addresses.size() != 5)) {
+      throw Failure.badInput(
+          "to begin a recovery, give --from and the addresses of 3 or 5 replicas. To follow one, give neither");
+    } else {
+      begin(OffsiteLocation.parse(location).storage(shard));
+    }
+  }
+
+  private void begin(Storage storage) {
+    Path keys = connection.home().site(shard);
+    if (!Files.exists(keys.resolve(SiteKeys.SITE))) {
+      throw Failure.badInput(
+          "%s does not hold the keys of %s. Run this where they are, or give --home",
+          connection.home().directory(), shard);
+    }
+    Site site = new SiteDirectory(keys).site();
+    addToFederationFile(site);
+    int firstNumber = SiteKeys.withNewReplicas(keys, addresses).getReplicas(0).getNumber();
+    RecoveryInfo recovery;
+    try {
+      var claim = new LogClaim(storage, shard);
+      recovery = claim.pending();
+      if (recovery == null || !wasMadeFor(recovery, site)) {
+        requireConsent();
+        recovery = claim.take(firstNumber, System.currentTimeMillis(), importsDatabase);
+        site = SiteKeys.replaceReplicas(keys, addresses, recovery.getNumber());
+        addToFederationFile(site);
+      }
+    } catch (IOException e) {
+      throw Failure.failed(
+          "cannot recover from the off-site log at %s: %s", storage, Offsite.reasonOf(e));
+    }
+    explain(recovery, site, keys);
+  }
+
+  private void addToFederationFile(Site site) {
+    var _ = Federations.add(connection.home().federationFile(), List.of(site));
+  }
+
+  private boolean wasMadeFor(RecoveryInfo recovery, Site site) {
+    return site.getReplicas(0).getNumber() == recovery.getFirstReplica()
+        && recovery.getImportsDatabase() == importsDatabase
+        && site.getReplicasList().stream().map(Member::getAddress).toList().equals(addresses);
+  }
+
+  private void requireConsent() {
+    SinkInfo running = askShard();
+    if (running != null && running.getHalted().isEmpty() && running.getOffsite().getBegun()) {
+      throw Failure.badInput(
+          "%1$s is running, so nothing was changed. To follow a recovery that has begun, run `custody ledger recover %1$s`."
+              + " To begin one all the same, stop its replicas first",
+          shard);
+    } else if (!accepted) {
+      throw Failure.badInput(
+          "the present replicas of %s can never serve again, and the steps that they have not shipped will be in doubt."
+              + " If a majority of their disks may come back, wait for those. To go ahead, add --accept-risk",
+          shard);
+    }
+  }
+
+  private @Nullable SinkInfo askShard() {
+    try (CustodyClient client = connection.open(PATIENCE)) {
+      return await(client.sink().shard(shard).info());
+    } catch (CustodyException _) {
+      return null;
+    }
+  }
+
+  private void explain(RecoveryInfo recovery, Site site, Path keys) {
+    var table = new Table("MADE IN " + keys, "WHERE IT GOES");
+    table.add(SiteKeys.SITE, "to every site's operator, for `custody federation add`");
+    for (Member replica : site.getReplicasList()) {
+      table.add(
+          SiteDirectory.replicaName(replica.getNumber()),
+          "move it to %s, for `custody sink`".formatted(replica.getAddress()));
+    }
+    output.show(
+        site,
+        () -> {
+          System.out.printf(
+              "Claimed the off-site log of %s, which ends at %s.%n",
+              shard, Text.time(recovery.getLogEndMs()));
+          table.print();
+          System.out.printf(
+              "Start these replicas with the old ones' settings. Then run `custody ledger recover %s`.%n",
+              shard);
+        });
+  }
+}

@@ -1,0 +1,87 @@
+package custody.cli.site;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
+import custody.cli.Connection;
+import custody.cli.Failure;
+import custody.cli.Sites;
+import custody.cli.Text;
+import custody.cli.input.Times;
+import custody.cli.output.Listing;
+import custody.cli.output.Progress;
+import custody.client.CustodyClient;
+import custody.client.Takeover;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Needs the certificate of the sink's operator. */
+@Command(
+    name = "takeover",
+    description = "Have a silent zone's standbys take over its jobs, and list those that are left.",
+    footer = "%nThe standbys go on if you stop this. It is safe to run it again.")
+public final class TakeoverCommand implements Runnable {
+  private static final Duration POLL = Duration.ofSeconds(1);
+
+  @Parameters(paramLabel = "ZONE", description = "The zone that is destroyed or cut off.")
+  String zone = "";
+
+  @Option(
+      names = "--patience",
+      paramLabel = "TIME",
+      converter = Times.AsDuration.class,
+      description = "Stop waiting once no job has been taken over for this long. Default: 30s.")
+  Duration patience = Duration.ofSeconds(30);
+
+  @Mixin Connection connection = new Connection();
+  @Mixin Listing listing = new Listing();
+
+  @Override
+  public void run() {
+    try (CustodyClient client = connection.open()) {
+      Takeover takeover =
+          client.sink().takeover(Sites.zone(client.directory(), zone), System.err::println);
+      takeover.order();
+      List<Takeover.Left> left = awaitEnd(takeover) ? List.of() : takeover.explainRemaining();
+      listing.print(
+          "job kind labels last_step why",
+          "No job is left in " + zone + ".",
+          rows ->
+              left.forEach(it ->
+                  rows.add(
+                      it.job().getJob(),
+                      it.job().getHead().getKind(),
+                      it.job().getHead().getLabels(),
+                      it.job().getLastStep(),
+                      it.why())));
+      if (!left.isEmpty()) {
+        throw Failure.failed(
+            "%s could not be taken over. See \"Jobs that are left\" in docs/takeovers.md",
+            Text.count(left.size(), "job"));
+      }
+    }
+  }
+
+  /** Returns whether no job is left. */
+  private boolean awaitEnd(Takeover takeover) {
+    long total = takeover.countRemaining();
+    long left = total;
+    var sinceProgress = Stopwatch.createStarted();
+    try (var progress = new Progress("Taking over", 0)) {
+      while (left > 0 && sinceProgress.elapsed().compareTo(patience) < 0) {
+        Uninterruptibles.sleepUninterruptibly(POLL);
+        long before = left;
+        left = takeover.countRemaining();
+        if (left < before) {
+          sinceProgress.reset().start();
+        }
+        total = Math.max(total, left);
+        progress.update(total - left, total, "");
+      }
+    }
+    return left == 0;
+  }
+}

@@ -1,0 +1,228 @@
+package custody.cli.zone;
+
+import static custody.client.CustodyClient.await;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import custody.api.DrainInfo;
+import custody.api.DrainName;
+import custody.api.LinkInfo;
+import custody.api.UndoDrainRequest;
+import custody.cli.Connection;
+import custody.cli.Exit;
+import custody.cli.Failure;
+import custody.cli.Sites;
+import custody.cli.Sites.LeftOut;
+import custody.cli.Text;
+import custody.cli.output.Output;
+import custody.cli.output.Progress;
+import custody.client.CustodyClient;
+import custody.client.CustodyException;
+import custody.client.Polling;
+import custody.client.ZoneClient;
+import custody.core.zone.Drains;
+import custody.core.zone.Governance;
+import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code custody drain undo}. */
+@Command(
+    name = "undo",
+    description = "Reopen a drained zone, and bring its jobs back.",
+    footer =
+        "%nIt needs only that zone's credentials. The other zones send the jobs, so that goes on if"
+            + " this command is interrupted. Run it again to follow it, or to change its pace.")
+final class UndoDrainCommand implements Callable<Integer> {
+  @Parameters(index = "0", paramLabel = "ZONE", description = "The zone that was drained.")
+  String zone;
+
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = "ID",
+      description = "The drain. Default: the zone's latest that moved a job.")
+  @Nullable String id;
+
+  @Option(names = "--per-minute", paramLabel = "N", description = "The pace. Default: 0, uncapped.")
+  @Nullable Integer perMinute;
+
+  @Option(names = "--dry-run", description = "Only count the jobs that would come back.")
+  boolean dryRun;
+
+  @Option(names = "--cancel", description = "Bring no more jobs back.")
+  boolean cancel;
+
+  @Mixin Connection connection;
+  @Mixin Output output;
+
+  private record Result(
+      String undone, long moved, long back, Map<String, DrainWatch.Ending> zones) {}
+
+  /** A zone that does not answer holds up no other. The command fails at its end. */
+  private final LeftOut leftOut = new LeftOut();
+
+  @Override
+  public Integer call() {
+    if (cancel && (dryRun || perMinute != null)) {
+      throw Failure.badInput("--cancel goes with neither --dry-run nor --per-minute");
+    }
+    var _ = DrainCommand.checkPace(perMinute == null ? 0 : perMinute);
+    try (CustodyClient client = connection.open()) {
+      int exit = run(client, client.zone(Sites.zone(client.directory(), zone)));
+      leftOut.throwIfAny();
+      return exit;
+    }
+  }
+
+  private int run(CustodyClient client, ZoneClient home) {
+    DrainInfo undone = chosenDrain(home);
+    UndoDrainRequest request =
+        UndoDrainRequest.newBuilder()
+            .setDrain(DrainName.newBuilder().setZone(zone).setId(undone.getPlan().getId()))
+            .setId("undo-" + UUID.randomUUID().toString().substring(0, 8))
+            .build();
+    List<String> peers = peers(home, undone);
+    if (cancel) {
+      var drains =
+          ask(peers, it -> client.zone(it).undoDrain(request.toBuilder().setCancel(true).build()));
+      drains.values().removeIf(drain -> !drain.hasPlan());
+      output.say(drains, "Cancelled in %s.".formatted(Text.count(drains.size(), "zone")));
+      return Exit.OK;
+    }
+    var counts =
+        ask(peers, it -> client.zone(it).undoDrain(request.toBuilder().setDryRun(true).build()));
+    counts.values().removeIf(drain -> drain.getTotal() == 0);
+    long total = counts.values().stream().mapToLong(DrainInfo::getTotal).sum();
+    if (dryRun) {
+      output.say(
+          Maps.transformValues(counts, DrainInfo::getTotal),
+          "Of the %s that %s moved, %s would be asked back."
+              .formatted(
+                  Text.count(undone.getMoved(), "job"),
+                  undone.getPlan().getId(),
+                  Text.number(total)));
+      return Exit.OK;
+    }
+    var _ = await(home.reopen());
+    var started =
+        ask(
+            List.copyOf(counts.keySet()),
+            it ->
+                client
+                    .zone(it)
+                    .undoDrain(paced(request, requireNonNull(counts.get(it)).getTotal(), total)));
+    return report(client, undone, awaitEnd(client, started));
+  }
+
+  private DrainInfo chosenDrain(ZoneClient home) {
+    DrainInfo drain =
+        id != null
+            ? await(home.drain(id))
+            : await(home.info()).getDrainsList().stream()
+                .filter(it -> it.getMoved() > 0 || !Drains.hasEnded(it))
+                .filter(
+                    it -> !it.getPlan().hasUndoes() && !Governance.isEviction(it.getPlan().getId()))
+                .max(Comparator.comparingLong(DrainInfo::getStartedMs))
+                .orElseThrow(() ->
+                    Failure.failed(
+                        "%s lists no drain that moved a job. Give the drain's id", zone));
+    if (!Drains.hasEnded(drain)) {
+      throw Failure.failed(
+          "%2$s has not ended. Wait for it, or run `custody drain cancel %1$s %2$s`",
+          zone, drain.getPlan().getId());
+    }
+    return drain;
+  }
+
+  /** The zones that the drain may have sent jobs to. */
+  private static List<String> peers(ZoneClient home, DrainInfo undone) {
+    List<String> to = undone.getPlan().getToList();
+    return await(home.info()).getLinksList().stream()
+        .filter(link -> link.getAdmitted() + link.getUnsettled() > 0 && !link.getWrittenOff())
+        .map(LinkInfo::getZone)
+        .filter(peer -> to.isEmpty() || to.contains(peer))
+        .toList();
+  }
+
+  /** Each zone gets the share of the pace that it has of the jobs, so all end together. */
+  private UndoDrainRequest paced(UndoDrainRequest request, long jobs, long total) {
+    return perMinute == null
+        ? request
+        : request.toBuilder().setPerMinute((int) Math.ceilDiv(perMinute * jobs, total)).build();
+  }
+
+  private Map<String, DrainInfo> ask(
+      List<String> zones, Function<String, CompletableFuture<DrainInfo>> call) {
+    var answers = new TreeMap<String, DrainInfo>();
+    Maps.toMap(zones, call::apply)
+        .forEach((name, answer) -> {
+          try {
+            answers.put(name, await(answer));
+          } catch (CustodyException e) {
+            leftOut.add(name, e);
+          }
+        });
+    return answers;
+  }
+
+  private Map<String, DrainInfo> awaitEnd(CustodyClient client, Map<String, DrainInfo> drains) {
+    try (var progress = new Progress("Refilling " + zone, 0)) {
+      return Polling.until(
+          () -> {
+            var now =
+                ask(
+                    List.copyOf(drains.keySet()),
+                    it -> client.zone(it).drain(requireNonNull(drains.get(it)).getPlan().getId()));
+            drains.clear();
+            drains.putAll(now);
+            progress.update(
+                now.values().stream().mapToLong(DrainInfo::getMoved).sum(),
+                now.values().stream().mapToLong(DrainInfo::getTotal).sum(),
+                Maps.filterValues(now, it -> it.getState() == DrainInfo.State.PAUSED)
+                    .keySet()
+                    .stream()
+                    .map(it -> "paused in " + it)
+                    .collect(Collectors.joining(", ")));
+            return now;
+          },
+          now -> now.values().stream().allMatch(Drains::hasEnded),
+          ChronoUnit.FOREVER.getDuration());
+    }
+  }
+
+  private int report(CustodyClient client, DrainInfo undone, Map<String, DrainInfo> ended) {
+    Function<String, DrainWatch> watch = it -> new DrainWatch(it, client.zone(it), output);
+    var endings = new TreeMap<String, DrainWatch.Ending>();
+    ended.forEach((name, drain) -> endings.put(name, watch.apply(name).ending(drain)));
+    long back = ended.values().stream().mapToLong(DrainInfo::getMoved).sum();
+    output.show(
+        new Result(undone.getPlan().getId(), undone.getMoved(), back, endings),
+        () -> {
+          endings.forEach((name, ending) -> watch.apply(name).print(ending));
+          System.out.println(
+              Text.printable(
+                  "%s is open. This brought back %s of the %s that %s moved."
+                      .formatted(
+                          zone,
+                          Text.number(back),
+                          Text.count(undone.getMoved(), "job"),
+                          undone.getPlan().getId())));
+        });
+    return endings.values().stream().allMatch(DrainWatch.Ending::isComplete)
+        ? Exit.OK
+        : Exit.FAILED;
+  }
+}

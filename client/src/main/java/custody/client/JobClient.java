@@ -1,0 +1,209 @@
+package custody.client;
+
+import static custody.client.CustodyClient.await;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
+import custody.api.AcceptedInstruction;
+import custody.api.PauseJobRequest;
+import custody.api.QueryJobReply;
+import custody.api.QueryJobRequest;
+import custody.api.RecordType;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SendToJobRequest;
+import custody.api.SinkJob;
+import custody.api.UpgradeJobRequest;
+import custody.api.Versions;
+import custody.lineage.Succession;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Pauses, queries and sends to one job, wherever it is. Each call waits out a move. */
+public final class JobClient {
+  private final CustodyClient client;
+  private final Holders holders;
+  private final String job;
+
+  JobClient(CustodyClient client, Holders holders, String job) {
+    this.client = client;
+    this.holders = holders;
+    this.job = job;
+  }
+
+  /** Completes once the sink will pay no new step, and says whether the job was running before. */
+  public CompletableFuture<Boolean> pause(String reason) {
+    return CustodyClient.inBackground(() -> setPaused(true, reason));
+  }
+
+  /** Says whether the job was paused. The steps that fell due meanwhile are paid in turn. */
+  public CompletableFuture<Boolean> resume(String reason) {
+    return CustodyClient.inBackground(() -> setPaused(false, reason));
+  }
+
+  /** Has this version take the job's next step. Says whether the job was at an earlier one. */
+  public CompletableFuture<Boolean> upgrade(int version, String reason) {
+    var upgrade = UpgradeJobRequest.newBuilder().setJob(job).setVersion(version).setReason(reason);
+    return CustodyClient.inBackground(() ->
+        change(
+            at -> Versions.of(at.getVersions()) >= version,
+            epoch -> Request.newBuilder().setUpgradeJob(upgrade.setEpoch(epoch)),
+            reply -> reply.getUpgradeJob().getDone()));
+  }
+
+  /** Asks the job's code about its state. The answer covers every step paid before this call. */
+  public CompletableFuture<QueryJobReply> query(String question) {
+    var request =
+        Request.newBuilder()
+            .setQueryJob(QueryJobRequest.newBuilder().setJob(job).setQuestion(question));
+    return CustodyClient.inBackground(() ->
+        atHolder(at ->
+            Optional.of(await(client.call(holderOf(at), request.build())).getQueryJob())
+                .filter(QueryJobReply::hasAnswer)));
+  }
+
+  /**
+   * Sends a live job one instruction. Once this completes, exactly one step will consume it. If it
+   * fails, send it again with the same key: the job never takes a key twice. Wait for each call
+   * before you make one whose instruction must come after it.
+   */
+  public CompletableFuture<AcceptedInstruction> send(String key, ByteString body) {
+    return send(List.of(SendToJobRequest.Item.newBuilder().setKey(key).setBody(body).build()))
+        .thenApply(List::getFirst);
+  }
+
+  /** The same for up to 1,000 instructions of 256 KiB together, which keep their order. */
+  public CompletableFuture<List<AcceptedInstruction>> send(
+      List<SendToJobRequest.Item> instructions) {
+    var send = SendToJobRequest.newBuilder().setJob(job).addAllInstructions(instructions);
+    send.setCallId(ThreadLocalRandom.current().nextLong());
+    Request request = Request.newBuilder().setSendToJob(send).build();
+    return CustodyClient.inBackground(() -> deliver(request));
+  }
+
+  private List<AcceptedInstruction> deliver(Request request) {
+    var watch = Stopwatch.createStarted();
+    Supplier<Duration> timeLeft = () -> client.timeout().minus(watch.elapsed());
+    var hasTried = new AtomicBoolean();
+    Supplier<Optional<List<AcceptedInstruction>>> attempt =
+        () -> {
+          String zone = holders.of(job).orElseGet(() -> holderOf(unended()));
+          var accepted = sendAt(zone, request, Comparators.max(timeLeft.get(), holders.patience()));
+          hasTried.set(true);
+          return accepted;
+        };
+    try {
+      return Polling.until(
+              attempt, it -> it.isPresent() || !timeLeft.get().isPositive(), client.timeout())
+          .orElseThrow(this::notRunning);
+    } catch (CustodyException e) {
+      throw e.isRefusal() && hasTried.get()
+          ? CustodyException.unanswered(
+              e.code(), e.getMessage() + ". An earlier try may have reached it")
+          : e;
+    }
+  }
+
+  /** Keeps one call open while the zone has the job. A second copy would add to an overload. */
+  private Optional<List<AcceptedInstruction>> sendAt(
+      String zone, Request request, Duration timeout) {
+    try {
+      CompletableFuture<Reply> call = client.call(zone, request, timeout);
+      if (endsWhileHolder(zone, call) && await(call).getSendToJob().getAcceptedCount() > 0) {
+        holders.note(job, zone);
+        return Optional.of(await(call).getSendToJob().getAcceptedList());
+      }
+    } catch (CustodyException e) {
+      if (!Holders.isWorthAnotherTry(e)) {
+        throw e;
+      }
+    }
+    holders.forget(job);
+    return Optional.empty();
+  }
+
+  /** Waits for the call. A silent zone may have lost the job, so the sink is asked now and then. */
+  private boolean endsWhileHolder(String zone, CompletableFuture<Reply> call) {
+    CompletableFuture<Boolean> ended = call.handle((_, _) -> true);
+    long patienceMs = holders.patience().toMillis();
+    while (!await(ended.copy().completeOnTimeout(false, patienceMs, MILLISECONDS))) {
+      CompletableFuture<Boolean> mayHold =
+          holders
+              .lookUp(job)
+              .thenApply(at -> holderOf(at).equals(zone) && at.getStrandedBy().isEmpty())
+              .exceptionally(_ -> true);
+      if (!await(ended.applyToEither(mayHold, Function.identity()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean setPaused(boolean paused, String reason) {
+    var pause = PauseJobRequest.newBuilder().setJob(job).setPaused(paused).setReason(reason);
+    return change(
+        at -> at.getPaused() == paused,
+        epoch -> Request.newBuilder().setPauseJob(pause.setEpoch(epoch)),
+        reply -> reply.getPauseJob().getDone());
+  }
+
+  /** Asks the holder for a Reassign, unless the job is as wanted. Says whether it had to. */
+  private boolean change(
+      Predicate<SinkJob> isAsWanted,
+      LongFunction<Request.Builder> request,
+      Predicate<Reply> isDone) {
+    var hasAsked = new AtomicBoolean();
+    return atHolder(at -> {
+      if (isAsWanted.test(at)) {
+        ShardClient shard = client.sink().shard(client.directory().shards().siteOf(job));
+        return Optional.of(hasAsked.get())
+            .filter(_ -> isAsWanted.test(await(shard.shippedHead(job))));
+      }
+      hasAsked.set(true);
+      Reply reply =
+          await(client.call(holderOf(at), request.apply(at.getHead().getEpoch()).build()));
+      return isDone.test(reply) ? Optional.of(true) : Optional.empty();
+    });
+  }
+
+  /** Repeats an attempt, given the job as the sink has it, until that gives a result. */
+  private <T> T atHolder(Function<SinkJob, Optional<T>> attempt) {
+    return Polling.until(() -> attempt.apply(unended()), Optional::isPresent, client.timeout())
+        .orElseThrow(this::notRunning);
+  }
+
+  private CustodyException notRunning() {
+    return CustodyException.unanswered(
+        Status.Code.UNAVAILABLE,
+        "%1$s is not running, or its zone, the sink or the off-site log does not answer: see `custody job show %1$s` and `custody status`, and try again"
+            .formatted(job));
+  }
+
+  private SinkJob unended() {
+    SinkJob at = await(holders.lookUp(job));
+    if (at.getReleased() || (at.getReservedBy().isEmpty() && !at.hasHead())) {
+      throw Locator.unknown(job);
+    } else if (!at.getStrandedBy().isEmpty()) {
+      throw CustodyException.refused(
+          Status.Code.FAILED_PRECONDITION, Locator.whyStranded(at.getStrandedBy()));
+    } else if (at.getHead().getType() == RecordType.RETIRE) {
+      throw CustodyException.refused(Status.Code.FAILED_PRECONDITION, job + " has ended");
+    }
+    return at;
+  }
+
+  private static String holderOf(SinkJob at) {
+    return at.hasHead() ? Succession.nextWriter(at.getHead()) : at.getReservedBy();
+  }
+}

@@ -1,0 +1,77 @@
+package custody.client;
+
+import static custody.client.CustodyClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import custody.api.AcceptedInstruction;
+import custody.api.Head;
+import custody.api.HeadsReply;
+import custody.api.RecordType;
+import custody.api.Reply;
+import custody.api.SendToJobReply;
+import custody.api.SinkJob;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** z01 never answers, and z02 takes every instruction. */
+class JobClientTest {
+  @TempDir Path home;
+  private final Set<Long> callsToZ01 = ConcurrentHashMap.newKeySet();
+  private ScriptedSites sites;
+
+  @BeforeEach
+  void start() throws Exception {
+    sites = new ScriptedSites(home);
+    sites.serve(
+        "z01",
+        request -> {
+          callsToZ01.add(request.getId());
+          return null;
+        });
+    var accepted = AcceptedInstruction.newBuilder().setNumber(7).build();
+    sites.serve(
+        "z02",
+        _ -> Reply.newBuilder().setSendToJob(SendToJobReply.newBuilder().addAccepted(accepted)));
+  }
+
+  @AfterEach
+  void stop() {
+    sites.close();
+  }
+
+  private static Reply.Builder heldBy(String zone) {
+    var head = Head.newBuilder().setJob("j").setType(RecordType.ADMIT).setZone(zone);
+    var job = SinkJob.newBuilder().setJob("j").setHead(head);
+    return Reply.newBuilder().setGetHeads(HeadsReply.newBuilder().addJobs(job));
+  }
+
+  private AcceptedInstruction send(Duration timeout) {
+    CustodyClient client = sites.client(timeout, "z01/operator", "z02/operator");
+    return await(client.job("j").send("key", ByteString.EMPTY));
+  }
+
+  @Test
+  void aSlowHolderGetsNoSecondCopyOfAnInstruction() {
+    sites.serve("sink", _ -> heldBy("z01"));
+
+    assertThatThrownBy(() -> send(Duration.ofSeconds(4))).isInstanceOf(CustodyException.class);
+
+    assertThat(callsToZ01).hasSizeLessThan(2);
+  }
+
+  @Test
+  void anInstructionLeavesASilentZoneOnceAnotherHasItsJob() {
+    sites.serve("sink", _ -> heldBy(callsToZ01.isEmpty() ? "z01" : "z02"));
+
+    assertThat(send(Duration.ofDays(1)).getNumber()).isEqualTo(7);
+    assertThat(callsToZ01).hasSize(1);
+  }
+}

@@ -1,0 +1,57 @@
+package custody.core;
+
+/** What a format added. A site may use a feature once its {@link Format} has it. */
+public enum Feature {
+  /** The off-site log, and the entries that say which log a shard uses and how far it has got. */
+  OFFSITE_LOG(5),
+
+  /** A shard keeps its own calendar, and stores due times by it. */
+  CALENDAR(5),
+
+  /** A zone logs that it was restored from a backup, and keeps what shows that of its peers. */
+  RESTORE_CHECK(5),
+
+  /** A zone is declared lost before its write-off is final. */
+  STAGED_WRITE_OFFS(5),
+
+  /** Zones keep copies of each other's jobs. */
+  STANDBYS(7),
+
+  /** A standby takes over the jobs of a zone that is absent. */
+  TAKEOVERS(7),
+
+  /** A restored zone catches up with the sink, and signs again. */
+  ZONE_RECOVERY(7),
+
+  /** A destroyed shard is rebuilt from its off-site log, which it also trims. */
+  SINK_RECOVERY(7),
+
+  /** The sink keeps each record that it takes, and signs the heads in an export. */
+  RECORDS_AT_SINK(7),
+
+  /** Jobs take instructions and queries, and can be paused. */
+  LIVE_JOBS(7),
+
+  /** A kind of job has versions, and a zone runs only the code that it has accepted. */
+  CODE_VERSIONS(7),
+
+  /** A large state stays in the log's files, and the rows point to it. */
+  LARGE_STATES(7),
+
+  /** One command assigns many jobs to a worker. */
+  BULK_ASSIGNMENT(7),
+
+  /** A drain counts bytes, and can be undone. */
+  DRAIN_UNDO(7);
+
+  private final int format;
+
+  Feature(int format) {
+    this.format = format;
+  }
+
+  /** The first format that has it. */
+  public int format() {
+    return format;
+  }
+}

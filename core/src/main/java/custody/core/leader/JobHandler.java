@@ -1,0 +1,340 @@
+package custody.core.leader;
+
+import com.google.protobuf.ByteString;
+import custody.api.Caller;
+import custody.api.CreateJobReply;
+import custody.api.CreateJobRequest;
+import custody.api.CustodyRecord;
+import custody.api.JobInfo;
+import custody.api.Limits;
+import custody.api.RecordType;
+import custody.api.Reply;
+import custody.api.RetireJobReply;
+import custody.api.RetireJobRequest;
+import custody.api.Versions;
+import custody.core.Allowance;
+import custody.core.Answer;
+import custody.core.Inputs;
+import custody.core.Refused;
+import custody.core.log.Command;
+import custody.core.log.CreateJob;
+import custody.core.log.RetireJob;
+import custody.core.moves.Arrivals;
+import custody.core.peers.SinkLinks;
+import custody.core.queries.LeaderView;
+import custody.core.rows.Episode;
+import custody.core.rows.JobRow;
+import custody.core.term.Term;
+import custody.core.zone.Applied;
+import custody.lineage.Hashes;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Answers requests to create and retire jobs. */
+final class JobHandler {
+  private static final int CREATING_BYTES = 96 << 20;
+
+  private final Term term;
+  private final SinkLinks sink;
+  private final List<Reservations> reservations;
+  private final LeaderView leader;
+  private final Arrivals arrivals;
+
+  /** By shard, so that a dead one holds up only its own jobs. */
+  private final Allowance<Integer> creating =
+      new Allowance<>(CREATING_BYTES, "jobs are being created");
+
+  JobHandler(Term term, SinkLinks sink, LeaderView leader, Arrivals arrivals) {
+    this.arrivals = arrivals;
+    this.term = term;
+    this.sink = sink;
+    this.reservations = sink.all().stream().map(link -> new Reservations(term, link)).toList();
+    this.leader = leader;
+  }
+
+  void create(Caller caller, CreateJobRequest request, Answer answer) {
+    Inputs.atMost("the job's state", request.getState().size(), Limits.STATE_BYTES, "bytes");
+    CreateJob command =
+        CreateJob.newBuilder()
+            .setJob(Inputs.name("the job's id", request.getJob()))
+            .setKind(Inputs.name("the job's kind", request.getKind()))
+            .setLabels(Inputs.labels(request.getLabelsMap()))
+            .setState(request.getState())
+            .setVersion(request.getVersion())
+            .setSalt(term.host().randomBytes(Hashes.SALT_BYTES))
+            .setRequestedBy(caller.toString())
+            .setRequestId(
+                request.getRequestId().isEmpty()
+                    ? ""
+                    : Inputs.name("the request id", request.getRequestId()))
+            .build();
+    decide(
+        command,
+        creating.take(
+            sink.shards().indexOf(command.getJob()), command.getSerializedSize(), answer));
+  }
+
+  private void decide(CreateJob command, Answer answer) {
+    if (term.ruleTime().isUp()) {
+      term.ruleTime().later(() -> decide(command, answer));
+      return;
+    } else if (term.ruleTime().spend(() -> refusal(command)) == null) {
+      reserve(command, answer);
+      return;
+    }
+    term.barriers()
+        .after(() -> {
+          Refused refused = refusal(command);
+          if (refused == null) {
+            reserve(command, answer);
+          } else {
+            refuse(command, answer, refused);
+          }
+        });
+  }
+
+  private @Nullable Refused refusal(CreateJob command) {
+    try {
+      if (!term.state().jobs().get(command.getJob()).hasHead()) {
+        term.state().routing().checkMayCreate(command);
+        checkVersion(command);
+      }
+      return null;
+    } catch (Refused refused) {
+      return refused;
+    }
+  }
+
+  /** A shard that is not finalized would take the job for one at version 1. */
+  private void checkVersion(CreateJob command) {
+    int version =
+        term.state().workers().code().versionToCreate(command.getKind(), command.getVersion());
+    if (version > Versions.FIRST || command.getVersion() != 0) {
+      sink.of(command.getJob()).requireFinalized("a job's version");
+    }
+  }
+
+  /**
+   * This attempt or an earlier one may have reserved the id, and a refusal must leave it free. It
+   * must not go out while an earlier one may still make the job.
+   */
+  private void refuse(CreateJob command, Answer answer, Refused refused) {
+    Runnable again = () -> decide(command, answer);
+    // The sink may take long, and a copy may have joined since the cause was mended.
+    Runnable released =
+        () -> {
+          if (refusal(command) == null) {
+            again.run();
+          } else {
+            answer.send(refused.reply());
+          }
+        };
+    reservationsOf(command.getJob()).release(command.getJob(), released, again);
+  }
+
+  private void reserve(CreateJob command, Answer answer) {
+    reservationsOf(command.getJob())
+        .reserve(
+            command.getJob(),
+            owner -> {
+              if (owner.zone().equals(term.state().name())) {
+                // A deposed leader would log the state by a policy that may have been replaced.
+                term.barriers()
+                    .after(() -> arrivals.betweenPolicies(() -> propose(command, answer, owner)));
+              } else {
+                reservationsOf(command.getJob()).onUsed(command.getJob());
+                answer.send(
+                    owner.hasCreated()
+                        ? Reply.newBuilder().setCreateJob(ownedBy(owner))
+                        : notReserved(owner).reply());
+              }
+            });
+  }
+
+  /** The state enters the log only for a new job, and only if the policy now in force allows it. */
+  private void propose(CreateJob command, Answer answer, Reservations.Owner owner) {
+    String job = command.getJob();
+    if (term.state().jobs().find(job).hasHead()) {
+      reservationsOf(job).onUsed(job);
+      answerOnceConfirmed(job, answer, repeated(command, owner));
+    } else if (owner.hasCreated()) {
+      reservationsOf(job).onUsed(job);
+      answer.send(forgotten(job).reply());
+    } else if (refusal(command) != null) {
+      reservationsOf(job).onUsed(job);
+      decide(command, answer);
+    } else {
+      term.proposals()
+          .submitBulk(
+              term.decide().create(command, term.state().policy().getVersion()),
+              applied -> onApplied(command, answer, applied, owner));
+    }
+  }
+
+  /** Z3: the sink has this zone's Create of the job, and the zone does not. */
+  private Refused forgotten(String job) {
+    return Refused.notNow(
+        "%1$s has created %2$s before and has forgotten it, so it was probably restored from a backup; see `custody lineage show %2$s` and `custody status %1$s`"
+            .formatted(term.state().name(), job));
+  }
+
+  private Refused notReserved(Reservations.Owner owner) {
+    String zone = owner.zone();
+    if (owner.equals(Reservations.Owner.NONE)) {
+      return Refused.notNow(
+          term.state().name()
+              + " is declared lost, so the sink takes nothing from it; create the job in another zone");
+    } else if (term.state().trust().isWrittenOff(zone)) {
+      return Refused.notNow(
+          zone
+              + " had begun to create a job with this id, and is written off; give the job another id");
+    }
+    return Refused.notNow(
+        zone
+            + " has begun to create a job with this id; try again, or send the create there to finish it");
+  }
+
+  private void onApplied(
+      CreateJob command, Answer answer, Applied applied, Reservations.Owner owner) {
+    String job = command.getJob();
+    reservationsOf(job).onUsed(job);
+    if (applied.isOutdated()) {
+      decide(command, answer);
+    } else if (applied.refusal() != null) {
+      Reply.Builder reply = applied.refusal().reply();
+      reservationsOf(job).release(job, () -> answer.send(reply), () -> decide(command, answer));
+    } else if (applied.leaves().length == 0) {
+      answerOnceConfirmed(job, answer, repeated(command, owner));
+    } else {
+      answerOnceConfirmed(job, answer, ownedBy(owner).setCreated(true).setSame(true));
+    }
+  }
+
+  private void answerOnceConfirmed(String job, Answer answer, CreateJobReply.Builder reply) {
+    term.jobs()
+        .watch(
+            job,
+            () -> {
+              JobRow row = term.jobs().get(job);
+              boolean confirmed =
+                  row.getUnconfirmedCount() == 0 || row.getUnconfirmed(0).getPosition() > 0;
+              if (confirmed) {
+                // The Create that the zone forgot may have reached the sink after it was asked.
+                boolean isRefused =
+                    row.getStanding() == JobRow.Standing.DISPUTED
+                        && row.getHead().getType() == RecordType.CREATE;
+                answer.send(
+                    isRefused ? forgotten(job).reply() : Reply.newBuilder().setCreateJob(reply));
+              }
+              return confirmed;
+            });
+  }
+
+  void onSinkConnected(int shard) {
+    reservations.get(shard).onConnected();
+  }
+
+  void flush() {
+    reservations.forEach(Reservations::flush);
+  }
+
+  private Reservations reservationsOf(String job) {
+    return reservations.get(sink.shards().indexOf(job));
+  }
+
+  /** Compares the request with the Create, since a request id alone says nothing of its content. */
+  private CreateJobReply.Builder repeated(CreateJob command, Reservations.Owner owner) {
+    Episode creation = term.state().ending(command.getJob(), 0);
+    if (creation == null) {
+      return ownedBy(owner);
+    }
+    CustodyRecord create = term.state().archive().record(creation.getRecords(0));
+    // A Create of 0.2.0 has no salt.
+    ByteString firstState =
+        creation.getFirstStateHash().isEmpty()
+            ? create.getStateHash()
+            : creation.getFirstStateHash();
+    boolean same =
+        create.getKind().equals(command.getKind())
+            && create.getLabels().equals(command.getLabels())
+            && (command.getVersion() == 0
+                || command.getVersion() == Math.max(Versions.FIRST, creation.getFirstVersion()))
+            && firstState.equals(Hashes.sha256(command.getState()));
+    String requestId = command.getRequestId();
+    return ownedBy(owner)
+        .setSame(same)
+        .setCreated(same && !requestId.isEmpty() && requestId.equals(create.getRequestId()));
+  }
+
+  private static CreateJobReply.Builder ownedBy(Reservations.Owner owner) {
+    return CreateJobReply.newBuilder().setZone(owner.zone()).setEnded(owner.hasRetired());
+  }
+
+  void retire(Caller caller, RetireJobRequest request, Answer answer) {
+    String job = Inputs.name("the job's id", request.getJob());
+    var retire =
+        RetireJob.newBuilder()
+            .setJob(job)
+            .setRequestedBy(caller.toString())
+            .setReason(Inputs.reason(request.getReason()));
+    if (term.proposals().isBacklogged()) {
+      throw Refused.overloaded("commands are waiting");
+    } else if (term.state().jobs().find(job).canBeRetired()) {
+      sink.of(job).checkMaySign();
+    }
+    if (isForAnotherEpoch(request)) {
+      Reply.Builder no = retired(job, /* already= */ false);
+      term.barriers().after(answer, () -> answer.send(no));
+    } else {
+      retire(retire.build(), answer);
+    }
+  }
+
+  /** A job that has ended has no later epoch to spare. */
+  private boolean isForAnotherEpoch(RetireJobRequest request) {
+    var job = term.state().jobs().find(request.getJob());
+    return request.getEpoch() != 0
+        && !job.holds(request.getEpoch())
+        && job.standing() != JobRow.Standing.RETIRED
+        && job.standing() != JobRow.Standing.STRANDED;
+  }
+
+  /** A later command of the entry may bring the job here, after the Retire has passed it over. */
+  private void retire(RetireJob retire, Answer answer) {
+    String job = retire.getJob();
+    boolean already = isRetired(term.state().jobs().get(job));
+    term.proposals()
+        .submit(
+            Command.newBuilder().setRetire(retire),
+            applied -> {
+              JobRow row = term.state().jobs().get(job);
+              if (applied.refusal() != null) {
+                answer.send(applied.refusal().reply());
+              } else if (row.getStanding() == JobRow.Standing.RETIRED) {
+                Runnable reply =
+                    () -> term.logged().after(() -> answer.send(retired(job, already)));
+                term.jobs().awaitEnd(job, _ -> sink.of(job).afterShipped(reply));
+              } else if (row.getStanding() == JobRow.Standing.HELD
+                  || (row.getStanding() == JobRow.Standing.STRANDED && row.hasStay())) {
+                retire(retire, answer);
+              } else {
+                answer.send(retired(job, already));
+              }
+            });
+  }
+
+  /** A stranded job's chain takes no Retire. Its state is erased, but its write-off lists it. */
+  private static boolean isRetired(JobRow row) {
+    return row.getStanding() == JobRow.Standing.RETIRED;
+  }
+
+  private Reply.Builder retired(String job, boolean already) {
+    JobInfo info = leader.describe(job, true);
+    return Reply.newBuilder()
+        .setRetireJob(
+            RetireJobReply.newBuilder()
+                .setRetired(isRetired(term.jobs().get(job)))
+                .setAlready(already)
+                .setJob(info));
+  }
+}

@@ -1,0 +1,108 @@
+package custody.core.live;
+
+import custody.api.GetHeadsRequest;
+import custody.api.Limits;
+import custody.api.Query;
+import custody.api.QueryAnswer;
+import custody.api.QueryJobReply;
+import custody.api.QueryJobRequest;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SinkJob;
+import custody.core.Allowance;
+import custody.core.Answer;
+import custody.core.Inputs;
+import custody.core.Refused;
+import custody.core.peers.SinkLinks;
+import custody.core.term.Term;
+import custody.core.workers.Workers;
+import custody.core.zone.Job;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/**
+ * J5: has workers answer questions about their jobs. It first asks the sink for the job's head and
+ * last step, so no answer is older than a payment that was made before the call.
+ */
+public final class QueryHandler {
+  /** An order or its answer is lost with its stream. The caller then asks again. */
+  private static final int PATIENCE_MS = 15_000;
+
+  private record Asked(Answer answer, long untilMs) {}
+
+  private final Term term;
+  private final SinkLinks sink;
+  private final Workers workers;
+  private final Allowance<Integer> open = new Allowance<>(16 << 20, "queries are waiting");
+  private final SequencedMap<Long, Asked> asked = new LinkedHashMap<>();
+  private long lastId;
+
+  public QueryHandler(Term term, SinkLinks sink, Workers workers) {
+    this.term = term;
+    this.sink = sink;
+    this.workers = workers;
+    // A worker may give this leader the answer to its predecessor's query.
+    this.lastId = term.number() << 40;
+  }
+
+  public void onRequest(QueryJobRequest request, Answer answer) {
+    String id = Inputs.name("the job's id", request.getJob());
+    Inputs.atMost(
+        "the question", request.getQuestionBytes().size(), Limits.JOB_MESSAGE_BYTES, "bytes");
+    Answer counted = open.take(sink.shards().indexOf(id), request.getSerializedSize(), answer);
+    sink.of(id)
+        .ask(
+            Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addJobs(id)).build(),
+            heads -> counted.attempt(() -> onHead(request, heads, counted)),
+            () -> counted.send(Refused.unavailable("the sink does not answer the zone").reply()));
+  }
+
+  private void onHead(QueryJobRequest request, Reply heads, Answer answer) {
+    if (heads.hasRefusal()) {
+      answer.send(Reply.newBuilder().setRefusal(heads.getRefusal()));
+      return;
+    }
+    SinkJob atSink = heads.getGetHeads().getJobs(0);
+    if (atSink.getFinished()) {
+      throw Refused.notNow(request.getJob() + " has ended, so it has no state to ask about");
+    }
+    Job job = term.state().jobs().findActive(request.getJob());
+    var query =
+        Query.newBuilder()
+            .setId(++lastId)
+            .setJob(request.getJob())
+            .setEpoch(atSink.getHead().getEpoch())
+            .setStep(atSink.getLastStep())
+            .setQuestion(request.getQuestion());
+    if (job != null && job.hash().equals(atSink.getHead().getHash()) && workers.ask(job, query)) {
+      asked.put(lastId, new Asked(answer, term.nowMs() + PATIENCE_MS));
+    } else {
+      answer.send(reply(QueryJobReply.newBuilder()));
+    }
+  }
+
+  public void onAnswer(QueryAnswer heard) {
+    Asked query = asked.remove(heard.getId());
+    if (query != null) {
+      var result = QueryJobReply.newBuilder();
+      query
+          .answer()
+          .send(
+              switch (heard.getResultCase()) {
+                case ANSWER -> reply(result.setAnswer(heard.getAnswer()).setStep(heard.getStep()));
+                case PROBLEM -> Refused.notNow(heard.getProblem()).reply();
+                case RESULT_NOT_SET -> reply(result);
+              });
+    }
+  }
+
+  public void tick() {
+    while (!asked.isEmpty() && asked.firstEntry().getValue().untilMs() <= term.nowMs()) {
+      asked.pollFirstEntry().getValue().answer().send(reply(QueryJobReply.newBuilder()));
+    }
+  }
+
+  private static Reply.Builder reply(QueryJobReply.Builder result) {
+    return Reply.newBuilder().setQueryJob(result);
+  }
+}

@@ -1,0 +1,182 @@
+package custody.core.live;
+
+import custody.api.AddInstructionsReply;
+import custody.api.AddInstructionsRequest;
+import custody.api.AddInstructionsRequest.Addition;
+import custody.api.Added;
+import custody.api.Limits;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SendToJobReply;
+import custody.api.SendToJobRequest;
+import custody.api.Wake;
+import custody.core.Allowance;
+import custody.core.Answer;
+import custody.core.Inputs;
+import custody.core.Refused;
+import custody.core.peers.Outbox;
+import custody.core.peers.SinkLink;
+import custody.core.peers.SinkLinks;
+import custody.core.rows.JobRow.Standing;
+import custody.core.term.Term;
+import custody.core.workers.Workers;
+import custody.core.zone.Job;
+import custody.lineage.InboxKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SequencedCollection;
+
+/** J1: encrypts instructions, takes them to the sink and wakes their jobs. It stores nothing. */
+public final class SendHandler {
+  private static final int CALL_BYTES = 256 << 10;
+
+  /** Compared by identity, since two callers may send the same. */
+  private static final class Sending {
+    final Addition addition;
+    final Answer answer;
+
+    Sending(Addition addition, Answer answer) {
+      this.addition = addition;
+      this.answer = answer;
+    }
+  }
+
+  private final Term term;
+  private final SinkLinks sink;
+  private final Workers workers;
+  private final List<Outbox<Sending, Request, SinkLink.Said>> outboxes;
+
+  /** By shard, so that a dead one holds up only its own jobs. */
+  private final Allowance<Integer> open = new Allowance<>(96 << 20, "instructions are being sent");
+
+  public SendHandler(Term term, SinkLinks sink, Workers workers) {
+    this.term = term;
+    this.sink = sink;
+    this.workers = workers;
+    this.outboxes =
+        sink.all().stream()
+            .map(link ->
+                new Outbox<Sending, Request, SinkLink.Said>(term.host(), link::direct, this::pack))
+            .toList();
+  }
+
+  public void onRequest(SendToJobRequest request, Answer answer) {
+    check(request);
+    Job job = term.state().jobs().findActive(request.getJob());
+    if (job == null || job.standing() != Standing.HELD || !job.hasSalt()) {
+      answer.send(reply(Added.getDefaultInstance()));
+      return;
+    }
+    int shard = sink.shards().indexOf(job.id());
+    Answer counted = open.take(shard, request.getSerializedSize(), answer);
+    var key = new InboxKey(job.salt());
+    var addition = Addition.newBuilder().setJob(job.id()).setOpening(job.hash());
+    for (SendToJobRequest.Item item : request.getInstructionsList()) {
+      addition.addInstructions(
+          key.encrypt(
+              item.getKey(), item.getBody(), term.host().randomBytes(InboxKey.NONCE_BYTES)));
+    }
+    // A ciphertext begins with its nonce, which is random.
+    long random = addition.getInstructions(0).getCiphertext().asReadOnlyByteBuffer().getLong();
+    addition.setCallId(request.getCallId() == 0 ? random : request.getCallId());
+    outboxes.get(shard).add(new Sending(addition.build(), counted));
+  }
+
+  private static void check(SendToJobRequest request) {
+    Inputs.name("the job's id", request.getJob());
+    if (request.getInstructionsCount() == 0) {
+      throw Refused.invalid("the call has no instruction");
+    }
+    Inputs.atMost(
+        "the call", request.getInstructionsCount(), Limits.BATCH_INSTRUCTIONS, "instructions");
+    long bytes = 0;
+    for (SendToJobRequest.Item item : request.getInstructionsList()) {
+      Inputs.name("an instruction's key", item.getKey());
+      Inputs.atMost("an instruction", item.getBody().size(), Limits.JOB_MESSAGE_BYTES, "bytes");
+      bytes += item.getBody().size();
+    }
+    Inputs.atMost("the call", bytes, Limits.BATCH_INSTRUCTION_BYTES, "bytes of instructions");
+  }
+
+  /** Takes the sink's reminder of jobs that have not stepped since they were woken. */
+  public void onStillWoken(List<String> jobs) {
+    jobs.forEach(job -> workers.wake(Wake.newBuilder().setJob(job)));
+  }
+
+  public void flush() {
+    outboxes.forEach(Outbox::flush);
+  }
+
+  private Outbox.Letter<Sending, Request, SinkLink.Said> pack(SequencedCollection<Sending> line) {
+    var batch = new ArrayList<Sending>();
+    var call = AddInstructionsRequest.newBuilder();
+    int bytes = 0;
+    while (!line.isEmpty() && bytes < CALL_BYTES && batch.size() < Limits.PAGE_ITEMS) {
+      batch.add(line.removeFirst());
+      call.addAdditions(batch.getLast().addition);
+      bytes += batch.getLast().addition.getSerializedSize();
+    }
+    return new Outbox.Letter<>(
+        Request.newBuilder().setAddInstructions(call).build(),
+        batch,
+        said -> {
+          onReply(batch, said.reply());
+          return true;
+        });
+  }
+
+  private void onReply(List<Sending> batch, Reply reply) {
+    if (reply.hasRefusal()) {
+      batch.forEach(it -> it.answer.send(Reply.newBuilder().setRefusal(reply.getRefusal())));
+      return;
+    }
+    AddInstructionsReply said = reply.getAddInstructions();
+    var results = new ArrayList<Added>();
+    for (int i = 0; i < batch.size(); i++) {
+      Added added = said.getResults(i);
+      if (added.hasWoken()) {
+        // S9: the step is confirmed only once it is shipped, so it need not wait for this entry.
+        workers.wake(
+            Wake.newBuilder().setJob(batch.get(i).addition.getJob()).setInput(added.getWoken()));
+      }
+      results.add(added.toBuilder().clearWoken().build());
+    }
+    int shard = sink.shards().indexOf(batch.getFirst().addition.getJob());
+    sink.all()
+        .get(shard)
+        .afterShipped(
+            said.getRecovery(),
+            said.getPosition(),
+            () -> answer(batch, results),
+            () -> batch.forEach(outboxes.get(shard)::addAgain));
+  }
+
+  private static void answer(List<Sending> batch, List<Added> results) {
+    for (int i = 0; i < batch.size(); i++) {
+      Sending sending = batch.get(i);
+      Added added = results.get(i);
+      String job = sending.addition.getJob();
+      sending.answer.send(
+          switch (added.getResult()) {
+            case ENDED ->
+                Refused.notNow(job + " has ended, so it takes no more instructions").reply();
+            case NOT_LIVE ->
+                Refused.notNow(
+                        job
+                            + " takes no instructions, since the code that took its last step is not a LiveJob")
+                    .reply();
+            case INBOX_FULL ->
+                Refused.notNow(
+                        "the inbox of %1$s is full; `custody job show %1$s` tells why it does not step"
+                            .formatted(job))
+                    .reply();
+            case ACCEPTED, NOT_NOW, RESULT_UNSPECIFIED, UNRECOGNIZED -> reply(added);
+          });
+    }
+  }
+
+  private static Reply.Builder reply(Added added) {
+    return Reply.newBuilder()
+        .setSendToJob(SendToJobReply.newBuilder().addAllAccepted(added.getAcceptedList()));
+  }
+}

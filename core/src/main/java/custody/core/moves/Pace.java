@@ -1,0 +1,145 @@
+package custody.core.moves;
+
+import com.google.common.primitives.Ints;
+import custody.api.DrainProgress.Limit;
+import custody.core.peers.Channel;
+import custody.core.peers.Neighbour;
+import custody.core.peers.SinkLinks;
+import custody.core.term.SendQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says when the next run to one destination may be stopped: once every stage ahead of it has room.
+ * So jobs queue while they are running, and a stopped job's state leaves at once.
+ *
+ * <p>Each kind of {@link Traffic} counts only its own bytes, so that none waits for another.
+ */
+final class Pace {
+  /** A second of 2 Mbit/s. */
+  private static final int LEAST_BYTES = 256 << 10;
+
+  private static final int FIRST_BYTES = 1 << 20;
+
+  /** How long after the round trip a verdict may come. */
+  private static final int DESTINATION_QUEUE_MS = 150;
+
+  /** By a busy receiver. A full run takes that long with no queue before it. */
+  private static final int JOBS_ADMITTED_PER_MS = 2;
+
+  /** Keeps the link busy while one run takes longer than usual to be sealed. */
+  private static final int LINK_QUEUE_MS = 30;
+
+  private final Sealing sealing;
+  private final Neighbour neighbour;
+  private final SinkLinks sink;
+  private final Window window = newWindow();
+
+  /** The moves that have been stopped and not yet sent, and those that have no verdict. */
+  private final Load unsent = new Load();
+
+  private final Load undecided = new Load();
+
+  Pace(Sealing sealing, Neighbour neighbour, SinkLinks sink) {
+    this.sealing = sealing;
+    this.neighbour = neighbour;
+    this.sink = sink;
+  }
+
+  static Window newWindow() {
+    return new Window(LEAST_BYTES, FIRST_BYTES, DESTINATION_QUEUE_MS);
+  }
+
+  /** The stage that has no room for another run, or null if it may start. */
+  @Nullable Limit bottleneck(Traffic traffic) {
+    if (sink.isBehind()) {
+      return Limit.SINK;
+    } else if (!linkHasRoom(traffic) && !isTrusted(traffic)) {
+      return Limit.LINK;
+    } else if (!destinationHasRoom(traffic) && !isTrusted(traffic)) {
+      return Limit.DESTINATION;
+    }
+    // A flood of requests towards one zone leaves the others a run's worth each.
+    boolean isModest = traffic == Traffic.SMALL && unsent.of(traffic) < Run.MAX_BYTES;
+    return isModest || sealing.hasRoom(traffic) ? null : Limit.SENDER;
+  }
+
+  /** Whether the link will have sent all that is ahead of a run by the time that it is sealed. */
+  private boolean linkHasRoom(Traffic traffic) {
+    SendQueue link = neighbour.sendQueue();
+    long aheadBytes = Math.min(unsent.of(traffic) + link.bytes(), undecided.of(traffic));
+    return crossingMs(link, aheadBytes) < (sealing.usualMs() + LINK_QUEUE_MS) * traffic.share();
+  }
+
+  boolean destinationHasRoom(Traffic traffic) {
+    return undecided.of(traffic) < window.bytes() * traffic.share();
+  }
+
+  /**
+   * A burst of small requests goes at once, until the destination is heard while a verdict is late.
+   */
+  private boolean isTrusted(Traffic traffic) {
+    return traffic == Traffic.SMALL
+        && !neighbour
+            .channel(traffic.lane())
+            .isBehindWithNew(
+                neighbour.liveness().heardMs() + Channel.BEHIND_MS - DESTINATION_QUEUE_MS);
+  }
+
+  /** For how long a run of this size would stop its jobs, or 0 if the link adds little to that. */
+  int lengthOfLongStopMs(int runBytes) {
+    long linkMs =
+        neighbour.liveness().leastRoundTripMs() / 2 + crossingMs(neighbour.sendQueue(), runBytes);
+    return linkMs < LINK_QUEUE_MS
+        ? 0
+        : Ints.saturatedCast(sealing.usualMs() + linkMs + DESTINATION_QUEUE_MS);
+  }
+
+  private static long crossingMs(SendQueue link, long bytes) {
+    return link.isKnown() ? 1000 * bytes / link.bytesPerSecond() : 0;
+  }
+
+  /** Whether no other run of its kind is between its Stop and the link. */
+  boolean isOnlyUnsent(Run run) {
+    return unsent.of(run.traffic) <= run.bytes();
+  }
+
+  Load undecided() {
+    return undecided;
+  }
+
+  void onStopped(Move move) {
+    sealing.onStopped(move);
+    unsent.add(move);
+    move.isUnsent = true;
+  }
+
+  void onSealed(Run run) {
+    sealing.onSealed(run, run.enteredMs(Run.Phase.SIGNING) - run.enteredMs(Run.Phase.STOPPING));
+  }
+
+  /** The move has been handed to the link, or never will be. */
+  void onSent(Move move) {
+    if (move.isUnsent) {
+      move.isUnsent = false;
+      unsent.remove(move);
+    }
+  }
+
+  boolean isWindowInUse() {
+    return window.isInUse(undecided.total());
+  }
+
+  /** Takes a run whose last verdict has just come. One that met a cut says nothing of a queue. */
+  void onDecided(Run run, long nowMs) {
+    long stoppedMs = run.enteredMs(Run.Phase.STOPPING);
+    if (stoppedMs >= neighbour.liveness().heardSinceMs()) {
+      long earliestMs =
+          run.enteredMs(Run.Phase.IN_FLIGHT)
+              + crossingMs(neighbour.sendQueue(), run.bytes())
+              + run.bytes() / Sealing.LOG_BYTES_PER_MS
+              + run.moves.size() / JOBS_ADMITTED_PER_MS
+              + neighbour.liveness().leastRoundTripMs();
+      window.onPassed(run.bytes(), nowMs - stoppedMs, earliestMs - stoppedMs);
+    }
+  }
+}

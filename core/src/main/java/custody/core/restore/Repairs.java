@@ -1,0 +1,291 @@
+package custody.core.restore;
+
+import custody.api.AdvanceReply;
+import custody.api.Advanced;
+import custody.api.GetTakenRecordsRequest;
+import custody.api.Head;
+import custody.api.Limits;
+import custody.api.PeerCall;
+import custody.api.RecordType;
+import custody.api.RecordsReply;
+import custody.api.Request;
+import custody.api.ReviewMoves;
+import custody.api.SinkJob;
+import custody.api.WantedRecord;
+import custody.core.Committed;
+import custody.core.log.Command;
+import custody.core.log.RepairJobs;
+import custody.core.log.ZoneRecoveryStep;
+import custody.core.rows.CopyRow;
+import custody.core.rows.JobRow.Standing;
+import custody.core.term.Lane;
+import custody.core.workers.Footprints;
+import custody.core.zone.Confirmations;
+import custody.core.zone.Job;
+import custody.core.zone.Unconfirmed;
+import custody.core.zone.ZoneState;
+import custody.lineage.HashedRecord;
+import custody.lineage.Succession;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Compares one batch of jobs with the sink's heads, and logs the next repair of each. It is used
+ * once.
+ *
+ * <ol>
+ *   <li>If the sink has gone past the zone's head, the zone catches up. Its state becomes a copy.
+ *       The job has then left, or it is the zone's and counts as lost.
+ *   <li>If a lost job's head is a Seal, the zone reclaims it. A Return leaves it lost again.
+ *   <li>Any other lost job starts from its copy, which may first have to be fetched.
+ * </ol>
+ */
+final class Repairs {
+  private final AtShard shard;
+  private final ZoneState zone;
+  private final Findings findings;
+  private final Map<WantedRecord, HashedRecord> records = new HashMap<>();
+  private final RepairJobs.Builder repairs = RepairJobs.newBuilder();
+  private final List<String> withoutState = new ArrayList<>();
+  private final Map<String, ReviewMoves.Builder> reminders = new TreeMap<>();
+
+  Repairs(AtShard shard, Findings findings) {
+    this.shard = shard;
+    this.zone = shard.term().state();
+    this.findings = findings;
+  }
+
+  /** Runs {@code done} once what it has decided is in the log. */
+  void run(List<SinkJob> all, Runnable done) {
+    List<SinkJob> jobs = all.stream().filter(SinkJob::hasHead).toList();
+    read(jobs.stream().flatMap(job -> recordsNeededFor(job.getHead())).toList(), jobs, done);
+  }
+
+  private Stream<WantedRecord> recordsNeededFor(Head head) {
+    Stream.Builder<WantedRecord> wanted = Stream.builder();
+    if (isMoving(head) && Succession.holder(head).equals(zone.name())) {
+      wanted.add(sealOf(head));
+    }
+    Job job = zone.jobs().findActive(head.getJob());
+    if (job != null && job.step() == 0 && !job.mayRun() && job.hasState()) {
+      wanted.add(createOf(head.getJob()));
+    }
+    return wanted.build();
+  }
+
+  private static boolean isMoving(Head head) {
+    return head.getType() == RecordType.SEAL || head.getType() == RecordType.ABORT;
+  }
+
+  private static WantedRecord sealOf(Head moving) {
+    long position = moving.getPosition() - (moving.getType() == RecordType.ABORT ? 1 : 0);
+    return WantedRecord.newBuilder().setJob(moving.getJob()).setPosition(position).build();
+  }
+
+  private static WantedRecord createOf(String job) {
+    return WantedRecord.newBuilder().setJob(job).build();
+  }
+
+  private void read(List<WantedRecord> wanted, List<SinkJob> jobs, Runnable done) {
+    if (wanted.isEmpty()) {
+      jobs.forEach(this::decide);
+      act(done);
+      return;
+    }
+    var page = wanted.subList(0, Math.min(wanted.size(), Limits.PAGE_ITEMS));
+    shard.ask(
+        Request.newBuilder()
+            .setGetTakenRecords(GetTakenRecordsRequest.newBuilder().addAllRecords(page)),
+        reply -> {
+          if (reply.hasGetTakenRecords()) {
+            keepCertified(reply.getGetTakenRecords());
+            int next = Math.clamp(reply.getGetTakenRecords().getNextIndex(), 1, page.size());
+            read(wanted.subList(next, wanted.size()), jobs, done);
+          } else {
+            jobs.forEach(job -> findings.unsettled.add(job.getJob()));
+            findings.hasStaleJob = true;
+            done.run();
+          }
+        });
+  }
+
+  /** The zone will sign a Seal again, so the sink's word is not enough. */
+  private void keepCertified(RecordsReply reply) {
+    reply.getBundlesList().stream()
+        .filter(bundle ->
+            reply.getRostersList().stream()
+                .anyMatch(roster -> zone.trust().certifiesUnder(roster, bundle.getCertificate())))
+        .flatMap(bundle -> Stream.ofNullable(Committed.tryOpen(bundle)))
+        .flatMap(bundle -> bundle.records().stream())
+        .forEach(it ->
+            records.put(
+                WantedRecord.newBuilder()
+                    .setJob(it.record().getJob())
+                    .setPosition(it.record().getPosition())
+                    .build(),
+                it));
+  }
+
+  private void decide(SinkJob atSink) {
+    Head head = atSink.getHead();
+    Job job = zone.jobs().find(head.getJob());
+    boolean isOver = head.getType() == RecordType.RETIRE || !atSink.getStrandedBy().isEmpty();
+    boolean isHere = !isOver && Succession.holder(head).equals(zone.name());
+    if (!isOver && isMoving(head)) {
+      awaitMove(head);
+    }
+    if (job.awaitsSink() || zone.takeovers().isPending(job.id())) {
+      findings.unsettled.add(job.id());
+      findings.hasStaleJob |= job.hasState() && isPast(head, job);
+      refuseRivalOf(head, job);
+    } else if (isStale(job, head, isHere) || (isOver && isStuck(job))) {
+      catchUp(job, head, isHere);
+    } else if (job.standing() == Standing.LOST && isHere) {
+      recoverLost(job, head);
+    }
+  }
+
+  /**
+   * A sender may have the only copy of an Admit that this zone has forgotten, so it is reminded.
+   */
+  private void awaitMove(Head head) {
+    String sender = Succession.holder(head);
+    String receiver = head.getType() == RecordType.SEAL ? head.getPeer() : head.getZone();
+    if (receiver.equals(zone.name())) {
+      reminders.computeIfAbsent(sender, _ -> ReviewMoves.newBuilder()).addJobs(head.getJob());
+    } else if (!sender.equals(zone.name())) {
+      return;
+    }
+    findings.unsettled.add(head.getJob());
+    findings.awaitedZones.add(receiver.equals(zone.name()) ? sender : receiver);
+  }
+
+  /**
+   * The sink cannot judge a branch that passes through keys which have since been replaced. But a
+   * record in the place of its head is refused for certain, unless that head is an Abort (Z1).
+   */
+  private void refuseRivalOf(Head head, Job job) {
+    for (Unconfirmed rival : Confirmations.firstBranch(job.unconfirmed(), zone.archive())) {
+      if (rival.position() == head.getPosition()
+          && !rival.hash().equals(head.getHash())
+          && head.getType() != RecordType.ABORT
+          && head.getType() != RecordType.TAKEOVER) {
+        var refusal =
+            Advanced.newBuilder()
+                .setJob(job.id())
+                .setResult(Advanced.Result.FORKED)
+                .setHash(rival.hash())
+                .setWriter(zone.archive().record(rival.place()).getZone());
+        shard
+            .term()
+            .proposals()
+            .submit(Command.newBuilder().setConfirm(AdvanceReply.newBuilder().addJobs(refusal)));
+      }
+    }
+  }
+
+  private static boolean isStuck(Job job) {
+    return job.standing() == Standing.LOST || job.standing() == Standing.DISPUTED;
+  }
+
+  /** The head was read a moment ago, so the zone may rightly be ahead of it. */
+  private boolean isStale(Job job, Head head, boolean isHere) {
+    if (Succession.endedEpoch(head) < job.endedEpoch()) {
+      return false;
+    }
+    if (zone.restoration().recovery().getRosterVersion() == 0) {
+      // Only its own operator may have a zone go on from a record that it does not remember.
+      return job.standing() == Standing.DISPUTED && !isHere;
+    }
+    return switch (job.standing()) {
+      case DISPUTED -> true;
+      case HELD, SEALED, LOST -> isPast(head, job);
+      case DEPARTED, RETIRED -> isHere && isPast(head, job);
+      case STRANGER, TAKEN_OVER -> isHere;
+      case STRANDED, UNRECOGNIZED -> false;
+    };
+  }
+
+  /** An Abort is not past its Seal, since the sender will hear it as usual. */
+  private static boolean isPast(Head head, Job job) {
+    return head.getEpoch() > job.epoch()
+        || (head.getEpoch() == job.epoch()
+            && Succession.opensEpoch(job.type())
+            && !Succession.opensEpoch(head.getType()));
+  }
+
+  private void catchUp(Job job, Head head, boolean isHere) {
+    Head next = head;
+    if (isHere && head.getType() == RecordType.ABORT) {
+      HashedRecord seal = records.get(sealOf(head));
+      next = Succession.sealBefore(head, seal == null ? head.getHash() : seal.hash());
+    }
+    HashedRecord create = records.get(createOf(job.id()));
+    repair(job)
+        .getCatchUpBuilder()
+        .setHead(next)
+        .setIsHere(isHere)
+        .setHasFalseState(
+            create != null
+                && job.step() == 0
+                && job.standing() == Standing.DISPUTED
+                && !create.record().getStateHash().equals(job.stay().getStateHash()));
+  }
+
+  private void recoverLost(Job job, Head head) {
+    if (job.type() == RecordType.SEAL) {
+      // The sink lacks a Seal that it took before it was finalized. Such a job stays lost.
+      HashedRecord seal = records.get(sealOf(head));
+      if (seal != null && seal.hash().equals(job.hash())) {
+        repair(job).setReclaim(seal.bytes());
+      }
+      return;
+    }
+    CopyRow copy = zone.copies().find(job.id());
+    if (copy == null) {
+      withoutState.add(job.id());
+    } else {
+      long bytes = Footprints.toStart(copy.getState().getBytes(), copy.getFootprintBytes());
+      repair(job).setResumeOn(shard.term().pool().choose(job.kind(), bytes));
+    }
+  }
+
+  private RepairJobs.Item.Builder repair(Job job) {
+    findings.hasRepaired = true;
+    findings.unsettled.add(job.id());
+    return repairs.addJobsBuilder().setJob(job.id()).setIfHead(job.hash());
+  }
+
+  private void act(Runnable done) {
+    shard.standbys().fetch(withoutState);
+    reminders.forEach((sender, moves) -> {
+      var _ =
+          shard
+              .term()
+              .host()
+              .toPeer(sender, Lane.BULK, PeerCall.newBuilder().setReviewMoves(moves).build());
+    });
+    if (repairs.getJobsCount() == 0) {
+      done.run();
+      return;
+    }
+    shard
+        .term()
+        .proposals()
+        .submitBulk(
+            Command.newBuilder().setZoneRecovery(ZoneRecoveryStep.newBuilder().setRepair(repairs)),
+            _ -> {
+              findings.hasStaleJob |= repairs.getJobsList().stream().anyMatch(this::wasVoid);
+              done.run();
+            });
+  }
+
+  private boolean wasVoid(RepairJobs.Item item) {
+    Job job = zone.jobs().findActive(item.getJob());
+    return item.hasCatchUp() && job != null && job.hasState();
+  }
+}

@@ -1,0 +1,95 @@
+package custody.core.sink;
+
+import custody.api.Caller;
+import custody.api.GetHeadsRequest;
+import custody.api.HeadsConfirmation;
+import custody.api.HeadsReply;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.core.Answer;
+import custody.core.Host;
+import custody.core.Refused;
+import custody.core.queries.Turns;
+import custody.lineage.HeadTree;
+import custody.lineage.Succession;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Function;
+
+/**
+ * T11: answers a {@code GetHeads} that asks for the sink's signature. The signature leaves only
+ * once the heads are in the off-site log, so a shard that is recovered from that log has them too.
+ */
+final class ConfirmedHeads {
+  /** After this the caller gets the heads unsigned, so that exports work while the log is away. */
+  private static final int PATIENCE_MS = 2000;
+
+  /** A signed reply, and the position of the last entry that can have changed its heads. */
+  private record Waiting(HeadsReply.Builder heads, long position, long untilMs, Answer answer) {}
+
+  private final SinkState state;
+  private final Turns turns;
+  private final Shipper shipper;
+  private final Host host;
+
+  /** Each still counts against its caller's allowance in {@link Turns}. */
+  private final Queue<Waiting> waiting = new ArrayDeque<>();
+
+  private Function<HeadTree, HeadsConfirmation> signer =
+      _ -> HeadsConfirmation.newBuilder().setProblem("it has no key").build();
+
+  ConfirmedHeads(SinkState state, Turns turns, Shipper shipper, Host host) {
+    this.state = state;
+    this.turns = turns;
+    this.shipper = shipper;
+    this.host = host;
+  }
+
+  void signWith(Function<HeadTree, HeadsConfirmation> signer) {
+    this.signer = signer;
+  }
+
+  void onRequest(Caller caller, Request request, Answer answer) {
+    GetHeadsRequest asked = request.getGetHeads();
+    if (asked.toBuilder().clearJobs().clearConfirm().build().getSerializedSize() > 0) {
+      throw Refused.invalid("confirm cannot be combined with the other options of GetHeads");
+    }
+    turns.work(
+        caller,
+        request,
+        answer,
+        to ->
+            () -> {
+              long position = state.ledger().history().lastDecided();
+              waiting.add(new Waiting(read(asked), position, host.monotonicMs() + PATIENCE_MS, to));
+              flush();
+              return false;
+            });
+  }
+
+  private HeadsReply.Builder read(GetHeadsRequest request) {
+    HeadsReply.Builder heads = Listings.heads(state.ledger(), state.trust(), request);
+    heads.setConfirmation(signer.apply(new HeadTree(heads.getJobsList())));
+    if (heads.getJobsList().stream()
+        .anyMatch(job -> Succession.lastTakeoverEpoch(job.getHead().getEpoch()) > 0)) {
+      heads.getConfirmationBuilder().putAllStandbyNotes(state.ledger().absences().standbyNotes());
+    }
+    return heads;
+  }
+
+  void flush() {
+    while (!waiting.isEmpty()) {
+      Waiting next = waiting.element();
+      HeadsConfirmation.Builder confirmation = next.heads().getConfirmationBuilder();
+      if (!state.ledger().outbox().hasLog()) {
+        confirmation.clearSignature().setProblem("it has no off-site log");
+      } else if (!shipper.hasShipped(next.position())) {
+        if (host.monotonicMs() < next.untilMs()) {
+          return;
+        }
+        confirmation.clearSignature().setProblem("its off-site log is behind");
+      }
+      waiting.remove().answer().send(Reply.newBuilder().setGetHeads(next.heads()));
+    }
+  }
+}

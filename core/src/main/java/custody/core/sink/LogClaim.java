@@ -1,0 +1,125 @@
+package custody.core.sink;
+
+import custody.api.Marks;
+import custody.api.RecoveryInfo;
+import custody.core.Committed;
+import custody.core.Format;
+import custody.core.log.Command;
+import custody.core.log.OffsiteEnd;
+import custody.core.log.OffsiteFile;
+import custody.core.log.RecoveryChange;
+import custody.core.offsite.BackupFiles;
+import custody.core.offsite.BackupFiles.Backup;
+import custody.core.offsite.LogFiles;
+import custody.core.offsite.Storage;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * S6: takes an off-site log from a shard's replicas, by creating its next file.
+ *
+ * <p>That file has one entry, which begins a recovery. Replicas that still run can ship nothing
+ * after it, so no reader gets another payment from them. They also halt, since they lack its mark.
+ */
+public final class LogClaim {
+  /** A shard leaves 200 ms between its files, so only a backlog wins so many races. */
+  private static final int MOST_TRIES = 1000;
+
+  /** The first with an off-site log. A later one would finalize the shard. */
+  private static final Format FORMAT = new Format(5);
+
+  private final LogFiles log;
+  private final BackupFiles backups;
+
+  /** Fails unless the storage has this shard's log. */
+  public LogClaim(Storage storage, String shard) throws IOException {
+    log = new LogFiles(storage);
+    backups = new BackupFiles(storage);
+    var _ = last();
+    var _ = log.id(shard);
+  }
+
+  /** The recovery that has claimed the log, if its replicas have yet to add a file. */
+  public @Nullable RecoveryInfo pending() throws IOException {
+    OffsiteFile last = log.last();
+    return last == null ? null : in(last);
+  }
+
+  /** The recovery that this file begins, if any. */
+  public static @Nullable RecoveryInfo in(OffsiteFile file) {
+    return file.getEntriesList().stream()
+        .limit(1)
+        .flatMap(entry -> Committed.parse(entry).commands().stream())
+        .map(Command::getRecovery)
+        .filter(RecoveryChange::hasBegin)
+        .map(RecoveryChange::getBegin)
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Begins a recovery. It changes nothing if files are missing that a rebuild would need. */
+  public RecoveryInfo take(int firstReplica, long nowMs, boolean importsDatabase)
+      throws IOException {
+    Backup backup = usableBackup();
+    for (int tries = 0; tries < MOST_TRIES; tries++) {
+      OffsiteFile last = last();
+      RecoveryInfo begun =
+          RecoveryInfo.newBuilder()
+              .setNumber(Marks.recovery(last.getMark()) + 1)
+              .setTimeMs(nowMs)
+              .setLogEndMs(lastEntryMs(last, backup))
+              .setFirstReplica(firstReplica)
+              .setImportsDatabase(importsDatabase)
+              .build();
+      if (log.append(fileAfter(last, begun, backup))) {
+        return begun;
+      }
+    }
+    throw new IOException("the shard keeps adding files to it. Stop its replicas first");
+  }
+
+  private Backup usableBackup() throws IOException {
+    long lastFile = last().getEnd().getFile();
+    String problem = "it has no backup yet";
+    for (Backup backup : backups.all().reversed()) {
+      String missing = backups.findMissing(backup, lastFile);
+      if (missing == null) {
+        return backup;
+      }
+      problem = "its file " + missing + " is missing";
+    }
+    throw new IOException(problem);
+  }
+
+  private OffsiteFile last() throws IOException {
+    OffsiteFile last = log.last();
+    if (last == null) {
+      throw new IOException("no entries are there. Check the path, and mount its storage");
+    }
+    return last;
+  }
+
+  /** Each new leader writes a file that may have no entry. */
+  private long lastEntryMs(OffsiteFile last, Backup backup) throws IOException {
+    OffsiteFile file = last;
+    while (file.getEntriesCount() == 0
+        && file.getEnd().getFile() > backup.manifest().getNextFile()) {
+      file = log.read(file.getEnd().getFile() - 1);
+    }
+    return file.getEntriesCount() == 0
+        ? backup.manifest().getTimeMs()
+        : Committed.parse(file.getEntriesList().getLast()).timeMs();
+  }
+
+  private static OffsiteFile fileAfter(OffsiteFile last, RecoveryInfo begun, Backup backup) {
+    var begin = Command.newBuilder().setRecovery(RecoveryChange.newBuilder().setBegin(begun));
+    var entry = new Committed(Committed.entry(FORMAT, begun.getTimeMs(), List.of(begin.build())));
+    OffsiteEnd end = last.getEnd();
+    return OffsiteFile.newBuilder()
+        .setEnd(end.toBuilder().setFile(end.getFile() + 1).setPosition(end.getPosition() + 1))
+        .setMark(History.markOfClaim(backup.manifest().getMarksKey(), last.getMark(), entry))
+        .addEntries(entry.bytes())
+        .build();
+  }
+}

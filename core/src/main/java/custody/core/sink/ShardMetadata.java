@@ -1,0 +1,68 @@
+package custody.core.sink;
+
+import custody.api.Reply;
+import custody.core.Format;
+import custody.core.Proposals;
+import custody.core.log.Command;
+import custody.core.log.ShardNote;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's copy of the shard's note, which is logged whenever it changes. The leader acts on a
+ * change at once, since whatever it decides by it follows it in the log.
+ */
+final class ShardMetadata {
+  final ShardNote.Builder note;
+
+  private final Proposals<Reply.Builder> proposals;
+  private final Supplier<Format> format;
+  private boolean changed;
+
+<<<<<<< HEAD:core/src/main/java/custody/core/sink/Notebook.java
+  /** Whether the last note was logged without the fields of format 6. */
+  private boolean abridged;
+
+  Notebook(
+      @Nullable ShardNote logged, Proposals<Reply.Builder> proposals, Supplier<Format> format) {
+    this.format = format;
+=======
+  ShardMetadata(@Nullable ShardNote logged, Proposals<Reply.Builder> proposals) {
+>>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/sink/ShardMetadata.java
+    this.note = logged == null ? ShardNote.newBuilder() : logged.toBuilder();
+    this.proposals = proposals;
+  }
+
+  ShardNote.Process.@Nullable Builder process(long id) {
+    for (ShardNote.Process.Builder process : note.getProcessesBuilderList()) {
+      if (process.getId() == id) {
+        return process;
+      }
+    }
+    return null;
+  }
+
+  ShardNote.Builder edit() {
+    changed = true;
+    return note;
+  }
+
+  /** Call it before any write or record is decided. */
+  void flush() {
+    if (changed || (abridged && format.get().has(6))) {
+      changed = false;
+      abridged = !format.get().has(6);
+      proposals.submit(Command.newBuilder().setNoteShard(loggable()));
+    }
+  }
+
+  /** Until format 6, only this leader knows its label, and its measures of kernels and zones. */
+  ShardNote loggable() {
+    ShardNote.Builder copy = note.clone();
+    if (!format.get().has(6)) {
+      copy.clearArchiveLabel();
+      copy.clearZoneClocks().getProcessesBuilderList().forEach(it -> it.clearAdjustments());
+    }
+    return copy.build();
+  }
+}

@@ -1,0 +1,223 @@
+package custody.core.sink;
+
+import com.google.protobuf.ByteString;
+import custody.api.KnownStep;
+import custody.api.Limits;
+import custody.api.ListInDoubtReply;
+import custody.api.ListInDoubtRequest;
+import custody.api.Payment;
+import custody.api.RecordType;
+import custody.api.RecoveryInfo;
+import custody.api.ReportStepsReply;
+import custody.api.ReportStepsRequest;
+import custody.api.SinkInfo;
+import custody.api.Write;
+import custody.core.Key;
+import custody.core.Store;
+import custody.core.Trust;
+import custody.core.log.UnprovenStep;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * S8: the steps that the shard confirmed before a recovery, and that its off-site log lacked.
+ *
+ * <p>Each gets a line in the ledger with no effects and no hash. So it is never paid again, a
+ * reader moves no money for it, and a replay accepts whatever it computes. The first replay's
+ * effects are kept beside the ledger, for the operator.
+ */
+final class StepsInDoubt {
+  private static final char TABLE = 'd';
+
+  /** Steps whose zone is not known to have held the job. The record that shows it may follow. */
+  private static final char UNPROVEN = 'G';
+
+  /** So that applying an entry stays quick, whatever a zone claims. */
+  private static final int MOST_IN_REPORT = 20_000;
+
+  private static final int MOST_IN_WRITE = 1000;
+  private static final int PAGE_BYTES = 2 << 20;
+
+  private final Ledger ledger;
+  private final Store store;
+  private final Trust trust;
+  private final Recovery recovery;
+  private final SinkInfo.Builder totals;
+
+  StepsInDoubt(Ledger ledger, Trust trust, Recovery recovery, SinkInfo.Builder totals) {
+    this.ledger = ledger;
+    this.store = ledger.store();
+    this.trust = trust;
+    this.recovery = recovery;
+    this.totals = totals;
+  }
+
+  /** Whether the ledger lacks this step, and may have lost it. */
+  boolean isLost(KnownStep known) {
+    Job job = ledger.find(known.getJob());
+    return known.getStep() > job.lastStep() && mayHaveLostSteps(job);
+  }
+
+  /** A job that has paid since the recovery has not, nor has one that was created since. */
+  private boolean mayHaveLostSteps(Job job) {
+    if (recovery.number() == 0 || job.isFinished() || job.isRetired() || job.isStranded(trust)) {
+      return false;
+    }
+    if (recovery.isUnderWay()) {
+      return true;
+    }
+    RecoveryInfo latest = recovery.describe();
+    if (job.lastStep() == 0) {
+      return !job.hasHead() || ledger.createNumber(job.row()) <= latest.getRecords();
+    }
+    return job.lastSequence() <= latest.getPayments() || has(job.id(), job.lastStep());
+  }
+
+  ReportStepsReply.Builder apply(String zone, ReportStepsRequest report, long timeMs) {
+    long room = MOST_IN_REPORT;
+    for (KnownStep known : report.getStepsList()) {
+      room -= room > 0 && isLost(known) ? take(zone, known, room, timeMs) : 0;
+    }
+    recovery.onReport(zone, report);
+    return ReportStepsReply.newBuilder().setMore(room == 0);
+  }
+
+  /** Takes at most so many of the steps, and returns how many. */
+  private long take(String zone, KnownStep known, long room, long timeMs) {
+    Job job = ledger.find(known.getJob());
+    boolean isHolder = zone.equals(holderOf(job));
+    UnprovenStep kept = isHolder ? null : store.get(unprovenKey(job, zone), UnprovenStep.parser());
+    long from = Math.max(job.lastStep(), kept == null ? 0 : kept.getKnown().getStep());
+    long count = Math.clamp(known.getStep() - from, 0, room);
+    KnownStep taken =
+        from + count == known.getStep()
+            ? known
+            : known.toBuilder().setStep(from + count).clearDueMs().build();
+    if (isHolder) {
+      enter(job, taken, timeMs);
+    } else if (count > 0) {
+      store.put(
+          unprovenKey(job, zone),
+          UnprovenStep.newBuilder().setKnown(taken).setReportedMs(timeMs).build());
+      recovery.countUnprovenSteps(kept == null ? 1 : 0);
+    }
+    return count;
+  }
+
+  /** Call it when a job's chain has grown. Only a zone that held the job is believed. */
+  void onRecord(Job job) {
+    if (recovery.hasUnprovenSteps()) {
+      ByteString key = unprovenKey(job, holderOf(job));
+      UnprovenStep kept = store.get(key, UnprovenStep.parser());
+      if (kept != null) {
+        store.delete(key);
+        recovery.countUnprovenSteps(-1);
+        enter(job, kept.getKnown(), kept.getReportedMs());
+      }
+    }
+  }
+
+  /**
+   * A worker writes a step only once the one before it is confirmed. So a write that skips steps,
+   * in the open epoch, also reports them. Returns whether it did.
+   */
+  boolean fillGapBefore(Job job, Write write, long timeMs) {
+    long gap = write.getStep() - 1 - job.lastStep();
+    boolean fills = gap > 0 && gap <= MOST_IN_WRITE && mayHaveLostSteps(job);
+    if (fills) {
+      enter(job, KnownStep.newBuilder().setStep(write.getStep() - 1).build(), timeMs);
+    }
+    return fills;
+  }
+
+  private void enter(Job job, KnownStep last, long timeMs) {
+    recovery.countStepsInDoubt(Math.max(0, last.getStep() - job.lastStep()));
+    while (job.lastStep() < last.getStep()) {
+      long step = job.lastStep() + 1;
+      totals.setPayments(totals.getPayments() + 1);
+      var line =
+          Payment.newBuilder()
+              .setInDoubt(true)
+              .setJob(job.id())
+              .setStep(step)
+              .setEpoch(job.epoch())
+              .setZone(holderOf(job))
+              .setSequence(totals.getPayments())
+              .setPreviousSequence(job.lastSequence())
+              .setTimeMs(timeMs)
+              .setNextDueMs(step == last.getStep() ? Steps.bounded(last.getDueMs()) : 0);
+      store.put(Key.of(TABLE, job.id(), step), line.build());
+      ledger.pay(job, line.build(), ledger.offset());
+    }
+    ledger.save(job);
+  }
+
+  /** Whether a recovery has lost the hash and the input of the job's last step. */
+  boolean endsInDoubtOrImported(Job job) {
+    return has(job.id(), job.lastStep()) || recovery.wasImported(job.lastSequence());
+  }
+
+  /**
+   * Whether steps before this one may have been shipped, and lost from both the log and the
+   * database.
+   */
+  boolean mayLackShippedSteps(Job job, long nextStep) {
+    return recovery.hasImported()
+        && (has(job.id(), job.lastStep()) || nextStep > job.lastStep() + 1);
+  }
+
+  boolean has(String job, long step) {
+    return find(job, step) != null;
+  }
+
+  /** Whether the step is in doubt, and has not been replayed since. */
+  boolean lacksEffects(String job, long step) {
+    Payment doubted = find(job, step);
+    return doubted != null && doubted.getStateHash().isEmpty();
+  }
+
+  /** Takes a write that repeats a step of the ledger. */
+  void onRepeated(Write write) {
+    Payment doubted = find(write.getJob(), write.getStep());
+    if (doubted == null || !doubted.getStateHash().isEmpty() || !Steps.isHashed(write)) {
+      return;
+    }
+    store.put(
+        Key.of(TABLE, write.getJob(), write.getStep()),
+        doubted.toBuilder()
+            .addAllEffects(write.getEffectsList())
+            .setStateHash(write.getStateHash())
+            .build());
+  }
+
+  ListInDoubtReply.Builder list(ListInDoubtRequest request) {
+    var reply = ListInDoubtReply.newBuilder();
+    var bytes = new int[1];
+    store.scan(
+        Key.of(TABLE),
+        Key.of(TABLE).concat(request.getFrom()),
+        Payment.parser(),
+        (key, step) -> {
+          if (reply.getStepsCount() == Limits.PAGE_ITEMS || bytes[0] > PAGE_BYTES) {
+            reply.setNext(key.substring(1));
+            return false;
+          }
+          bytes[0] += step.getSerializedSize();
+          reply.addSteps(step);
+          return true;
+        });
+    return reply;
+  }
+
+  private @Nullable Payment find(String job, long step) {
+    return recovery.number() == 0 ? null : store.get(Key.of(TABLE, job, step), Payment.parser());
+  }
+
+  /** The zone whose epoch is open, or was last. */
+  private static String holderOf(Job job) {
+    return job.hasHead() && job.type() == RecordType.ABORT ? job.peer() : job.zone();
+  }
+
+  private static ByteString unprovenKey(Job job, String zone) {
+    return Key.of(UNPROVEN, job.id()).concat(ByteString.copyFromUtf8(zone));
+  }
+}

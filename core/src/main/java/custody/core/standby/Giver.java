@@ -1,0 +1,103 @@
+package custody.core.standby;
+
+import custody.api.CopyAnswer;
+import custody.api.Head;
+import custody.api.JobCopy;
+import custody.api.RecordType;
+import custody.api.SinkJob;
+import custody.core.peers.Outbox;
+import custody.core.rows.CopyRow;
+import custody.core.term.Term;
+import custody.core.zone.Job;
+import custody.lineage.Succession;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the states that this zone has to a zone that needs them for a takeover or a recovery. */
+final class Giver {
+  private static final int ANSWER_BYTES = 512 << 10;
+  private static final int MAX_WAITING = 256;
+
+  private final Term term;
+  private final Questions questions;
+  private int waiting;
+
+  Giver(Term term, Questions questions) {
+    this.term = term;
+    this.questions = questions;
+  }
+
+  /** The head, with the zone that holds the job, or last held it, in place of its writer. */
+  static Head byHolder(Head head) {
+    return head.toBuilder().setZone(Succession.holder(head)).build();
+  }
+
+  void give(String asker, List<String> jobs, Consumer<CopyAnswer.Builder> reply) {
+    if (waiting >= MAX_WAITING || !Standbys.areIds(jobs)) {
+      reply.accept(CopyAnswer.newBuilder());
+      return;
+    }
+    waiting++;
+    questions.askSink(
+        jobs.stream()
+            .filter(id -> withState(id) != null || term.state().copies().find(id) != null)
+            .toList(),
+        // A deposed leader may not know the newest notes and rules.
+        heads ->
+            term.barriers()
+                .after(() -> {
+                  waiting--;
+                  reply.accept(answer(asker, jobs, heads));
+                }));
+  }
+
+  private CopyAnswer.Builder answer(String asker, List<String> jobs, Map<String, SinkJob> heads) {
+    var answer = CopyAnswer.newBuilder();
+    long turnEndsMs = term.nowMs() + Outbox.TURN_MS;
+    int bytes = 0;
+    int next = 0;
+    while (next < jobs.size() && bytes < ANSWER_BYTES && term.nowMs() < turnEndsMs) {
+      SinkJob job = heads.get(jobs.get(next++));
+      JobCopy state = job != null && mayHave(asker, job) ? stateOf(job.getJob()) : null;
+      if (state != null) {
+        answer.addFetched(state);
+        bytes += state.getSerializedSize();
+      }
+    }
+    return answer.setLeft(jobs.size() - next);
+  }
+
+  /** T13: the holder's note and rules decide, with the asker's. This zone's own do not. */
+  private boolean mayHave(String asker, SinkJob job) {
+    Head head = byHolder(job.getHead());
+    if (head.getZone().equals(asker)) {
+      // Z4: the holder has lost its own state in a restore.
+      return head.getType() != RecordType.RETIRE;
+    }
+    return term.state().trust().isStandby(head.getZone(), asker)
+        && term.state().routing().objectionToCopy(head, head.getZone(), asker) == null;
+  }
+
+  private @Nullable JobCopy stateOf(String id) {
+    CopyRow copy = term.state().copies().find(id);
+    if (copy == null) {
+      Job job = withState(id);
+      return job == null ? null : CopyStream.copyOf(term, job);
+    }
+    return JobCopy.newBuilder()
+        .setJob(id)
+        .setStep(copy.getStep())
+        .setState(term.state().copies().state(copy))
+        .setStateHash(copy.getStateHash())
+        .setSalt(copy.getSalt())
+        .build();
+  }
+
+  /** The job, if the zone has the state of a stay of it. */
+  private @Nullable Job withState(String id) {
+    Job job = term.state().jobs().findActive(id);
+    return job != null && job.hasState() ? job : null;
+  }
+}

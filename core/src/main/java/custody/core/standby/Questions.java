@@ -1,0 +1,130 @@
+package custody.core.standby;
+
+import com.google.common.collect.Maps;
+import custody.api.CopyAnswer;
+import custody.api.CopyCall;
+import custody.api.GetHeadsRequest;
+import custody.api.PeerAnswer;
+import custody.api.PeerCall;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SinkJob;
+import custody.core.peers.SinkLink;
+import custody.core.peers.SinkLinks;
+import custody.core.term.Lane;
+import custody.core.term.Term;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Asks peers and the sink questions that change nothing. They bypass the channels that moves use,
+ * where a slow answer would make the zone stop sealing. Each listener is called exactly once.
+ */
+public final class Questions {
+  private static final int PATIENCE_MS = 5000;
+  private static final int PATIENCE_FOR_STATES_MS = 15_000;
+
+  /** The ids of channels and probes leave this remainder free. */
+  private static final int ID_REMAINDER = 7;
+
+  private static final int ID_STEP = 8;
+  private static final int ID_BITS_FOR_ONE_TERM = 40;
+
+  private record Asked(String zone, long id) {}
+
+  private record Open<A>(long deadlineMs, Consumer<A> listener) {}
+
+  private final Term term;
+  private final SinkLinks sink;
+  private final Map<Asked, Open<CopyAnswer>> toPeers = new LinkedHashMap<>();
+  private final Map<Long, Open<Reply>> toSink = new LinkedHashMap<>();
+  private long lastId;
+
+  Questions(Term term, SinkLinks sink) {
+    this.term = term;
+    this.sink = sink;
+    this.lastId = (term.number() << ID_BITS_FOR_ONE_TERM) + ID_REMAINDER;
+  }
+
+  /** The listener gets an empty answer if none comes in time. */
+  void askPeer(String zone, CopyCall.Builder question, Consumer<CopyAnswer> listener) {
+    lastId += ID_STEP;
+    PeerCall call = PeerCall.newBuilder().setId(lastId).setCopies(question).build();
+    if (term.host().toPeer(zone, Lane.BULK, call)) {
+      int patienceMs = question.hasFetch() ? PATIENCE_FOR_STATES_MS : PATIENCE_MS;
+      toPeers.put(new Asked(zone, call.getId()), new Open<>(term.nowMs() + patienceMs, listener));
+    } else {
+      listener.accept(CopyAnswer.getDefaultInstance());
+    }
+  }
+
+  /** Reads up to 1,000 jobs at their shards. Those whose shard does not answer are left out. */
+  void askSink(Collection<String> jobs, Consumer<Map<String, SinkJob>> listener) {
+    var found = new HashMap<String, SinkJob>();
+    askShards(
+        jobs,
+        some -> Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addAllJobs(some)),
+        reply -> reply.getGetHeads().getJobsList().forEach(job -> found.put(job.getJob(), job)),
+        () -> listener.accept(found));
+  }
+
+  /**
+   * Asks each shard about its share of the jobs, passes on each reply, and then runs the action.
+   */
+  void askShards(
+      Collection<String> jobs,
+      Function<List<String>, Request.Builder> question,
+      Consumer<Reply> listener,
+      Runnable then) {
+    Map<Integer, List<String>> byShard =
+        jobs.stream().collect(Collectors.groupingBy(sink.shards()::indexOf));
+    var unanswered = new Countdown(byShard.size(), then);
+    byShard.forEach((shard, some) ->
+        askShard(sink.get(shard), question.apply(some), listener.andThen(_ -> unanswered.run())));
+  }
+
+  /** The listener gets an empty reply if none comes in time. */
+  public void askShard(SinkLink shard, Request.Builder question, Consumer<Reply> listener) {
+    lastId += ID_STEP;
+    Request request = question.setId(lastId).setMark(shard.mark()).build();
+    if (shard.isReachable() && term.host().toSink(shard.shard(), request)) {
+      toSink.put(request.getId(), new Open<>(term.nowMs() + PATIENCE_MS, listener));
+    } else {
+      listener.accept(Reply.getDefaultInstance());
+    }
+  }
+
+  void onPeerAnswer(String zone, PeerAnswer answer) {
+    end(toPeers, new Asked(zone, answer.getId()), answer.getCopies());
+  }
+
+  void onSinkReply(Reply reply) {
+    end(toSink, reply.getId(), reply);
+  }
+
+  void tick() {
+    expire(toPeers, CopyAnswer.getDefaultInstance());
+    expire(toSink, Reply.getDefaultInstance());
+  }
+
+  private <K, A> void expire(Map<K, Open<A>> open, A empty) {
+    if (!open.isEmpty()) {
+      long nowMs = term.nowMs();
+      List.copyOf(Maps.filterValues(open, it -> it.deadlineMs() < nowMs).keySet())
+          .forEach(key -> end(open, key, empty));
+    }
+  }
+
+  private static <K, A> void end(Map<K, Open<A>> open, K key, A answer) {
+    Open<A> question = open.isEmpty() ? null : open.remove(key);
+    if (question != null) {
+      question.listener().accept(answer);
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package custody.core.standby;
+
+import custody.api.CopyAnswer;
+import custody.api.CopyCall;
+import custody.api.Limits;
+import custody.api.PeerAnswer;
+import custody.api.Reply;
+import custody.core.moves.Arrivals;
+import custody.core.moves.Fences;
+import custody.core.peers.Neighbours;
+import custody.core.peers.SinkLinks;
+import custody.core.rows.JobRow;
+import custody.core.term.Term;
+import custody.core.zone.Job;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** All of one leader's work on standby copies. This class only routes. */
+public final class Standbys {
+  private final Term term;
+  private final Questions questions;
+  private final Reminders reminders;
+  private final Copier copier;
+  private final CopyLog log;
+  private final Intake intake;
+  private final Reports reports;
+  private final Eraser eraser;
+  private final Sweep sweep;
+  private final LossCheck losses;
+  private final Fetcher fetcher;
+  private final Giver giver;
+  private final ProtectionView protection;
+
+  public Standbys(Term term, Neighbours neighbours, SinkLinks sink, Arrivals arrivals) {
+    this.term = term;
+    var choices = new Choices(term, neighbours, sink);
+    questions = new Questions(term, sink);
+    reminders = new Reminders(term);
+    copier = new Copier(term, neighbours, choices, reminders);
+    log = new CopyLog(term, arrivals);
+    intake = new Intake(term, neighbours, questions, log);
+    reports = new Reports(term, neighbours, questions, copier);
+    eraser = new Eraser(term, sink, questions, reports);
+    sweep = new Sweep(term, reports, eraser);
+    losses = new LossCheck(term, choices, questions);
+    fetcher = new Fetcher(term, neighbours, questions, log);
+    giver = new Giver(term, questions);
+    protection = new ProtectionView(term, sink, choices, copier);
+  }
+
+  public ProtectionView protection() {
+    return protection;
+  }
+
+  /**
+   * Tries once to get copies of these jobs from other zones, as their holder or its standby. Those
+   * that come appear among the zone's copies. Call it again for any that are still needed.
+   */
+  public void fetch(List<String> jobs) {
+    fetcher.fetch(jobs);
+  }
+
+  public Questions questions() {
+    return questions;
+  }
+
+  public Fences fences() {
+    return intake.fences();
+  }
+
+  public void onPeerCall(String zone, CopyCall call, Arrivals.Answerer answerer) {
+    Consumer<CopyAnswer.Builder> reply =
+        answer -> answerer.send(PeerAnswer.newBuilder().setCopies(answer));
+    if (call.getSerializedSize() > Limits.REQUEST_BYTES
+        || term.state().trust().isWrittenOff(zone)) {
+      reply.accept(CopyAnswer.newBuilder());
+      return;
+    }
+    switch (call.getCallCase()) {
+      case STORE -> intake.receive(zone, call.getStore(), reply);
+      case REPORT -> reports.answer(zone, call.getReport().getJobsList(), reply);
+      case CHECK -> reports.answerOnceCurrent(() -> losses.answer(call.getCheck()), reply);
+      case FETCH -> giver.give(zone, call.getFetch().getJobsList(), reply);
+      case REVIEW -> {
+        if (areIds(call.getReview().getJobsList())) {
+          call.getReview().getJobsList().forEach(eraser::add);
+        }
+      }
+      case CALL_NOT_SET -> {}
+    }
+  }
+
+  /** Whether a peer's list is within the limits. */
+  static boolean areIds(List<String> jobs) {
+    return jobs.size() <= Limits.PAGE_ITEMS && jobs.stream().allMatch(Limits::isName);
+  }
+
+  public void onPeerAnswer(String zone, PeerAnswer answer) {
+    questions.onPeerAnswer(zone, answer);
+  }
+
+  public void onSinkReply(Reply reply) {
+    questions.onSinkReply(reply);
+  }
+
+  /** The job has a new record, or the sink has answered about it. */
+  public void onChanged(Job job) {
+    if (job.standing() == JobRow.Standing.HELD && hasNote()) {
+      copier.onChanged(job);
+    }
+  }
+
+  public void onCheckpointed(Job job) {
+    if (hasNote()) {
+      copier.onCheckpointed(job);
+    }
+  }
+
+  public void onLetGo(Job job, boolean isKept) {
+    reminders.add(job.standby(), job.id());
+    if (isKept) {
+      eraser.add(job.id());
+    }
+  }
+
+  private boolean hasNote() {
+    return !term.state().standbyNote().isEmpty();
+  }
+
+  public void tick() {
+    questions.tick();
+    if (hasNote()) {
+      copier.tick();
+      reminders.tick();
+      losses.tick();
+    }
+    fetcher.tick();
+    sweep.tick();
+    eraser.tick();
+    protection.tick();
+  }
+
+  public void flush() {
+    log.flush();
+  }
+}

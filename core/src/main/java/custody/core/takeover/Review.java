@@ -1,0 +1,283 @@
+package custody.core.takeover;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import custody.api.Absence;
+import custody.api.Bundle;
+import custody.api.Certificate;
+import custody.api.Envelopes;
+import custody.api.GetTakenRecordsRequest;
+import custody.api.Head;
+import custody.api.Parcel;
+import custody.api.RecordType;
+import custody.api.RecordsReply;
+import custody.api.Request;
+import custody.api.ReviewMoves;
+import custody.api.SinkJob;
+import custody.core.Committed;
+import custody.core.TakeoverRule;
+import custody.core.log.TakenOverJobs;
+import custody.core.log.TakeoverStep;
+import custody.core.log.WriteTakeovers;
+import custody.core.moves.Arrivals;
+import custody.core.moves.Moves;
+import custody.core.peers.SinkLink;
+import custody.core.rows.CopyRow;
+import custody.core.rows.Episode;
+import custody.core.rows.JobRow;
+import custody.core.rows.Place;
+import custody.core.term.Term;
+import custody.core.workers.Footprints;
+import custody.core.zone.Job;
+import custody.core.zone.ZoneState;
+import custody.lineage.ChainEnd;
+import custody.lineage.HashedRecord;
+import custody.lineage.OpenBundle;
+import custody.lineage.Succession;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Does what the sink's heads of some jobs call for in this zone. It is used once. */
+final class Review {
+  /**
+   * What all reviews of one shard's jobs share.
+   *
+   * @param proposed the jobs whose Takeovers are on their way to the log
+   */
+  record Context(
+      Term term,
+      SinkLink shard,
+      ShardCalls calls,
+      TakeoverLog log,
+      Moves moves,
+      Arrivals arrivals,
+      Set<String> proposed) {}
+
+  /** The jobs that this zone may take over, and has no state of. */
+  final List<String> lacking = new ArrayList<>();
+
+  /** By zone, the jobs whose moves with an absent zone wait for it. */
+  final Map<String, ReviewMoves.Builder> ofOthers = new TreeMap<>();
+
+  /** Whether it found anything to log or to send. */
+  boolean hasActed;
+
+  private final Context context;
+  private final ZoneState zone;
+  private final TakeoverRule rule;
+  private final WriteTakeovers.Builder takeovers = WriteTakeovers.newBuilder();
+  private final TakenOverJobs.Builder takenOver = TakenOverJobs.newBuilder();
+  private final List<Place> verdicts = new ArrayList<>();
+  private final Set<ByteString> toReclaim = new HashSet<>();
+  private final Map<String, HashedRecord> seals = new HashMap<>();
+
+  Review(Context context) {
+    this.context = context;
+    this.zone = context.term().state();
+    this.rule =
+        new TakeoverRule(context.shard()::absenceOf, context.shard().declaredLost()::contains);
+  }
+
+  /** Runs {@code done} once what it has decided is in the log. */
+  void run(List<SinkJob> jobs, Runnable done) {
+    List<Head> heads = jobs.stream().filter(SinkJob::hasHead).map(SinkJob::getHead).toList();
+    var wanted = GetTakenRecordsRequest.newBuilder();
+    for (Head head : heads) {
+      if (head.getType() == RecordType.ABORT || isSealFromAbsentZone(head)) {
+        wanted
+            .addRecordsBuilder()
+            .setJob(head.getJob())
+            .setPosition(head.getPosition() - (head.getType() == RecordType.ABORT ? 1 : 0));
+      }
+    }
+    if (wanted.getRecordsCount() == 0) {
+      decide(heads, RecordsReply.getDefaultInstance(), done);
+    } else {
+      context
+          .calls()
+          .ask(
+              Request.newBuilder().setGetTakenRecords(wanted),
+              reply -> decide(heads, reply.getGetTakenRecords(), done));
+    }
+  }
+
+  private void decide(List<Head> heads, RecordsReply fetched, Runnable done) {
+    List<OpenBundle> bundles =
+        fetched.getBundlesList().stream()
+            .flatMap(it -> Stream.ofNullable(Committed.tryOpen(it)))
+            .toList();
+    bundles.stream()
+        .flatMap(it -> it.records().stream())
+        .forEach(seal -> seals.put(seal.record().getJob(), seal));
+    heads.forEach(this::decide);
+    bundles.forEach(bundle -> reclaim(bundle, fetched.getRostersList()));
+    bringVerdicts();
+    hasActed = takeovers.getJobsCount() + verdicts.size() + toReclaim.size() > 0;
+    if (takenOver.getJobsCount() > 0) {
+      context.log().add(TakeoverStep.newBuilder().setTakenOver(takenOver), () -> {});
+    } else if (takeovers.getJobsCount() == 0) {
+      done.run();
+      return;
+    }
+    takeovers.setPolicyVersion(zone.policy().getVersion());
+    context
+        .log()
+        .add(
+            TakeoverStep.newBuilder().setWrite(takeovers),
+            () -> {
+              takeovers
+                  .getJobsList()
+                  .forEach(it -> context.proposed().remove(it.getCited().getJob()));
+              done.run();
+            });
+  }
+
+  private void decide(Head head) {
+    String id = head.getJob();
+    if (context.proposed().contains(id)) {
+      return;
+    }
+    // A pending Takeover may need a verdict that has since been lost with the sink.
+    boolean isPending = zone.takeovers().isPending(id);
+    Job job = zone.jobs().findActive(id);
+    long lastTakeover = Succession.lastTakeoverEpoch(head.getEpoch());
+    if (!isPending && job != null && hasWorkBefore(lastTakeover, job)) {
+      takenOver.addJobs(id).addEpochs(lastTakeover);
+      return;
+    }
+    Absence absence = rule.permitting(zone.name(), new ChainEnd.Of(head));
+    // A Takeover follows the Seal and never its Abort, which may yet be replaced (Z1).
+    Head cited = head.getType() == RecordType.ABORT ? sealOf(id) : head;
+    if ((absence == null || isPending) && cited != null) {
+      // Z4: a receiver that was restored may have forgotten its Admit.
+      addAdmitOf(cited);
+    }
+    if (absence != null && cited != null) {
+      takeOver(cited, absence, job);
+    } else if (isSealFromAbsentZone(head)) {
+      reclaimOrBringVerdict(head);
+    } else if (head.getType() == RecordType.SEAL) {
+      Stream.of(head.getZone(), head.getPeer())
+          .filter(end -> !end.equals(zone.name()) && context.shard().absenceOf(end) == null)
+          .forEach(end -> ofOthers.computeIfAbsent(end, _ -> ReviewMoves.newBuilder()).addJobs(id));
+    }
+  }
+
+  private static boolean hasWorkBefore(long epoch, Job job) {
+    return (job.hasHead() && job.epoch() < epoch && job.standing() != JobRow.Standing.TAKEN_OVER)
+        || job.transfers().stream().anyMatch(transfer -> transfer.epoch() < epoch);
+  }
+
+  private void takeOver(Head cited, Absence absence, @Nullable Job job) {
+    if (zone.takeovers().isPending(cited.getJob())
+        || Obstacles.objection(zone, cited, job) != null) {
+      return;
+    }
+    boolean isSealedHere = job != null && job.standing() == JobRow.Standing.SEALED;
+    if (cited.getZone().equals(zone.name())) {
+      // T9: a sender that knows of an Admit brings that instead.
+      if (!isSealedHere || context.moves().isAdmitted(cited)) {
+        addAdmitOf(cited);
+        return;
+      }
+    }
+    CopyRow copy = zone.copies().find(cited.getJob());
+    if (copy == null && !isSealedHere) {
+      lacking.add(cited.getJob());
+      return;
+    }
+    context.proposed().add(cited.getJob());
+    takeovers
+        .addJobsBuilder()
+        .setCited(cited)
+        .setAbsence(absence.getNumber())
+        .setReason(absence.getZone() + " is absent")
+        .setFootprintBytes(
+            copy == null
+                ? context.term().pool().footprints().toStart(requireNonNull(job))
+                : Footprints.toStart(copy.getState().getBytes(), copy.getFootprintBytes()));
+  }
+
+  /** Does nothing unless the head is this zone's Seal, and the zone knows of its Admit. */
+  private void addAdmitOf(Head head) {
+    boolean isOwnSeal = head.getType() == RecordType.SEAL && head.getZone().equals(zone.name());
+    Episode ending = isOwnSeal ? zone.ending(head.getJob(), head.getEpoch()) : null;
+    if (ending != null && ending.getOutcome() == RecordType.ADMIT && ending.getRecordsCount() > 1) {
+      verdicts.add(ending.getRecords(1));
+    }
+  }
+
+  private @Nullable Head sealOf(String job) {
+    HashedRecord seal = seals.get(job);
+    return seal == null ? null : Succession.headAfter(null, seal);
+  }
+
+  /** A receiver leaves some Aborts for the sender to bring, which an absent sender never does. */
+  private void reclaimOrBringVerdict(Head head) {
+    HashedRecord seal = seals.get(head.getJob());
+    long leaf =
+        seal == null
+            ? -1
+            : zone.history().verdictOn(zone.jobs().find(head.getJob()), seal, zone.archive());
+    Certificate certificate = context.term().certifier().newest();
+    if (leaf >= 0 && certificate != null && leaf < certificate.getSize()) {
+      verdicts.add(Place.newBuilder().setIndex(leaf).build());
+    } else {
+      toReclaim.add(head.getHash());
+    }
+  }
+
+  private boolean isSealFromAbsentZone(Head head) {
+    return head.getType() == RecordType.SEAL
+        && head.getPeer().equals(zone.name())
+        && context.shard().absenceOf(head.getZone()) != null;
+  }
+
+  /**
+   * T7: the receiver still decides, so it takes the sink's copy of a Seal as the sender's reclaim.
+   */
+  private void reclaim(OpenBundle bundle, List<String> rosters) {
+    int[] offsets =
+        IntStream.range(0, bundle.records().size())
+            .filter(i -> toReclaim.contains(bundle.records().get(i).hash()))
+            .toArray();
+    String sender = bundle.bundle().getCertificate().getZone();
+    if (offsets.length == 0) {
+      return;
+    }
+    var envelopes =
+        Envelopes.newBuilder()
+            .setSeals(bundle.select(offsets))
+            .addAllParcels(Collections.nCopies(offsets.length, Parcel.getDefaultInstance()));
+    rosters.stream()
+        .filter(note -> zone.trust().certifiesUnder(note, bundle.bundle().getCertificate()))
+        .findFirst()
+        .ifPresent(
+            note -> context.arrivals().reclaimFor(sender, envelopes.setRoster(note).build()));
+  }
+
+  /** A later round sends them again if the sink's head has not moved. */
+  private void bringVerdicts() {
+    Certificate certificate = context.term().certifier().newest();
+    if (verdicts.isEmpty() || certificate == null) {
+      return;
+    }
+    List<Bundle> bundles = zone.archive().prove(certificate, verdicts);
+    var advance = context.shard().emptyAdvance().addAllBundles(bundles);
+    bundles.stream()
+        .flatMap(it -> Stream.ofNullable(zone.rosterOf(it.getCertificate())))
+        .distinct()
+        .forEach(advance::addOtherRosters);
+    context.calls().ask(Request.newBuilder().setAdvance(advance), _ -> {});
+  }
+}

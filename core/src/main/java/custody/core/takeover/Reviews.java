@@ -1,0 +1,63 @@
+package custody.core.takeover;
+
+import custody.api.GetHeadsRequest;
+import custody.api.Request;
+import custody.api.SinkJob;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Looks jobs up at one shard in batches, a few at a time, and has each batch reviewed. */
+final class Reviews {
+  static final int BATCH_JOBS = 512;
+  private static final int BATCHES_AT_ONCE = 24;
+  private static final int MAX_PENDING_BATCHES = 64;
+
+  private final Review.Context context;
+  private final Deliveries deliveries;
+  private int underWay;
+
+  Reviews(Review.Context context, Deliveries deliveries) {
+    this.context = context;
+    this.deliveries = deliveries;
+  }
+
+  boolean hasRoom() {
+    return underWay < BATCHES_AT_ONCE && deliveries.pending().size() < MAX_PENDING_BATCHES;
+  }
+
+  /** Whether no review is under way, and the sink has judged every Takeover. */
+  boolean isIdle() {
+    return underWay == 0 && deliveries.pending().isEmpty();
+  }
+
+  /** Asks until the shard answers. */
+  void lookUp(List<String> jobs, Consumer<Review> done) {
+    if (jobs.isEmpty()) {
+      return;
+    }
+    underWay++;
+    context
+        .calls()
+        .ask(
+            Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addAllJobs(jobs)),
+            reply -> {
+              underWay--;
+              if (reply.hasGetHeads()) {
+                review(reply.getGetHeads().getJobsList(), done);
+              } else {
+                lookUp(jobs, done);
+              }
+            });
+  }
+
+  void review(List<SinkJob> jobs, Consumer<Review> done) {
+    underWay++;
+    var review = new Review(context);
+    review.run(
+        jobs,
+        () -> {
+          underWay--;
+          done.accept(review);
+        });
+  }
+}

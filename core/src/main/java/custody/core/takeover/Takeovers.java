@@ -1,0 +1,109 @@
+package custody.core.takeover;
+
+import custody.api.Limits;
+import custody.api.Reply;
+import custody.api.ReviewMoves;
+import custody.core.moves.Arrivals;
+import custody.core.moves.Moves;
+import custody.core.peers.SinkLink;
+import custody.core.peers.SinkLinks;
+import custody.core.term.Term;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * All of one leader's work on takeovers. Each shard has its own, so one that is down holds up no
+ * other.
+ */
+public final class Takeovers {
+  private record AtShard(
+      SinkLink link,
+      ShardCalls calls,
+      Deliveries deliveries,
+      Reviews reviews,
+      Rounds rounds,
+      Comeback comeback) {}
+
+  private final Term term;
+  private final SinkLinks sink;
+  private final Set<String> proposed = new HashSet<>();
+  private final List<AtShard> shards = new ArrayList<>();
+
+  /** {@code fetch} asks the other zones for the states of some jobs, and logs them as copies. */
+  public Takeovers(
+      Term term, SinkLinks sink, Moves moves, Arrivals arrivals, Consumer<List<String>> fetch) {
+    this.term = term;
+    this.sink = sink;
+    var log = new TakeoverLog(term);
+    for (SinkLink link : sink.all()) {
+      Predicate<String> isOfShard = job -> sink.shards().indexOf(job) == link.shard();
+      var calls = new ShardCalls(term, link);
+      var context = new Review.Context(term, link, calls, log, moves, arrivals, proposed);
+      var deliveries = new Deliveries(term, link, calls, log, isOfShard);
+      var reviews = new Reviews(context, deliveries);
+      shards.add(
+          new AtShard(
+              link,
+              calls,
+              deliveries,
+              reviews,
+              new Rounds(context, reviews, isOfShard, fetch),
+              new Comeback(term, link, reviews, isOfShard)));
+    }
+  }
+
+  /** T9: whether this zone has begun a Takeover of the job, which the sink has yet to judge. */
+  public boolean isUnderWay(String job) {
+    return (!proposed.isEmpty() && proposed.contains(job))
+        || term.state().takeovers().isPending(job);
+  }
+
+  /** T10: a write-off becomes final only once each zone has taken over all that it can. */
+  public boolean haveFinished(int shard) {
+    return !term.state().format().has(5) || shards.get(shard).rounds().haveFinished();
+  }
+
+  /** Takes a standby's reminder. The zone believes only what the sink then says. */
+  public void onPeerCall(ReviewMoves call) {
+    if (call.getJobsCount() == 0
+        || call.getJobsCount() > Limits.PAGE_ITEMS
+        || !call.getJobsList().stream().allMatch(Limits::isName)) {
+      return;
+    }
+    for (AtShard shard : shards) {
+      if (canWork(shard) && shard.reviews().hasRoom()) {
+        shard
+            .reviews()
+            .lookUp(
+                call.getJobsList().stream()
+                    .filter(job -> sink.of(job).equals(shard.link()))
+                    .distinct()
+                    .toList(),
+                _ -> {});
+      }
+    }
+  }
+
+  public void onSinkReply(int shard, Reply reply) {
+    shards.get(shard).calls().onReply(reply);
+  }
+
+  public void tick() {
+    for (AtShard shard : shards) {
+      if (canWork(shard)) {
+        shard.calls().tick();
+        shard.deliveries().tick(behind -> shard.reviews().lookUp(behind, _ -> {}));
+        shard.rounds().tick();
+        shard.comeback().tick();
+      }
+    }
+  }
+
+  private boolean canWork(AtShard shard) {
+    return term.state().format().has(5) && shard.link().hasCompared() && shard.link().isReachable();
+  }
+}

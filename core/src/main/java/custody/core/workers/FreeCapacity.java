@@ -1,0 +1,280 @@
+package custody.core.workers;
+
+import com.google.protobuf.ByteString;
+import custody.api.CustodyRecord;
+import custody.api.Rehearse;
+import custody.api.Room;
+import custody.api.WorkerInfo;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The room that other zones may have: what workers have said is free, less what the zone's own jobs
+ * wait for or may soon need. It is good for one turn.
+ */
+public final class FreeCapacity {
+  /** Past this, all workers' room is offered as one, so that each kind is named once. */
+  private static final int MAX_GROUPED_KINDS = 256;
+
+  /** Other zones send no job of a kind beyond these. */
+  static final int MAX_LISTED_KINDS = 10_000;
+
+  /** The rest is for states that grow, and for jobs that several zones send at once. */
+  private static final int OFFERED_PERCENT = 90;
+
+  private record Promise(String job, WorkerLink worker, long bytes) {}
+
+  private final WorkerPool pool;
+  private final List<Promise> promises = new ArrayList<>();
+
+  /** By kind. While a shard is down, each pong asks about every kind of every worker. */
+  private final Map<String, Integer> leastHandicaps = new HashMap<>();
+
+  /** Live workers that are leaving or may be dead, so that others may have to take their jobs. */
+  private final List<WorkerLink> doubted = new ArrayList<>();
+
+  /** All the others were alive at this time. One that has come since may be the heir of any. */
+  private long allAliveMs = Long.MAX_VALUE;
+
+  private long lastMetMs = Long.MIN_VALUE;
+
+  FreeCapacity(WorkerPool pool) {
+    this.pool = pool;
+    for (WorkerLink worker : pool.all()) {
+      if (pool.isLive(worker) && worker.isInDoubt()) {
+        doubted.add(worker);
+      } else if (pool.isLive(worker)) {
+        allAliveMs = Math.min(allAliveMs, worker.heardMs);
+        lastMetMs = Math.max(lastMetMs, worker.metMs);
+      }
+    }
+  }
+
+  /** Whether there may soon be more room than there is now. */
+  public boolean areInDoubt() {
+    return pool.isUnsettled() || !doubted.isEmpty() || lastMetMs > allAliveMs;
+  }
+
+  /** Whether a sealed job that does not fit should come again. A crash loop's doubt never ends. */
+  public boolean areWorthWaitingFor() {
+    return pool.isUnsettled() || (areInDoubt() && !pool.hasCrashLoop());
+  }
+
+  /** What other zones are told: the room that is offered, for each set of kinds. */
+  public List<Room> offer() {
+    var byKinds = new LinkedHashMap<List<String>, List<WorkerLink>>();
+    for (WorkerInfo logged : pool.state.workers().all()) {
+      WorkerLink worker = pool.get(logged.getId());
+      if (worker != null && !worker.leaving && logged.getKindsCount() > 0) {
+        byKinds.computeIfAbsent(logged.getKindsList(), _ -> new ArrayList<>()).add(worker);
+      }
+    }
+    boolean isGrouped = byKinds.keySet().stream().mapToInt(List::size).sum() <= MAX_GROUPED_KINDS;
+    List<String> all =
+        byKinds.keySet().stream().flatMap(List::stream).distinct().limit(MAX_LISTED_KINDS).toList();
+    var freeBytes = new LinkedHashMap<List<String>, Long>();
+    byKinds.forEach((kinds, workers) -> {
+      freeBytes.merge(isGrouped ? kinds : all, offeredBytes(workers, kinds, kinds), Long::sum);
+      if (isGrouped) {
+        workers.stream()
+            .map(worker -> notOutdone(worker, kinds))
+            .filter(some -> !some.isEmpty() && !some.equals(kinds))
+            .distinct()
+            .forEach(some -> freeBytes.merge(some, offeredBytes(workers, kinds, some), Long::sum));
+      }
+    });
+    var rooms = new ArrayList<Room>();
+    freeBytes.forEach((kinds, bytes) ->
+        rooms.add(Room.newBuilder().addAllKinds(kinds).setFreeBytes(bytes).build()));
+    return rooms;
+  }
+
+  /** For each kind that some worker may be unable to run, the room that the others offer. */
+  public Map<String, Long> soundRoom() {
+    var rooms = new TreeMap<String, Long>();
+    unsoundKinds().forEach(kind -> rooms.put(kind, offeredBytes(kind, it -> it.isSoundFor(kind))));
+    return rooms;
+  }
+
+  /** Those of these kinds for which one more job could open more room. */
+  public List<String> kindsToTest() {
+    return unsoundKinds().filter(kind -> offeredBytes(kind, it -> it.needsTest(kind)) > 0).toList();
+  }
+
+  private Stream<String> unsoundKinds() {
+    return pool.all().stream()
+        .filter(worker -> pool.isLive(worker) && !worker.leaving)
+        .flatMap(worker -> worker.kinds.stream().filter(kind -> !worker.isSoundFor(kind)))
+        .distinct()
+        .limit(MAX_LISTED_KINDS);
+  }
+
+  private long offeredBytes(String kind, Predicate<WorkerLink> eligible) {
+    return spareBytes(
+        staying(kind), List.of(kind), OFFERED_PERCENT, eligible.and(it -> !isOutdone(it, kind)));
+  }
+
+  /** The room of those of the workers, which have these kinds, that offer it for just some. */
+  private long offeredBytes(List<WorkerLink> workers, List<String> kinds, List<String> some) {
+    return pool.state.routing().isFull()
+        ? 0
+        : spareBytes(workers, kinds, OFFERED_PERCENT, it -> notOutdone(it, kinds).equals(some));
+  }
+
+  /** The worker for a job that arrives, or "" if none can have it. The job takes its room. */
+  public String choose(String job, String kind, long bytes) {
+    WorkerLink best = pool.best(kind, pool.shardBitOf(job), bytes, _ -> true);
+    return best != null && promise(best, job, kind, bytes) ? best.id : "";
+  }
+
+  /**
+   * The same for a job that a drain took from where it could pay. The choice stands only if it
+   * leaves no rehearsal pending.
+   */
+  public String chooseForPaying(
+      CustodyRecord seal, ByteString state, long bytes, AwaitedRehearsals rehearsals) {
+    String job = seal.getJob();
+    String kind = seal.getKind();
+    long shard = pool.shardBitOf(job);
+    Predicate<WorkerLink> eligible = it -> !it.record.isUnproven(kind) || rehearsals.mayAdd(job);
+    WorkerLink best = pool.best(kind, shard, bytes, eligible);
+    if (best != null && (best.rank(kind, shard) > 0 || !offers(best, bytes))) {
+      best = bestForPayingJob(kind, shard, bytes, eligible);
+    }
+    if (best == null || !promise(best, job, kind, bytes)) {
+      return "";
+    }
+    if (best.record.isUnproven(kind)) {
+      rehearsals.add(
+          best,
+          Rehearse.newBuilder().setJob(job).setKind(kind).setState(state).setStep(seal.getStep()));
+    } else if (best.needsTest(kind)) {
+      best.record.beginTest(kind, job);
+      pool.onRanksChanged();
+    }
+    return best.id;
+  }
+
+  private boolean promise(WorkerLink worker, String job, String kind, long bytes) {
+    if (!leavesEnough(worker, kind, bytes)) {
+      return false;
+    }
+    worker.load.promise(bytes);
+    promises.add(new Promise(job, worker, bytes));
+    return true;
+  }
+
+  /** Whether a worker that may be unable to run the kind has so much room. */
+  public boolean includeUnsound(String kind, long bytes) {
+    return pool.best(kind, 0, bytes, it -> !it.isSoundFor(kind) || it.record.isUnproven(kind))
+        != null;
+  }
+
+  /**
+   * A sound worker, or one that the job can test. The sender has used up the sound ones' offer when
+   * it sends a test, so that comes before the rest of their room.
+   */
+  private @Nullable WorkerLink bestForPayingJob(
+      String kind, long shard, long bytes, Predicate<WorkerLink> eligible) {
+    boolean isReached = staying(kind).stream().anyMatch(it -> it.reaches(shard));
+    return Stream.<Predicate<WorkerLink>>of(
+            it -> it.isSoundFor(kind) && offers(it, bytes),
+            it -> it.needsTest(kind),
+            it -> it.isSoundFor(kind))
+        .map(eligible::and)
+        .map(fit -> pool.best(kind, shard, bytes, fit.and(it -> it.reaches(shard) || !isReached)))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static boolean offers(WorkerLink worker, long bytes) {
+    return worker.load.freeBytes(OFFERED_PERCENT) >= bytes;
+  }
+
+  /** Gives back the room of all that it has chosen for. */
+  public void cancel() {
+    for (Promise promise : promises) {
+      promise.worker().load.withdraw(promise.bytes());
+      promise.worker().record.onLeft(promise.job());
+    }
+    promises.clear();
+  }
+
+  private boolean leavesEnough(WorkerLink best, String kind, long bytes) {
+    if (!areInDoubt()
+        && pool.unplaced.count() == 0
+        && best.load.freeBytes(100) - pool.sealed.bytesOf(best.kinds) >= bytes) {
+      return true;
+    }
+    return spareBytes(staying(kind), best.kinds, 100, worker -> !isOutdone(worker, kind)) >= bytes;
+  }
+
+  private List<WorkerLink> staying(String kind) {
+    var workers = new ArrayList<WorkerLink>();
+    for (String id : pool.state.workers().having(kind)) {
+      WorkerLink worker = pool.get(id);
+      if (worker != null && !worker.leaving) {
+        workers.add(worker);
+      }
+    }
+    return workers;
+  }
+
+  /** If all of these workers are in doubt, no other's room is at stake, and their word stands. */
+  private long spareBytes(
+      List<WorkerLink> workers, List<String> kinds, int percent, Predicate<WorkerLink> eligible) {
+    if (pool.isUnsettled()) {
+      return 0;
+    }
+    List<WorkerLink> sure = workers.stream().filter(worker -> !worker.isInDoubt()).toList();
+    List<WorkerLink> offering = sure.isEmpty() ? workers : sure;
+    long bytes = -pool.unplaced.bytesOf(kinds) - pool.sealed.bytesOf(kinds);
+    for (WorkerLink worker : offering) {
+      boolean counts = worker.isHeard() && worker.metMs <= allAliveMs && eligible.test(worker);
+      bytes += counts ? Math.max(0, worker.load.freeBytes(percent)) : 0;
+    }
+    for (WorkerLink worker : doubted) {
+      if (!offering.contains(worker) && !Collections.disjoint(worker.kinds, kinds)) {
+        bytes -= worker.load.usedBytes();
+      }
+    }
+    return Math.max(0, bytes);
+  }
+
+  /** Whether some room is not offered only because of a cut, which may be over in a moment. */
+  public boolean areWithheld() {
+    return pool.all().stream()
+        .filter(pool::isLive)
+        .anyMatch(worker -> worker.kinds.stream().anyMatch(kind -> isOutdone(worker, kind)));
+  }
+
+  private List<String> notOutdone(WorkerLink worker, List<String> kinds) {
+    return kinds.stream().filter(kind -> !isOutdone(worker, kind)).toList();
+  }
+
+  /** Others are told that a kind pays where its best worker does, so a worse one's room is none. */
+  private boolean isOutdone(WorkerLink worker, String kind) {
+    return worker.isReady()
+        && worker.handicap() > 0
+        && leastHandicaps.computeIfAbsent(kind, this::leastHandicap) < worker.handicap();
+  }
+
+  private int leastHandicap(String kind) {
+    return pool.state.workers().having(kind).stream()
+        .map(pool::get)
+        .filter(Objects::nonNull)
+        .mapToInt(WorkerLink::handicap)
+        .min()
+        .orElse(Integer.MAX_VALUE);
+  }
+}

@@ -1,0 +1,120 @@
+package custody.core.zone;
+
+import com.google.protobuf.ByteString;
+import custody.api.Head;
+import custody.api.RecordType;
+import custody.core.log.RepairJobs;
+import custody.core.log.ZoneRecoveryStep;
+import custody.core.rows.CopyRow;
+import custody.core.rows.JobRow.Standing;
+import custody.core.rows.Stay;
+import custody.lineage.HashedRecord;
+import custody.lineage.Succession;
+import java.util.List;
+
+/** Z4: applies the steps of a recovery from a restore. */
+record Repairer(ZoneState zone, RecordWriter recordWriter) {
+
+  void apply(ZoneRecoveryStep step) {
+    Restoration restoration = zone.restoration();
+    switch (step.getStepCase()) {
+      case BEGIN -> restoration.beginRecovery(step.getBegin(), recordWriter.timeMs());
+      case REPAIR -> step.getRepair().getJobsList().forEach(this::repair);
+      case END_RESTORED -> restoration.endRestored(step.getEndRestored());
+      case END_SEARCH -> restoration.endSearch(step.getEndSearch());
+      case STEP_NOT_SET -> throw new IllegalStateException("an unknown step; run a newer release");
+    }
+  }
+
+  private void repair(RepairJobs.Item item) {
+    Job job = zone.jobs().find(item.getJob());
+    if (!job.hash().equals(item.getIfHead())
+        || job.awaitsSink()
+        || zone.takeovers().isPending(job.id)) {
+      return;
+    }
+    if (item.hasCatchUp()) {
+      catchUp(job, item.getCatchUp());
+    } else if (job.standing == Standing.LOST && item.hasReclaim()) {
+      reclaim(job, HashedRecord.parse(item.getReclaim()));
+    } else if (job.standing == Standing.LOST) {
+      resume(job, item.getResumeOn());
+    }
+  }
+
+  private void catchUp(Job job, RepairJobs.CatchUp command) {
+    Head head = command.getHead();
+    job.unconfirmed = List.of();
+    endStay(job, command.getHasFalseState());
+    for (Transfer transfer : job.transfers) {
+      if (job.wasRefusedAt(transfer.leaf())) {
+        new Sender(zone, recordWriter).closeAsFalse(job, transfer);
+      }
+    }
+    new Taker(zone, recordWriter)
+        .dropBefore(Succession.lastTakeoverEpoch(head.getEpoch()), job, /* isOwn= */ false);
+    job.endedEpoch = Math.max(job.endedEpoch, Succession.endedEpoch(head));
+    if (command.getIsHere()) {
+      setHead(job, head, Standing.LOST);
+    } else {
+      zone.restoration().count(/* resumedJobs= */ 0, /* departedJobs= */ 1);
+      if (head.getType() == RecordType.RETIRE && head.getZone().equals(zone.name())) {
+        setHead(job, head, Standing.RETIRED);
+      }
+    }
+    zone.drains().countEnded(job);
+    recordWriter.save(job);
+  }
+
+  /** The state becomes a copy. The job starts again from that, or else T4 erases it. */
+  private void endStay(Job job, boolean hasFalseState) {
+    if (job.hasState()) {
+      boolean isSealed = job.transfers.stream().anyMatch(it -> it.sealed.arrival == job.arrival);
+      if (!hasFalseState && isSealed) {
+        zone.copies().keepBesideTransfer(job);
+      } else if (!hasFalseState) {
+        zone.copies().keep(job);
+      } else if (!isSealed) {
+        zone.states().erase(job);
+      }
+      recordWriter.changes().onLetGo(job, !hasFalseState);
+    }
+    job.leaveTransfers();
+    job.standing = Standing.TAKEN_OVER;
+    job.worker = "";
+    job.forkedBy = "";
+    job.setSalt(ByteString.EMPTY);
+  }
+
+  private void setHead(Job job, Head head, Standing standing) {
+    Jobs jobs = zone.jobs();
+    job.setHead(
+        head.toBuilder()
+            .setKind(jobs.shared(head.getKind()))
+            .setLabels(jobs.shared(head.getLabels()))
+            .setZone(zone.name())
+            .build());
+    job.setStay(Stay.getDefaultInstance());
+    job.standing = standing;
+  }
+
+  /** The same Seal goes into the new tree, so the zone can ask for a verdict as usual (R2). */
+  private void reclaim(Job job, HashedRecord seal) {
+    zone.onDated(seal.record().getTimeMs());
+    long leaf = zone.archive().append(seal.bytes(), seal.hash());
+    job.standing = Standing.SEALED;
+    var transfer = new Transfer(job, seal.hash(), leaf, recordWriter.timeMs(), "");
+    transfer.isReclaimed = true;
+    zone.transfers().add(job, transfer);
+    recordWriter.save(job);
+    recordWriter.changes().onSealRecovered(transfer);
+  }
+
+  private void resume(Job job, String worker) {
+    CopyRow copy = zone.copies().find(job.id);
+    if (copy != null) {
+      new Holder(zone, recordWriter).resume(job, copy, worker);
+      zone.restoration().count(/* resumedJobs= */ 1, /* departedJobs= */ 0);
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import custody.api.EncryptedInstruction;
+import custody.api.Payment;
+import custody.client.worker.Instruction;
+import custody.client.worker.Step;
+import custody.client.worker.StepContext;
+import custody.lineage.InboxKey;
+import custody.promises.Promise;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Checks what one live job's steps saw. Each instruction's body is its key. */
+final class LiveBooks {
+  private final Map<String, Long> numbersByKey = new HashMap<>();
+  private final Map<Long, String> keysByNumber = new HashMap<>();
+  private final List<StepContext> steps = new ArrayList<>();
+  private @Nullable Step last;
+  private Instant time = Instant.EPOCH;
+  private long consumed;
+  private long acknowledged;
+  private @Nullable Step beforeLast;
+
+  void onAcknowledged(String key, long number) {
+    acknowledged = Math.max(acknowledged, number);
+    onNumbered(key, number);
+  }
+
+  /** A recovered shard has this many of the job's instructions. */
+  void onRecovery(long accepted) {
+    Promise.INSTRUCTED_ONCE.require(
+        accepted >= acknowledged, "a recovery lost instruction %d", acknowledged);
+    numbersByKey.values().removeIf(number -> number > accepted);
+    keysByNumber.keySet().removeIf(number -> number > accepted);
+  }
+
+  void forgetLastStep() {
+    consumed -= steps.removeLast().instructions().size();
+    time = steps.isEmpty() ? Instant.EPOCH : steps.getLast().time();
+    last = beforeLast;
+  }
+
+  /** Each acknowledgement and each step must agree on which key has which number. */
+  private void onNumbered(String key, long number) {
+    Promise.INSTRUCTED_ONCE.require(
+        numbersByKey.computeIfAbsent(key, _ -> number) == number
+            && keysByNumber.computeIfAbsent(number, _ -> key).equals(key),
+        "%s got the number %d, but the numbers were %s",
+        key,
+        number,
+        numbersByKey);
+  }
+
+  /** Returns the step that the payment should be. */
+  Step onPayment(Payment payment, ByteString salt, ByteString state) {
+    Instant next = Instant.ofEpochMilli(payment.getInput().getTimeMs());
+    var instructions = new ArrayList<Instruction>();
+    for (EncryptedInstruction each : payment.getInput().getInstructionsList()) {
+      ByteString body = new InboxKey(salt).decrypt(each);
+      instructions.add(new Instruction(++consumed, Instant.ofEpochMilli(each.getTimeMs()), body));
+      onNumbered(body.toStringUtf8(), consumed);
+      advanceTo(instructions.getLast().time(), payment);
+    }
+    advanceTo(next, payment);
+    Instant earliest =
+        switch (last) {
+          case Step.SleepUntil it when instructions.size() < 1000 -> it.instant();
+          case Step.Await it when instructions.isEmpty() -> it.deadline();
+          case null, default -> next;
+        };
+    Promise.NEVER_EARLY.require(
+        !next.isBefore(earliest), "%s woke before %s", payment.getJob(), earliest);
+    steps.add(new StepContext(payment.getStep(), next, instructions));
+    beforeLast = last;
+    last = new ListeningJob().step(state, steps.getLast());
+    return requireNonNull(last);
+  }
+
+  private void advanceTo(Instant next, Payment payment) {
+    Promise.INSTRUCTED_ONCE.require(
+        !next.isBefore(time),
+        "step %d of %s saw %s after %s",
+        payment.getStep(),
+        payment.getJob(),
+        next,
+        time);
+    time = next;
+  }
+
+  List<StepContext> steps() {
+    return steps;
+  }
+
+  long consumed() {
+    return consumed;
+  }
+
+  /** Whether an acknowledged instruction should have woken the job by now. */
+  boolean owesAStep() {
+    return last instanceof Step.Await && keysByNumber.size() > consumed;
+  }
+
+  boolean endedBeforeAnInstruction() {
+    return last instanceof Step.Finish && keysByNumber.size() > consumed;
+  }
+}

@@ -1,0 +1,150 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import custody.api.RecoveringZone;
+import custody.api.SinkJob;
+import custody.promises.Promise;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+
+/** S6 to S9 in a seeded run: destroys a shard whose off-site log is behind, and recovers it. */
+final class SinkLosses {
+  private static final int POLL_MS = 100;
+  private static final int RECOVERED_WITHIN_MS = 30_000;
+
+  private final World world;
+  private final Dice dice;
+  private final SimulatedSink sink;
+  private final SimulatedOffsite log;
+  private final SinkRecovery recovery;
+  private boolean isClaimed;
+  private boolean stopped;
+
+  SinkLosses(World world) {
+    this.world = world;
+    this.dice = world.dice;
+    this.sink = dice.pick(world.sinks);
+    this.log = requireNonNull(sink.offsite);
+    this.recovery = new SinkRecovery(world, sink);
+  }
+
+  /**
+   * The storage goes away first. Half of the time it waits for an absence, so that Takeovers are
+   * lost.
+   */
+  void begin() {
+    long latestMs = world.time.nowMs() + (dice.percent(50) ? 15_000 : 0);
+    when(
+        () ->
+            world.dataLosses.areOver()
+                && log.hasBackup()
+                && hasShippedEveryRecord()
+                && (world.time.nowMs() >= latestMs || sink.hasShippedAnAbsence()),
+        () -> {
+          world.dataLosses.beginRecovery();
+          log.fail(100);
+          later(dice.spread(100, 8000), this::claim);
+        });
+  }
+
+  private boolean hasShippedEveryRecord() {
+    return rows().stream()
+        .allMatch(it -> it.getHeadNumber() <= log.lastFile().getEnd().getRecords());
+  }
+
+  private void claim() {
+    recovery.claim();
+    isClaimed = true;
+    log.fail(dice.percent(50) ? 0 : 100);
+    later(dice.spread(1, 3000), this::replaceReplicas);
+  }
+
+  private void replaceReplicas() {
+    isClaimed = false;
+    recovery.replaceReplicas();
+    log.heal();
+    world.trace.reach(Rarity.SINK_RECOVERED);
+    if (dice.percent(70)) {
+      later(dice.spread(1000, 5000), this::excuseSilentZones);
+    }
+    when(
+        () -> zones().stream().allMatch(it -> it.getStage() == RecoveringZone.Stage.DONE),
+        world.dataLosses::endRecovery);
+  }
+
+  /**
+   * Only once the shard has all its records again, since an excuse gives up those that it lacks.
+   */
+  private void excuseSilentZones() {
+    if (hasEveryRecord()) {
+      zones().stream()
+          .filter(it -> it.getStage() == RecoveringZone.Stage.SENDING_STEPS)
+          .forEach(it ->
+              recovery
+                  .startExcusing(it.getZone())
+                  .then(reply ->
+                      world.trace.reachIf(
+                          reply.getExcuseZones().getExcusedCount() > 0,
+                          Rarity.EXCUSED_FROM_RECOVERY)));
+    }
+  }
+
+  private boolean hasEveryRecord() {
+    return rows().stream()
+        .allMatch(it ->
+            Objects.equals(
+                world.books.head(it.getJob()), world.lineages.withHash(it.getHead().getHash())));
+  }
+
+  private List<SinkJob> rows() {
+    return world.books.jobs().stream()
+        .filter(job -> world.shards.siteOf(job).equals(sink.name))
+        .map(job ->
+            Objects.requireNonNullElse(
+                sink.ledger().job(job), SinkJob.newBuilder().setJob(job).build()))
+        .toList();
+  }
+
+  private List<RecoveringZone> zones() {
+    return sink.recoveringZones();
+  }
+
+  void stop() {
+    if (isClaimed) {
+      replaceReplicas();
+    }
+    stopped = true;
+  }
+
+  /** Call it once everything has settled. */
+  void checkLostNoRecord() {
+    Promise.DONE_IS_DURABLE.require(
+        world.time.runUntil(this::hasEveryRecord, POLL_MS, RECOVERED_WITHIN_MS),
+        "the recovered %s lacks records that it had taken",
+        sink.name);
+  }
+
+  private void when(BooleanSupplier condition, Runnable action) {
+    later(
+        POLL_MS,
+        () -> {
+          if (condition.getAsBoolean()) {
+            action.run();
+          } else {
+            when(condition, action);
+          }
+        });
+  }
+
+  private void later(int delayMs, Runnable action) {
+    world.time.after(
+        delayMs,
+        () -> {
+          if (!stopped) {
+            action.run();
+          }
+        });
+  }
+}

@@ -1,0 +1,134 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import custody.api.Caller;
+import custody.api.GetSinkRequest;
+import custody.api.ListInDoubtRequest;
+import custody.api.Payment;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SinkInfo;
+import custody.api.SinkJob;
+import custody.core.MemoryStore;
+import custody.core.Store;
+import custody.core.log.Entry;
+import custody.core.log.OffsiteFile;
+import custody.promises.Promise;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Recovers one shard from its off-site log, and checks what becomes of the steps that this loses.
+ */
+final class SinkRecovery {
+  private final World world;
+  private final SimulatedSink sink;
+
+  /** By job, the last step that each zone had stored when the shard was last replaced. */
+  private final Map<String, Map<String, Long>> stored = new HashMap<>();
+
+  private final Set<String> excused = new HashSet<>();
+  private int stepsPaidAgain;
+
+  SinkRecovery(World world, SimulatedSink sink) {
+    this.world = world;
+    this.sink = sink;
+    world.books.expectLostSteps();
+  }
+
+  /** The old replicas run on until {@link #replaceReplicas}. */
+  void claim() {
+    world.trace.note("the off-site log of %s is claimed", sink.name);
+    requireNonNull(sink.offsite).claim();
+    sink.expectHalt();
+  }
+
+  void replaceReplicas() {
+    if (sink.leader() != null) {
+      sink.depose().loop().kill();
+    }
+    SimulatedOffsite offsite = requireNonNull(sink.offsite);
+    OffsiteFile claim = offsite.lastFile();
+    long lost = sink.ledger().history().position() - claim.getEnd().getPosition() + 1;
+    var log = new ArrayList<>(sink.backUp().log().subList(0, sink.countEntries() - (int) lost));
+    log.add(Store.parse(claim.getEntries(0), Entry.parser()));
+    for (String job : world.books.jobs()) {
+      for (SimulatedZone zone : world.zones()) {
+        stored
+            .computeIfAbsent(job, _ -> new HashMap<>())
+            .merge(zone.name, zone.view().lastKnownStep(job), Math::max);
+      }
+    }
+    MemoryStore rows = offsite.rebuild();
+    sink.recoverOn(new SimulatedSite.Backup(rows.rows(), log, 0), this);
+    for (String job : world.books.jobs()) {
+      if (world.shards.siteOf(job).equals(sink.name)) {
+        SinkJob row = sink.ledger().job(job);
+        world.books.onRecovery(
+            job, row == null ? SinkJob.getDefaultInstance() : row, offsite.hasLostItsEnd());
+      }
+    }
+  }
+
+  void run() {
+    claim();
+    replaceReplicas();
+  }
+
+  void excuse(String zone) {
+    startExcusing(zone).await();
+  }
+
+  Call startExcusing(String zone) {
+    excused.add(zone);
+    return sink.excuse(zone);
+  }
+
+  /** Takes a line of the ledger for a step that the old replicas had paid. */
+  void onLostStep(Payment line) {
+    if (line.getInDoubt()) {
+      Promise.PAID_ONCE.require(line.getEffectsCount() == 0, "a step in doubt moved money");
+      return;
+    } else if (line.getStateHash().isEmpty()) {
+      // It was imported from the database.
+      return;
+    }
+    stepsPaidAgain++;
+    for (SimulatedZone zone : world.zones()) {
+      long known = stored.getOrDefault(line.getJob(), Map.of()).getOrDefault(zone.name, 0L);
+      Promise.PAID_ONCE.require(
+          line.getStep() > known || excused.contains(zone.name),
+          "the recovered %s paid step %d of %s again, though %s knew of it",
+          sink.name,
+          line.getStep(),
+          line.getJob(),
+          zone.name);
+    }
+  }
+
+  /** The lost steps that nobody reported. No reader had got them. */
+  int stepsPaidAgain() {
+    return stepsPaidAgain;
+  }
+
+  SinkInfo info() {
+    return ask(Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance())).getGetSink();
+  }
+
+  /** The first page. */
+  List<Payment> inDoubt() {
+    var list = Request.newBuilder().setListInDoubt(ListInDoubtRequest.getDefaultInstance());
+    return ask(list).getListInDoubt().getStepsList();
+  }
+
+  private Reply ask(Request.Builder request) {
+    return new Call(
+            world, sink, new Caller(sink.name, Caller.Role.OPERATOR, "admin"), request.build())
+        .await();
+  }
+}

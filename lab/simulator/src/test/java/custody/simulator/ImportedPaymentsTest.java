@@ -1,0 +1,130 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.JobInfo;
+import custody.api.JobVersions;
+import custody.api.Payment;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** S6: the sink is recovered from an old copy of its off-site log, and from its database. */
+final class ImportedPaymentsTest extends Script {
+  private final SimulatedSink sink = world.sinks.getFirst();
+  private final SinkRecovery recovery = new SinkRecovery(world, sink);
+  private SimulatedOffsite offsite;
+  private SimulatedDatabase database;
+  private Runnable putBackTheLog;
+
+  @BeforeEach
+  void copyTheLog() {
+    offsite = sink.setUpOffsiteLog();
+    sink.addDatabase();
+    database = requireNonNull(sink.database());
+    sink.replaceLeader();
+    seconds(3);
+    putBackTheLog = offsite.snapshot();
+  }
+
+  private void recover() {
+    offsite.fail(100);
+    seconds(3);
+    offsite.heal();
+    putBackTheLog.run();
+    recovery.run();
+    until(() -> !recovery.info().getRecovery().getUnderWay());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyTheStepsThatTheDatabaseLacksAreInDoubtAndNoneIsPaidEarly(boolean losesWorkers) {
+    moveAndWait(z1, z2);
+    z2.operator.create("short", "eu", 100, 3).await();
+    z3.operator.create("slow", "eu", 60_000, PayingJob.FOR_EVER).await();
+    seconds(20);
+    long fed = world.books.steps(JOB) - 1;
+    if (losesWorkers) {
+      worker(z3).kill();
+    }
+
+    recover();
+    if (losesWorkers) {
+      z3.addWorker();
+    }
+
+    assertPaysIn(z2);
+    assertThat(recovery.inDoubt()).extracting(Payment::getJob).containsOnly(JOB);
+    assertThat(recovery.inDoubt()).allMatch(step -> step.getStep() > fed);
+    seconds(20);
+    assertThat(requireNonNull(sink.ledger().job("slow")).getLastStep()).isOne();
+    within(70_000, () -> world.books.steps("slow") == 2);
+    assertThat(recovery.info().getJobs()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVersionKeepsItsFirstStepSoNoStateIsConvertedTwice(boolean logHasTheUpgrade) {
+    z1.deployNextVersion();
+    seconds(1);
+    z1.operator.live().accept(PayingJob.KIND, 2).await();
+    // With no worker to ask for it, the version has no first step yet.
+    worker(z1).kill();
+    z1.operator.live().upgrade(JOB, 2).await();
+    if (logHasTheUpgrade) {
+      putBackTheLog = offsite.snapshot();
+    }
+    z1.addWorker();
+    seconds(15);
+    z1.operator.live().setPaused(JOB, true).await();
+    JobVersions versions = requireNonNull(sink.ledger().job(JOB)).getVersions();
+
+    recover();
+
+    seconds(5);
+    assertThat(requireNonNull(sink.ledger().job(JOB)).getVersions().getStartsList())
+        .hasSize(1)
+        .isEqualTo(versions.getStartsList());
+    z1.operator.live().setPaused(JOB, false).await();
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void aJobFailsIfItsVersionBeganInStepsThatTheDatabaseLacksToo() {
+    z1.deployNextVersion();
+    seconds(1);
+    z1.operator.live().accept(PayingJob.KIND, 2).await();
+    database.setDown(true);
+    z1.operator.live().upgrade(JOB, 2).await();
+    seconds(5);
+    offsite.fail(100);
+    seconds(1);
+    offsite.heal();
+    putBackTheLog.run();
+    recovery.run();
+    database.setDown(false);
+
+    seconds(30);
+
+    assertThat(z1.operator.getJob(JOB).await().getGetJob().getProblem())
+        .contains("upgrade was lost");
+    z1.operator.retire(JOB).await();
+  }
+
+  @Test
+  void aLiveJobWithAnImportedStepFails() {
+    z1.operator.createLive("live", "eu", 1000).await();
+    seconds(5);
+
+    recover();
+
+    until(
+        () -> z1.operator.getJob("live").await().getGetJob().getStatus() == JobInfo.Status.FAILED);
+    assertPaysIn(z1);
+    assertThat(requireNonNull(sink.ledger().job("live")).getLastSequence())
+        .isLessThanOrEqualTo(recovery.info().getRecovery().getPayments());
+    z1.operator.retire("live").await();
+  }
+}

@@ -1,0 +1,328 @@
+package custody.simulator;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import custody.api.AcceptedInstruction;
+import custody.api.JobInfo;
+import custody.api.Limits;
+import custody.api.MoveReply.Outcome;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.WorkerInfo;
+import custody.api.Write;
+import custody.client.worker.StepContext;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** J1 to J3 and J5: instructions, instants, pauses and queries. */
+class LiveJobTest extends Script {
+  private static final String LIVE = "live";
+  private static final int MINUTE_MS = 60_000;
+  private static final int HOUR_MS = 3_600_000;
+
+  private final SimulatedSink sink = world.sinks.getFirst();
+
+  /** Its deadlines are the multiples of the period. */
+  private void createLive(int periodMs) {
+    sink.setUpOffsiteLog();
+    sink.replaceLeader();
+    seconds(3);
+    z1.operator.createLive(LIVE, "eu", periodMs).await();
+    until(() -> world.books.steps(LIVE) == 1);
+  }
+
+  private static Reply send(SimulatedZone zone, String... keys) {
+    return zone.operator.live().send(LIVE, List.of(keys)).await();
+  }
+
+  private static void sendAndCheck(SimulatedZone zone, String... keys) {
+    assertThat(send(zone, keys).getSendToJob().getAcceptedCount()).isEqualTo(keys.length);
+  }
+
+  private static String[] manyKeys(String prefix) {
+    return IntStream.range(0, Limits.BATCH_INSTRUCTIONS)
+        .mapToObj(i -> prefix + i)
+        .toArray(String[]::new);
+  }
+
+  private static void setPaused(SimulatedZone zone, String job, boolean paused) {
+    assertThat(zone.operator.live().setPaused(job, paused).await().getPauseJob().getDone())
+        .isTrue();
+  }
+
+  private List<StepContext> steps() {
+    return world.books.live(LIVE).steps();
+  }
+
+  private long consumed() {
+    return world.books.live(LIVE).consumed();
+  }
+
+  @Test
+  void anInstructionWakesItsJobAndItsKeyCountsOnce() {
+    createLive(HOUR_MS);
+
+    sendAndCheck(z1, "a");
+    within(100, () -> consumed() == 1);
+
+    assertThat(send(z1, "a", "b", "b").getSendToJob().getAcceptedList())
+        .extracting(AcceptedInstruction::getNumber, AcceptedInstruction::getRepeated)
+        .containsExactly(tuple(1L, true), tuple(2L, false), tuple(2L, true));
+    seconds(5);
+    assertThat(consumed()).isEqualTo(2);
+  }
+
+  @Test
+  void anInstructionIsNotCalledRepeatedBecauseTheZoneSentItTwice() {
+    createLive(HOUR_MS);
+    Network.Tap replies =
+        network.hold(it -> it.body() instanceof Reply reply && reply.hasAddInstructions());
+    Call call = z1.operator.live().send(LIVE, List.of("a", "a"));
+    until(() -> replies.packets().size() > 1);
+
+    assertThat(
+            ((Reply) replies.packets().getLast().body())
+                .getAddInstructions()
+                .getResults(0)
+                .getAcceptedList())
+        .extracting(AcceptedInstruction::getRepeated)
+        .containsExactly(false, true);
+    replies.deliver();
+    assertThat(call.await().getSendToJob().getAcceptedCount()).isEqualTo(2);
+  }
+
+  @Test
+  void aJobThatWaitsWritesNothing() {
+    createLive(HOUR_MS);
+    z1.operator.retire(JOB).await();
+    seconds(1);
+    Network.Tap writes =
+        network.record(
+            it -> it.body() instanceof Request call && call.getWrite().getWritesCount() > 0);
+
+    seconds(600);
+
+    assertThat(writes.packets()).isEmpty();
+  }
+
+  @Test
+  void aWakeThatIsLostIsRepeated() {
+    createLive(HOUR_MS);
+    worker(z1).ignoreOrders(true);
+    sendAndCheck(z1, "a");
+    worker(z1).ignoreOrders(false);
+    assertThat(consumed()).isZero();
+
+    within(2000, () -> consumed() == 1);
+  }
+
+  @Test
+  void aNewWorkerInAnotherZoneReplaysWithTheSameInstructionsAndTimes() {
+    createLive(1000);
+    for (int i = 0; i < 20; i++) {
+      sendAndCheck(z1, "key-" + i);
+      world.time.runFor(300);
+    }
+    worker(z1).kill();
+    sendAndCheck(z1, "unread");
+
+    assertThat(z1.operator.move(LIVE, "z2").outcome()).isEqualTo(Outcome.DONE);
+
+    until(() -> consumed() == 21);
+    assertThat(send(z1, "late").getSendToJob().getAcceptedList()).isEmpty();
+    assertThat(send(z2, "key-3").getSendToJob().getAccepted(0).getNumber()).isEqualTo(4);
+  }
+
+  @Test
+  void aCutOffIsExactHoweverLateItIsComputed() {
+    createLive(MINUTE_MS);
+    setPaused(z1, LIVE, true);
+    sendAndCheck(z1, "before");
+    seconds(70);
+    sendAndCheck(z1, "after");
+
+    setPaused(z1, LIVE, false);
+
+    until(() -> consumed() == 2);
+    assertThat(steps().get(1).time().toEpochMilli())
+        .as("the cut-off")
+        .isEqualTo(World.START_OF_TIME_MS + MINUTE_MS);
+    assertThat(steps().get(1).instructions()).hasSize(1);
+  }
+
+  @Test
+  void fastClocksAndAnInstructionDoNotBringACutOffForward() {
+    createLive(10 * MINUTE_MS);
+    requireNonNull(sink.leader()).shiftEveryClock(20 * MINUTE_MS);
+    seconds(5);
+
+    sendAndCheck(z1, "a");
+    seconds(60);
+
+    assertThat(steps()).hasSize(2);
+    assertThat(steps().getLast().time().toEpochMilli())
+        .isLessThan(World.START_OF_TIME_MS + 10 * MINUTE_MS);
+    requireNonNull(sink.leader()).shiftEveryClock(-20 * MINUTE_MS);
+  }
+
+  @Test
+  void norDoesNamingItUnderFastClocks() {
+    requireNonNull(sink.leader()).shiftEveryClock(9 * MINUTE_MS);
+    createLive(10 * MINUTE_MS);
+    requireNonNull(sink.leader()).shiftEveryClock(-9 * MINUTE_MS);
+
+    within(11 * MINUTE_MS, () -> steps().size() == 2);
+
+    assertThat(world.time.nowMs()).isBetween(10L * MINUTE_MS, 10L * MINUTE_MS + 1000);
+  }
+
+  @Test
+  void anInstructionFromUnderFastClocksDoesNotWaitForItsDate() {
+    createLive(MINUTE_MS);
+    setPaused(z1, LIVE, true);
+    seconds(70);
+    requireNonNull(sink.leader()).shiftEveryClock(20 * MINUTE_MS);
+    seconds(5);
+    sendAndCheck(z1, "a");
+    requireNonNull(sink.leader()).shiftEveryClock(-20 * MINUTE_MS);
+    seconds(5);
+
+    setPaused(z1, LIVE, false);
+
+    within(2000, () -> consumed() == 1);
+    assertThat(steps().getLast().time().toEpochMilli())
+        .isLessThan(World.START_OF_TIME_MS + 2 * MINUTE_MS);
+  }
+
+  @Test
+  void aSleepingJobLeavesItsInstructionsUntilItsInstantAndThenTakesThemInBatches() {
+    createLive(MINUTE_MS);
+    sendAndCheck(z1, ListeningJob.SLEEP);
+    until(() -> consumed() == 1);
+    sendAndCheck(z1, manyKeys("a"));
+    sendAndCheck(z1, "b");
+
+    within(MINUTE_MS, () -> consumed() > 1);
+    assertThat(world.time.nowMs()).isGreaterThanOrEqualTo(MINUTE_MS);
+
+    until(() -> consumed() == 1002);
+    assertThat(steps().get(2).instructions()).hasSize(1000);
+  }
+
+  @Test
+  void aJobCannotEndWhileAnInstructionWaits() {
+    createLive(HOUR_MS);
+    Network.Tap lastStep =
+        network.hold(it ->
+            it.body() instanceof Request call
+                && call.getWrite().getWritesList().stream().anyMatch(Write::getFinishes));
+    sendAndCheck(z1, ListeningJob.END);
+    awaitPacket(lastStep);
+    sendAndCheck(z1, "just in time");
+    lastStep.deliver();
+
+    until(() -> world.books.hasFinished(LIVE));
+
+    assertThat(consumed()).isEqualTo(2);
+    assertThat(send(z1, "too late").getSendToJob().getAcceptedList()).isEmpty();
+  }
+
+  @Test
+  void aFullInboxRefusesNewKeysAndStillKnowsOldOnes() {
+    createLive(HOUR_MS);
+    setPaused(z1, LIVE, true);
+    for (int i = 0; i < Limits.INBOX_INSTRUCTIONS / Limits.BATCH_INSTRUCTIONS; i++) {
+      sendAndCheck(z1, manyKeys(i + "-"));
+    }
+
+    assertThat(send(z1, "0-0", "new").getRefusal().getMessage()).contains("is full");
+    sendAndCheck(z1, "0-0");
+    z1.operator.retire(LIVE).await();
+  }
+
+  @Test
+  void theSinkNeverSeesAnInstructionOrItsKey() {
+    createLive(HOUR_MS);
+    Network.Tap calls = network.record(it -> it.to().equals(SINK));
+
+    sendAndCheck(z1, "secret");
+    until(() -> consumed() == 1);
+
+    assertThat(calls.packets())
+        .map(it -> (Request) it.body())
+        .anyMatch(Request::hasAddInstructions)
+        .noneMatch(it -> it.toByteString().toString(ISO_8859_1).contains("secret"));
+  }
+
+  @Test
+  void instructionsNeedALiveJobAndAnOffsiteLog() {
+    assertThat(z1.operator.live().send(JOB, List.of("a")).await().getRefusal().getMessage())
+        .contains("off-site log");
+    createLive(HOUR_MS);
+    assertThat(z1.operator.live().send(JOB, List.of("a")).await().getRefusal().getMessage())
+        .contains("not a LiveJob");
+  }
+
+  @Test
+  void aPausedJobStaysPausedThroughAMoveAndANewWorkerAndThenCatchesUp() {
+    setPaused(z1, JOB, true);
+    long steps = world.books.steps(JOB);
+
+    moveAndWait(z1, z2);
+    worker(z2).kill();
+    z2.addWorker();
+    sink.replaceLeader();
+    seconds(40);
+
+    assertThat(world.books.steps(JOB)).isEqualTo(steps);
+    assertThat(z2.operator.getZone().await().getGetZone().getWorkersList())
+        .extracting(WorkerInfo::getOverdueMs)
+        .containsOnly(0L);
+    setPaused(z2, JOB, false);
+    within(10_000, () -> world.books.steps(JOB) > steps + 40);
+  }
+
+  @Test
+  void aLateCopyOfAPauseDoesNotUndoTheResume() {
+    Call pause = z1.operator.live().setPaused(JOB, true);
+    pause.await();
+    setPaused(z1, JOB, false);
+
+    assertThat(pause.again().await().getPauseJob().getDone()).isFalse();
+
+    assertPaysIn(z1);
+  }
+
+  @Test
+  @StartsWithFormat(sites = "sink")
+  void aSinkThatIsNotFinalizedTakesNoPauseAndNoLiveJob() {
+    assertThat(z1.operator.live().setPaused(JOB, true).await().getRefusal().getMessage())
+        .contains("finalized");
+
+    z1.operator.createLive(LIVE, "eu", 1000).await();
+    seconds(2);
+
+    JobInfo live = z1.operator.getJob(LIVE).await().getGetJob();
+    assertThat(live.getProblem()).contains("finalize the sink");
+    z1.operator.retire(LIVE).await();
+  }
+
+  @Test
+  void aQueryWaitsUntilItsWorkerHasCaughtUpWithTheLedger() {
+    seconds(20);
+    setPaused(z1, JOB, true);
+    worker(z2).slowDown(JOB, 2000);
+    worker(z1).kill();
+    moveAndWait(z1, z2);
+    world.time.runFor(500);
+
+    assertThat(z2.operator.live().query(JOB).await().getQueryJob().getStep())
+        .isEqualTo(world.books.steps(JOB));
+    assertThat(z1.operator.live().query(JOB).await().getQueryJob().hasAnswer()).isFalse();
+    worker(z2).slowDown(JOB, 0);
+  }
+}

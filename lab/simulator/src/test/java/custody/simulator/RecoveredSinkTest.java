@@ -1,0 +1,770 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.Caller;
+import custody.api.KnownStep;
+import custody.api.OrderTakeoverRequest;
+import custody.api.Payment;
+import custody.api.RecordType;
+import custody.api.RecoveringZone;
+import custody.api.RecoveringZone.Stage;
+import custody.api.Reply;
+import custody.api.ReportStepsRequest;
+import custody.api.Request;
+import custody.api.SinkJob;
+import custody.api.Write;
+import custody.api.WriteRequest;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** S6 to S8. Each story starts as the storage goes away, so that all which follows is lost. */
+final class RecoveredSinkTest extends Script {
+  private static final Caller OPERATOR = new Caller(SINK, Caller.Role.OPERATOR, "ada");
+
+  private final SimulatedSink sink = world.sinks.getFirst();
+  private final SinkRecovery recovery = new SinkRecovery(world, sink);
+  private SimulatedOffsite offsite;
+  private LedgerReader reader;
+  private long shippedSteps;
+  private long paidSteps;
+
+  @BeforeEach
+  void shipAndThenLoseTheStorage() {
+    offsite = sink.setUpOffsiteLog();
+    sink.addDatabase();
+    sink.replaceLeader();
+    reader = new LedgerReader(world, sink);
+    seconds(3);
+    offsite.fail(100);
+  }
+
+  @AfterEach
+  void theReaderGetsEveryStepOnce() {
+    reader.checkCatchesUp();
+  }
+
+  @Test
+  void stepsThatOnlyAWorkerKnowsAreListedWithTheirEffectsAndTheScheduleGoesOn() {
+    seconds(10);
+    long dueMs = row(JOB).getDueMs();
+
+    replaceTheSink();
+    until(() -> row(JOB).getLastStep() == paidSteps);
+
+    assertThat(row(JOB).getDueMs()).isEqualTo(dueMs);
+    assertPaysIn(z1);
+    assertEveryLostStepIsInDoubt();
+    assertThat(recovery.inDoubt()).allMatch(step -> step.getEffectsCount() > 0);
+  }
+
+  @Test
+  void aJobThatTouredAndAJobThatWasCreatedAndEndedKeepTheirChains() {
+    for (SimulatedZone[] hop : new SimulatedZone[][] {{z1, z2}, {z2, z3}, {z3, z1}, {z1, z3}}) {
+      moveAndWait(hop[0], hop[1]);
+      assertPaysIn(hop[1]);
+    }
+    z2.operator.create("short", "eu", 100, 3).await();
+    until(() -> z2.view().hasRetired("short"));
+    seconds(5);
+    List<SinkJob> before = List.of(row(JOB), row("short"));
+
+    replaceTheSink();
+    awaitTheEnd();
+
+    assertThat(sink.ledger().recordHash(row(JOB), 8))
+        .isEqualTo(before.getFirst().getHead().getHash());
+    assertThat(row("short").getHead()).isEqualTo(before.getLast().getHead());
+    assertThat(stepsInDoubt("short")).containsExactly(1L, 2L, 3L);
+    assertPaysIn(z3);
+    assertEveryLostStepIsInDoubt();
+  }
+
+  @Test
+  void aSecondVerdictDoesNotHideTheRecordsThatItsZoneWroteOnceRecovered() {
+    world.zonesReadUnshippedHeads = true;
+    offsite.heal();
+    SimulatedSite.Backup backup = z2.backUp();
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    z1.operator.move(JOB, "z2");
+    until(() -> row(JOB).getHead().getType() == RecordType.ADMIT);
+    seconds(2);
+    offsite.fail(100);
+    restore(z2, backup);
+    verdicts.remove();
+    until(() -> z1.view().disputes(JOB));
+    z2.operator.recover();
+    until(() -> !z2.view().recovery().getSearching());
+    assertPaysIn(z2);
+    SinkJob before = row(JOB);
+
+    replaceTheSink();
+    awaitTheEnd();
+
+    assertThat(row(JOB).getHead().getEpoch()).isGreaterThanOrEqualTo(before.getHead().getEpoch());
+    assertPaysIn(z2);
+  }
+
+  @Test
+  void aSecondVerdictStandsIfTheForgottenAdmitIsLostBeforeTheSenderHearsEither() {
+    Network.Tap verdicts = forgetAnUnshippedAdmit();
+
+    loseTheForgottenRecords();
+    verdicts.remove();
+
+    assertPaysIn(z1);
+  }
+
+  /** The reader checks that each step moves money once, or else is in doubt. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSenderWhoseRefusedReturnTheNewSinkTakesPaysOnceItIsRecovered(boolean receiverPaysFirst) {
+    forgetAnUnshippedAdmit().remove();
+    until(() -> z1.view().disputes(JOB));
+    if (receiverPaysFirst) {
+      world.zonesReadUnshippedHeads = true;
+      z2.operator.recover();
+      until(() -> !z2.view().recovery().getSearching());
+      assertPaysIn(z2);
+    }
+
+    loseTheForgottenRecords();
+    awaitTheEnd();
+    assertPaysNothingFor(30);
+    assertThat((receiverPaysFirst ? z2 : z1).view().disputes(JOB)).isTrue();
+    z1.operator.recover();
+
+    within(60_000, () -> row(JOB).getLastStep() > paidSteps);
+    assertPaysIn(z1);
+  }
+
+  /** Returns the tap that holds both of z2's verdicts. */
+  private Network.Tap forgetAnUnshippedAdmit() {
+    SimulatedSite.Backup backup = z2.backUp();
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    z1.operator.move(JOB, "z2");
+    until(() -> row(JOB).getHead().getType() == RecordType.ADMIT);
+    seconds(4);
+    restore(z2, backup);
+    seconds(10);
+    return verdicts;
+  }
+
+  private void loseTheForgottenRecords() {
+    replaceTheSink();
+    world.books.expectOtherBranchAfter(JOB, row(JOB).getHead().getHash());
+  }
+
+  private void restore(SimulatedZone zone, SimulatedSite.Backup backup) {
+    zone.restore(backup);
+    worker(zone).kill();
+    zone.addWorker();
+    until(() -> zone.view().hasLoggedRestore());
+  }
+
+  @Test
+  void aRecoveredZoneBringsTheRecordsThatReuseItsForgottenLeaves() {
+    world.zonesReadUnshippedHeads = true;
+    offsite.heal();
+    SimulatedSite.Backup backup = z1.backUp();
+    for (int tour = 0; tour < 3; tour++) {
+      moveAndWait(z1, z2);
+      seconds(2);
+      moveAndWait(z2, z1);
+      seconds(2);
+    }
+    offsite.fail(100);
+    restore(z1, backup);
+    z1.operator.recover();
+    until(() -> !z1.view().recovery().getSearching());
+    moveAndWait(z1, z3);
+    assertPaysIn(z3);
+
+    replaceTheSink();
+    awaitTheEnd();
+
+    assertThat(row(JOB).getHead().getZone()).as("the recovered head").isEqualTo("z3");
+    assertPaysIn(z3);
+  }
+
+  @Test
+  void aReceiversCopyOfAForgottenSealCountsOnceItsSenderIsRecoveredAgain() {
+    world.zonesReadUnshippedHeads = true;
+    SimulatedSite.Backup backup = z1.backUp();
+    moveAndWait(z1, z2);
+    recoverZ1AndThenTheSink(backup);
+    assertPaysNothingFor(30);
+
+    z1.operator.recover();
+
+    assertPaysIn(z2);
+    assertEveryLostStepIsInDoubt();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobPaysThoughTheRecordThatItsZoneForgotIsLostWithTheSink(boolean isSeal) {
+    SimulatedSite.Backup backup = z1.backUp();
+    if (isSeal) {
+      moveAndWait(z1, z2);
+    } else {
+      worker(z1).kill();
+      z1.addWorker();
+      until(() -> row(JOB).getHead().getType() == RecordType.REASSIGN);
+    }
+
+    recoverZ1AndThenTheSink(backup);
+    seconds(60);
+
+    assertThat(row(JOB).getLastStep()).as("steps after the loss").isGreaterThan(paidSteps);
+    assertThat(z1.view().recovery().getSearching()).isFalse();
+  }
+
+  @Test
+  void aZonesRecoveryWaitsForTheOffsiteLogAndSaysSo() {
+    forgetAnUnshippedAdmit().remove();
+    z2.operator.recover();
+    seconds(30);
+    assertThat(z2.operator.getZone().await().getGetZone().getRecovery().getWaitingForList())
+        .containsExactly(SINK);
+
+    offsite.heal();
+
+    assertPaysIn(z2);
+  }
+
+  private void recoverZ1AndThenTheSink(SimulatedSite.Backup backup) {
+    seconds(3);
+    restore(z1, backup);
+    z1.operator.recover();
+    seconds(30);
+    loseTheForgottenRecords();
+    awaitTheEnd();
+  }
+
+  @Test
+  void stepsBehindAStoredStateAreListedWithoutEffectsThoughTheWorkerIsDead() {
+    seconds(5);
+    moveAndWait(z1, z2);
+    z2.workers().getFirst().kill();
+    z1.workers().getFirst().kill();
+    seconds(2);
+
+    replaceTheSink();
+    z2.addWorker();
+
+    assertPaysIn(z2);
+    assertThat(recovery.inDoubt())
+        .hasSizeGreaterThan(2)
+        .anyMatch(it -> it.getStateHash().isEmpty());
+    assertThat(part("z2").getUnheardWorkersList()).hasSize(1);
+  }
+
+  @Test
+  void nothingPaysUntilAZoneThatIsDownIsExcusedAndItReportsWhenItReturns() {
+    String own = createJobs(z3, "eu", 1, 500).getFirst();
+    moveAndWait(z1, z3);
+    assertPaysIn(z3);
+    moveAndWait(z3, z2);
+    String other = createJobs(z1, "eu", 1, 500).getFirst();
+    List.of(SINK, "z1", "z2").forEach(site -> network.cut("z3", site));
+    seconds(1);
+    long ownSteps = world.books.steps(own);
+
+    replaceTheSink();
+    long otherSteps = world.books.steps(other);
+    seconds(30);
+    assertThat(world.books.steps(other)).isEqualTo(otherSteps);
+    assertThat(recovery.info().getAwaiting()).startsWith("is being recovered").endsWith("from z3");
+
+    recovery.excuse("z3");
+    awaitPayment(other);
+    sink.replaceLeader();
+    z2.replaceLeader();
+    assertPaysNothingFor(10);
+    assertThat(part("z2").getStage()).as("it lacks z3's Admit").isEqualTo(Stage.SENDING_RECORDS);
+
+    network.heal();
+    assertPaysIn(z2);
+    awaitPayment(own);
+    assertThat(stepsInDoubt(own)).hasSize((int) ownSteps);
+    assertEveryLostStepIsInDoubt();
+  }
+
+  @Test
+  void aJobThatLeftAnExcusedZonePaysAtOnce() {
+    moveAndWait(z1, z2);
+    assertPaysIn(z2);
+    List.of(SINK, "z2", "z3").forEach(site -> network.cut("z1", site));
+
+    replaceTheSink();
+    seconds(2);
+    recovery.excuse("z1");
+
+    assertPaysIn(z2);
+  }
+
+  @Test
+  void oldReplicasThatStillRunReleaseNothingAfterTheClaimAndHalt() {
+    seconds(3);
+    long seen = reader.last();
+
+    recovery.claim();
+    assertPaysIn(z1);
+    offsite.heal();
+    until(sink::hasHalted);
+    seconds(3);
+
+    assertThat(recovery.info().getHalted()).contains("recovered on other replicas");
+    assertThat(reader.last()).isEqualTo(seen);
+    recovery.replaceReplicas();
+    assertPaysIn(z1);
+    assertThat(recovery.stepsPaidAgain()).isZero();
+  }
+
+  @Test
+  void oldReplicasThatCannotSeeTheLogHaltAtAZonesNewMark() {
+    seconds(3);
+    SimulatedSite.Backup old = sink.backUp();
+    replaceTheSink();
+    assertPaysIn(z1);
+    z1.workers().getFirst().pause();
+    seconds(1);
+    SimulatedSite.Backup recovered = sink.backUp();
+    offsite.fail(100);
+
+    sink.restore(old);
+    until(sink::hasHalted);
+
+    assertThat(recovery.info().getHalted()).contains("recovered on other replicas");
+    offsite.heal();
+    sink.restore(recovered);
+    z1.workers().getFirst().resume();
+  }
+
+  @Test
+  void aWorkerThatCannotReportShowsItsLostStepsByItsNextWrite() {
+    worker(z1)
+        .setMistake(report ->
+            report.hasInventory()
+                ? report.toBuilder()
+                    .setInventory(report.getInventory().toBuilder().clearReportedRecoveries())
+                    .build()
+                : report);
+    network.hold(it -> it.body() instanceof Request request && request.getId() > 1L << 52);
+    seconds(10);
+
+    replaceTheSink();
+
+    assertPaysIn(z1);
+    assertEveryLostStepIsInDoubt();
+    assertThat(part("z1").getUnheardWorkersList()).containsExactly(worker(z1).id);
+  }
+
+  @Test
+  void aZoneThatNeverHeldTheJobIsNotBelievedAndNobodyIsOnceTheJobHasPaid() {
+    Network.Tap slow = network.hold(it -> it.goes("z2", SINK));
+    seconds(5);
+    replaceTheSink();
+    seconds(5);
+
+    assertThat(claimStep("z3", paidSteps + 50).hasReportSteps()).isTrue();
+    assertThat(claimStep("z3", Long.MAX_VALUE).getReportSteps().getMore()).isTrue();
+    slow.remove();
+    assertPaysIn(z1);
+    assertThat(claimStep("z1", paidSteps + 500).hasReportSteps()).isTrue();
+
+    assertEveryLostStepIsInDoubt();
+  }
+
+  @Test
+  void aSecondLossInMidRecoveryLosesNothingMore() {
+    moveAndWait(z1, z2);
+    seconds(5);
+    Network.Tap slow = network.hold(it -> it.goes("z3", SINK));
+    replaceTheSink();
+    until(() -> part("z2").getStage() == Stage.SENDING_RECORDS);
+    seconds(1);
+    offsite.fail(100);
+    seconds(2);
+
+    recovery.run();
+    offsite.heal();
+    slow.remove();
+
+    assertPaysIn(z2);
+    assertEveryLostStepIsInDoubt();
+  }
+
+  @Test
+  void anInstructionThatALostStepActedOnIsConsumedByOneStepOfTheLedger() {
+    offsite.heal();
+    z1.operator.createLive("live", "eu", 3_600_000).await();
+    until(() -> world.books.steps("live") == 1);
+    Network.Tap writes =
+        network.hold(it -> it.body() instanceof Request request && request.hasWrite());
+    z1.operator.live().send("live", List.of("secret-1")).await();
+    offsite.fail(100);
+    writes.remove();
+    awaitPayment("live");
+    seconds(1);
+
+    replaceTheSink();
+    awaitTheEnd();
+    seconds(10);
+
+    assertThat(row("live").getLastStep()).isEqualTo(2);
+    assertThat(row("live").getLive().getConsumed()).isOne();
+    assertThat(stepsInDoubt("live")).isEmpty();
+    z1.operator.live().send("live", List.of("secret-2")).await();
+    until(() -> row("live").getLastStep() == 3);
+    assertThat(row("live").getLive().getConsumed()).isEqualTo(2);
+    z1.operator.retire("live").await();
+  }
+
+  @Test
+  void anIdleShardShipsANewStandbyNote() {
+    offsite.heal();
+    Network.Tap writes = network.hold(it -> !writesIn(it).isEmpty());
+    seconds(2);
+    z1.operator.setStandbys(0, "z3").await();
+    seconds(2);
+    loseZ1();
+    replaceTheSink();
+    writes.remove();
+    seconds(2);
+    recovery.excuse("z1");
+
+    takeZ1Over();
+  }
+
+  @Test
+  void aRecordThatATakeoverMadeVoidDoesNotHideTheZonesTrueOnes() {
+    offsite.heal();
+    z1.operator.setStandbys(0, "z3").await();
+    seconds(5);
+    loseZ1();
+    takeZ1Over();
+    offsite.fail(100);
+    moveAndWait(z3, z2);
+    assertPaysIn(z2);
+    network.heal("z1", "z2");
+    z1.operator.move(JOB, "z2");
+    seconds(5);
+
+    replaceTheSink();
+    network.heal();
+
+    assertPaysIn(z2);
+  }
+
+  @Test
+  void aSenderBringsALostAdmitAgainThoughItsTakeoverIsPending() {
+    offsite.heal();
+    z1.operator.setStandbys(0, "z3").await();
+    z2.operator.setStandbys(0, "z1").await();
+    seconds(5);
+    var _ = network.hold(it -> it.from().equals("z2") && it.isAdvance());
+    moveAndWait(z1, z2);
+    seconds(2);
+    List.of(SINK, "z1", "z3").forEach(site -> network.cut("z2", site));
+    Network.Tap admit = network.hold(Packet::isAdvance);
+    orderTakeover("z2");
+    offsite.fail(100);
+    admit.remove();
+    awaitPacket(network.record(RecoveredSinkTest::hasTakeovers));
+
+    replaceTheSink();
+    recovery.excuse("z2");
+
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void aTakeoverThatCitesALostAbsenceIsRefusedDuringTheNextOne() {
+    offsite.heal();
+    z1.operator.setStandbys(0, "z3").await();
+    z2.operator.setStandbys(0, "z3").await();
+    seconds(5);
+    loseZ1();
+    offsite.fail(100);
+    seconds(10);
+    Network.Tap takeovers = network.hold(RecoveredSinkTest::hasTakeovers);
+    sink.call(Call.CLIENT, OPERATOR, takeoverOf("z1"), _ -> {});
+    awaitPacket(takeovers);
+    replaceTheSink();
+    List.of(SINK, "z2", "z3").forEach(site -> network.heal("z1", site));
+    awaitTheEnd();
+    network.cut("z2", SINK);
+    orderTakeover("z2");
+
+    takeovers.remove();
+
+    seconds(10);
+    moveAndWait(z1, z3);
+  }
+
+  private static Request takeoverOf(String zone) {
+    return Request.newBuilder()
+        .setOrderTakeover(OrderTakeoverRequest.newBuilder().setZone(zone))
+        .build();
+  }
+
+  @Test
+  void aRecordThatOnlyAPeerCarriedIsBroughtAgain() {
+    world.expectForks();
+    SimulatedSite.Backup backup = z1.backUp();
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    worker(z1).leave();
+    z1.addWorker();
+    until(() -> z1.view().unconfirmedRecords(JOB) > 0);
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    z1.restore(backup);
+    advances.remove();
+    assertPaysIn(z2);
+    seconds(1);
+
+    replaceTheSink();
+    seconds(30);
+
+    assertThat(row(JOB).getHead().getZone()).as("the recovered head").isEqualTo("z2");
+  }
+
+  @Test
+  void aJobThatWasTakenOverStaysWithItsStandby() {
+    offsite.heal();
+    z1.operator.setStandbys(0, "z3").await();
+    seconds(5);
+    loseZ1();
+    takeZ1Over();
+    assertPaysIn(z3);
+    offsite.fail(100);
+    seconds(5);
+
+    replaceTheSink();
+    seconds(2);
+    recovery.excuse("z1");
+
+    assertPaysIn(z3);
+    network.heal();
+    until(() -> !holds(z1));
+    assertEveryLostStepIsInDoubt();
+  }
+
+  /** The holder can learn of a Takeover by looking the job up, or from a refused record. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aZoneKeepsAJobWhoseTakeoverIsLostWithTheSink(boolean writesARecord) {
+    offsite.heal();
+    z1.operator.setStandbys(0, "z3").await();
+    seconds(5);
+    loseZ1();
+    Network.Tap takeovers = network.hold(RecoveredSinkTest::hasTakeovers);
+    orderTakeover("z1");
+    awaitPacket(takeovers);
+    offsite.fail(100);
+    takeovers.deliver();
+    until(() -> row(JOB).getHead().getType() == RecordType.TAKEOVER);
+    if (writesARecord) {
+      worker(z1).kill();
+      z1.addWorker();
+      until(() -> z1.view().unconfirmedRecords(JOB) > 0);
+    }
+    network.heal();
+    seconds(10);
+
+    takeovers = network.hold(RecoveredSinkTest::hasTakeovers);
+    replaceTheSink();
+    until(() -> recovery.info().getAbsencesCount() == 0);
+    takeovers.remove();
+
+    assertPaysIn(z1);
+  }
+
+  private static boolean hasTakeovers(Packet packet) {
+    return packet.body() instanceof Request request && request.getAdvance().getHasTakeovers();
+  }
+
+  @Test
+  void theStepAfterOneInDoubtWaitsForTheDueTimeThatWasStoredWithItsState() {
+    loseTheFirstOfTwoSteps();
+
+    worker(z2).jumpClock(100_000);
+
+    seconds(60);
+    assertThat(world.books.steps("loan")).isOne();
+    within(40_000, () -> world.books.steps("loan") == 2);
+  }
+
+  @Test
+  void itIsRefusedIfItsWriteDoesNotSayWhenItIsDue() {
+    loseTheFirstOfTwoSteps();
+    Network.Tap writes = network.hold(it -> it.from().equals("z2") && !writesIn(it).isEmpty());
+    worker(z2).jumpClock(100_000);
+    awaitPacket(writes);
+    Write write = writesIn(writes.packets().getFirst()).getFirst();
+    var request =
+        WriteRequest.newBuilder().addWrites(write.toBuilder().clearDueMs()).setWorker("old");
+
+    Call first =
+        new Call(
+            world,
+            sink,
+            new Caller("z2", Caller.Role.WORKER, "old"),
+            Request.newBuilder().setWrite(request).build());
+    assertThat(first.await().getWrite().getResults(0).getLastStep())
+        .as("the gap is filled")
+        .isOne();
+
+    Reply reply = first.again().await();
+
+    assertThat(reply.getWrite().getResults(0).getProblem()).contains("follows a step in doubt");
+  }
+
+  private static List<Write> writesIn(Packet packet) {
+    return packet.body() instanceof Request request
+        ? request.getWrite().getWritesList()
+        : List.of();
+  }
+
+  /** z2 takes the job over from a copy that is past that step, and so cannot replay it. */
+  private void loseTheFirstOfTwoSteps() {
+    offsite.heal();
+    z1.operator.setStandbys(0, "z2").await();
+    seconds(5);
+    Network.Tap writes = network.hold(it -> !writesIn(it).isEmpty());
+    z1.operator.create("loan", "eu", 100_000, 2).await();
+    seconds(1);
+    offsite.fail(100);
+    writes.deliver();
+    until(() -> world.books.steps("loan") == 1);
+    seconds(1);
+    worker(z1).leave();
+    until(() -> requireNonNull(z2.view().copy("loan")).getStep() == 1);
+    loseZ1();
+    replaceTheSink();
+    seconds(2);
+    recovery.excuse("z1");
+    awaitTheEnd();
+    orderTakeover("z1");
+    until(() -> worker(z2).epochOf("loan") > 0);
+  }
+
+  @Test
+  void aLeaderWhoseClockIsBehindPaysNothingEarlyAfterAStepInDoubt() {
+    z1.operator.create("loan", "eu", 100_000, 2).await();
+    until(() -> world.books.steps("loan") == 1);
+    // The zone hears of the step in the answer to a Reassign, but not of its due time.
+    worker(z1).kill();
+    z1.addWorker();
+    seconds(5);
+    worker(z1).kill();
+    seconds(5);
+    replaceTheSink();
+    SinkTerm leader = requireNonNull(sink.leader());
+    sink.machines.get((int) (leader.number % 3)).setWallAhead(-600_000);
+    awaitTheEnd();
+    assertThat(stepsInDoubt("loan")).containsExactly(1L);
+
+    z1.addWorker();
+
+    seconds(60);
+    assertThat(world.books.steps("loan")).isOne();
+    within(60_000, () -> world.books.steps("loan") == 2);
+  }
+
+  @Test
+  void aZoneThatWasLostWithTheSinkIsTakenOverFromACopyThatIsAheadOfTheLog() {
+    offsite.heal();
+    z1.operator.setStandbys(0, "z3").await();
+    seconds(5);
+    offsite.fail(100);
+    seconds(150);
+    loseZ1();
+
+    replaceTheSink();
+    seconds(2);
+    recovery.excuse("z1");
+    takeZ1Over();
+
+    // Only z1 knew of the steps after the copy. They are paid as new ones, each after its delay.
+    until(() -> recovery.stepsPaidAgain() > 0);
+    within(120_000, () -> row(JOB).getLastStep() > paidSteps);
+    assertThat(stepsInDoubt(JOB))
+        .startsWith(shippedSteps + 1)
+        .hasSize((int) (paidSteps - shippedSteps - recovery.stepsPaidAgain()));
+  }
+
+  private void loseZ1() {
+    List.of(SINK, "z2", "z3").forEach(site -> network.cut("z1", site));
+  }
+
+  private void takeZ1Over() {
+    orderTakeover("z1");
+    until(() -> holds(z3));
+  }
+
+  private void orderTakeover(String zone) {
+    seconds(10);
+    Reply reply = new Call(world, sink, OPERATOR, takeoverOf(zone)).await();
+    assertThat(reply.getOrderTakeover().hasAbsence()).isTrue();
+  }
+
+  private void replaceTheSink() {
+    // Let the workers hear of every payment, so that each lost step is known to someone.
+    Network.Tap writes =
+        network.hold(it -> it.body() instanceof Request request && request.hasWrite());
+    world.time.runFor(200);
+    paidSteps = world.books.steps(JOB);
+    recovery.run();
+    shippedSteps = row(JOB).getLastStep();
+    offsite.heal();
+    writes.remove();
+  }
+
+  private void awaitTheEnd() {
+    until(() -> !recovery.info().getRecovery().getUnderWay());
+  }
+
+  private void assertEveryLostStepIsInDoubt() {
+    assertThat(stepsInDoubt(JOB))
+        .isNotEmpty()
+        .isEqualTo(LongStream.rangeClosed(shippedSteps + 1, paidSteps).boxed().toList());
+    assertThat(recovery.stepsPaidAgain()).isZero();
+  }
+
+  private List<Long> stepsInDoubt(String job) {
+    return recovery.inDoubt().stream()
+        .filter(it -> it.getJob().equals(job))
+        .map(Payment::getStep)
+        .toList();
+  }
+
+  private Reply claimStep(String zone, long step) {
+    var report =
+        ReportStepsRequest.newBuilder()
+            .setRecovery(1)
+            .addSteps(KnownStep.newBuilder().setJob(JOB).setStep(step));
+    var worker = new Caller(zone, Caller.Role.WORKER, "other");
+    return new Call(world, sink, worker, Request.newBuilder().setReportSteps(report).build())
+        .await();
+  }
+
+  private RecoveringZone part(String zone) {
+    return recovery.info().getRecovery().getZonesList().stream()
+        .filter(it -> it.getZone().equals(zone))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private SinkJob row(String job) {
+    return requireNonNull(sink.ledger().job(job));
+  }
+}

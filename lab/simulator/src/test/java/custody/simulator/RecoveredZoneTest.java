@@ -1,0 +1,333 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.DrainPlan;
+import custody.api.JobInfo;
+import custody.api.MoveReply.Outcome;
+import custody.api.Policy;
+import custody.api.RecordType;
+import custody.api.RecoverZoneRequest;
+import custody.api.Request;
+import custody.api.ZoneInfo;
+import custody.knownbug.KnownBug;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Z4: a zone that was restored from a backup is recovered. */
+class RecoveredZoneTest extends Script {
+
+  private static ZoneInfo info(SimulatedZone zone) {
+    return zone.operator.getZone().await().getGetZone();
+  }
+
+  private static JobInfo job(SimulatedZone zone, String job) {
+    return zone.operator.getJob(job).await().getGetJob();
+  }
+
+  private static String refusal(Call call) {
+    return call.await().getRefusal().getMessage();
+  }
+
+  private RecordType headAtSink() {
+    return requireNonNull(world.books.head(JOB)).getType();
+  }
+
+  private static void restartWorker(SimulatedZone zone) {
+    worker(zone).kill();
+    zone.addWorker();
+  }
+
+  private void restore(SimulatedZone zone, SimulatedSite.Backup backup) {
+    zone.restore(backup);
+    restartWorker(zone);
+    until(() -> zone.view().hasLoggedRestore());
+  }
+
+  private void recover(SimulatedZone zone) {
+    zone.operator.recover();
+    until(() -> !zone.view().recovery().getSearching());
+    assertThat(info(zone).getRestored()).isEmpty();
+  }
+
+  private void restoreToBeforeARestart() {
+    SimulatedSite.Backup backup = z1.backUp();
+    restartWorker(z1);
+    seconds(40);
+    restore(z1, backup);
+  }
+
+  @Test
+  void everyJobPaysAgainAndTheZoneCanBeDrained() {
+    List<String> jobs = createJobs(z1, "eu", 600, 10_000);
+    restoreToBeforeARestart();
+    within(61_000, () -> !z2.view().alarms().isEmpty());
+
+    recover(z1);
+
+    jobs.stream().limit(3).forEach(this::awaitPayment);
+    assertThat(info(z1).getRecovery().getResumedJobs()).isEqualTo(601);
+    assertThat(job(z1, JOB).getLabelsMap()).containsEntry("region", "eu");
+    z1.operator.drain(DrainPlan.newBuilder().setId("out"));
+    assertThat(awaitEnd(z1, "out").getLeftJobsList()).isEmpty();
+    assertThat(z1.view().countHeld()).isZero();
+    seconds(61);
+    assertThat(z2.view().alarms()).isEmpty();
+    assertThat(z2.view().witnessedSize("z1")).isEqualTo(z1.view().treeSize());
+    assertThat(info(z1).getRestored()).isEmpty();
+  }
+
+  @Test
+  void itNeedsARestoreNewKeysAndThePresentPolicy() {
+    assertThat(refusal(z1.operator.beginRecovery())).contains("no sign that it was restored");
+    restoreToBeforeARestart();
+    assertThat(refusal(z1.operator.beginRecovery())).contains("needs new signing keys");
+    z1.operator.rotateKeys().await();
+    z1.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
+
+    Call stale =
+        z1.operator.call(
+            Request.newBuilder().setRecoverZone(RecoverZoneRequest.getDefaultInstance()));
+
+    assertThat(refusal(stale)).contains("the policy is now version 1");
+    assertPaysNothingFor(20);
+  }
+
+  @Test
+  @StartsWithFormat(sites = "z1")
+  void andAZoneThatIsFinalized() {
+    assertThat(refusal(z1.operator.beginRecovery())).contains("finalized");
+  }
+
+  @Test
+  void aSecondRestoreNeedsASecondRecovery() {
+    restoreToBeforeARestart();
+    recover(z1);
+    restoreToBeforeARestart();
+
+    assertThat(refusal(z1.operator.beginRecovery())).contains("needs new signing keys");
+    assertPaysNothingFor(20);
+    recover(z1);
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void aJobKeepsAPauseThatTheZoneHasForgotten() {
+    SimulatedSite.Backup backup = z1.backUp();
+    z1.operator.live().setPaused(JOB, true).await();
+    restore(z1, backup);
+
+    recover(z1);
+
+    assertPaysNothingFor(20);
+    z1.operator.live().setPaused(JOB, false).await();
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void jobsThatLeftOrRetiredAreLetGoAndErasedAndMayComeBack() {
+    z1.operator.create("retired", "eu").await();
+    SimulatedSite.Backup backup = z1.backUp();
+    moveAndWait(z1, z2);
+    z1.operator.retire("retired").await();
+    restore(z1, backup);
+    int records = world.lineages.count();
+
+    recover(z1);
+
+    assertThat(world.lineages.count()).isEqualTo(records);
+    assertThat(job(z1, JOB).getStatus()).isEqualTo(JobInfo.Status.DEPARTED);
+    assertThat(job(z1, "retired").getStatus()).isEqualTo(JobInfo.Status.RETIRED);
+    until(() -> !z1.view().hasStateOf(JOB) && !z1.view().hasStateOf("retired"));
+    moveAndWait(z2, z1);
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void aJobWithNoStateAnywhereIsLostAndCanBeRetired() {
+    SimulatedSite.Backup backup = z2.backUp();
+    moveAndWait(z1, z2);
+    seconds(2);
+    restore(z2, backup);
+
+    recover(z2);
+
+    assertThat(info(z2).getLost()).isEqualTo(1);
+    assertThat(job(z2, JOB).getStatus()).isEqualTo(JobInfo.Status.LOST);
+    assertThat(z2.operator.move(JOB, "z3").outcome()).isEqualTo(Outcome.FORBIDDEN);
+    z2.operator.drain(DrainPlan.newBuilder().setId("out"));
+    assertThat(awaitEnd(z2, "out").getLeftJobs(0).getReason()).contains("state was lost");
+    assertThat(z2.operator.retire(JOB).await().getRetireJob().getRetired()).isTrue();
+    assertThat(headAtSink()).isEqualTo(RecordType.RETIRE);
+    assertThat(info(z2).getLost()).isZero();
+  }
+
+  @Test
+  void aForgottenJobStartsFromItsStandbysCopyOnceThatZoneIsBack() {
+    z1.operator.setStandbys(0, "z3").await();
+    z1.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
+    SimulatedSite.Backup backup = z1.backUp();
+    z1.operator.createLive("later", "eu", 1000).await();
+    until(() -> z3.view().hasStateOf("later"));
+    network.cut("z1", "z3");
+    restore(z1, backup);
+
+    z1.operator.recover();
+    seconds(30);
+
+    assertThat(info(z1).getRecovery().getWaitingForList()).containsExactly("z3");
+    assertPaysIn(z1);
+    z1.replaceLeader();
+    network.heal();
+    until(() -> !z1.view().recovery().getSearching());
+    assertThat(info(z1).getLost()).isZero();
+    awaitPayment("later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aForgottenSealIsReclaimed(boolean wasAborted) {
+    SimulatedSite.Backup backup = z1.backUp();
+    Network.Tap lost = network.hold(it -> it.isVerdict() || (it.isEnvelope() && !it.isReclaim()));
+    z1.operator.move(JOB, "z2");
+    until(() -> headAtSink() == RecordType.SEAL);
+    if (wasAborted) {
+      z1.operator.abort(JOB);
+      until(() -> headAtSink() == RecordType.ABORT);
+    }
+    restore(z1, backup);
+    lost.remove();
+
+    recover(z1);
+
+    assertPaysIn(z1);
+    assertThat(world.books.hasTaken(JOB, it -> it.getType() == RecordType.RETURN)).isTrue();
+  }
+
+  /** The second verdict puts the job in dispute at its sender, which has its only state. */
+  @Test
+  void aForgottenAdmitEndsWithTheJobPayingAndNoDispute() {
+    SimulatedSite.Backup backup = z2.backUp();
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    z1.operator.move(JOB, "z2");
+    until(() -> headAtSink() == RecordType.ADMIT);
+    restore(z2, backup);
+    verdicts.remove();
+    until(() -> z1.view().disputes(JOB));
+
+    recover(z2);
+
+    assertPaysIn(z2);
+    until(() -> !z1.view().hasStateOf(JOB));
+    assertThat(info(z1).getDisputed()).isZero();
+  }
+
+  /** The long wait puts the follower's crash, half way through the log, before the recovery. */
+  @Test
+  void replicasAgreeAboutADisputedJobWhoseSealIsUnsettled() {
+    z1.operator.setStandbys(0, "z3").await();
+    until(() -> z1.view().standbyOf(JOB).equals("z3"));
+    SimulatedSite.Backup backup = z1.backUp();
+    moveAndWait(z1, z2);
+    z1.restoreUnnoticed(backup);
+    var _ = network.hold(Packet::isEnvelope);
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z1.operator.move(JOB, "z3");
+    until(() -> z1.view().isUnsettled(JOB));
+    advances.deliver();
+    until(() -> z1.view().disputes(JOB));
+    seconds(120);
+
+    z1.operator.recover();
+    seconds(3);
+
+    z1.checkReplay();
+  }
+
+  /** The sink ignores the forgotten Seal, whose keys have been replaced. */
+  @Test
+  void aReceiverStopsSendingAForgottenSealOnceItsVerdictIsRefused() {
+    Network.Tap advances = network.hold(it -> it.isAdvance() && it.goes("z2", SINK));
+    Network.Tap forgotten = network.hold(Packet::isAdvance);
+    moveAndAbort();
+    SimulatedSite.Backup backup = z1.backUp();
+    moveAndAbort();
+    z1.restoreUnnoticed(backup);
+    forgotten.remove();
+    z1.operator.rotateKeys().await();
+    restartWorker(z1);
+    until(() -> headAtSink() == RecordType.REASSIGN);
+    long position = requireNonNull(world.books.head(JOB)).getPosition();
+    restartWorker(z1);
+    until(() -> requireNonNull(world.books.head(JOB)).getPosition() > position);
+
+    advances.remove();
+
+    until(() -> z2.view().unconfirmedRecords(JOB) == 0);
+  }
+
+  private void moveAndAbort() {
+    Network.Tap lost = network.hold(it -> it.isEnvelope() && !it.isReclaim());
+    z1.operator.move(JOB, "z2");
+    until(() -> z1.view().isUnsettled(JOB));
+    z1.operator.abort(JOB);
+    until(() -> holds(z1));
+    lost.remove();
+  }
+
+  @Test
+  @KnownBug(value = "refused-create-stays-disputed", failsWith = "disputed after the recovery")
+  void aRefusedCreateThatABackupBringsBackLeavesNoDispute() {
+    bringBackARefusedCreate();
+    long disputed = info(z1).getDisputed();
+    assertThat(world.books.steps("refused")).isZero();
+
+    // This is the operator's way out.
+    z2.operator.create("refused", "eu").await();
+    awaitPayment("refused");
+    until(() -> !z1.view().disputes("refused"));
+
+    assertThat(disputed).as("disputed after the recovery").isZero();
+  }
+
+  private void bringBackARefusedCreate() {
+    z1.operator.setPolicy(Policy.newBuilder().setEnter("false").setStay("false")).await();
+    SimulatedSite.Backup refusing = z1.backUp();
+    z1.operator.setPolicy(Policy.newBuilder()).await();
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    Call create = z1.operator.create("refused", "eu");
+    awaitPacket(advances);
+    until(() -> z1.view().holds("refused"));
+    SimulatedSite.Backup withCreate = z1.backUp();
+    z1.restoreUnnoticed(refusing);
+    advances.remove();
+    assertThat(refusal(create)).isNotEmpty();
+    z1.restoreUnnoticed(withCreate);
+    until(() -> z1.view().disputes("refused"));
+    recover(z1);
+  }
+
+  @Test
+  void theStateOfASecondCreateNeverRuns() {
+    seconds(2);
+    SimulatedSite.Backup backup = z1.backUp();
+    Network.Tap first = network.hold(Packet::isAdvance);
+    z1.operator.create("twice", "eu");
+    awaitPacket(first);
+    first.remove();
+    z1.restoreUnnoticed(backup);
+    Network.Tap second = network.hold(Packet::isAdvance);
+    until(() -> z1.view().holds("twice"));
+    first.deliver();
+    seconds(1);
+    second.deliver();
+    until(() -> z1.view().disputes("twice"));
+
+    recover(z1);
+
+    assertThat(job(z1, "twice").getStatus()).isEqualTo(JobInfo.Status.LOST);
+  }
+}

@@ -1,0 +1,418 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import custody.api.Caller;
+import custody.api.CopyCall;
+import custody.api.CopyReport;
+import custody.api.CreateJobRequest;
+import custody.api.JobCopies;
+import custody.api.JobCopy;
+import custody.api.Limits;
+import custody.api.PeerAnswer;
+import custody.api.PeerCall;
+import custody.api.Policy;
+import custody.api.Protection;
+import custody.api.RecordType;
+import custody.api.Request;
+import custody.api.WriteOffRequest;
+import custody.core.rows.CopyRow;
+import custody.lineage.Hashes;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Copies are made, follow their jobs, and are erased only once they have been replaced. */
+final class StandbyCopiesTest extends Script {
+  private static final String ONLY_US = "labels.region == 'us'";
+
+  @Test
+  void copiesAreSpreadOverTheStandbysThatEachJobsRulesAllow() {
+    z3.operator.setPolicy(Policy.newBuilder().setStay(ONLY_US)).await();
+    z1.operator.setPolicy(Policy.newBuilder().setLeave("labels.region != 'ch'")).await();
+    List<String> us = createJobs(z1, "us", 20, 60_000);
+    List<String> eu = createJobs(z1, "eu", 5, 60_000);
+    String swiss = createJobs(z1, "ch", 1, 60_000).getFirst();
+    z1.operator.setStandbys(0, "z2", "z3").await();
+    seconds(8);
+
+    assertThat(us.stream().map(z1.view()::standbyOf).distinct())
+        .containsExactlyInAnyOrder("z2", "z3");
+    assertThat(eu).allMatch(job -> z2.view().copy(job) != null && z3.view().copy(job) == null);
+    Protection protection = protection();
+    assertThat(protection.getProtectedJobs()).isEqualTo(26);
+    assertThat(protection.getForbiddenJobs()).isOne();
+    assertThat(protection.getWaitingJobs()).isZero();
+    assertThat(protection.getKnownToSink()).isTrue();
+    assertThat(z1.operator.getJob(swiss).await().getGetJob().getUnprotected())
+        .startsWith("z2 is forbidden by the leave rule of z1's policy 1");
+  }
+
+  @Test
+  void aZoneThatNamesNoStandbySendsNothingAboutCopies() {
+    Network.Tap calls =
+        network.record(packet -> !copyCall(packet).equals(CopyCall.getDefaultInstance()));
+    moveAndWait(z1, z2);
+    seconds(70);
+    assertThat(calls.packets()).isEmpty();
+    assertThat(PayingJob.countStatesIn(z1.store())).isZero();
+  }
+
+  @Test
+  void aCopyFollowsCheckpointsAndOutlastsAReassign() {
+    protectIn(z2);
+    worker(z1).kill();
+    z1.addWorker();
+    until(() -> count(RecordType.REASSIGN) == 1);
+    assertThat(z1.view().standbyOf(JOB)).isEqualTo("z2");
+
+    within(150_000, () -> requireNonNull(z2.view().copy(JOB)).getStep() >= 100);
+  }
+
+  @Test
+  void aCopyIsMadeAgainIfTheNoteIsClearedAndRestoredAtOnce() {
+    protectIn(z2);
+    Network.Tap copies = network.hold(packet -> copyCall(packet).hasStore());
+    String job = createJobs(z1, "eu", 1, 86_400_000).getFirst();
+    awaitPacket(copies);
+    z1.operator.setStandbys(0).await();
+    copies.deliver();
+    world.time.runFor(250);
+
+    z1.operator.setStandbys(0, "z2").await();
+    seconds(10);
+
+    assertThat(z1.view().standbyOf(job)).isEqualTo("z2");
+  }
+
+  @Test
+  void theBiggestStateIsCopied() {
+    protectIn(z2);
+    z1.operator.create("big", "eu", 3_600_000, PayingJob.FOR_EVER, Limits.STATE_BYTES).await();
+    until(() -> z1.view().standbyOf("big").equals("z2"));
+    assertThat(requireNonNull(z2.view().copy("big")).getState().getBytes())
+        .isEqualTo(Limits.STATE_BYTES);
+  }
+
+  @Test
+  void aSenderAndItsStandbyKeepTheStateUntilTheReceiverHasItsOwnCopy() {
+    protectIn(z3);
+    z2.operator.setStandbys(0, "z3").await();
+    seconds(2);
+    Network.Tap copies = network.hold(packet -> copyCall(packet).hasStore());
+    moveAndWait(z1, z2);
+    seconds(90);
+    assertThat(hasCopy(z1) && hasCopy(z3)).as("both keep the state").isTrue();
+
+    copies.deliver();
+    until(() -> !hasCopy(z1));
+    assertThat(requireNonNull(z3.view().copy(JOB)).getHolder()).isEqualTo("z2");
+    assertThat(PayingJob.countStatesIn(z1.store())).isZero();
+  }
+
+  @Test
+  void aHolderThatCannotCopyLetsTheSenderEraseAfterTwoMinutes() {
+    protectIn(z2);
+    z2.operator.setStandbys(0, "z3").await();
+    seconds(2);
+    network.cut("z2", "z3");
+    moveAndWait(z1, z2);
+    seconds(110);
+    assertThat(hasCopy(z1)).isTrue();
+    until(() -> !hasCopy(z1));
+    assertThat(z2.operator.getJob(JOB).await().getGetJob().getUnprotected())
+        .isEqualTo("z3 is silent");
+  }
+
+  @Test
+  void aJumpOfTheHoldersClockDoesNotUseUpThoseMinutes() {
+    protectIn(z2);
+    z2.operator.setStandbys(0, "z3").await();
+    seconds(2);
+    network.cut("z2", "z3");
+    moveAndWait(z1, z2);
+    seconds(2);
+    requireNonNull(z2.leader()).jumpClocks(600_000, 0);
+    seconds(60);
+    assertThat(hasCopy(z1)).isTrue();
+  }
+
+  @Test
+  void noTimerErasesWhileTheHolderIsSilent() {
+    protectIn(z3);
+    z2.operator.setStandbys(0, "z3").await();
+    seconds(2);
+    moveAndWait(z1, z2);
+    network.cut("z2", "z1");
+    network.cut("z2", "z3");
+    seconds(400);
+    assertThat(hasCopy(z1) && hasCopy(z3)).isTrue();
+  }
+
+  @Test
+  void anEvictionKeepsNoState() {
+    protectIn(z3);
+    z2.operator.setStandbys(0, "z3").await();
+    z3.operator.setStandbys(0, "z2").await();
+    seconds(2);
+    z1.operator.setPolicy(Policy.newBuilder().setStay(ONLY_US)).await();
+    until(() -> z1.view().hasHeardAdmit(JOB, 1));
+    assertThat(hasCopy(z1)).isFalse();
+  }
+
+  @Test
+  @StartsWithFormat(number = 4, sites = "z2")
+  void aCopyIsErasedOnceItsJobHasGoneToAZoneThatIsNotFinalized() {
+    protectIn(z3);
+    Network.Tap calls =
+        network.record(packet -> packet.to().equals("z2") && copyCall(packet).hasReport());
+    moveAndWait(z1, z2);
+    assertThat(hasCopy(z1)).isFalse();
+    until(() -> !hasCopy(z3));
+    assertThat(calls.packets()).isEmpty();
+  }
+
+  @Test
+  void aRetiredJobIsErasedEverywhereOnceTheSinkHasTheRetire() {
+    protectIn(z2);
+    List.of("z1", "z2", "z3").forEach(zone -> network.cut(zone, SINK));
+    z1.operator.retire(JOB);
+    seconds(90);
+    assertThat(hasCopy(z1) && hasCopy(z2)).isTrue();
+
+    network.heal();
+    until(() -> !hasCopy(z1) && !hasCopy(z2));
+  }
+
+  @Test
+  void aStandbyThatANewRuleBarsKeepsItsCopyUntilAnotherHasOne() {
+    protectIn(z2);
+    z1.operator.setStandbys(0, "z2", "z3").await();
+    Network.Tap copies = network.hold(packet -> copyCall(packet).hasStore());
+    z2.operator.setPolicy(Policy.newBuilder().setStay(ONLY_US)).await();
+    seconds(90);
+    assertThat(protection().getWaitingJobs()).isOne();
+    assertThat(hasCopy(z2)).isTrue();
+
+    copies.deliver();
+    until(() -> hasCopy(z3) && !hasCopy(z2));
+    assertThat(lineage()).isEqualTo("z1 CREATE");
+  }
+
+  @Test
+  void aCopyThatCrossesTheStandbysNewRuleIsNeverLogged() {
+    Network.Tap copies = network.hold(packet -> copyCall(packet).hasStore());
+    z1.operator.setStandbys(0, "z2").await();
+    awaitPacket(copies);
+    z2.operator.setPolicy(Policy.newBuilder().setEnter(ONLY_US)).await();
+    seconds(1);
+    copies.deliver();
+    seconds(3);
+    assertThat(hasCopy(z2)).isFalse();
+    assertThat(protection().getForbiddenJobs()).isOne();
+  }
+
+  @Test
+  void aLateCopyIsSweptAwayAfterItWasWithdrawn() {
+    Network.Tap copies = network.record(packet -> copyCall(packet).hasStore());
+    protectIn(z2);
+    z1.operator.setPolicy(Policy.newBuilder().setLeave(ONLY_US)).await();
+    until(() -> !hasCopy(z2));
+    seconds(20);
+
+    copies.deliver();
+    until(() -> hasCopy(z2));
+    within(90_000, () -> !hasCopy(z2));
+  }
+
+  @Test
+  void aLateReportDoesNotEraseACopyThatWasPlacedAgain() {
+    protectIn(z2);
+    seconds(15);
+    Network.Tap reports =
+        network.hold(packet ->
+            packet.body() instanceof PeerAnswer answer
+                && answer.getCopies().getReportsList().contains(CopyReport.NOT_NEEDED));
+    z1.operator.setStandbys(0).await();
+    awaitPacket(reports);
+    protectIn(z2);
+
+    reports.deliver();
+    seconds(1);
+    assertThat(hasCopy(z2)).isTrue();
+  }
+
+  @Test
+  void anAcknowledgementFromAnEarlierStayCountsForNothing() {
+    Network.Tap acknowledgements =
+        network.hold(packet ->
+            packet.from().equals("z3")
+                && packet.body() instanceof PeerAnswer answer
+                && (answer.getCopies().hasPosition()
+                    || answer.getAnswerCase() == PeerAnswer.AnswerCase.ANSWER_NOT_SET));
+    z1.operator.setStandbys(0, "z3").await();
+    until(() -> hasCopy(z3));
+    moveAndWait(z1, z2);
+    within(90_000, () -> !hasCopy(z3));
+    moveAndWait(z2, z1);
+
+    acknowledgements.deliver();
+    until(() -> z1.view().standbyOf(JOB).equals("z3"));
+    assertThat(hasCopy(z3)).isTrue();
+  }
+
+  @Test
+  void onlyTheHolderCanReplaceACopyAndOnlyWithAWholeOne() {
+    protectIn(z2);
+    z3.operator.setStandbys(0, "z2").await();
+    seconds(2);
+    CopyRow before = z2.view().copy(JOB);
+    var forged = JobCopy.newBuilder().setJob(JOB).setEpoch(1).setStep(5).setState(PayingJob.loot());
+
+    z2.hearCall("z1", storing(forged.setStateHash(Hashes.sha256(ByteString.EMPTY))));
+    z2.hearCall(
+        "z3", storing(forged.setStateHash(Hashes.state(ByteString.EMPTY, PayingJob.loot()))));
+    seconds(2);
+    assertThat(z2.view().copy(JOB)).isEqualTo(before);
+  }
+
+  @Test
+  void copiesThatARestoreOfTheStandbyHasLostAreMadeAgain() {
+    protectIn(z2);
+    SimulatedSite.Backup backup = z2.backUp();
+    z1.operator.create("later", "eu").await();
+    until(() -> z1.view().standbyOf("later").equals("z2"));
+
+    z2.restore(backup);
+    assertThat(z2.view().copy("later")).isNull();
+    createJobs(z1, "eu", 3, 60_000);
+    until(() -> z2.view().copy("later") != null);
+    assertThat(z2.view().isRestored()).as("its tree shows nothing").isFalse();
+  }
+
+  @Test
+  void aCopyDoesNotCountWhileItsStandbyIsSilentAndAShortCutSendsNoStateAgain() {
+    String job = protectASleeperInZ2();
+    Network.Tap copies =
+        network.record(packet ->
+            copyCall(packet).getStore().getCopiesList().stream()
+                .anyMatch(it -> it.getJob().equals(job)));
+    network.cut("z1", "z2");
+    seconds(15);
+
+    assertThat(protection().getProtectedJobs()).isZero();
+    assertThat(z1.operator.getJob(job).await().getGetJob().getUnprotected())
+        .isEqualTo("its copy is in z2, which is silent");
+
+    seconds(45);
+    network.heal();
+    until(() -> protection().getProtectedJobs() == 2);
+    assertThat(copies.packets()).isEmpty();
+  }
+
+  @Test
+  void aCopyLeavesAStandbyThatStaysSilentButOnlyForOneThatAnswers() {
+    String job = protectASleeperInZ2();
+    network.cut("z1", "z2");
+    network.cut("z1", "z3");
+    seconds(150);
+    assertThat(z1.view().standbyOf(job)).isEqualTo("z2");
+
+    network.heal("z1", "z3");
+
+    until(() -> z1.view().standbyOf(job).equals("z3"));
+  }
+
+  /** A zone that names no standby of its own is never absent. */
+  @Test
+  void aCopyLeavesAStandbyThatIsDeclaredLostAtOnce() {
+    String job = protectASleeperInZ2();
+    // The write-off cannot become final without z3.
+    network.hold(packet ->
+        packet.from().equals("z3")
+            && packet.body() instanceof Request request
+            && request.getAdvance().getCaughtUpWithCount() > 0);
+    List.of(SINK, "z1", "z3").forEach(site -> network.cut("z2", site));
+    var writeOff = WriteOffRequest.newBuilder().setZone("z2").setForce(true).setNoWait(true);
+    new Call(
+            world,
+            world.sinks.getFirst(),
+            new Caller(SINK, Caller.Role.OPERATOR, "ada"),
+            Request.newBuilder().setWriteOff(writeOff).build())
+        .await();
+
+    within(5000, () -> !z1.view().standbyOf(job).equals("z2"));
+  }
+
+  /** Returns a job that never stores another state. Its copy is in z2, and z3 is a standby too. */
+  private String protectASleeperInZ2() {
+    String job = createJobs(z1, "eu", 1, 86_400_000).getFirst();
+    protectIn(z2);
+    until(() -> z1.view().standbyOf(job).equals("z2"));
+    z1.operator.setStandbys(0, "z2", "z3").await();
+    seconds(2);
+    return job;
+  }
+
+  @Test
+  void aJobThatComesBackIsUnprotectedUntilItIsCopiedAgain() {
+    protectIn(z3);
+    network.hold(packet -> packet.isVerdict() || copyCall(packet).hasStore());
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+
+    z2.operator.move(JOB, "z1");
+    until(() -> holds(z1));
+
+    assertThat(z1.view().standbyOf(JOB)).as("the standby of its new stay").isEmpty();
+  }
+
+  @Test
+  void aCreatorCanWaitForTheCopy() {
+    assertThat(createAndWait("first").await().getCreateJob().getUnprotected())
+        .isEqualTo("z1 names no standby");
+    protectIn(z2);
+    Network.Tap copies = network.hold(packet -> copyCall(packet).hasStore());
+    Call create = createAndWait("second");
+    seconds(10);
+    assertThat(create.isAnswered()).isFalse();
+
+    copies.deliver();
+    assertThat(create.await().getCreateJob().getStandby()).isEqualTo("z2");
+    assertThat(z2.view().copy("second")).isNotNull();
+  }
+
+  private Call createAndWait(String job) {
+    ByteString state = PayingJob.firstState(job, 1000, PayingJob.FOR_EVER, PayingJob.SMALL);
+    world.books.expectCreate(state);
+    var create = CreateJobRequest.newBuilder().setJob(job).setKind(PayingJob.KIND).setState(state);
+    return z1.operator.call(
+        Request.newBuilder().setCreateJob(create.setRequestId(job).setWaitForCopy(true)));
+  }
+
+  private void protectIn(SimulatedZone standby) {
+    z1.operator.setStandbys(0, standby.name).await();
+    until(() -> z1.view().standbyOf(JOB).equals(standby.name));
+  }
+
+  private Protection protection() {
+    return z1.operator.getZone().await().getGetZone().getProtection();
+  }
+
+  private static boolean hasCopy(SimulatedZone zone) {
+    return zone.view().copy(JOB) != null;
+  }
+
+  private static CopyCall copyCall(Packet packet) {
+    return packet.body() instanceof PeerCall call
+        ? call.getCopies()
+        : CopyCall.getDefaultInstance();
+  }
+
+  private static PeerCall storing(JobCopy.Builder copy) {
+    return PeerCall.newBuilder()
+        .setCopies(CopyCall.newBuilder().setStore(JobCopies.newBuilder().addCopies(copy)))
+        .build();
+  }
+}

@@ -1,0 +1,596 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.AdvanceRequest;
+import custody.api.Advanced;
+import custody.api.Caller;
+import custody.api.DrainPlan;
+import custody.api.GetTakeoverObstaclesRequest;
+import custody.api.GetZoneRequest;
+import custody.api.LeftJob;
+import custody.api.MoveReply;
+import custody.api.MoveReply.Outcome;
+import custody.api.OrderTakeoverRequest;
+import custody.api.PeerAnswer;
+import custody.api.Policy;
+import custody.api.RecordType;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.Shards;
+import custody.api.WriteOffRequest;
+import custody.core.Setting;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** T5 to T10, with two shards. z3 is the standby of z1 and z2. */
+class TakeoverTest extends Script {
+  TakeoverTest() {
+    super(new Shards(2));
+    world.sinks.forEach(SimulatedSink::setUpOffsiteLog);
+  }
+
+  @BeforeEach
+  void nameStandbys() {
+    z1.operator.setStandbys(0, "z3").await();
+    z2.operator.setStandbys(0, "z3").await();
+    seconds(5);
+  }
+
+  @Test
+  void aStandbyPaysOnAndTheZoneLetsGoWhenItIsBack() {
+    List<String> asleep = createJobs(z1, "eu", 600, 86_400_000);
+    seconds(10);
+    takeOver(z1);
+
+    awaitTakeoverBy(z3);
+    until(() -> asleep.stream().allMatch(z3.view()::holds));
+    assertThat(z3.view().head(JOB).getEpoch()).isEqualTo(1L << 32);
+    network.heal();
+    until(() -> z1.view().countHeld() == 0);
+    assertThat(z1.view().countDisputed()).isZero();
+    moveAndWait(z3, z1);
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void aJobIsEvictedIfTheStayRuleChangedWhileItsTakeoverWasUnjudged() {
+    Network.Tap takeovers =
+        network.hold(packet ->
+            packet.body() instanceof Request request && request.getAdvance().getHasTakeovers());
+    takeOver(z1);
+    awaitPacket(takeovers);
+    z3.operator.setPolicy(Policy.newBuilder().setStay("labels.region == 'us'")).await();
+    world.time.runFor(Setting.DRAIN_PATIENCE_MS.in(world.settings));
+    assertThat(awaitEnd(z3, "policy-1").getDrain().getLeft()).isOne();
+
+    takeovers.deliver();
+
+    until(() -> holds(z2));
+  }
+
+  @Test
+  void aMoveHearsOfTheTakeoverThoughTheJobCameBackBeforeItsAbort() {
+    Network.Tap envelopes =
+        network.hold(packet -> packet.isEnvelope() && packet.from().equals("z1"));
+    Call move = z1.operator.move(JOB, "z2");
+    until(() -> world.books.endedEpoch(JOB) == 1 && z1.view().unconfirmedRecords(JOB) == 0);
+    takeOver(z1);
+    awaitTakeoverBy(z3);
+    network.hold(packet ->
+        packet.from().equals("z1")
+            && packet.body() instanceof Request request
+            && request.hasGetHeads());
+    world.sites().forEach(site -> network.heal("z1", site.name));
+    moveAndWait(z3, z1);
+    assertPaysIn(z1);
+
+    envelopes.remove();
+
+    assertThat(move.outcome()).isEqualTo(MoveReply.Outcome.TAKEN_OVER);
+  }
+
+  @Test
+  void aPauseThatATakeoverMadeVoidIsNotDoneThoughTheJobCameBack() {
+    takeOver(z1);
+    awaitTakeoverBy(z3);
+    // z1 admits the job only if its true chain is longer than the void one.
+    z3.operator.live().setPaused(JOB, true).await();
+    z3.operator.live().setPaused(JOB, false).await();
+    Call pause = z1.operator.live().setPaused(JOB, true);
+    until(() -> z1.view().unconfirmedRecords(JOB) > 0);
+    network.heal("z1", "z3");
+    Network.Tap news = keepTheSinksNewsFromZ1();
+    world.sinks.forEach(shard -> network.heal("z1", shard.name));
+    network.hold(packet -> packet.isEnvelope() && packet.from().equals("z1"));
+    z1.operator.move(JOB, "z3");
+    until(() -> !holds(z1));
+    moveAndWait(z3, z1);
+
+    news.remove();
+
+    assertThat(pause.await().getPauseJob().getDone()).isFalse();
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void aJobIsTakenOverThoughItsReceiverAbortedItAsAnotherBranch() {
+    z3.operator.setStandbys(0, "z2").await();
+    takeOver(z1);
+    awaitTakeoverBy(z3);
+    until(() -> z3.view().standbyOf(JOB).equals("z2"));
+    // z1 still thinks that it holds the job when that is sent back.
+    Network.Tap news = keepTheSinksNewsFromZ1();
+    network.hold(Packet::isVerdict);
+    world.sites().forEach(site -> network.heal("z1", site.name));
+    z3.operator.move(JOB, "z1");
+    until(() -> count(RecordType.ABORT) == 1 && z3.view().unconfirmedRecords(JOB) == 0);
+    news.remove();
+
+    takeOver(z3);
+
+    assertPaysIn(z2);
+  }
+
+  private Network.Tap keepTheSinksNewsFromZ1() {
+    return network.hold(packet ->
+        packet.to().equals("z1")
+            && packet.body() instanceof Reply reply
+            && (reply.hasGetHeads() || reply.getAdvance().getJobsCount() > 0));
+  }
+
+  @Test
+  void noEntryOpensSoManyJobsThatItsLeaderWouldFallSilent() {
+    int jobs = createJobs(z1, "eu", 8000, 86_400_000).size();
+    seconds(10);
+    takeOver(z1);
+
+    var heldBefore = new AtomicLong();
+    until(() -> {
+      long held = z3.view().countHeld();
+      assertThat(held - heldBefore.getAndSet(held)).isLessThanOrEqualTo(3 * 512);
+      return held > jobs;
+    });
+  }
+
+  @Test
+  void aJobThatMovesInStartsBeforeTheTakenOverJobsThatStillWait() {
+    // A lone worker is sent 48 MiB of states in each round trip, so these need three.
+    List<String> big = IntStream.range(0, 104).mapToObj(i -> "big-" + i).toList();
+    for (String job : big) {
+      z1.operator.create(job, "eu", 86_400_000, PayingJob.FOR_EVER, 1 << 20).await();
+    }
+    z2.operator.create("moved", "eu").await();
+    seconds(10);
+    SimulatedWorker worker = worker(z3);
+    worker.setDelay(400);
+    takeOver(z1);
+    until(() -> big.stream().allMatch(z3.view()::holds));
+
+    z2.operator.move("moved", "z3");
+
+    until(() -> worker.epochOf("moved") > 0);
+    assertThat(big).as("some still wait").anyMatch(job -> worker.epochOf(job) == 0);
+    until(() -> big.stream().allMatch(job -> worker.epochOf(job) > 0));
+  }
+
+  @Test
+  void copiesInAnAbsentZoneAreMadeAgainSoASecondLossStrandsNothing() {
+    z2.operator.setStandbys(0, "z1", "z3").await();
+    seconds(5);
+    List<String> jobs = createJobs(z2, "eu", 20, 86_400_000);
+    seconds(10);
+    assertThat(jobs).map(z2.view()::standbyOf).containsOnly("z1", "z3");
+
+    takeOver(z1);
+    seconds(10);
+
+    assertThat(jobs).map(z2.view()::standbyOf).containsOnly("z3");
+    takeOver(z2);
+    until(() -> jobs.stream().allMatch(z3.view()::holds));
+  }
+
+  @Test
+  void aJobWhoseOnlyStandbyIsAbsentIsUnprotectedUntilThatIsBack() {
+    z3.operator.setStandbys(0, "z2").await();
+    seconds(5);
+    takeOver(z3);
+    seconds(150);
+    assertThat(z1.view().standbyOf(JOB)).isEmpty();
+
+    network.heal();
+
+    until(() -> z1.view().standbyOf(JOB).equals("z3"));
+  }
+
+  @Test
+  void aZoneThatIsHeardOrNamesNoStandbyIsNotTakenOver() {
+    assertThat(order(world.sinks.getFirst(), z1).getOrderTakeover().getWaitMs()).isPositive();
+    assertThat(order(world.sinks.getFirst(), z3).getRefusal().getMessage()).contains("no standbys");
+    seconds(10);
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void aSenderTakesBackAJobThatAnAbsentReceiverHasAdmittedUnheard() {
+    network.hold(
+        packet -> packet.from().equals("z2") && (packet.isVerdict() || packet.isAdvance()));
+    Call move = z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    takeOver(z2);
+
+    assertThat(move.outcome()).isEqualTo(Outcome.TAKEN_OVER);
+    awaitTakeoverBy(z1);
+    assertThat(lineage()).isEqualTo("z1 CREATE, z1 SEAL, z1 TAKEOVER");
+  }
+
+  @Test
+  void aDrainMovesOrNamesAJobThatItsZoneHasTakenBack() {
+    network.hold(packet -> packet.isEnvelope() && packet.to().equals("z2"));
+    z1.operator.drain(DrainPlan.newBuilder().setId("out").addTo("z2"));
+    until(() -> world.books.endedEpoch(JOB) == 1);
+    takeOver(z2);
+
+    awaitTakeoverBy(z1);
+    seconds(400);
+    assertThat(awaitEnd(z1, "out").getLeftJobsList())
+        .as("the jobs named as left")
+        .extracting(LeftJob::getJob)
+        .contains(JOB);
+  }
+
+  @Test
+  void aDrainWaitsForAJobThatItsZoneHadBegunToTakeOver() {
+    Network.Tap takeovers = takeOverUnjudged();
+    z3.operator.drain(DrainPlan.newBuilder().setId("out").addTo("z2")).await();
+    seconds(3);
+    takeovers.remove();
+
+    awaitEnd(z3, "out");
+    assertPaysIn(z2);
+  }
+
+  @Test
+  void aDrainNamesAJobWhoseTakeoverTheSinkNeverJudges() {
+    var _ = takeOverUnjudged();
+    z3.operator.drain(DrainPlan.newBuilder().setId("out").addTo("z2")).await();
+    seconds(400);
+
+    assertThat(awaitEnd(z3, "out").getLeftJobsList()).extracting(LeftJob::getJob).contains(JOB);
+  }
+
+  @Test
+  void theSinkTakesNoTakeoverFromAZoneThatIsNoStandby() {
+    var _ = takeOverUnjudged();
+    var z2Keys = new Forger("z2", z2.keys);
+    var takeover =
+        z2Keys
+            .after(z1.view().head(JOB), RecordType.TAKEOVER)
+            .setEpoch(1L << 32)
+            .setPeer("z1")
+            .setAbsence(1);
+    var advance =
+        AdvanceRequest.newBuilder()
+            .setZone("z2")
+            .setRoster(z2.foundingRoster)
+            .addBundles(z2Keys.certify(takeover));
+    SimulatedSink shard = world.sinks.get(world.shards.indexOf(JOB));
+
+    Reply reply =
+        new Call(
+                world,
+                shard,
+                new Caller("z2", Caller.Role.PEER, "1"),
+                Request.newBuilder().setAdvance(advance).build())
+            .await();
+
+    assertThat(reply.getAdvance().getJobs(0).getResult()).isEqualTo(Advanced.Result.BEHIND);
+  }
+
+  @Test
+  void aStandbyRunsNothingUntilItsTakeoverIsInTheOffsiteLog() {
+    Network.Tap takeovers = takeOverUnjudged();
+    SimulatedOffsite offsite = requireNonNull(world.sinks.get(world.shards.indexOf(JOB)).offsite);
+    offsite.fail(100);
+    takeovers.deliver();
+    seconds(10);
+    assertThat(holds(z3)).as("held before it is shipped").isFalse();
+
+    offsite.heal();
+    awaitTakeoverBy(z3);
+  }
+
+  @Test
+  void aTakeoverIsVoidOnceItsAbsenceHasEnded() {
+    Network.Tap takeovers = takeOverUnjudged();
+    world.sinks.forEach(shard -> network.heal("z1", shard.name));
+    seconds(3);
+    takeovers.deliver();
+    seconds(10);
+
+    assertPaysIn(z1);
+    network.heal();
+    moveAndWait(z1, z3);
+  }
+
+  @Test
+  void aSenderIgnoresAnAdmitUntilTheSinkHasJudgedItsTakeover() {
+    network.hold(packet -> packet.from().equals("z2") && packet.isAdvance());
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    Call move = z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    seconds(2);
+    Network.Tap takeovers =
+        network.hold(packet -> packet.from().equals("z1") && packet.isAdvance());
+    takeOver(z2);
+    awaitPacket(takeovers);
+    z1.hearAnswer("z2", (PeerAnswer) verdicts.packets().getFirst().body());
+    seconds(2);
+    takeovers.deliver();
+
+    assertThat(move.outcome()).isEqualTo(Outcome.TAKEN_OVER);
+    awaitTakeoverBy(z1);
+  }
+
+  /** By the time z1 hears that its Takeover was taken, z3 has taken the job from z1 in turn. */
+  @Test
+  void aTakeoverEndsItsSendersMoveThoughItsOwnEpochHasEnded() {
+    network.hold(packet -> packet.from().equals("z2") && packet.isAdvance());
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    Call move = z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    seconds(2);
+    takeOver(z2);
+    until(() -> requireNonNull(world.books.head(JOB)).getType() == RecordType.TAKEOVER);
+    takeOver(z1);
+    until(() -> holds(z3));
+
+    network.hold(packet ->
+        packet.to().equals("z1") && packet.body() instanceof Reply reply && reply.hasGetHeads());
+    world.sinks.forEach(shard -> network.heal("z1", shard.name));
+    seconds(15);
+    z1.hearAnswer("z2", (PeerAnswer) verdicts.packets().getFirst().body());
+
+    assertThat(move.outcome()).isEqualTo(Outcome.TAKEN_OVER);
+  }
+
+  @Test
+  void aDoneMoveKeepsItsAdmitThoughTheReceiverNeverToldTheSink() {
+    network.hold(packet -> packet.from().equals("z2") && packet.isAdvance());
+    moveAndWait(z1, z2);
+    takeOver(z2);
+
+    awaitTakeoverBy(z3);
+    assertThat(lineage()).isEqualTo("z1 CREATE, z1 SEAL, z2 ADMIT, z3 TAKEOVER");
+  }
+
+  @Test
+  void theReceiverAbortsTheSealOfAnAbsentSenderAndTheStandbyGoesOn() {
+    sealUndelivered();
+    takeOver(z1);
+
+    awaitTakeoverBy(z3);
+    assertThat(lineage()).isEqualTo("z1 CREATE, z1 SEAL, z3 TAKEOVER");
+  }
+
+  @Test
+  void aMoveBetweenTwoAbsentZonesWaitsUntilItsSenderIsDeclaredLost() {
+    sealUndelivered();
+    isolate(z2);
+    takeOver(z1);
+    takeOver(z2);
+    assertPaysNothingFor(30);
+
+    var writeOff = WriteOffRequest.newBuilder().setZone("z1").setForce(true).setNoWait(true);
+    world.sinks.forEach(shard -> call(shard, Request.newBuilder().setWriteOff(writeOff)));
+
+    awaitTakeoverBy(z3);
+  }
+
+  @Test
+  void aMoveThatTheSinkNeverHeardOfIsVoidAtBothEnds() {
+    network.hold(packet -> packet.isAdvance() && !packet.from().equals("z3"));
+    Call move = z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    isolate(z2);
+    takeOver(z1);
+    awaitTakeoverBy(z3);
+
+    network.heal();
+
+    assertThat(move.outcome()).isEqualTo(Outcome.TAKEN_OVER);
+    until(() -> !holds(z2));
+  }
+
+  @Test
+  void aStandbyObeysItsPresentPolicy() {
+    isolate(z1);
+    z3.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
+    takeOver(z1);
+
+    assertPaysNothingFor(30);
+    assertThat(obstacle(z3, JOB)).contains("forbidden by the enter rule of z3");
+    assertThat(obstacle(z2, JOB)).as("z2 is no standby").isEmpty();
+  }
+
+  @Test
+  void aStandbySaysWhyItHasNoCopy() {
+    z1.operator.setPolicy(Policy.newBuilder().setLeave("labels.region != 'ch'")).await();
+    z1.operator.create("barred", "ch").await();
+    seconds(5);
+    network.cut("z1", "z3");
+    z1.operator.create("new", "eu").await();
+    awaitPayment("new");
+    takeOver(z1);
+    awaitTakeoverBy(z3);
+
+    assertThat(obstacle(z3, "barred")).contains("z3 has no copy", "the leave rule of z1");
+    assertThat(obstacle(z3, "new")).contains("z3 has no copy", "none in another zone");
+  }
+
+  @Test
+  void aClosedStandbySaysSoBeforeAndAfterTheOrder() {
+    z3.operator.drain(DrainPlan.newBuilder().setId("out")).await();
+    seconds(5);
+    assertThat(shortfall()).isEqualTo("is closed to arrivals");
+
+    takeOver(z1);
+    seconds(5);
+    assertThat(obstacle(z3, JOB)).isEqualTo("z3 is closed to arrivals");
+  }
+
+  @Test
+  void aStandbyRunsNoVersionUntilItHasAcceptedItAndSaysSoBeforehand() {
+    z1.deployNextVersion();
+    z3.deployNextVersion();
+    seconds(1);
+    z1.operator.live().accept(PayingJob.KIND, 2).await();
+    z1.operator.live().upgrade(JOB, 2).await();
+    seconds(30);
+    assertThat(shortfall()).startsWith("lacks version 2 of " + PayingJob.KIND);
+
+    takeOver(z1);
+    until(() -> holds(z3));
+
+    assertPaysNothingFor(10);
+    assertThat(z3.operator.getJob(JOB).await().getGetJob().getProblem())
+        .contains("version 2", "custody code accept");
+    z3.replaceLeader();
+    z3.operator.live().accept(PayingJob.KIND, 2).await();
+    assertPaysIn(z3);
+  }
+
+  @Test
+  void aZoneSaysThatItsStandbyLacksAWorkerOrRoomOnlyWhileItHasJobsForIt() {
+    assertThat(shortfall()).isEmpty();
+    worker(z3).leave();
+    seconds(30);
+    assertThat(shortfall()).isEqualTo("has no worker");
+
+    z3.addWorker(1);
+    seconds(30);
+    assertThat(shortfall()).isEqualTo("has 0 MiB free on its workers, and would need 1 MiB");
+
+    moveAndWait(z1, z2);
+    assertThat(shortfall()).isEmpty();
+    z3.addWorker();
+  }
+
+  @Test
+  void aZoneThatComesBackFromAnOldDiskRunsNothingStaleAndRejoins() {
+    SimulatedSite.Backup backup = z1.backUp();
+    z1.operator.create("later", "eu").await();
+    seconds(5);
+    takeOver(z1);
+    awaitTakeoverBy(z3);
+
+    z1.restore(backup);
+    network.heal();
+
+    until(() -> !holds(z1) && worker(z1).epochOf(JOB) == 0);
+    assertThat(z1.view().countDisputed()).isZero();
+    awaitPayment("later");
+
+    z1.operator.recover();
+    until(() -> !z1.view().recovery().getSearching());
+    moveAndWait(z3, z1);
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void silenceCausesATakeoverOnlyWithConsentAndAfterThreeMinutes() {
+    isolate(z1);
+    seconds(200);
+    network.heal();
+    z1.operator.setStandbys(180_000, "z3").await();
+    seconds(5);
+    isolate(z1);
+    seconds(175);
+    assertThat(count(RecordType.TAKEOVER)).isZero();
+
+    awaitTakeoverBy(z3);
+  }
+
+  @Test
+  void aSinkThatWasItselfCutOffCountsNoSilence() {
+    z1.operator.setStandbys(180_000, "z3").await();
+    seconds(5);
+    List.of(z1, z2, z3).forEach(this::isolate);
+    seconds(200);
+    network.heal();
+    isolate(z1);
+    seconds(60);
+
+    assertThat(count(RecordType.TAKEOVER)).as("Takeovers written").isZero();
+  }
+
+  /** The tap holds z3's Takeover of z1's job back from the sink. */
+  private Network.Tap takeOverUnjudged() {
+    Network.Tap takeovers =
+        network.hold(packet -> packet.from().equals("z3") && packet.isAdvance());
+    takeOver(z1);
+    awaitPacket(takeovers);
+    return takeovers;
+  }
+
+  private String obstacle(SimulatedZone zone, String job) {
+    SimulatedSink shard = world.sinks.get(world.shards.indexOf(job));
+    var ask =
+        GetTakeoverObstaclesRequest.newBuilder()
+            .addHeads(requireNonNull(shard.ledger().job(job)).getHead());
+    return zone.operator
+        .call(Request.newBuilder().setGetTakeoverObstacles(ask))
+        .await()
+        .getGetTakeoverObstacles()
+        .getReasons(0);
+  }
+
+  /** What z1 says that its standby lacks. */
+  private String shortfall() {
+    Reply reply =
+        z1.operator
+            .call(Request.newBuilder().setGetZone(GetZoneRequest.getDefaultInstance()))
+            .await();
+    return reply.getGetZone().getProtection().getStandbys(0).getShortfall();
+  }
+
+  private void sealUndelivered() {
+    network.hold(Packet::isEnvelope);
+    z1.operator.move(JOB, "z2");
+    until(() -> world.books.endedEpoch(JOB) == 1);
+  }
+
+  private void awaitTakeoverBy(SimulatedZone zone) {
+    until(() -> requireNonNull(world.books.head(JOB)).getType() == RecordType.TAKEOVER);
+    assertPaysIn(zone);
+  }
+
+  private void isolate(SimulatedZone zone) {
+    world.sites().stream()
+        .filter(site -> !site.equals(zone))
+        .forEach(site -> network.cut(zone.name, site.name));
+  }
+
+  private void takeOver(SimulatedZone zone) {
+    isolate(zone);
+    seconds(4);
+    world.sinks.forEach(
+        shard -> assertThat(order(shard, zone).getOrderTakeover().hasAbsence()).isTrue());
+  }
+
+  private Reply order(SimulatedSink shard, SimulatedZone zone) {
+    return call(
+        shard,
+        Request.newBuilder()
+            .setOrderTakeover(OrderTakeoverRequest.newBuilder().setZone(zone.name)));
+  }
+
+  private Reply call(SimulatedSink shard, Request.Builder request) {
+    return new Call(world, shard, new Caller(SINK, Caller.Role.OPERATOR, "ada"), request.build())
+        .await();
+  }
+}

@@ -1,0 +1,59 @@
+package custody.lineage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import custody.api.EncryptedInstruction;
+import java.security.GeneralSecurityException;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * Hides a job's instructions from the sink. The key is derived from the job's salt, so it is
+ * wherever the state is, and is erased with it.
+ */
+public final class InboxKey {
+  public static final int NONCE_BYTES = 12;
+  public static final int KEY_HASH_BYTES = 16;
+
+  private static final int TAG_BYTES = 16;
+
+  /** How much longer a ciphertext is than its body. */
+  public static final int OVERHEAD_BYTES = NONCE_BYTES + TAG_BYTES;
+
+  private final HashFunction hmac;
+  private final SecretKeySpec key;
+
+  public InboxKey(ByteString salt) {
+    hmac = Hashing.hmacSha256(salt.toByteArray());
+    key = new SecretKeySpec(hmac.hashString("custody-inbox", UTF_8).asBytes(), "AES");
+  }
+
+  /** The nonce must be random. */
+  public EncryptedInstruction encrypt(String name, ByteString body, ByteString nonce) {
+    byte[] hash = hmac.hashString("custody-key " + name, UTF_8).asBytes();
+    return EncryptedInstruction.newBuilder()
+        .setKeyHash(ByteString.copyFrom(hash, 0, KEY_HASH_BYTES))
+        .setCiphertext(nonce.concat(crypt(Cipher.ENCRYPT_MODE, nonce, body)))
+        .build();
+  }
+
+  /** Throws {@link IllegalArgumentException} if this key did not encrypt it. */
+  public ByteString decrypt(EncryptedInstruction instruction) {
+    ByteString text = instruction.getCiphertext();
+    return crypt(Cipher.DECRYPT_MODE, text.substring(0, NONCE_BYTES), text.substring(NONCE_BYTES));
+  }
+
+  private ByteString crypt(int mode, ByteString nonce, ByteString input) {
+    try {
+      Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+      cipher.init(mode, key, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce.toByteArray()));
+      return ByteString.copyFrom(cipher.doFinal(input.toByteArray()));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalArgumentException("an instruction does not match its job's key", e);
+    }
+  }
+}

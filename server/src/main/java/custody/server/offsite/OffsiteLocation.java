@@ -1,0 +1,109 @@
+package custody.server.offsite;
+
+import com.google.protobuf.ByteString;
+import custody.core.offsite.LogFiles;
+import custody.core.offsite.Offsite;
+import custody.core.offsite.Storage;
+import custody.replication.disk.Durable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What the setting {@code offsite} or {@code archive} names: a directory or a bucket. */
+public final class OffsiteLocation {
+  /** A leader has two calls open at most, but one that hangs keeps its thread. */
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("offsite").daemon().factory());
+
+  private static final int ID_BYTES = 16;
+
+  private final String name;
+  private final @Nullable Path directory;
+  private final Function<String, Storage> folders;
+
+  private OffsiteLocation(
+      String name, @Nullable Path directory, Function<String, Storage> folders) {
+    this.name = name;
+    this.directory = directory;
+    this.folders = folders;
+  }
+
+  public static OffsiteLocation of(Path directory) {
+    return new OffsiteLocation(
+        directory.toString(), directory, folder -> new DirectoryStorage(directory.resolve(folder)));
+  }
+
+  /** Throws {@link IllegalArgumentException} for a bucket's address that is not valid. */
+  public static OffsiteLocation parse(String text) {
+    if (!isBucket(text)) {
+      return of(Path.of(text).toAbsolutePath().normalize());
+    }
+    var bucket = new Bucket(text);
+    return new OffsiteLocation(text, null, bucket::folder);
+  }
+
+  public static boolean isBucket(String text) {
+    return text.startsWith("s3:");
+  }
+
+  /** Null for a bucket. */
+  public @Nullable Path directory() {
+    return directory;
+  }
+
+  public Storage storage(String shard) {
+    return folder(shard + "/log");
+  }
+
+  public Storage folder(String name) {
+    return folders.apply(name);
+  }
+
+  /** Makes an empty log, which the shard then begins. Returns false if there is a log already. */
+  public boolean initialize(String shard) throws IOException {
+    if (directory != null && !Files.isDirectory(directory)) {
+      throw new IOException(directory + " is not a directory");
+    } else if (directory != null) {
+      Durable.createDirectory(directory.resolve(shard, "log"));
+    }
+    var id = new byte[ID_BYTES];
+    new SecureRandom().nextBytes(id);
+    requireCreatesOnce(storage(shard));
+    return new LogFiles(storage(shard)).initialize(shard, ByteString.copyFrom(id));
+  }
+
+  /** Some servers that speak S3 ignore the condition of a write. */
+  private static void requireCreatesOnce(Storage storage) throws IOException {
+    String name = "trial";
+    ByteString contents = ByteString.copyFromUtf8(name);
+    var _ = storage.create(name, contents);
+    boolean wasReplaced = storage.create(name, contents);
+    storage.delete(name);
+    if (wasReplaced) {
+      throw new IOException(
+          "it ignores If-None-Match, so two copies of the sink could both write the log");
+    }
+  }
+
+  /** For one term, whose loop this is. */
+  public Offsite forTerm(String shard, Executor loop, long backupEveryMs) {
+    return new Offsite(
+        storage(shard),
+        work -> {
+          var done = CompletableFuture.supplyAsync(work, THREADS);
+          var _ = done.whenComplete((_, _) -> loop.execute(() -> done.join().run()));
+        },
+        backupEveryMs);
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}
