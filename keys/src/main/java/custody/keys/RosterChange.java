@@ -79,7 +79,6 @@ public record RosterChange(SiteChange change, boolean acceptsRisk) {
   private List<Replica> askSigners(Site zone) {
     RunningSites sites = change.sites();
     return sites.poll(
-<<<<<<< HEAD
         () -> sites.askReplicas(zone), all -> all.stream().noneMatch(RosterChange::awaitsToken));
   }
 
@@ -89,13 +88,6 @@ public record RosterChange(SiteChange change, boolean acceptsRisk) {
   }
 
   /** A replica may still have one. Revoked ones are left out, to be refused outright. */
-=======
-        () -> sites.askReplicas(zone),
-        all -> all.stream().map(Replica::info).noneMatch(it -> it != null && it.getAwaitsToken()));
-  }
-
-  /** Their files stay on the replicas' disks. Revoked ones are left out, to be refused outright. */
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private static List<String> retiredKeys(Site zone, List<Roster> history, Roster inForce) {
     return history.stream()
         .flatMap(roster -> roster.keys().stream())

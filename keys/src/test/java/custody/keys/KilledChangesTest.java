@@ -169,7 +169,6 @@ class KilledChangesTest {
   }
 
   @Test
-<<<<<<< HEAD
   void aRemovalThatIsRefusedForAnAbsentNewcomerSignsNothing() {
     var sites = new FakeSites(home.resolve("z01"), 0);
     SiteKeys.addReplicas(sites.zone, List.of("d:1"));
@@ -185,8 +184,6 @@ class KilledChangesTest {
   }
 
   @Test
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   void aRotationWaitsForASlowToken() {
     var sites = new FakeSites(home.resolve("z01"), 0);
     String added = SigningKeys.add(sites.zone.resolve("replica-1"));
@@ -211,7 +208,6 @@ class KilledChangesTest {
   }
 
   @Test
-<<<<<<< HEAD
   void applyingSaysWhichReplicaCouldNotSign() {
     var sites = new FakeSites(home.resolve("z01"), 0);
     sites.silentAnswers = Integer.MAX_VALUE;
@@ -232,8 +228,6 @@ class KilledChangesTest {
   }
 
   @Test
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   void oneKeyForTwoReplicasIsRefusedWithItsCause() {
     var sites = new FakeSites(home.resolve("z01"), 0);
     giveReplica2TheKeyOfReplica1(sites);
@@ -491,10 +485,7 @@ class KilledChangesTest {
     /** For how many more answers the token of replica 1 is silent. */
     int silentAnswers;
 
-<<<<<<< HEAD
     boolean refusesRosters;
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     boolean killed;
     private int pointsLeft;
 
@@ -596,10 +587,6 @@ class KilledChangesTest {
     private Replica answer(int number) {
       if (dead.contains(number)) {
         return new Replica(number, null, "is down");
-      }
-      if (number == 1 && silentAnswers-- > 0) {
-        var silent = said.toBuilder().setSigningProblem("no answer").setAwaitsToken(true);
-        return new Replica(number, silent.build(), "");
       }
       List<String> keys = SigningKeys.list(new SiteDirectory(zone).replica(number));
       if (number == 1 && silentAnswers-- > 0) {
