@@ -112,26 +112,18 @@ class DrillIT {
   }
 
   /**
-<<<<<<< HEAD
    * Each fault lasts until its move is answered or its leader is replaced, and the drill reports
    * one that waits in vain. On a busy machine the slowed leader falls silent, so an ordinary
    * election is right too. ReplicaTest has a stall that only a handover can end.
-=======
-   * Each cut lasts until its move is answered, and the slow leader stays slow until another replica
-   * leads. The drill fails if a fault waits in vain.
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
    */
   @Test
   void movesDoNotWaitForAnIllLeaderToRecover() {
     assertThat(drill("lasting-illness").moves().done()).isEqualTo(2);
-<<<<<<< HEAD
-=======
   }
 
   @Test
   void instructionsFollowAJobThroughAMoveAndATakeover() {
     assertThat(drill("instructions-follow").instructions()).extracting("paid").isEqualTo(28L);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Here too, the faults last until the moves that they must not hold up are answered. */

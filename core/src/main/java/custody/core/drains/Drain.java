@@ -6,18 +6,16 @@ import custody.api.DrainProgress.Limit;
 import custody.api.Head;
 import custody.api.LeftJob;
 import custody.api.MoveReply;
+import custody.core.Feature;
 import custody.core.Setting;
+import custody.core.log.Command;
+import custody.core.log.LeaveBehind;
 import custody.core.moves.Cause;
 import custody.core.moves.Move;
 import custody.core.moves.Moves;
 import custody.core.moves.Outcomes;
 import custody.core.moves.Traffic;
 import custody.core.peers.Outbox;
-<<<<<<< HEAD
-import custody.core.peers.PeerRoom;
-import custody.core.queries.Previews;
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.core.rows.DrainRow;
 import custody.core.rows.JobRow;
 import custody.core.term.JobView;
@@ -60,23 +58,11 @@ final class Drain implements Move.Listener {
     FINISHED
   }
 
-<<<<<<< HEAD
-  /**
-   * A destination's Abort. It holds while that zone's advert is the one that the job was sent by.
-   *
-   * @param isBrief whether it blames workers that may only have been slow, or have met a bad job
-   */
-  private record Abort(String reason, long advertVersion, long atMs, boolean isBrief) {}
-
-  private static final int BRIEF_ABORT_MS = 5000;
-
   private static final int IDLE_STEP_MS = 5000;
 
   /** However long it had been idle, a new leader gets this long to hear from the other zones. */
   private static final int LEAST_TRY_MS = 10_000;
 
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private final Term term;
   private final Moves moves;
   private final DrainDestinations destinations;
@@ -95,15 +81,6 @@ final class Drain implements Move.Listener {
   private final Deque<Runnable> awaitingNames = new ArrayDeque<>();
   private Stage stage = Stage.MOVING;
   private int underWay;
-<<<<<<< HEAD
-
-  /** The next trial's place among the jobs that could be it, and how many this pass has met. */
-  private int placeOfTrial;
-
-  private int candidates;
-  private int pagesInFlight;
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private double slotMs;
   private long retriedMs;
   private long progressMs;
@@ -208,8 +185,8 @@ final class Drain implements Move.Listener {
         : destinations.answering().flatMap(to -> Stream.ofNullable(to.drainLimit())).toList();
   }
 
-  DrainInfo withProgress() {
-    return meter.describe(info(), term.nowMs());
+  DrainInfo withProgress(DrainInfo described) {
+    return meter.describe(described, term.nowMs());
   }
 
   void flush() {
@@ -272,8 +249,7 @@ final class Drain implements Move.Listener {
     destinations.addNew();
     if (nowMs - retriedMs >= RETRY_MS && todo.isEmpty()) {
       retriedMs = nowMs;
-      placeOfTrial = candidates == 0 ? placeOfTrial : placeOfTrial % candidates;
-      candidates = 0;
+      destinations.beginPass();
       todo.addAll(later);
       later.clear();
       addJudgedTakeovers();
@@ -302,7 +278,7 @@ final class Drain implements Move.Listener {
   /** So that an election does not renew its patience. */
   private void logIdleness(long nowMs) {
     int idleMs = Math.toIntExact((nowMs - progressMs) / IDLE_STEP_MS * IDLE_STEP_MS);
-    if (idleMs != loggedIdleMs && term.state().format().has(6)) {
+    if (idleMs != loggedIdleMs && term.state().format().has(Feature.DRAIN_IDLENESS)) {
       loggedIdleMs = idleMs;
       var idle = LeaveBehind.newBuilder().setDrain(id).setIdleMs(idleMs);
       term.proposals().submit(Command.newBuilder().setLeaveBehind(idle));
@@ -382,26 +358,16 @@ final class Drain implements Move.Listener {
   }
 
   private boolean dispatch(Job job, double gapMs) {
-<<<<<<< HEAD
-    var move = new Move(job, id, (long) slotMs, Long.MAX_VALUE, this);
-    boolean isSent =
-        spread.offer(move, todo.size(), to -> mayGo(job, to) && !isSuspect(job, to.route()));
-    if (isSent || offerOnTrial(move)) {
-      underWay++;
-      // Waiting for a slot renews the drain's patience, so a try that may go on failing takes none.
-      boolean isRepeat =
-          aborts.getOrDefault(job.id(), Map.of()).values().stream().anyMatch(Abort::isBrief);
-      slotMs += isSent && !isRepeat ? gapMs : 0;
-=======
     boolean hasHadSlot = dueSoon.wasPutOff(job);
     var move = new Move(job, id, hasHadSlot ? term.nowMs() : (long) slotMs, Long.MAX_VALUE, this);
     if (dueSoon.mayBePutOff(job)) {
       move.allowDecline();
     }
-    if (destinations.offer(move, todo.size())) {
+    boolean isSent = destinations.offer(move, todo.size());
+    if (isSent || destinations.offerOnTrial(move, todo.size(), later.size())) {
       underWay++;
-      slotMs += hasHadSlot ? 0 : gapMs;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+      // Waiting for a slot renews the drain's patience, so a try that may go on failing takes none.
+      slotMs += isSent && !hasHadSlot && !destinations.wasBrieflyAborted(job) ? gapMs : 0;
       return true;
     }
     if (destinations.isOnlyFull(job)) {
@@ -419,73 +385,6 @@ final class Drain implements Move.Listener {
     return true;
   }
 
-<<<<<<< HEAD
-  /**
-   * If this job runs where its kind has failed, the suspicion ends and the rest follow. Bad jobs
-   * are often neighbours, so each next one is taken from anywhere in the line.
-   */
-  private boolean offerOnTrial(Move move) {
-    Job job = move.job();
-    for (Loading to : spread.all()) {
-      PeerRoom room = to.route().neighbour().room();
-      if (isSuspect(job, to.route())
-          && room.wantsTest(job.kind())
-          && !isOnlyFull(job)
-          && candidates++ >= placeOfTrial
-          && spread.offer(move, todo.size(), it -> it.equals(to) && mayGo(job, it))) {
-        room.onTestSent(job.kind());
-        int random = term.host().randomBytes(Integer.BYTES).asReadOnlyByteBuffer().getInt();
-        placeOfTrial = Math.floorMod(random, todo.size() + later.size());
-        candidates = 0;
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private boolean isSuspect(Job job, Route to) {
-    return zones.suspicion(job, to.zone(), 0) != null;
-  }
-
-  /** Whether it waits only for room, as the first job of most turns does. */
-  private boolean isOnlyFull(Job job) {
-    for (Loading to : spread.all()) {
-      if (!isSilent(to.route()) && mayGo(job, to) && !isSuspect(job, to.route())) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private boolean mayGo(Job job, Loading to) {
-    Abort abort = aborted(job, to.route().zone());
-    return to.mayTake(job)
-        && (abort == null || (abort.isBrief() && term.nowMs() - abort.atMs() >= BRIEF_ABORT_MS));
-  }
-
-  private Stream<Route> routes() {
-    return spread.all().stream().map(Loading::route);
-  }
-
-  private static boolean isSilent(Route route) {
-    return route.neighbour().isSilent();
-  }
-
-  private @Nullable String objection(Job job, String to) {
-    String objection = zones.objectionToDrain(job.head(), to);
-    Abort abort = aborted(job, to);
-    return objection != null || abort == null || abort.isBrief() ? objection : abort.reason();
-  }
-
-  private @Nullable Abort aborted(Job job, String to) {
-    Abort abort = aborts.getOrDefault(job.id(), Map.of()).get(to);
-    return abort != null && abort.advertVersion() == moves.route(to).neighbour().advertVersion()
-        ? abort
-        : null;
-  }
-
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   @Override
   public void onDone(Move move) {
     underWay--;
@@ -509,21 +408,7 @@ final class Drain implements Move.Listener {
     } else if (outcome.getOutcome() != MoveReply.Outcome.RETURNED) {
       left.add(move.job().id(), outcome.getDetail());
     } else {
-<<<<<<< HEAD
-      if (!outcome.getDetail().equals(Routing.reclaimedMessage(term.state().name()))) {
-        boolean isBrief =
-            outcome
-                .getDetail()
-                .equals(WorkerPool.unsoundMessage(move.run().to(), move.job().kind()));
-        aborts
-            .computeIfAbsent(move.job().id(), _ -> new HashMap<>())
-            .put(
-                move.run().to(),
-                new Abort(outcome.getDetail(), move.run().advertVersion(), term.nowMs(), isBrief));
-      }
-=======
       destinations.onReturned(move, outcome.getDetail());
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       later.add(move.job());
     }
   }
@@ -578,24 +463,7 @@ final class Drain implements Move.Listener {
     } else if (moves.isLeaving(job)) {
       return "another move of it is waiting; abort that, or see its transfer";
     }
-<<<<<<< HEAD
-    return routes()
-        .filter(to -> !isSilent(to) && objection(job, to.zone()) == null)
-        .flatMap(to -> Stream.ofNullable(whyNotYet(job, to.zone())))
-        .findFirst()
-        .orElse("no destination that may admit it is answering");
-=======
     return destinations.whyNoneTakes(job);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
-  }
-
-  private @Nullable String whyNotYet(Job job, String to) {
-    String objection = zones.objection(job.head(), to, term.state().policy(), 0);
-    if (objection != null) {
-      return objection;
-    }
-    Abort abort = aborted(job, to);
-    return abort != null ? abort.reason() : zones.suspicion(job, to, 0);
   }
 
   /** Whether something else has moved or retired the job since it was noted. */

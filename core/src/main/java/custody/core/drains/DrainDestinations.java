@@ -9,6 +9,7 @@ import custody.core.moves.Loading;
 import custody.core.moves.Move;
 import custody.core.moves.Moves;
 import custody.core.moves.Route;
+import custody.core.peers.PeerRoom;
 import custody.core.queries.Previews;
 import custody.core.term.Term;
 import custody.core.workers.WorkerPool;
@@ -23,8 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class DrainDestinations {
   /**
    * A destination's Abort. It holds while that zone's advert is the one that the job was sent by.
+   *
+   * @param isBrief whether it blames workers that may only have been slow, or have met a bad job
    */
-  private record Abort(String reason, long advertVersion) {}
+  private record Abort(String reason, long advertVersion, long atMs, boolean isBrief) {}
+
+  private static final int BRIEF_ABORT_MS = 5000;
 
   private final Term term;
   private final Moves moves;
@@ -38,6 +43,11 @@ final class DrainDestinations {
 
   private int sitesRevision = -1;
   private int refreshing;
+
+  /** The next trial's place among the jobs that could be it, and how many this pass has met. */
+  private int placeOfTrial;
+
+  private int candidates;
 
   DrainDestinations(Term term, Moves moves, Cause cause) {
     this.term = term;
@@ -72,7 +82,42 @@ final class DrainDestinations {
       move.useCopy();
     }
     return spread.offer(
-        move, jobsLeft, to -> standby == null ? mayGo(job, to) : to.equals(standby));
+        move, jobsLeft, to -> standby == null ? isFit(job, to) : to.equals(standby));
+  }
+
+  /**
+   * Offers a move that {@link #offer} has turned down to a zone where its kind has failed. If it
+   * runs there, the suspicion ends and the rest follow. Bad jobs are often neighbours, so each next
+   * one is taken from anywhere in the line.
+   */
+  boolean offerOnTrial(Move move, int jobsLeft, int jobsPutOff) {
+    Job job = move.job();
+    for (Loading to : spread.all()) {
+      PeerRoom room = to.route().neighbour().room();
+      if (isSuspect(job, to)
+          && room.wantsTest(job.kind())
+          && !isOnlyFull(job)
+          && candidates++ >= placeOfTrial
+          && spread.offer(move, jobsLeft, it -> it.equals(to) && mayGo(job, it))) {
+        room.onTestSent(job.kind());
+        int random = term.host().randomBytes(Integer.BYTES).asReadOnlyByteBuffer().getInt();
+        placeOfTrial = Math.floorMod(random, jobsLeft + jobsPutOff);
+        candidates = 0;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Call it when the drain begins to go through the jobs that it has put off. */
+  void beginPass() {
+    placeOfTrial = candidates == 0 ? placeOfTrial : placeOfTrial % candidates;
+    candidates = 0;
+  }
+
+  boolean wasBrieflyAborted(Job job) {
+    Map<String, Abort> byZone = aborts.get(job.id());
+    return byZone != null && byZone.values().stream().anyMatch(Abort::isBrief);
   }
 
   void dispatch() {
@@ -94,16 +139,27 @@ final class DrainDestinations {
   String whyNoneTakes(Job job) {
     return answering()
         .filter(to -> objection(job, to.zone()) == null)
-        .flatMap(to -> Stream.ofNullable(zones.whyNotYetInDrain(job.head(), to.zone())))
+        .flatMap(to -> Stream.ofNullable(whyNotYet(job, to.zone())))
         .findFirst()
         .orElse("no destination that may admit it is answering");
   }
 
+  private @Nullable String whyNotYet(Job job, String to) {
+    String objection = zones.objection(job.head(), to, term.state().policy(), 0);
+    if (objection != null) {
+      return objection;
+    }
+    Abort abort = aborted(job, to);
+    return abort != null ? abort.reason() : zones.suspicion(job, to, 0);
+  }
+
   void onReturned(Move move, String reason) {
     if (!reason.equals(Routing.reclaimedMessage(term.state().name()))) {
+      String to = move.run().to();
+      boolean isBrief = reason.equals(WorkerPool.unsoundMessage(to, move.job().kind()));
       aborts
           .computeIfAbsent(move.job().id(), _ -> new HashMap<>())
-          .put(move.run().to(), new Abort(reason, move.run().advertVersion()));
+          .put(to, new Abort(reason, move.run().advertVersion(), term.nowMs(), isBrief));
     }
   }
 
@@ -133,7 +189,7 @@ final class DrainDestinations {
   private @Nullable Loading standbyToTake(Job job) {
     if (toStandbys) {
       for (Loading to : spread.all()) {
-        if (to.route().zone().equals(job.standby()) && !isSilent(to.route()) && mayGo(job, to)) {
+        if (to.route().zone().equals(job.standby()) && !isSilent(to.route()) && isFit(job, to)) {
           return to;
         }
       }
@@ -144,15 +200,25 @@ final class DrainDestinations {
   /** Whether the job waits only for room, as the first job of most turns does. */
   boolean isOnlyFull(Job job) {
     for (Loading to : spread.all()) {
-      if (!isSilent(to.route()) && mayGo(job, to)) {
+      if (!isSilent(to.route()) && isFit(job, to)) {
         return true;
       }
     }
     return false;
   }
 
+  private boolean isFit(Job job, Loading to) {
+    return mayGo(job, to) && !isSuspect(job, to);
+  }
+
   private boolean mayGo(Job job, Loading to) {
-    return to.mayTake(job) && aborted(job, to.route().zone()) == null;
+    Abort abort = aborted(job, to.route().zone());
+    return to.mayTake(job)
+        && (abort == null || (abort.isBrief() && term.nowMs() - abort.atMs() >= BRIEF_ABORT_MS));
+  }
+
+  private boolean isSuspect(Job job, Loading to) {
+    return zones.suspicion(job, to.route().zone(), 0) != null;
   }
 
   private Stream<Route> routes() {
@@ -165,13 +231,14 @@ final class DrainDestinations {
 
   private @Nullable String objection(Job job, String to) {
     String objection = zones.objectionToDrain(job.head(), to);
-    return objection != null ? objection : aborted(job, to);
+    Abort abort = aborted(job, to);
+    return objection != null || abort == null || abort.isBrief() ? objection : abort.reason();
   }
 
-  private @Nullable String aborted(Job job, String to) {
+  private @Nullable Abort aborted(Job job, String to) {
     Abort abort = aborts.getOrDefault(job.id(), Map.of()).get(to);
     return abort != null && abort.advertVersion() == moves.route(to).neighbour().advertVersion()
-        ? abort.reason()
+        ? abort
         : null;
   }
 }

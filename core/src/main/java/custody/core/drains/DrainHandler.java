@@ -50,12 +50,8 @@ public final class DrainHandler {
   /** These stand still, since one that finished behind its pause in the log would undo that. */
   private final Multiset<String> updating = HashMultiset.create();
 
-<<<<<<< HEAD:core/src/main/java/custody/core/drains/DrainDesk.java
-  public DrainDesk(
+  public DrainHandler(
       Term term, Moves moves, Queries queries, Evictor evictor, Predicate<Job> hasEndedDispute) {
-=======
-  public DrainHandler(Term term, Moves moves, Queries queries, Predicate<Job> hasEndedDispute) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/drains/DrainHandler.java
     this.term = term;
     this.rota = new Rota(term.host());
     this.moves = moves;
@@ -262,10 +258,10 @@ public final class DrainHandler {
     term.barriers().after(answer, () -> feed.watch(caller, id, request.getCursor(), answer));
   }
 
-  /** Adds what this leader has measured of a running drain. */
-  public DrainInfo withProgress(DrainInfo logged) {
-    Drain drain = active.get(logged.getPlan().getId());
-    return drain == null ? logged : drain.withProgress();
+  /** Adds what this leader has measured of a running drain, and changes nothing else. */
+  public DrainInfo withProgress(DrainInfo described) {
+    Drain drain = active.get(described.getPlan().getId());
+    return drain == null ? described : drain.withProgress(described);
   }
 
   public void tick() {

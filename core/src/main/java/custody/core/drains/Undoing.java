@@ -9,6 +9,7 @@ import custody.api.UndoDrainRequest;
 import custody.api.UpdateDrainRequest;
 import custody.core.Access;
 import custody.core.Answer;
+import custody.core.Feature;
 import custody.core.Inputs;
 import custody.core.Refused;
 import custody.core.queries.Queries;
@@ -27,7 +28,7 @@ public record Undoing(Term term, Queries queries, DrainHandler drains) {
   }
 
   private void decide(Caller caller, UndoDrainRequest request, Answer answer) {
-    if (!term.state().format().has(5)) {
+    if (!term.state().format().has(Feature.DRAIN_UNDO)) {
       throw Refused.notNow(
           "%1$s cannot undo a drain until it is finalized; run `custody finalize %1$s`"
               .formatted(term.state().name()));

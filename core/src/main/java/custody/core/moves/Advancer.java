@@ -11,6 +11,7 @@ import custody.api.Limits;
 import custody.api.Request;
 import custody.api.Shards;
 import custody.api.TakenHeads;
+import custody.core.Feature;
 import custody.core.log.Command;
 import custody.core.log.TakenLeaves;
 import custody.core.log.TakenOverJobs;
@@ -79,14 +80,6 @@ public final class Advancer {
   }
 
   /**
-<<<<<<< HEAD
-   * A job whose records all lie below this size of the tree. Its first try leaves out the peers'
-   * rosters, which the sink nearly always has.
-   */
-  private record Due(Job job, long size, boolean isFirstTry, boolean omitsSeal) {
-    Due(Job job, long size) {
-      this(job, size, /* isFirstTry= */ false, /* omitsSeal= */ false);
-=======
    * What a job's try carries. Only a repeat has the other zones' rosters, which are seldom needed.
    */
   private enum Try {
@@ -99,7 +92,6 @@ public final class Advancer {
   private record Due(Job job, long size, Try attempt) {
     Due(Job job, long size) {
       this(job, size, Try.REPEAT);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
   }
 
@@ -155,12 +147,6 @@ public final class Advancer {
     List<Unconfirmed> records = job.unconfirmed();
     if (!records.isEmpty()) {
       boolean isBacklog = records.getLast().index() >= firstOfBacklog;
-<<<<<<< HEAD
-      (isBacklog ? backlog : outbox)
-          .add(
-              new Due(
-                  job, term.state().archive().tree().size(), /* isFirstTry= */ true, isBacklog));
-=======
       long size = term.state().archive().tree().size();
       if (isBacklog) {
         backlog.add(new Due(job, size, Try.FIRST_OF_BACKLOG));
@@ -168,7 +154,6 @@ public final class Advancer {
         lingering.add(new Due(job, size, Try.FIRST));
         lingerUntilMs = Math.min(lingerUntilMs, term.nowMs() + (mayLinger(job) ? LINGER_MS : 0));
       }
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
   }
 
@@ -246,12 +231,7 @@ public final class Advancer {
         sink.emptyAdvance()
             .setByLeaf(sink.isReachable())
             .addAllBundles(batch.places.prove(term.state().archive(), certificate));
-<<<<<<< HEAD
     if (batch.bringsRosters) {
-=======
-    if (batch.hasRepeats) {
-      // Z5: a record's writer may be unable to certify it under the roster that the sink goes by.
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       advance.addAllOtherRosters(peersRostersOf(advance.getBundlesList()));
     }
     Request request = Request.newBuilder().setAdvance(advance).build();
@@ -279,11 +259,7 @@ public final class Advancer {
     final Places places = new Places();
 
     boolean lacksSeals;
-<<<<<<< HEAD
     boolean bringsRosters;
-=======
-    boolean hasRepeats;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
     Batch(Certificate certificate) {
       this.certificate = certificate;
@@ -301,13 +277,8 @@ public final class Advancer {
     void add(Due due) {
       int before = places.count();
       List<Unconfirmed> records = firstBranch(due.job());
-<<<<<<< HEAD
-      bringsRosters |= !due.isFirstTry();
-      if (due.omitsSeal() && areSealAndVerdict(records)) {
-=======
-      hasRepeats |= due.attempt() == Try.REPEAT;
+      bringsRosters |= due.attempt() == Try.REPEAT;
       if (due.attempt() == Try.FIRST_OF_BACKLOG && areSealAndVerdict(records)) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         records = records.subList(1, 2);
         lacksSeals = true;
       }
@@ -323,11 +294,7 @@ public final class Advancer {
         }
       }
       if (places.count() > before) {
-<<<<<<< HEAD
-        jobs.add(due.isFirstTry() ? new Due(due.job(), due.size()) : due);
-=======
         jobs.add(new Due(due.job(), due.size()));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       } else {
         asking.remove(due.job());
       }
@@ -339,12 +306,6 @@ public final class Advancer {
         said.reply().getAdvance().getJobsList().forEach(Advancer.this::reportIfBehind);
       }
       take(said, !lacksSeals);
-      if (hasRepeats && !lacksSeals && !said.relayed()) {
-        said.reply().getAdvance().getJobsList().stream()
-            .filter(Advanced::getAwaitsLostZone)
-            .flatMap(heard -> Stream.ofNullable(term.state().jobs().findActive(heard.getJob())))
-            .forEach(listener::onAwaitsLostZone);
-      }
       boolean done = true;
       for (Due due : jobs) {
         asking.remove(due.job());
@@ -380,8 +341,6 @@ public final class Advancer {
       if (job == null) {
         continue;
       }
-<<<<<<< HEAD
-=======
       long takeover = takeoverAfter(heard, job);
       if (takeover != 0) {
         if (!said.relayed()) {
@@ -389,7 +348,6 @@ public final class Advancer {
         }
         continue;
       }
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       Advanced answer = ofOwnBranch(said.relayed() ? asHearsay(heard, job) : heard, job);
       if (answer.getResult() != Advanced.Result.STRANDED && !isDue(answer.getHash(), job)) {
         if (answer.getResult() == Advanced.Result.TAKEN) {
@@ -430,7 +388,7 @@ public final class Advancer {
     boolean isVoid =
         isFinal(answer)
             && index >= 0
-            && term.state().format().has(5)
+            && term.state().format().has(Feature.TAKEOVERS)
             && term.state().archive().record(job.unconfirmed().get(index).place()).getEpoch()
                 < epoch;
     return isVoid ? epoch : 0;

@@ -1,11 +1,8 @@
 package custody.core.moves;
 
-<<<<<<< HEAD
-import com.google.protobuf.ByteString;
-=======
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+import com.google.protobuf.ByteString;
 import custody.api.Bundle;
 import custody.api.Envelopes;
 import custody.api.Limits;
@@ -24,11 +21,7 @@ import custody.core.zone.Restoration;
 import custody.lineage.OpenBundle;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-<<<<<<< HEAD
 import java.util.BitSet;
-import java.util.LinkedHashSet;
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -144,15 +137,9 @@ public final class Arrivals {
   }
 
   private void accept(String zone, Envelopes envelopes, Answerer answerer) {
-<<<<<<< HEAD
-    unanswered.add(++calls);
     var rulings = new Rulings(term.state(), envelopes);
-    var call =
-        new Call(calls, zone, envelopes, rulings, new AwaitedRehearsals(term.pool()), answerer);
-=======
-    var call =
-        new Call(fences.onCall(), zone, envelopes, new Rulings(term.state(), envelopes), answerer);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    var rehearsals = new AwaitedRehearsals(term.pool());
+    var call = new Call(fences.onCall(), zone, envelopes, rulings, rehearsals, answerer);
     // A deposed leader would write the states to its disk by a policy that may have been replaced.
     putOff(call, term.barriers()::afterConfirmation);
   }
@@ -261,12 +248,9 @@ public final class Arrivals {
     }
     if (command == null) {
       refuse(call, malformed());
-<<<<<<< HEAD
+      return;
     } else if (call.rehearsals().arePending()) {
       putOff(call, call.rehearsals()::whenOver);
-    } else if (urgent) {
-      proposals.submit(command, applied -> onApplied(call, applied));
-=======
       return;
     }
     int big = bytes > URGENT_BYTES ? 1 : 0;
@@ -278,7 +262,6 @@ public final class Arrivals {
         };
     if (urgent) {
       proposals.submit(command, then);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     } else {
       proposals.submitBulk(command, then);
     }

@@ -50,14 +50,6 @@ public record Destinations(
     return isUnfit ? lacksKind(to, job.getKind()) : null;
   }
 
-<<<<<<< HEAD
-  public static String notCompared(String zone) {
-    return zone + " has not heard from the sink and its peers since it restarted";
-  }
-
-  private static String lacksKind(String zone, String kind) {
-    return "no worker in " + zone + " has the kind " + kind;
-=======
   private String lacksKind(String zone, String kind) {
     return neighbours
         .get(zone)
@@ -65,7 +57,6 @@ public record Destinations(
         .lackOfCode(kind)
         .map(lack -> zone + " " + lack + "; see `custody code list`")
         .orElse("no worker in " + zone + " has the kind " + kind);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /**
@@ -131,20 +122,15 @@ public record Destinations(
   }
 
   private @Nullable String whyNotYet(Head job, String zone, long aheadBytes) {
-<<<<<<< HEAD
     if (!sink.of(job.getJob()).hasCompared() || !restores.hasCompared(zone)) {
-      return notCompared(term.state().name());
-=======
-    if (!sink.of(job.getJob()).hasCompared()) {
       return Restoration.notCompared(term.state().name());
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
     if (!sink.of(job.getJob()).accepts(zone)) {
       return "the sink has not said that it knows " + zone;
     }
     PeerRoom room = neighbours.get(zone).room();
     if (room.hasNotCompared(sink.shards().indexOf(job.getJob()))) {
-      return notCompared(zone);
+      return Restoration.notCompared(zone);
     }
     if (room.cannotSign() || term.certifier().isStuck()) {
       return (room.cannotSign() ? zone : term.state().name()) + " " + CANNOT_SIGN;

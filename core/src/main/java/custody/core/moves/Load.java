@@ -15,22 +15,8 @@ final class Load {
     bytes[move.run().traffic.ordinal()] -= move.bytes;
   }
 
-<<<<<<< HEAD
-  /** Whether that kind has less than its share of a limit. */
-  boolean isBelow(long limit, Traffic traffic) {
-    return of(traffic) < limit * traffic.share();
-  }
-
   long of(Traffic traffic) {
     return bytes[traffic.ordinal()];
-  }
-
-  boolean has(Traffic traffic) {
-    return bytes[traffic.ordinal()] > 0;
-=======
-  long of(Traffic traffic) {
-    return bytes[traffic.ordinal()];
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   long total() {

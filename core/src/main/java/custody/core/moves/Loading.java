@@ -73,12 +73,8 @@ public final class Loading {
     if (run == null) {
       return false;
     }
-<<<<<<< HEAD
     move.hadFailed = term.pool().isFailing(move.job);
-    vacancies--;
-=======
     freeCapacity--;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     spareBytes -= move.footprint;
     route.admit(run, move);
     all.remember(move);

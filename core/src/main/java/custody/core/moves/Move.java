@@ -72,10 +72,9 @@ public final class Move {
   /** Whether the log is about to close its transfer as stranded, whatever verdict may yet come. */
   boolean stranded;
 
-<<<<<<< HEAD
   /** Whether a drain took it after it had failed, so that it has nothing to lose. */
   boolean hadFailed;
-=======
+
   /** T12: it is sealed with the stored state that its destination has, and not the latest. */
   boolean usesCopy;
 
@@ -86,13 +85,15 @@ public final class Move {
   boolean mayBeDeclined;
 
   boolean declined;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
   boolean reclaiming;
   boolean answered;
 
   /** Whether it counts towards its route's load. */
   boolean weighs;
+
+  /** Its job's shard of the sink, from when it first weighs. */
+  int shard;
 
   /** From its Stop until the link first takes it. */
   boolean isUnsent;

@@ -2,10 +2,13 @@ package custody.core.moves;
 
 import com.google.common.primitives.Ints;
 import custody.api.DrainProgress.Limit;
+import custody.api.Shards;
 import custody.core.peers.Channel;
 import custody.core.peers.Neighbour;
 import custody.core.peers.SinkLinks;
 import custody.core.term.SendQueue;
+import custody.core.term.Term;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,10 @@ final class Pace {
   /** Keeps the link busy while one run takes longer than usual to be sealed. */
   private static final int LINK_QUEUE_MS = 30;
 
+  /** A window that has not been measured for so long says nothing of the link as it is now. */
+  private static final int WINDOW_LASTS_MS = 5000;
+
+  private final Term term;
   private final Sealing sealing;
   private final Neighbour neighbour;
   private final SinkLinks sink;
@@ -38,8 +45,13 @@ final class Pace {
   private final Load unsent = new Load();
 
   private final Load undecided = new Load();
+  private final Load[] undecidedByShard =
+      Stream.generate(Load::new).limit(Shards.MOST).toArray(Load[]::new);
 
-  Pace(Sealing sealing, Neighbour neighbour, SinkLinks sink) {
+  private long windowMeasuredMs;
+
+  Pace(Term term, Sealing sealing, Neighbour neighbour, SinkLinks sink) {
+    this.term = term;
     this.sealing = sealing;
     this.neighbour = neighbour;
     this.sink = sink;
@@ -51,7 +63,10 @@ final class Pace {
 
   /** The stage that has no room for another run, or null if it may start. */
   @Nullable Limit bottleneck(Traffic traffic) {
-    if (sink.isBehind()) {
+    if (term.nowMs() - windowMeasuredMs > WINDOW_LASTS_MS) {
+      window.startOver();
+    }
+    if (sink.isBehind() || (traffic == Traffic.BACKLOG && neighbour.room().isCongested())) {
       return Limit.SINK;
     } else if (!linkHasRoom(traffic) && !isTrusted(traffic)) {
       return Limit.LINK;
@@ -71,14 +86,27 @@ final class Pace {
   }
 
   boolean destinationHasRoom(Traffic traffic) {
-    return undecided.of(traffic) < window.bytes() * traffic.share();
+    return isBelow(window.bytes(), traffic);
+  }
+
+  /** Moves that wait for a shard which the destination lacks take no place from the others. */
+  private boolean isBelow(long limit, Traffic traffic) {
+    long bytes = undecided.of(traffic);
+    if (neighbour.room().uncomparedShards() != 0) {
+      for (int shard = 0; shard < sink.shards().count(); shard++) {
+        bytes -= neighbour.room().hasNotCompared(shard) ? undecidedByShard[shard].of(traffic) : 0;
+      }
+    }
+    return bytes < limit * traffic.share();
   }
 
   /**
-   * A burst of small requests goes at once, until the destination is heard while a verdict is late.
+   * A burst of small requests goes at once, up to a first window's worth, until the destination is
+   * heard while a verdict is late.
    */
   private boolean isTrusted(Traffic traffic) {
     return traffic == Traffic.SMALL
+        && isBelow(FIRST_BYTES, traffic)
         && !neighbour
             .channel(traffic.lane())
             .isBehindWithNew(
@@ -107,6 +135,24 @@ final class Pace {
     return undecided;
   }
 
+  void addUndecided(Move move) {
+    move.shard = sink.shards().indexOf(move.jobId);
+    undecided.add(move);
+    undecidedByShard[move.shard].add(move);
+  }
+
+  void removeUndecided(Move move) {
+    undecided.remove(move);
+    undecidedByShard[move.shard].remove(move);
+  }
+
+  /** Verdicts do not wait for the destination's link to the sink, so they overstate its pace. */
+  void tick() {
+    if (neighbour.room().isCongested()) {
+      window.startOver();
+    }
+  }
+
   void onStopped(Move move) {
     sealing.onStopped(move);
     unsent.add(move);
@@ -133,6 +179,7 @@ final class Pace {
   void onDecided(Run run, long nowMs) {
     long stoppedMs = run.enteredMs(Run.Phase.STOPPING);
     if (stoppedMs >= neighbour.liveness().heardSinceMs()) {
+      windowMeasuredMs = nowMs;
       long earliestMs =
           run.enteredMs(Run.Phase.IN_FLIGHT)
               + crossingMs(neighbour.sendQueue(), run.bytes())

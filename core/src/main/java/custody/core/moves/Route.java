@@ -11,25 +11,11 @@ import custody.core.peers.Outbox;
 import custody.core.term.Lane;
 import custody.core.term.Term;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.SequencedSet;
-<<<<<<< HEAD
-import java.util.TreeMap;
-
-/** The runs to one destination: it starts them as there is room, and sends them until answered. */
-public final class Route {
-  /** Of backlogs, to all destinations, between their Stop and their Seal. */
-  private static final int STOPPED_BYTES = 3 << 20;
-
-  /** A window that has not been measured for so long says nothing of the link as it is now. */
-  private static final int WINDOW_LASTS_MS = 5000;
-
-=======
 import org.jspecify.annotations.Nullable;
 
 /** The runs to one destination: it starts them as there is room, and sends them until answered. */
 public final class Route {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private final Term term;
   private final Moves all;
   private final Neighbour neighbour;
@@ -40,20 +26,11 @@ public final class Route {
   private final Outbox<Move, PeerCall, PeerAnswer> express;
   private final Outbox<Move, PeerCall, PeerAnswer> bulk;
 
-<<<<<<< HEAD
-  /** The moves that have been stopped and have no verdict. */
-  private final Load load = new Load();
-
-  private final Map<Integer, Load> loadByShard = new TreeMap<>();
-
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   /** The runs that have unsettled transfers, oldest first, and those of them that are in time. */
   private final SequencedSet<Run> unsettled = new LinkedHashSet<>();
 
   private final SequencedSet<Run> inTime = new LinkedHashSet<>();
   private int stoppedJobs;
-  private long windowMeasuredMs;
 
   /** When the last verdict came, or the wait for one began. */
   private long progressMs;
@@ -65,14 +42,10 @@ public final class Route {
     this.term = term;
     this.all = all;
     this.neighbour = neighbour;
-    this.pace = new Pace(all.sealing, neighbour, all.destinations().sink());
+    this.pace = new Pace(term, all.sealing, neighbour, all.destinations().sink());
     this.waiting = new Waiting(term, all, this);
-<<<<<<< HEAD
-    var packer = new EnvelopePacker(term, neighbour.zone(), neighbour.room());
-=======
     this.admission = new Admission(term, neighbour, all.destinations().sink());
-    var packer = new EnvelopePacker(term, neighbour.zone());
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    var packer = new EnvelopePacker(term, neighbour.zone(), neighbour.room());
     this.express = new Outbox<>(term.host(), () -> neighbour.channel(Lane.EXPRESS), packer);
     this.bulk = new Outbox<>(term.host(), () -> neighbour.channel(Lane.BULK), packer);
   }
@@ -107,27 +80,6 @@ public final class Route {
         - stoppedJobs;
   }
 
-<<<<<<< HEAD
-  /** Whether another run may start. A flood towards one zone leaves the rest a run's worth each. */
-  boolean hasRoom(Traffic traffic) {
-    if (term.nowMs() - windowMeasuredMs > WINDOW_LASTS_MS) {
-      window.startOver();
-    }
-    boolean isModest = traffic == Traffic.SMALL && stoppedJobs < Run.MAX_JOBS;
-    return !all.destinations().sink().isBehind()
-        && !(traffic == Traffic.BACKLOG && neighbour.room().isCongested())
-        && (isModest || all.stopped.isBelow(STOPPED_BYTES, traffic))
-        && (isBelow(window.bytes(), traffic) || isTrusted(traffic));
-  }
-
-  /**
-   * Until the destination shows itself to be behind, no request waits for a window that has yet to
-   * open, or that a fault has shrunk.
-   */
-  private boolean isTrusted(Traffic traffic) {
-    boolean isLate = neighbour.channel(traffic.lane()).isBehindWithNew(neighbour.pulse().heardMs());
-    return traffic != Traffic.BACKLOG && !isLate && isBelow(Window.FIRST_BYTES, traffic);
-=======
   Pace pace() {
     return pace;
   }
@@ -135,7 +87,6 @@ public final class Route {
   /** What a drain's next run waits for, or null if it may start. */
   public @Nullable Limit drainLimit() {
     return isOpen() ? pace.bottleneck(Traffic.BACKLOG) : Limit.DESTINATION;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /**
@@ -143,33 +94,9 @@ public final class Route {
    */
   boolean isStalled() {
     long longAgoMs = term.nowMs() - term.setting(Setting.SILENT_AFTER_MS);
-<<<<<<< HEAD
-    return (progressMs < longAgoMs && load.total() > 0 && vacancies() <= 0)
-        || (backlogProgressMs < longAgoMs
-            && (neighbour.room().isCongested() || !isBelow(window.bytes(), Traffic.BACKLOG)));
-  }
-
-  /** Moves that wait for a shard which the destination lacks take no place from the others. */
-  private boolean isBelow(long limit, Traffic traffic) {
-    long waitingBytes = 0;
-    for (var shard : loadByShard.entrySet()) {
-      waitingBytes +=
-          neighbour.room().hasNotCompared(shard.getKey()) ? shard.getValue().of(traffic) : 0;
-    }
-    return load.isBelow(limit + waitingBytes / traffic.share(), traffic);
-  }
-
-  private Load loadOfShard(Move move) {
-    int shard = all.destinations().sink().shards().indexOf(move.jobId);
-    return loadByShard.computeIfAbsent(shard, _ -> new Load());
-  }
-
-  boolean isWindowInUse() {
-    return 2 * load.total() >= window.bytes();
-=======
     return (progressMs < longAgoMs && pace.undecided().total() > 0 && freeCapacity() <= 0)
-        || (backlogProgressMs < longAgoMs && !pace.destinationHasRoom(Traffic.BACKLOG));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+        || (backlogProgressMs < longAgoMs
+            && (neighbour.room().isCongested() || !pace.destinationHasRoom(Traffic.BACKLOG)));
   }
 
   /** Takes a move into a run that is about to start. */
@@ -188,12 +115,7 @@ public final class Route {
       backlogProgressMs = term.nowMs();
     }
     move.weighs = true;
-<<<<<<< HEAD
-    load.add(move);
-    loadOfShard(move).add(move);
-=======
-    pace.undecided().add(move);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    pace.addUndecided(move);
     neighbour.room().onSent(move.footprint);
   }
 
@@ -206,12 +128,7 @@ public final class Route {
       if (move.run().traffic == Traffic.BACKLOG) {
         backlogProgressMs = progressMs;
       }
-<<<<<<< HEAD
-      load.remove(move);
-      loadOfShard(move).remove(move);
-=======
-      pace.undecided().remove(move);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+      pace.removeUndecided(move);
       neighbour.room().onDecided(move.footprint);
     }
   }
@@ -243,16 +160,6 @@ public final class Route {
     }
   }
 
-<<<<<<< HEAD
-  /** A handoff waits for the destination and the sink at once. */
-  void onDone(int bytes, long tookMs) {
-    windowMeasuredMs = term.nowMs();
-    window.onDone(
-        bytes, tookMs, Math.max(neighbour.pulse().leastRoundTripMs(), all.sinkRoundTripMs()));
-  }
-
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   void onSettled(Run run) {
     unsettled.remove(run);
     inTime.remove(run);
@@ -319,13 +226,8 @@ public final class Route {
   }
 
   void tick() {
-<<<<<<< HEAD
-    if (neighbour.room().isCongested()) {
-      window.startOver();
-    }
-=======
+    pace.tick();
     admission.tick();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     waiting.tick();
     long reclaimBeforeMs = term.nowMs() - term.setting(Setting.RECLAIM_AFTER_MS);
     while (!inTime.isEmpty() && sealedMs(inTime.getFirst()) < reclaimBeforeMs) {

@@ -19,14 +19,10 @@ public enum Traffic {
    */
   private static final int REQUESTS_SHARE = 4;
 
-<<<<<<< HEAD
   /** The same bytes of small states stop far more jobs. */
   private static final int SMALL_SHARE = 2;
 
-  static Traffic of(int stateBytes) {
-=======
   public static Traffic of(int stateBytes) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     return isSmall(stateBytes) ? SMALL : stateBytes <= MEDIUM_BYTES ? MEDIUM : HUGE;
   }
 

@@ -10,12 +10,14 @@ final class Window {
   private static final int MOST_GROWTH = 4;
 
   private final int leastBytes;
+  private final int firstBytes;
   private final int queueMs;
   private double bytes;
 
   /** {@code queueMs} is how much longer than it must a run may take. */
   Window(int leastBytes, int firstBytes, int queueMs) {
     this.leastBytes = leastBytes;
+    this.firstBytes = firstBytes;
     this.bytes = firstBytes;
     this.queueMs = queueMs;
   }
@@ -24,15 +26,14 @@ final class Window {
     return (long) bytes;
   }
 
-<<<<<<< HEAD
   /** It has grown on news that was false, or is old. */
   void startOver() {
-    bytes = Math.min(bytes, FIRST_BYTES);
-=======
+    bytes = Math.min(bytes, firstBytes);
+  }
+
   /** A run says nothing of a window that was mostly empty. */
   boolean isInUse(long heldBytes) {
     return 2 * heldBytes >= bytes;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /**

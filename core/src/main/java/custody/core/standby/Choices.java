@@ -2,6 +2,7 @@ package custody.core.standby;
 
 import com.google.common.hash.Hashing;
 import custody.api.Head;
+import custody.core.Feature;
 import custody.core.peers.Neighbours;
 import custody.core.peers.SinkLinks;
 import custody.core.term.Term;
@@ -96,7 +97,7 @@ record Choices(Term term, Neighbours neighbours, SinkLinks sink) {
     } else if (neighbours.get(standby).isSilent()) {
       return "is silent";
     }
-    return term.state().peers().format(standby).has(5) ? "" : "is not finalized";
+    return term.state().peers().format(standby).has(Feature.STANDBYS) ? "" : "is not finalized";
   }
 
   /** Changes whenever a copy that counted may have stopped counting. */

@@ -14,6 +14,7 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkJob;
 import custody.core.Committed;
+import custody.core.Feature;
 import custody.core.peers.Neighbours;
 import custody.core.term.Term;
 import custody.lineage.HashedRecord;
@@ -62,7 +63,7 @@ final class Fetcher {
     List<String> zones =
         term.state().otherZones().stream()
             .filter(zone ->
-                !neighbours.get(zone).isSilent() && term.state().peers().format(zone).has(5))
+                !neighbours.get(zone).isSilent() && term.state().peers().format(zone).has(Feature.STANDBYS))
             .toList();
     var added = new ArrayList<String>();
     for (String job : jobs) {

@@ -4,6 +4,7 @@ import custody.api.CopyAnswer;
 import custody.api.CopyCall;
 import custody.api.CopyReport;
 import custody.api.JobIds;
+import custody.core.Feature;
 import custody.core.peers.Neighbour;
 import custody.core.peers.Neighbours;
 import custody.core.peers.Outbox;
@@ -49,7 +50,7 @@ final class Reports {
         || term.state().trust().isWrittenOff(holder)
         || neighbours.get(holder).isSilent()) {
       hear.accept(List.of());
-    } else if (term.state().peers().format(holder).has(5)) {
+    } else if (term.state().peers().format(holder).has(Feature.STANDBYS)) {
       var question = CopyCall.newBuilder().setReport(JobIds.newBuilder().addAllJobs(jobs));
       questions.askPeer(holder, question, answer -> hear.accept(answer.getReportsList()));
     } else {
@@ -62,7 +63,7 @@ final class Reports {
     long askedMs = term.nowMs();
     holder.afterRefresh(() -> {
       boolean stillIs =
-          holder.isFreshSince(askedMs) && !term.state().peers().format(holder.zone()).has(5);
+          holder.isFreshSince(askedMs) && !term.state().peers().format(holder.zone()).has(Feature.STANDBYS);
       hear.accept(Collections.nCopies(stillIs ? jobs : 0, CopyReport.NOT_NEEDED));
     });
   }

@@ -8,6 +8,7 @@ import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.TakeoverObstacles;
 import custody.core.Answer;
+import custody.core.Feature;
 import custody.core.Inputs;
 import custody.core.Refused;
 import custody.core.TakeoverRule;
@@ -81,7 +82,7 @@ public final class Obstacles implements Work {
   private String explain(Head head) {
     String name = zone.name();
     SinkLink shard = sink.of(head.getJob());
-    if (!zone.format().has(5)) {
+    if (!zone.format().has(Feature.TAKEOVERS)) {
       return name + " is not finalized";
     } else if (!shard.hasCompared() || !shard.isReachable()) {
       return name + " cannot reach " + sink.shards().siteOf(head.getJob());

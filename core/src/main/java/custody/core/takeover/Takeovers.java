@@ -3,6 +3,7 @@ package custody.core.takeover;
 import custody.api.Limits;
 import custody.api.Reply;
 import custody.api.ReviewMoves;
+import custody.core.Feature;
 import custody.core.moves.Arrivals;
 import custody.core.moves.Moves;
 import custody.core.peers.SinkLink;
@@ -64,7 +65,7 @@ public final class Takeovers {
 
   /** T10: a write-off becomes final only once each zone has taken over all that it can. */
   public boolean haveFinished(int shard) {
-    return !term.state().format().has(5) || shards.get(shard).rounds().haveFinished();
+    return !term.state().format().has(Feature.TAKEOVERS) || shards.get(shard).rounds().haveFinished();
   }
 
   /** Takes a standby's reminder. The zone believes only what the sink then says. */
@@ -104,6 +105,6 @@ public final class Takeovers {
   }
 
   private boolean canWork(AtShard shard) {
-    return term.state().format().has(5) && shard.link().hasCompared() && shard.link().isReachable();
+    return term.state().format().has(Feature.TAKEOVERS) && shard.link().hasCompared() && shard.link().isReachable();
   }
 }

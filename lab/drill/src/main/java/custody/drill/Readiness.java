@@ -29,7 +29,6 @@ public final class Readiness {
         : Optional.empty();
   }
 
-<<<<<<< HEAD
   /** A halt, or a database or log that fails, needs an operator, who needs the cluster to run. */
   private static Optional<String> obstacle(String site, SinkInfo shard) {
     if (Losses.in(shard).isPresent()) {
@@ -43,12 +42,6 @@ public final class Readiness {
     String problems = log.getProblem() + log.getBackupProblem() + shard.getDatabase().getProblem();
     return isNew && log.getBackupTimeMs() == 0 && problems.isEmpty()
         ? Optional.of(site + " is beginning its off-site log")
-=======
-  /** A halt, or a wait for a database, needs an operator, who needs the cluster to be running. */
-  private static Optional<String> obstacle(String site, SinkInfo shard) {
-    return shard.getAwaitedZonesCount() > 0 && Losses.in(shard).isEmpty()
-        ? Optional.of(site + " " + shard.getAwaiting())
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         : Optional.empty();
   }
 

@@ -185,14 +185,10 @@ public final class Network implements AutoCloseable {
     gates.resetCounts();
   }
 
-<<<<<<< HEAD
-  /** Returns once the gates have read what was sent, and their own timers have run this long. */
-=======
   /**
    * For tests. Waits until the gates have read what they were sent, and then until they have done
    * what falls due in this time, however busy the machine is.
    */
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   void runFor(long millis) {
     // A thread looks at its sockets between two timers.
     gates.awaitTimers(1);
