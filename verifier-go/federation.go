@@ -25,7 +25,6 @@ type site struct {
 	Version, WrittenOff, HighestNumber json.RawMessage
 }
 
-<<<<<<< HEAD
 // revokes also honours an entry that was copied badly, unless a longer one shows what it meant.
 func (s site) revokes(key string) bool {
 	parts := strings.SplitN(key, "+", 3)
@@ -48,8 +47,6 @@ func (s site) completes(part string) bool {
 	return false
 }
 
-func readFederation(path string) (map[string]site, error) {
-=======
 type federation struct {
 	zones  map[string]site
 	sink   site
@@ -67,7 +64,6 @@ func (f federation) shardOf(job string) site {
 }
 
 func readFederation(path string) (federation, error) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 	file, err := os.Open(path)
 	if err != nil {
 		return federation{}, err

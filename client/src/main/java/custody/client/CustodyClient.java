@@ -155,8 +155,7 @@ public final class CustodyClient implements AutoCloseable {
 
   private CompletableFuture<Reply> submit(
       String site, Request request, Duration timeout, boolean waitOutOverload) {
-    return OldShardReads.send(
-        request, it -> attempt(() -> session(site).submit(it, timeout, waitOutOverload)));
+    return attempt(() -> session(site).submit(request, timeout, waitOutOverload));
   }
 
   /** Ends the upgrade of a zone or of one shard. It needs that site's own operator. */

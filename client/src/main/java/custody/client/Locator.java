@@ -46,7 +46,7 @@ final class Locator {
   }
 
   JobInfo locate(String job) {
-    return locate(job, askSink(job, shard -> askAlone(shard, job)));
+    return locate(job, askSink(job));
   }
 
   JobInfo locate(String job, @Nullable SinkJob atSink) {
@@ -98,6 +98,11 @@ final class Locator {
    * Null if the job's shard does not answer soon, or refuses because it may be out of date. Throws
    * if it has never heard of the job.
    */
+  @Nullable SinkJob askSink(String job) {
+    return askSink(job, shard -> askAlone(shard, job));
+  }
+
+  /** The same, in one call with other moves to the same destination. */
   @Nullable SinkJob askSink(MoveRequest move) {
     String job = move.getJob();
     return askSink(

@@ -224,20 +224,17 @@ final class Mover {
         Polling.until(
             () -> {
               JobInfo at = locator.locate(job);
-<<<<<<< HEAD
-              boolean hasEnded = at.getStatus() == JobInfo.Status.RETIRED;
-              if (!hasEnded && holder == null) {
+              boolean isRetired = at.getStatus() == JobInfo.Status.RETIRED;
+              if (!isRetired && holder == null) {
                 requireNoFalseCopy(at);
-              } else if (!hasEnded && holder != null && !holder.equals(at.getZone())) {
+              } else if (!isRetired && holder != null && !holder.equals(at.getZone())) {
                 requireOnItsWay(at, holder);
                 return RetireJobReply.newBuilder().setJob(at).build();
               }
               // With its epoch, a late copy cannot end the job once that has left and come back.
               var request =
                   Request.newBuilder().setRetireJob(retire.setEpoch(at.getEpoch())).build();
-=======
-              boolean hasEnded = at.getStatus() == JobInfo.Status.RETIRED && hasShippedRetire(job);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+              boolean hasEnded = isRetired && hasShippedRetire(job);
               return hasEnded || client.isWrittenOff(at.getZone())
                   ? RetireJobReply.newBuilder()
                       .setJob(at)
@@ -263,7 +260,12 @@ final class Mover {
         "the job \"" + job + "\" is in a move that has not settled: retire it afterwards");
   }
 
-<<<<<<< HEAD
+  /** J3: an earlier request may have timed out before its Retire was safe. */
+  private boolean hasShippedRetire(String job) {
+    ShardClient shard = client.sink().shard(client.directory().shards().siteOf(job));
+    return await(shard.shippedHead(job)).getHead().getType() == RecordType.RETIRE;
+  }
+
   /**
    * A caller that saw a false copy in a zone's list may mean that, and not the real job. No zone
    * hears this call, so an earlier copy of it could still act, and this is no refusal.
@@ -278,18 +280,6 @@ final class Mover {
                 .formatted(doubt, real.getJob(), real.getZone()));
       }
     }
-=======
-  /** J3: an earlier request may have timed out before its Retire was safe. */
-  private boolean hasShippedRetire(String job) {
-    ShardClient shard = client.sink().shard(client.directory().shards().siteOf(job));
-    return await(shard.shippedHead(job)).getHead().getType() == RecordType.RETIRE;
-  }
-
-  private static boolean isSettled(RetireJobReply reply) {
-    var status = reply.getJob().getStatus();
-    return reply.getRetired()
-        || (status != JobInfo.Status.SEALED && status != JobInfo.Status.DEPARTED);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private static void requireOnItsWay(JobInfo job, String zone) {
@@ -304,7 +294,7 @@ final class Mover {
   private static boolean isSettled(RetireJobReply reply) {
     return reply.getRetired()
         || switch (reply.getJob().getStatus()) {
-          case SEALED, DEPARTED, WAITING, RUNNING, FAILED -> false;
+          case SEALED, DEPARTED, WAITING, RUNNING, FAILED, LOST -> false;
           default -> true;
         };
   }

@@ -71,9 +71,8 @@ public final class ShardClient {
 
   /** This shard's part of {@link SinkClient#stranded}. */
   public Stream<SinkJob> stranded(String zone) {
-    // A shard of 0.3.1 ignores the filter.
     return heads(ListHeadsRequest.newBuilder().setStrandedBy(zone))
-        .filter(job -> job.getStrandedBy().equals(zone) && !job.getFinished());
+        .filter(job -> !job.getFinished());
   }
 
   /** The jobs that this zone holds, or that are on their way to or from it. */

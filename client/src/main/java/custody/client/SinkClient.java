@@ -140,11 +140,8 @@ public final class SinkClient {
           .setStaleRejected(total.getStaleRejected() + shard.getStaleRejected())
           .setForksRefused(total.getForksRefused() + shard.getForksRefused())
           .addAllDeclaredLost(shard.getDeclaredLostList())
-<<<<<<< HEAD
           .addAllGrownLists(shard.getGrownListsList())
-=======
           .addAllAbsences(shard.getAbsencesList())
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
           .clearLateness();
       total.setFormat(Math.min(total.getFormat(), shard.getFormat()));
       addProblems(total, shard);

@@ -55,12 +55,9 @@ public final class WriteOff {
    */
   private final SequencedMap<String, CustodyException> down = new LinkedHashMap<>();
 
-<<<<<<< HEAD
   /** By shard, how many jobs had been added to its list before that was read, if some are news. */
   private final Map<String, Long> added = new LinkedHashMap<>();
 
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   WriteOff(CustodyClient client, String zone, Consumer<String> progress) {
     this.client = client;
     this.zone = zone;
@@ -168,11 +165,6 @@ public final class WriteOff {
     var dryRun = WriteOffRequest.newBuilder().setZone(zone).setDryRun(true).build();
     var replies = new LinkedHashMap<String, WriteOffReply>();
     ask(shards, shard -> shard.writeOff(dryRun), replies::put);
-    replies.forEach((shard, reply) -> {
-      if (reply.getStage() == Stage.STAGE_UNSPECIFIED) {
-        throw refusal(shard + " runs an older release. Upgrade and finalize it first");
-      }
-    });
     return Collections.max(replies.values(), Comparator.comparingLong(WriteOffReply::getWaitMs));
   }
 
@@ -261,7 +253,7 @@ public final class WriteOff {
             .toList();
     return behind.isEmpty()
         ? "has yet to log it"
-        : "waits for the records of %s. Bring each back, upgrade it if it runs 0.3.1, or write it off too"
+        : "waits for the records of %s. Bring each back, or write it off too"
             .formatted(String.join(", ", behind));
   }
 
@@ -278,12 +270,7 @@ public final class WriteOff {
           try {
             onAnswer.accept(name, await(answer));
           } catch (CustodyException e) {
-<<<<<<< HEAD
             (isDown(e) ? down : failures).put(name, e);
-=======
-            boolean isDown = !e.isRefusal() || e.code() == Status.Code.UNAVAILABLE;
-            (isDown ? down : failures).put(name, e);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
           }
         });
     if (!failures.isEmpty() || down.keySet().containsAll(shards)) {
@@ -292,7 +279,6 @@ public final class WriteOff {
     }
   }
 
-<<<<<<< HEAD
   private static boolean isDown(CustodyException failure) {
     return switch (failure.code()) {
       case UNAVAILABLE, RESOURCE_EXHAUSTED, DATA_LOSS -> true;
@@ -300,8 +286,6 @@ public final class WriteOff {
     };
   }
 
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   /** Throws unless there are no failures. The message names each shard. */
   private static void failFor(SequencedMap<String, CustodyException> failures) {
     if (failures.isEmpty()) {

@@ -94,15 +94,7 @@ class CustodyClientTest {
   @Test
   void aJobThatItsZoneHasForgottenIsReferredToTheAudit() {
     var atSink = SinkJob.newBuilder().setHead(Head.newBuilder().setJob("j").setZone("z01"));
-<<<<<<< HEAD
-    sites.serve(
-        "sink",
-        _ ->
-            Reply.newBuilder()
-                .setGetHeads(HeadsReply.newBuilder().setGuarded(true).addJobs(atSink)));
-=======
     serveSink(_ -> Reply.newBuilder().setGetHeads(HeadsReply.newBuilder().addJobs(atSink)));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     for (String zone : List.of("z01", "z02")) {
       sites.serve(zone, _ -> job("j", zone, JobInfo.Status.DEPARTED, 0));
     }
@@ -541,20 +533,9 @@ class CustodyClientTest {
 
   @Test
   void aJobThatTheSinkNeverHeardOfIsNotFound() {
-<<<<<<< HEAD
-    sites.serve(
-        "sink",
-        _ ->
-            Reply.newBuilder()
-                .setGetHeads(
-                    HeadsReply.newBuilder()
-                        .setGuarded(true)
-                        .addJobs(SinkJob.newBuilder().setJob("j"))));
-=======
     serveSink(_ ->
         Reply.newBuilder()
             .setGetHeads(HeadsReply.newBuilder().addJobs(SinkJob.newBuilder().setJob("j"))));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     assertThat(failure(client.move("j", "z02", ""))).hasMessageContaining("no job \"j\"");
   }
 

@@ -69,20 +69,15 @@ class MoverTest {
   }
 
   private void serveSink() {
-<<<<<<< HEAD
     sites.serve("sink", this::heads);
+    // The client gives the sink only 3 s, which a first handshake can take on a busy machine.
+    await(client.connect("sink"));
   }
 
   private Reply.Builder heads(Request request) {
     var heads = HeadsReply.newBuilder().setGuarded(true);
     request.getGetHeads().getJobsList().forEach(id -> heads.addJobs(atSink.toBuilder().setJob(id)));
     return Reply.newBuilder().setGetHeads(heads);
-=======
-    sites.serve(
-        "sink", _ -> Reply.newBuilder().setGetHeads(HeadsReply.newBuilder().addJobs(atSink)));
-    // The client gives the sink only 3 s, which a first handshake can take on a busy machine.
-    await(client.connect("sink"));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** z01 refused "night" at epoch 1. */

@@ -153,47 +153,6 @@ class ShardedSinkTest {
         .isEqualTo(Map.of("z02", "z02 is written off"));
   }
 
-  @Test
-  void aHaltedShardOf031IsNotReadAsWhole() {
-    serveAs031(SinkInfo.newBuilder().setHalted("it was restored"));
-
-    assertFails(Status.Code.DATA_LOSS, () -> client.sink().payments("d").toList());
-    assertFails(Status.Code.DATA_LOSS, () -> await(client.sink().heads(List.of("d"))));
-    assertFails(Status.Code.DATA_LOSS, () -> client.sink().heads().toList());
-    assertThat(new Auditor(client).lineage("d").problem()).contains("has halted");
-    assertThat(client.sink().allowingIncomplete().payments("d")).hasSize(1);
-    assertThat(await(client.sink().allowingIncomplete().heads(List.of("d")))).hasSize(1);
-  }
-
-  @Test
-  void norIsTheLedgerOfOneThatIsWaiting() {
-    serveAs031(SinkInfo.newBuilder().setAwaiting("has restarted"));
-
-    assertFails(Status.Code.RESOURCE_EXHAUSTED, () -> client.sink().payments("d").toList());
-<<<<<<< HEAD
-    assertFails(Status.Code.RESOURCE_EXHAUSTED, () -> client.sink().heads().toList());
-    assertFails(Status.Code.RESOURCE_EXHAUSTED, () -> await(client.sink().heads(List.of("d"))));
-=======
-    assertFails(Status.Code.RESOURCE_EXHAUSTED, () -> await(client.sink().heads(List.of("d"))));
-    assertFails(Status.Code.RESOURCE_EXHAUSTED, () -> client.sink().heads().toList());
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
-  }
-
-  /** It has one payment, and answers every read whatever its state. */
-  private void serveAs031(SinkInfo.Builder info) {
-    sites.serve(
-        FIRST,
-        request -> {
-          Reply.Builder reply = answer(request, List.of("d"), 10);
-          if (reply.hasGetSink()) {
-            reply.getGetSinkBuilder().mergeFrom(info.build());
-          } else if (reply.hasGetHeads()) {
-            reply.getGetHeadsBuilder().setHalted(!info.getHalted().isEmpty());
-          }
-          return reply;
-        });
-  }
-
   private static void assertFails(Status.Code code, ThrowingCallable read) {
     assertThatThrownBy(read)
         .isInstanceOfSatisfying(CustodyException.class, e -> assertThat(e.code()).isEqualTo(code));

@@ -1,12 +1,6 @@
 package custody.client.audit;
 
-<<<<<<< HEAD
-import custody.api.GetSinkRequest;
 import custody.api.JobInfo;
-import custody.api.Reply;
-import custody.api.Request;
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.api.SinkJob;
 import custody.api.ZoneInfo;
 import custody.client.audit.AuditReport.Verdict;
@@ -22,11 +16,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
-<<<<<<< HEAD
-import java.util.stream.Collectors;
-=======
 import java.util.TreeMap;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,12 +37,8 @@ final class Audit {
   private long strandedJobs;
   private long records;
 
-<<<<<<< HEAD
   private record Checked(
-      int passed, List<Lineage> lineages, List<Finding> holderFindings, Set<String> forked) {}
-=======
-  private record Checked(int passed, List<Lineage> lineages, List<Finding> otherFindings) {}
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+      int passed, List<Lineage> lineages, List<Finding> otherFindings, Set<String> forked) {}
 
   Audit(Inquiry inquiry, @Nullable String onlyZone) {
     this.inquiry = inquiry;
@@ -84,11 +71,7 @@ final class Audit {
     return new AuditReport(
         findingCount > 0
             ? Verdict.FAILED
-<<<<<<< HEAD
-            : unreachable.isEmpty() && incompleteJobs == 0 ? Verdict.PASSED : Verdict.INCOMPLETE,
-=======
             : inquiry.isComplete() && incompleteJobs == 0 ? Verdict.PASSED : Verdict.INCOMPLETE,
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         jobs,
         incompleteJobs,
         strandedJobs,
@@ -126,7 +109,6 @@ final class Audit {
   private Checked check(Page whole) {
     Page page = onlyZone == null ? whole : whole.only(jobsKnownTo(onlyZone, whole));
     Map<String, Trail> trails = new LineageFetcher(inquiry).trace(page.heads());
-<<<<<<< HEAD
     List<Finding> holderFindings = new HolderCheck(inquiry).run(page);
     Set<String> forked =
         Stream.concat(
@@ -136,19 +118,13 @@ final class Audit {
                     .map(JobInfo::getJob))
             .collect(Collectors.toCollection(HashSet::new));
     holderFindings.forEach(fault -> forked.remove(fault.subject()));
-    return new Checked(
-        whole.heads().size(),
-        trails.values().stream().map(trail -> trail.judge(inquiry)).toList(),
-        holderFindings,
-        forked);
-=======
-    var otherFindings = new ArrayList<>(new HolderCheck(inquiry).run(page));
+    var otherFindings = new ArrayList<>(holderFindings);
     trails.values().forEach(trail -> trail.lossByWriter().ifPresent(otherFindings::add));
     return new Checked(
         whole.heads().size(),
-        trails.values().stream().map(trail -> trail.judge()).toList(),
-        otherFindings);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+        trails.values().stream().map(Trail::judge).toList(),
+        otherFindings,
+        forked);
   }
 
   /** The page's jobs that the zone has a record of, or should have. */

@@ -1,6 +1,7 @@
 package custody.client.audit;
 
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 
@@ -32,6 +33,21 @@ public record AuditReport(
     List<Finding> findings,
     SortedMap<String, String> unreachable,
     SortedMap<String, Instant> recovered) {
+
+  /** One in which no zone was recovered. */
+  public AuditReport(
+      Verdict verdict,
+      long jobs,
+      long incompleteJobs,
+      long strandedJobs,
+      List<String> forkedJobs,
+      long records,
+      long checkpoints,
+      long findingCount,
+      List<Finding> findings,
+      SortedMap<String, String> unreachable) {
+    this(verdict, jobs, incompleteJobs, strandedJobs, forkedJobs, records, checkpoints, findingCount, findings, unreachable, Collections.emptySortedMap());
+  }
 
   /** A fault outweighs a site that could not be read. */
   public enum Verdict {

@@ -101,25 +101,10 @@ public final class Auditor {
     Iterator<SinkJob> heads =
         Iterators.filter(
             Census.everyHead(inquiry),
-<<<<<<< HEAD
             job -> job.hasHead() ? areWanted.test(job.getHead().getLabels()) : !job.getReleased());
     var fetcher = new LineageFetcher(inquiry);
     fetchAll(page -> fetcher.fetch(fetcher.existing(page, areWanted)), heads, each);
-    for (String shard : inquiry.shards().sites()) {
-      String why = inquiry.whyUnreachable(shard);
-      if (why != null) {
-        throw new IncompleteException(why);
-      }
-    }
-=======
-            job ->
-                job.hasHead()
-                    && Labels.decode(job.getHead().getLabels())
-                        .entrySet()
-                        .containsAll(labels.entrySet()));
-    fetchAll(new LineageFetcher(inquiry), heads, each);
     inquiry.shards().sites().forEach(inquiry::requireReachable);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private static void fetchAll(
@@ -145,13 +130,9 @@ public final class Auditor {
 
   /**
    * Passes on each Seal that the zone wrote from {@code from} until just before {@code until}, by
-<<<<<<< HEAD
    * its own clock, in the order of its tree. A verdict's date counts too, if it is over a minute
-   * from its Seal's.
-=======
-   * its own clock, in the order of its tree. Those that a restore made it forget come last, and
-   * finding them reads every lineage.
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+   * from its Seal's. Those that a restore made it forget come last, and finding them reads every
+   * lineage.
    *
    * @throws IncompleteException if the zone stops answering or, after the rest, if it was restored
    * @throws custody.lineage.LineageException if a zone sends false evidence

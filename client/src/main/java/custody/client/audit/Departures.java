@@ -22,12 +22,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-<<<<<<< HEAD
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-=======
 import java.util.stream.Stream;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a zone's Seals of one period, and their verdicts. The sink supplies those that a restored
@@ -48,39 +45,29 @@ final class Departures {
     this.until = until;
   }
 
-<<<<<<< HEAD
-  void scan(Instant from, Instant until, Consumer<Departure> each) {
+  /** It calls {@code everyLineage} only if the zone's tree may lack a Seal, since that is slow. */
+  void scan(Consumer<Consumer<Lineage>> everyLineage, Consumer<Departure> each) {
+    boolean mayLackSeals = Restores.mayHaveForgotten(inquiry.infoOfZone(zone), from);
+    var inTree = new HashSet<ByteString>();
     var period = new Period(inquiry, zone, from, until);
     period.read(records -> {
       List<HashedRecord> seals =
           records.stream().filter(it -> it.record().getType() == RecordType.SEAL).toList();
       Map<ByteString, HashedRecord> successors = successorsOf(seals, period);
+      addForgottenVerdicts(seals, successors);
       seals.stream()
           .filter(seal -> isIn(period, seal, successors.get(seal.hash())))
           .forEach(seal -> each.accept(departure(seal, successors)));
+      if (mayLackSeals) {
+        seals.forEach(seal -> inTree.add(seal.hash()));
+      }
     });
+    if (mayLackSeals && inquiry.shards().sites().stream().allMatch(it -> SinkRecords.areKeptBy(inquiry, it))) {
+      everyLineage.accept(lineage -> forgottenIn(lineage, inTree).forEach(each));
+    }
     String doubt = inquiry.whyNoWitness(zone);
     if (!doubt.isEmpty()) {
       throw new IncompleteException(doubt);
-    }
-=======
-  /** It calls {@code everyLineage} only if the zone's tree may lack a Seal, since that is slow. */
-  void scan(Consumer<Consumer<Lineage>> everyLineage, Consumer<Departure> each) {
-    boolean mayLackSeals = Restores.mayHaveForgotten(inquiry.infoOfZone(zone), from);
-    var inTree = new HashSet<ByteString>();
-    new Period(inquiry, zone, from, until)
-        .read(records -> {
-          List<HashedRecord> seals =
-              records.stream().filter(it -> it.record().getType() == RecordType.SEAL).toList();
-          Map<ByteString, HashedRecord> successors = successorsOf(seals);
-          addForgottenVerdicts(seals, successors);
-          seals.forEach(seal -> each.accept(departure(seal, successors)));
-          if (mayLackSeals) {
-            seals.forEach(seal -> inTree.add(seal.hash()));
-          }
-        });
-    if (mayLackSeals) {
-      everyLineage.accept(lineage -> forgottenIn(lineage, inTree).forEach(each));
     }
   }
 
@@ -112,6 +99,7 @@ final class Departures {
     seals.stream()
         .map(HashedRecord::record)
         .filter(seal -> Restores.mayHaveForgotten(inquiry.infoOfZone(seal.getPeer()), Instant.MIN))
+        .filter(seal -> SinkRecords.areKeptBy(inquiry, inquiry.shards().siteOf(seal.getJob())))
         .map(seal ->
             WantedRecord.newBuilder()
                 .setJob(seal.getJob())
@@ -129,7 +117,6 @@ final class Departures {
     records.stream()
         .filter(it -> VERDICTS.contains(it.record().getType()))
         .forEach(it -> bySeal.put(it.record().getPrevious(), it.hashed()));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Where the two zones' clocks disagree about a move, either may be the right one. */

@@ -4,25 +4,16 @@ import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.groupingBy;
 
-<<<<<<< HEAD
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
-import com.google.protobuf.ByteString;
-import custody.api.Federation;
-import custody.api.GetHeadsRequest;
-import custody.api.GetZoneRequest;
-=======
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Federation;
 import custody.api.GetHeadsRequest;
 import custody.api.GetSinkRequest;
 import custody.api.GetZoneRequest;
 import custody.api.HeadsReply;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
@@ -73,9 +64,6 @@ final class Inquiry {
   private final Map<String, Supplier<SinkInfo>> shardInfos;
   private final Map<String, Supplier<ZoneInfo>> zoneInfos;
 
-  private final LoadingCache<String, Boolean> restored =
-      CacheBuilder.newBuilder().build(CacheLoader.from(this::askIfRestored));
-
   Inquiry(Auditor.Calls calls, Federation federation, Rosters rosters, Duration patience) {
     this.calls = calls;
     this.zones = federation.getZonesList().stream().map(Site::getName).toList();
@@ -108,7 +96,8 @@ final class Inquiry {
     return zoneInfos.getOrDefault(zone, ZoneInfo::getDefaultInstance).get();
   }
 
-  private ZoneInfo describeZone(String zone) {
+  /** The same, asked afresh. */
+  ZoneInfo describeZone(String zone) {
     Reply reply = ask(zone, Request.newBuilder().setGetZone(GetZoneRequest.getDefaultInstance()));
     return reply == null ? ZoneInfo.getDefaultInstance() : reply.getGetZone();
   }
@@ -121,7 +110,7 @@ final class Inquiry {
 
   private void leaveOut(String zone, String why) {
     lost.add(zone);
-    unreachable.put(zone, zone + why);
+    unreachable.put(zone, zone + (writtenOff.contains(zone) ? " is written off" : why));
   }
 
   /** Whether it has read every site that it needed, apart from zones that are known to be lost. */
@@ -221,15 +210,11 @@ final class Inquiry {
     }
     List<SinkJob> heads = reply.getGetHeads().getJobsList();
     heads.stream().map(SinkJob::getStrandedBy).filter(not(String::isEmpty)).forEach(this::writeOff);
-<<<<<<< HEAD
     heads.stream()
         .map(SinkJob::getDeclaredLost)
         .filter(not(String::isEmpty))
-        .forEach(zone -> unreachable.putIfAbsent(zone, zone + " is declared lost"));
-    return heads;
-=======
+        .forEach(zone -> leaveOut(zone, " is declared lost"));
     return reply.getGetHeads();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Repeats an attempt until it succeeds or the patience runs out, and says which. */
@@ -248,7 +233,6 @@ final class Inquiry {
     return unreachable.get(site);
   }
 
-<<<<<<< HEAD
   /**
    * Why a record may exist though this zone, which would have written it, gave none. If this is
    * empty, there is none. Every "no" of an auditor rests on this.
@@ -261,19 +245,14 @@ final class Inquiry {
 
   /** Whether the zone says that it has lost records. It is asked once. */
   boolean isRestored(String zone) {
-    return restored.getUnchecked(zone);
+    return !infoOfZone(zone).getRestored().isEmpty();
   }
 
-  private boolean askIfRestored(String zone) {
-    Reply reply = ask(zone, Request.newBuilder().setGetZone(GetZoneRequest.getDefaultInstance()));
-    return reply != null && !reply.getGetZone().getRestored().isEmpty();
-=======
   void requireReachable(String site) {
     String why = whyUnreachable(site);
     if (why != null) {
       throw new IncompleteException(why);
     }
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   SortedMap<String, String> unreachable() {

@@ -10,11 +10,8 @@ import custody.api.HeadsReply;
 import custody.api.Limits;
 import custody.api.RecordType;
 import custody.api.SinkJob;
-<<<<<<< HEAD
-import custody.client.Polling;
-=======
 import custody.api.WantedRecord;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+import custody.client.Polling;
 import custody.client.audit.Lineage.Status;
 import custody.client.audit.ZoneRecords.Scope;
 import custody.lineage.CertifiedRecord;
@@ -29,11 +26,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-<<<<<<< HEAD
-=======
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +82,6 @@ final class LineageFetcher {
         .toList();
   }
 
-<<<<<<< HEAD
   /**
    * Leaves out the ids that are only reserved. A job whose Create the sink lacks stays, if its
    * labels are wanted or its zone cannot be asked.
@@ -120,10 +113,7 @@ final class LineageFetcher {
         .toList();
   }
 
-  /** One lineage for each job, in order. */
-=======
   /** One lineage for each job, in order. It waits for no zone once a chain is whole. */
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   List<Lineage> fetch(List<SinkJob> jobs) {
     Map<String, Trail> trails = trace(jobs, Trail::hasGap);
     return jobs.stream()
@@ -143,13 +133,9 @@ final class LineageFetcher {
     var trails = new LinkedHashMap<String, Trail>();
     jobs.stream()
         .filter(SinkJob::hasHead)
-<<<<<<< HEAD
-        .forEach(job -> trails.put(job.getJob(), new Trail(job, inquiry.voidedAborts)));
-=======
         .forEach(job -> trails.put(job.getJob(), new Trail(inquiry, job)));
     // A zone that a shard knows to be lost is not waited for.
     var _ = Inquiry.concurrently(byShard(trails).keySet(), inquiry::infoOf);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     followLeads(trails);
     // A new leader serves a record only once it has a certificate of its own that covers it.
     var _ = inquiry.persist(() -> fillGaps(trails, isWorthWaiting));
@@ -181,9 +167,9 @@ final class LineageFetcher {
     return trails.values().stream().collect(groupingBy(it -> inquiry.shards().siteOf(it.job())));
   }
 
-  /** Z6: a shard has every record that it took since it was finalized. */
+  /** Z8: a shard has every record that it took since it was finalized to format 7. */
   private void askSink(Map<String, Trail> trails) {
-    var shards = Maps.filterKeys(byShard(trails), shard -> inquiry.infoOf(shard).getFormat() >= 5);
+    var shards = Maps.filterKeys(byShard(trails), shard -> SinkRecords.areKeptBy(inquiry, shard));
     add(
         Inquiry.concurrently(shards.entrySet(), it -> askShard(it.getKey(), it.getValue())),
         trails);
@@ -198,15 +184,10 @@ final class LineageFetcher {
 
   /** A restored zone will never give what it has forgotten, so it is not waited for. */
   private List<String> debtors(Trail trail) {
-<<<<<<< HEAD
-    Set<String> zones = trail.withheld(inquiry).keySet();
+    Set<String> zones = trail.withheld().keySet();
     return zones.isEmpty() || trail.isBroken()
         ? List.of()
         : zones.stream().filter(zone -> !inquiry.isRestored(zone)).toList();
-=======
-    Set<String> zones = trail.withheld().keySet();
-    return zones.isEmpty() || trail.isBroken() ? List.of() : List.copyOf(zones);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /**

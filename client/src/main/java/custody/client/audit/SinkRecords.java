@@ -12,7 +12,14 @@ import java.util.List;
 
 /** Fetches the records that the sink has taken, and lets through only those that are certified. */
 final class SinkRecords {
+  /** The first format at which a shard keeps records. */
+  private static final int FORMAT = 7;
+
   private SinkRecords() {}
+
+  static boolean areKeptBy(Inquiry inquiry, String shard) {
+    return inquiry.infoOf(shard).getFormat() >= FORMAT;
+  }
 
   /**
    * Those of the records that the shard keeps, unless it is unreachable by the end.

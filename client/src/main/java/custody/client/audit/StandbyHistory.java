@@ -69,7 +69,7 @@ public final class StandbyHistory {
                 .orElse(null);
         visits.add(
             new Visit(
-                held.job(), period.standby(), from, until, Visit.Outcome.STANDBY, held.zone(), ""));
+                held.job(), period.standby(), from, until, Visit.Outcome.STANDBY, held.zone(), "", new Dates(from, until)));
       }
     }
     ZoneInfo lacking = lackingNotes.get(held.zone());

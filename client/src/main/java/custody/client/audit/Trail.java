@@ -30,13 +30,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What has been found of one job's chain, traced back from the sink's head by its hashes. */
 final class Trail {
-<<<<<<< HEAD
   private static final Comparator<CertifiedRecord> BY_POSITION =
       Comparator.comparingLong(it -> it.record().getPosition());
 
-=======
   private final Inquiry inquiry;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private final Head head;
   private final String strandedBy;
   private final String declaredLost;
@@ -48,9 +45,6 @@ final class Trail {
 
   /** For each Abort that is marked as signed on a backup, whether only its copies say so. */
   private final Map<ByteString, Boolean> isMarkedOnlyInCopies = new HashMap<>();
-
-  /** Marked copies of any job's Aborts, under keys that count for nothing now. */
-  private final Set<ByteString> voidedAborts;
 
   /** Those that are found, and lead to the head with no gap. */
   private final Set<ByteString> traced = new HashSet<>();
@@ -83,13 +77,8 @@ final class Trail {
     }
   }
 
-<<<<<<< HEAD
-  Trail(SinkJob job, Set<ByteString> voidedAborts) {
-    this.voidedAborts = voidedAborts;
-=======
   Trail(Inquiry inquiry, SinkJob job) {
     this.inquiry = inquiry;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     head = job.getHead();
     end = head;
     strandedBy = job.getStrandedBy();
@@ -153,7 +142,7 @@ final class Trail {
   }
 
   /** Only the zone that would write the next record can show that there is none. */
-  private String doubt(Inquiry inquiry) {
+  private String doubt() {
     for (CertifiedRecord record : sequel) {
       if (later.row(record.record().getPrevious()).size() > 1) {
         return record.record().getZone() + " has given it two branches";
@@ -172,9 +161,6 @@ final class Trail {
     falseEvidence = problem;
   }
 
-<<<<<<< HEAD
-  /** Whether copies might fill a gap, or excuse a fork. It says so once. */
-=======
   /** The records to ask the sink for, if the zones have left a gap. It gives them once. */
   List<WantedRecord> takeNeedsOfSink() {
     if (wanted == null || falseEvidence != null || hasAskedSink) {
@@ -187,8 +173,7 @@ final class Trail {
         .toList();
   }
 
-  /** Whether there is a gap that copies might fill. It says so once. */
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+  /** Whether copies might fill a gap, or excuse a fork. It says so once. */
   boolean takeNeedOfCopies() {
     boolean needed =
         (wanted != null || mayForkAtAnAbort()) && falseEvidence == null && !hasSoughtCopies;
@@ -196,7 +181,6 @@ final class Trail {
     return needed;
   }
 
-<<<<<<< HEAD
   private boolean mayForkAtAnAbort() {
     return (found.size() > traced.size() && found.values().stream().anyMatch(Trail::isReturn))
         || later.values().stream().anyMatch(it -> isReturn(it) && !isInSequel(it));
@@ -210,19 +194,13 @@ final class Trail {
     return certified.record().getType() == RecordType.RETURN;
   }
 
-  /** For each zone that answers, the position of a record that it wrote and has not given. */
-  SortedMap<String, Long> withheld(Inquiry inquiry) {
+  /** For each zone that answers, the position of a record that it should have and has not given. */
+  SortedMap<String, Long> withheld() {
     var byWriter = new TreeMap<String, Long>();
     List<CustodyRecord> excused = abortsOnBackups().map(CertifiedRecord::record).toList();
     onlyCopied.values().stream()
         .filter(copy -> !excused.contains(copy))
-=======
-  /** For each zone that answers, the position of a record that it should have and has not given. */
-  SortedMap<String, Long> withheld() {
-    var byWriter = new TreeMap<String, Long>();
-    onlyCopied.values().stream()
         .filter(copy -> !inquiry.wasRecoveredSince(copy.getZone(), copy))
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         .forEach(copy -> byWriter.merge(copy.getZone(), copy.getPosition(), Math::max));
     if (wanted != null && !inquiry.voidedAborts.contains(wanted.hash())) {
       byWriter.put(wanted.writer(), wanted.position());
@@ -269,11 +247,11 @@ final class Trail {
             Status.VERIFIED,
             "",
             records,
-            new Sequel(List.copyOf(sequel), doubt(inquiry)),
+            new Sequel(List.copyOf(sequel), doubt()),
             found.values().stream()
                 .filter(this::isMarked)
                 .sorted(BY_POSITION)
-                .map(it -> overruledBranch(it, inquiry))
+                .map(this::overruledBranch)
                 .toList())
         : lineage(Status.BROKEN, fault, records);
   }
@@ -316,7 +294,6 @@ final class Trail {
     return lineage(status, problem, records, Sequel.NONE, List.of());
   }
 
-<<<<<<< HEAD
   private Lineage lineage(
       Status status,
       String problem,
@@ -345,7 +322,7 @@ final class Trail {
     return found.values().stream()
         .filter(it ->
             isMarkedOnlyInCopies.getOrDefault(
-                it.hashed().hash(), voidedAborts.contains(it.hashed().hash())));
+                it.hashed().hash(), inquiry.voidedAborts.contains(it.hashed().hash())));
   }
 
   /** Whether it has a second branch, even one that is no fault any more. */
@@ -356,16 +333,40 @@ final class Trail {
   /** Like those, but its zone may still run on the backup. */
   private boolean isMarked(CertifiedRecord record) {
     ByteString hash = record.hashed().hash();
-    return isMarkedOnlyInCopies.containsKey(hash) || voidedAborts.contains(hash);
+    return isMarkedOnlyInCopies.containsKey(hash) || inquiry.voidedAborts.contains(hash);
   }
 
-  /** It leaves out what the sink has overruled. */
+  /**
+   * Leaves out what the sink has overruled, and what honest zones may have signed in vain: a Takeover that the sink refused, and any
+   * record that a Takeover in the sink's chain took the place of. It also leaves out the false
+   * branches of a zone that has since been recovered.
+   */
   private List<CertifiedRecord> records() {
+    var takeovers = new ArrayList<CustodyRecord>();
+    var taken = new HashMap<Long, CustodyRecord>();
+    for (CertifiedRecord at = found.get(head.getHash());
+        at != null;
+        at = found.get(at.record().getPrevious())) {
+      taken.put(at.record().getPosition(), at.record());
+      if (at.record().getType() == RecordType.TAKEOVER) {
+        takeovers.add(at.record());
+      }
+    }
+    Predicate<CustodyRecord> isVoid =
+        record ->
+            (record.getType() == RecordType.TAKEOVER && !takeovers.contains(record))
+                || takeovers.stream()
+                    .anyMatch(it ->
+                        it.getPosition() <= record.getPosition()
+                            && it.getEpoch() > record.getEpoch());
     var kept = new HashMap<>(found);
     abortsOnBackups()
         .flatMap(abort -> overruledAt(abort).stream())
         .forEach(it -> kept.remove(it.hashed().hash()));
-    return kept.values().stream().sorted(BY_POSITION).toList();
+    return kept.values().stream()
+        .filter(it -> !isVoid.test(it.record()) && !isOfRecoveredFork(it.record(), taken))
+        .sorted(BY_POSITION)
+        .toList();
   }
 
   /**
@@ -389,7 +390,7 @@ final class Trail {
   }
 
   /** Only the Abort's zone and those on the branch can show that there is no more of it. */
-  private OverruledBranch overruledBranch(CertifiedRecord abort, Inquiry inquiry) {
+  private OverruledBranch overruledBranch(CertifiedRecord abort) {
     List<CertifiedRecord> branch = overruledAt(abort);
     List<CustodyRecord> records = branch.stream().map(CertifiedRecord::record).toList();
     String doubt =
@@ -409,35 +410,6 @@ final class Trail {
 
   private List<CertifiedRecord> everyBranch() {
     return found.values().stream().sorted(BY_POSITION).toList();
-=======
-  /**
-   * Leaves out what honest zones may have signed in vain: a Takeover that the sink refused, and any
-   * record that a Takeover in the sink's chain took the place of. It also leaves out the false
-   * branches of a zone that has since been recovered.
-   */
-  private List<CertifiedRecord> records() {
-    var takeovers = new ArrayList<CustodyRecord>();
-    var taken = new HashMap<Long, CustodyRecord>();
-    for (CertifiedRecord at = found.get(head.getHash());
-        at != null;
-        at = found.get(at.record().getPrevious())) {
-      taken.put(at.record().getPosition(), at.record());
-      if (at.record().getType() == RecordType.TAKEOVER) {
-        takeovers.add(at.record());
-      }
-    }
-    Predicate<CustodyRecord> isVoid =
-        record ->
-            (record.getType() == RecordType.TAKEOVER && !takeovers.contains(record))
-                || takeovers.stream()
-                    .anyMatch(it ->
-                        it.getPosition() <= record.getPosition()
-                            && it.getEpoch() > record.getEpoch());
-    return found.values().stream()
-        .filter(it -> !isVoid.test(it.record()) && !isOfRecoveredFork(it.record(), taken))
-        .sorted(Comparator.comparingLong(r -> r.record().getPosition()))
-        .toList();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /**

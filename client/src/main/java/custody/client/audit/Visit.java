@@ -7,12 +7,10 @@ import static custody.api.RecordType.RETIRE;
 import static custody.api.RecordType.SEAL;
 
 import custody.api.CustodyRecord;
-import custody.api.RecordType;
 import custody.lineage.CertifiedRecord;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,31 +34,22 @@ public record Visit(
     String wentTo,
     Dates dates) {
 
-<<<<<<< HEAD
-  /** How a visit ended. In the last three it paid nothing there, but its state may have arrived. */
-=======
-  /**
-   * How a visit ended. In the last three the job never ran there, but its state may have arrived.
-   */
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+  /** How a visit ended. From OFFERED to STANDBY it paid nothing, but its state may have arrived. */
   public enum Outcome {
     STILL_THERE,
     MOVED,
-    TAKEN_OVER,
     RETIRED,
     /** It was sent to the zone, which has given no verdict. */
     OFFERED,
     /** It was sent to the zone, which refused it. */
     REFUSED,
-<<<<<<< HEAD
     /**
      * The zone had or was sent a copy on an {@link OverruledBranch}. No record dates its erasure.
      */
-    OVERRULED
-=======
+    OVERRULED,
     /** The zone was a standby of the holder in {@code cameFrom}, so it may have had a copy. */
-    STANDBY
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    STANDBY,
+    TAKEN_OVER
   }
 
   /** Whether any of it may lie between {@code start} and just before {@code end}, by any clock. */
@@ -71,50 +60,13 @@ public record Visit(
   /** The visits of one chain, in the order in which they began. */
   static List<Visit> along(List<CustodyRecord> chain, Lifetime life) {
     var visits = new ArrayList<Visit>();
-<<<<<<< HEAD
     for (int i = 0; i < chain.size(); i++) {
-      RecordType type = chain.get(i).getType();
+      CustodyRecord record = chain.get(i);
       CustodyRecord next = i + 1 < chain.size() ? chain.get(i + 1) : null;
-      if (type == CREATE || type == ADMIT) {
+      if (beginsStay(record)) {
         visits.add(stay(chain, i, life));
-      } else if (type == SEAL && (next == null || next.getType() == ABORT)) {
-        visits.add(offer(chain.get(i), next));
-=======
-    Visit held = null;
-    Visit offered = null;
-    long latestMs = 0;
-    for (CustodyRecord record : chain) {
-      latestMs = Math.max(latestMs, record.getTimeMs());
-      Instant time = Instant.ofEpochMilli(latestMs);
-      switch (record.getType()) {
-        case CREATE, ADMIT -> {
-          if (held != null) {
-            visits.add(held.ended(time, Outcome.MOVED, record.getZone()));
-          }
-          held = begun(record, record.getZone(), time, Outcome.STILL_THERE, record.getPeer());
-          offered = null;
-        }
-        case SEAL ->
-            offered = begun(record, record.getPeer(), time, Outcome.OFFERED, record.getZone());
-        case ABORT -> {
-          visits.add(requireNonNull(offered).ended(time, Outcome.REFUSED, ""));
-          offered = null;
-        }
-        case RETIRE -> held = requireNonNull(held).ended(time, Outcome.RETIRED, "");
-        case TAKEOVER -> {
-          if (offered != null) {
-            visits.add(offered.ended(time, Outcome.OFFERED, ""));
-            offered = null;
-          }
-          if (!record.getZone().equals(record.getPeer())) {
-            visits.add(requireNonNull(held).ended(time, Outcome.TAKEN_OVER, record.getZone()));
-            held = begun(record, record.getZone(), time, Outcome.STILL_THERE, record.getPeer());
-          }
-        }
-        case RETURN, REASSIGN -> {}
-        case RECORD_TYPE_UNSPECIFIED, UNRECOGNIZED ->
-            throw new AssertionError("parsing refuses these");
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+      } else if (record.getType() == SEAL && (next == null || next.getType() != ADMIT)) {
+        visits.add(offer(record, next));
       }
     }
     return visits;
@@ -130,31 +82,47 @@ public record Visit(
     return visits.stream().map(Visit::overruled).toList();
   }
 
+  private static boolean beginsStay(CustodyRecord record) {
+    return switch (record.getType()) {
+      case CREATE, ADMIT -> true;
+      // A sender that takes its own job back has had it all along.
+      case TAKEOVER -> !record.getZone().equals(record.getPeer());
+      case SEAL, ABORT, RETURN, REASSIGN, RETIRE -> false;
+      case RECORD_TYPE_UNSPECIFIED, UNRECOGNIZED ->
+          throw new AssertionError("parsing refuses these");
+    };
+  }
+
   private Visit overruled() {
     return new Visit(job, zone, from, until, Outcome.OVERRULED, cameFrom, wentTo, dates);
   }
 
   private static Visit stay(List<CustodyRecord> chain, int first, Lifetime life) {
     int last = first + 1;
-    while (last < chain.size() && !Set.of(ADMIT, RETIRE).contains(chain.get(last).getType())) {
+    while (last < chain.size() && !beginsStay(chain.get(last)) && chain.get(last).getType() != RETIRE) {
       last++;
     }
     CustodyRecord begin = chain.get(first);
     CustodyRecord end = last < chain.size() ? chain.get(last) : null;
-    String wentTo = end != null && end.getType() == ADMIT ? end.getZone() : "";
-    Outcome ended = wentTo.isEmpty() ? Outcome.RETIRED : Outcome.MOVED;
     return new Visit(
         begin.getJob(),
         begin.getZone(),
         dateOf(begin),
         end == null ? null : dateOf(end),
-        end == null ? Outcome.STILL_THERE : ended,
+        end == null ? Outcome.STILL_THERE : endedBy(end),
         begin.getPeer(),
-        wentTo,
+        end != null && beginsStay(end) ? end.getZone() : "",
         datesOf(
             chain.subList(Math.max(0, first - 1), Math.min(chain.size(), last + 1)),
             end == null,
             life));
+  }
+
+  private static Outcome endedBy(CustodyRecord end) {
+    if (end.getType() == RETIRE) {
+      return Outcome.RETIRED;
+    }
+    return end.getType() == ADMIT ? Outcome.MOVED : Outcome.TAKEN_OVER;
   }
 
   /** A Create or a Retire may be off by as much as the other dates run back, or the sink says. */
@@ -174,16 +142,17 @@ public record Visit(
     return Dates.of(dated, goesOn);
   }
 
-  private static Visit offer(CustodyRecord seal, @Nullable CustodyRecord abort) {
+  /** {@code end} is an Abort, or a Takeover that came in place of any verdict. */
+  private static Visit offer(CustodyRecord seal, @Nullable CustodyRecord end) {
     return new Visit(
         seal.getJob(),
         seal.getPeer(),
         dateOf(seal),
-        abort == null ? null : dateOf(abort),
-        abort == null ? Outcome.OFFERED : Outcome.REFUSED,
+        end == null ? null : dateOf(end),
+        end != null && end.getType() == ABORT ? Outcome.REFUSED : Outcome.OFFERED,
         seal.getZone(),
         "",
-        Dates.of(abort == null ? List.of(seal) : List.of(seal, abort), abort == null));
+        Dates.of(end == null ? List.of(seal) : List.of(seal, end), end == null));
   }
 
   private static Instant dateOf(CustodyRecord record) {

@@ -165,15 +165,8 @@ class AuditorTest {
       HashedRecord admit =
           HashedRecord.of(trueAdmit.record().toBuilder().setTimeMs(timeMs).build());
       HashedRecord seal = HashedRecord.of(onwards.record().toBuilder().setTimeMs(timeMs).build());
-<<<<<<< HEAD
-      var trail =
-          new Trail(SinkJob.newBuilder().setHead(head.setHash(admit.hash())).build(), Set.of());
-      Stream.of(falseAdmit, seal, admit)
-          .forEach(found -> trail.add(certified(found), found.record().getZone()));
-=======
       head.setHash(admit.hash());
       List<HashedRecord> found = List.of(falseAdmit, seal, admit);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
       assertThat(judge(inquiry(withoutZ01()), head, found).problem())
           .startsWith("z01 gave it a second");
