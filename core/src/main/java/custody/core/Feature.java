@@ -14,6 +14,9 @@ public enum Feature {
   /** A zone is declared lost before its write-off is final. */
   STAGED_WRITE_OFFS(5),
 
+  /** A drain logs how long it has been idle, so that an election does not renew its patience. */
+  DRAIN_IDLENESS(6),
+
   /** Zones keep copies of each other's jobs. */
   STANDBYS(7),
 
