@@ -72,13 +72,10 @@ final class Alarms {
     }
   }
 
-<<<<<<< HEAD
-=======
   static boolean ringsBy(Run run, long timeMs) {
     return run.alarm != null && run.alarm.dueMs <= timeMs;
   }
 
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   void cancel(Run run) {
     Slot slot = run.alarm;
     if (slot == null) {

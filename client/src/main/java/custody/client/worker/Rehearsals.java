@@ -40,6 +40,7 @@ final class Rehearsals {
       // A step that says how much room it needs has been computed.
       case Computed.Stalled(_, long neededBytes) -> end(run, neededBytes > 0);
       case Computed.Failed _ -> end(run, false);
+      case Computed.Answered _ -> throw new IllegalStateException("only a query is answered");
       // If the zone heard that a fatal step had failed, it would have the next worker try it.
       case Computed.Fatal _, Computed.Slow _, Computed.PutBack _, Computed.Interrupted _ -> {}
     }

@@ -12,8 +12,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import custody.api.Footprint;
+import custody.api.Inventory;
 import custody.api.JobReport;
 import custody.api.Limits;
+import custody.api.Rehearse;
 import custody.api.Shards;
 import custody.api.Start;
 import custody.api.Stop;
@@ -45,6 +47,7 @@ final class Runs {
   private final Map<String, KindVersions> versionsByKind = new HashMap<>();
   private final Shards shards;
   private final FirstWaits firstWaits;
+  private final Rehearsals rehearsals;
   private final StepWindows windows;
   private final List<String> kinds;
   private final Room room;
@@ -52,8 +55,8 @@ final class Runs {
   private final List<SinkWrites> sinks;
   private final List<StepReport> stepReports;
 
-  /** Long replays that have further to go. */
-  private final List<Task> resumed = new ArrayList<>();
+  /** Rehearsals, and long replays that have further to go. They wait for no window. */
+  private final List<Task> admitted = new ArrayList<>();
 
   private List<Ready> ready = new ArrayList<>();
   private long paidSteps;
@@ -72,7 +75,8 @@ final class Runs {
     this.zone = zone;
     this.sinks = sinks;
     this.stepReports = stepReports;
-    this.firstWaits = new FirstWaits(shards.count());
+    this.firstWaits = new FirstWaits(shards.count(), alarms);
+    this.rehearsals = new Rehearsals(room, failingKinds);
     this.windows = new StepWindows(room.limitBytes / 8, kinds.size(), shards.count());
   }
 
@@ -88,8 +92,21 @@ final class Runs {
     return runs.values();
   }
 
-  List<String> failingKinds(long nowMs) {
-    return failingKinds.list(nowMs);
+  /** Adds what the zone ranks this worker by. */
+  Inventory.Builder describeKinds(Inventory.Builder inventory, long nowMs) {
+    return inventory
+        .addAllFailingKinds(failingKinds.list(nowMs, runs.values()))
+        .putAllUnprovenKinds(failingKinds.unproven(kinds))
+        .addAllThreadlessKinds(stalls.threadlessKinds(nowMs))
+        .addAllStalledJobs(stalls.nextJobs());
+  }
+
+  void rehearse(Rehearse order) {
+    admitted.add(rehearsals.begin(order));
+  }
+
+  void onWallClock(long wallMs, long nowMs) {
+    alarms.onWallClock(wallMs, nowMs);
   }
 
   WorkerStatus status(long nowMs, int unreachableShards, boolean leaving, boolean isCodeRefused) {
@@ -112,8 +129,8 @@ final class Runs {
 
   /** Returns the steps that may be computed now. */
   List<Task> poll(long nowMs) {
-    var tasks = new ArrayList<>(resumed);
-    resumed.clear();
+    var tasks = new ArrayList<>(admitted);
+    admitted.clear();
     windows.admit(sinks, run -> tasks.add(new Task(run, room)));
     checkpoints.offer(zone, nowMs);
     return tasks;
@@ -158,10 +175,15 @@ final class Runs {
       run.inputs = run.code.hasLive() ? new Inputs() : null;
       compute(run, nowMs);
     } else {
-      long waitMs = Math.clamp(start.getWaitMs() - heldUpMs, 0, LONGEST_FIRST_WAIT_MS);
+      long waitMs = firstWaitMs(run, start.getWaitMs() - heldUpMs);
       goOn(run, waitMs, nowMs);
       firstWaits.onStart(run, nowMs + waitMs);
     }
+  }
+
+  /** A drain may be waiting to learn whether a failing kind runs here. The sink pays nothing early. */
+  long firstWaitMs(Run run, long dueInMs) {
+    return failingKinds.has(run.kind) ? 0 : Math.clamp(dueInMs, 0, LONGEST_FIRST_WAIT_MS);
   }
 
   /** Waits for nothing: a payment in flight either lands before the epoch ends, or never (R5). */
@@ -211,17 +233,16 @@ final class Runs {
   }
 
   void onDate(int shard, long dateMs, long nowMs) {
-    if (firstWaits.onDate(shard, dateMs, nowMs)) {
-      for (Run run : runs.values()) {
-        if (run.shard == shard && FirstWaits.isInFirstWait(run)) {
-          alarms.shorten(run, nowMs, Math.max(0, run.dueMs - dateMs));
-        }
-      }
-    }
+    firstWaits.onDate(shard, dateMs, nowMs, runs.values());
   }
 
   void onComputed(Computed computed, long nowMs) {
     Run run = computed.task().run;
+    if (rehearsals.has(run)) {
+      rehearsals.onComputed(computed);
+      zone.sendInventory();
+      return;
+    }
     if (run.phase != Phase.COMPUTING) {
       return;
     }
@@ -230,12 +251,12 @@ final class Runs {
         if (stepped.task().endsTrial()) {
           endTrial(run);
         }
-        stalls.remove(run);
+        stalls.onStepped(run);
         requireNonNull(run.window).onStepped(run, stepped);
         lateness.onDue(run, nowMs);
         pay(run, stepped);
       }
-      case Computed.Interrupted(_, Task rest) -> resumed.add(rest);
+      case Computed.Interrupted(_, Task rest) -> admitted.add(rest);
       case Computed.Stalled(_, long neededBytes) -> stall(run, neededBytes, nowMs);
       case Computed.PutBack _ -> requireNonNull(run.window).putBack(run);
       case Computed.Answered _ -> throw new IllegalStateException("only a query is answered");
@@ -259,9 +280,7 @@ final class Runs {
     } else {
       lateness.clear(run);
     }
-    if (!run.hasPaid) {
-      failingKinds.onConfirmed(run.kind);
-    }
+    failingKinds.onConfirmed(run.kind);
     if (written.getResult() == Written.Result.PAID) {
       paidSteps++;
       run.hasPaid = true;
@@ -275,10 +294,20 @@ final class Runs {
       run.dueMs = written.getDueMs();
       run.delayMs = write.getDelayMs();
       checkpoints.onConfirmed(run);
-      if (run.step >= run.lastStep) {
+      if (run.step >= run.lastStep
+          && Footprint.differs(run.reportedBytes, Footprint.of(state.size()))) {
         reportSize(run, Footprint.of(state.size()));
       }
     }
+  }
+
+  /** The sink calls a step early only if it has no other objection, so its kind runs here. */
+  void onEarly(Computed.Stepped stepped, long waitMs, long nowMs) {
+    Run run = stepped.task().run;
+    if (!stepped.task().onlyAsks()) {
+      failingKinds.onConfirmed(run.kind);
+    }
+    sleepUntilDue(run, Math.max(1, waitMs), nowMs);
   }
 
   /** S8: the zone starts the job again from its stored state, and the replay shows lost effects. */
@@ -311,7 +340,7 @@ final class Runs {
   }
 
   /** This clock may run slow, so a long sleep ends a hundredth early, and asks the sink again. */
-  void sleepUntilDue(Run run, long waitMs, long nowMs) {
+  private void sleepUntilDue(Run run, long waitMs, long nowMs) {
     lateness.clear(run);
     if (run.inputs != null) {
       if (run.inputs.takeWake(run.step)) {
@@ -329,6 +358,7 @@ final class Runs {
   }
 
   void compute(Run run, long nowMs) {
+    run.firstDueMs = 0;
     run.phase = Phase.COMPUTING;
     if (run.step >= run.lastStep) {
       lateness.onDue(run, nowMs);
@@ -393,17 +423,16 @@ final class Runs {
     run.neededBytes = neededBytes;
     lateness.onDue(run, nowMs);
     if (neededBytes > run.reportedBytes) {
+      // Exactly, or the zone could pass the job between workers that both lack a little.
       reportSize(run, neededBytes);
     }
-    stalls.add(run, Math.max(0, neededBytes - Footprint.of(run.state.size())));
+    stalls.add(run, Math.max(0, neededBytes - Footprint.of(run.state.size())), nowMs);
     sleep(run, Stalls.RETRY_MS, nowMs);
   }
 
   private void reportSize(Run run, long bytes) {
-    if (Footprint.differs(run.reportedBytes, bytes)) {
-      run.reportedBytes = bytes;
-      zone.add(run.report(RESIZED).setFootprintBytes(bytes).build());
-    }
+    run.reportedBytes = bytes;
+    zone.add(run.report(RESIZED).setFootprintBytes(bytes).build());
   }
 
   private void announce(Run run) {

@@ -76,7 +76,7 @@ final class SinkAnswers {
                   .formatted(write.getStep(), written.getProblem(), USE_THE_OLD_CODE));
         }
       }
-      case EARLY -> runs.sleepUntilDue(run, Math.max(1, written.getWaitMs()), nowMs);
+      case EARLY -> runs.onEarly(stepped, written.getWaitMs(), nowMs);
       case NOT_YET -> {
         run.notYetWaitMs = Math.max(run.notYetWaitMs, written.getWaitMs());
         writeAgain(run, stepped, nowMs);
@@ -120,7 +120,7 @@ final class SinkAnswers {
               .formatted(unaccepted.getAsInt(), run.kind));
     } else {
       run.versions = written.getVersions();
-      runs.goOn(run, Math.min(written.getWaitMs(), Runs.LONGEST_FIRST_WAIT_MS), nowMs);
+      runs.goOn(run, runs.firstWaitMs(run, written.getWaitMs()), nowMs);
     }
   }
 

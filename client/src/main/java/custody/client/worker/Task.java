@@ -54,7 +54,7 @@ public final class Task {
   private final long fromStep;
   private final long toStep;
   private final boolean writesEachStep;
-  private final boolean isNew;
+  private final long lastPaidStep;
   private final boolean computesTwice;
   private final boolean triesNextStep;
   private final OptionalLong previousDelayMs;
@@ -92,14 +92,8 @@ public final class Task {
         run.versions == null
             ? wantedStep
             : Math.min(wantedStep, Versions.lastStepLike(run.versions, fromStep + 1));
+    this.lastPaidStep = run.lastStep;
     this.writesEachStep = run.comparesEachStep;
-<<<<<<< HEAD
-    this.isNew = toStep > run.lastStep;
-    this.computesTwice = !run.hasPaid && isNew;
-    this.triesNextStep = run.onTrial && toStep == run.lastStep;
-    this.previousDelayMs =
-        isNew && run.delayMs >= 0 ? OptionalLong.of(run.delayMs) : OptionalLong.empty();
-=======
     this.computesTwice = !run.hasPaid && toStep > run.lastStep;
     this.triesNextStep =
         run.onTrial && toStep == run.lastStep && run.versionAt(toStep + 1) == version;
@@ -108,7 +102,6 @@ public final class Task {
             ? OptionalLong.of(run.delayMs)
             : OptionalLong.empty();
     this.dueMs = toStep > run.lastStep && previousDelayMs.isEmpty() ? run.dueMs : 0;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   public String job() {
@@ -122,6 +115,11 @@ public final class Task {
   /** The version of the kind that {@link #compute} must be given. */
   public int version() {
     return version;
+  }
+
+  /** Whether it only asks the sink for the job's versions or inputs, and calls no code. */
+  boolean onlyAsks() {
+    return asksVersions || (inputs != null && inputs.isEmpty());
   }
 
   /** A live job's next step cannot be tried beside its replay, since its input is not known yet. */
@@ -160,7 +158,7 @@ public final class Task {
               "is not deterministic: two calls with one state gave different results");
         }
         // An earlier release may have paid such a step, and its replay must pass.
-        if (isNew && step.effects().stream().anyMatch(Effects::hasHalfCharacter)) {
+        if (number > lastPaidStep && step.effects().stream().anyMatch(Effects::hasHalfCharacter)) {
           throw new BadStep(
               "made an effect with half of a character in its text: cut text between characters");
         }

@@ -76,9 +76,9 @@ final class WorkerLoop {
   private long warnAtMs;
   private long warnOfSinkAtMs;
 
-  /** Once it is leaving: when it stops waiting for the zone. */
   private List<String> refusedKinds = List.of();
 
+  /** Once it is leaving: when it stops waiting for the zone. */
   private long endAtMs = Long.MAX_VALUE;
 
   /** The dialer must have just one thread. */

@@ -22,6 +22,20 @@ public record WorkerStatus(
     boolean leaving,
     boolean isCodeRefused) {
 
+  /** For a worker whose code the zone accepts. */
+  public WorkerStatus(
+      int jobs,
+      int failedJobs,
+      long usedBytes,
+      long roomBytes,
+      long paidSteps,
+      long overdueMs,
+      boolean reachesZone,
+      int unreachableShards,
+      boolean leaving) {
+    this(jobs, failedJobs, usedBytes, roomBytes, paidSteps, overdueMs, reachesZone, unreachableShards, leaving, /* isCodeRefused= */ false);
+  }
+
   /** Whether it can take jobs and pay them. */
   public boolean isReady() {
     return reachesZone && unreachableShards == 0 && !leaving && !isCodeRefused;

@@ -6,11 +6,8 @@ import custody.api.HeldJob;
 import custody.api.Inventory;
 import custody.api.JobReport;
 import custody.api.Limits;
-<<<<<<< HEAD
 import custody.api.Mark;
-=======
 import custody.api.QueryAnswer;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.api.WorkerReport;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -87,21 +84,17 @@ final class ZoneReports {
     }
   }
 
-<<<<<<< HEAD
-  List<WorkerReport> poll(
-      long nowMs,
-      Supplier<Inventory.Builder> heading,
-      Supplier<List<Mark>> marks,
-      Collection<Run> runs) {
-=======
   void add(QueryAnswer.Builder answer) {
     if (connected) {
       answers.add(answer.build());
     }
   }
 
-  List<WorkerReport> poll(long nowMs, Supplier<Inventory.Builder> heading, Collection<Run> runs) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+  List<WorkerReport> poll(
+      long nowMs,
+      Supplier<Inventory.Builder> heading,
+      Supplier<List<Mark>> marks,
+      Collection<Run> runs) {
     var out = new ArrayList<WorkerReport>();
     if (!connected) {
       return out;

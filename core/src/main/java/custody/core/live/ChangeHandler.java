@@ -8,6 +8,7 @@ import custody.api.UpgradeJobReply;
 import custody.api.UpgradeJobRequest;
 import custody.api.Versions;
 import custody.core.Answer;
+import custody.core.Feature;
 import custody.core.Inputs;
 import custody.core.Refused;
 import custody.core.log.ChangeJob;
@@ -31,6 +32,7 @@ public record ChangeHandler(Term term, SinkLinks sink) {
     submit(
         change(caller, request.getJob(), request.getEpoch(), request.getReason())
             .setChange(Pauses.change(request.getPaused())),
+        Feature.LIVE_JOBS,
         "pausing",
         answer,
         done -> Reply.newBuilder().setPauseJob(PauseJobReply.newBuilder().setDone(done)));
@@ -44,6 +46,7 @@ public record ChangeHandler(Term term, SinkLinks sink) {
         change(caller, request.getJob(), request.getEpoch(), request.getReason())
             .setChange(Upgrades.to(request.getVersion()))
             .setVersion(request.getVersion()),
+        Feature.CODE_VERSIONS,
         "upgrading a job",
         answer,
         done -> Reply.newBuilder().setUpgradeJob(UpgradeJobReply.newBuilder().setDone(done)));
@@ -59,12 +62,13 @@ public record ChangeHandler(Term term, SinkLinks sink) {
 
   private void submit(
       ChangeJob.Builder change,
-      String feature,
+      Feature feature,
+      String what,
       Answer answer,
       Function<Boolean, Reply.Builder> reply) {
     String id = change.getJob();
     sink.of(id).checkMaySign();
-    sink.of(id).requireFinalized(feature);
+    sink.of(id).requireFinalized(feature, what);
     if (term.proposals().isBacklogged()) {
       throw Refused.overloaded("commands are waiting");
     }

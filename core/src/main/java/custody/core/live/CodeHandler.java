@@ -6,6 +6,7 @@ import custody.api.SetCodeReply;
 import custody.api.SetCodeRequest;
 import custody.api.Versions;
 import custody.core.Answer;
+import custody.core.Feature;
 import custody.core.Refused;
 import custody.core.log.Command;
 import custody.core.term.Term;
@@ -16,7 +17,7 @@ public record CodeHandler(Term term) {
   public void onRequest(SetCodeRequest request, Answer answer) {
     if (!Versions.isValid(request.getCode())) {
       throw Refused.invalid("the code needs a kind, and a version from 1 to " + Versions.HIGHEST);
-    } else if (!term.state().format().has(5)) {
+    } else if (!term.state().format().has(Feature.CODE_VERSIONS)) {
       throw Refused.notNow("versions need the zone to be finalized; see `custody finalize --help`");
     } else if (term.proposals().isBacklogged()) {
       throw Refused.overloaded("commands are waiting");

@@ -1,5 +1,6 @@
 package custody.core.workers;
 
+import custody.core.Feature;
 import custody.core.log.AssignJob;
 import custody.core.log.AssignJobs;
 import custody.core.log.Command;
@@ -30,15 +31,21 @@ final class Assignments {
         .setEach(
             AssignJob.newBuilder()
                 .setFenced(state.workers().isLive(group.from()))
+                .setKeepsEpoch(keepsEpochs())
                 .setWorker(group.to())
                 .setReason("worker " + group.from() + " " + group.why()));
+  }
+
+  /** Z2: a restored zone signs no Reassign, so its jobs change workers within their epochs. */
+  private boolean keepsEpochs() {
+    return state.restoration().isRestored() && state.format().has(Feature.KEPT_EPOCHS);
   }
 
   /** The commands for all that has been added since the last call. */
   List<Command.Builder> take() {
     var commands = new ArrayList<Command.Builder>();
     for (AssignJobs.Builder group : groups.values()) {
-      if (state.format().has(5)) {
+      if (state.format().has(Feature.BULK_ASSIGNMENT)) {
         commands.add(Command.newBuilder().setAssignJobs(group));
         continue;
       }

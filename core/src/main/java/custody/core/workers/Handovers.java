@@ -5,32 +5,21 @@ import static custody.core.workers.WorkerLink.CANNOT_PAY;
 
 import custody.api.DrainInfo;
 import custody.api.Footprint;
-<<<<<<< HEAD
-=======
 import custody.api.Head;
-import custody.api.Shards;
 import custody.api.Stop;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.core.Sidework;
 import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.rows.JobRow;
 import custody.core.zone.Job;
-<<<<<<< HEAD
-import java.util.ArrayDeque;
-=======
 import custody.core.zone.JobCursor;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-<<<<<<< HEAD
-import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Predicate;
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import org.jspecify.annotations.Nullable;
 
 /** Takes jobs, with their states, from a worker that is leaving, cannot pay or has too many. */
@@ -73,16 +62,29 @@ final class Handovers {
     }
   }
 
-  /** One pass over a worker's jobs. */
-  private static final class Pass {
+  /** One pass over a worker's jobs: those that it has named, or else all. */
+  private final class Pass {
     final Cause cause;
-    final JobCursor jobs;
+    final Queue<String> named = new ArrayDeque<>();
+    final JobCursor all = new JobCursor(pool.state.jobs());
     int runs;
     long nextRunMs = Long.MIN_VALUE;
 
-    Pass(Cause cause, JobCursor jobs) {
+    Pass(Cause cause) {
       this.cause = cause;
-      this.jobs = jobs;
+    }
+
+    boolean isDone() {
+      return named.isEmpty() && all.isDone();
+    }
+
+    @Nullable Job next() {
+      return named.isEmpty() ? all.next() : pool.state.jobs().findActive(named.remove());
+    }
+
+    void stop() {
+      named.clear();
+      all.stop();
     }
   }
 
@@ -150,14 +152,10 @@ final class Handovers {
     }
     for (WorkerLink from : ready) {
       if (!from.stalledJobs.isEmpty() && !passes.containsKey(from)) {
-        var jobs = new ArrayDeque<Job>();
-        from.stalledJobs.stream()
-            .distinct()
-            .map(pool.state.jobs()::findActive)
-            .filter(Objects::nonNull)
-            .forEach(jobs::add);
+        var pass = new Pass(Cause.STALLED);
+        from.stalledJobs.stream().distinct().forEach(pass.named::add);
         from.stalledJobs = List.of();
-        passes.put(from, new Pass(Cause.STALLED, jobs));
+        passes.put(from, pass);
       }
     }
   }
@@ -222,24 +220,24 @@ final class Handovers {
   }
 
   private void begin(WorkerLink worker, Cause cause) {
-    var jobs = new JobCursor(pool.state.jobs());
-    jobs.restart();
-    passes.put(worker, new Pass(cause, jobs));
+    var pass = new Pass(cause);
+    pass.all.restart();
+    passes.put(worker, pass);
   }
 
   private boolean isOver(WorkerLink from, Pass pass) {
     if (!pool.isLive(from) || (from.leaving && pass.cause != Cause.LEAVING)) {
-      pass.jobs.stop();
+      pass.stop();
     }
     int places = pass.cause.runsAtOnce - pass.runs;
     for (; places > 0 && mayStartRun(pass); places--) {
       startRun(from, pass);
     }
-    return pass.jobs.isDone() && pass.runs == 0;
+    return pass.isDone() && pass.runs == 0;
   }
 
   private boolean mayStartRun(Pass pass) {
-    return !pass.jobs.isDone() && nowMs() >= pass.nextRunMs && stoppedBytes < STOPPED_BYTES;
+    return !pass.isDone() && nowMs() >= pass.nextRunMs && stoppedBytes < STOPPED_BYTES;
   }
 
   private void startRun(WorkerLink from, Pass pass) {
@@ -249,7 +247,7 @@ final class Handovers {
     long bytes = 0;
     int seen = 0;
     for (int slots = Sweep.SLICE_JOBS; slots > 0 && seen < RUN_JOBS && bytes < RUN_BYTES; slots--) {
-      Job job = pass.jobs.isDone() ? null : pass.jobs.next();
+      Job job = pass.isDone() ? null : pass.next();
       Placement placement = scheduler.placements.get(job);
       if (job == null || placement == null || !placement.worker.equals(from)) {
         continue;
@@ -274,7 +272,7 @@ final class Handovers {
       }
     }
     pass.nextRunMs = nowMs() + (seen > 0 ? pass.cause.pauseMs : 0);
-    if (seen == 0 && !pass.jobs.isDone()) {
+    if (seen == 0 && !pass.isDone()) {
       pool.host.askForTurn();
     }
     if (!jobs.isEmpty()) {
@@ -371,7 +369,7 @@ final class Handovers {
   private void end(Pass pass, StoppedRun run, long runBytes) {
     stoppedBytes -= runBytes;
     scheduler.release(run);
-    if (--pass.runs == 0 && pass.jobs.isDone() && pass.cause == Cause.CUT_OFF) {
+    if (--pass.runs == 0 && pass.isDone() && pass.cause == Cause.CUT_OFF) {
       onChange(true);
     }
   }

@@ -66,6 +66,7 @@ final class JobLists {
     placements.start(placement);
     if (!held.getProblem().isEmpty()) {
       placements.fail(placement, held.getProblem(), held.getPublicProblem());
+      scheduler.review(job);
     }
   }
 }

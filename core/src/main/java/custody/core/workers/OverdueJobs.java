@@ -88,13 +88,8 @@ final class OverdueJobs {
     }
     askAtMs = nowMs + ASK_EVERY_MS;
     late.values().removeIf(it -> nowMs - it.heardMs > FORGET_MS || watched(it.head) == null);
-<<<<<<< HEAD:core/src/main/java/custody/core/workers/Arrears.java
-    if (round.isEmpty()) {
-      beginRound();
-=======
     if (round.isDone()) {
-      round.restart();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/workers/OverdueJobs.java
+      beginRound();
     }
     keepTheLatest();
     var page = new LinkedHashSet<>(late.keySet());
@@ -109,13 +104,15 @@ final class OverdueJobs {
 
   /** A leader begins at the page that the date picks, or short terms would see only the first. */
   private void beginRound() {
-    round.addAll(pool.state.jobs().activeJobs());
-    if (isFirstRound && !round.isEmpty()) {
-      int page =
-          Math.floorMod(pool.host.wallMs() / ASK_EVERY_MS, Math.ceilDiv(round.size(), PAGE_JOBS));
-      for (int i = 0; i < page * PAGE_JOBS; i++) {
-        round.add(round.remove());
+    round.restart();
+    int pages = Math.ceilDiv(pool.state.jobs().activeJobs().size(), PAGE_JOBS);
+    if (isFirstRound && pages > 0) {
+      int toSkip = Math.floorMod(pool.host.wallMs() / ASK_EVERY_MS, pages) * PAGE_JOBS;
+      while (toSkip > 0) {
+        toSkip -= round.next() == null ? 0 : 1;
       }
+      // The round goes on from here, and wraps round to the jobs that were skipped.
+      round.restart();
     }
     isFirstRound = false;
   }

@@ -66,16 +66,10 @@ final class Placements {
   private static void uncount(@Nullable Placement placement) {
     if (placement != null) {
       placement.worker.placed--;
-<<<<<<< HEAD
-      placement.worker.jobs -= placement.started ? 1 : 0;
+      placement.worker.jobs -= placement.isStarted() ? 1 : 0;
       placement.worker.failed.remove(placement.job);
       placement.worker.record.onLeft(placement.job);
-      placement.worker.load.onRemoved(placement.bytes, placement.started);
-=======
-      placement.worker.jobs -= placement.isStarted() ? 1 : 0;
-      placement.worker.failed -= placement.hasFailed() ? 1 : 0;
       placement.worker.load.onRemoved(placement.bytes, placement.isStarted());
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
   }
 }

@@ -32,18 +32,12 @@ import org.jspecify.annotations.Nullable;
 final class Scheduler {
   private static final int STOP_TIMEOUT_MS = 100;
 
-<<<<<<< HEAD
-  /** More than two answers of the sink differ about the time, unless its date was set. */
-  private static final int OVERSLEEP_MS = 3000;
-
   /** A suspected worker gets so many failed jobs to try at once. */
   private static final int FIRST_TRIES = 16;
 
   /** Each try costs a record, so the rest go slowly, to all such workers together. */
   private static final int TRIES_PER_LOOK = 4;
 
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private static final int LOOK_FOR_ROOM_MS = 500;
   private static final int LOOK_FOR_ROOM_JOBS = 1024;
 
@@ -74,19 +68,16 @@ final class Scheduler {
   /** Jobs to leave alone until a command about them has been applied. */
   private final Set<String> setAside = new HashSet<>();
 
-<<<<<<< HEAD
   /** Failed jobs on suspected workers, which no other worker could have, longest waiting first. */
   private final Set<String> toTryElsewhere = new LinkedHashSet<>();
 
-  private int triesLeft;
-=======
   private final Sweep sweep;
   private final Assignments assignments;
 
   /** The jobs in {@link #assignments}. */
   private final List<String> assigned = new ArrayList<>();
 
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+  private int triesLeft;
   private long runs;
   private long stateBytesThisTurn;
   private long unobeyedBytes;
@@ -147,17 +138,11 @@ final class Scheduler {
     return job.holds(epoch) && job.worker().equals(worker.id);
   }
 
-<<<<<<< HEAD
   /** Whether the job may get another worker: by Z2, and by R10 and what the sink has confirmed. */
-  boolean hasRoom(Job job) {
+  boolean mayReassign(Job job) {
     return sink.maySign(job)
         ? job.hasRoom() || Confirmations.hasRoom(sink.row(job))
         : sink.keepsEpoch(job);
-=======
-  /** Z2, and R10 by what the sink has confirmed. */
-  boolean mayReassign(Job job) {
-    return sink.maySign(job) && (job.hasRoom() || Confirmations.hasRoom(sink.row(job)));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   boolean isBusy(Job job) {
@@ -239,16 +224,11 @@ final class Scheduler {
             shard,
             failed.bytes,
             it ->
-<<<<<<< HEAD
                 !it.equals(failed.worker)
                     && it.isReady()
                     && mayTry(it, job)
                     && it.rank(job.kind(), shard) <= failed.worker.rank(job.kind(), shard));
-    if (other == null || !hasRoom(job)) {
-=======
-                !it.equals(failed.worker) && it.isReady() && !it.failingKinds.contains(job.kind()));
     if (other == null || !mayReassign(job)) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       return false;
     }
     triesLeft -= other.record.tried(job.kind()).size() < FIRST_TRIES ? 0 : 1;
@@ -267,26 +247,7 @@ final class Scheduler {
 
   /** Call this when a worker's rank may have changed. */
   void reviewFailed() {
-<<<<<<< HEAD
     toTryElsewhere.forEach(this::review);
-  }
-
-  Command.Builder assignment(JobRow row, String chosen, String why) {
-    return Command.newBuilder()
-        .setAssign(
-            AssignJob.newBuilder()
-                .setJob(row.getHead().getJob())
-                .setEpoch(row.getHead().getEpoch())
-                .setFenced(state.workers().isLive(row.getWorker()))
-                .setKeepsEpoch(state.restoration().isRestored() && state.format().has(6))
-                .setWorker(chosen)
-                .setReason("worker " + row.getWorker() + " " + why));
-=======
-    for (WorkerLink worker : pool.all()) {
-      if (worker.failed > 0 && !worker.failingKinds.isEmpty()) {
-        reviewAll();
-      }
-    }
   }
 
   private void assign(Job job, String chosen, String why) {
@@ -306,7 +267,6 @@ final class Scheduler {
     Command.Builder last = commands.removeLast();
     commands.forEach(pool.proposals::submit);
     pool.proposals.submit(last, _ -> jobs.forEach(this::onDecided));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Has the log keep the job from every worker or, with no problem, let it run again. */
@@ -377,6 +337,7 @@ final class Scheduler {
     if (sweep.isDone()) {
       pool.onPlaced();
     }
+    pool.pollRehearsals();
     logAssignments();
   }
 
@@ -430,16 +391,9 @@ final class Scheduler {
     boolean quarantined = quarantineOf(id) != null;
     Placement placement = placements.get(job);
     pool.unplaced.remove(id);
-<<<<<<< HEAD
     toTryElsewhere.remove(id);
     keepRoomIfSealed(job);
-    if (placement != null
-        && (quarantined
-            || !isRightful(job, placement.worker, placement.epoch)
-            || oversleeps(job, placement))) {
-=======
     if (placement != null && (quarantined || !isRightful(job, placement.worker, placement.epoch))) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       takeAway(job, ByteString.EMPTY);
     }
     if (job.standing() != JobRow.Standing.HELD) {
@@ -475,21 +429,14 @@ final class Scheduler {
   }
 
   private void place(Job job) {
-<<<<<<< HEAD
-    Placement placement = placements.get(job);
-    if (placement != null && placement.started && pool.isLive(placement.worker)) {
-      if (placement.hasFailed()
-          && placement.worker.record.isSuspected(job.kind())
-          && !tryElsewhere(job, placement)) {
-        toTryElsewhere.add(job.id());
-=======
     WorkerLink worker = pool.get(job.worker());
     restartIfCodeChanged(job);
     Placement placement = validPlacement(job, worker);
     if (placement != null && placement.isStarted() && pool.isLive(placement.worker)) {
-      if (placement.hasFailed() && placement.worker.failingKinds.contains(job.kind())) {
-        var _ = tryElsewhere(job, placement);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+      if (placement.hasFailed()
+          && placement.worker.record.isSuspected(job.kind())
+          && !tryElsewhere(job, placement)) {
+        toTryElsewhere.add(job.id());
       }
       return;
     }
@@ -548,19 +495,12 @@ final class Scheduler {
                       .setStep(stay.getStep())
                       .setLastStep(sink.lastStep(job))
                       .setSalt(stay.getSalt())
-<<<<<<< HEAD
                       .setWaitMs(waitMs)
-                      .setDueMs(stay.getDueMs())
-                      .setFootprintBytes(placement.bytes)
-                      .setTrial(trial || (isTest && worker.answersTrials()))));
-=======
-                      .setWaitMs(sink.waitMs(id, stay.getDueMs()))
                       .setDueMs(stay.getDueMs())
                       .setFootprintBytes(placement.bytes)
                       .addAllUnacceptedVersions(
                           state.workers().unacceptedVersions(worker.id, job.kind()))
-                      .setTrial(trial)));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+                      .setTrial(trial || (isTest && worker.answersTrials()))));
       unobeyedBytes += worker.unobeyedBytes();
     }
   }

@@ -19,19 +19,14 @@ public interface SinkView {
   /** Whether a new record of the job could be signed and taken to the sink now. */
   boolean canConfirm(Job job);
 
-<<<<<<< HEAD
   /** Z2: whether the zone has compared with the job's shard, and was not restored. */
   boolean maySign(Job job);
 
+  /** A bit for each shard for whose jobs it may sign. */
+  long shardsItMaySignFor();
+
   /** Z2: whether the zone was restored, and may give the job's epoch to another worker. */
   boolean keepsEpoch(Job job);
-=======
-  /** Z2: whether the zone may end the job's epoch. */
-  boolean maySign(Job job);
-
-  /** A bit for each shard for whose jobs it may. */
-  long shardsItMaySignFor();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
   long lastStep(Job job);
 

@@ -12,16 +12,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
-<<<<<<< HEAD
- * Finds a job that ends its worker's process. A dead worker's jobs start on trial, some hundreds at
- * a time. If that worker dies too, those that were on trial start one at a time on the next. Any
- * death would take some job's trial with it, so a job is blamed only at its second alone. That
- * trial waits until its worker has outlived the last one, which may have died of itself.
-=======
  * Finds a job that ends its worker's process. A dead worker's jobs start on trial, a group at a
  * time. If that worker dies too, those that were on trial start one at a time on the next. Any
- * death would take some job's trial with it, so a job is blamed only at its second alone.
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+ * death would take some job's trial with it, so a job is blamed only at its second alone. That
+ * trial waits until its worker has outlived the last one, which may have died of itself.
  *
  * <p>A replay may take minutes, and only its end clears a job. Meanwhile it soon gives up its place
  * to the next, unless one more death would have it blamed.
@@ -77,16 +71,14 @@ final class Trials {
 
   private final Map<String, Suspicion> suspects = new HashMap<>();
 
-<<<<<<< HEAD
+  private final Jobs jobs;
+
   /** How long the last worker lasted that died with one job on trial. */
   private long fatalAgeMs;
-=======
-  private final Jobs jobs;
 
   Trials(Jobs jobs) {
     this.jobs = jobs;
   }
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
   void suspect(String job) {
     suspects.putIfAbsent(job, Suspicion.ONE_OF_ALL);
@@ -172,13 +164,10 @@ final class Trials {
     return suspects.getOrDefault(job, Suspicion.ONE_OF_ALL);
   }
 
-<<<<<<< HEAD
-=======
   private int groupJobs() {
     return Math.clamp(jobs.countHeld() / GROUPS, LEAST_GROUP_JOBS, MOST_GROUP_JOBS);
   }
 
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private boolean hasPlace(WorkerLink worker, Suspicion suspicion) {
     Docket docket = worker.docket;
     if (!worker.isReady()

@@ -7,12 +7,7 @@ import custody.api.Stop;
 import custody.api.WorkerInfo;
 import custody.api.WorkerOrders;
 import java.util.ArrayDeque;
-<<<<<<< HEAD
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -149,11 +144,6 @@ final class WorkerLink {
     return heard;
   }
 
-  boolean isKnownOnlyFromTheLog() {
-    return !heard && metMs == Long.MIN_VALUE;
-  }
-
-<<<<<<< HEAD
   /** How long it is known to have lasted, up to {@link #STEADY_MS}. */
   long ageMs() {
     return heardMs - Math.max(metMs, heardMs - STEADY_MS);
@@ -163,13 +153,6 @@ final class WorkerLink {
     return ageMs() == STEADY_MS;
   }
 
-  void onListed() {
-    fitMs = heard ? fitMs : heardMs;
-    heard = true;
-  }
-
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   /** Whether its jobs may soon need another worker. */
   boolean isInDoubt() {
     return leaving || !heard || !isAttached() || silentMs > DOUBT_AFTER_MS;
@@ -239,12 +222,9 @@ final class WorkerLink {
     detachedMs = 0;
     marksWanted = true;
     protocol = inventory.getProtocol();
-<<<<<<< HEAD
     threadlessKinds = Set.copyOf(inventory.getThreadlessKindsList());
     stalledJobs = inventory.getStalledJobsList().stream().limit(MOST_STALLED_JOBS).toList();
-=======
     answersQueries = inventory.getAnswersQueries();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     leaving |= inventory.getLeaving();
     unreachableShards = Math.max(0, inventory.getUnreachableShards());
     long bits = inventory.getUnreachableShardBits();
@@ -283,19 +263,14 @@ final class WorkerLink {
     ready = next != null;
     inventoryWanted = false;
     dismissed = false;
-<<<<<<< HEAD
     record.onOrdersLost();
-    pages.clear();
-=======
     listing = false;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     orders.clear();
     unobeyed.clear();
     inquiriesSent = inquiriesAnswered;
     unobeyedBytes = 0;
   }
 
-<<<<<<< HEAD
   /** It has ignored this leader's orders so far, so it must say again what it runs. */
   void overtake(Inventory obeyed, long term) {
     numbers.overtake(obeyed, term);
@@ -304,21 +279,14 @@ final class WorkerLink {
     inventoryWanted = true;
   }
 
-  /** A list that is cut short is safe, so a worker cannot fill this heap with pages. */
-  void onPage(List<HeldJob> page, int mostJobs) {
-    if (pages.size() < mostJobs) {
-      pages.addAll(page);
-    }
-=======
   void beginList(Consumer<WorkerOrders> from) {
     attach(from);
     listing = true;
     lists++;
     listedJobs = 0;
     jobs = 0;
-    failed = 0;
+    failed.clear();
     load.onListBegun();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   boolean isListingOn(Consumer<WorkerOrders> candidate) {
@@ -328,6 +296,7 @@ final class WorkerLink {
   void endList() {
     listing = false;
     ready = true;
+    fitMs = heard ? fitMs : heardMs;
     heard = true;
   }
 
@@ -387,13 +356,9 @@ final class WorkerLink {
   }
 
   void flush(long term, LongSupplier nextSequence, SinkView sink, long nowMs) {
-<<<<<<< HEAD
     long inquiries = sink.inquiries();
     while (stream != null
-        && (inventoryWanted || dismissalWanted || inquiriesSent < inquiries || !orders.isEmpty())) {
-=======
-    while (stream != null && (inventoryWanted || hasNews || !orders.isEmpty())) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+        && (inventoryWanted || hasNews || inquiriesSent < inquiries || !orders.isEmpty())) {
       var message =
           WorkerOrders.newBuilder()
               .setTerm(numbers.term(term))
@@ -415,14 +380,9 @@ final class WorkerLink {
         message.addOrders(orders.remove());
       }
       inventoryWanted = false;
-<<<<<<< HEAD
-      dismissalWanted = false;
+      hasNews = false;
       inquiriesSent = inquiries;
       unobeyed.add(new Sent(message.getSequence(), bytes, inquiries));
-=======
-      hasNews = false;
-      unobeyed.add(new Sent(message.getSequence(), bytes));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       stream.accept(message.build());
     }
   }

@@ -3,14 +3,12 @@ package custody.core.workers;
 import custody.api.Code;
 import custody.api.Inventory;
 import custody.api.Limits;
-<<<<<<< HEAD
 import custody.api.RecordType;
 import custody.api.Shards;
-=======
 import custody.api.Versions;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.api.WorkerInfo;
 import custody.api.WorkerOrders;
+import custody.core.Feature;
 import custody.core.Host;
 import custody.core.Proposals;
 import custody.core.log.Command;
@@ -190,6 +188,9 @@ public final class WorkerPool {
   void onPlaced() {
     changes += unsettled ? 1 : 0;
     unsettled = false;
+  }
+
+  void pollRehearsals() {
     for (int left = rehearsing.size(); left > 0; left--) {
       rehearsing.remove().poll();
     }
@@ -336,13 +337,10 @@ public final class WorkerPool {
     if (!Limits.isName(id)
         || inventory.getKindsCount() > MAX_KINDS
         || inventory.getFailingKindsCount() > MAX_KINDS
-<<<<<<< HEAD
         || inventory.getUnprovenKindsCount() > MAX_KINDS
         || inventory.getThreadlessKindsCount() > MAX_KINDS
-=======
         || inventory.getCodeCount() > MAX_KINDS
         || !inventory.getCodeList().stream().allMatch(Versions::isValid)
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         || !inventory.getKindsList().stream().allMatch(Limits::isName)
         || (links.size() >= MAX_WORKERS && !links.containsKey(id))) {
       return null;
@@ -352,9 +350,10 @@ public final class WorkerPool {
     worker.heardMs = host.monotonicMs();
     unsettled |= inventory.getComplete();
     WorkerInfo logged = state.workers().get(id);
-    List<Code> code = state.format().has(5) ? inventory.getCodeList() : List.of();
+    List<Code> code = state.format().has(Feature.CODE_VERSIONS) ? inventory.getCodeList() : List.of();
     if (!worker.leaving && !(isLive(worker) && logged.getCodeList().equals(code))) {
-      worker.metMs = worker.heardMs;
+      // A live worker is logged again only for its code, as when the zone is finalized.
+      worker.metMs = isLive(worker) ? worker.metMs : worker.heardMs;
       judgeAge(worker);
       var info = WorkerInfo.newBuilder().setId(id).addAllKinds(inventory.getKindsList());
       change(worker, Command.newBuilder().setJoinWorker(info.addAllCode(code)));
@@ -367,7 +366,7 @@ public final class WorkerPool {
    */
   public void onCodeChanged() {
     codeChanges++;
-    links.values().stream().filter(it -> it.failed > 0 && isLive(it)).forEach(changed::add);
+    links.values().stream().filter(it -> !it.failed.isEmpty() && isLive(it)).forEach(changed::add);
     updateKinds();
   }
 
@@ -404,12 +403,8 @@ public final class WorkerPool {
       links.values().forEach(worker -> worker.load.expirePromises());
     }
     links.values().removeIf(worker -> hasGone(worker, elapsedMs));
-<<<<<<< HEAD
     links.values().forEach(this::judgeAge);
-    if (wasInDoubt != vacancies().areInDoubt()) {
-=======
     if (wasInDoubt != freeCapacity().areInDoubt()) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       wasInDoubt = !wasInDoubt;
       changes++;
     }

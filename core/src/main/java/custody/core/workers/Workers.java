@@ -74,12 +74,8 @@ public final class Workers {
     pool.setShards(new Shards(sink.marks().size()));
     this.scheduler = new Scheduler(term, pool, notes, sink, randomBytes);
     this.placements = scheduler.placements;
-<<<<<<< HEAD
-    this.handovers = new Handovers(pool, scheduler);
-=======
     this.lists = new JobLists(pool, scheduler);
-    this.handovers = new Handovers(pool, scheduler, new Shards(sink.marks().size()));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    this.handovers = new Handovers(pool, scheduler);
     this.finishes = new Finishes(sink, this::onFinished);
     this.overdueJobs = new OverdueJobs(pool, sink, this::shouldPay);
   }
@@ -91,9 +87,7 @@ public final class Workers {
 
   /** Z2: jobs that have lost their workers since a cold start may now get others. */
   public void onCompared() {
-    if (hasReviewedAll) {
-      state.jobs().activeJobs().forEach(this::review);
-    }
+    scheduler.reviewAll();
   }
 
   /**
@@ -169,14 +163,10 @@ public final class Workers {
     WorkerLink worker = pool.on(stream);
     if (worker != null) {
       worker.silentMs = 0;
-<<<<<<< HEAD
-      worker.onPage(report.getPageList(), state.jobs().activeJobs().size() + MOST_STALE_JOBS);
-      sink.keep(worker.id, report.getMarksList());
-=======
       if (report.getPageCount() > 0) {
         lists.onPage(worker, stream, report.getPageList());
       }
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+      sink.keep(worker.id, report.getMarksList());
       report.getJobsList().forEach(job -> onReport(worker, job));
     }
   }
@@ -237,7 +227,8 @@ public final class Workers {
           .setProblem(placement.problemFor(ownSite));
     }
     String awaited = "waiting for its worker";
-    if (state.restoration().isRestored()) {
+    Job job = state.jobs().find(info.getJob());
+    if (state.restoration().isRestored() && !sink.keepsEpoch(job)) {
       awaited = state.restoration().objection();
     } else if (!pool.has(info.getKind())) {
       boolean isRefused =
@@ -247,7 +238,7 @@ public final class Workers {
           isRefused
               ? "no worker has the code that the zone accepts; see `custody code list`"
               : "no worker has the kind " + info.getKind();
-    } else if (!placed && pool.isFull(state.jobs().find(info.getJob()))) {
+    } else if (!placed && pool.isFull(job)) {
       awaited = "no worker has room for it";
     } else if (row.getUnconfirmedCount() > 0) {
       awaited = "waiting for the sink";
@@ -294,25 +285,20 @@ public final class Workers {
     if (worker == null) {
       return;
     }
-<<<<<<< HEAD
     if (!worker.numbers.isConfirming && worker.numbers.areBehind(inventory, term, sequence)) {
       worker.numbers.isConfirming = true;
       // If the worker has obeyed a true successor, this leader passes no barrier.
       barriers.after(() -> worker.overtake(inventory, term));
     }
-    Inventory whole = inventory.getComplete() ? worker.withPages(inventory) : inventory;
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     if (inventory.getComplete()) {
       lists.onComplete(worker, stream, inventory);
     } else {
       worker.onCount(stream, inventory, term);
     }
-<<<<<<< HEAD
     if (worker.hasAnswered(sink.inquiries())) {
       sink.onAnswered(worker.id);
     }
-    scheduler.trials.onInventory(worker, whole);
+    scheduler.trials.onInventory(worker);
     boolean kindsChanged = worker.record.hear(inventory);
     if (kindsChanged) {
       pool.onRanksChanged();
@@ -321,67 +307,17 @@ public final class Workers {
     if (kindsChanged || unreachableBits != worker.unreachableBits() || inventory.getComplete()) {
       scheduler.reviewFailed();
     }
-    worker.deferred.forEach(scheduler::review);
-    worker.deferred.clear();
-  }
-
-  /** After an election most workers have just what the log gave them, which takes no scan. */
-  private void onListed(WorkerLink worker, Consumer<WorkerOrders> stream, Inventory inventory) {
-    boolean isAsLogged = hasReviewedAll && worker.isKnownOnlyFromTheLog();
-    worker.attach(stream);
-    worker.onListed();
-    if (isAsLogged) {
-      inventory.getJobsList().forEach(held -> adopt(worker, held));
-    }
-    if (!isAsLogged || worker.placed != worker.jobs) {
-      placements.jobsOf(worker).forEach(placements::remove);
-      inventory.getJobsList().forEach(held -> adopt(worker, held));
-      state.jobs().activeJobs().stream()
-          .filter(job -> placements.get(job) == null)
-          .forEach(this::review);
-      hasReviewedAll = true;
-    }
-    worker.load.setUsed(inventory);
-  }
-
-  private void adopt(WorkerLink worker, HeldJob held) {
-    Job job = state.jobs().findActive(held.getJob());
-    if (job == null
-        || !Scheduler.isRightful(job, worker, held.getEpoch())
-        || scheduler.stops.has(job)
-        || scheduler.quarantineOf(job.id()) != null) {
-      worker.stop(held.getJob(), held.getEpoch(), ByteString.EMPTY);
-      return;
-    }
-    pool.footprints().hear(job, held.getFootprintBytes());
-    Placement placement = placements.add(job, worker, pool.footprints().of(job));
-    placements.start(placement);
-    if (!held.getProblem().isEmpty()) {
-      placements.fail(placement, held.getProblem(), held.getPublicProblem());
-      review(job);
-    }
-=======
-    scheduler.trials.onInventory(worker);
-    Set<String> failingKinds = Set.copyOf(inventory.getFailingKindsList());
-    if (!failingKinds.equals(worker.failingKinds)) {
-      worker.failingKinds = failingKinds;
-      scheduler.reviewFailed();
-    }
     worker.deferredMoves.mayStart = true;
     worker.deferredOthers.mayStart = true;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private void onReport(WorkerLink worker, JobReport report) {
     Job job = state.jobs().findActive(report.getJob());
     if (report.getEvent() == JobReport.Event.TRIED) {
       scheduler.trials.onTried(report.getJob(), worker);
-<<<<<<< HEAD
       worker.record.onComputed(report.getJob());
-=======
     } else if (report.getEvent() == JobReport.Event.DECLINED) {
       scheduler.onDeclined(worker, job, report);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     } else if (job != null && report.getEvent() == JobReport.Event.STOPPED) {
       scheduler.stops.onAnswer(worker, job, report);
     } else if (job != null && Scheduler.isRightful(job, worker, report.getEpoch())) {
@@ -437,13 +373,8 @@ public final class Workers {
     if (!finished && claimed.equals(placements.get(job))) {
       placements.fail(claimed, NOT_FINISHED, NOT_FINISHED);
     } else if (finished
-<<<<<<< HEAD
         && sink.maySign(job)
         && Scheduler.isRightful(job, claimed.worker, claimed.epoch)) {
-=======
-        && Scheduler.isRightful(job, claimed.worker, claimed.epoch)
-        && sink.maySign(job)) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       var retire =
           RetireJob.newBuilder()
               .setJob(id)
