@@ -180,7 +180,6 @@ interface Entry {
   requested_by: string;
   reason: string;
   labels: string;
-  on_false_branch: boolean;
   hash: string;
   signatures: number;
   mark: "" | "false branch" | "not at the sink";

@@ -3,10 +3,10 @@ import { html } from "./dom.js";
 import { count, panel, prose, siteLink } from "./parts.js";
 
 export const HANDOFF_PROMISE_MS = 500;
-export const SINK = /^sink(-\d+-of-\d+)?$/;
+const SINK = /^sink(-\d+-of-\d+)?$/;
 
 /** @type {(site: Reading) => boolean} */
-export const isShard = ({ name }) => /^sink(-\d+-of-\d+)?$/.test(name);
+export const isShard = ({ name }) => SINK.test(name);
 
 const TONES = { FAILING: "bad", WARNING: "warn" };
 const MAX_SITES_NAMED = 6;
@@ -57,18 +57,12 @@ export function attention(sites) {
  * Why no job can go over it, or nothing if one can.
  * @type {(link: Link, sites: Reading[]) => string}
  */
-<<<<<<< HEAD
-export function linkState({ zone, written_off, silent, closed }, sites) {
+export function linkState({ zone, written_off, silent, emptied, closed }, sites) {
   // A zone sets that flag at either stage of a write-off.
   const isFinal = sites.some((site) => site.name === zone && site.write_off?.is_final);
   if (written_off) return isFinal ? "written off" : "declared lost";
-  return silent ? "silent" : closed ? "closed" : "";
-=======
-export function linkState({ written_off, silent, emptied, closed }) {
-  if (written_off) return "written off";
   if (silent) return emptied ? "stopped" : "silent";
   return closed ? "closed" : "";
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 }
 
 /** @type {(site: Reading) => ReplicaInfo | undefined} */

@@ -190,16 +190,9 @@ function timeline(page, before) {
       time(record.time_ms),
       gap > 0 && `+${duration(gap)}`,
       record.zone,
-<<<<<<< HEAD
       record.mark
         ? badge(isTrue(record) ? "warn" : "bad", `${event(record)} (${record.mark})`)
         : badge(TONES[record.type], event(record)),
-=======
-      [
-        badge(TONES[record.type], event(record)),
-        record.on_false_branch && [" ", badge("bad", "false branch")],
-      ],
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       count(record.epoch),
       record.requested_by,
       html("bdi", {}, record.reason),

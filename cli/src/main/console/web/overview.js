@@ -2,14 +2,9 @@
 import { html } from "./dom.js";
 import { figures } from "./figures.js";
 import { MAX_FLOWS, flowMap } from "./flows.js";
-<<<<<<< HEAD
-import { HANDOFF_PROMISE_MS, SINK, attention, condition, dot, serves } from "./health.js";
-import { badge, count, duration, panel, siteLink, sum, table } from "./parts.js";
-=======
 import { attention, condition, dot, isShard } from "./health.js";
 import { badge, count, latency, panel, siteLink, sum, table } from "./parts.js";
 import { takeovers } from "./takeovers.js";
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import { drains, transfers } from "./work.js";
 import { writeOffs } from "./writeoffs.js";
 

@@ -34,10 +34,6 @@ const LIMITS = {
 
 /** @type {(sites: Reading[], federation: Reading[]) => Element} */
 export function drains(sites, federation) {
-<<<<<<< HEAD
-=======
-  const down = federation.filter((site) => !site.zone && !site.stopped).map((site) => site.name);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   const all = sites
     .flatMap((site) => site.drains.map((drain) => ({ site, ...drain })))
     .sort((a, b) => Number(b.info.started_ms) - Number(a.info.started_ms));
@@ -85,10 +81,6 @@ function progress({ site, info, reasons }, federation) {
   );
 }
 
-<<<<<<< HEAD
-/** @type {(site: Reading, drain: Drain["info"], federation: Reading[]) => [tone: string, word: string, why?: string]} */
-function drainState({ name, zone }, { state, plan, left }, federation) {
-=======
 /** @type {(drain: Drain["info"]) => Child} */
 function forecast({ progress }) {
   if (!progress) return false;
@@ -103,9 +95,8 @@ function forecast({ progress }) {
   return html("div", { class: "forecast" }, parts.filter(Boolean).join(" · "));
 }
 
-/** @type {(site: Reading, drain: Drain["info"], down: string[]) => [tone: string, word: string, why?: string]} */
-function drainState({ name, zone }, { state, plan, left }, down) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+/** @type {(site: Reading, drain: Drain["info"], federation: Reading[]) => [tone: string, word: string, why?: string]} */
+function drainState({ name, zone }, { state, plan, left }, federation) {
   if (state !== "RUNNING") {
     return [Number(left) ? "warn" : state === "FINISHED" ? "good" : "idle", state.toLowerCase()];
   }
@@ -113,7 +104,9 @@ function drainState({ name, zone }, { state, plan, left }, down) {
   const obstacles = zone.links
     .filter((link) => plan.to.length === 0 || plan.to.includes(link.zone))
     .map((link) => {
-      const isDown = federation.some((it) => it.name === link.zone && !it.zone && !it.write_off);
+      const isDown = federation.some(
+        (it) => it.name === link.zone && !it.zone && !it.write_off && !it.stopped,
+      );
       const why = isDown ? "down" : linkState(link, federation);
       return why ? `${link.zone} is ${why}` : link.unfit && `${link.zone} ${link.unfit}`;
     });

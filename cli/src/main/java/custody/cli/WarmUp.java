@@ -63,11 +63,7 @@ final class WarmUp {
         WATCHDOG.onProgress();
       }
       cluster.awaitReady();
-<<<<<<< HEAD
       WATCHDOG.onProgress();
-      // Otherwise a replica's own practice would undo code that was compiled by this profile.
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       var _ = Practice.run();
       moveJobs(cluster.layout());
       var rehearsal = new ProcessBuilder(List.of(args).subList(1, args.length));
@@ -79,7 +75,6 @@ final class WarmUp {
     System.exit(Main.run("--help"));
   }
 
-<<<<<<< HEAD
   private static void follow(Process rehearsal) throws IOException, InterruptedException {
     rehearsal.getOutputStream().close();
     try (BufferedReader output = rehearsal.inputReader()) {
@@ -93,10 +88,7 @@ final class WarmUp {
     var _ = rehearsal.waitFor();
   }
 
-  /** Often enough that the cache lists a move's methods, which a server then compiles sooner. */
-=======
   /** So that the cache has every class that moves and drains load. */
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private static void moveJobs(ClusterLayout layout) {
     try (var client =
         CustodyClient.open(
@@ -124,22 +116,6 @@ final class WarmUp {
   }
 
   private static void createMany(CustodyClient client) {
-<<<<<<< HEAD
-    for (int first = 0; first < DRAINED_JOBS; first += CREATES_AT_ONCE) {
-      IntStream.range(first, first + CREATES_AT_ONCE)
-          .mapToObj(number -> "drained-" + number)
-          .map(job ->
-              client.create(
-                  "z01",
-                  job,
-                  SettlementJob.KIND,
-                  Map.of(),
-                  SettlementJob.initialState(job, 256, STEP_MS)))
-          .toList()
-          .forEach(CustodyClient::await);
-      WATCHDOG.onProgress();
-    }
-=======
     IntStream.range(0, DRAINED_JOBS)
         .mapToObj(number -> "drained-" + number)
         .map(job ->
@@ -151,7 +127,7 @@ final class WarmUp {
                 SettlementJob.initialState(job, 256, STEP_MS)))
         .toList()
         .forEach(CustodyClient::await);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    WATCHDOG.onProgress();
   }
 
   private static void drain(ZoneClient zone) {

@@ -47,7 +47,7 @@ public final class ConsoleCommand implements Callable<Integer> {
     var overview = new Overview(client);
     try {
       return new ConsoleServer(
-          overview::sites, job -> LineageView.of(auditor(client, overview).lineage(job)), port);
+          overview::sites, job -> LineageView.of(auditor(client, overview, job).lineage(job)), port);
     } catch (UncheckedIOException e) {
       throw Failure.badInput(
           "cannot listen on port %d (%s). Choose another with --port",
@@ -55,14 +55,15 @@ public final class ConsoleCommand implements Callable<Integer> {
     }
   }
 
-  /** It goes by what the overview has learnt, so it waits for no site that is down or lost. */
-  private static Auditor auditor(CustodyClient client, Overview overview) {
+  /** It goes by what the overview has learnt, so it waits for no site that is down, shut or lost. */
+  private static Auditor auditor(CustodyClient client, Overview overview, String job) {
+    boolean isShut = overview.isShut(client.directory().shards().siteOf(job));
     return new Auditor(
         (site, request) ->
             client.exchange(
                 site, request, overview.isDown(site) ? Overview.PATIENCE : client.timeout()),
         client.directory().federation(),
-        client.timeout());
+        isShut ? Overview.PATIENCE : client.timeout());
   }
 
   private static void openBrowser(String link) {

@@ -78,13 +78,8 @@ final class ConsoleServer implements AutoCloseable {
     try {
       return switch (call.path()) {
         case "/api/key" -> json(pass.key());
-<<<<<<< HEAD
-        case "/api/overview" -> json(overview.sites(query));
-        case "/api/lineage" -> json(LineageView.of(auditorOf(query).lineage(query)));
-=======
         case "/api/overview" -> json(sites.apply(query));
         case "/api/lineage" -> json(lineages.apply(query));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         default -> notFound();
       };
     } catch (RuntimeException e) {
@@ -92,22 +87,6 @@ final class ConsoleServer implements AutoCloseable {
     }
   }
 
-<<<<<<< HEAD
-  /**
-   * It goes by what the overview has learnt, so it waits for no site that is down, shut or lost.
-   */
-  private Auditor auditorOf(String job) {
-    boolean isShut = overview.isShut(client.directory().shards().siteOf(job));
-    return new Auditor(
-        (site, request) ->
-            client.exchange(
-                site, request, overview.isDown(site) ? Overview.PATIENCE : client.timeout()),
-        client.directory().federation(),
-        isShut ? Overview.PATIENCE : client.timeout());
-  }
-
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private static Response asset(String path) throws IOException {
     var name = ASSET.matcher(path.equals("/") ? "/index.html" : path);
     try (var file =

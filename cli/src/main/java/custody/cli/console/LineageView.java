@@ -6,11 +6,7 @@ import custody.client.audit.Lineage;
 import custody.lineage.CertifiedRecord;
 import java.util.HexFormat;
 import java.util.List;
-<<<<<<< HEAD
 import java.util.Map;
-=======
-import java.util.Set;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
 /** What the page shows of a lineage. The proofs are checked here, and stay here. */
 record LineageView(
@@ -36,19 +32,14 @@ record LineageView(
       String requestedBy,
       String reason,
       String labels,
-      boolean onFalseBranch,
       String hash,
       int signatures,
       String mark) {}
 
   static LineageView of(Lineage lineage) {
     var head = lineage.head();
-<<<<<<< HEAD
     var bySink = lineage.bySink();
     Map<CertifiedRecord, String> marks = Timeline.marks(lineage);
-=======
-    var falseRecords = Set.copyOf(lineage.falseRecords());
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     return new LineageView(
         lineage.job(),
         lineage.status(),
@@ -59,19 +50,12 @@ record LineageView(
         System.currentTimeMillis(),
         head == null ? "" : head.getKind(),
         head == null ? "" : head.getLabels(),
-<<<<<<< HEAD
         Timeline.records(lineage).stream()
             .map(it -> entry(it, marks.getOrDefault(it, "")))
             .toList());
   }
 
   private static Entry entry(CertifiedRecord certified, String mark) {
-=======
-        lineage.records().stream().map(it -> entry(it, falseRecords.contains(it))).toList());
-  }
-
-  private static Entry entry(CertifiedRecord certified, boolean onFalseBranch) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     var record = certified.record();
     return new Entry(
         record.getPosition(),
@@ -83,7 +67,6 @@ record LineageView(
         record.getRequestedBy(),
         record.getReason(),
         record.getLabels(),
-        onFalseBranch,
         HexFormat.of().formatHex(certified.hashed().hash().toByteArray(), 0, HASH_PREFIX_BYTES),
         certified.certificate().getSignaturesCount(),
         mark);

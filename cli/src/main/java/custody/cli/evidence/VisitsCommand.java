@@ -2,6 +2,7 @@ package custody.cli.evidence;
 
 import com.google.common.base.Joiner;
 import custody.cli.Connection;
+import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.Text;
@@ -64,11 +65,7 @@ final class VisitsCommand implements Runnable {
           "job zone from until outcome came_from went_to stranded_by",
           "No such job was there.",
           rows -> {
-<<<<<<< HEAD
-            Consumer<Lineage> each = gaps.around(lineage -> add(lineage, span, rows));
-=======
-            Consumer<Lineage> each = lineage -> add(lineage, standbys, span, rows);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+            Consumer<Lineage> each = gaps.around(lineage -> add(lineage, standbys, span, rows));
             if (jobs.isEmpty()) {
               new Auditor(client).lineagesWith(wanted, each);
             } else {
@@ -87,21 +84,10 @@ final class VisitsCommand implements Runnable {
     System.err.println("Verified " + Text.count(gaps.answered(), "lineage") + ".");
   }
 
-<<<<<<< HEAD
-  private void add(Lineage lineage, Span span, Listing.Rows rows) {
-    for (Visit visit : lineage.knownVisits()) {
-=======
   private void add(Lineage lineage, StandbyHistory standbys, Span span, Listing.Rows rows) {
-    if (!lineage.isVerified()) {
-      unverified++;
-      worst = worst == null || lineage.status() == Lineage.Status.BROKEN ? lineage : worst;
-      return;
-    }
-    verified++;
-    var visits = new ArrayList<>(lineage.visits());
-    lineage.visits().forEach(held -> visits.addAll(standbys.during(held)));
+    var visits = new ArrayList<>(lineage.knownVisits());
+    lineage.knownVisits().forEach(held -> visits.addAll(standbys.during(held)));
     for (Visit visit : visits) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       if ((zones.isEmpty() || zones.contains(visit.zone()))
           && visit.overlaps(span.start(), span.end())) {
         Instant until = visit.until();

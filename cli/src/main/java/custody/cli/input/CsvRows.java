@@ -57,14 +57,10 @@ final class CsvRows {
     this.width = names.size() - (int) names.reversed().stream().takeWhile(""::equals).count();
     int keyColumn = names.indexOf(columns.key());
     this.notes = new Notes(keyColumn, width, Streams.stream(rows));
-<<<<<<< HEAD
+    this.verbatimColumn = VERBATIM.stream().mapToInt(names::indexOf).max().orElseThrow();
     this.totals =
         columns.idsAreNew() ? new Totals(notes, keyColumn, Streams.stream(rows), sink) : null;
     this.oddities = new Oddities(columns.key());
-=======
-    this.verbatimColumn = VERBATIM.stream().mapToInt(names::indexOf).max().orElseThrow();
-    this.totals = columns.idsAreNew() ? new Totals(notes, keyColumn, Streams.stream(rows)) : null;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     this.columns = columns;
     this.sink = sink;
   }

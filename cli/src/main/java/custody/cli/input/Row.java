@@ -1,11 +1,8 @@
 package custody.cli.input;
 
-<<<<<<< HEAD
-import java.util.HashMap;
-=======
 import com.google.protobuf.ByteString;
 import java.util.Base64;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +19,12 @@ public record Row(long line, Map<String, String> cells) {
     return text.isEmpty() ? fallback : text;
   }
 
-<<<<<<< HEAD
   Row with(String column, String cell) {
     var changed = new HashMap<>(cells);
     changed.put(column, cell);
     return new Row(line, changed);
-=======
+  }
+
   /** The column's text, or the bytes in the column of that name with "_base64". Null if neither. */
   public @Nullable ByteString bytes(String column) {
     String text = cells.get(column);
@@ -44,6 +41,5 @@ public record Row(long line, Map<String, String> cells) {
       throw new IllegalArgumentException(
           "%1$s_base64 is not base64. Put plain text under %1$s".formatted(column), e);
     }
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 }

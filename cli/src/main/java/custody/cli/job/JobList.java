@@ -51,14 +51,7 @@ final class JobList {
   private final Map<String, String> labels;
   private final ArrayDeque<Coming> coming = new ArrayDeque<>();
   private final Map<String, CustodyException> silentZones = new HashMap<>();
-<<<<<<< HEAD
   private final List<Sighting> ofOneJob = new ArrayList<>();
-=======
-  private final Set<String> disputing = new HashSet<>();
-  private final Set<String> paused = new HashSet<>();
-  private String last = "";
-  private boolean isLastFound;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
   JobList(CustodyClient client, Map<String, String> labels) {
     this.client = client;
@@ -75,18 +68,11 @@ final class JobList {
           this::sightings,
           BY_ID,
           sighting -> {
-<<<<<<< HEAD
             if (!ofOneJob.isEmpty() && BY_ID.compare(ofOneJob.getFirst(), sighting) != 0) {
               endJob();
               passOn(LOOKUPS_AHEAD, each);
             }
             ofOneJob.add(sighting);
-=======
-            if (!sighting.getJob().equals(last)) {
-              passOn(LOOKUPS_AHEAD, each);
-            }
-            add(sighting, zone);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
           });
     } finally {
       endJob();
@@ -105,34 +91,23 @@ final class JobList {
         .sink()
         .shard(site)
         .heads()
-<<<<<<< HEAD
-        .filter(SinkJob::hasHead)
-        .map(SinkJob::getHead)
-        .filter(this::isWanted)
-        .map(head -> new Sighting(JobInfo.newBuilder().setJob(head.getJob()).build(), head));
-  }
-
-  private boolean isWanted(Head head) {
-    return labels.isEmpty()
-        || Labels.decode(head.getLabels()).entrySet().containsAll(labels.entrySet());
-=======
-        .filter(job -> isWanted(job, labels))
+        .filter(job -> job.hasHead() && hasLabels(job.getHead(), labels))
         .map(job ->
-            JobInfo.newBuilder()
-                .setJob(job.getJob())
-                .setZone(job.getHead().getZone())
-                .setPaused(job.getPaused())
-                .build());
+            new Sighting(
+                JobInfo.newBuilder().setJob(job.getJob()).setPaused(job.getPaused()).build(),
+                job.getHead()));
   }
 
   /** Whether the job is alive, and has all these labels. */
   static boolean isWanted(SinkJob job, Map<String, String> labels) {
-    Head head = job.getHead();
     return job.hasHead()
-        && head.getType() != RecordType.RETIRE
-        && (labels.isEmpty()
-            || Labels.decode(head.getLabels()).entrySet().containsAll(labels.entrySet()));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+        && job.getHead().getType() != RecordType.RETIRE
+        && hasLabels(job.getHead(), labels);
+  }
+
+  private static boolean hasLabels(Head head, Map<String, String> labels) {
+    return labels.isEmpty()
+        || Labels.decode(head.getLabels()).entrySet().containsAll(labels.entrySet());
   }
 
   static Choice choose(List<Sighting> sightings) {
@@ -164,33 +139,16 @@ final class JobList {
 
   private void endJob() {
     Choice choice = choose(ofOneJob);
+    // Only the sink knows of every pause.
+    boolean isPaused = ofOneJob.stream().anyMatch(it -> it.job().getPaused());
     ofOneJob.clear();
-    for (JobInfo row : choice.rows()) {
+    for (JobInfo listed : choice.rows()) {
+      JobInfo row = listed.toBuilder().setPaused(isPaused).build();
       coming.add(new Coming(row.getZone(), true, CompletableFuture.completedFuture(row)));
     }
-<<<<<<< HEAD
     Head head = choice.toLookUp();
     if (head != null && !isWrittenOff(head.getZone()) && !silentZones.containsKey(head.getZone())) {
       coming.add(new Coming(head.getZone(), false, client.locate(head.getJob())));
-=======
-    if (sighting.getPaused()) {
-      paused.add(last);
-    }
-    String zone = sighting.getZone();
-    if (sighting.getStatus() == Status.DISPUTED) {
-      disputing.add(zone);
-    } else if (isLastFound || disputing.contains(zone)) {
-      return;
-    } else {
-      isLastFound = true;
-    }
-    if (!isOnlyAHead(sighting)) {
-      coming.add(new Coming(zone, true, CompletableFuture.completedFuture(sighting)));
-    } else if ((onlyZone == null || onlyZone.equals(zone))
-        && !isWrittenOff(zone)
-        && !silentZones.containsKey(zone)) {
-      coming.add(new Coming(zone, false, client.locate(last)));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
   }
 
@@ -208,7 +166,7 @@ final class JobList {
         boolean isGone =
             job.getStatus() == Status.STRANDED ? !next.listed() : job.getStatus() == Status.RETIRED;
         if (!isGone) {
-          each.accept(paused.remove(job.getJob()) ? job.toBuilder().setPaused(true).build() : job);
+          each.accept(job);
         }
       } catch (CustodyException e) {
         silentZones.putIfAbsent(next.zone(), e);

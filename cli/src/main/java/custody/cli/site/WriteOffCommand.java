@@ -1,7 +1,6 @@
 package custody.cli.site;
 
 import custody.api.SinkInfo;
-import custody.api.SinkJob;
 import custody.api.Site;
 import custody.api.WriteOffReply.Stage;
 import custody.cli.Connection;
@@ -57,13 +56,7 @@ final class WriteOffCommand implements Runnable {
             "no job in %s, or on its way to or from it, will ever pay again, even if the zone comes back. To go ahead, add --accept-risk",
             zone);
       }
-<<<<<<< HEAD
-      print(writeOff.complete(force));
-=======
-      List<SinkJob> stranded = writeOff.complete(force);
-      Federations.writeOff(file, site);
-      StoppedJobs.print(listing, "No job is stranded.", stranded.stream());
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+      StoppedJobs.print(listing, "No job is stranded.", writeOff.complete(force).stream());
       System.err.println(zone + " is written off.");
       if (accepted) {
         writeOff.noteList();

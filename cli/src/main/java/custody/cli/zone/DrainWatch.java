@@ -25,17 +25,26 @@ import java.util.function.Supplier;
 public record DrainWatch(String zone, ZoneClient source, Output output) {
   private static final int LEFT_JOBS_SHOWN = 20;
 
-<<<<<<< HEAD
-  record Ending(DrainInfo drain, List<LeftJob> leftJobs) {}
+  record Ending(DrainInfo drain, List<LeftJob> leftJobs) {
+    boolean isComplete() {
+      return drain.getState() == DrainInfo.State.FINISHED && drain.getLeft() == 0;
+    }
+  }
 
   /** Shows progress until the drain ends. Returns the exit code: OK only if it left nothing. */
   public int follow(DrainInfo start) {
-    Ending end =
-        awaitEnding(() -> awaitEnd(start), () -> source.leftJobs(start.getPlan().getId()).toList());
-    DrainInfo drain = end.drain();
-    output.show(end, () -> print(drain, end.leftJobs()));
-    boolean isDone = drain.getState() == DrainInfo.State.FINISHED && drain.getLeft() == 0;
-    return isDone ? Exit.OK : Exit.FAILED;
+    Ending ending = awaitEnding(() -> awaitEnd(start), () -> leftJobs(start));
+    output.show(ending, () -> print(ending));
+    return ending.isComplete() ? Exit.OK : Exit.FAILED;
+  }
+
+  /** For a drain that has ended, and cannot start again. */
+  Ending ending(DrainInfo ended) {
+    return new Ending(ended, leftJobs(ended));
+  }
+
+  private List<LeftJob> leftJobs(DrainInfo drain) {
+    return source.leftJobs(drain.getPlan().getId()).toList();
   }
 
   /** An eviction that starts again erases its names, so they count only if it has not. */
@@ -49,23 +58,6 @@ public record DrainWatch(String zone, ZoneClient source, Output output) {
       }
       ended = now;
     }
-=======
-  record Ending(DrainInfo drain, List<LeftJob> leftJobs) {
-    boolean isComplete() {
-      return drain.getState() == DrainInfo.State.FINISHED && leftJobs.isEmpty();
-    }
-  }
-
-  /** Shows progress until the drain ends. Returns the exit code: OK only if it left nothing. */
-  public int follow(DrainInfo start) {
-    Ending ending = ending(awaitEnd(start));
-    output.show(ending, () -> print(ending));
-    return ending.isComplete() ? Exit.OK : Exit.FAILED;
-  }
-
-  Ending ending(DrainInfo ended) {
-    return new Ending(ended, source.leftJobs(ended.getPlan().getId()).toList());
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   void say(DrainInfo drain) {

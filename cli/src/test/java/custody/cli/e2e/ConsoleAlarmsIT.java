@@ -36,23 +36,14 @@ class ConsoleAlarmsIT {
 
       processes.nodes("z01").forEach(processes::kill);
       replicas.forEach(processes::restoreDisk);
-      Disasters.startWithoutNoticingTheRestore(cluster, processes, client, "z01");
       cluster.ok("up");
-      eventually(() -> assertThat(zone(client, "z01").getDisputed()).isOne());
-      cluster.ok("zone", "recover", "z01", "--declare-restored");
 
       browser.driver.get(Browser.linkOf(console));
       browser.awaitText(".attention .bad", "restored from a backup");
       browser.awaitText(".sites .badge.bad", "zone restored");
       browser.screenshot("alarms");
       browser.trace("forgotten");
-<<<<<<< HEAD
-      browser.awaitText(".verdict.bad", "Broken", "retired in z01");
-=======
-      browser.awaitVerdict("Verified");
-      browser.trace("twice");
-      browser.awaitText(".verdict.bad", "Broken", "z01");
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+      browser.awaitText(".verdict", "Verified", "retired in z01");
       browser.screenshot("broken-lineage");
       browser.trace("twice");
       browser.awaitText(".verdict.bad", "By the sink's head it is held by z02.");

@@ -220,13 +220,8 @@ class RollingUpgradeIT {
         .says(SHARD + " has gone from format " + old.format() + " to 6");
     keepDraining(client);
     awaitPaidThrough(client, System.currentTimeMillis() + 1000);
-<<<<<<< HEAD
     cluster.ok("finalize", "z01", "z02").says("z01 already has format 6");
     cluster.run("status").says("and the format is 6");
-=======
-    cluster.ok("finalize", "z01", "z02").says("z01 already has format 5");
-    eventually(() -> cluster.run("status").says("and the format is 5"));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private static Collection<List<Payment>> paymentsByJob(CustodyClient client) {

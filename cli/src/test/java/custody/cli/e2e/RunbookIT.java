@@ -147,11 +147,7 @@ class RunbookIT {
                 link -> link.getZone().equals("z01") && link.getWitnessed().getSize() == size));
     replicas("z01").forEach(processes::kill);
     replicas("z01").forEach(processes::restoreDisk);
-<<<<<<< HEAD
     HiddenRestore.start(cluster, processes, client, "z01");
-=======
-    Disasters.startWithoutNoticingTheRestore(cluster, processes, client, "z01");
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     eventually(() -> cluster.run("status", "z03").says("ALARM about z01"));
     for (String job : List.of("forked", "daily", "retired")) {
       var second =
@@ -183,14 +179,7 @@ class RunbookIT {
 
     assertEveryLoanPaysItsTotal();
     eventually(() -> cluster.ok("status"));
-<<<<<<< HEAD
-    cluster
-        .run("audit")
-        .exits(3)
-        .says("z01 is written off", "second branch that cannot pay: daily, forked");
-=======
-    cluster.ok("audit").says("z01 is written off");
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    cluster.ok("audit").says("z01 is written off", "second branch that cannot pay: daily, forked");
     // Both branches of "retired" are z01's, so then no record shows why z03 disputes it.
     revokeKeysOf("z01");
     cluster.run("audit").exits(3).says("z01 is written off");
