@@ -73,7 +73,7 @@ function flowsFrom(site) {
     .map((link) => ({
       from: site.name,
       to: link.zone,
-      silent: linkState(link, sites) === "silent",
+      silent: linkState(link, []) === "silent",
       perMinute: then
         ? 60 * perSecond(link.admitted, admitted.get(link.zone), site.time_ms - then.time_ms)
         : 0,
