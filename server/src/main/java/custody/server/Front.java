@@ -32,13 +32,8 @@ final class Front implements Backend {
 
   private final int number;
   private final Path directory;
-<<<<<<< HEAD
   private final KeyCheck keyCheck = new KeyCheck(Ticker.systemTicker());
-  private final Seat seat;
-=======
-  private final KeyCheck keyCheck = new KeyCheck();
   private final SiteStateMachine stateMachine;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private final Notary notary;
   private final Dialer dialer;
   private final Caller self;

@@ -57,12 +57,7 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
   private final Consumer<Throwable> fail = this::close;
   private final ReadAhead.Share ahead;
   private final Encoder encoder;
-<<<<<<< HEAD
-  private final OneAtATime input;
-  private @Nullable Reign reign;
-=======
   private @Nullable LeaderTerm leaderTerm;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private @Nullable Handler<I> handler;
   private long unreadBytes;
 
@@ -79,14 +74,8 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
     this.call = call;
     this.heartbeat = heartbeat;
     this.isUnparsed = isUnparsed;
-<<<<<<< HEAD
-    encoder = new Encoder(seat.loop());
-    input = new OneAtATime(seat.loop());
-    ahead = seat.readAhead().new Share(() -> call.request(1));
-=======
     encoder = new Encoder(stateMachine.loop());
     ahead = stateMachine.readAhead().new Share(() -> call.request(1));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     open = () -> open(isStandby, newHandler);
     events.execute(open);
   }
@@ -142,17 +131,10 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
     boolean isHeartbeat = message.equals(message.getDefaultInstanceForType());
     int bytes = message.getSerializedSize() + MESSAGE_OVERHEAD_BYTES;
     if (!ahead.onRead(bytes)) {
-<<<<<<< HEAD
-      input.execute(() -> close(TOO_MUCH.asException()));
-      return;
-    }
-    input.execute(() -> {
-=======
       events.execute(() -> close(TOO_MUCH.asException()));
       return;
     }
     events.execute(() -> {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       ahead.onTaken(bytes);
       if (handler == null) {
         return;
@@ -170,30 +152,18 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
 
   @Override
   public void onHalfClose() {
-<<<<<<< HEAD
-    input.execute(() -> {
-      if (handler != null) {
-        handler.onLastMessage(() -> close(Status.OK.asException()));
-      } else if (seat.removeStandby(open)) {
-        end(call, seat.notLeader());
-=======
     events.execute(() -> {
       if (handler != null) {
         handler.onLastMessage(() -> close(Status.OK.asException()));
       } else if (stateMachine.removeStandby(open)) {
         end(call, stateMachine.notLeader());
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       }
     });
   }
 
   @Override
   public void onCancel() {
-<<<<<<< HEAD
-    input.execute(this::detach);
-=======
     events.execute(this::detach);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** This may be all that is said of a stream that the transport has ended. */

@@ -35,7 +35,6 @@ final class KeyCheck {
 
   /** The problem is that of the newest key, since a new roster would take that one. */
   void describe(List<NoteSigner> keys, ReplicaInfo.Builder info) {
-<<<<<<< HEAD
     CompletableFuture.allOf(keys.stream().map(this::trial).toArray(CompletableFuture[]::new))
         .completeOnTimeout(null, PATIENCE_SECONDS, SECONDS)
         .join();
@@ -47,17 +46,6 @@ final class KeyCheck {
         problem = "the token of the key " + key + " does not answer yet";
       } else if (problem.isEmpty()) {
         info.addSigningKeys(key);
-=======
-    List<CompletableFuture<String>> problems = keys.stream().map(this::trial).toList();
-    if (!keys.isEmpty() && !problems.getLast().join().isEmpty()) {
-      info.setSigningProblem(problems.getLast().join());
-      info.setAwaitsToken(info.getSigningProblem().equals(silence(keys.getLast())));
-      return;
-    }
-    for (int i = 0; i < keys.size(); i++) {
-      if (problems.get(i).join().isEmpty()) {
-        info.addSigningKeys(keys.get(i).verifierKey());
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       }
       info.setSigningProblem(problem);
     }
@@ -77,15 +65,7 @@ final class KeyCheck {
           trials.remove(key.verifierKey());
           trial.complete(true);
         });
-<<<<<<< HEAD
     return trial;
-=======
-    return trial.completeOnTimeout(silence(key), PATIENCE_SECONDS, SECONDS);
-  }
-
-  private static String silence(NoteSigner key) {
-    return "the token of the key " + key.verifierKey() + " does not answer";
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private static String problemOf(NoteSigner key) {

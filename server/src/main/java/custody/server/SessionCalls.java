@@ -70,14 +70,9 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
         doubtIfLate(request, from, requests.getStream());
       }
       if (doubt == null) {
-<<<<<<< HEAD
         Consumer<Reply> replies =
-            requests.getClient() == 0 ? this : reign.rerunCalls().watch(request, from, this);
-        reign.onRequest(caller, request, reign.answeredCalls().watch(request, from, replies));
-=======
-        leaderTerm.onRequest(
-            caller, request, leaderTerm.answeredCalls().watch(request, from, this));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+            requests.getClient() == 0 ? this : leaderTerm.rerunCalls().watch(request, from, this);
+        leaderTerm.onRequest(caller, request, leaderTerm.answeredCalls().watch(request, from, replies));
       } else {
         accept(Refused.unavailable(Calls.ASK_AGAIN).reply().setId(request.getId()).build());
       }
@@ -95,12 +90,8 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
 
   /** Its repeat may have come from another client, as when a command is run again. */
   private void doubtIfLate(Request request, Origin from, long streamNumber) {
-<<<<<<< HEAD
-    if (reign.answeredCalls().mayHaveLateCopy(List.of(request), from)
-        || reign.rerunCalls().mayBeLate(request, from)) {
-=======
-    if (leaderTerm.answeredCalls().mayHaveLateCopy(List.of(request), from)) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    if (leaderTerm.answeredCalls().mayHaveLateCopy(List.of(request), from)
+        || leaderTerm.rerunCalls().mayBeLate(request, from)) {
       doubt = new Doubt(streamNumber, System.nanoTime());
     }
   }

@@ -1,5 +1,6 @@
 package custody.server;
 
+import custody.core.Feature;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -21,12 +22,8 @@ import custody.core.sink.Shard;
 import custody.core.sink.SinkLeader;
 import custody.core.sink.SinkState;
 import custody.server.archive.SharedArchive;
-<<<<<<< HEAD
-import custody.server.offsite.OffsiteDirectory;
 import custody.server.offsite.SeenLog;
 import custody.server.offsite.UnbegunLog;
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.server.postgres.Connector;
 import custody.server.postgres.FeedingLeader;
 import custody.transport.Credentials;
@@ -66,25 +63,19 @@ public final class SinkMachine implements Machine {
       Siblings siblings) {
     this.settings = settings;
     this.database = settings.databaseUrl() == null ? null : new Connector(settings.databaseUrl());
-<<<<<<< HEAD
     Offsite offsite =
         settings.offsite() == null
             ? null
-            : new OffsiteDirectory(settings.offsite(), shard.site()).forTerm(Runnable::run);
+            : settings.offsite().forTerm(shard.site(), Runnable::run, settings.backupEveryMs());
     this.clocks =
         new ClockExchange(
             siblings, settings, offsite == null ? null : new SeenLog(offsite, shard.site()));
     this.archive =
-        new SharedArchive(settings.archive(), settings.offsite(), shard.site(), siblings);
+        new SharedArchive(settings.archiveOf(shard.site()), siblings);
     this.unbegunLog = offsite == null ? null : new UnbegunLog(offsite, shard.site());
     this.databaseProbe =
         new Probe(Executors.callable(() -> requireNonNull(database).connect().close()));
-    this.logProbe =
-        new Probe(() -> new LogFiles(requireNonNull(offsite).storage()).id(shard.site()));
-=======
-    this.clocks = new ClockExchange(siblings, database != null, settings.offsite() != null);
-    this.archive = new SharedArchive(settings.archiveOf(shard.site()), siblings);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    this.logProbe = new Probe(Executors.callable(() -> requireNonNull(settings.offsite()).probe(shard.site())));
     this.shard = shard;
     this.cacheBytes = cacheBytes;
     this.federation = federation;
@@ -233,7 +224,7 @@ public final class SinkMachine implements Machine {
     return !question.getChecksOffsiteLog()
         && unbegunLog != null
         && !halted
-        && (state == null || (unnoted && !state.format().has(5)))
+        && (state == null || (unnoted && !state.format().has(Feature.OFFSITE_LOG)))
         && !unbegunLog.isShown();
   }
 

@@ -15,10 +15,10 @@ import java.util.List;
 /** Z6: the Aborts in the shard's chains that their zones brought while they ran on a backup. */
 record AbortsOnBackups(Store store) {
   /** By job and position: the hash of the Seal. */
-  private static final char TABLE = 'B';
+  private static final char TABLE = Tables.ABORTS_ON_BACKUPS;
 
   /** By zone: how many have their Returns. By zone and number, from 0: the Bundle of each. */
-  private static final char FINAL = 'O';
+  private static final char FINAL = Tables.FINAL_ABORTS;
 
   private static final int PAGE_BYTES = 32 << 10;
 

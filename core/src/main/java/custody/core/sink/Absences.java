@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** T5: each zone's latest absence. One that has ended is kept, so that the zone can learn of it. */
 final class Absences {
-  private static final char TABLE = 'A';
-  private static final char NOTES = 'N';
+  private static final char TABLE = Tables.ABSENCES;
+  private static final char NOTES = Tables.ABSENCE_NOTES;
 
   private final Store store;
   private final Map<String, Absence> latest = new TreeMap<>();

@@ -1,5 +1,8 @@
 package custody.core.sink;
 
+import custody.core.Feature;
+import custody.core.sink.OfferedRecords.Weight;
+import custody.api.Certificate;
 import custody.api.Absence;
 import custody.api.AdvanceReply;
 import custody.api.AdvanceRequest;
@@ -35,34 +38,8 @@ import java.util.List;
 import java.util.Map;
 
 /** The rules of `advance`: which records extend their jobs' chains. */
-<<<<<<< HEAD
-record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals) {
-  private static final Comparator<Sent> BY_POSITION = Comparator.comparingLong(Sent::position);
-  private static final long NO_LEAF = -1;
-
-  /** A certified record. It has a leaf if its caller may be answered by that. */
-  private record Sent(OpenBundle bundle, int offset, long leaf) {
-    HashedRecord record() {
-      return bundle.records().get(offset);
-    }
-
-    Certificate certificate() {
-      return bundle.bundle().getCertificate();
-    }
-
-    boolean isAbortOnBackup() {
-      return certificate().getByRestoredZone() && record().record().getType() == RecordType.ABORT;
-    }
-
-    long position() {
-      return record().record().getPosition();
-    }
-  }
-
-=======
 record Advances(
     Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals, StepsInDoubt inDoubt) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   /** The reply to an advance with no records, which tells the zone of the others. */
   AdvanceReply.Builder emptyReply(AdvanceRequest request) {
     var view = ShardView.newBuilder();
@@ -92,14 +69,14 @@ record Advances(
   }
 
   private LastSeen.Builder lastSeen(AdvanceRequest request) {
-<<<<<<< HEAD
     Certificate checkpoint = ledger.checkpoints().of(request.getZone());
     AdvertNews advert = ledger.checkpoints().advertOf(request.getZone());
     var seen =
         LastSeen.newBuilder()
             .setCheckpoint(checkpoint)
             .setAdvertVersion(advert.getVersion())
-            .setAdvertTag(advert.getTag());
+            .setAdvertTag(advert.getTag())
+            .setStandbyNoteVersion(trust.standbyNoteVersion(request.getZone()));
     Roster adopted = trust.roster(request.getZone());
     String newest =
         adopted == null || adopted.version() < checkpoint.getRosterVersion()
@@ -112,70 +89,36 @@ record Advances(
   boolean offersRoster(AdvanceRequest request) {
     Roster adopted = trust.roster(request.getZone());
     return (adopted == null || !adopted.note().equals(request.getRoster()))
-        && (!hasFormat6() || OfferedRosters.mayAdoptCallers(trust, request));
+        && (!ledger.has(Feature.STAGED_ROTATION) || OfferedRosters.mayAdoptCallers(trust, request));
   }
 
   /** Z2: whether the request has an advert that the shard would keep. */
   boolean offersAdvert(AdvanceRequest request) {
-    return hasFormat6()
+    return ledger.has(Feature.ORIGINAL_DISKS)
         && ledger.checkpoints().takesAdvertIn(request)
         && trust.isZone(request.getZone())
         && !ledger.lostZones().contains(request.getZone());
   }
 
-  private boolean hasFormat6() {
-    return Format.orV4(totals.getFormat()).has(6);
-=======
-    var seen = LastSeen.newBuilder().setCheckpoint(ledger.checkpoints().of(request.getZone()));
-    seen.setStandbyNoteVersion(trust.standbyNoteVersion(request.getZone()));
-    Roster roster = trust.roster(request.getZone());
-    return roster == null || roster.note().equals(request.getRoster())
-        ? seen
-        : seen.setRoster(roster.note());
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
-  }
-
-  private boolean hasFormat5() {
-    return Format.orV4(totals.getFormat()).has(5);
-  }
-
   AdvanceReply.Builder apply(SinkCall call, Committed entry) {
     AdvanceRequest request = call.getRequest().getAdvance();
-<<<<<<< HEAD
-    var offered = new OfferedRosters(trust, call, hasFormat6());
     if (offersRoster(request)) {
       trust.learn(request.getZone(), request.getRoster());
     }
     if (offersAdvert(request)) {
       ledger.checkpoints().keepAdvertIn(request);
-=======
-    trust.learn(request.getZone(), request.getRoster());
-    if (hasFormat5() && !request.getStandbyNote().isEmpty()) {
+    }
+    if (ledger.has(Feature.STANDBYS) && !request.getStandbyNote().isEmpty()) {
       trust.learn(trust.openStandbyNote(request.getZone(), request.getStandbyNote()));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
     if (request.getBundlesCount() == 0) {
       return emptyReply(request);
     }
-    var offered = new OfferedRecords(shard, ledger, trust, call, hasFormat5());
+    var offered = new OfferedRecords(shard, ledger, trust, call);
     for (Bundle bundle : request.getBundlesList()) {
       OpenBundle open = entry.opened(bundle);
-<<<<<<< HEAD
-      if (open == null) {
-        continue;
-      }
-      Predicate<CustodyRecord> counts = certified(bundle.getCertificate(), offered);
-      boolean byLeaf =
-          request.getByLeaf() && bundle.getCertificate().getZone().equals(request.getZone());
-      for (int i = 0; i < open.records().size(); i++) {
-        if (counts.test(open.records().get(i).record())) {
-          long leaf = byLeaf ? bundle.getIndexes(i) : NO_LEAF;
-          sort(new Sent(open, i, leaf), byJob);
-        }
-=======
       if (open != null) {
         offered.add(open);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       }
     }
     Map<String, List<Offered>> byJob = offered.believedByJob();
@@ -185,60 +128,13 @@ record Advances(
     return reply;
   }
 
-<<<<<<< HEAD
-  /** Says which of a bundle's records count, and keeps its checkpoint if they all do. */
-  private Predicate<CustodyRecord> certified(Certificate certificate, OfferedRosters offered) {
-    if (trust.certifies(certificate)) {
-      keep(certificate);
-      return _ -> true;
-    }
-    Roster roster = hasFormat5() ? offered.thatSigned(certificate) : null;
-    if (roster == null) {
-      return _ -> false;
-    } else if (!hasFormat6()) {
-      return record -> offered.isVerdictForCaller(roster, certificate, record);
-    } else if (!offered.isAhead(roster, certificate)) {
-      return record ->
-          record.getType() == RecordType.ABORT
-              && offered.isVerdictForCaller(roster, certificate, record);
-    }
-    ledger.checkpoints().keepRosterAhead(roster);
-    keep(certificate);
-    return _ -> true;
-  }
-
-  private void keep(Certificate checkpoint) {
-    if (Checkpoints.isProof(checkpoint, Format.orV4(totals.getFormat()))) {
-      ledger.checkpoints().keep(checkpoint);
-    }
-  }
-
-  private void sort(Sent sent, Map<String, List<Sent>> byJob) {
-    String job = sent.record().record().getJob();
-    // A relay may bring them to the wrong shard, which must then say nothing of them.
-    if (shard.owns(job)) {
-      byJob.computeIfAbsent(job, _ -> new ArrayList<>(2)).add(sent);
-    }
-  }
-
   private void extend(
-      String id, List<Sent> records, SinkCall call, long timeMs, AdvanceReply.Builder reply) {
-    if (records.size() > 1) {
-      records.sort(BY_POSITION);
-    }
-    String bringer = call.getRequest().getAdvance().getZone();
-    ledger.lostZones().dropUncited(records, Sent::record, bringer);
+      String id, List<Offered> records, SinkCall call, long timeMs, AdvanceReply.Builder reply) {
     Job job = ledger.find(id);
-    if (call.getDoubtsRetiredKeys()) {
-      records.removeIf(sent -> isUnderRetiredKeys(sent) && !isBesideOpenAbort(job, sent));
-    }
+    records.removeIf(it -> it.source().weight() == Weight.RETIRED && !isBesideOpenAbort(job, it));
     if (records.isEmpty()) {
       return;
     }
-=======
-  private void extend(String id, List<Offered> records, SinkCall call, AdvanceReply.Builder reply) {
-    Job job = ledger.find(id);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     long headNumber = job.headNumber();
     Result result = Result.TAKEN;
     Offered last = records.getFirst();
@@ -247,21 +143,6 @@ record Advances(
       HashedRecord record = last.record();
       if (replacesAbort(job, record)) {
         append(id, job, last, ledger.previousRecordNumber(job.headNumber()));
-<<<<<<< HEAD
-      }
-      result = judge(job, record);
-      if (result == Result.TAKEN && (!job.hasHead() || last.position() > job.position())) {
-        if (!job.hasHead() && call.getAnchorMs() != 0) {
-          job.beginSchedule(call.getAnchorMs(), ledger.offset(call.getOffsetMs()));
-        }
-        append(id, job, last, job.headNumber());
-        if (i > 0
-            && records.get(i - 1).isAbortOnBackup()
-            && job.type() == RecordType.RETURN
-            && hasFormat6()) {
-          abortsOnBackups().addFinal(records.get(i - 1).bundle(), records.get(i - 1).offset());
-        }
-=======
       }
       if (!job.hasHead() && ledger.history().wasRecovered()) {
         new Reservations(ledger, totals).restore(job, record, call.getRequest().getAdvance());
@@ -269,29 +150,30 @@ record Advances(
       result = judge(job, record);
       if (result == Result.TAKEN && (!job.hasHead() || last.position() > job.position())) {
         if (!job.hasHead() && job.lastStep() == 0 && call.getAnchorMs() != 0) {
-          job.beginSchedule(call.getAnchorMs(), Offset.in(totals, call.getOffsetMs()));
+          job.beginSchedule(call.getAnchorMs(), ledger.offset(call.getOffsetMs()));
         }
         append(id, job, last, job.headNumber());
+        if (i > 0
+            && records.get(i - 1).isAbortOnBackup()
+            && job.type() == RecordType.RETURN
+            && ledger.has(Feature.ORIGINAL_DISKS)) {
+          Offered abort = records.get(i - 1);
+          abortsOnBackups().addFinal(abort.source().bundle(), abort.offset());
+        }
         inDoubt.onRecord(job);
         new DatabaseImport(ledger, totals).onRecord(job);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       }
     }
     if (job.headNumber() != headNumber) {
-      if (job.isRetired() && hasFormat6()) {
+      if (job.isRetired() && ledger.has(Feature.JOB_DATES)) {
         job.dateRetirement(timeMs);
       }
       ledger.save(job);
       GrownLists.onExtended(job, trust, totals);
     }
     if (result == Result.FORKED) {
-<<<<<<< HEAD
-      totals.setForksRefused(totals.getForksRefused() + 1);
-    } else if (job.isStranded(trust) || awaitsALostCreate(job)) {
-=======
       totals.setForksRefused(totals.getForksRefused() + (isVoid(job, last.record()) ? 0 : 1));
-    } else if (isStranded(job)) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    } else if (job.isStranded(trust) || awaitsALostCreate(job)) {
       result = Result.STRANDED;
     } else if (result == Result.TAKEN && lacksReturn(job, last, call)) {
       result = Result.BEHIND;
@@ -323,33 +205,13 @@ record Advances(
     }
   }
 
-<<<<<<< HEAD
   /** Its Create did not count, as under revoked keys, and its zone can never sign that again. */
   private boolean awaitsALostCreate(Job job) {
-    return !job.hasHead() && trust.isWrittenOff(job.reservedBy()) && hasFormat6();
+    return !job.hasHead()
+        && trust.isWrittenOff(job.reservedBy())
+        && ledger.has(Feature.GROWN_LISTS);
   }
 
-  private void append(String id, Job job, Sent sent, long previousNumber) {
-    HashedRecord record = sent.record();
-    job.extend(record, ledger.addRecordHash(id, sent.position(), record.hash(), previousNumber));
-    if (sent.isAbortOnBackup() && hasFormat6()) {
-      abortsOnBackups().add(record.record());
-    }
-  }
-
-  private AbortsOnBackups abortsOnBackups() {
-    return new AbortsOnBackups(ledger.store());
-  }
-
-  private boolean isUnderRetiredKeys(Sent sent) {
-    Roster adopted = trust.roster(sent.certificate().getZone());
-    return adopted != null && sent.certificate().getRosterVersion() < adopted.version();
-  }
-
-  /** Z5: retired keys abort no move. They can only replace an Abort that the shard has taken. */
-  private boolean isBesideOpenAbort(Job job, Sent sent) {
-    return endsInOpenAbort(job) && sent.position() == job.position();
-=======
   private static boolean answersByLeaf(Offered record, SinkCall call) {
     AdvanceRequest request = call.getRequest().getAdvance();
     return request.getByLeaf() && record.source().roster().zone().equals(request.getZone());
@@ -357,14 +219,26 @@ record Advances(
 
   private void append(String id, Job job, Offered offered, long previousNumber) {
     HashedRecord record = offered.record();
-    long bundle = hasFormat5() ? offered.storeIn(ledger) : 0;
-    long position = record.record().getPosition();
-    job.extend(record, ledger.addRecordHash(id, position, record.hash(), previousNumber, bundle));
-    job.setPaused(Pauses.isPausedAfter(record.record(), job.isPaused()) && hasFormat5());
-    if (hasFormat5()) {
+    long bundle = ledger.has(Feature.RECORDS_AT_SINK) ? offered.storeIn(ledger) : 0;
+    job.extend(
+        record, ledger.addRecordHash(id, offered.position(), record.hash(), previousNumber, bundle));
+    if (offered.isAbortOnBackup() && ledger.has(Feature.ORIGINAL_DISKS)) {
+      abortsOnBackups().add(record.record());
+    }
+    if (ledger.has(Feature.LIVE_JOBS)) {
+      job.setPaused(Pauses.isPausedAfter(record.record(), job.isPaused()));
+    }
+    if (ledger.has(Feature.CODE_VERSIONS)) {
       job.setVersions(Upgrades.after(record.record(), job.versions()));
     }
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+  }
+
+  private AbortsOnBackups abortsOnBackups() {
+    return new AbortsOnBackups(ledger.store());
+  }
+
+  private boolean isBesideOpenAbort(Job job, Offered offered) {
+    return endsInOpenAbort(job) && offered.position() == job.position();
   }
 
   /**
@@ -388,28 +262,13 @@ record Advances(
   }
 
   /** Z1: only its writer may forget such an Abort. The others must bring it with its Return. */
-<<<<<<< HEAD
-  private boolean lacksReturn(Job job, Sent last, SinkCall call) {
-    return isBesideOpenAbort(job, last)
-=======
   private boolean lacksReturn(Job job, Offered last, SinkCall call) {
-    return endsInOpenAbort(job)
-        && last.position() == job.position()
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    return isBesideOpenAbort(job, last)
         && !job.zone().equals(call.getRequest().getAdvance().getZone());
   }
 
-  /**
-   * An id that a written-off zone only reserved counts too, so that no zone waits for its Create.
-   */
-  private boolean isStranded(Job job) {
-    return job.hasHead()
-        ? job.isStranded(trust)
-        : trust.isWrittenOff(job.reservedBy()) && hasFormat5();
-  }
-
   private boolean endsInOpenAbort(Job job) {
-    return job.hasHead() && job.type() == RecordType.ABORT && hasFormat5();
+    return job.hasHead() && job.type() == RecordType.ABORT && ledger.has(Feature.RESTORE_CHECK);
   }
 
   /** Whether an honest zone may have written this refused record, because of a takeover. */
@@ -448,7 +307,7 @@ record Advances(
         && followsAbortedSeal(job, record)) {
       return permission(job, record);
     }
-    if (Long.compareUnsigned(position, next) > 0 || (position == next && isStranded(job))) {
+    if (Long.compareUnsigned(position, next) > 0 || (position == next && job.isStranded(trust))) {
       return Result.BEHIND;
     }
     boolean fits;

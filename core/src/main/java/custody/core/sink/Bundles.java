@@ -29,10 +29,10 @@ final class Bundles implements ArchivedList {
   /** More than that many records and their proof can need. */
   private static final int MAX_UNPADDED_BYTES = 256 << 10;
 
-  private static final ByteString EXTENT = Key.of('E');
-  private static final char PAGES = 'B';
-  private static final char FILES = 'D';
-  private static final char ROSTERS = 'R';
+  private static final ByteString EXTENT = Key.of(Tables.BUNDLE_EXTENT);
+  private static final char PAGES = Tables.BUNDLES;
+  private static final char FILES = Tables.BUNDLE_FILES;
+  private static final char ROSTERS = Tables.BUNDLE_ROSTERS;
   private static final int IN_PAGE = 8;
 
   private final Store store;

@@ -41,20 +41,12 @@ final class Calendar {
   private long reachedAtMs;
   private boolean agreed;
 
-<<<<<<< HEAD
-  Calendar(Host host, Clocks clocks, Notebook notebook, SinkState state) {
-=======
-  Calendar(Host host, Clocks clocks, ShardMetadata metadata, Supplier<Format> format) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+  Calendar(Host host, Clocks clocks, ShardMetadata metadata, SinkState state) {
     this.host = host;
     this.metadata = metadata;
     this.rounds = new ClockRounds(host, clocks);
-<<<<<<< HEAD
-    this.zones = new ZoneClocks(state, notebook, host);
-    this.timekeeper = new Timekeeper(notebook, rounds, zones, state::format);
-=======
-    this.timekeeper = new Timekeeper(metadata, rounds, format);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    this.zones = new ZoneClocks(state, metadata, host);
+    this.timekeeper = new Timekeeper(metadata, rounds, zones, state::format);
   }
 
   /** A date that a majority of the clocks has reached, or 0 if none is known. */

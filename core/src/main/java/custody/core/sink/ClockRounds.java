@@ -2,11 +2,8 @@ package custody.core.sink;
 
 import static custody.core.sink.Clocks.TOLERANCE_MS;
 
-<<<<<<< HEAD
-import custody.core.Adjustments;
-=======
 import custody.api.RecentLeast;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+import custody.core.Adjustments;
 import custody.core.Host;
 import custody.core.log.ClockAdjustments;
 import custody.core.log.ClockReading;

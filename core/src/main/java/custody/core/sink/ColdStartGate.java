@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import custody.api.AdvanceRequest;
 import custody.api.ExcuseZonesReply;
@@ -52,13 +53,9 @@ final class ColdStartGate {
   private final Processes processes;
   private final MarkHandler marks;
   private final OutsideCopy database;
-<<<<<<< HEAD:core/src/main/java/custody/core/sink/Gate.java
   private final Shipper offsiteLog;
   private final OffsiteChoice choice;
-=======
-  private final OutsideCopy offsiteLog;
   private final RecoveryHandler recovery;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/sink/ColdStartGate.java
   private final Host host;
   private final long ledSinceMs;
 
@@ -77,13 +74,9 @@ final class ColdStartGate {
       Processes processes,
       MarkHandler marks,
       OutsideCopy database,
-<<<<<<< HEAD:core/src/main/java/custody/core/sink/Gate.java
       Shipper offsiteLog,
       OffsiteChoice choice,
-=======
-      OutsideCopy offsiteLog,
       RecoveryHandler recovery,
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/sink/ColdStartGate.java
       Host host,
       ByteString secret) {
     this.state = state;
@@ -95,11 +88,8 @@ final class ColdStartGate {
     this.marks = marks;
     this.database = database;
     this.offsiteLog = offsiteLog;
-<<<<<<< HEAD:core/src/main/java/custody/core/sink/Gate.java
     this.choice = choice;
-=======
     this.recovery = recovery;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/sink/ColdStartGate.java
     this.host = host;
     this.ledSinceMs = host.monotonicMs();
     this.inquiry = Hashes.sha256(secret).asReadOnlyByteBuffer().getLong() | 1;
@@ -107,21 +97,17 @@ final class ColdStartGate {
 
   /** Whether the shard may decide, confirm, list or release anything. */
   boolean isOpen() {
-<<<<<<< HEAD:core/src/main/java/custody/core/sink/Gate.java
+    return mayDecide() && !recovery.isUnderWay();
+  }
+
+  /** Whether it may at least take what a recovery waits for. */
+  boolean mayDecide() {
     return resumed && hasPassed();
   }
 
   /** Whether the shard has lost nothing, for all that anyone has shown. */
   boolean hasPassed() {
     return passed && !isHalted() && !marks.isJudging();
-=======
-    return hasPassedCheck() && !recovery.isUnderWay();
-  }
-
-  /** Whether its entries are known to continue the true history, and so may be shipped. */
-  boolean hasPassedCheck() {
-    return resumed && !isHalted() && !marks.isJudging();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/sink/ColdStartGate.java
   }
 
   /** Whether this leader has seen that the start was not cold, or has finished the check. */
@@ -152,25 +138,14 @@ final class ColdStartGate {
 
   /** Resumes if it can. Returns whether it has just done so. */
   boolean update() {
-<<<<<<< HEAD:core/src/main/java/custody/core/sink/Gate.java
-    if (isChecking() && !marks.isJudging() && processes.haveMostAnswered() && !awaitsChoice()) {
-      // 0.3.1 logs its processes at once, beside those whom it awaits.
-      boolean isWarm = processes.areMostLogged() && !awaitsAnyone(notebook.note.getAwaited());
-      passed = isWarm || awaited().isEmpty();
-      if (passed) {
-=======
-    if (hasPassedCheck()) {
+    if (mayDecide()) {
       recovery.endIfComplete();
     }
-    if (isChecking() && !marks.isJudging() && processes.haveMostAnswered()) {
+    if (isChecking() && !marks.isJudging() && processes.haveMostAnswered() && !awaitsChoice()) {
       // 0.3.1 logs its processes at once, beside those whom it awaits.
       boolean isWarm = processes.areMostLogged() && !awaitsAnyone(metadata.note.getAwaited());
-      if (isWarm || (recovery.isUnderWay() ? awaitedCopies() : awaited()).isEmpty()) {
-        resumed = true;
-        if (metadata.note.hasAwaited()) {
-          metadata.edit().clearAwaited();
-        }
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/sink/ColdStartGate.java
+      passed = isWarm || (recovery.isUnderWay() ? awaitedCopies() : awaited()).isEmpty();
+      if (passed) {
         marks.begin();
       }
     }
@@ -178,8 +153,8 @@ final class ColdStartGate {
       return false;
     }
     resumed = true;
-    if (notebook.note.hasAwaited()) {
-      notebook.edit().clearAwaited();
+    if (metadata.note.hasAwaited()) {
+      metadata.edit().clearAwaited();
     }
     processes.log();
     return true;
@@ -187,10 +162,10 @@ final class ColdStartGate {
 
   /** Notes whether the log is behind, for the check of any copy that is made of the data now. */
   void tick() {
-    boolean was = notebook.note.getLogIsBehind();
+    boolean was = metadata.note.getLogIsBehind();
     boolean is = offsiteLog.isFallingBehind() || (was && !offsiteLog.hasCaughtUp());
-    if (is != was && isOpen() && state.format().has(6)) {
-      notebook.edit().setLogIsBehind(is);
+    if (is != was && isOpen() && state.format().has(Feature.REQUIRED_LOG)) {
+      metadata.edit().setLogIsBehind(is);
     }
   }
 
@@ -227,19 +202,15 @@ final class ColdStartGate {
     List<String> excused =
         awaitedZones().stream().filter(request.getZonesList()::contains).toList();
     answeredOrExcused.addAll(excused);
-<<<<<<< HEAD:core/src/main/java/custody/core/sink/Gate.java
+    if (recovery.isUnderWay()) {
+      excused.forEach(recovery::excuse);
+    }
     boolean excusesLog = request.getEarlierLog() && awaitsEarlierLog();
     excusedLog |= excusesLog;
     return ExcuseZonesReply.newBuilder()
         .addAllExcused(excused)
         .setExcusedEarlierLog(excusesLog)
         .setAwaiting(describe());
-=======
-    if (recovery.isUnderWay()) {
-      excused.forEach(recovery::excuse);
-    }
-    return ExcuseZonesReply.newBuilder().addAllExcused(excused).setAwaiting(describe());
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/sink/ColdStartGate.java
   }
 
   /** For the operator, worded to follow "the sink". Empty if it waits for nobody. */
@@ -259,7 +230,11 @@ final class ColdStartGate {
   }
 
   List<String> awaitedZones() {
-<<<<<<< HEAD:core/src/main/java/custody/core/sink/Gate.java
+    if (recovery.isUnderWay() && !isHalted()) {
+      return recovery.awaitedZones().stream()
+          .filter(it -> !answeredOrExcused.contains(it))
+          .toList();
+    }
     // A new shard asks too, since it cannot tell itself from a wiped one.
     if (!isChecking() || awaitsChoice()) {
       return List.of();
@@ -274,7 +249,7 @@ final class ColdStartGate {
    * its own, and the true data could then never come back.
    */
   private int mayStaySilent(int zones) {
-    boolean logSuffices = offsiteLog.state() == State.COMPARED && !notebook.note.getLogIsBehind();
+    boolean logSuffices = offsiteLog.state() == State.COMPARED && !metadata.note.getLogIsBehind();
     boolean isTimeUp = host.monotonicMs() - ledSinceMs >= ZONES_WAIT_MS;
     return logSuffices && isTimeUp ? Math.max(1, (zones - 1) / 2) : 0;
   }
@@ -288,22 +263,8 @@ final class ColdStartGate {
     return isChecking()
         && offsiteLog.hasFoundEmptyLog()
         && hasPast
-        && state.format().has(5)
+        && state.format().has(Feature.OFFSITE_LOG)
         && !excusedLog;
-=======
-    if (recovery.isUnderWay() && !isHalted()) {
-      return recovery.awaitedZones().stream()
-          .filter(it -> !answeredOrExcused.contains(it))
-          .toList();
-    }
-    boolean isTimeUp =
-        offsiteLog.state() == State.COMPARED && host.monotonicMs() - ledSinceMs >= ZONES_WAIT_MS;
-    return !isChecking() || isNew || isTimeUp
-        ? List.of()
-        : zones()
-            .filter(zone -> !answeredOrExcused.contains(zone) && !trust.isWrittenOff(zone))
-            .toList();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/sink/ColdStartGate.java
   }
 
   private List<String> awaited() {
@@ -315,14 +276,10 @@ final class ColdStartGate {
     if (isChecking() && offsiteLog.state() == State.UNCOMPARED) {
       who.add("its off-site log");
     }
-<<<<<<< HEAD:core/src/main/java/custody/core/sink/Gate.java
     if (awaitsEarlierLog()) {
       who.add("any off-site log that it had before this empty one");
     }
-    if (isChecking() && database.state() == State.UNCOMPARED) {
-=======
     if (isChecking() && (database.state() == State.UNCOMPARED || recovery.isImporting())) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/sink/ColdStartGate.java
       who.add("its database");
     }
     return who;
@@ -342,7 +299,7 @@ final class ColdStartGate {
   }
 
   private boolean needsLog() {
-    return state.format().has(6) && choice.lacksLog();
+    return state.format().has(Feature.REQUIRED_LOG) && choice.lacksLog();
   }
 
   private boolean awaitsChoice() {

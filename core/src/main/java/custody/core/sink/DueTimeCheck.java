@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.core.Feature;
 import custody.api.FinalizeRequest;
 import custody.api.RecordType;
 import custody.api.Reply;
@@ -48,7 +49,7 @@ final class DueTimeCheck {
     ShardNote note = state.ledger().note();
     long setBackMs = note == null ? 0 : SetBack.ms(note);
     int wanted = request.getFormat() == 0 ? Committed.FORMAT : request.getFormat();
-    if (setBackMs > 0 && wanted == 5 && !state.format().has(5)) {
+    if (setBackMs > 0 && wanted == Feature.CALENDAR.format() && !state.format().has(Feature.CALENDAR)) {
       throw Refused.notNow(
           "format 5 could pay steps early, since the shard's date was once set back. Finalize it"
               + " with the `custody` command of the release that it runs");

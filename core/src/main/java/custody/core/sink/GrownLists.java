@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.core.Feature;
 import custody.api.GrownList;
 import custody.api.SinkInfo;
 import custody.api.WriteOffRequest;
@@ -19,7 +20,7 @@ final class GrownLists {
 
   /** The job has just taken a record. A stranded job takes none, so it was not stranded before. */
   static void onExtended(Job job, Trust trust, SinkInfo.Builder totals) {
-    if (!job.isStranded(trust) || job.isFinished() || !Format.orV4(totals.getFormat()).has(6)) {
+    if (!job.isStranded(trust) || job.isFinished() || !Format.orV4(totals.getFormat()).has(Feature.GROWN_LISTS)) {
       return;
     }
     String zone = Listings.strandedBy(job.row(), trust.writtenOff());

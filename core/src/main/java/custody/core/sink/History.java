@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * begins at the entry that brings its key, so it is the same whatever a replica had applied before.
  */
 public final class History {
-  static final ByteString END = Key.of('e');
-  private static final char HASHES = 'c';
+  static final ByteString END = Key.of(Tables.HISTORY_END);
+  private static final char HASHES = Tables.HISTORY_HASHES;
 
   /** Two histories differ by accident, not by an enemy's choice, and a tag is tried only online. */
   private static final int BYTES = 16;

@@ -21,12 +21,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Inboxes {
   /** By job and number. */
-  private static final char INSTRUCTIONS = 'I';
+  private static final char INSTRUCTIONS = Tables.INSTRUCTIONS;
 
   /** By job and key hash: the instruction's number. */
-  private static final char KEYS = 'K';
+  private static final char KEYS = Tables.INSTRUCTION_KEYS;
 
-  private static final char WOKEN = 'W';
+  private static final char WOKEN = Tables.WOKEN_JOBS;
 
   private final Store store;
   private final NavigableSet<String> woken = new TreeSet<>();

@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.core.Feature;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import custody.api.AddInstructionsRequest.Addition;
@@ -50,7 +51,7 @@ final class InstructionHandler {
 
   /** S2: the zone waits for the shipping, since a call that waited here would hold up its moves. */
   void add(String zone, Request request, Answer answer) {
-    if (!state.format().has(5) || !state.ledger().outbox().hasLog()) {
+    if (!state.format().has(Feature.LIVE_JOBS) || !state.ledger().outbox().hasLog()) {
       throw Refused.notNow(
           "instructions need a sink that is finalized and has an off-site log; see `custody status sink`");
     } else if (!calendar.isAgreed()) {

@@ -86,7 +86,7 @@ record Instructions(Ledger ledger, Trust trust) {
   private static long timeOfArrivalMs(Job job, SinkCall call) {
     LiveState live = job.live();
     long nowMs = call.getCalendarMs();
-    if (live.getUntilMs() > 0 && nowMs < job.dueMs(Offset.exact(call.getOffsetMs()))) {
+    if (live.getUntilMs() > 0 && nowMs < job.dueMs(ledger.offset(call.getOffsetMs()))) {
       nowMs = Math.min(nowMs, live.getUntilMs() - 1);
     }
     return Math.max(nowMs, Math.max(live.getTimeMs(), live.getNewestMs()));

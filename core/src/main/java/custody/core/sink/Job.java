@@ -35,12 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Job implements ChainEnd {
   private static final Interner<String> NAMES = Interners.newWeakInterner();
-<<<<<<< HEAD
-  private static final int OBJECT_BYTES = 160;
-=======
-  private static final int OBJECT_BYTES = 152;
+  private static final int OBJECT_BYTES = 168;
   private static final int LIVE_BYTES = 88;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
   private static final int VERSION_BYTES = 56;
   private static final int ID = Hashes.BYTES;
@@ -143,16 +139,13 @@ public final class Job implements ChainEnd {
         .number(SinkJob.DUE_MS_FIELD_NUMBER, storedDueMs)
         .number(SinkJob.HEAD_NUMBER_FIELD_NUMBER, type == null ? 0 : headNumber)
         .number(SinkJob.LEAPT_MS_FIELD_NUMBER, storedOffsetMs)
-<<<<<<< HEAD
         .number(SinkJob.RESERVED_MS_FIELD_NUMBER, reservedMs)
-        .number(SinkJob.RETIRED_MS_FIELD_NUMBER, retiredMs);
-=======
+        .number(SinkJob.RETIRED_MS_FIELD_NUMBER, retiredMs)
         .number(SinkJob.PAUSED_FIELD_NUMBER, paused ? 1 : 0);
     if (versions.getVersion() > 0) {
       row.message(SinkJob.VERSIONS_FIELD_NUMBER, versions);
     }
     return live == null ? row : row.message(SinkJob.LIVE_FIELD_NUMBER, live);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Reads from each end of its two objects. The result means nothing. */

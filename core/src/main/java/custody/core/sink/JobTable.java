@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The buckets are made once: a {@code HashMap} of millions would stop the loop as it grew.
  */
 final class JobTable {
-  private static final char TABLE = 'j';
-  private static final char LAST_PAYMENTS = 'l';
+  private static final char TABLE = Tables.JOBS;
+  private static final char LAST_PAYMENTS = Tables.LAST_PAYMENTS;
   private static final int SLICE_JOBS = 1000;
   private static final int BYTES_PER_BUCKET = 320;
 

@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import custody.api.Payment;
 import custody.api.SinkInfo;
@@ -15,21 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sink's data, in its replicated rows. All that one entry writes is atomic, and durable once
-<<<<<<< HEAD
- * answered. It has the tables C, S, a, c, e, f, i, j, k, l, n, o, q, r, t, u, v, w and z. 0.2.0
- * also had h, m, p and s.
-=======
- * answered. It has the tables A, B, C, D, E, G, I, K, R, W, a, c, d, e, f, g, i, j, k, l, n, o, q,
- * r, t, u, v, w and z. 0.2.0 also had h, m, p and s.
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+ * answered. {@link Tables} lists its tables.
  */
 public class Ledger {
   /** So small that any test makes it forget. */
   public static final long TINY_CACHE_BYTES = 1 << 10;
 
-  private static final char TRUST = 'f';
-  private static final ByteString NOTE = Key.of('w');
-  private static final ByteString TOTALS = Key.of('z');
+  private static final char TRUST = Tables.TRUST;
+  private static final ByteString NOTE = Key.of(Tables.NOTE);
+  private static final ByteString TOTALS = Key.of(Tables.TOTALS);
 
   private final Store store;
   private final JobTable jobs;
@@ -41,11 +36,8 @@ public class Ledger {
   private final History history;
   private final LostZones lostZones;
   private final Outbox outbox;
-<<<<<<< HEAD
   private final SetBack setBack;
-=======
   private final Inboxes inboxes;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private final HeldRow<SinkInfo> storedTotals;
   private @Nullable ShardNote note;
   private long changes;
@@ -68,13 +60,9 @@ public class Ledger {
     payments = new Payments(store, totals.getPayments());
     history = new History(store);
     lostZones = new LostZones(store);
-<<<<<<< HEAD
-    outbox = new Outbox(store, history, payments);
-    setBack = new SetBack(store);
-=======
     inboxes = new Inboxes(store);
-    outbox = new Outbox(store, history, payments, hashes);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    outbox = new Outbox(store, history, payments, this::countKeptRecords);
+    setBack = new SetBack(store);
     note = store.get(NOTE, ShardNote.parser());
   }
 
@@ -130,7 +118,7 @@ public class Ledger {
 
   /** An offset of the date, as the shard's format applies it. */
   Offset offset(long ms) {
-    return setBack.offset(Format.orV4(totals.getFormat()), ms);
+    return setBack.offset(format(), ms);
   }
 
   SetBack setBack() {
@@ -188,6 +176,20 @@ public class Ledger {
 
   long countRecords() {
     return hashes.count();
+  }
+
+  /** As the off-site log counts them. Earlier formats leave that number out. */
+  private long countKeptRecords() {
+    return has(Feature.RECORDS_AT_SINK) ? countRecords() : 0;
+  }
+
+  /** Whether the shard's logged format has the feature. */
+  boolean has(Feature feature) {
+    return format().has(feature);
+  }
+
+  Format format() {
+    return Format.orV4(totals.getFormat());
   }
 
   /** The number of the job's first record, or 0 if that is from before records had numbers. */

@@ -15,7 +15,7 @@ import java.util.Objects;
  * stage marks the zone's description as written off. A zone stays in this list after that.
  */
 final class LostZones {
-  private static final ByteString ROW = Key.of('v');
+  private static final ByteString ROW = Key.of(Tables.LOST_ZONES);
 
   private final Store store;
   private LostZonesRow row;

@@ -1,5 +1,10 @@
 package custody.core.sink;
 
+import custody.core.Feature;
+import java.util.function.Predicate;
+import custody.core.Checkpoints;
+import custody.api.RecordType;
+import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import custody.api.Bundle;
 import custody.api.Certificate;
@@ -27,18 +32,29 @@ import org.jspecify.annotations.Nullable;
 /**
  * The records of one advance, and the rule for which of them the sink believes (Z5).
  *
- * <p>A record is believed by itself if its zone is in service, and the newest roster that the sink
- * has from that zone certifies it. A zone that is lost, or restored and under new keys, cannot
- * provide that. So any unrevoked roster of that zone will do if a second zone relies on the record:
- * a believed record descends from it, or it is the verdict on the caller's own Seal.
+ * <p>A record counts by itself if its zone is in service, and a roster that the shard has not
+ * retired certifies it. Retired keys may be in a thief's hands, so a sound zone's abort no move:
+ * they can only replace an Abort that the shard has taken.
  *
- * <p>Retired keys may be in a thief's hands. So unless their zone is lost, or says that it was
- * restored, they count only for a verdict, which takes no job from that zone.
+ * <p>A zone that is lost, or restored and under new keys, cannot sign its records again. So any
+ * unrevoked roster of that zone will do if a second zone relies on the record: a believed record
+ * descends from it, or it is the verdict on the caller's own Seal.
  */
 final class OfferedRecords {
+  /** What a bundle's signatures are worth. */
+  enum Weight {
+    /** Its roster is the shard's, or a newer one. */
+    FULL,
+
+    /** Its roster is retired, and its zone could sign again. Only an Abort for the caller is kept. */
+    RETIRED,
+
+    /** Its roster is retired, and its zone is lost or restored. */
+    LAST_COPY
+  }
+
   /** A bundle with the roster that certifies it, and the numbers of its parts that are stored. */
-  record Source(
-      OpenBundle bundle, Roster roster, boolean isBelievedAlone, Map<Integer, Long> storedParts) {}
+  record Source(OpenBundle bundle, Roster roster, Weight weight, Map<Integer, Long> storedParts) {}
 
   /** One record of a bundle. */
   record Offered(Source source, int offset) {
@@ -48,6 +64,11 @@ final class OfferedRecords {
 
     long position() {
       return record().record().getPosition();
+    }
+
+    boolean isAbortOnBackup() {
+      return source.bundle().bundle().getCertificate().getByRestoredZone()
+          && record().record().getType() == RecordType.ABORT;
     }
 
     /** Stores the part of the bundle that has this record, once, and returns that part's number. */
@@ -76,65 +97,98 @@ final class OfferedRecords {
   private final Ledger ledger;
   private final Trust trust;
   private final SinkCall call;
-  private final boolean hasFormat5;
+  private final OfferedRosters rosters;
   private final Map<String, List<Offered>> byJob;
   private boolean areAllBelieved = true;
-  private @Nullable Rosters rosters;
 
-  OfferedRecords(Shard shard, Ledger ledger, Trust trust, SinkCall call, boolean hasFormat5) {
+  OfferedRecords(Shard shard, Ledger ledger, Trust trust, SinkCall call) {
     this.shard = shard;
     this.ledger = ledger;
     this.trust = trust;
     this.call = call;
-    this.hasFormat5 = hasFormat5;
+    this.rosters = new OfferedRosters(trust, call, ledger.has(Feature.STAGED_ROTATION));
     this.byJob =
         LinkedHashMap.newLinkedHashMap(
             call.getRequest().getAdvance().getBundles(0).getRecordsCount());
   }
 
-  /** Adds a bundle's records if some roster certifies them, and keeps a current checkpoint (Z2). */
+  /** Adds those of a bundle's records that may count, and keeps its checkpoint if all do (Z2). */
   void add(OpenBundle bundle) {
+    if (!ledger.has(Feature.TAKEOVERS) && hasTakeover(bundle)) {
+      return; // A replica of 0.4.1 cannot read such a bundle.
+    }
     Certificate certificate = bundle.bundle().getCertificate();
-    boolean isCurrent = trust.certifies(certificate);
-    Roster roster = isCurrent ? trust.roster(certificate.getZone()) : otherRosterOf(certificate);
-    if (roster == null) {
-      return;
+    if (trust.certifies(certificate)) {
+      keep(certificate);
+      add(bundle, requireNonNull(trust.roster(certificate.getZone())), Weight.FULL, _ -> true);
+    } else if (ledger.has(Feature.RESTORE_CHECK)) {
+      Roster other = rosters.thatSigned(certificate);
+      if (other != null) {
+        addUnder(other, bundle, certificate);
+      }
     }
-    if (isCurrent && hasFormat5) {
-      ledger.checkpoints().keep(certificate);
+  }
+
+  private void addUnder(Roster other, OpenBundle bundle, Certificate certificate) {
+    Predicate<CustodyRecord> isVerdictForCaller =
+        record -> rosters.isVerdictForCaller(other, certificate, record);
+    if (!ledger.has(Feature.STAGED_ROTATION)) {
+      add(bundle, other, Weight.FULL, isVerdictForCaller);
+    } else if (rosters.isAhead(other, certificate)) {
+      ledger.checkpoints().keepRosterAhead(other);
+      keep(certificate);
+      add(bundle, other, Weight.FULL, _ -> true);
+    } else if (isRetired(other) && cannotSignAgain(other.zone())) {
+      add(bundle, other, Weight.LAST_COPY, it -> rosters.mayCertify(other, certificate, it));
+    } else {
+      Weight weight = call.getDoubtsRetiredKeys() && isRetired(other) ? Weight.RETIRED : Weight.FULL;
+      add(bundle, other, weight, isVerdictForCaller.and(it -> it.getType() == RecordType.ABORT));
     }
-    var source =
-        new Source(
-            bundle,
-            roster,
-            isCurrent && !ledger.lostZones().contains(certificate.getZone()),
-            new HashMap<>());
-    areAllBelieved &= source.isBelievedAlone();
+  }
+
+  private void add(OpenBundle bundle, Roster roster, Weight weight, Predicate<CustodyRecord> counts) {
+    var source = new Source(bundle, roster, weight, new HashMap<>());
+    areAllBelieved &= isBelievedAlone(source);
     for (int offset = 0; offset < bundle.records().size(); offset++) {
       CustodyRecord record = bundle.records().get(offset).record();
       String job = record.getJob();
       // A relay may bring them to the wrong shard, which must then say nothing of them.
-      if (shard.owns(job) && (isCurrent || mayCertify(roster, certificate, record))) {
+      if (shard.owns(job) && counts.test(record)) {
         byJob.computeIfAbsent(job, _ -> new ArrayList<>(2)).add(new Offered(source, offset));
       }
     }
   }
 
-  private boolean mayCertify(Roster other, Certificate certificate, CustodyRecord record) {
-    String zone = other.zone();
-    return rosters().objection(other, certificate, record) == null
-        && (Succession.isVerdict(record.getType())
-            || trust.isNewer(zone, other.note())
-            || ledger.lostZones().contains(zone)
-            || call.getRestoredZonesList().contains(zone));
+  private static boolean hasTakeover(OpenBundle bundle) {
+    return bundle.records().stream().anyMatch(it -> it.record().getType() == RecordType.TAKEOVER);
   }
 
-  /** Each job's believed records, oldest first. No list is empty. */
+  private void keep(Certificate checkpoint) {
+    if (Checkpoints.isProof(checkpoint, ledger.format())) {
+      ledger.checkpoints().keep(checkpoint);
+    }
+  }
+
+  private boolean isRetired(Roster roster) {
+    Roster adopted = trust.roster(roster.zone());
+    return adopted != null && roster.version() < adopted.version();
+  }
+
+  private boolean cannotSignAgain(String zone) {
+    return ledger.has(Feature.ZONE_RECOVERY)
+        && (ledger.lostZones().contains(zone) || call.getRestoredZonesList().contains(zone));
+  }
+
+  private boolean isBelievedAlone(Source source) {
+    return source.weight() != Weight.LAST_COPY
+        && !ledger.lostZones().contains(source.roster().zone());
+  }
+
+  /** Each job's believed records, oldest first. A list may be empty. */
   Map<String, List<Offered>> believedByJob() {
     byJob.values().forEach(records -> records.sort(BY_POSITION));
     if (!areAllBelieved) {
       byJob.values().forEach(this::dropUnbelieved);
-      byJob.values().removeIf(List::isEmpty);
     }
     return byJob;
   }
@@ -143,43 +197,23 @@ final class OfferedRecords {
     var cited = new HashSet<ByteString>();
     for (Iterator<Offered> newestFirst = records.reversed().iterator(); newestFirst.hasNext(); ) {
       Offered offered = newestFirst.next();
-      CustodyRecord record = offered.record().record();
-      if (offered.source().isBelievedAlone()
+      if (isBelievedAlone(offered.source())
           || cited.contains(offered.record().hash())
-          || (Succession.isVerdict(record.getType()) && record.getPeer().equals(call.getSite()))) {
-        cited.add(record.getPrevious());
+          || isBroughtBySender(offered)) {
+        cited.add(offered.record().record().getPrevious());
       } else {
         newestFirst.remove();
       }
     }
   }
 
-  /** The roster, among those that the caller has brought, that certifies this. */
-  private @Nullable Roster otherRosterOf(Certificate certificate) {
-    List<String> notes = call.getRequest().getAdvance().getOtherRostersList();
-    if (!hasFormat5 || notes.isEmpty()) {
-      return null;
-    }
-    try {
-      Roster roster =
-          Rosters.find(
-              notes.stream()
-                  .filter(note -> Roster.zoneOf(note).equals(certificate.getZone()))
-                  .map(rosters()::open)
-                  .toList(),
-              certificate.getZone(),
-              certificate.getRosterVersion());
-      roster.check(certificate);
-      return roster;
-    } catch (LineageException _) {
-      return null;
-    }
-  }
-
-  private Rosters rosters() {
-    if (rosters == null) {
-      rosters = new Rosters(Shards.federationOf(trust.sites()));
-    }
-    return rosters;
+  /** A relay may bring a verdict for its sender, but not one under retired keys. */
+  private boolean isBroughtBySender(Offered offered) {
+    CustodyRecord record = offered.record().record();
+    String bringer =
+        offered.source().weight() == Weight.LAST_COPY
+            ? call.getSite()
+            : call.getRequest().getAdvance().getZone();
+    return Succession.isVerdict(record.getType()) && record.getPeer().equals(bringer);
   }
 }

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What counts under the rosters that come with an advance, if the shard has adopted others. */
-record OfferedRosters(Trust trust, SinkCall call, boolean hasFormat6) {
+record OfferedRosters(Trust trust, SinkCall call, boolean revokesByKeyId) {
   /**
    * R17: a shard retires a zone's roster only once the zone has brought all that it signed under
    * it. If the zone died before that, its peers would have the only copies, under the old keys.
@@ -64,7 +64,12 @@ record OfferedRosters(Trust trust, SinkCall call, boolean hasFormat6) {
     return Succession.isVerdict(record.getType())
         && record.getPeer().equals(call.getSite())
         && request().getOtherRostersList().contains(roster.note())
-        && rosters().objection(roster, certificate, record) == null;
+        && mayCertify(roster, certificate, record);
+  }
+
+  /** Whether enough of the signers' keys are unrevoked. */
+  boolean mayCertify(Roster roster, Certificate certificate, CustodyRecord record) {
+    return rosters().objection(roster, certificate, record) == null;
   }
 
   private AdvanceRequest request() {
@@ -75,6 +80,6 @@ record OfferedRosters(Trust trust, SinkCall call, boolean hasFormat6) {
   private Rosters rosters() {
     return new Rosters(
         Shards.federationOf(trust.sites()),
-        hasFormat6 ? RevokedKeys::include : (zone, key) -> zone.getRevokedKeysList().contains(key));
+        revokesByKeyId ? RevokedKeys::include : (zone, key) -> zone.getRevokedKeysList().contains(key));
   }
 }

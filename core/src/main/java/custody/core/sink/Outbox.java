@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -19,8 +20,8 @@ import java.util.Map;
  * are shipped while they are still held back in memory, and never reach the disk.
  */
 final class Outbox {
-  static final ByteString STATE = Key.of('t');
-  private static final char ENTRIES = 'u';
+  static final ByteString STATE = Key.of(Tables.OUTBOX_STATE);
+  private static final char ENTRIES = Tables.OUTBOX;
   private static final int MOST_HELD_BACK_BYTES = 8 << 20;
 
   /** So that applying an entry stays quick after a long outage. */
@@ -29,13 +30,13 @@ final class Outbox {
   private final Store store;
   private final History history;
   private final Payments payments;
-  private final RecordHashes records;
+  private final LongSupplier records;
   private final OffsiteRow.Builder state = OffsiteRow.newBuilder();
   private final HeldRow<OffsiteRow> storedState;
   private final Map<Long, OutboxRow> heldBack = new LinkedHashMap<>();
   private long heldBackBytes;
 
-  Outbox(Store store, History history, Payments payments, RecordHashes records) {
+  Outbox(Store store, History history, Payments payments, LongSupplier records) {
     this.store = store;
     this.history = history;
     this.payments = payments;
@@ -77,7 +78,7 @@ final class Outbox {
               OffsiteEnd.newBuilder()
                   .setPosition(history.position())
                   .setPayments(payments.last())
-                  .setRecords(records.count()));
+                  .setRecords(records.getAsLong()));
     } else if (command.hasNoteShipped()) {
       state.setShipped(command.getNoteShipped());
     } else {
@@ -94,7 +95,7 @@ final class Outbox {
           OutboxRow.newBuilder()
               .setEntry(entry.bytes())
               .setPayments(payments.last())
-              .setRecords(records.count())
+              .setRecords(records.getAsLong())
               .build();
       heldBack.put(history.position(), row);
       heldBackBytes += row.getEntry().size();

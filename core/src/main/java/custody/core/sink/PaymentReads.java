@@ -33,12 +33,7 @@ final class PaymentReads {
   private final Turns turns;
   private final ArchiveReader archive;
   private final Shipper shipper;
-<<<<<<< HEAD
-  private final Gate gate;
-=======
   private final ColdStartGate gate;
-  private final Host host;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
   /** Each still counts against its caller's allowance in {@link Turns}. */
   private final WaitingLists waiting;
@@ -48,13 +43,8 @@ final class PaymentReads {
       Turns turns,
       ArchiveReader archive,
       Shipper shipper,
-<<<<<<< HEAD
-      Gate gate,
-      WaitingLists waiting) {
-=======
       ColdStartGate gate,
-      Host host) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+      WaitingLists waiting) {
     this.ledger = ledger;
     this.turns = turns;
     this.archive = archive;

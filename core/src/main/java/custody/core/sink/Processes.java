@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.log.ClockReading;
 import custody.core.log.ShardNote;
@@ -28,14 +29,9 @@ final class Processes {
   /** The other replicas' newest answers to this leader. */
   private final Map<Integer, ClockReading> answers = new TreeMap<>();
 
-<<<<<<< HEAD
-  Processes(Notebook notebook, Clocks clocks, Supplier<Format> format) {
+  Processes(ShardMetadata metadata, Clocks clocks, Supplier<Format> format) {
     this.format = format;
-    this.notebook = notebook;
-=======
-  Processes(ShardMetadata metadata, Clocks clocks) {
     this.metadata = metadata;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     this.clocks = clocks;
   }
 
@@ -52,22 +48,17 @@ final class Processes {
     return clocks.replicas().stream().map(answers::get).filter(Objects::nonNull).anyMatch(test);
   }
 
-<<<<<<< HEAD
   /** Whether every other replica has answered, and its newest answer passes the test. */
   boolean allOthers(Predicate<ClockReading> test) {
     return clocks.replicas().stream()
         .map(answers::get)
         .allMatch(answer -> answer != null && test.test(answer));
-=======
-  boolean areMostLogged() {
-    return holdsForMost(process -> metadata.process(process) != null);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   boolean areMostLogged() {
     return holdsForMost(
-        notebook.process(clocks.process()) != null,
-        answer -> notebook.process(answer.getProcess()) != null);
+        metadata.process(clocks.process()) != null,
+        answer -> metadata.process(answer.getProcess()) != null);
   }
 
   /** Whether most replicas pass. The others are judged by their newest answers. */
@@ -82,41 +73,20 @@ final class Processes {
 
   /** Call it only once the shard has resumed, since the next leader will take it that it has. */
   void log() {
-<<<<<<< HEAD
     log(clocks.replica(), clocks.process(), clocks.boot());
     answers.forEach((replica, answer) -> log(replica, answer.getProcess(), answer.getBoot()));
     dropUnownedOrigins();
-    notebook.flush();
-  }
-
-  private void log(int replica, long id, long boot) {
-    if (notebook.process(id) == null) {
-      add(withSameClock(replica, boot).toBuilder().setId(id).setBoot(boot));
-    }
-    ShardNote.Process.Builder logged = notebook.process(id);
-    if (logged != null && !logged.hasReplica() && boot != 0 && format.get().has(6)) {
-      notebook.edit();
-      logged.setReplica(replica);
-=======
-    log(clocks.process(), clocks.boot());
-    answers.values().forEach(answer -> log(answer.getProcess(), answer.getBoot()));
     metadata.flush();
   }
 
-  private void log(long id, long boot) {
-    if (metadata.process(id) != null) {
-      return;
+  private void log(int replica, long id, long boot) {
+    if (metadata.process(id) == null) {
+      add(withSameClock(replica, boot).toBuilder().setId(id).setBoot(boot));
     }
-    // A monotonic clock outlasts its processes, and so shows a leap while all were stopped.
-    ShardNote.Process ofSameBoot =
-        metadata.note.getProcessesList().reversed().stream()
-            .filter(it -> boot != 0 && it.getBoot() == boot)
-            .findFirst()
-            .orElse(ShardNote.Process.getDefaultInstance());
-    metadata.edit().addProcesses(ofSameBoot.toBuilder().setId(id).setBoot(boot));
-    if (metadata.note.getProcessesCount() > MOST_LOGGED) {
-      metadata.edit().removeProcesses(0);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    ShardNote.Process.Builder logged = metadata.process(id);
+    if (logged != null && !logged.hasReplica() && boot != 0 && format.get().has(Feature.CLOCK_NOTES)) {
+      metadata.edit();
+      logged.setReplica(replica);
     }
   }
 
@@ -127,7 +97,7 @@ final class Processes {
    */
   private ShardNote.Process withSameClock(int replica, long boot) {
     List<ShardNote.Process> ofBoot =
-        notebook.note.getProcessesList().reversed().stream()
+        metadata.note.getProcessesList().reversed().stream()
             .filter(it -> boot != 0 && it.getBoot() == boot)
             .toList();
     return ofBoot.stream()
@@ -147,24 +117,24 @@ final class Processes {
 
   /** The origin of a process that has ended goes stale, and could later be taken as the lowest. */
   private void dropUnownedOrigins() {
-    for (ShardNote.Process.Builder process : notebook.note.getProcessesBuilderList()) {
+    for (ShardNote.Process.Builder process : metadata.note.getProcessesBuilderList()) {
       if (process.hasOriginMs()
           && !process.hasReplica()
           && allOthers(_ -> true)
           && !mayBeRunning(process)) {
-        notebook.edit();
+        metadata.edit();
         process.clearOriginMs();
       }
     }
   }
 
   private void add(ShardNote.Process.Builder process) {
-    notebook.edit().addProcesses(process);
-    if (notebook.note.getProcessesCount() > MOST_LOGGED) {
+    metadata.edit().addProcesses(process);
+    if (metadata.note.getProcessesCount() > MOST_LOGGED) {
       IntStream.range(0, MOST_LOGGED)
-          .filter(oldest -> !mayBeRunning(notebook.note.getProcesses(oldest)))
+          .filter(oldest -> !mayBeRunning(metadata.note.getProcesses(oldest)))
           .findFirst()
-          .ifPresent(notebook.edit()::removeProcesses);
+          .ifPresent(metadata.edit()::removeProcesses);
     }
   }
 
@@ -180,7 +150,7 @@ final class Processes {
   }
 
   private long newestOf(int replica) {
-    return notebook.note.getProcessesList().stream()
+    return metadata.note.getProcessesList().stream()
         .filter(it -> it.hasReplica() && it.getReplica() == replica)
         .mapToLong(ShardNote.Process::getId)
         .reduce(0, (_, newer) -> newer);

@@ -13,13 +13,13 @@ import java.nio.ByteBuffer;
 
 /**
  * The hash of every record, in the order that they were taken and numbered from 1. Each is followed
- * by the number of its job's one before, or by 0 if that is not here. From format 5 on, the number
+ * by the number of its job's one before, or by 0 if that is not here. From format 7 on, the number
  * of its bundle in {@link Bundles} comes after that.
  */
 final class RecordHashes {
-  private static final ByteString COUNT = Key.of('n');
-  private static final char PAGES = 'r';
-  private static final char MILESTONES = 'k';
+  private static final ByteString COUNT = Key.of(Tables.RECORD_COUNT);
+  private static final char PAGES = Tables.RECORD_HASHES;
+  private static final char MILESTONES = Tables.RECORD_MILESTONES;
   private static final int IN_PAGE = 128;
   private static final int BUNDLE_AT = Hashes.BYTES + Long.BYTES;
 

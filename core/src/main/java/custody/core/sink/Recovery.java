@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.core.Feature;
 import custody.api.AdvanceRequest;
 import custody.api.ImportedPayments;
 import custody.api.RecoveringZone;
@@ -39,7 +40,7 @@ final class Recovery {
   Recovery(Ledger ledger, Trust trust) {
     this.ledger = ledger;
     this.trust = trust;
-    stored = new HeldRow<>(ledger.store(), Key.of('g'), this::row);
+    stored = new HeldRow<>(ledger.store(), Key.of(Tables.RECOVERY), this::row);
     RecoveryRow row = stored.read(RecoveryRow.getDefaultInstance());
     latest = row.getLatest();
     unprovenSteps = row.getUnprovenSteps();
@@ -102,7 +103,7 @@ final class Recovery {
 
   /** A relay is not believed, since it could make a recovery skip another zone's records. */
   void onAdvance(String caller, AdvanceRequest advance, Format format) {
-    if (format.has(5) && advance.getConfirmedBelow() > 0 && caller.equals(advance.getZone())) {
+    if (format.has(Feature.SINK_RECOVERY) && advance.getConfirmedBelow() > 0 && caller.equals(advance.getZone())) {
       Roster roster = trust.roster(caller);
       noteConfirmed(caller, advance.getConfirmedBelow(), roster == null ? 0 : roster.version());
       stored.onChanged();

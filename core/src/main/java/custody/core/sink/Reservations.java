@@ -1,15 +1,13 @@
 package custody.core.sink;
 
+import custody.core.Feature;
 import custody.api.AdvanceRequest;
 import custody.api.ReserveReply;
 import custody.api.ReserveRequest;
 import custody.api.SinkInfo;
-<<<<<<< HEAD
 import custody.core.Format;
-=======
 import custody.lineage.HashedRecord;
 import custody.lineage.Succession;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
 /**
  * The rules of `reserve` (R8): the first zone to ask keeps an id, unless it gives it back unused.
@@ -32,7 +30,7 @@ record Reservations(Ledger ledger, SinkInfo.Builder totals) {
       if (!job.isKnown()
           || supersedes(zone, request, job)
           || (job.isReleased() && !job.reservedBy().equals(zone))) {
-        if ((!job.isKnown() || job.isReleased()) && Format.orV4(totals.getFormat()).has(6)) {
+        if ((!job.isKnown() || job.isReleased()) && ledger.has(Feature.JOB_DATES)) {
           job.dateReservation(timeMs);
         }
         job.reserve(zone, request.getSerial(), false);

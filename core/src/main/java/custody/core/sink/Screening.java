@@ -27,15 +27,9 @@ final class Screening {
   /** How soon an early write is sent again while the clocks disagree. */
   private static final long RETRY_IN_DOUBT_MS = 1000;
 
-<<<<<<< HEAD
-=======
-  /** How soon a step that only format 4 holds back is sent again. See {@link Offset}. */
-  private static final long RETRY_WHILE_SET_BACK_MS = 5000;
-
   /** A paused job need not ask again, since resuming it opens a new epoch. */
   private static final long WAIT_WHILE_PAUSED_MS = 86_400_000;
 
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private static final class Item {
     final Write write;
 

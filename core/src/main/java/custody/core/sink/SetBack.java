@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import custody.core.Format;
 import custody.core.Key;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** R12: the row that keeps a change of format from bringing any due time forward. */
 final class SetBack {
-  private static final ByteString ROW = Key.of('S');
+  private static final ByteString ROW = Key.of(Tables.SET_BACK);
 
   private final Store store;
   private SetBackRow row;
@@ -32,7 +33,7 @@ final class SetBack {
 
   /** An offset of the date, as a shard of this format applies it. */
   Offset offset(Format format, long ms) {
-    if (!format.has(5)) {
+    if (!format.has(Feature.CALENDAR)) {
       return new Offset(ms, ms, true);
     }
     return row.hasFormat4OffsetMs()
@@ -42,9 +43,9 @@ final class SetBack {
 
   /** Unless the date has been set back, every format gives the same due times. */
   void onFormat(Format before, Format after, @Nullable ShardNote note) {
-    if (!before.has(6) && after.has(6) && note != null && ms(note) > 0) {
+    if (!before.has(Feature.CLOCK_NOTES) && after.has(Feature.CLOCK_NOTES) && note != null && ms(note) > 0) {
       put(
-          before.has(5)
+          before.has(Feature.CALENDAR)
               ? SetBackRow.newBuilder().setUncheckedAfter("")
               : SetBackRow.newBuilder().setFormat4OffsetMs(note.getOffsetMs()));
     }

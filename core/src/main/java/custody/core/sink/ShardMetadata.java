@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.core.Feature;
 import custody.api.Reply;
 import custody.core.Format;
 import custody.core.Proposals;
@@ -19,16 +20,12 @@ final class ShardMetadata {
   private final Supplier<Format> format;
   private boolean changed;
 
-<<<<<<< HEAD:core/src/main/java/custody/core/sink/Notebook.java
   /** Whether the last note was logged without the fields of format 6. */
   private boolean abridged;
 
-  Notebook(
+  ShardMetadata(
       @Nullable ShardNote logged, Proposals<Reply.Builder> proposals, Supplier<Format> format) {
     this.format = format;
-=======
-  ShardMetadata(@Nullable ShardNote logged, Proposals<Reply.Builder> proposals) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/sink/ShardMetadata.java
     this.note = logged == null ? ShardNote.newBuilder() : logged.toBuilder();
     this.proposals = proposals;
   }
@@ -49,9 +46,9 @@ final class ShardMetadata {
 
   /** Call it before any write or record is decided. */
   void flush() {
-    if (changed || (abridged && format.get().has(6))) {
+    if (changed || (abridged && format.get().has(Feature.CLOCK_NOTES))) {
       changed = false;
-      abridged = !format.get().has(6);
+      abridged = !format.get().has(Feature.CLOCK_NOTES);
       proposals.submit(Command.newBuilder().setNoteShard(loggable()));
     }
   }
@@ -59,7 +56,7 @@ final class ShardMetadata {
   /** Until format 6, only this leader knows its label, and its measures of kernels and zones. */
   ShardNote loggable() {
     ShardNote.Builder copy = note.clone();
-    if (!format.get().has(6)) {
+    if (!format.get().has(Feature.CLOCK_NOTES)) {
       copy.clearArchiveLabel();
       copy.clearZoneClocks().getProcessesBuilderList().forEach(it -> it.clearAdjustments());
     }

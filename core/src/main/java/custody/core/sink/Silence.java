@@ -27,18 +27,18 @@ final class Silence {
   private static final int LOGGED_STEP_MS = 5000;
 
   /** The silences in the shard's note, and the process that now leads. */
-  record Log(Notebook notebook, long process) {
+  record Log(ShardMetadata metadata, long process) {
     /** None if the process has only now started, since its data may be from a backup. */
     Map<String, Integer> inherited() {
-      return notebook.process(process) == null
+      return metadata.process(process) == null
           ? Map.of()
-          : Map.copyOf(notebook.note.getSilentMsMap());
+          : Map.copyOf(metadata.note.getSilentMsMap());
     }
 
     void put(Map<String, Integer> silentMs) {
-      if (!silentMs.equals(notebook.note.getSilentMsMap())) {
-        notebook.edit().clearSilentMs().putAllSilentMs(silentMs);
-        notebook.flush();
+      if (!silentMs.equals(metadata.note.getSilentMsMap())) {
+        metadata.edit().clearSilentMs().putAllSilentMs(silentMs);
+        metadata.flush();
       }
     }
   }
@@ -122,6 +122,11 @@ final class Silence {
       }
     }
     log.put(silent);
+  }
+
+  long silentMs(String zone) {
+    count();
+    return silentMs(zone, Integer.MAX_VALUE);
   }
 
   /** The last leader may have heard the zone as it fell, so this one listens for a while too. */

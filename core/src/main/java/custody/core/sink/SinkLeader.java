@@ -1,5 +1,7 @@
 package custody.core.sink;
 
+import custody.core.Feature;
+import custody.lineage.Roster;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import custody.api.AdvanceReply;
@@ -30,11 +32,7 @@ import custody.core.log.Command;
 import custody.core.offsite.Offsite;
 import custody.core.queries.Turns;
 import custody.lineage.Hashes;
-<<<<<<< HEAD
-=======
 import custody.lineage.HeadTree;
-import custody.lineage.Roster;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -61,13 +59,9 @@ public final class SinkLeader implements Leader {
   private final RecoveryHandler recovery;
   private final ColdStartGate gate;
   private final Calendar calendar;
-<<<<<<< HEAD
   private final DueTimeCheck dueTimeCheck;
-  private final Payers payers;
-=======
   private final WriteQueues writeQueues;
   private final WaitingCalls calls;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private final EarlyWrites early;
   private final Set<String> restoredZones = new TreeSet<>();
   private final InstructionHandler instructions;
@@ -79,10 +73,8 @@ public final class SinkLeader implements Leader {
   private final UnshippedTakeovers unshipped;
   private final LateReserves lateReserves = new LateReserves();
   private final ReservationNews reservationNews;
-  private final ArchiveReader archive;
+  private final Archive archive;
   private final ArchiveFiles files;
-  private final List<ArchiveWatch> watches;
-  private final Archiver archiver;
   private final WaitingLists waitingLists;
   private final PaymentReads paymentReads;
   private final ConfirmedHeads confirmedHeads;
@@ -105,93 +97,56 @@ public final class SinkLeader implements Leader {
     this.barriers = new Barriers(host);
     this.reservationNews = new ReservationNews(state.ledger());
     this.turns = new Turns(host, barriers, state.ledger().store());
-<<<<<<< HEAD
-    this.notebook = new Notebook(state.ledger().note(), proposals, state::format);
-    this.processes = new Processes(notebook, clocks, state::format);
-    this.database = new DatabaseCopy(notebook, processes);
-    this.marks = new MarkDesk(state.ledger().history(), proposals, host, secret, this::hasResumed);
+    this.metadata = new ShardMetadata(state.ledger().note(), proposals, state::format);
+    this.processes = new Processes(metadata, clocks, state::format);
+    this.database = new DatabaseCopy(metadata, processes);
+    this.marks = new MarkHandler(state.ledger().history(), proposals, host, secret, this::hasResumed);
     this.offsiteChoice = new OffsiteChoice(state.ledger().outbox(), processes);
     this.shipper = new Shipper(state, proposals, host, marks, offsiteChoice, this::hasPassed);
-    this.gate =
-        new Gate(
-            state,
-            federation,
-            notebook,
-=======
-    this.metadata = new ShardMetadata(state.ledger().note(), proposals);
-    this.processes = new Processes(metadata, clocks);
-    this.database = new DatabaseCopy(metadata, processes);
-    this.marks =
-        new MarkHandler(state.ledger().history(), proposals, host, secret, this::hasResumed);
-    this.shipper = new Shipper(state, proposals, host, marks, processes, this::hasPassedCheck);
-    this.calendar = new Calendar(host, clocks, metadata, state::format);
+    this.calendar = new Calendar(host, clocks, metadata, state);
     this.recovery = new RecoveryHandler(state, proposals, calendar, host);
     this.gate =
         new ColdStartGate(
             state,
             federation,
             metadata,
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
             processes,
             marks,
             database,
             shipper,
-<<<<<<< HEAD
             offsiteChoice,
+            recovery,
             host,
             secret);
-    this.calendar = new Calendar(host, clocks, notebook, state);
     this.writeOffs =
-        new WriteOffDesk(
+        new WriteOffHandler(
             state,
             proposals,
             shipper::afterShipped,
             host,
-            new Silence.Log(notebook, clocks.process()));
-    var lost = new LostFiles(state.ledger().payments(), notebook, files);
-    this.archive = new ArchiveReader(state.ledger(), files, lost, host);
-    long random = Hashes.sha256(secret).asReadOnlyByteBuffer().getLong();
-    var identity = new ArchiveIdentity(state, notebook, files, random);
-    this.watch = new ArchiveWatch(state.ledger(), files, identity, lost, host, random);
-=======
-            recovery,
-            host,
-            secret);
-
-    this.writeOffs = new WriteOffHandler(state, proposals, shipper::afterShipped, host);
+            new Silence.Log(metadata, clocks.process()));
     this.absences = new AbsenceHandler(state, proposals, shipper::afterShipped, writeOffs, host);
     this.unshipped = new UnshippedTakeovers(state.ledger(), shipper, absences);
-    this.archive = new ArchiveReader(state.ledger(), files, host);
     this.files = files;
     long random = Hashes.sha256(secret).asReadOnlyByteBuffer().getLong();
-    this.watches =
-        List.of(
-            new ArchiveWatch(state.ledger().payments(), files, host, random),
-            new ArchiveWatch(state.ledger().bundles(), files, host, random));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
-    this.archiver =
-        new Archiver(
+    this.archive =
+        new Archive(
             state,
+            metadata,
             files,
-            identity,
-            lost,
             proposals,
             host,
+            random,
             () -> database.isUnfed() ? 0 : shipper.lastPayment());
-<<<<<<< HEAD
     this.waitingLists = new WaitingLists(shipper, host);
     this.paymentReads =
-        new PaymentReads(state.ledger(), turns, archive, shipper, gate, waitingLists);
-    this.payers = new Payers(state.steps(), calendar, archive, proposals, barriers, host);
-    this.dueTimeCheck = new DueTimeCheck(state, archive, calendar, proposals);
-=======
-    this.paymentReads = new PaymentReads(state.ledger(), turns, archive, shipper, gate, host);
+        new PaymentReads(state.ledger(), turns, archive.reader(), shipper, gate, waitingLists);
     this.confirmedHeads = new ConfirmedHeads(state, turns, shipper, host);
     this.writeQueues =
-        new WriteQueues(state.steps(), calendar, archive, shipper, proposals, barriers, host);
+        new WriteQueues(state.steps(), calendar, archive.reader(), shipper, proposals, barriers, host);
     this.instructions = new InstructionHandler(state, proposals, calendar, shipper, host);
     this.calls = new WaitingCalls(proposals);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    this.dueTimeCheck = new DueTimeCheck(state, archive.reader(), calendar, proposals);
     this.early = new EarlyWrites(state.steps(), host);
     state.trust().newsIn(federation).forEach(site -> proposals.submit(learn(site)));
     // This only marks the start of the term, so it must bring no description that is not news.
@@ -202,9 +157,9 @@ public final class SinkLeader implements Leader {
 
   /** From now on, nothing is archived past the last payment that the database is known to have. */
   public Feed feed(LongSupplier delivered) {
-    archiver.awaitDelivery(delivered);
+    archive.archiver().awaitDelivery(delivered);
     database.onFeeding();
-    return new Feed(state.ledger(), marks, gate, database, shipper, archive, recovery);
+    return new Feed(state.ledger(), marks, gate, database, shipper, archive.reader(), recovery);
   }
 
   /** The operator says that the shard no longer has a database. */
@@ -237,7 +192,6 @@ public final class SinkLeader implements Leader {
     return shipper.keepsFailing();
   }
 
-<<<<<<< HEAD
   public boolean failsToShip() {
     return !shipper.problem().isEmpty();
   }
@@ -260,10 +214,6 @@ public final class SinkLeader implements Leader {
     return offsiteChoice.lacksLog() && !shipper.hasFoundEmptyLog()
         ? "has no off-site log. " + OffsiteChoice.HOW
         : "";
-=======
-  private boolean hasPassedCheck() {
-    return gate.hasPassedCheck();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private boolean hasResumed() {
@@ -298,12 +248,9 @@ public final class SinkLeader implements Leader {
     answer.attempt(() -> {
       SinkRequests.check(state.shard(), caller, marked);
       writeOffs.hear(caller, marked);
-<<<<<<< HEAD
       waitingLists.hear(caller);
       calendar.hear(caller, marked.getAdvance());
-=======
       absences.hear(caller);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       updateGate();
       if (gate.hasResumed() || isWaiting()) {
         admit(caller, marked, answer);
@@ -318,7 +265,7 @@ public final class SinkLeader implements Leader {
   private void admit(Caller caller, Request marked, Answer answer) {
     Request request = marks.admit(caller, marked);
     if (SinkRequests.passesShutGate(request)
-        || (gate.hasPassedCheck() && recovery.wants(caller, request))) {
+        || (gate.mayDecide() && recovery.wants(caller, request))) {
       serve(caller, request, answer);
     } else if (gate.isOpen() && !recovery.holdsBack(caller, request)) {
       if (state.ledger().totals().getJobs() == 0) {
@@ -353,7 +300,7 @@ public final class SinkLeader implements Leader {
       recovery.onReport(caller, request.getReportSteps(), answer);
     } else if (request.hasBackUp()) {
       answer.send(
-          Reply.newBuilder().setBackUp(shipper.backUpAfter(request.getBackUp().getAfter())));
+          Reply.newBuilder().setBackUp(shipper.backUpAfter(request.getBackUp().getAfter(), calendar.reachedMs())));
     } else if (request.hasFinalize()) {
       if (!noOffsiteLog().isEmpty()) {
         throw Refused.notNow(state.shard().site() + " " + noOffsiteLog());
@@ -364,32 +311,26 @@ public final class SinkLeader implements Leader {
     } else if (request.hasAcceptClocks()) {
       Reply.Builder reply =
           Reply.newBuilder().setAcceptClocks(calendar.accept(request.getAcceptClocks()));
-<<<<<<< HEAD
       proposals.submit(
-          Command.newBuilder().setNoteShard(notebook.loggable()), _ -> answer.send(reply));
-    } else if (request.hasWriteOff()) {
-      ifStillServing(answer, () -> writeOffs.onRequest(caller, request.getWriteOff(), answer));
-=======
-      proposals.submit(Command.newBuilder().setNoteShard(metadata.note), _ -> answer.send(reply));
+          Command.newBuilder().setNoteShard(metadata.loggable()), _ -> answer.send(reply));
     } else if (request.hasOrderTakeover()) {
       absences.onOrder(caller, request.getOrderTakeover(), answer);
     } else if (request.getAdvance().getHasTakeovers()) {
       Answer shipped = absences.onceShipped(caller, request.getSerializedSize(), answer);
       shipped.attempt(() -> submit(caller, request, shipped));
     } else if (request.hasWriteOff()) {
-      writeOffs.onRequest(caller, request.getWriteOff(), answer);
+      ifStillServing(answer, () -> writeOffs.onRequest(caller, request.getWriteOff(), answer));
     } else if (request.hasAddInstructions()) {
       instructions.add(caller.site(), request, answer);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     } else if (request.hasArchivePayments()) {
       ArchivePaymentsRequest call = request.getArchivePayments();
-      archiver.start(limitMs(call), calendar.reachedMs(), call.getAcceptLostFiles(), answer);
+      archive.archiver().start(limitMs(call), calendar.reachedMs(), call.getAcceptLostFiles(), answer);
     } else if (request.hasListPayments()) {
       paymentReads.list(caller, request, answer);
     } else if (request.getGetHeads().getConfirm()) {
       confirmedHeads.onRequest(caller, request, answer);
     } else if (request.getGetHeads().getStateStepsCount() > 0) {
-      turns.work(caller, request, answer, to -> new StateHashRead(state, archive, request, to));
+      turns.work(caller, request, answer, to -> new StateHashRead(state, archive.reader(), request, to));
     } else if (request.getGetHeads().getOnceShipped()) {
       read(caller, request, absences.onceShipped(caller, request.getSerializedSize(), answer));
     } else if (!SinkRequests.changesState(request)) {
@@ -402,17 +343,11 @@ public final class SinkLeader implements Leader {
       early.hold(
           caller.site(),
           request.getWrite(),
-<<<<<<< HEAD
-          () -> answer.attempt(() -> payers.queue(caller.site(), request, answer)));
+          () -> answer.attempt(() -> writeQueues.queue(caller.site(), request, answer)));
     } else if (SinkRequests.isProbe(request, state.advances()::offersRoster)) {
       keepAdvert(caller, request);
-      answer.send(dated(Reply.newBuilder().setAdvance(probe(caller, request.getAdvance()))));
-=======
-          () -> answer.attempt(() -> writeQueues.queue(caller.site(), request, answer)));
-    } else if (SinkRequests.isProbe(request, this::rosterNote)) {
       var reply = probe(caller, request.getAdvance()).setShipping(shipper.progress());
       answer.send(dated(Reply.newBuilder().setAdvance(reply)));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     } else {
       calls.add(
           caller.site(), request.getSerializedSize(), answer, it -> submit(caller, request, it));
@@ -504,21 +439,26 @@ public final class SinkLeader implements Leader {
       var _ = marks.isKnown(holder, mark);
     }
     if (direct) {
-<<<<<<< HEAD
+      noteRestored(probe);
+      reply.addAllWoken(instructions.takeReminders(probe.getZone()));
       reservationNews.tell(probe.getZone(), reply);
       reply.setInquiry(gate.onCall(probe));
-      reply.setCountMs(calendar.countMs()).setNotedMs(notebook.note.getElapsedMs());
+      reply.setCountMs(calendar.countMs()).setNotedMs(metadata.note.getElapsedMs());
     }
     return reply;
-=======
-      var _ =
-          probe.getRestored()
-              ? restoredZones.add(probe.getZone())
-              : restoredZones.remove(probe.getZone());
-      reply.addAllWoken(instructions.takeReminders(probe.getZone()));
+  }
+
+  /** Z5: a zone that runs on a backup with retired keys must not make those keys count. */
+  private void noteRestored(AdvanceRequest probe) {
+    Roster adopted = state.trust().roster(probe.getZone());
+    if (probe.getRestored()
+        && adopted != null
+        && adopted.note().equals(probe.getRoster())
+        && state.format().has(Feature.ZONE_RECOVERY)) {
+      restoredZones.add(probe.getZone());
+    } else {
+      restoredZones.remove(probe.getZone());
     }
-    return direct ? reply.setInquiry(gate.onCall(probe)) : reply;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** R12: a job's schedule begins when its Create arrives, if the time is known then. */
@@ -526,7 +466,7 @@ public final class SinkLeader implements Leader {
     if (command.getSinkCall().getRequest().hasAdvance()) {
       command
           .getSinkCallBuilder()
-          .setDoubtsRetiredKeys(state.format().has(6))
+          .setDoubtsRetiredKeys(state.format().has(Feature.STAGED_ROTATION))
           .setAnchorMs(calendar.anchorNowMs())
           .setOffsetMs(calendar.offsetMs())
           .addAllRestoredZones(restoredZones);
@@ -540,14 +480,6 @@ public final class SinkLeader implements Leader {
     }
     answer.attempt(
         () -> turns.read(caller, request, answer, () -> withOwn(request, state.read(request))));
-  }
-
-  private String archiveProblem() {
-    return watches.stream()
-        .map(ArchiveWatch::problem)
-        .filter(problem -> !problem.isEmpty())
-        .findFirst()
-        .orElse(archive.problem());
   }
 
   /** Adds what only the leader knows. */
@@ -566,22 +498,17 @@ public final class SinkLeader implements Leader {
           .setClocksDisagree(calendar.doClocksDisagree())
           .setClockProblem(calendar.problem())
           .setUncountedMs(calendar.uncountedMs())
-          .setSetBackMs(SetBack.ms(notebook.note))
+          .setSetBackMs(SetBack.ms(metadata.note))
           .setAwaiting(gate.describe())
           .setNoOffsiteLog(gate.hasResumed() && !offsiteChoice.expectsLog() ? noOffsiteLog() : "")
           .addAllDeclaredLost(writeOffs.describe())
           .addAllAbsences(absences.describe())
           .addAllAwaitedZones(gate.awaitedZones())
-<<<<<<< HEAD
-          .setArchiveProblem(watch.problem().isEmpty() ? archive.problem() : watch.problem());
+          .setArchiveProblem(archive.problem());
       shipper.describe(calendar.reachedMs()).ifPresent(reply.getGetSinkBuilder()::setOffsite);
-=======
-          .setArchiveProblem(archiveProblem());
-      shipper.describe().ifPresent(reply.getGetSinkBuilder()::setOffsite);
       if (state.recovery().number() > 0) {
         reply.getGetSinkBuilder().setRecovery(recovery.describe());
       }
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       if (database.isUnfed()) {
         reply.getGetSinkBuilder().getDatabaseBuilder().setProblem(NO_SETTING);
       }
@@ -626,18 +553,12 @@ public final class SinkLeader implements Leader {
 
   @Override
   public void tick() {
-<<<<<<< HEAD
-    watch.tick(gate.isOpen());
+    archive.tick(gate.isOpen());
     if (gate.isOpen()) {
       writeOffs.tick();
       dueTimeCheck.tick();
-=======
-    watches.forEach(ArchiveWatch::tick);
-    if (gate.isOpen()) {
-      writeOffs.tick();
       absences.tick();
       instructions.tick();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
     shipper.tick();
     gate.tick();
@@ -653,16 +574,12 @@ public final class SinkLeader implements Leader {
     updateGate();
     metadata.flush();
     shipper.flush();
-<<<<<<< HEAD
-    waitingLists.flush();
-=======
     recovery.flush();
-    paymentReads.flush();
+    waitingLists.flush();
     confirmedHeads.flush();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     early.flush();
     writeQueues.flush();
-    archiver.flush();
+    archive.archiver().flush();
     do {
       proposals.flush();
     } while (calls.flush());

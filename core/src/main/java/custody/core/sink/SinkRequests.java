@@ -116,12 +116,8 @@ public final class SinkRequests {
     return request.hasAdvance()
         && advance.getBundlesCount() == 0
         && !advance.getFence()
-<<<<<<< HEAD
-        && !offersRoster.test(advance);
-=======
         && advance.getStandbyNote().isEmpty()
-        && advance.getRoster().equals(knownRosters.apply(advance.getZone()));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+        && !offersRoster.test(advance);
   }
 
   public static Command.Builder command(String site, Request request) {

@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.core.Feature;
 import custody.api.Absence;
 import custody.api.RecoveringZone;
 import custody.api.Reply;
@@ -101,7 +102,8 @@ public final class SinkState {
     boolean writesOff = false;
     for (Command command : entry.commands()) {
       writesOff |= command.getSinkCall().getRequest().getSetSite().getSite().getWrittenOff();
-      writesOff |= command.hasNoteAbsence() || command.hasDeclareLost();
+      writesOff |= command.hasNoteAbsence();
+      writesOff |= command.hasDeclareLost() && format().has(Feature.TAKEOVERS);
       try {
         replies.add(apply(command, entry));
       } catch (Refused refused) {
@@ -125,10 +127,6 @@ public final class SinkState {
       ledger.payments().free(command.getFreePayments());
     } else if (command.hasDeclareLost()) {
       ledger.lostZones().declare(command.getDeclareLost());
-<<<<<<< HEAD
-    } else if (command.hasDueTimesChecked()) {
-      ledger.setBack().apply(command.getDueTimesChecked(), ledger);
-=======
       note(Absence.newBuilder().setZone(command.getDeclareLost()).build());
     } else if (command.hasNoteAbsence()) {
       note(command.getNoteAbsence());
@@ -138,7 +136,8 @@ public final class SinkState {
             .apply(command.getRecovery().getImportRows().getPaymentsList());
       }
       recovery.apply(command.getRecovery());
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    } else if (command.hasDueTimesChecked()) {
+      ledger.setBack().apply(command.getDueTimesChecked(), ledger);
     } else if (command.hasNoteShard()) {
       ledger.putNote(command.getNoteShard());
     } else if (!command.hasUseFormat()
@@ -157,20 +156,9 @@ public final class SinkState {
     }
     var reply = Reply.newBuilder();
     return switch (request.getCallCase()) {
-<<<<<<< HEAD
       case RESERVE ->
           reply.setReserve(
               reservations.apply(call.getSite(), request.getReserve(), entry.timeMs()));
-      case ADVANCE -> reply.setAdvance(advances.apply(call, entry));
-      case WRITE ->
-          reply.setWrite(
-              steps.apply(Format1Writes.translate(call, entry.timeMs()), entry.timeMs()));
-      case WRITE_OFF -> {
-        GrownLists.onNoted(request.getWriteOff(), totals);
-        yield reply;
-      }
-=======
-      case RESERVE -> reply.setReserve(reservations.apply(call.getSite(), request.getReserve()));
       case ADVANCE -> {
         reply.setAdvance(advances.apply(call, entry));
         recovery.onAdvance(call.getSite(), request.getAdvance(), format());
@@ -184,7 +172,10 @@ public final class SinkState {
               steps.apply(Format1Writes.translate(call, entry.timeMs()), entry.timeMs()));
       case ADD_INSTRUCTIONS ->
           reply.setAddInstructions(new Instructions(ledger, trust).apply(call));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+      case WRITE_OFF -> {
+        GrownLists.onNoted(request.getWriteOff(), totals);
+        yield reply;
+      }
       case SET_SITE -> {
         trust.learn(request.getSetSite().getSite());
         recovery.addNewZones();

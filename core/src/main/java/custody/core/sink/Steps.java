@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.core.Feature;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import custody.api.Effects;
@@ -80,7 +81,7 @@ final class Steps {
   }
 
   boolean takesLiveJobs() {
-    return Format.orV4(totals.getFormat()).has(5);
+    return ledger.has(Feature.LIVE_JOBS);
   }
 
   LiveStep liveStep(Job job, long offsetMs) {
@@ -99,14 +100,19 @@ final class Steps {
     var reply = WriteReply.newBuilder();
     expect(call.getRequest().getWrite());
     for (Write write : call.getRequest().getWrite().getWritesList()) {
-      reply.addResults(apply(call, write, timeMs));
+      reply.addResults(apply(call, takesLiveJobs() ? write : plain(write), timeMs));
     }
     return reply;
   }
 
+  /** A leader of 0.4.1 logs these fields as they came, and its replicas ignore them. */
+  private static Write plain(Write write) {
+    return write.toBuilder().clearVersion().clearAsksVersions().clearInput().build();
+  }
+
   private Written.Builder apply(SinkCall call, Write write, long timeMs) {
     Job job = job(write.getJob());
-    if (write.getAsksVersions() && takesLiveJobs()) {
+    if (write.getAsksVersions()) {
       startVersion(job, call.getSite(), write);
       return notYet(job);
     }

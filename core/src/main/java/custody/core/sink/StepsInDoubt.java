@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
  * effects are kept beside the ledger, for the operator.
  */
 final class StepsInDoubt {
-  private static final char TABLE = 'd';
+  private static final char TABLE = Tables.STEPS_IN_DOUBT;
 
   /** Steps whose zone is not known to have held the job. The record that shows it may follow. */
-  private static final char UNPROVEN = 'G';
+  private static final char UNPROVEN = Tables.UNPROVEN_STEPS;
 
   /** So that applying an entry stays quick, whatever a zone claims. */
   private static final int MOST_IN_REPORT = 20_000;

@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.core.Feature;
 import static custody.core.sink.Clocks.TOLERANCE_MS;
 
 import custody.api.AcceptClocksRequest.OverdueSteps;
@@ -48,7 +49,6 @@ final class Timekeeper {
     }
   }
 
-<<<<<<< HEAD
   /**
    * Readings that were all taken in the last {@code tookMs}.
    *
@@ -61,10 +61,7 @@ final class Timekeeper {
     }
   }
 
-  private final Notebook notebook;
-=======
   private final ShardMetadata metadata;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private final ClockRounds rounds;
   private final ZoneClocks zones;
   private final Supplier<Format> format;
@@ -73,7 +70,6 @@ final class Timekeeper {
   /** By process, how far its wall clock was ahead of the count. */
   private final Map<Long, Long> wallGapsMs = new HashMap<>();
 
-<<<<<<< HEAD
   /** A jump that the date has not followed. */
   private @Nullable Jump doubt;
 
@@ -88,12 +84,8 @@ final class Timekeeper {
   /** Since when zones have told the time in it. */
   private long toldSinceMs;
 
-  Timekeeper(Notebook notebook, ClockRounds rounds, ZoneClocks zones, Supplier<Format> format) {
-    this.notebook = notebook;
-=======
-  Timekeeper(ShardMetadata metadata, ClockRounds rounds, Supplier<Format> format) {
+  Timekeeper(ShardMetadata metadata, ClockRounds rounds, ZoneClocks zones, Supplier<Format> format) {
     this.metadata = metadata;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     this.rounds = rounds;
     this.zones = zones;
     this.format = format;
@@ -109,11 +101,7 @@ final class Timekeeper {
 
   /** The most by which a due time that was once given out can be later than it now is. */
   long setBackMs() {
-<<<<<<< HEAD
-    return SetBack.ms(notebook.note);
-=======
-    return Math.max(0, metadata.note.getHighestOffsetMs() - offsetMs());
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    return SetBack.ms(metadata.note);
   }
 
   /**
@@ -124,7 +112,6 @@ final class Timekeeper {
     return byBothClocks(reading, Math::min);
   }
 
-<<<<<<< HEAD
   /** The later of the two, for a schedule's beginning. */
   long anchorMs(Reading reading) {
     return byBothClocks(reading, Math::max);
@@ -148,7 +135,7 @@ final class Timekeeper {
 
   /** Whether its kernel has seen a suspension since its clock got its origin. */
   private boolean hasSlept(Reading reading) {
-    ShardNote.Process.Builder process = notebook.process(reading.process());
+    ShardNote.Process.Builder process = metadata.process(reading.process());
     return process != null
         && process.hasAdjustments()
         && reading.adjustments() != null
@@ -157,7 +144,7 @@ final class Timekeeper {
 
   /** The date by one replica's monotonic clock if no time passed while it slept, or 0. */
   private long awakeMs(Reading reading) {
-    ShardNote.Process.Builder process = notebook.process(reading.process());
+    ShardNote.Process.Builder process = metadata.process(reading.process());
     if (process == null || !process.hasOriginMs()) {
       return 0;
     }
@@ -165,36 +152,15 @@ final class Timekeeper {
     return reading.adjustments() != null && process.hasAdjustments()
         ? countedMs - Adjustments.gainedMs(process.getAdjustments(), reading.adjustments())
         : countedMs;
-=======
-  private long countedMs(Reading reading) {
-    ShardNote.Process.Builder process = metadata.process(reading.process());
-    return process == null || !process.hasOriginMs()
-        ? 0
-        : reading.monotonicMs() + process.getOriginMs() + offsetMs();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Compares the clocks that were read in this round or later. Any change is in the note. */
   void compare(long number) {
     List<Reading> readings =
-<<<<<<< HEAD
-        rounds.since(number).stream().filter(it -> notebook.process(it.process()) != null).toList();
+        rounds.since(number).stream().filter(it -> metadata.process(it.process()) != null).toList();
     long tookMs = rounds.ageMs(number);
     if (tookMs > TOLERANCE_MS) {
       return; // An origin that is taken from another machine's clock is behind by the whole round.
-=======
-        rounds.since(round).stream().filter(it -> metadata.process(it.process()) != null).toList();
-    // Even right clocks differ by the time between their readings.
-    long tookMs = rounds.ageMs(round);
-    long slackMs = TOLERANCE_MS + tookMs;
-    long wallMs =
-        Agreement.among(readings, Reading::wallMs, rounds.majority(), slackMs).reachedMs();
-    long nowMs = count(readings, wallMs, slackMs);
-    // An origin that is taken from another machine's clock may be behind by the whole round.
-    if (nowMs == 0
-        || (tookMs > TOLERANCE_MS && readings.stream().anyMatch(it -> isOut(it, nowMs, tookMs)))) {
-      return;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
     Agreement walls =
         Agreement.among(readings, Reading::wallMs, rounds.majority(), TOLERANCE_MS + tookMs);
@@ -203,7 +169,7 @@ final class Timekeeper {
     long leftOutMs = 0;
     if (!now.exists() && (outage == null || round.isComplete())) {
       Agreement recounted = walls.exists() ? recount(round) : withoutSleep(round);
-      now = round.isComplete() || notebook.note.getElapsedMs() == 0 ? recounted : now;
+      now = round.isComplete() || metadata.note.getElapsedMs() == 0 ? recounted : now;
       if (now.exists() && outage != null) {
         leftOutMs = outage.leftOutMs(now.reachedMs());
         uncounted.onRecount(outage, zones.canAnyTell(), now.reachedMs());
@@ -218,7 +184,6 @@ final class Timekeeper {
     }
   }
 
-<<<<<<< HEAD
   /**
    * Whether every replica that answers in time has been heard. The last may have the best clock.
    */
@@ -239,16 +204,8 @@ final class Timekeeper {
 
   /** Most machines were suspended or rebooted, so the shard cannot tell the date by itself. */
   private Agreement recount(Round round) {
-    if (notebook.note.getElapsedMs() == 0) {
+    if (metadata.note.getElapsedMs() == 0) {
       return new Agreement(round.wallMs(), round.wallMs() + TOLERANCE_MS); // The shard is new.
-=======
-  /** The date by the monotonic clocks, or 0. {@code wallMs} is 0 if the wall clocks disagree. */
-  private long count(List<Reading> readings, long wallMs, long slackMs) {
-    List<Long> counts = readings.stream().map(this::countedMs).filter(it -> it > 0).toList();
-    Agreement most = Agreement.among(counts, it -> it, rounds.majority(), slackMs);
-    if (most.exists() || wallMs == 0 || awaitsReplica(readings)) {
-      return most.reachedMs();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
     long survivingMs = survivingMs(round);
     long ownMs = survivingMs > 0 ? survivingMs : round.wallMs();
@@ -298,7 +255,6 @@ final class Timekeeper {
     return metadata.note.getElapsedMs() + offsetMs();
   }
 
-<<<<<<< HEAD
   /** A wall clock that leaps ahead of the count may be making up for a suspension. */
   private long takeLeapMs(Round round, long nowMs) {
     long leaptMs = 0;
@@ -311,55 +267,6 @@ final class Timekeeper {
         leaptMs = Math.max(leaptMs, Math.min(byMs, reading.wallMs() - nowMs));
       } else {
         hasOneRunOn |= Math.abs(countedMs(reading) - nowMs) <= round.slackMs();
-=======
-  private boolean awaitsReplica(List<Reading> readings) {
-    if (readings.size() == rounds.replicas() || metadata.note.getElapsedMs() == 0) {
-      return false;
-    }
-    long nowMs = readings.stream().mapToLong(Reading::heardMs).max().orElseThrow();
-    if (awaitedSinceMs == null) {
-      awaitedSinceMs = nowMs;
-    }
-    return nowMs - awaitedSinceMs < PATIENCE_MS;
-  }
-
-  /** Every machine has rebooted, so only the wall clocks can say how long that took. */
-  private long afterOutage(long wallMs) {
-    if (metadata.note.getElapsedMs() == 0) {
-      return wallMs; // The shard is new.
-    }
-    long outageMs = wallMs - notedMs();
-    if (Math.abs(outageMs) > BELIEVED_MS) {
-      doubt = new Doubt(wallMs, notedMs(), /* isOutage= */ true);
-      return 0;
-    }
-    moveDate(Math.min(0, outageMs));
-    return wallMs;
-  }
-
-  private void follow(Doubt jump) {
-    if (Math.abs(jump.aheadMs()) <= BELIEVED_MS) {
-      moveDate(jump.aheadMs());
-    } else {
-      doubt = jump;
-    }
-  }
-
-  /** Gives an origin to each clock that is new or is out. Once a minute it also takes out drift. */
-  private void noteOrigins(List<Reading> readings, long nowMs, long tookMs) {
-    boolean isTime = metadata.note.getElapsedMs() == 0 || nowMs >= notedMs() + NOTE_EVERY_MS;
-    if (isTime) {
-      metadata.edit().setElapsedMs(nowMs - offsetMs());
-    }
-    for (Reading reading : readings) {
-      if (Math.abs(reading.wallMs() - nowMs) <= TOLERANCE_MS) {
-        if (isTime || dateMs(reading) != reading.wallMs()) {
-          noteOrigin(reading, reading.wallMs());
-        }
-      } else if (isOut(reading, nowMs, tookMs)) {
-        // It may have been read first, and to err behind pays nothing early.
-        noteOrigin(reading, nowMs - tookMs);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       }
     }
     return leaptMs > round.slackMs() && !hasOneRunOn ? leaptMs : 0;
@@ -380,8 +287,8 @@ final class Timekeeper {
       }
       noteAdjustments(reading);
     }
-    if (notebook.note.getElapsedMs() == 0 || nowMs >= notedMs() + NOTE_EVERY_MS) {
-      notebook.edit().setElapsedMs(nowMs - offsetMs());
+    if (metadata.note.getElapsedMs() == 0 || nowMs >= notedMs() + NOTE_EVERY_MS) {
+      metadata.edit().setElapsedMs(nowMs - offsetMs());
       takeOutDrift(nowMs - round.wallMs());
     }
     zones.onCounted(nowMs - offsetMs());
@@ -392,7 +299,7 @@ final class Timekeeper {
    * put into the origin sooner, since before format 6 a new leader learns of it only from that.
    */
   private void noteAdjustments(Reading reading) {
-    ShardNote.Process.Builder process = notebook.process(reading.process());
+    ShardNote.Process.Builder process = metadata.process(reading.process());
     ClockAdjustments now = reading.adjustments();
     if (process == null || now == null) {
       return;
@@ -431,7 +338,7 @@ final class Timekeeper {
   /** Monotonic clocks that run fast would otherwise pay a little earlier each day. */
   private void takeOutDrift(long gainedMs) {
     if (gainedMs > 0 && gainedMs <= TOLERANCE_MS) {
-      notebook.edit().getProcessesBuilderList().stream()
+      metadata.edit().getProcessesBuilderList().stream()
           .filter(ShardNote.Process.Builder::hasOriginMs)
           .forEach(it -> it.setOriginMs(it.getOriginMs() - Math.min(gainedMs, DRIFT_MS)));
     }
@@ -470,7 +377,7 @@ final class Timekeeper {
 
   /** In format 4, due times go with the date only above its highest offset: see {@link Offset}. */
   private boolean needsFinalizing(long byMs) {
-    return !format.get().has(5) && (byMs < 0 || (byMs > 0 && setBackMs() > 0));
+    return !format.get().has(Feature.CALENDAR) && (byMs < 0 || (byMs > 0 && setBackMs() > 0));
   }
 
   /** The operator says that the wall clocks are right. Returns how far ahead they were, or 0. */
@@ -483,24 +390,8 @@ final class Timekeeper {
       }
       return endOutage(outage, overdue);
     }
-<<<<<<< HEAD
     long aheadMs = doubt == null ? 0 : doubt.aheadMs();
     acceptJump(aheadMs);
-=======
-    if (needsFinalizing(doubt)) {
-      throw Refused.notNow("the shard " + problem());
-    }
-    long aheadMs = doubt.aheadMs();
-    boolean mayHavePassed = doubt.isOutage() && aheadMs > 0;
-    if (mayHavePassed && overdue == OverdueSteps.PAY) {
-      metadata.edit().setElapsedMs(metadata.note.getElapsedMs() + aheadMs);
-    } else if (!mayHavePassed || overdue == OverdueSteps.POSTPONE) {
-      moveDate(aheadMs);
-    } else {
-      throw Refused.invalid("the shard " + problem());
-    }
-    doubt = null;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     return aheadMs;
   }
 

@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.core.Feature;
 import static java.util.Objects.requireNonNull;
 
 import custody.api.AdvanceRequest;
@@ -37,17 +38,12 @@ import java.util.function.Consumer;
  *       then are the jobs stranded and listed, since until then those zones can change the list.
  * </ol>
  */
-<<<<<<< HEAD:core/src/main/java/custody/core/sink/WriteOffDesk.java
-final class WriteOffDesk {
+final class WriteOffHandler {
   /**
    * What some callers wait for. A caller that has gone is not noticed, so each such group has its
    * own share, and calls that wait for one write-off never keep out another that it needs.
    */
   private record Wait(String site, String zone, boolean forOtherZones) {}
-=======
-final class WriteOffHandler {
-  private record Heard(long timeMs, String by) {}
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/sink/WriteOffHandler.java
 
   private record Waiter(String zone, Answer answer) {}
 
@@ -126,7 +122,7 @@ final class WriteOffHandler {
         request.getNoWait() ? () -> acknowledge(waiter) : () -> awaitingFinal.add(waiter);
     if (reply.getStage() == Stage.IN_SERVICE) {
       proposals.submit(Command.newBuilder().setDeclareLost(zone), _ -> onceDeclared.run());
-    } else if (request.getNoted() > 0 && state.format().has(6)) {
+    } else if (request.getNoted() > 0 && state.format().has(Feature.GROWN_LISTS)) {
       Request noted = Request.newBuilder().setWriteOff(request).build();
       proposals.submit(SinkRequests.command(caller.site(), noted), _ -> onceDeclared.run());
     } else {
@@ -146,7 +142,7 @@ final class WriteOffHandler {
   }
 
   private void requireFinalized() {
-    if (!state.format().has(5)) {
+    if (!state.format().has(Feature.STAGED_WRITE_OFFS)) {
       throw Refused.notNow(
           "%1$s cannot write off a zone until its upgrade is finished with `custody finalize %1$s`"
               .formatted(state.shard().site()));
@@ -164,7 +160,7 @@ final class WriteOffHandler {
 
   /** Call it only while the shard serves, since the last steps must be the true ones. */
   void tick() {
-    if (state.format().has(6)) {
+    if (state.format().has(Feature.LOGGED_SILENCE)) {
       silence.log(silenceMs);
     }
     List<String> declared = state.declaredLost();
@@ -232,29 +228,9 @@ final class WriteOffHandler {
     }
     return lost.contains(zone) ? Stage.DECLARED_LOST : Stage.IN_SERVICE;
   }
-<<<<<<< HEAD:core/src/main/java/custody/core/sink/WriteOffDesk.java
-=======
 
   /** How long neither this leader nor any zone that calls it has heard the zone. */
   long silentMs(String zone) {
-    Heard heard = lastHeard.get(zone);
-    return host.monotonicMs() - (heard == null ? ledSinceMs : heard.timeMs());
+    return silence.silentMs(zone);
   }
-
-  private void addSilenceLeft(String zone, WriteOffReply.Builder reply) {
-    Heard heard = lastHeard.get(zone);
-    long silentMs = silentMs(zone);
-    if (silentMs < silenceMs) {
-      String why =
-          heard == null
-              ? "the leader of " + state.shard().site() + " took office"
-              : heard.by() + " heard " + zone;
-      reply
-          .setWaitMs(silenceMs - silentMs)
-          .setObstacle(
-              "%s %s s ago, and a zone is declared lost only after %s s of silence"
-                  .formatted(why, silentMs / 1000, silenceMs / 1000));
-    }
-  }
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/sink/WriteOffHandler.java
 }

@@ -18,12 +18,12 @@ import java.util.Set;
  * Each zone's largest checkpoint and its advert, by which it finds out that it was restored (Z2).
  */
 final class ZoneCheckpoints {
-  private static final char TABLE = 'C';
+  private static final char TABLE = Tables.CHECKPOINTS;
 
   /** By zone and version: a roster that certified records before the shard had adopted it. */
-  private static final char ROSTERS_AHEAD = 'K';
+  private static final char ROSTERS_AHEAD = Tables.ROSTERS_AHEAD;
 
-  private static final char ADVERTS = 'V';
+  private static final char ADVERTS = Tables.ADVERTS;
 
   private final Store store;
   private final Map<String, Certificate> largest = new HashMap<>();

@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.core.Feature;
 import static custody.core.sink.Clocks.TOLERANCE_MS;
 import static java.util.Objects.requireNonNull;
 
@@ -50,7 +51,7 @@ final class ZoneClocks {
   private record Heard(String zone, long wallMs, long countMs, long notedMs, long atMs) {}
 
   private final SinkState state;
-  private final Notebook notebook;
+  private final ShardMetadata metadata;
   private final Host host;
   private final Map<String, Heard> heard = new HashMap<>();
   private final Map<String, Long> higherSinceMs = new HashMap<>();
@@ -61,9 +62,9 @@ final class ZoneClocks {
   /** Whether time may have been lost since it was last noted, as before this leader began. */
   private boolean owesNote = true;
 
-  ZoneClocks(SinkState state, Notebook notebook, Host host) {
+  ZoneClocks(SinkState state, ShardMetadata metadata, Host host) {
     this.state = state;
-    this.notebook = notebook;
+    this.metadata = metadata;
     this.host = host;
     this.freshFromMs = host.monotonicMs();
   }
@@ -78,7 +79,7 @@ final class ZoneClocks {
     if (nowMs > 0 && wallMs > 0 && (isTold || noted(zone) != null)) {
       noteOrigin(zone, nowMs - wallMs);
       if (untoldMs(zone) > 0 && zone.atMs() >= freshFromMs && isTold) {
-        notebook.edit();
+        metadata.edit();
         requireNonNull(noted(zone)).clearUntoldMs();
       }
     }
@@ -87,7 +88,7 @@ final class ZoneClocks {
   /** The shard may have gone on without this much time. Zones count it until they are told. */
   void onMayHaveLost(long ms) {
     owesNote |= ms > 0;
-    notebook.note.getZoneClocksBuilderList().forEach(zone -> addUntold(zone, ms));
+    metadata.note.getZoneClocksBuilderList().forEach(zone -> addUntold(zone, ms));
   }
 
   /** The shard goes on from this time after an outage, and may have left that much of it out. */
@@ -101,8 +102,8 @@ final class ZoneClocks {
 
   /** Most of the shard's machines have counted to this time. */
   void onCounted(long nowMs) {
-    if (owesNote && !state.format().has(6)) {
-      notebook.edit().setElapsedMs(Math.max(nowMs, notebook.note.getElapsedMs() + 1));
+    if (owesNote && !state.format().has(Feature.CLOCK_NOTES)) {
+      metadata.edit().setElapsedMs(Math.max(nowMs, metadata.note.getElapsedMs() + 1));
     }
     owesNote = false;
   }
@@ -110,7 +111,7 @@ final class ZoneClocks {
   private void addUntold(ZoneClock.@Nullable Builder zone, long ms) {
     if (zone != null && ms > 0) {
       freshFromMs = host.monotonicMs() + TOLERANCE_MS;
-      notebook.edit();
+      metadata.edit();
       zone.setUntoldMs(Math.min(zone.getUntoldMs() + ms, LATEST_MS));
     }
   }
@@ -124,7 +125,7 @@ final class ZoneClocks {
   private void noteOrigin(Heard zone, long originMs) {
     ZoneClock.Builder noted = noted(zone);
     if (noted == null) {
-      notebook.edit().addZoneClocksBuilder().setZone(zone.zone()).setOriginMs(originMs);
+      metadata.edit().addZoneClocksBuilder().setZone(zone.zone()).setOriginMs(originMs);
       return;
     }
     long higherMs = originMs - noted.getOriginMs();
@@ -134,7 +135,7 @@ final class ZoneClocks {
       return;
     }
     if (Math.abs(higherMs) > PRECISION_MS) {
-      notebook.edit();
+      metadata.edit();
       noted.setOriginMs(originMs);
     }
   }
@@ -164,7 +165,7 @@ final class ZoneClocks {
   }
 
   private boolean canTell(Heard zone) {
-    boolean citesNote = !state.format().has(6) && zone.notedMs() == notebook.note.getElapsedMs();
+    boolean citesNote = !state.format().has(Feature.CLOCK_NOTES) && zone.notedMs() == metadata.note.getElapsedMs();
     return hasTime(zone) && (noted(zone) != null || citesNote);
   }
 
@@ -201,12 +202,12 @@ final class ZoneClocks {
   /** A time that the shard had reached as it stopped. A payment may be dated ahead of the count. */
   private long stoppedMs() {
     Payments payments = state.ledger().payments();
-    long notedMs = notebook.note.getElapsedMs();
+    long notedMs = metadata.note.getElapsedMs();
     if (payments.last() == payments.freed()) {
       return notedMs;
     }
     long paidMs =
-        payments.timeOf(payments.last()) - notebook.note.getHighestOffsetMs() - 2 * TOLERANCE_MS;
+        payments.timeOf(payments.last()) - metadata.note.getHighestOffsetMs() - 2 * TOLERANCE_MS;
     return paidMs > notedMs + Timekeeper.NOTE_EVERY_MS ? notedMs : Math.max(notedMs, paidMs);
   }
 
@@ -226,7 +227,7 @@ final class ZoneClocks {
   /** A wall clock may be the wrong one, so it can withhold its consent, and not set the time. */
   private long voteByWallClockMs(Heard zone, Claim claim) {
     long timeMs = byWallClockMs(zone);
-    long earlierMs = Math.min(claim.timeMs(), claim.wallMs() - notebook.note.getOffsetMs());
+    long earlierMs = Math.min(claim.timeMs(), claim.wallMs() - metadata.note.getOffsetMs());
     if (!isMeasured(zone) || timeMs < earlierMs - SKEW_MS) {
       return 0;
     } else if (timeMs < claim.timeMs() - SKEW_MS) {
@@ -252,7 +253,7 @@ final class ZoneClocks {
 
   private long byWallClockMs(Heard zone) {
     ZoneClock.Builder noted = noted(zone);
-    long originMs = noted == null ? -notebook.note.getHighestOffsetMs() : noted.getOriginMs();
+    long originMs = noted == null ? -metadata.note.getHighestOffsetMs() : noted.getOriginMs();
     return zone.wallMs() + ageMs(zone) + originMs - untoldMs(zone);
   }
 
@@ -279,7 +280,7 @@ final class ZoneClocks {
         .formatted(
             zone.countMs() > 0 ? "count" : "wall clock",
             zone.zone(),
-            (timeMs(zone) + untoldMs - notebook.note.getElapsedMs()) / 1000,
+            (timeMs(zone) + untoldMs - metadata.note.getElapsedMs()) / 1000,
             untoldMs < 1000 ? "" : doubted);
   }
 
@@ -295,7 +296,7 @@ final class ZoneClocks {
   }
 
   private ZoneClock.@Nullable Builder noted(Heard zone) {
-    return notebook.note.getZoneClocksBuilderList().stream()
+    return metadata.note.getZoneClocksBuilderList().stream()
         .filter(it -> it.getZone().equals(zone.zone()))
         .findFirst()
         .orElse(null);

@@ -49,16 +49,9 @@ final class ColdStartGateTest {
 
   private PayingSink sink = new PayingSink();
 
-<<<<<<< HEAD:core/src/test/java/custody/core/sink/GateTest.java
-  GateTest() {
+  ColdStartGateTest() {
     sink.ledger.putTrust(KNOWN_ZONE);
     sink.ledger.putTotals(SinkInfo.newBuilder().setJobs(1).setFormat(6).build());
-=======
-  ColdStartGateTest() {
-    var zone = Site.newBuilder().setName(ZONE).setRootKey(ROOT.verifierKey());
-    sink.ledger.putTrust(TrustRow.newBuilder().setSite(zone).setRoster(ROSTER).build());
-    sink.ledger.putTotals(SinkInfo.newBuilder().setJobs(1).build());
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/test/java/custody/core/sink/ColdStartGateTest.java
     sink.open("a");
     sink = sink.restarted();
   }

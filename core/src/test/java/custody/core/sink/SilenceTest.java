@@ -14,8 +14,8 @@ class SilenceTest {
   private static final long RAN_ON = 1;
 
   private final ScriptedHost host = new ScriptedHost();
-  private final Notebook notebook =
-      new Notebook(
+  private final ShardMetadata metadata =
+      new ShardMetadata(
           ShardNote.newBuilder().addProcesses(ShardNote.Process.newBuilder().setId(RAN_ON)).build(),
           new Proposals<>(host, () -> Format.NEWEST),
           () -> Format.NEWEST);
@@ -69,7 +69,7 @@ class SilenceTest {
 
   private Silence ledBy(long process) {
     return new Silence(
-        "sink", () -> List.of("z01", "z02"), host, new Silence.Log(notebook, process));
+        "sink", () -> List.of("z01", "z02"), host, new Silence.Log(metadata, process));
   }
 
   private void listen(int seconds) {

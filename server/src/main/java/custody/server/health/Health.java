@@ -57,9 +57,6 @@ public final class Health {
   private final RestoredZones restored;
   private final List<String> shutShards;
 
-  /** The shards that say that they are halted or waiting, and so pay nothing. */
-  private final List<String> shardsNotPaying;
-
   /** Of each zone, what the peer that has heard its latest advert knows. */
   private final Map<String, LinkInfo> lastHeard;
 
@@ -67,10 +64,7 @@ public final class Health {
   public Health(List<SiteReport> sites) {
     newestVersions = KeyProblems.versionsKnownTo(sites);
     restored = new RestoredZones(sites);
-<<<<<<< HEAD
     shutShards = sites.stream().filter(SiteReport::isShutShard).map(SiteReport::name).toList();
-=======
-    shardsNotPaying = sites.stream().filter(Health::paysNothing).map(SiteReport::name).toList();
     lastHeard =
         sites.stream()
             .map(SiteReport::zone)
@@ -88,7 +82,6 @@ public final class Health {
     return !site.answered()
         && site.replicas().stream().noneMatch(ReplicaReport::distrusted)
         && lastHeard.getOrDefault(site.name(), LinkInfo.getDefaultInstance()).getEmptied();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** The worst first. A site is well only if there are none. */
@@ -113,23 +106,7 @@ public final class Health {
     return problems.stream().distinct().toList();
   }
 
-<<<<<<< HEAD
   private void checkRestored(SiteReport site, ZoneInfo zone, List<Problem> problems) {
-    if (!zone.getRestored().isEmpty()) {
-      long disputed = restored.countDisputesCausedBy(zone.getSite().getName());
-      problems.add(
-          ZONE_RESTORED.saying(
-              "it was restored from a backup: %s. It creates and moves no job, and those that it has forgotten pay nowhere.%s%s Start it on its true disks, or else write it off. See \"A zone was restored\" in the runbook",
-              zone.getRestored(),
-              disputed == 0 ? "" : " It has put " + jobs(disputed) + " in dispute in other zones.",
-              restored.hasRetiredKeys(site)
-                  ? " Its signing keys are retired, so it can abort no move, and jobs that are sealed to it wait."
-                  : ""));
-    }
-  }
-
-=======
-  private void checkRestored(ZoneInfo zone, List<Problem> problems) {
     if (zone.getRecovery().getSearching()) {
       problems.add(
           ZONE_RESTORED.saying(
@@ -139,11 +116,14 @@ public final class Health {
       long disputed = restored.countDisputesCausedBy(zone.getSite().getName());
       problems.add(
           ZONE_RESTORED.saying(
-              "it was restored from a backup: %s. It creates, moves and changes no job, and those that it has forgotten pay nowhere.%s Start it on its original disks, or else use `custody zone recover`. See \"A zone was restored\" in the manual",
+              "it was restored from a backup: %s. It creates, moves and changes no job, and those that it has forgotten pay nowhere.%s%s Start it on its original disks, or else use `custody zone recover`. See \"A zone was restored\" in the manual",
               zone.getRestored(),
               disputed == 0
                   ? ""
-                  : " It has put " + jobs(disputed) + " in dispute in other zones."));
+                  : " It has put " + jobs(disputed) + " in dispute in other zones.",
+              restored.hasRetiredKeys(site)
+                  ? " Its signing keys are retired, so it can abort no move, and jobs that are sealed to it wait."
+                  : ""));
     } else if (zone.getLost() > 0) {
       problems.add(
           JOBS_LOST.saying(
@@ -152,34 +132,6 @@ public final class Health {
     }
   }
 
-  private static boolean paysNothing(SiteReport site) {
-    SinkInfo shard = site.sink();
-    return shard != null && !(shard.getHalted().isEmpty() && shard.getAwaiting().isEmpty());
-  }
-
-  private Problem overdue(ZoneInfo zone, WorkerInfo worker) {
-    var notPaying = new TreeSet<>(shardsNotPaying);
-    notPaying.addAll(zone.getShardsNotPayingList());
-    if (!notPaying.isEmpty()) {
-      return SINK_UNREACHABLE.saying(
-          "its steps are overdue, and nothing is paid at %s. See `custody status sink`",
-          String.join(", ", notPaying));
-    } else if (worker.getCatchingUp()) {
-      return JOBS_CATCHING_UP.saying(
-          "%s is %d s behind its schedule, and is catching up",
-          worker.getOverdueJob(), worker.getOverdueMs() / 1000);
-    }
-    return WORKER_NOT_PAYING.saying(
-        "worker %s has had a step%s unpaid for %d s. %s",
-        worker.getId(),
-        worker.getOverdueJob().isEmpty() ? "" : " of " + worker.getOverdueJob(),
-        worker.getOverdueMs() / 1000,
-        worker.getUsedBytes() > worker.getRoomBytes() && worker.getRoomBytes() > 0
-            ? "Its jobs have outgrown its room: add a worker, or raise its -Xmx"
-            : "Check its log, its load, and its link to the sink");
-  }
-
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private void checkJobs(ZoneInfo zone, List<Problem> problems) {
     if (zone.getWorkersCount() == 0 && zone.getHeld() > 0) {
       problems.add(
@@ -204,14 +156,7 @@ public final class Health {
                 "worker %s has failed every step of the kind %s, so other workers get those jobs. Check its jars and its log, and restart it",
                 worker.getId(), String.join(", ", worker.getAvoidedKindsList())));
       } else if (worker.getOverdueMs() >= OVERDUE_MS && zone.getSinkReachable()) {
-<<<<<<< HEAD
-        Problem overdue = overdue(zone, worker);
-        if (!problems.contains(overdue)) {
-          problems.add(overdue);
-        }
-=======
         problems.add(overdue(zone, worker));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       } else if (worker.getUnobeyedMs() >= OVERDUE_MS) {
         problems.add(
             WORKER_NOT_PAYING.saying(
@@ -255,6 +200,10 @@ public final class Health {
       return SINK_UNREACHABLE.saying(
           "its steps are overdue because of %s, which takes no payment or has only just resumed. See `custody status sink`",
           String.join(", ", stopped));
+    } else if (worker.getCatchingUp()) {
+      return JOBS_CATCHING_UP.saying(
+          "%s is %d s behind its schedule, and is catching up",
+          worker.getOverdueJob(), worker.getOverdueMs() / 1000);
     }
     return WORKER_NOT_PAYING.saying(
         "worker %s has had a step%s unpaid for %d s. %s",
@@ -333,8 +282,8 @@ public final class Health {
 
   private static String waysOutOfWaiting(SinkInfo sink) {
     return sink.getAwaitedZonesCount() == 0
-        ? "See \"The sink is waiting\" in the runbook"
-        : ("Start these zones, or read \"The sink is waiting\" in the runbook and run `custody"
+        ? "See \"The sink is waiting\" in the manual"
+        : ("Start these zones, or read \"The sink is waiting\" in the manual and run `custody"
                 + " federation excuse %s`")
             .formatted(String.join(" ", sink.getAwaitedZonesList()));
   }
@@ -377,7 +326,6 @@ public final class Health {
     OffsiteProblems.check(sink, problems);
     ProtectionProblems.checkAbsences(sink, problems);
     long lag = sink.getPayments() - sink.getDatabase().getSequence();
-<<<<<<< HEAD
     String stops = sink.getHalted() + sink.getAwaiting() + sink.getClockProblem();
     if (!sink.getDatabase().getProblem().isEmpty()) {
       problems.add(
@@ -388,16 +336,6 @@ public final class Health {
       problems.add(
           DATABASE_BEHIND.saying(
               "%sits database is %d payments behind", stops.isEmpty() ? "it pays, but " : "", lag));
-=======
-    boolean failing = problems.stream().anyMatch(it -> it.severity() == Problem.Severity.FAILING);
-    String subject = failing ? "it" : "it pays, but";
-    if (!sink.getDatabase().getProblem().isEmpty()) {
-      problems.add(
-          DATABASE_BEHIND.saying(
-              "%s cannot feed its database: %s", subject, sink.getDatabase().getProblem()));
-    } else if (sink.hasDatabase() && lag > DATABASE_LAG_PAYMENTS) {
-      problems.add(DATABASE_BEHIND.saying("%s is %d payments ahead of its database", subject, lag));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
   }
 

@@ -34,25 +34,15 @@ final class OffsiteProblems {
       problems.add(
           OFFSITE_BEHIND.saying(
               "its off-site log is %d s behind%s", log.getLagMs() / 1000, effect));
-    } else if (!log.getMissingFile().isEmpty()) {
-      problems.add(
-          BACKUP_FAILING.saying(
-              "its off-site log has lost the file %s, so it cannot be recovered until it has taken a new backup%s",
-              log.getMissingFile(),
-              log.getBackupProblem().isEmpty() ? "" : ", which fails: " + log.getBackupProblem()));
     } else if (!log.getBackupProblem().isEmpty()) {
       problems.add(
           BACKUP_FAILING.saying(
-<<<<<<< HEAD
               "its ledger could not be rebuilt from its off-site log: %s", log.getBackupProblem()));
-=======
-              "it cannot back up to its off-site log: %s", log.getBackupProblem()));
     } else if (log.getBackupAgeMs() > 2 * log.getBackupEveryMs()) {
       problems.add(
           BACKUP_FAILING.saying(
               "its newest backup is %d minutes old, which is over twice the setting backup_every_ms",
               log.getBackupAgeMs() / 60_000));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
   }
 }
