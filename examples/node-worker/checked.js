@@ -5,26 +5,18 @@ const EFFECTS = 1000;
 const EFFECT_BYTES = 64 << 10;
 
 /**
-<<<<<<< HEAD
  * Calls a step function. It gets a copy of the state, and its result is copied, since a step may be
  * computed or sent again after the job has changed those objects.
  *
  * Throws if the result would be encoded as something else, or in a message that ends its stream.
  * The encoder checks nothing. The sink judges the rest.
- * @param {(state: Buffer, number: number) => Step} step
+ * @template Input
+ * @param {(state: Buffer, input: Input) => Step} step
  * @param {Buffer} before
- * @param {number} number
+ * @param {Input} input The step's number or, for a live job, its context.
  */
-export function checked(step, before, number) {
-  const { effects, state, delayMs = 0 } = step(Buffer.from(before), number);
-=======
- * Throws if the step would be encoded as something else, or in a message that ends its stream. The
- * encoder checks nothing. The sink judges the rest.
- * @param {Step} step
- */
-export function checked(step) {
-  const { effects, state, delayMs = 0, untilMs = 1 } = step;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+export function checked(step, before, input) {
+  const { effects, state, delayMs = 0, untilMs, wakes } = step(Buffer.from(before), input);
   const texts = effects.flatMap((it) => [it.payer, it.payee, it.currency, it.reference ?? '']);
   if (!effects.every((it) => isWhole(it.amount))) {
     throw new TypeError('an amount must be a whole number, in the minor unit');
@@ -41,19 +33,16 @@ export function checked(step) {
   if (!(typeof delayMs === 'number' && delayMs >= 0 && delayMs <= Number.MAX_SAFE_INTEGER)) {
     throw new RangeError('a delay must be a number that is not negative');
   }
-<<<<<<< HEAD
-  return { effects: effects.map(copyOf), state: state && Buffer.from(state), delayMs };
+  if (untilMs !== undefined && !(Number.isSafeInteger(untilMs) && untilMs > 0)) {
+    throw new RangeError('an instant must be a whole number of milliseconds since 1970');
+  }
+  const copy = { effects: effects.map(copyOf), state: state && Buffer.from(state), delayMs };
+  return { ...copy, ...(untilMs && { untilMs }), ...(wakes && { wakes }) };
 }
 
 /** @param {Step['effects'][number]} effect */
 function copyOf({ payer, payee, amount, currency, reference }) {
   return { payer, payee, amount, currency, reference };
-=======
-  if (!(Number.isSafeInteger(untilMs) && untilMs > 0)) {
-    throw new RangeError('an instant must be a whole number of milliseconds since 1970');
-  }
-  return step;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 }
 
 /** @param {unknown} amount */

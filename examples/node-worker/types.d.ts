@@ -18,14 +18,10 @@ export type { WorkerReport } from './generated/custody/v1/WorkerReport.js';
 export type { Write } from './generated/custody/v1/Write.js';
 export type { Written__Output as Written } from './generated/custody/v1/Written.js';
 
-<<<<<<< HEAD
-/** What a step function returns. The last step has no state. */
-export type Step = { effects: Effect[]; state?: Uint8Array; delayMs?: number };
-=======
 /** A step's result. A last step has no state. Only a live job may set `untilMs` and `wakes`. */
 export type Step = {
   effects: Effect[];
-  state?: Buffer;
+  state?: Uint8Array;
   delayMs?: number;
   untilMs?: number;
   wakes?: boolean;
@@ -37,7 +33,6 @@ export type Context = {
   timeMs: number;
   instructions: { timeMs: number; body: Buffer }[];
 };
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
 /** A Start order, and what has come of it. */
 export type Run = Start__Output & {

@@ -6,12 +6,10 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { loadSync } from '@grpc/proto-loader';
 import crc32 from 'crc-32';
 import { checked, wellFormed } from './checked.js';
-<<<<<<< HEAD
 import { doze } from './doze.js';
-=======
 import { decrypt } from './inputs.js';
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import * as job from './job.js';
+import { KindRecord } from './kind-record.js';
 import { LeaderStream } from './leader-stream.js';
 import * as netting from './netting.js';
 import { Writes } from './writes.js';
@@ -23,13 +21,8 @@ const REPEAT_MS = 1000;
 const CHECKPOINT_STEPS = 100;
 const LONGEST_SLEEP_MS = 600_000;
 // A Start's wait is too long if the zone has yet to hear that the sink's date has jumped.
-<<<<<<< HEAD
 const LONGEST_FIRST_SLEEP_MS = 10_000;
-=======
-const LONGEST_FIRST_SLEEP_MS = 3000;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 const SHORTEST_DELAY_MS = 100;
-const FORGET_FAILURE_MS = 600_000;
 /** So many fit in a message, even if each has the longest problem. */
 const PAGE_JOBS = 1000;
 
@@ -52,13 +45,8 @@ const unanswered = [];
 let newest = { term: 0, sequence: 0 };
 /** @type {T.Mark[]} The newest from each shard. */
 const marks = [];
-/** Whether a step has succeeded here since one last failed. */
-let isProven = false;
-let rehearsed = 0;
-/** Whether the sink has ever taken a step, or objected only that it is early. */
-let isConfirmed = false;
-/** When a failed job was last here. */
-let failedAtMs = -Infinity;
+const loans = new KindRecord();
+const nettings = new KindRecord();
 
 /** The sink's objection to a step. Its text holds nothing of the state. */
 class Refused extends Error {}
@@ -79,23 +67,26 @@ function obey({ term, sequence, orders, sendInventory, sendPages, marks: ofZone 
   for (const order of orders) {
     if (order.start) start(order.start);
     if (order.stop) stop(order.stop);
-<<<<<<< HEAD
+    if (order.wake) runs.get(order.wake.job)?.alarm?.abort();
     if (order.rehearse) rehearse(order.rehearse);
   }
   if (sendInventory) reportInventory(true, sendPages);
   else if (orders.some((order) => order.rehearse)) reportInventory(false);
 }
 
-/** @param {T.Rehearse} order */
-function rehearse({ state, step }) {
-  rehearsed++;
+/**
+ * It offers this only for loans, since a live job's step needs an input from the sink.
+ * @param {T.Rehearse} order
+ */
+function rehearse({ kind, state, step }) {
+  if (kind === netting.kind) return;
+  loans.rehearsed++;
   try {
-    isProven = checked(job.step, state, step + 1).effects.every((it) => Number(it.amount) >= 0);
+    loans.isProven = checked(job.step, state, step + 1).effects.every(
+      (it) => Number(it.amount) >= 0,
+    );
   } catch {
-    isProven = false;
-=======
-    if (order.wake) runs.get(order.wake.job)?.alarm?.abort();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    loans.isProven = false;
   }
 }
 
@@ -104,22 +95,13 @@ function start(run) {
   if ((runs.get(run.job)?.epoch ?? 0) >= run.epoch) return;
   runs.set(run.job, run);
   execute(run).catch((error) => {
-<<<<<<< HEAD
-    if (!isLive(run)) return;
-    isProven = false;
-    run.failure = failureOf(`step ${run.computing} failed: `, error);
-    const wasFailing = isFailing();
-    failedAtMs = performance.now();
-    if (isFailing() && !wasFailing) reportInventory(false);
-=======
     if (!isHeld(run)) return;
-    // An error's text may quote the state, so other sites hear only its name.
-    const failed = `step ${run.computing} failed: `;
-    run.failure = {
-      problem: wellFormed(`${failed}${error}`.slice(0, 1024)),
-      publicProblem: `${failed}${error instanceof Refused ? error.message : error.name}`,
-    };
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    const record = recordOf(run);
+    record.isProven = false;
+    run.failure = failureOf(`step ${run.computing} failed: `, error);
+    const wasFailing = record.isFailing;
+    record.failedAtMs = performance.now();
+    if (record.isFailing && !wasFailing) reportInventory(false);
     report(run, 'FAILED', run.failure);
   });
 }
@@ -141,9 +123,9 @@ function failureOf(failed, error) {
   }
 }
 
-/** Whether this worker may be unable to run its kind, as when it lacks a library. */
-function isFailing() {
-  return !isConfirmed && performance.now() - failedAtMs < FORGET_FAILURE_MS;
+/** @param {Pick<T.Run, 'kind'>} run */
+function recordOf({ kind }) {
+  return kind === netting.kind ? nettings : loans;
 }
 
 /** @param {T.Stop} order */
@@ -160,14 +142,11 @@ function stop(order) {
  */
 async function execute(run) {
   let { state, step } = run;
-<<<<<<< HEAD
-  let waitMs = isFailing() ? 0 : Math.min(run.waitMs, LONGEST_FIRST_SLEEP_MS);
-=======
+  const record = recordOf(run);
   const takesInput = run.kind === netting.kind;
   /** @type {T.StepInput | undefined} */
   let input;
-  let waitMs = takesInput ? 0 : Math.min(run.waitMs, LONGEST_FIRST_SLEEP_MS);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+  let waitMs = takesInput || record.isFailing ? 0 : Math.min(run.waitMs, LONGEST_FIRST_SLEEP_MS);
   /** @type {number | undefined} */
   let previousDelayMs;
   let notYetMs = 0;
@@ -175,41 +154,26 @@ async function execute(run) {
   for (;;) {
     if (waitMs > 0) run.dueAtMs = performance.now() + waitMs;
     // If a sleep is cut short, the sink says how long is left.
-<<<<<<< HEAD
-    if (waitMs > 0) await doze(Math.min(waitMs, LONGEST_SLEEP_MS));
-    if (!isLive(run)) return;
-    run.computing = step + 1;
-    const next = checked(job.step, state, step + 1);
-    const written = await write(run, {
-      step: step + 1,
-      effects: next.effects,
-      stateHash: createHash('sha256')
-        .update(run.salt)
-        .update(next.state ?? '')
-        .digest(),
-      finishes: !next.state,
-      delayMs: Math.ceil(next.delayMs),
-=======
-    const isWoken = waitMs > 0 && (await rest(run, Math.min(waitMs, LONGEST_SLEEP_MS)));
+    const isWoken =
+      waitMs > 0 && (await doze(Math.min(waitMs, LONGEST_SLEEP_MS), run.alarm?.signal));
     if (!isHeld(run)) return;
     if (isWoken) input = undefined;
     if (isWoken || !run.alarm) run.alarm = new AbortController();
     run.computing = step + 1;
     const next = takesInput
-      ? input && checked(netting.step(state, decrypt(input, run.salt)))
-      : checked(job.step(state, step + 1));
+      ? input && checked(netting.step, state, decrypt(input, run.salt))
+      : checked(job.step, state, step + 1);
     // With no step in it, the write asks for the input.
     const written = await write(run, {
       step: step + 1,
       input: takesInput ? { ...input, instructions: [] } : undefined,
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       previousDelayMs,
       dueMs: previousDelayMs === undefined ? run.dueMs : 0,
       ...(next && fieldsOf(next, run.salt)),
     });
     if (!written) return;
     const { result, dueMs, receipt } = written;
-    isConfirmed ||= ['PAID', 'REPEATED', 'EARLY'].includes(result);
+    if (next && ['PAID', 'REPEATED', 'EARLY'].includes(result)) record.isConfirmed = true;
     waitMs = written.waitMs;
     if (takesInput) [input] = written.inputs;
     notYetMs = result === 'NOT_YET' ? Math.min(2 * notYetMs + 10, REPEAT_MS) : 0;
@@ -225,7 +189,7 @@ async function execute(run) {
       if (written.lastStep > step + 1) throw new Refused('it ends the job, but later steps paid');
       return finish(run);
     } else {
-      isProven = true;
+      record.isProven = true;
       state = next.state;
       step++;
       previousDelayMs = Math.ceil(next.delayMs);
@@ -237,15 +201,6 @@ async function execute(run) {
       if (step % CHECKPOINT_STEPS === 0) report(run, 'CHECKPOINT', run.confirmed);
     }
   }
-}
-
-/**
- * Sleeps, and returns whether an instruction woke the job.
- * @param {T.Run} run
- * @param {number} ms
- */
-function rest(run, ms) {
-  return sleep(ms, false, { signal: run.alarm?.signal }).catch(() => true);
 }
 
 /**
@@ -333,8 +288,8 @@ function reportInventory(complete, inPages = false) {
   }
   const nowMs = performance.now();
   let overdueMs = 0;
-  for (const { dueAtMs = nowMs, failure } of runs.values()) {
-    if (failure) failedAtMs = nowMs;
+  for (const { kind, dueAtMs = nowMs, failure } of runs.values()) {
+    if (failure) recordOf({ kind }).failedAtMs = nowMs;
     else overdueMs = Math.max(overdueMs, Math.floor(nowMs - dueAtMs));
   }
   const silent = shards.flatMap((shard, index) => (shard.isConnected ? [] : [1n << BigInt(index)]));
@@ -342,17 +297,11 @@ function reportInventory(complete, inPages = false) {
     unreachableShards: silent.length,
     unreachableShardBits: String(silent.reduce((bits, bit) => bits | bit, 0n)),
   };
-<<<<<<< HEAD
-  const self = { worker, protocol: 1, kinds: [job.kind], overdueMs, ...unreachable };
-  const held = { count: runs.size, complete, jobs, marks: allMarks() };
-  const unprovenKinds = Object.fromEntries(isProven ? [] : [[job.kind, rehearsed]]);
-  const failingKinds = isFailing() ? [job.kind] : [];
-  zone.send({ inventory: { ...self, ...newest, ...held, unprovenKinds, failingKinds } });
-=======
   const self = { worker, protocol: 1, kinds, overdueMs, ...unreachable };
-  const held = { count: runs.size, complete, jobs, marks: Array.from(marks, (mark) => mark ?? {}) };
-  zone.send({ inventory: { ...self, ...newest, ...held } });
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+  const held = { count: runs.size, complete, jobs, marks: allMarks() };
+  const unprovenKinds = Object.fromEntries(loans.isProven ? [] : [[job.kind, loans.rehearsed]]);
+  const failingKinds = kinds.filter((kind) => recordOf({ kind }).isFailing);
+  zone.send({ inventory: { ...self, ...newest, ...held, unprovenKinds, failingKinds } });
 }
 
 /** @returns {{ zones: T.Site[], sinks: T.Site[] }} */
@@ -381,13 +330,8 @@ if (!home) {
   process.exit(2);
 }
 
-<<<<<<< HEAD
-console.log(`worker ${worker} of ${home.name} runs ${job.kind}`);
-zone.onConnected = () => reportInventory(runs.size <= PAGE_JOBS);
-=======
 console.log(`worker ${worker} of ${home.name} runs ${kinds.join(' and ')}`);
-zone.onConnected = () => reportInventory(true);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+zone.onConnected = () => reportInventory(runs.size <= PAGE_JOBS);
 zone.onMessage = obey;
 zone.keepOpen(directory, () => describe(home.name), api['custody.v1.Workers'].Attach);
 // The file may list the shards in any order, and sink-10-of-12 comes after sink-9-of-12.
