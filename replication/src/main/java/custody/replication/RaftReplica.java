@@ -233,28 +233,18 @@ final class RaftReplica<E> implements Replica {
       return new Status(
           false,
           "",
-<<<<<<< HEAD
           0,
-          now.term,
-=======
           now.term(),
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
           applier.appliedIndex(),
           "a restart, since " + reason,
           List.of(),
           List.of());
     }
     return new Status(
-<<<<<<< HEAD
-        self.equals(now.leader) && applier.leadingTerm() == now.term,
-        now.leader == null ? "" : now.leader.getAddress(),
-        now.leader == null ? 0 : now.leader.getNumber(),
-        now.term,
-=======
         self.equals(now.leader()) && applier.leadingTerm() == now.term(),
         now.leader() == null ? "" : now.leader().getAddress(),
+        now.leader() == null ? 0 : now.leader().getNumber(),
         now.term(),
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         applier.appliedIndex(),
         now.waitingFor(),
         now.newest().getSuspendedList().stream().map(Member::getNumber).toList(),

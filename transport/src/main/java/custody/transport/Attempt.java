@@ -7,12 +7,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.MessageLite;
 import custody.api.Limits;
 import custody.transport.coded.CodedLink;
-<<<<<<< HEAD
-import custody.transport.quic.QuicPeer;
-import io.grpc.Attributes;
-=======
 import custody.transport.quic.QuicCall;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ClientStreamTracer;
@@ -211,26 +206,22 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
 
   /** gRPC keeps order, so there the action need not wait. */
   void afterDelivery(Runnable action) {
-<<<<<<< HEAD
-    ofQuic(QuicPeer.AFTER_DELIVERY).execute(action);
-  }
-
-  /** Has its QUIC link find its rate again, and then runs the action. */
-  void afterFreshStart(Runnable action) {
-    ofQuic(QuicPeer.AFTER_FRESH_START).execute(action);
-  }
-
-  private Executor ofQuic(Attributes.Key<Executor> key) {
-    Executor later = call == null || isGrpc() ? null : call.getAttributes().get(key);
-    return requireNonNullElse(later, directExecutor());
-=======
     QuicCall quic = quic();
     if (quic == null) {
       action.run();
     } else {
       quic.afterDelivery(action);
     }
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+  }
+
+  /** Has its QUIC link find its rate again, and then runs the action. */
+  void afterFreshStart(Runnable action) {
+    QuicCall quic = quic();
+    if (quic == null) {
+      action.run();
+    } else {
+      quic.afterFreshStart(action);
+    }
   }
 
   void close() {

@@ -271,28 +271,10 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     leaveIfLagging(now);
     var attempt = current;
     long sleep = attempt == null ? Long.MAX_VALUE : watch(attempt, now);
-<<<<<<< HEAD
-    boolean isOverdue = attempt != null && heartbeats.nanosUntilOverdue(now) <= 0;
-    detour.tick(attempt != null && !isOverdue, now);
-    if (udp != null && !detour.isTaken()) {
-      // Where UDP is blocked each call means endless dials, and one is enough to see it return.
-      boolean isBlocked = attempt != null && attempt.isGrpc() && !isOverdue;
-      List<String> called = isBlocked ? List.of(requireNonNull(attempt).address) : replicas();
-      sleep = Math.min(sleep, udp.tick(called, attempt, isOverdue, now));
-    }
-    if (!search.active() && (attempt == null || heartbeats.nanosUntilSuspect(now) <= 0)) {
-      if (attempt != null && attempt.isGrpc()) {
-        // A leader that only has nothing to say answers this before it can accept another stream.
-        attempt.prod();
-      }
-      search.begin(now);
-    }
-    sleep = Math.min(Math.min(sleep, detour.nanosUntilLook(now)), search.tick(now));
-=======
     Silence silence = silence(now);
     detour.tick(silence == Silence.NONE, now);
+    sleep = Math.min(sleep, detour.nanosUntilLook(now));
     sleep = Math.min(sleep, finder.tick(attempt, silence, keepsStandbys, now));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     timer = sleep == Long.MAX_VALUE ? null : loop.schedule(this::tick, sleep, NANOSECONDS);
   }
 
@@ -334,7 +316,6 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       Gauge.race(
           dialer.dial(site, present.address, loop, () -> {}),
           health,
-<<<<<<< HEAD
           () -> present.afterFreshStart(noteWin));
     }
   }
@@ -342,34 +323,9 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
   private void takeDetour(Attempt<O, I> loser, long now) {
     LOG.info("Using gRPC to {} for a while, since it has proved much faster than UDP", site);
     detour.take(now);
-    requireNonNull(udp).clear();
+    finder.leaveQuic();
     disconnect();
     dialer.udp().hangUp(site, loser.address);
-    search.end();
-    search.setFallback(false);
-=======
-          () -> {
-            // The link may have healed for both, and then QUIC needs time to show it.
-            var _ = loop.schedule(() -> takeDetour(present), health.recoveryUs(), MICROSECONDS);
-          });
-    }
-  }
-
-  /** The loser may have been replaced meanwhile, as when the far end has hung up first. */
-  private void takeDetour(Attempt<O, I> loser) {
-    CodedLink.Health health = loser == current ? loser.health() : null;
-    if (closed || (health != null && !health.lags())) {
-      return;
-    }
-    LOG.info("Using gRPC to {} for a while, since it has proved much faster than UDP", site);
-    detour.take(System.nanoTime());
-    finder.leaveQuic();
-    if (isOverQuic()) {
-      disconnect();
-    }
-    dialer.udp().hangUp(site, loser.address);
-    tick();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private List<String> replicas() {

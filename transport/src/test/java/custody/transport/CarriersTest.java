@@ -3,7 +3,6 @@ package custody.transport;
 import static custody.transport.Fixture.next;
 import static java.time.Duration.ofMillis;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,7 +15,6 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
-import custody.transport.coded.CodedLink;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -205,29 +203,6 @@ class CarriersTest {
     stream.send(request(1, 300_000));
 
     assertThat(events.poll(120, SECONDS)).isEqualTo("1");
-  }
-
-  @Test
-  void aLinkThatHealsDuringATrialStaysOnUdp() throws Exception {
-    var stream = overQuic(open(route, NEVER));
-    long leastRecoveryUs = new CodedLink.Health(0, 0, 0, 0).recoveryUs();
-    var healedNanos = new AtomicLong();
-    police(32_000);
-    tcp.onDialed =
-        () -> {
-          healedNanos.compareAndSet(0, System.nanoTime());
-          relay.tamper = List::of;
-        };
-
-    stream.send(request(1, 1 << 20));
-
-    if ("1".equals(events.poll(120, SECONDS))) {
-      assertThat(events.poll(2 * leastRecoveryUs, MICROSECONDS)).as("a new stream").isNull();
-    } else {
-      // A starved machine may leave the link lagging, but the link must have had its time.
-      assertThat(stream.isOverQuic()).isFalse();
-      assertThat((System.nanoTime() - healedNanos.get()) / 1000).isGreaterThan(leastRecoveryUs);
-    }
   }
 
   @ParameterizedTest

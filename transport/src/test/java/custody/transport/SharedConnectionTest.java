@@ -7,18 +7,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ConcurrentHashMultiset;
-<<<<<<< HEAD
 import com.google.common.util.concurrent.Uninterruptibles;
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.api.Replies;
 import custody.api.Request;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
-<<<<<<< HEAD
-=======
 import custody.transport.coded.CodedLink;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.transport.quic.Udp;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -54,10 +48,6 @@ class SharedConnectionTest {
   private Fixture zone;
   private UdpRelay relay;
   private Route route;
-<<<<<<< HEAD
-=======
-  private Duration suspectAfter = Duration.ofMinutes(5);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private volatile Runnable whenConnected = () -> {};
 
   @BeforeEach
@@ -232,14 +222,10 @@ class SharedConnectionTest {
     relay.tamper =
         packet -> {
           boolean isOfHandshake = packet[0] < 0;
-<<<<<<< HEAD
-          events.add(isOfHandshake ? "handshake" : "lost");
-=======
           // QUIC's one trial of a large packet leaves with the end of the handshake.
           if (packet.length < CodedLink.LARGE_PACKET_BYTES) {
             events.add(isOfHandshake ? "handshake" : "lost");
           }
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
           return isOfHandshake ? List.of(packet) : List.of();
         };
 
@@ -270,8 +256,6 @@ class SharedConnectionTest {
     first.close();
     zone.startReplica(3);
     relay.tamper = this::watch;
-    // The link may take the first message for a reply, and then expects no report of it.
-    stream.send(Requests.getDefaultInstance());
     stream.send(Requests.getDefaultInstance());
 
     assertThat(next(events)).isEqualTo("connected");
@@ -281,23 +265,14 @@ class SharedConnectionTest {
 
   /**
    * The link leaves it to the peer to ask for a lost reply, which a dead peer never does. The
-<<<<<<< HEAD
    * connection's upkeep alone would take at least 7 s. This test's clock is the link's own thread,
    * so a busy machine slows both.
-=======
-   * connection's upkeep alone would take at least 7 s. This test's clock is the stream's own
-   * thread, so a busy machine slows both.
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
    */
   @Test
   void aReplicaThatDiesBetweenItsMessageAndOurReplyIsMissed() throws Exception {
     String replica = zone.leader;
     zone.leader = "";
     zone.startReplica(3);
-<<<<<<< HEAD
-=======
-    suspectAfter = Duration.ofMillis(200);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     Dialer dialer = zone.dialer("z02/worker", route);
     var stream = begin(dialer, "z01", replica);
     assertThat(zone.standbysHeld.tryAcquire(60, SECONDS)).isTrue();
@@ -384,7 +359,7 @@ class SharedConnectionTest {
           @Override
           public void onDisconnected() {}
         };
-    var timing = new LeaderStream.Timing(Duration.ZERO, suspectAfter);
+    var timing = new LeaderStream.Timing(Duration.ZERO, Duration.ofMinutes(1));
     var stream =
         zone.keep(new LeaderStream<>(dialer, site, SessionGrpc.getOpenMethod(), timing, handler));
     stream.callOnlyHinted(true);

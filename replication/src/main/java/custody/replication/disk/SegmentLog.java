@@ -306,13 +306,8 @@ public final class SegmentLog implements Log, AutoCloseable {
     terms.headMap(oldestTerm == null ? 0 : oldestTerm).clear();
     boolean hasMoved = !base.equals(before);
     return () -> {
-<<<<<<< HEAD
       attempt(this::deleteDiscarded);
       if (hasMoved) {
-=======
-      if (hasMoved) {
-        attempt(this::deleteDiscarded);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         attempt(this::keepBase);
       }
     };

@@ -70,11 +70,8 @@ final class Acknowledgements {
               .setSequence(merged.getSequence());
     }
     if (leader != null) {
-<<<<<<< HEAD
       node.silences.report(merged);
-=======
       confirmedRound = merged.getReadRound();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       node.host.reply(leader, node.message().setAppended(merged).build());
     }
   }

@@ -225,12 +225,8 @@ final class Engine {
       return message;
     }
     feed.behind = message.getAppended().getBehind();
-<<<<<<< HEAD
-    requireNonNull(leadership).onReport(from, message.getAppended());
-=======
     Leadership leading = requireNonNull(leadership);
-    leading.onReport(from, message.getAppended().getCondition());
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    leading.onReport(from, message.getAppended());
     if (!message.getAppended().hasGap()) {
       feed.onStored(message.getAppended().getStored(), message.getAppended().getReadRound());
       return message;

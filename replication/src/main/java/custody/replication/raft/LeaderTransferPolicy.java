@@ -140,28 +140,15 @@ final class LeaderTransferPolicy {
     Set<String> unheard = heir.provenSites(shared);
     int gain = unheard.size() - heir.condition.getMissed();
     int equipment = heir.condition.getEquipment() - own.equipment();
-<<<<<<< HEAD:replication/src/main/java/custody/replication/raft/Heirs.java
-    boolean isWell = gain >= 0 && Fitness.MARGIN * heir.stalled() < Fitness.SLOW;
+    boolean isWell = gain >= 0 && ReplicaHealth.MARGIN * heir.stalled() < ReplicaHealth.SLOW;
     boolean hearsMore = gain > 0 && (isSettled || !own.hearsAnySiteWithin(QUIET_TICKS));
     // Only leading shows whether the workers that an heir once missed now reach it. So replicas
     // that each miss some take turns, in which every zone pays.
     boolean isWorkersTurn =
         unheard.stream()
-            .anyMatch(it -> !Fitness.isSite(it) && now >= allowance(it, shared * SETTLING_TICKS));
+            .anyMatch(it -> !ReplicaHealth.isSite(it) && now >= allowance(it, shared * SETTLING_TICKS));
     String reason;
-    if ((hearsMore || isWorkersTurn) && heir.stalled() < Fitness.SLOW) {
-=======
-    boolean isWell = gain >= 0 && ReplicaHealth.MARGIN * heir.stalled() < ReplicaHealth.SLOW;
-    // What the heir missed may have healed since. If that guess brought this replica back and was
-    // wrong, it is undone. Each replica guesses once, so lasting cuts cannot send the lead round.
-    boolean mayTrade =
-        !own.hasTraded()
-            && unheard.stream().anyMatch(it -> own.silentTicks(it) < now || own.hasMissed(it));
-    String reason;
-    if (gain >= (mayTrade ? 0 : 1)
-        && heir.stalled() < ReplicaHealth.SLOW
-        && (isSettled || !own.hearsAnySiteWithin(QUIET_TICKS))) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):replication/src/main/java/custody/replication/raft/LeaderTransferPolicy.java
+    if ((hearsMore || isWorkersTurn) && heir.stalled() < ReplicaHealth.SLOW) {
       reason = "it hears " + String.join(", ", unheard) + ", and this replica does not";
     } else if (gain >= 0
         && lost >= ReplicaHealth.SLOW
@@ -178,7 +165,7 @@ final class LeaderTransferPolicy {
   }
 
   private static double allowance(String party, double ticks) {
-    return Fitness.isSite(party) ? ticks : Math.min(ticks, MOST_WORKERS_TICKS);
+    return ReplicaHealth.isSite(party) ? ticks : Math.min(ticks, MOST_WORKERS_TICKS);
   }
 
   private boolean hasEnded(String site, Spell spell) {

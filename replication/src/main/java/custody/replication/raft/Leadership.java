@@ -34,11 +34,7 @@ final class Leadership {
 
   private static final int OVERDUE_TICKS = 20;
 
-<<<<<<< HEAD
   /** For so many election timeouts a leader waits for a confirmation that it must have. */
-=======
-  /** For so many election timeouts a leader waits for the confirmation that it must have. */
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private static final int CONFIRMATION_PATIENCE = 5;
 
   private record Barrier(long index, Runnable passed) {}
@@ -148,13 +144,9 @@ final class Leadership {
 
   void propose(ByteString command) {
     if (!leaving) {
-<<<<<<< HEAD
+      reserve.onProposing(command.size());
       orStepDown(
           library.replicate(new Payload(command, node.past.stamp(node.committed()))), () -> {});
-=======
-      reserve.onProposing(command.size());
-      orStepDown(library.replicate(new Payload(command)), () -> {});
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
   }
 
@@ -164,16 +156,12 @@ final class Leadership {
     afterConfirmation(() -> confirmed.add(barrier));
   }
 
-<<<<<<< HEAD
-  /** Steps down unless a majority confirms its lead. Does nothing while an earlier call waits. */
-=======
   void afterConfirmation(Runnable passed) {
     unasked.add(passed);
     askForConfirmation();
   }
 
   /** The same, but it steps down if none comes. It does nothing while an earlier call waits. */
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   void requireConfirmation(Runnable passed) {
     if (confirmByTick == Long.MAX_VALUE && !invited) {
       confirmByTick = ticks + (long) CONFIRMATION_PATIENCE * electionTicks;
@@ -184,12 +172,6 @@ final class Leadership {
     }
   }
 
-<<<<<<< HEAD
-  private void afterConfirmation(Runnable passed) {
-    var read = new Payload(null);
-    orStepDown(
-        library.query(read, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()), passed);
-=======
   /** One round at a time, or the library would let a newcomer join a round that began before it. */
   private void askForConfirmation() {
     if (isConfirming || unasked.isEmpty()) {
@@ -206,7 +188,6 @@ final class Leadership {
           round.forEach(Runnable::run);
           askForConfirmation();
         });
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Counts this replica's own disk, and tells the followers. */
@@ -275,11 +256,6 @@ final class Leadership {
     }
   }
 
-<<<<<<< HEAD
-  void onReport(Member member, Appended answer) {
-    heirs.onReport(member, answer.getCondition());
-    answer.getHeardList().forEach(suspensions::onAnswer);
-=======
   /** Of two followers, the one that stores an entry first is relied on for the next. */
   void onStored(Member member) {
     Feed feed = isCurrent() ? feed(member) : null;
@@ -308,9 +284,9 @@ final class Leadership {
     }
   }
 
-  void onReport(Member member, Condition condition) {
-    transferPolicy.onReport(member, condition);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+  void onReport(Member member, Appended answer) {
+    transferPolicy.onReport(member, answer.getCondition());
+    answer.getHeardList().forEach(suspensions::onAnswer);
   }
 
   /** Takes no more proposals, and hands over once those taken are committed. */
@@ -402,11 +378,7 @@ final class Leadership {
 
   private void handOver(LeaderTransferPolicy.Choice choice) {
     node.host.onHandingOver(choice.heir(), choice.reason());
-<<<<<<< HEAD
-    node.fitness.onLeaving(choice.slowdown(), choice.unheard());
-=======
-    node.replicaHealth.onLeaving(choice.slowdown(), choice.unheard(), choice.isTrade());
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    node.replicaHealth.onLeaving(choice.slowdown(), choice.unheard());
     chosen = choice.heir();
     leave();
   }

@@ -25,12 +25,8 @@ final class Node {
   final Member self;
   final Log log;
   final Host host;
-<<<<<<< HEAD
-  final Fitness fitness = new Fitness();
-  final Silences silences = new Silences();
-=======
   final ReplicaHealth replicaHealth = new ReplicaHealth();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+  final Silences silences = new Silences();
   final Recall recall = new Recall(this);
   final TermTags tags;
   final Past past;

@@ -55,13 +55,8 @@ public final class Raft {
       int electionTicks,
       int suspendTicks,
       Random random) {
-<<<<<<< HEAD
     node = new Node(self, configured, store, host, random.nextInt());
-    gate = new Gate(node, this::restartEngine);
-=======
-    node = new Node(self, configured, store, host);
     restartCheck = new RestartCheck(node, this::restartEngine);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     watch = new MemberWatch(node);
     timeout = new ElectionTimeout(electionTicks, node.replicaHealth, node.term());
     this.suspendTicks = suspendTicks;
@@ -317,11 +312,7 @@ public final class Raft {
       }
       case APPENDED ->
           passIf(
-<<<<<<< HEAD
-              gate.hasFloor() && (isKnown(from, startId) || message.getTerm() > term()),
-=======
               restartCheck.hasFloor() && (isKnown(from, startId) || message.getTerm() > term()),
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
               from,
               message);
       case VOTE -> onVote(from, message);

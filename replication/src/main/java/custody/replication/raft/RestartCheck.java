@@ -27,9 +27,6 @@ final class RestartCheck {
   /** Far longer than two round trips take, even on a starved machine. */
   private static final int STALLED_TICKS = 100;
 
-  /** Far more elections than a group holds between a backup and its restore. */
-  private static final int FORGOTTEN_TERMS = 10_000;
-
   private final Node node;
   private final Runnable onFloor;
   private @Nullable Position floor;
@@ -247,12 +244,7 @@ final class RestartCheck {
   /** A silent replica may have what this one stored and then dropped, so the floor covers that. */
   private void takeOnTrust(Survey ended, Floor heard) {
     Position least = ended.missing().isEmpty() ? heard.getPosition() : node.standing().getDropped();
-    var next = heard.toBuilder().setPosition(max(heard.getPosition(), least, Node.POSITIONS));
-    if (!ended.missing().isEmpty() && ended.mustEndTerm()) {
-      // A silent replica may hold entries of terms that the rest forgot. None may be used again.
-      next.setTerm(heard.getTerm() + FORGOTTEN_TERMS);
-    }
-    take(next.build());
+    take(heard.toBuilder().setPosition(max(heard.getPosition(), least, Node.POSITIONS)).build());
   }
 
   private void take(Floor next) {

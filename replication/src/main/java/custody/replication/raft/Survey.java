@@ -161,7 +161,6 @@ final class Survey {
         .build();
   }
 
-<<<<<<< HEAD
   Optional<Fork> fork() {
     var voters = new HashMap<>(Map.of(self, own));
     first.forEach((member, answer) -> voters.put(member, answer.standing()));
@@ -172,14 +171,6 @@ final class Survey {
 
   /** Whoever is awaited in vain may be restarting. */
   private boolean haveMostRestarted() {
-=======
-  /**
-   * Whether most voters have restarted while a leader may have run on. They may have replaced that
-   * leader, and then lost all memory of it in a restore. A new term forces an election, and a new
-   * leader checks for a restore. Whoever is awaited in vain may be either restarting or leading.
-   */
-  boolean mustEndTerm() {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     List<Member> voters = longest.getVotersList();
     long restarting = silentVoters() + ofVoters(answers).filter(Standing::getRestarting).count();
     return 2 * (restarting + (voters.contains(self) ? 1 : 0)) > voters.size();

@@ -2,11 +2,8 @@ package custody.replication.rows;
 
 import custody.replication.disk.CorruptionException;
 import custody.replication.disk.Durable;
-<<<<<<< HEAD
 import custody.replication.disk.FileAge;
-=======
 import custody.replication.disk.SegmentLog;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.replication.proto.Snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,17 +30,14 @@ public final class RowStore implements AutoCloseable {
   private final Path next;
   private final Path scratch;
   private final Path purged;
-<<<<<<< HEAD
-  private volatile FileAge purgedAge;
-=======
 
   /** Holds the key of the large value that was checked last, or nothing if they all have been. */
   private final Path checked;
 
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private final long cacheBytes;
   private final AtomicInteger scratchNames = new AtomicInteger();
   private volatile Rocks rocks;
+  private volatile FileAge purgedAge;
   private volatile Consumer<CorruptionException> onDamage = _ -> {};
   private @Nullable SegmentLog log;
   private boolean closed;
@@ -169,8 +163,8 @@ public final class RowStore implements AutoCloseable {
   }
 
   /** A time in the future is from before the clock was set back. */
-  private static boolean wasCheckedSince(Path table, Instant time) {
-    long checkedMs = table.toFile().lastModified();
+  private static boolean wasCheckedSince(Path file, Instant time) {
+    long checkedMs = file.toFile().lastModified();
     return checkedMs >= time.toEpochMilli() && checkedMs <= System.currentTimeMillis();
   }
 
@@ -201,7 +195,7 @@ public final class RowStore implements AutoCloseable {
    */
   public long checkValues(Instant time) throws IOException {
     byte[] after = Files.readAllBytes(checked);
-    if (after.length == 0 && Files.getLastModifiedTime(checked).toInstant().isAfter(time)) {
+    if (after.length == 0 && wasCheckedSince(checked, time)) {
       return 0;
     }
     unlessReplaced(it -> Durable.replace(checked, it.verifyValues(after, CHECKED_AT_ONCE_BYTES)));

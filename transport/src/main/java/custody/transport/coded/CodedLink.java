@@ -20,9 +20,6 @@ public final class CodedLink {
   /** Shorter messages keep to small packets, since a burst of losses then costs fewer bytes. */
   public static final int LARGE_MESSAGE_BYTES = Cut.PIECE_BYTES;
 
-  /** Half of these make the pace's rises bold, and half then double it from its least. */
-  private static final int RECOVERY_ROUNDS = 16;
-
   /** Of IP, UDP and QUIC. */
   private static final int HEADER_BYTES = 60;
 
@@ -38,11 +35,6 @@ public final class CodedLink {
       long roundTripUs, double loss, double mbitPerSecond, long laggingBytesPerSecond) {
     public boolean lags() {
       return laggingBytesPerSecond > 0;
-    }
-
-    /** How long the link may go on lagging once it is wide again, while its pace rises. */
-    public long recoveryUs() {
-      return RECOVERY_ROUNDS * Pace.feedbackUs(roundTripUs);
     }
   }
 

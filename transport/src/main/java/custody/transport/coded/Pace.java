@@ -63,6 +63,7 @@ final class Pace {
   private double bestRate;
   private boolean hasMetLimit;
   private long judgedAt = -REMEMBERED_US;
+  private long forgottenAt = Long.MIN_VALUE;
 
   Pace(Crowd crowd, LossModel losses) {
     this.crowd = crowd;
@@ -76,26 +77,9 @@ final class Pace {
       bestRate = 0;
       hasMetLimit = false;
     }
-<<<<<<< HEAD
-    return rate;
-  }
-
-  /** The link may have widened, so nothing that was found or sent until now counts. */
-  void forget(long now) {
-    forgetAt = now;
-    holdUntil = now;
-    changedAt = now;
-  }
-
-  /** Many backlogs that begin together would overshoot together, and hear of it late. */
-  void onCrowd(int crowd) {
-    if (crowd >= MANY && rate == FIRST_RATE) {
-      rate = CROWDS_FIRST_RATE;
-=======
     double nearest = crowd.nearestRate(now);
     if (hasMetLimit || nearest == 0) {
       return rate;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
     // Links mostly share one uplink, and the nearest is the first to hear what that carries. But
     // its own route may be the narrow one, so it can at most halve another link's first rate.
@@ -116,6 +100,13 @@ final class Pace {
     restart();
   }
 
+  /** The link may have widened, so nothing that was found or sent until now counts. */
+  void forget(long now) {
+    judgedAt = now - REMEMBERED_US;
+    forgottenAt = now;
+    restart();
+  }
+
   /** What was sent until now says nothing of the rate. */
   void restart() {
     reports.clear();
@@ -127,6 +118,9 @@ final class Pace {
    * @param queueUs the queue that datagrams meet, or 0
    */
   boolean onReport(Sample news, long queueUs, long roundTripUs, long now) {
+    if (news.end().sent().at() < forgottenAt) {
+      restart();
+    }
     Sample sample = extend(news);
     if (sample.sent() < SAMPLE_DATAGRAMS / 4) {
       return news.isMostlyPaced() && losses.isHeavy(news);

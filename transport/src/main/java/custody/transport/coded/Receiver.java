@@ -234,12 +234,7 @@ final class Receiver {
     }
     reportedGaps = report.getGaps();
     int backlogs = crowd.entering(now);
-<<<<<<< HEAD
-    report.setBacklogs(backlogs).setPeakIntake(backlogs < Pace.MANY ? 0 : crowd.peakIntake());
-    return report.setTaken(takenWeight).setFreshStarts(freshStarts).build();
-=======
     report.setBacklogs(backlogs).setPeakIntake(backlogs <= 2 ? 0 : crowd.peakIntake());
-    return report.setTaken(takenWeight).build();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    return report.setTaken(takenWeight).setFreshStarts(freshStarts).build();
   }
 }

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * fewer headers. QUIC tries the path with one such packet after the handshake.
  */
 final class LargePackets {
-  /** In order of preference. Release 0.3.1 speaks only the second, which has no large shards. */
+  /** In order of preference. Release 0.4.1 speaks only the second, which has no large shards. */
   static final List<String> PROTOCOLS = List.of("custody/2", "custody/1");
 
   /** By their level and number in Linux. */

@@ -62,13 +62,7 @@ final class MadeCall<O, I> extends ClientCall<O, I> {
       return Attributes.EMPTY;
     }
     return Attributes.newBuilder()
-<<<<<<< HEAD
-        .set(QuicPeer.HEALTH, wire.health())
-        .set(QuicPeer.AFTER_DELIVERY, wire::afterDelivery)
-        .set(QuicPeer.AFTER_FRESH_START, wire::afterFreshStart)
-=======
         .set(QuicCall.KEY, new QuicCall(now.connection.wire, now.number))
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         .build();
   }
 

@@ -42,6 +42,11 @@ public final class QuicCall {
     wire.afterDelivery(action);
   }
 
+  /** Has the link {@linkplain CodedLink#startAfresh start afresh}, and then runs the action. */
+  public void afterFreshStart(Runnable action) {
+    wire.afterFreshStart(action);
+  }
+
   /** As {@link CodedLink#sendInBackground}. */
   public void sendInBackground(MessageLite message) {
     wire.sendInBackground(Frame.newBuilder().setCall(number).build(), message);

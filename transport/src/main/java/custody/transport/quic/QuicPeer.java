@@ -30,18 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The timer ends itself.
 public final class QuicPeer extends Channel {
-<<<<<<< HEAD
-  /** An attribute of a call that has a connection. It need not be the peer's newest. */
-  public static final Attributes.Key<CodedLink.Health> HEALTH = Attributes.Key.create("health");
-
-  /** Another such attribute, which runs an action once what the call has sent has arrived. */
-  public static final Attributes.Key<Executor> AFTER_DELIVERY = Attributes.Key.create("delivery");
-
-  /** Another, which has the link {@linkplain CodedLink#startAfresh start afresh} first. */
-  public static final Attributes.Key<Executor> AFTER_FRESH_START = Attributes.Key.create("afresh");
-
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   /** A connection is silent only after a second, so this makes two. */
   private static final long UNANSWERED_PROBE_US = 1_000_000;
 
@@ -174,14 +162,11 @@ public final class QuicPeer extends Channel {
     if (present.remove(connection)) {
       mayDialUs = Udp.nowUs() + PAUSE_AFTER_CLOSE_US;
     }
-<<<<<<< HEAD
   }
 
   void onDialled(QuicConnection connection) {
     dial = null;
     add(connection);
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   void onDialFailed(Status status) {
@@ -245,7 +230,6 @@ public final class QuicPeer extends Channel {
 
   private void keepDialling(long now) {
     if (dial != null && now - dial.waitingSinceUs() > DIAL_LIFE_US) {
-<<<<<<< HEAD
       dial.abandon();
       dial = null;
     }
@@ -255,15 +239,6 @@ public final class QuicPeer extends Channel {
     } else if (!awaitsTurn) {
       awaitsTurn = true;
       pacer.accept(this::takeTurn);
-=======
-      endDial();
-    }
-    if (dial == null) {
-      dial = dialer.dial(this, address.get(), tls.get());
-    } else {
-      long helloUs = Math.max(HELLO_REPEAT_US, (now - silentSinceUs) / SILENCE_PER_REPEAT);
-      dial.repeatIfOlderThan(dial.isAnswered() ? REPLY_REPEAT_US : helloUs);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
   }
 

@@ -186,17 +186,16 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     return health;
   }
 
-<<<<<<< HEAD
   /** The link leaves it to the peer to ask for a lost reply, which a dead peer never does. */
   void confirmReplies() {
     if (link.reliesOnPeer()) {
       keepAlive(UNCONFIRMED_REPLY_US);
     }
-=======
+  }
+
   /** Any thread may call this. */
   CodedLink.Unsent unsent() {
     return new CodedLink.Unsent(postedBytes.get() + unsentBytes, bytesPerSecond);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   void keepAlive(long idleUs) {

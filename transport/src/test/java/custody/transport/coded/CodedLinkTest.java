@@ -4,6 +4,7 @@ import static custody.transport.coded.Wan.MS;
 import static custody.transport.coded.Wan.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.knownbug.KnownBug;
 import custody.transport.coded.Wan.End;
 import custody.transport.coded.Wan.Flow;
 import custody.transport.coded.Wan.Wire;
@@ -362,11 +363,7 @@ class CodedLinkTest {
     assertThat(lateAfterAnOverflow(150, queueMs, narrowedTo, SECOND / 400)).isLessThan(0.01);
   }
 
-<<<<<<< HEAD
   /** Parity for bursts would keep this link full, and each sender meets one as they all begin. */
-=======
-  /** They see no moment without a queue, so they must not learn parity as the queue fills. */
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   @Test
   void norOneThatNeverLetsUp() {
     assertThat(lateAfterAnOverflow(200, 50, 0.3, 0)).isLessThan(0.01 + 200 / 8000.0);

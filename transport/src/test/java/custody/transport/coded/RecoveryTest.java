@@ -4,6 +4,7 @@ import static custody.transport.coded.Wan.MS;
 import static custody.transport.coded.Wan.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.knownbug.KnownBug;
 import custody.transport.coded.Wan.End;
 import custody.transport.coded.Wan.Flow;
 import custody.transport.coded.Wan.Wire;
@@ -163,7 +164,6 @@ class RecoveryTest {
     assertThat(end.peer().link.health(wan.now).lags()).isFalse();
   }
 
-<<<<<<< HEAD
   /**
    * Once gRPC has won a trial the link starts afresh, and a stream leaves it if it lags again. On a
    * link that has just healed, the trial takes about twelve round trips.
@@ -217,25 +217,6 @@ class RecoveryTest {
       assertThat(end.link.health(wan.now).lags()).isFalse();
     }
     assertThat(backlog.bytes).as("it is slow enough to lag").isBetween(1L, 4L << 20);
-=======
-  /** A stream takes its detour if the link still lags that long after gRPC has won its trial. */
-  @ParameterizedTest
-  @CsvSource({"20,12", "20,14", "100,13", "250,11", "250,14", "340,12", "340,15"})
-  void aLinkThatHealsAsATrialBeginsStopsLaggingBeforeItsDetour(int tripMs, int narrowSeconds) {
-    long tripUs = tripMs * MS;
-    out.mbit = 0.256;
-    End end = wan.connect(new Crowd(), out, new Crowd(), wan.new Wire(), tripUs);
-    end.sendBacklog(new Flow(), 4 << 20);
-    wan.run(narrowSeconds * SECOND);
-    CodedLink.Health narrow = end.link.health(wan.now);
-    assertThat(narrow.lags()).isTrue();
-
-    out.mbit = 100;
-    long trialUs = 12 * tripUs;
-    wan.run(trialUs + narrow.recoveryUs());
-
-    assertThat(end.link.health(wan.now).lags()).isFalse();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   @ParameterizedTest

@@ -155,12 +155,9 @@ final class Wan {
     /** How long it waits for a core when a timer is due. */
     long wakesLateUs;
 
-<<<<<<< HEAD
     boolean readsOnlyWhenWoken;
 
-=======
     private int mostBytes = 1200 - QUIC_BYTES;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     private End peer = this;
     private long wakeAt = Long.MAX_VALUE;
 
