@@ -17,6 +17,9 @@ public enum Feature {
   /** A drain logs how long it has been idle, so that an election does not renew its patience. */
   DRAIN_IDLENESS(6),
 
+  /** A restored zone gives a job another worker within its epoch, and so signs nothing. */
+  KEPT_EPOCHS(6),
+
   /** Zones keep copies of each other's jobs. */
   STANDBYS(7),
 
