@@ -12,7 +12,7 @@ import java.util.List;
 /**
  * An {@link Entry} as the log's bytes, and back, without copying its large states.
  *
- * <p>From format 5 those states are taken out of their commands, and come first. Once decoded, each
+ * <p>From format 7 those states are taken out of their commands, and come first. Once decoded, each
  * is a slice of the entry's bytes, which is how {@link Store#putLarge} finds it in the log. The
  * rest is copied, so that no hash or record keeps a whole entry in memory.
  */
@@ -26,7 +26,7 @@ public final class EntryCodec {
   private EntryCodec() {}
 
   public static ByteString encode(Entry entry) {
-    if (!new Format(entry.getFormat()).has(5)
+    if (!new Format(entry.getFormat()).has(Feature.LARGE_STATES)
         || entry.getSerializedSize() < Store.LEAST_LARGE_BYTES) {
       return entry.toByteString();
     }

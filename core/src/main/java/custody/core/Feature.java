@@ -2,6 +2,9 @@ package custody.core;
 
 /** What a format added. A site may use a feature once its {@link Format} has it. */
 public enum Feature {
+  /** A zone remembers which of its records the sink refused, and has rows for jobs' sizes. */
+  REFUSED_BRANCHES(4),
+
   /** The off-site log, and the entries that say which log a shard uses and how far it has got. */
   OFFSITE_LOG(5),
 
@@ -13,6 +16,15 @@ public enum Feature {
 
   /** A zone is declared lost before its write-off is final. */
   STAGED_WRITE_OFFS(5),
+
+  /** A restored zone marks what it signs, so that its true disks can return and undo that. */
+  TRUE_DISKS(6),
+
+  /** A zone keeps the newest mark from each worker and relay apart. */
+  MARKS_BY_SOURCE(6),
+
+  /** A Seal can be found by the date of its verdict. */
+  VERDICT_DATES(6),
 
   /** A drain logs how long it has been idle, so that an election does not renew its patience. */
   DRAIN_IDLENESS(6),

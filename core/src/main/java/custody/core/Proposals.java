@@ -153,22 +153,17 @@ public final class Proposals<R> {
     int wholeCommands;
 
     void add(Command command, Consumer<R> applied) {
-<<<<<<< HEAD
       add(new Proposal<>(command, applied, /* needsNext= */ false));
     }
 
     void add(Proposal<R> proposal) {
       waiting.add(proposal);
       bytes += proposal.command().getSerializedSize();
-=======
-      waiting.add(new Proposal<>(command, applied));
-      bytes += command.getSerializedSize();
-      wholeCommands += isUnfinished(command) ? 0 : 1;
+      wholeCommands += isUnfinished(proposal.command()) ? 0 : 1;
     }
 
     private static boolean isUnfinished(Command command) {
       return command.hasPiece() && !command.getPiece().getLast();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
 
     /** Returns the bytes taken. */

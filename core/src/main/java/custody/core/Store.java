@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Sorted rows. Only applying an entry changes them. */
 public interface Store {
-  /** The table of {@link #putLarge}. It needs format 5. */
+  /** The table of {@link #putLarge}. It needs format 7. */
   char LARGE_VALUES = '~';
 
-  /** A smaller value would share each of the disk's blocks with others. It is part of format 5. */
+  /** A smaller value would share each of the disk's blocks with others. It is part of format 7. */
   int LEAST_LARGE_BYTES = 4 << 10;
 
   /** Decodes a row that this program encoded. The result shares no bytes with it. */

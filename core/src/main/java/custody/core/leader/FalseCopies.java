@@ -1,5 +1,6 @@
 package custody.core.leader;
 
+import custody.core.Feature;
 import com.google.common.collect.Lists;
 import custody.api.Limits;
 import custody.api.SinkJob;
@@ -41,7 +42,7 @@ final class FalseCopies {
   /** Returns whether it has just been through a shard's jobs for the first time. */
   boolean tick() {
     hasNews = false;
-    if (term.state().restoration().isRestored() && term.state().format().has(6)) {
+    if (term.state().restoration().isRestored() && term.state().format().has(Feature.TRUE_DISKS)) {
       searches.forEach(Search::tick);
     }
     return hasNews;

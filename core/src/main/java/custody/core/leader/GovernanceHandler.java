@@ -1,5 +1,6 @@
 package custody.core.leader;
 
+import custody.core.Feature;
 import custody.api.Caller;
 import custody.api.CloseReply;
 import custody.api.CloseRequest;
@@ -39,17 +40,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers operators' requests to change the zone itself. */
-<<<<<<< HEAD:core/src/main/java/custody/core/leader/GovernanceDesk.java
-record GovernanceDesk(
+record GovernanceHandler(
     Term term,
     Queries queries,
     Arrivals arrivals,
-    DrainDesk drains,
+    DrainHandler drains,
     SinkLinks sink,
     RestoreCheck restores) {
-=======
-record GovernanceHandler(Term term, Queries queries, Arrivals arrivals, DrainHandler drains) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/leader/GovernanceHandler.java
   private static final int MAX_SITE_BYTES = 64 << 10;
 
   /** A change that comes just after a cold start waits this long for the other sites. */
@@ -250,7 +247,7 @@ record GovernanceHandler(Term term, Queries queries, Arrivals arrivals, DrainHan
     Inputs.atMost("the roster", request.getSerializedSize(), MAX_SITE_BYTES, "bytes");
     boolean isNewer = term.state().trust().isNewer(term.state().name(), request.getRoster());
     if (request.getAcceptRisk() || !isNewer) {
-      if (isNewer && term.state().format().has(6)) {
+      if (isNewer && term.state().format().has(Feature.TRUE_DISKS)) {
         long forced = term.state().restoration().forcedRoster();
         long next = forced > 0 ? forced : term.state().roster().version() + 1;
         term.proposals().submit(Command.newBuilder().setNoteForcedRoster(next));
@@ -308,7 +305,7 @@ record GovernanceHandler(Term term, Queries queries, Arrivals arrivals, DrainHan
         .after(
             answer,
             () -> {
-              if (!term.state().format().has(5)) {
+              if (!term.state().format().has(Feature.STANDBYS)) {
                 throw Refused.notNow(
                     "%1$s cannot name standbys until it is finalized; run `custody finalize %1$s`"
                         .formatted(zone));

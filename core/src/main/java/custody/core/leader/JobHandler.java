@@ -1,5 +1,6 @@
 package custody.core.leader;
 
+import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import custody.api.Caller;
 import custody.api.CreateJobReply;
@@ -110,7 +111,7 @@ final class JobHandler {
     int version =
         term.state().workers().code().versionToCreate(command.getKind(), command.getVersion());
     if (version > Versions.FIRST || command.getVersion() != 0) {
-      sink.of(command.getJob()).requireFinalized("a job's version");
+      sink.of(command.getJob()).requireFinalized(Feature.CODE_VERSIONS, "a job's version");
     }
   }
 
@@ -279,8 +280,6 @@ final class JobHandler {
             .setReason(Inputs.reason(request.getReason()));
     if (term.proposals().isBacklogged()) {
       throw Refused.overloaded("commands are waiting");
-    } else if (term.state().jobs().find(job).canBeRetired()) {
-      sink.of(job).checkMaySign();
     }
     if (isForAnotherEpoch(request)) {
       Reply.Builder no = retired(job, /* already= */ false);

@@ -1,5 +1,6 @@
 package custody.core.leader;
 
+import custody.core.zone.Restoration;
 import custody.api.Advert;
 import custody.api.Caller;
 import custody.api.GetConsistencyRequest;
@@ -11,7 +12,6 @@ import custody.api.Request;
 import custody.core.Answer;
 import custody.core.Refused;
 import custody.core.moves.Arrivals;
-import custody.core.moves.Destinations;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
 import custody.core.queries.Queries;
@@ -24,24 +24,16 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Answers what other zones' leaders send. */
-<<<<<<< HEAD:core/src/main/java/custody/core/leader/Reception.java
-final class Reception {
-  private record Listener(String zone, Ping ping, Consumer<PeerAnswer> reply) {}
-=======
 final class PeerCallHandler {
-  private record Listener(Ping ping, Consumer<PeerAnswer> reply) {}
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/leader/PeerCallHandler.java
+  private record Listener(String zone, Ping ping, Consumer<PeerAnswer> reply) {}
 
   private final Term term;
   private final SinkLinks sink;
   private final RestoreCheck restores;
   private final Queries queries;
   private final Arrivals arrivals;
-<<<<<<< HEAD:core/src/main/java/custody/core/leader/Reception.java
   private final LostRecords lostRecords;
-=======
   private final Standbys standbys;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/leader/PeerCallHandler.java
   private final Map<String, Listener> listeners = new TreeMap<>();
   private long advertised;
   private long workerChanges;
@@ -60,17 +52,9 @@ final class PeerCallHandler {
     this.term = term;
     this.sink = sink;
     this.queries = queries;
-<<<<<<< HEAD:core/src/main/java/custody/core/leader/Reception.java
-    this.arrivals = new Arrivals(term, sink);
-    this.lostRecords = new LostRecords(term, sink, restores);
-  }
-
-  Arrivals arrivals() {
-    return arrivals;
-=======
     this.arrivals = arrivals;
     this.standbys = standbys;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/leader/PeerCallHandler.java
+    this.lostRecords = new LostRecords(term, sink, restores);
   }
 
   void onCall(String zone, PeerCall call, Consumer<PeerAnswer> reply) {
@@ -81,35 +65,26 @@ final class PeerCallHandler {
         listeners.put(zone, listener);
         pong(listener);
       }
-<<<<<<< HEAD:core/src/main/java/custody/core/leader/Reception.java
       case ENVELOPES -> {
         if (restores.hasCompared(zone)) {
           arrivals.receive(zone, call.getEnvelopes(), answerer(call, reply));
         } else {
           answerer(call, reply)
-              .refuse(Refused.unavailable(Destinations.notCompared(term.state().name())));
+              .refuse(Refused.unavailable(Restoration.notCompared(term.state().name())));
         }
       }
-      case FENCE -> arrivals.fence(answerer(call, reply));
-=======
-      case ENVELOPES -> arrivals.receive(zone, call.getEnvelopes(), answerer(call, reply));
       case FENCE ->
           (call.getFence().getAfterCopies() ? standbys.fences() : arrivals.fences())
               .add(answerer(call, reply));
       case COPIES -> standbys.onPeerCall(zone, call.getCopies(), answerer(call, reply));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/leader/PeerCallHandler.java
       case RELAY -> {
         if (sink.has(call.getShard())) {
           relay(zone, call.getRelay(), sink.get(call.getShard()), reply);
         }
       }
       case WITNESS -> witness(zone, call.getWitness(), reply);
-<<<<<<< HEAD:core/src/main/java/custody/core/leader/Reception.java
       case LOST_RECORDS -> lostRecords.onShown(zone, call.getLostRecords());
-      case CALL_NOT_SET -> {}
-=======
       case REVIEW_MOVES, CALL_NOT_SET -> {}
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/leader/PeerCallHandler.java
     }
   }
 
@@ -163,43 +138,38 @@ final class PeerCallHandler {
             .setCannotSign(term.certifier().isStuck())
             .addAllCode(term.state().workers().code().all())
             .putAllKindsUnpayable(term.pool().unpayableKinds())
-            .putAllSoundRoom(vacancies.soundRoom())
-            .addAllKindsToTest(vacancies.kindsToTest())
+            .putAllSoundRoom(freeCapacity.soundRoom())
+            .addAllKindsToTest(freeCapacity.kindsToTest())
             .setShardsUnpayable(term.pool().unpayableShards());
-<<<<<<< HEAD:core/src/main/java/custody/core/leader/Reception.java
     if (pong.getRestored()) {
       pong.setAdvert(underKnownVersion(listener.ping())).setMarksVerdicts(true);
     } else if (!restores.mayPublishTo(listener.zone())) {
       pong.setShardsUncompared(RestoreCheck.NOTHING_COMPARED);
     } else {
       pong.setShardsUncompared(sink.uncompared());
-      if (listener.ping().getAdvertVersion() != term.state().advertVersion()) {
+      if (lacksAdvert(listener.ping())) {
         pong.setAdvert(term.state().advert());
       }
-=======
-    if (lacksAdvert(listener.ping())) {
-      pong.setAdvert(term.state().advert());
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/leader/PeerCallHandler.java
     }
     listener.reply().accept(PeerAnswer.newBuilder().setPong(pong).build());
   }
 
-<<<<<<< HEAD:core/src/main/java/custody/core/leader/Reception.java
   /**
    * Z2: a restored zone gives out no version, which its true disks might lack. The peer takes this
    * advert only if it has none, or needs its roster to check the zone's Aborts.
    */
   private Advert.Builder underKnownVersion(Ping ping) {
     return term.state().advert().toBuilder()
+        .clearStandbyNote()
         .setVersion(Math.max(1, ping.getAdvertVersion()))
         .setTag(ping.getLastSeen().getAdvertTag());
-=======
+  }
+
   private boolean lacksAdvert(Ping ping) {
     return ping.getAdvertVersion() != term.state().advertVersion()
         || (ping.getRosterVersion() > 0
             && ping.getRosterVersion() < term.state().roster().version())
         || (ping.getLacksStandbyNote() && !term.state().standbyNote().isEmpty());
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/leader/PeerCallHandler.java
   }
 
   /** Only an advance is passed on: it carries its own proof, whoever brings it. */

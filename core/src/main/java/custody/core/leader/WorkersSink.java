@@ -54,21 +54,17 @@ final class WorkersSink implements SinkView {
 
   @Override
   public boolean maySign(Job job) {
-<<<<<<< HEAD
-    return sink.of(job.id()).maySign();
-  }
-
-  @Override
-  public boolean keepsEpoch(Job job) {
-    return falseCopies.hasChecked(job);
-=======
     return sink.maySign(job.id());
   }
 
   @Override
   public long shardsItMaySignFor() {
     return sink.all().stream().filter(SinkLink::maySign).mapToLong(it -> 1L << it.shard()).sum();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+  }
+
+  @Override
+  public boolean keepsEpoch(Job job) {
+    return falseCopies.hasChecked(job);
   }
 
   @Override

@@ -86,15 +86,11 @@ public final class ZoneLeader implements Leader {
   private final DrainHandler drains;
   private final Evictor evictor;
   private final WriteOffs writeOffs;
-<<<<<<< HEAD
   private final Rotations rotations;
   private final PeersRotations peersRotations;
   private final FalseCopies falseCopies;
   private final ForgottenAborts forgottenAborts;
-  private final GovernanceDesk governance;
-=======
   private final GovernanceHandler governance;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private final OpenCalls calls = new OpenCalls();
   private long comparedShards;
   private boolean open;
@@ -133,24 +129,15 @@ public final class ZoneLeader implements Leader {
     moves = new Moves(term, neighbours, destinations, workers);
     requests = new MoveRequests(term, moves, calls);
     evictor = new Evictor(term, destinations);
-<<<<<<< HEAD
-    writeOffs = new WriteOffs(term, sink);
-    rotations = new Rotations(term, sink);
-    peersRotations = new PeersRotations(term, neighbours);
-    forgottenAborts = new ForgottenAborts(term, neighbours, sink);
-    var catalogue = new Catalogue(term, moves, requests, workers, evictor, writeOffs);
-    queries = new Queries(state, host, term.barriers(), catalogue);
-    reception = new Reception(term, sink, restores, queries);
-    jobs = new JobDesk(term, sink, catalogue, reception.arrivals());
-    drains = new DrainDesk(term, moves, queries, evictor, writeOffs::hasEndedDispute);
-    governance = new GovernanceDesk(term, queries, reception.arrivals(), drains, sink, restores);
-=======
     var arrivals = new Arrivals(term, sink);
     standbys = new Standbys(term, neighbours, sink, arrivals);
     takeovers = new Takeovers(term, sink, moves, arrivals, standbys::fetch);
-    moves.ignoreVerdictsWhile(job -> takeovers.isUnderWay(job) || !sink.maySign(job));
+    moves.ignoreVerdictsWhile(takeovers::isUnderWay);
     recoveries = new Recoveries(term, sink, neighbours, standbys);
     writeOffs = new WriteOffs(term, sink, takeovers);
+    rotations = new Rotations(term, sink);
+    peersRotations = new PeersRotations(term, neighbours);
+    forgottenAborts = new ForgottenAborts(term, neighbours, sink);
     var zoneStatus =
         new ZoneStatus(
             term,
@@ -167,9 +154,8 @@ public final class ZoneLeader implements Leader {
     jobQueries = new QueryHandler(term, sink, workers);
     peerCalls = new PeerCallHandler(term, sink, restores, queries, arrivals, standbys);
     jobs = new JobHandler(term, sink, zoneStatus, arrivals);
-    drains = new DrainHandler(term, moves, queries, writeOffs::hasEndedDispute);
-    governance = new GovernanceHandler(term, queries, arrivals, drains);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    drains = new DrainHandler(term, moves, queries, evictor, writeOffs::hasEndedDispute);
+    governance = new GovernanceHandler(term, queries, arrivals, drains, sink, restores);
     governance.found(
         federation,
         foundingRoster,
@@ -195,12 +181,6 @@ public final class ZoneLeader implements Leader {
         return;
       }
       switch (request.getCallCase()) {
-<<<<<<< HEAD
-        case CREATE_JOB, RETIRE_JOB, RETRY_JOB, ABORT, START_DRAIN ->
-            calls.joinOrStart(ownerOf(request), request, answer, start);
-        case SET_POLICY -> calls.joinOrLineUp(ownerOf(request), request, answer, start);
-        case CLOSE, REOPEN, UPDATE_DRAIN, SET_ROSTER, SET_SITE -> {
-=======
         case CREATE_JOB,
             RETIRE_JOB,
             RETRY_JOB,
@@ -208,9 +188,9 @@ public final class ZoneLeader implements Leader {
             UPGRADE_JOB,
             ABORT,
             START_DRAIN,
-            UNDO_DRAIN,
-            SET_POLICY ->
+            UNDO_DRAIN ->
             calls.joinOrStart(ownerOf(request), request, answer, start);
+        case SET_POLICY -> calls.joinOrLineUp(ownerOf(request), request, answer, start);
         case CLOSE,
             REOPEN,
             UPDATE_DRAIN,
@@ -219,7 +199,6 @@ public final class ZoneLeader implements Leader {
             SET_STANDBYS,
             RECOVER_ZONE,
             SET_SITE -> {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
           // The log keeps these in order, so a copy need join only where it would be refused.
           if (term.proposals().isBacklogged()) {
             calls.joinOrStart(ownerOf(request), request, answer, start);
@@ -254,17 +233,12 @@ public final class ZoneLeader implements Leader {
   private void route(Caller caller, Request request, Answer answer) {
     switch (request.getCallCase()) {
       case MOVE -> requests.move(caller, request.getMove(), answer);
-<<<<<<< HEAD
-      case CREATE_JOB -> jobs.create(caller, request.getCreateJob(), answer);
-      case RETIRE_JOB -> retire(caller, request.getRetireJob(), answer);
-=======
       case CREATE_JOB ->
           jobs.create(
               caller,
               request.getCreateJob(),
               standbys.protection().onceProtected(request.getCreateJob(), answer));
-      case RETIRE_JOB -> jobs.retire(caller, request.getRetireJob(), answer);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+      case RETIRE_JOB -> retire(caller, request.getRetireJob(), answer);
       case RETRY_JOB ->
           term.barriers().after(answer, () -> workers.retry(request.getRetryJob(), answer));
       case PAUSE_JOB -> new ChangeHandler(term, sink).pause(caller, request.getPauseJob(), answer);
@@ -302,12 +276,12 @@ public final class ZoneLeader implements Leader {
   /** Z2: a zone signs no Retire until it has compared, and none if it was restored. */
   private void retire(Caller caller, RetireJobRequest request, Answer answer) {
     String id = Inputs.name("the job's id", request.getJob());
-    BooleanSupplier isHeld = () -> term.state().jobs().find(id).standing() == JobRow.Standing.HELD;
+    BooleanSupplier needsRecord = () -> term.state().jobs().find(id).canBeRetired();
     restores.once(
-        () -> sink.of(id).hasCompared() || !isHeld.getAsBoolean(),
+        () -> sink.of(id).hasCompared() || !needsRecord.getAsBoolean(),
         () ->
             answer.attempt(() -> {
-              if (!sink.of(id).maySign() && isHeld.getAsBoolean()) {
+              if (!sink.of(id).maySign() && needsRecord.getAsBoolean()) {
                 throw term.state().restoration().refusal("it retires no job");
               }
               jobs.retire(caller, request, answer);
@@ -317,15 +291,11 @@ public final class ZoneLeader implements Leader {
   /** Takes a call from another zone's leader, whose name its certificate gave. */
   public void onPeerCall(String zone, PeerCall call, Consumer<PeerAnswer> reply) {
     if (open && term.state().trust().isZone(zone)) {
-<<<<<<< HEAD
       if (call.hasPing()) {
         rotations.onPing(zone, call.getPing());
       }
-      reception.onCall(zone, call, reply);
-=======
       peerCalls.onCall(zone, call, reply);
       takeovers.onPeerCall(call.getReviewMoves());
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     } else if (call.hasEnvelopes()) {
       PeerCallHandler.answerer(call, reply)
           .refuse(Refused.unavailable("this zone does not know " + zone + " yet"));

@@ -2,6 +2,7 @@ package custody.core.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import com.google.common.collect.Multiset;
 import custody.api.Certificate;
 import custody.api.DrainInfo;
@@ -20,11 +21,7 @@ import custody.core.moves.Route;
 import custody.core.peers.Neighbour;
 import custody.core.peers.SinkLinks;
 import custody.core.queries.LeaderView;
-<<<<<<< HEAD:core/src/main/java/custody/core/leader/Catalogue.java
-import custody.core.rows.DrainRow;
-=======
 import custody.core.restore.Recoveries;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/leader/ZoneStatus.java
 import custody.core.rows.JobRow;
 import custody.core.rows.PeerRow;
 import custody.core.standby.ProtectionView;
@@ -91,10 +88,6 @@ record ZoneStatus(
                   .setForkedBy(writeOffs.forkedBy(logged));
           case STRANDED ->
               info.setStatus(Status.STRANDED).setProblem(Outcomes.stranded().getDetail());
-<<<<<<< HEAD:core/src/main/java/custody/core/leader/Catalogue.java
-          // Z6: any head that it has is of a copy which the sink has overruled.
-          case STRANGER, UNRECOGNIZED -> info.setStatus(Status.DEPARTED).clearEpoch();
-=======
           case TAKEN_OVER ->
               info.setStatus(Status.DEPARTED)
                   .setProblem(
@@ -102,8 +95,8 @@ record ZoneStatus(
                           ? Outcomes.takenOver().getDetail()
                           : "");
           case LOST -> info.setStatus(Status.LOST).setProblem(Restoration.STATE_LOST);
-          case STRANGER, UNRECOGNIZED -> info.setStatus(Status.DEPARTED);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/leader/ZoneStatus.java
+          // Z6: any head that it has is of a copy which the sink has overruled.
+          case STRANGER, UNRECOGNIZED -> info.setStatus(Status.DEPARTED).clearEpoch();
         })
         .build();
   }
@@ -203,14 +196,9 @@ record ZoneStatus(
     protection.describe(info);
     recoveries.describe(info);
     state.otherZones().forEach(zone -> describeLink(zone, disputes.count(zone), info));
-<<<<<<< HEAD:core/src/main/java/custody/core/leader/Catalogue.java
-    info.addAllDrains(
-        state
-            .transfers()
-            .describe(state.drains().recent().stream().map(DrainRow::getInfo).toList()));
-=======
-    state.drains().recent().forEach(drain -> info.addDrains(withProgress(drain.getInfo())));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):core/src/main/java/custody/core/leader/ZoneStatus.java
+    List<DrainInfo> drains =
+        state.drains().recent().stream().map(drain -> withProgress(drain.getInfo())).toList();
+    info.addAllDrains(state.transfers().describe(drains));
     sink().all().forEach(link -> info.addSinkMarks(state.sinkMarks().of(link.shard())));
     return info;
   }

@@ -1,5 +1,6 @@
 package custody.core.peers;
 
+import custody.core.Feature;
 import custody.api.AdvanceRequest;
 import custody.api.Bundle;
 import custody.core.log.AbortsAdopted;
@@ -27,7 +28,7 @@ final class AbortsAtShard {
   }
 
   void askFor(AdvanceRequest.Builder probe) {
-    if (term.state().format().has(6)) {
+    if (term.state().format().has(Feature.TRUE_DISKS)) {
       probe.setAbortsAdopted(adopted);
     }
   }

@@ -1,5 +1,6 @@
 package custody.core.peers;
 
+import custody.core.Feature;
 import custody.api.Limits;
 import custody.api.Mark;
 import custody.api.NewestMark;
@@ -114,7 +115,7 @@ final class MarkKeeper {
     }
     Hearsay place =
         Collections.min(
-            term.state().format().has(6) ? others : others.subList(0, 2),
+            term.state().format().has(Feature.MARKS_BY_SOURCE) ? others : others.subList(0, 2),
             Comparator.comparingLong(it -> it.source.equals(source) ? -1 : it.mark.getPosition()));
     if (mark.getPosition() > place.mark.getPosition()) {
       place.mark = mark;

@@ -2,6 +2,7 @@ package custody.core.peers;
 
 import static java.util.Objects.requireNonNull;
 
+import custody.core.Feature;
 import custody.api.Advert;
 import custody.api.Certificate;
 import custody.api.ConsistencyReply;
@@ -155,11 +156,7 @@ public final class Neighbour {
 
   /** Whether the logged advert is the one that it gave a ping sent at that time or later. */
   public boolean isFreshSince(long timeMs) {
-<<<<<<< HEAD
-    return pulse.echoedMs() >= timeMs && !learning && !room.withholdsAdvert();
-=======
-    return liveness.echoedMs() >= timeMs && !learning;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    return liveness.echoedMs() >= timeMs && !learning && !room.withholdsAdvert();
   }
 
   /** It has used a roster that this zone does not know. */
@@ -240,7 +237,7 @@ public final class Neighbour {
 
   /** A zone that is not finalized may log no standby note. It asks again once it is. */
   private Advert loggable(Advert advert) {
-    return advert.getStandbyNote().isEmpty() || term.state().format().has(5)
+    return advert.getStandbyNote().isEmpty() || term.state().format().has(Feature.STANDBYS)
         ? advert
         : advert.toBuilder().clearStandbyNote().build();
   }
@@ -311,13 +308,10 @@ public final class Neighbour {
           Ping.newBuilder()
               .setSentMs(pingedMs)
               .setAdvertVersion(advertVersion())
-<<<<<<< HEAD
               .setCaughtUpToRoster(caughtUpToRoster)
-=======
               .setRosterVersion(roster == null ? 0 : roster.version())
               .setLacksStandbyNote(
-                  term.state().format().has(5) && term.state().trust().standbyNote(zone) == null)
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+                  term.state().format().has(Feature.STANDBYS) && term.state().trust().standbyNote(zone) == null)
               .setLastSeen(term.state().peers().lastSeen(zone));
       term.host().toPeer(zone, Lane.EXPRESS, PeerCall.newBuilder().setPing(ping).build());
     }

@@ -1,6 +1,5 @@
 package custody.core.peers;
 
-<<<<<<< HEAD
 import custody.api.Certificate;
 import custody.api.Pong;
 import custody.api.Room;
@@ -9,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-=======
 import custody.api.Code;
 import custody.api.Pong;
 import custody.api.Room;
@@ -17,7 +15,6 @@ import custody.core.zone.AcceptedCode;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import org.jspecify.annotations.Nullable;
 
 /** What another zone's workers can still take: what it last said, less what has been sent since. */

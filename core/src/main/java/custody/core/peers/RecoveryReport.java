@@ -40,7 +40,7 @@ final class RecoveryReport {
 
   private RecoveryInfo told = RecoveryInfo.getDefaultInstance();
   private @Nullable KnownSteps steps;
-  private @Nullable LostRecords records;
+  private @Nullable RecordsLostAtShard records;
   private boolean isDone;
   private boolean isAsking;
   private long askAtMs = Long.MIN_VALUE;
@@ -110,7 +110,7 @@ final class RecoveryReport {
       }
     } else if (told.getTakesRecords() && sink.hasCompared()) {
       if (records == null) {
-        records = new LostRecords(term, sink, number, isOfShard, fromLeaf(own));
+        records = new RecordsLostAtShard(term, sink, number, isOfShard, fromLeaf(own));
       }
       records.send(told.getRecords(), report);
     }

@@ -1,11 +1,9 @@
 package custody.core.peers;
 
+import custody.core.Feature;
 import com.google.common.collect.Iterables;
-<<<<<<< HEAD
 import custody.api.AdvanceReply;
-=======
 import custody.api.Absence;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.api.AdvanceRequest;
 import custody.api.Bundle;
 import custody.api.GetHeadsRequest;
@@ -17,11 +15,8 @@ import custody.api.PeerCall;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.ShardView;
-<<<<<<< HEAD
 import custody.api.SinkJob;
-=======
 import custody.api.Shards;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.core.Format;
 import custody.core.Lru;
 import custody.core.Refused;
@@ -63,16 +58,12 @@ public final class SinkLink {
   private final int shard;
   private final ColdStartReply coldStartReply;
   private final MarkKeeper marks;
-<<<<<<< HEAD
-  private final Pulse pulse;
+  private final Liveness liveness;
+  private final ShippingWatch shipping = new ShippingWatch();
   private final Stoppage stoppage = new Stoppage();
   private final TimeWitness time;
   private final AdvertAtShard advert;
   private final AbortsAtShard aborts;
-=======
-  private final Liveness liveness;
-  private final ShippingWatch shipping = new ShippingWatch();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private final Channel<Request, Said> direct;
 
   /** One for each peer, since a fence through another says nothing of the calls before it. */
@@ -98,12 +89,9 @@ public final class SinkLink {
 
   private long rumouredMs = Long.MIN_VALUE;
   private List<String> caughtUpWith = List.of();
-<<<<<<< HEAD
   private long adoptableRoster = 1;
-=======
   private @Nullable RecoveryReport recovery;
   private long confirmedBelow;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private String relay = NO_RELAY;
   private Consumer<Said> late = _ -> {};
   private Consumer<AdvanceReply> probed = _ -> {};
@@ -111,7 +99,6 @@ public final class SinkLink {
   private long calendarMs;
   private long calendarHeardMs;
   private long standbyNoteVersion = -1;
-  private boolean withholdsMarks;
 
   SinkLink(Term term, Neighbours neighbours, RestoreCheck restores, Shards shards, int shard) {
     this.shards = shards;
@@ -121,14 +108,10 @@ public final class SinkLink {
     this.term = term;
     this.neighbours = neighbours;
     this.marks = new MarkKeeper(term, shard);
-<<<<<<< HEAD
     this.advert = new AdvertAtShard(term.state());
     this.aborts = new AbortsAtShard(term, shard);
     this.time = new TimeWitness(term.host());
-    this.pulse = new Pulse(term::nowMs, () -> UNREACHABLE_AFTER_MS);
-=======
     this.liveness = new Liveness(term::nowMs, () -> UNREACHABLE_AFTER_MS);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     this.direct =
         new Channel<>(0, term::nowMs, wire(this::send, it -> term.host().afterDelivery(shard, it)));
     // A new leader tries the sink itself before it troubles a peer.
@@ -169,48 +152,41 @@ public final class SinkLink {
     return restores.hasCompared(shard);
   }
 
-<<<<<<< HEAD
   /** Z2: whether the zone may write the next record of one of the shard's jobs that it has. */
-=======
-  /** Z2: whether the zone may end an epoch of one of the shard's jobs, or write a Return. */
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   public boolean maySign() {
     return restores.maySign(shard);
   }
 
-<<<<<<< HEAD
-  private boolean compare(Reply toProbe) {
-    LastSeen seen = toProbe.getAdvance().getLastSeen();
-    boolean lacksNothing =
-        toProbe.hasAdvance() && restores.onShownByShard(shard, seen, toProbe.hasMark());
-    if (lacksNothing) {
-      advert.onShown(seen);
-=======
   /** Throws {@link Refused} unless it {@linkplain #maySign may}. */
   public void checkMaySign() {
     if (term.state().restoration().isRestored()) {
-      throw term.state().restoration().refusal();
+      throw term.state().restoration().refusal("it changes no job");
     } else if (!hasCompared()) {
       throw Refused.unavailable(Restoration.notCompared(term.state().name()));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    }
+  }
+
+  /** Returns whether the shard serves, and the zone lacks nothing that it showed. */
+  private boolean compare(Reply toProbe) {
+    if (!toProbe.hasAdvance()) {
+      return false;
+    }
+    LastSeen seen = toProbe.getAdvance().getLastSeen();
+    boolean lacksNothing = restores.onShownByShard(shard, seen, toProbe.hasMark());
+    if (lacksNothing) {
+      advert.onShown(seen);
+    }
+    standbyNoteVersion = seen.getStandbyNoteVersion();
+    if (toProbe.getAdvance().hasShipping()) {
+      shipping.onAnswer(toProbe.getId(), toProbe.getAdvance().getShipping());
     }
     return lacksNothing;
   }
 
-  private void compare(Reply toProbe) {
-    if (toProbe.hasAdvance()) {
-      restores.onShownByShard(shard, toProbe.getAdvance().getLastSeen());
-      standbyNoteVersion = toProbe.getAdvance().getLastSeen().getStandbyNoteVersion();
-    }
-    if (toProbe.getAdvance().hasShipping()) {
-      shipping.onAnswer(toProbe.getId(), toProbe.getAdvance().getShipping());
-    }
-  }
-
   /** Runs the action once all that the shard has confirmed so far would survive its loss. */
   public void afterShipped(Runnable action) {
-    // Only a finalized shard ships, and one of 0.3.1 would never answer.
-    if ((hasSaidItsFormat() ? format() : term.state().format()).has(5)) {
+    // A shard of an earlier format does not say how far it has shipped.
+    if ((hasSaidItsFormat() ? format() : term.state().format()).has(Feature.SINK_RECOVERY)) {
       shipping.add(lastProbeId, action);
     } else {
       action.run();
@@ -234,11 +210,6 @@ public final class SinkLink {
     return !liveness.isSilent();
   }
 
-  /** Whether it answers, but takes no payment from this zone. Only then does it give no mark. */
-  boolean refusesPayments() {
-    return isReachable() && withholdsMarks;
-  }
-
   /** Whether an advance has a way there, directly or through a peer. */
   public boolean canAdvance() {
     return isReachable() || canRelay(relay());
@@ -250,7 +221,7 @@ public final class SinkLink {
 
   /** Whether advances come faster than the link or the shard takes them. */
   boolean isCongested() {
-    long sinceMs = term.nowMs() - pulse.leastRoundTripMs() - QUEUE_MS;
+    long sinceMs = term.nowMs() - liveness.leastRoundTripMs() - QUEUE_MS;
     return canAdvance() && forAdvances().hasQueue(QUEUE_BYTES, sinceMs);
   }
 
@@ -288,17 +259,17 @@ public final class SinkLink {
 
   private boolean lacksStandbyNote() {
     return standbyNoteVersion >= 0
-        && format().has(5)
+        && format().has(Feature.STANDBYS)
         && standbyNoteVersion < term.state().trust().standbyNoteVersion(term.state().name());
   }
 
-  /** Throws {@link Refused} unless the zone and the shard both have format 5. */
-  public void requireFinalized(String feature) {
+  /** Throws {@link Refused} unless the zone and the shard both have the feature. */
+  public void requireFinalized(Feature feature, String what) {
     if (!hasSaidItsFormat()) {
       throw Refused.unavailable("the zone has not heard from the sink; see `custody status`");
-    } else if (!term.state().format().has(5) || !format().has(5)) {
+    } else if (!term.state().format().has(feature) || !format().has(feature)) {
       throw Refused.notNow(
-          feature + " needs the zone and the sink to be finalized; see `custody finalize --help`");
+          what + " needs the zone and the sink to be finalized; see `custody finalize --help`");
     }
   }
 
@@ -387,14 +358,12 @@ public final class SinkLink {
     return AdvanceRequest.newBuilder()
         .setZone(term.state().name())
         .setRoster(term.state().roster().note())
-<<<<<<< HEAD
         .setOwesEarlierRecords(term.state().roster().version() > adoptableRoster)
-        .setViewVersion(viewVersion);
-=======
-        .setRestored(term.state().restoration().isRestoredOrSearching() && format().has(5))
+        .setRestored(
+            term.state().restoration().isRestoredOrSearching()
+                && format().has(Feature.ZONE_RECOVERY))
         .setConfirmedBelow(confirmedBelow)
-        .setViewVersion(view.getVersion());
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+        .setViewVersion(viewVersion);
   }
 
   public Channel<Request, Said> direct() {
@@ -514,6 +483,7 @@ public final class SinkLink {
               term, this, Marks.recovery(mark()), job -> shards.indexOf(job) == shard);
       // The recovered shard may count its views from an earlier one.
       view = view.toBuilder().clearVersion().build();
+      viewVersion = 0;
     }
     hearCalendar(reply);
     Probe probe = probes.get(reply.getId());
@@ -521,18 +491,12 @@ public final class SinkLink {
       answer(direct, new Said(reply, false));
       return;
     }
-<<<<<<< HEAD
-    pulse.onEcho(probe.sentMs());
+    liveness.onEcho(probe.sentMs());
     stoppage.onProbeAnswered(reply, term.nowMs());
     time.onReply(reply.getAdvance(), term.nowMs() - probe.sentMs());
     if (compare(reply)) {
       aborts.onPage(probe.abortsAdopted(), reply.getAdvance().getAbortsOnBackupsList());
     }
-=======
-    liveness.onEcho(probe.sentMs());
-    withholdsMarks = !reply.hasMark();
-    compare(reply);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     if (reply.hasAdvance()) {
       // A shard that is waiting gives no mark, so for the marks that is no answer.
       if (reply.hasMark()) {
@@ -557,7 +521,9 @@ public final class SinkLink {
     if (shard < inventory.getMarksCount()) {
       marks.onWorkersMark(inventory.getWorker(), inventory.getMarks(shard));
     }
-<<<<<<< HEAD
+    if (recovery != null) {
+      recovery.onInventory(inventory);
+    }
   }
 
   void onMarksOfStates(String worker, List<Mark> ofEachShard) {
@@ -566,14 +532,8 @@ public final class SinkLink {
     }
   }
 
-  Testimony testimony() {
-    return testimony;
-=======
-    coldStartReply.onHeard(inventory.getWorker());
-    if (recovery != null) {
-      recovery.onInventory(inventory);
-    }
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+  ColdStartReply coldStartReply() {
+    return coldStartReply;
   }
 
   public void onRelayed(String peer, Reply reply) {
@@ -625,7 +585,7 @@ public final class SinkLink {
       probedMs = term.nowMs();
       liveness.onAsked();
       marks.onProbing();
-      if (format().has(5)) {
+      if (format().has(Feature.SINK_RECOVERY)) {
         confirmedBelow =
             Math.min(
                 term.state().jobs().firstUnconfirmedLeaf(), term.state().archive().tree().size());

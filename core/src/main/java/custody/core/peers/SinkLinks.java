@@ -44,14 +44,14 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
   public long inquiries() {
     long count = 0;
     for (SinkLink link : all) {
-      count += link.testimony().inquiries();
+      count += link.coldStartReply().inquiries();
     }
     return count;
   }
 
   /** R14: the worker's last inventory was made after every one of those inquiries. */
   public void onAnswered(String worker) {
-    all.forEach(link -> link.testimony().onHeard(worker));
+    all.forEach(link -> link.coldStartReply().onHeard(worker));
   }
 
   /** Z2: whether the zone has compared its history with every shard's. */
@@ -59,14 +59,14 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
     return all.stream().allMatch(SinkLink::hasCompared);
   }
 
-<<<<<<< HEAD
   /** A bit for each shard that it has not compared with. */
   public long uncompared() {
     return all.stream()
         .filter(link -> !link.hasCompared())
         .mapToLong(link -> 1L << link.shard())
         .sum();
-=======
+  }
+
   /** As {@link SinkLink#maySign}. In the usual case it need not find the job's shard. */
   public boolean maySign(String job) {
     for (SinkLink link : all) {
@@ -75,7 +75,6 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
       }
     }
     return true;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** A peer may name any number. */
@@ -94,14 +93,6 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
   /** Whether every shard is. */
   public boolean isReachable() {
     return all.stream().allMatch(SinkLink::isReachable);
-  }
-
-  /** The names of the shards that answer, but take no payment from this zone. */
-  public List<String> notPaying() {
-    return all.stream()
-        .filter(SinkLink::refusesPayments)
-        .map(link -> shards.sites().get(link.shard()))
-        .toList();
   }
 
   /**

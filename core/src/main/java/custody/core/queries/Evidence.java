@@ -51,15 +51,9 @@ record Evidence(ZoneState state) {
             .setCertificate(certificate)
             .setRoster(requireNonNull(state.rosterOf(certificate)));
     long asked = request.getNewSize();
-<<<<<<< HEAD
     long newSize = asked > 0 ? Math.min(asked, certificate.getSize()) : certificate.getSize();
     if (oldSize > 0 && oldSize < newSize) {
       reply.addAllProof(state.archive().tree().proveConsistency(oldSize, newSize));
-=======
-    long size = asked > 0 ? Math.min(asked, certificate.getSize()) : certificate.getSize();
-    if (oldSize > 0 && oldSize < size) {
-      reply.addAllProof(state.archive().tree().proveConsistency(oldSize, size));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
     return Reply.newBuilder().setGetConsistency(reply);
   }

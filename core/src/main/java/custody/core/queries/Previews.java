@@ -1,5 +1,6 @@
 package custody.core.queries;
 
+import custody.core.Feature;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.DrainPreview;
@@ -71,7 +72,7 @@ public final class Previews {
     return scan(
         job -> {
           if (selector.test(job)) {
-            int bytes = state.format().has(5) ? state.jobs().find(job.getJob()).stateBytes() : 0;
+            int bytes = state.format().has(Feature.DRAIN_UNDO) ? state.jobs().find(job.getJob()).stateBytes() : 0;
             totals.setTotal(totals.getTotal() + 1).setTotalBytes(totals.getTotalBytes() + bytes);
           }
         },
@@ -110,11 +111,13 @@ public final class Previews {
 
   /** Only the job's standby, if that is a destination and would take it. */
   private List<String> preferStandby(
-      Head job, List<String> destinations, Policy policy, Map<String, Planned> plannedBytes) {
+      Head job, List<String> destinations, Policy policy, Map<Room, Long> plannedBytes) {
     String standby = state.jobs().find(job.getJob()).standby();
-    long aheadBytes = plannedBytes.getOrDefault(standby, new Planned()).total;
-    return destinations.contains(standby)
-            && leader.objection(job, standby, policy, aheadBytes) == null
+    if (!destinations.contains(standby)) {
+      return destinations;
+    }
+    long aheadBytes = plannedBytes.getOrDefault(roomFor(job, standby), 0L);
+    return leader.objection(job, standby, policy, aheadBytes) == null
         ? List.of(standby)
         : destinations;
   }

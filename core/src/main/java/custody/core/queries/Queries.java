@@ -82,19 +82,7 @@ public final class Queries {
           turns.work(line, bytes, answer, to -> new MovedPage(state, id, asked.getMovedFrom(), to));
         } else {
           turns.read(
-<<<<<<< HEAD
               caller, request, answer, () -> reply.setGetDrain(leftBy(id, asked.getAfter())));
-=======
-              caller,
-              request,
-              answer,
-              () ->
-                  reply.setGetDrain(
-                      state
-                          .drains()
-                          .describe(id, asked.getAfter())
-                          .setDrain(leader.withProgress(state.drains().get(id).getInfo()))));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
         }
       }
       case LIST_JOBS ->
@@ -156,7 +144,7 @@ public final class Queries {
 
   private GetDrainReply.Builder leftBy(String drain, String after) {
     GetDrainReply.Builder page = state.drains().describe(drain, after);
-    return page.setDrain(state.transfers().describe(page.getDrain()));
+    return page.setDrain(state.transfers().describe(leader.withProgress(page.getDrain())));
   }
 
   private ZoneInfo.Builder zone(GetZoneRequest asked) {

@@ -1,5 +1,6 @@
 package custody.core.restore;
 
+import custody.core.Feature;
 import custody.api.Caller;
 import custody.api.RecoverZoneReply;
 import custody.api.RecoverZoneRequest;
@@ -44,8 +45,8 @@ public final class Recoveries {
   private Command.Builder decide(Caller caller, RecoverZoneRequest request) {
     if (!sink.all().stream().allMatch(SinkLink::hasSaidItsFormat)) {
       throw Refused.unavailable("the zone has not heard from the sink; see `custody status`");
-    } else if (!term.state().format().has(5)
-        || !sink.all().stream().allMatch(shard -> shard.format().has(5))) {
+    } else if (!term.state().format().has(Feature.ZONE_RECOVERY)
+        || !sink.all().stream().allMatch(shard -> shard.format().has(Feature.ZONE_RECOVERY))) {
       throw Refused.notNow(
           "a recovery needs the zone and the sink to be finalized; see `custody finalize --help`");
     } else if (sink.all().stream().anyMatch(shard -> shard.hasGivenUp(term.state().name()))) {

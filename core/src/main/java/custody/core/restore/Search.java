@@ -1,5 +1,6 @@
 package custody.core.restore;
 
+import custody.core.Feature;
 import custody.core.peers.Neighbours;
 import custody.core.rows.JobRow.Standing;
 import custody.core.zone.Job;
@@ -107,7 +108,7 @@ final class Search {
     return isRecovering()
         || zone.jobs().countLost() > 0
         || (zone.jobs().countDisputed() > 0
-            && zone.format().has(5)
+            && zone.format().has(Feature.ZONE_RECOVERY)
             && zone.trust().sites().stream().anyMatch(site -> isRecovered(site.getName())));
   }
 

@@ -2,6 +2,7 @@ package custody.core.term;
 
 import static custody.core.zone.Parcels.isReclaim;
 
+import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.CustodyRecord;
@@ -73,12 +74,8 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
             .setIfOtherBranch("this zone has another branch of the job's chain")
             .setIfWrongState("the state does not match its seal");
     try {
-<<<<<<< HEAD
-      judge(envelopes, rulings, rehearsals, run);
-=======
       requireCopies(envelopes);
-      judge(envelopes, rulings, run);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+      judge(envelopes, rulings, rehearsals, run);
     } catch (LineageException | InvalidProtocolBufferException _) {
       return null;
     }
@@ -90,7 +87,7 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
     for (int offset = 0; offset < envelopes.getParcelsCount(); offset++) {
       if (envelopes.getParcels(offset).getFromCopy()) {
         CustodyRecord seal = CustodyRecord.parseFrom(envelopes.getSeals().getRecords(offset));
-        if (!zone.format().has(5)
+        if (!zone.format().has(Feature.STANDBYS)
             || (zone.copies().sealedBy(seal) == null
                 && zone.jobs().find(seal.getJob()).judgedEpoch() < seal.getEpoch())) {
           throw Refused.notNow(zone.name() + " lacks a standby copy; send the states");
@@ -105,24 +102,15 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
       throws InvalidProtocolBufferException {
     Head like = null;
     String byRule = null;
-<<<<<<< HEAD
-    Vacancies vacancies = workers.vacancies();
-    BitSet paying = BitSet.valueOf(envelopes.getPaying().asReadOnlyByteBuffer());
-=======
     FreeCapacity freeCapacity = workers.freeCapacity();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    BitSet paying = BitSet.valueOf(envelopes.getPaying().asReadOnlyByteBuffer());
     for (int offset = 0; offset < envelopes.getParcelsCount(); offset++) {
       ByteString bytes = envelopes.getSeals().getRecords(offset);
       Parcel parcel = envelopes.getParcels(offset);
       CustodyRecord seal = CustodyRecord.parseFrom(bytes);
       if (like == null
-<<<<<<< HEAD
-          || parcel.hasState() != envelopes.getParcels(offset - 1).hasState()
-          || !areAlike(like, seal)) {
-=======
           || isReclaim(parcel) != isReclaim(envelopes.getParcels(offset - 1))
-          || !areAlike(like, CustodyRecord.parseFrom(bytes))) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+          || !areAlike(like, seal)) {
         like = Succession.headAfter(null, HashedRecord.parse(bytes));
         byRule = rulings.objectionTo(like);
         if (byRule == null) {
@@ -136,37 +124,29 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
         continue;
       }
       long footprint = Footprints.toStart(parcel.getState().size(), parcel.getFootprintBytes());
-<<<<<<< HEAD
       String kind = like.getKind();
       boolean isPaying = paying.get(offset);
       String worker = "";
       if (byRule == null) {
         worker =
             isPaying
-                ? vacancies.chooseForPaying(seal, parcel.getState(), footprint, rehearsals)
-                : vacancies.choose(seal.getJob(), kind, footprint);
+                ? freeCapacity.chooseForPaying(seal, parcel.getState(), footprint, rehearsals)
+                : freeCapacity.choose(seal.getJob(), kind, footprint);
       }
       String refusal = byRule;
       if (byRule == null && worker.isEmpty() && (isPaying || workers.has(kind))) {
         // A rehearsal with no answer may have ended its worker, and a repeat would end the next.
         if (!rehearsals.areGivenUp()
             && !rehearsals.arePending()
-            && vacancies.areWorthWaitingFor()) {
-          vacancies.cancel();
+            && freeCapacity.areWorthWaitingFor()) {
+          freeCapacity.cancel();
           throw Refused.unavailable(
               zone.name() + " has yet to hear how much room its workers have");
         }
         refusal =
-            isPaying && vacancies.includeUnsound(kind, footprint)
+            isPaying && freeCapacity.includeUnsound(kind, footprint)
                 ? WorkerPool.unsoundMessage(zone.name(), kind)
                 : WorkerPool.fullMessage(zone.name());
-=======
-      String worker = byRule == null ? freeCapacity.choose(like.getKind(), footprint) : "";
-      boolean isFull = byRule == null && worker.isEmpty() && workers.has(like.getKind());
-      if (isFull && freeCapacity.areInDoubt()) {
-        freeCapacity.cancel();
-        throw Refused.unavailable(zone.name() + " has yet to hear how much room its workers have");
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       }
       run.addRefusals(Objects.requireNonNullElse(refusal, "")).addWorkers(worker);
       if (refusal != null) {
@@ -174,7 +154,7 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
       }
     }
     if (rehearsals.arePending()) {
-      vacancies.cancel();
+      freeCapacity.cancel();
     }
   }
 

@@ -1,24 +1,18 @@
 package custody.core.term;
 
+import custody.core.Feature;
 import custody.api.LastSeen;
 import custody.api.MoveReply;
 import custody.api.MoveRequest;
 import custody.core.log.Command;
 import custody.core.log.RefuseMove;
 import custody.core.zone.Restoration;
-<<<<<<< HEAD
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
-=======
-import custody.lineage.Roster;
-import java.util.HashSet;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
 /** Z2: compares what shards and peers have seen of the zone with what the zone has. */
 public final class RestoreCheck {
@@ -41,52 +35,19 @@ public final class RestoreCheck {
   private final Term term;
   private final Restoration restoration;
 
-<<<<<<< HEAD
   /** When each shard first showed nothing that the zone lacks, while peers are still awaited. */
   private final Map<Integer, Long> answeredMs = new HashMap<>();
 
   private final Queue<Waiter> waiters = new ArrayDeque<>();
-=======
-  /**
-   * Retired keys may be in other hands, and are not believed. But a zone may rotate its keys before
-   * it has compared, so the roster that this leader began with counts until a site has been heard.
-   */
-  private final @Nullable Roster firstRoster;
-
-  private final Set<String> comparedSites = new HashSet<>();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private boolean judging;
   private boolean logging;
 
   public RestoreCheck(Term term) {
     this.term = term;
     this.restoration = term.state().restoration();
-<<<<<<< HEAD
     MoveReply noted = term.state().refusedMoves().find(EVERY_MOVE);
     if (noted != null) {
       restoration.onFound(noted.getDetail());
-=======
-    this.firstRoster = term.state().trust().roster(term.state().name());
-  }
-
-  /** Whether the zone may give verdicts on that shard's jobs, and send it their records. */
-  public boolean hasCompared(int shard) {
-    return term.host().comparedShards().has(shard) || restoration.isRestored();
-  }
-
-  /**
-   * Whether the zone may write the next record of a job that it holds or has sealed. A zone that
-   * may have forgotten records could be writing a second one.
-   */
-  public boolean maySign(int shard) {
-    return term.host().comparedShards().has(shard) && !restoration.isRestored();
-  }
-
-  /** Takes a shard's answer to a probe. One that is not finalized shows no checkpoint. */
-  public void onShownByShard(int shard, LastSeen seen) {
-    if (onShown("the sink", seen)) {
-      term.host().comparedShards().add(shard);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
   }
 
@@ -174,8 +135,7 @@ public final class RestoreCheck {
 
   /** Returns whether the zone has all of it. */
   private boolean onShown(String site, LastSeen seen) {
-    if (restoration.isRestored() || lacking(site, seen) == null) {
-      comparedSites.add(site);
+    if (restoration.isRestored() || restoration.lacking(seen) == null) {
       return !restoration.isRestored();
     }
     if (!judging) {
@@ -186,13 +146,9 @@ public final class RestoreCheck {
     return false;
   }
 
-  private @Nullable String lacking(String site, LastSeen seen) {
-    return restoration.lacking(seen, comparedSites.contains(site) ? null : firstRoster);
-  }
-
   private void judge(String site, LastSeen seen) {
     judging = false;
-    String lacking = lacking(site, seen);
+    String lacking = restoration.lacking(seen);
     if (lacking != null) {
       restoration.onFound("it lacks %s, which %s has seen".formatted(lacking, site));
       term.host().note(restoration.objection() + ": " + restoration.finding());
@@ -213,7 +169,7 @@ public final class RestoreCheck {
     if (logging) {
       return;
     }
-    if (!term.state().format().has(5)) {
+    if (!term.state().format().has(Feature.RESTORE_CHECK)) {
       if (restoration.isRestored() && term.state().refusedMoves().find(EVERY_MOVE) == null) {
         var why = MoveReply.newBuilder().setDetail(restoration.finding());
         log(

@@ -1,5 +1,6 @@
 package custody.core.zone;
 
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Key;
 import custody.core.Store;
@@ -39,7 +40,7 @@ final class AdvertVersions {
     long version = after(previous, timeMs, format);
     row.setAdvertVersion(version);
     previousByVersion.put(version, previous);
-    if (format.has(6)) {
+    if (format.has(Feature.TRUE_DISKS)) {
       store.put(
           Key.of(Keys.ADVERT_STEPS, version),
           AdvertStep.newBuilder().setVersion(version).setPrevious(previous).build());
@@ -54,10 +55,10 @@ final class AdvertVersions {
    * if the clock is behind, is reached by a step whose length depends on the time.
    */
   private static long after(long previous, long timeMs, Format format) {
-    if (format.has(5) && timeMs > previous) {
+    if (format.has(Feature.RESTORE_CHECK) && timeMs > previous) {
       return timeMs;
     }
-    return previous + 1 + (format.has(6) ? Math.floorMod(timeMs, LONGEST_STEP) : 0);
+    return previous + 1 + (format.has(Feature.TRUE_DISKS) ? Math.floorMod(timeMs, LONGEST_STEP) : 0);
   }
 
   boolean lack(long version) {

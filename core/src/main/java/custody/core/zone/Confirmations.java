@@ -172,8 +172,6 @@ public final class Confirmations {
     }
   }
 
-<<<<<<< HEAD
-=======
   /** T9: the sink takes no more records from before a Takeover, so their moves count as refused. */
   static void dropBefore(long takeoverEpoch, Job job, Archive archive) {
     List<Unconfirmed> dropped =
@@ -184,7 +182,6 @@ public final class Confirmations {
     onRefused(job, dropped, archive);
   }
 
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   /** A stranded job's chain ends at the sink's head. */
   static void onStranded(Job job, Advanced answer, Archive archive) {
     onRefused(

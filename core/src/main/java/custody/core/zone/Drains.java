@@ -344,7 +344,7 @@ public final class Drains {
     admittedBytes.clear();
   }
 
-  /** A drain that began before format 5 has no total, and counts no bytes. States can grow. */
+  /** A drain that began before format 7 has no total, and counts no bytes. States can grow. */
   private void countBytes(String id, long bytes) {
     DrainRow row = get(id);
     DrainInfo drain = row.getInfo();

@@ -1,5 +1,6 @@
 package custody.core.zone;
 
+import custody.core.Feature;
 import com.google.protobuf.StringValue;
 import custody.api.Advert;
 import custody.api.DrainInfo;
@@ -68,7 +69,7 @@ public record Governance(ZoneState zone, long timeMs) {
     zone.routing().destinations(plan);
     long total = Drains.takesEverything(plan) ? zone.jobs().countHeld() : asked.getTotal();
     long bytes =
-        Drains.takesEverything(plan) && zone.format().has(5)
+        Drains.takesEverything(plan) && zone.format().has(Feature.DRAIN_UNDO)
             ? zone.jobs().heldStateBytes()
             : asked.getTotalBytes();
     zone.drains()

@@ -1,5 +1,6 @@
 package custody.core.zone;
 
+import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Head;
@@ -118,10 +119,6 @@ record Holder(ZoneState zone, RecordWriter recordWriter) {
     }
   }
 
-<<<<<<< HEAD
-  /** R7: a sound zone writes a Reassign, unless no worker ever had the epoch. */
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   void assign(AssignJob command) {
     assign(held(command.getJob(), command.getEpoch()), command);
   }
@@ -138,7 +135,7 @@ record Holder(ZoneState zone, RecordWriter recordWriter) {
     return LongStream.range(first, zone.archive().tree().size()).toArray();
   }
 
-  /** R7: only an epoch that no worker ever had can be given to one without a Reassign. */
+  /** R7: a sound zone writes a Reassign, unless no worker ever had the epoch. */
   private void assign(Job job, AssignJob command) {
     String chosen = zone.workers().ifLive(command.getWorker());
     if (chosen.isEmpty() || (zone.workers().isLive(job.worker) && !command.getFenced())) {
@@ -153,16 +150,16 @@ record Holder(ZoneState zone, RecordWriter recordWriter) {
     }
   }
 
-<<<<<<< HEAD
   /** Z2: the job has gone on by records that the zone has lost, so this is a false copy. */
   void dispute(Head atSink) {
     Job job = zone.jobs().find(atSink.getJob());
     if (Restoration.isFalseCopy(job, atSink)) {
       job.standing = Standing.DISPUTED;
       job.forkedBy = zone.name();
-      scribe.save(job);
+      recordWriter.save(job);
     }
-=======
+  }
+
   /** J3 and J4. Returns the Reassign's leaf, unless the zone cannot end that epoch now. */
   long[] change(ChangeJob command) {
     Job job = zone.jobs().findActive(command.getJob());
@@ -185,7 +182,6 @@ record Holder(ZoneState zone, RecordWriter recordWriter) {
     job.setHead(end(job, RecordType.REASSIGN, requestedBy, "recovered after a restore"));
     zone.copies().beginStay(job, copy, zone.restoration().recoveryLeaf());
     recordWriter.hold(job, worker);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   void retire(RetireJob command) {
@@ -218,7 +214,7 @@ record Holder(ZoneState zone, RecordWriter recordWriter) {
   private Head end(Job job, CustodyRecord.Builder ending) {
     Inscribed written = recordWriter.write(job, job.head(), ending);
     Hop hop = Hop.withoutPeer(job.epoch, written.place().getIndex());
-    if (!zone.format().has(5) || !zone.history().add(job, hop)) {
+    if (!zone.format().has(Feature.BULK_ASSIGNMENT) || !zone.history().add(job, hop)) {
       zone.history().putEnding(job, job.epoch, hop.episode());
     }
     return written.head();

@@ -13,7 +13,7 @@ import java.util.List;
 
 /**
  * The episode of an admitted move, at either end: the zone's own record and its peer's. It is
- * stored as four varints. From format 5, a Reassign or a Retire is stored as a hop with no peer.
+ * stored as four varints. From format 7, a Reassign or a Retire is stored as a hop with no peer.
  *
  * @param rank twice the sealed epoch, and one more if this zone ended that epoch
  */

@@ -348,13 +348,12 @@ public final class Job {
     return standing == Standing.HELD && this.epoch == epoch;
   }
 
-<<<<<<< HEAD
   public boolean holdsOrSeals(long epoch) {
     return holds(epoch) || (standing == Standing.SEALED && this.epoch == epoch);
-=======
+  }
+
   public boolean canBeRetired() {
     return standing == Standing.HELD || (standing == Standing.LOST && type != RecordType.SEAL);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** R5: whether its opening record is known to be the sink's head. */

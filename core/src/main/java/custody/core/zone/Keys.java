@@ -83,7 +83,7 @@ final class Keys {
   /** By number: TakeoverBatch. By shard: CheckedAbsence. */
   static final char TAKEOVERS = 'U';
 
-  static final char CHECKED_ABSENCES = 'V';
+  static final char CHECKED_ABSENCES = 'W';
 
   /** By kind: ZoneInfo, with only the accepted code. */
   static final char CODE = 'K';

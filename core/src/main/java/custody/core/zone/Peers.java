@@ -1,5 +1,6 @@
 package custody.core.zone;
 
+import custody.core.Feature;
 import custody.api.Advert;
 import custody.api.Alarm;
 import custody.api.Certificate;
@@ -59,7 +60,7 @@ public final class Peers {
    */
   void acceptRecovery(String zone, Trust trust) {
     Roster roster = trust.roster(zone);
-    if (roster == null || !isRecovered(zone) || !ownFormat.get().has(5)) {
+    if (roster == null || !isRecovered(zone) || !ownFormat.get().has(Feature.ZONE_RECOVERY)) {
       return;
     }
     PeerRow.Builder row = get(zone).toBuilder();
@@ -85,7 +86,7 @@ public final class Peers {
 
   /** While the sink is away, only the receiver can show a sender the Seals that it has lost. */
   void onSeals(Certificate seals) {
-    if (ownFormat.get().has(6)) {
+    if (ownFormat.get().has(Feature.TRUE_DISKS)) {
       put(seals.getZone(), having(seals));
     }
   }
@@ -144,11 +145,7 @@ public final class Peers {
     }
   }
 
-<<<<<<< HEAD
   /** What to ask the peer, to check that its tree only grows or to end an alarm. */
-=======
-  /** What to ask the peer, to check that its tree only grows. */
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   public GetConsistencyRequest question(String zone) {
     PeerRow row = get(zone);
     Alarm alarm = row.getAlarm();
@@ -165,11 +162,7 @@ public final class Peers {
    */
   public boolean endsAlarm(ConsistencyReply answer) {
     PeerRow row = get(answer.getCertificate().getZone());
-<<<<<<< HEAD
-    if (!row.hasAlarm() || !ownFormat.get().has(6)) {
-=======
-    if (!row.hasAlarm() || !ownFormat.get().has(5)) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    if (!row.hasAlarm() || !ownFormat.get().has(Feature.TRUE_DISKS)) {
       return false;
     }
     Certificate part = row.getAlarm().getLater().getCertificate();

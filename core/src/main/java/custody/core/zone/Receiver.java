@@ -2,6 +2,7 @@ package custody.core.zone;
 
 import static java.util.Objects.requireNonNull;
 
+import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Head;
@@ -204,7 +205,7 @@ final class Receiver {
           job,
           new Unconfirmed(position, record.record().hash(), record.copy().place(record.offset())));
     }
-    if (!earlier.isEmpty() && zone.format().has(5)) {
+    if (!earlier.isEmpty() && zone.format().has(Feature.SINK_RECOVERY)) {
       long verdict = zone.archive().tree().size();
       zone.archive()
           .noteCarried(verdict, earlier.stream().map(it -> it.copy().place(it.offset())).toList());

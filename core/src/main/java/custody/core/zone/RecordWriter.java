@@ -1,5 +1,6 @@
 package custody.core.zone;
 
+import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Head;
@@ -94,7 +95,7 @@ record RecordWriter(ZoneState zone, long timeMs, Changes changes) {
   /** The state of a branch that the sink refused goes when another branch takes its place. */
   void leaveDispute(Job job, long nextArrival) {
     if (job.standing == JobRow.Standing.DISPUTED
-        && (job.hasState() || !zone.format().has(5))
+        && (job.hasState() || !zone.format().has(Feature.STANDBYS))
         && job.arrival != nextArrival
         && job.transfers.stream().noneMatch(it -> it.sealed.arrival == job.arrival)) {
       zone.states().erase(job);

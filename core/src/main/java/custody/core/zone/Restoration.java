@@ -2,6 +2,7 @@ package custody.core.zone;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import custody.core.Feature;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
@@ -10,25 +11,19 @@ import custody.api.Certificate;
 import custody.api.CertificateOrBuilder;
 import custody.api.Head;
 import custody.api.LastSeen;
-<<<<<<< HEAD
 import custody.api.Site;
 import custody.core.Key;
-=======
+
 import custody.api.ZoneRecovery;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.core.Refused;
 import custody.core.log.AbortsAdopted;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.ZoneRow;
 import custody.lineage.LineageException;
 import custody.lineage.MerkleTree;
-<<<<<<< HEAD
 import custody.lineage.RevokedKeys;
 import custody.lineage.Roster;
 import custody.lineage.Succession;
-=======
-import custody.lineage.Roster;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import java.security.MessageDigest;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -40,14 +35,12 @@ import org.jspecify.annotations.Nullable;
  * that its root key signed, or the tag of one of its adverts or checkpoints.
  */
 public final class Restoration {
-<<<<<<< HEAD
   private static final int CHECKPOINT_TAG_BYTES = 16;
 
   /** So that no advert's tag is also a checkpoint's. */
   private static final byte[] CHECKPOINT = "checkpoint".getBytes(UTF_8);
-=======
+
   public static final String STATE_LOST = "its state was lost when its zone was restored";
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
   private final ZoneState zone;
   private final ZoneRow.Builder row;
@@ -94,17 +87,11 @@ public final class Restoration {
   }
 
   public static String notCompared(String zone) {
-    return zone + " has not heard from the sink since it restarted";
+    return zone + " has not heard from the sink and its peers since it restarted";
   }
 
   public Refused refusal() {
-<<<<<<< HEAD
     return refusal("it creates and moves no job");
-=======
-    return Refused.notNow(
-        "%s, so it creates, moves and changes no job; see `custody status %s`"
-            .formatted(objection(), zone.name()));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   public Refused refusal(String consequence) {
@@ -117,7 +104,6 @@ public final class Restoration {
     unlogged = finding;
   }
 
-<<<<<<< HEAD
   /** Whether the zone holds an epoch of the job that the sink has ended. */
   public static boolean isFalseCopy(Job job, Head atSink) {
     return job.standing == Standing.HELD && Succession.endedEpoch(atSink) >= job.epoch;
@@ -140,9 +126,12 @@ public final class Restoration {
 
   void note(AbortsAdopted adopted) {
     zone.store().put(Key.of(Keys.ABORTS_ADOPTED, adopted.getShard()), adopted);
-=======
+  }
+
   void note(String finding) {
-    if (!isLogged()) {
+    if (!zone.format().has(Feature.ZONE_RECOVERY)) {
+      row.setRestored(finding);
+    } else if (!isLogged()) {
       row.setRestored(finding).setRestoredRosterVersion(zone.roster().version());
       if (row.hasRecovery()) {
         zone.readvertise().getRecoveryBuilder().setSearching(false);
@@ -209,7 +198,6 @@ public final class Restoration {
           .setResumedJobs(recovery.getResumedJobs() + resumedJobs)
           .setDepartedJobs(recovery.getDepartedJobs() + departedJobs);
     }
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   public boolean tagsAdverts() {
@@ -231,7 +219,7 @@ public final class Restoration {
 
   /** Empty until the zone has a key and format 6. */
   public ByteString tag(CertificateOrBuilder checkpoint) {
-    if (!tagsAdverts() || !zone.format().has(6)) {
+    if (!tagsAdverts() || !zone.format().has(Feature.TRUE_DISKS)) {
       return ByteString.EMPTY;
     }
     HashCode tag =
@@ -273,11 +261,9 @@ public final class Restoration {
   /**
    * Names what another site has from this zone and this replica lacks, or returns null. Only a
    * leader that has passed a barrier can conclude from it that the whole zone lacks it.
-   *
-   * @param earlier a roster of the zone that counts beside its present one
    */
-  public @Nullable String lacking(LastSeen seen, @Nullable Roster earlier) {
-    if (lacks(seen.getCheckpoint(), earlier)) {
+  public @Nullable String lacking(LastSeen seen) {
+    if (lacks(seen.getCheckpoint())) {
       return "its own checkpoint of size " + seen.getCheckpoint().getSize();
     } else if (lacksRoster(seen.getRoster())) {
       return "its newest roster of signing keys";
@@ -285,18 +271,13 @@ public final class Restoration {
     return lacksAdvert(seen) ? "a change of its own policy, keys or closure" : null;
   }
 
-<<<<<<< HEAD
   private boolean lacks(Certificate checkpoint) {
-=======
-  private boolean lacks(Certificate checkpoint, @Nullable Roster earlier) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     MerkleTree tree = zone.archive().tree();
     long size = checkpoint.getSize();
     return size > 0
         && !checkpoint.getByRestoredZone()
         && checkpoint.getZone().equals(zone.name())
         && (size > tree.size() || !tree.root(size).equals(checkpoint.getRoot()))
-<<<<<<< HEAD
         && (isTagged(checkpoint) || believes(checkpoint));
   }
 
@@ -350,21 +331,6 @@ public final class Restoration {
 
   private Site site() {
     return Objects.requireNonNull(zone.trust().site(zone.name()));
-=======
-        && (zone.trust().certifies(checkpoint)
-            || (earlier != null
-                && earlier.version() >= recovery().getRosterVersion()
-                && certifies(earlier, checkpoint)));
-  }
-
-  private static boolean certifies(Roster roster, Certificate checkpoint) {
-    try {
-      roster.check(checkpoint);
-      return true;
-    } catch (LineageException _) {
-      return false;
-    }
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private boolean lacksAdvert(LastSeen seen) {

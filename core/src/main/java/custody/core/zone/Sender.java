@@ -1,5 +1,6 @@
 package custody.core.zone;
 
+import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import custody.api.Advanced;
 import custody.api.Advert;
@@ -99,18 +100,14 @@ record Sender(ZoneState zone, RecordWriter recordWriter) {
       OpenBundle verdicts, Archive.Copy copy, int offset, Map<Integer, String> workers) {
     HashedRecord verdict = verdicts.records().get(offset);
     Job job = zone.jobs().findActive(verdict.record().getJob());
-<<<<<<< HEAD
-    Transfer transfer = job == null ? null : Transfers.decidedBy(job.transfers, verdict);
-    if (transfer != null && zone.format().has(6)) {
-      zone.dates().onVerdict(transfer.leaf(), transfer.sealedMs, verdict.record().getTimeMs());
-    }
-=======
     // T9: a zone takes no verdict while the sink has yet to judge its Takeover.
     Transfer transfer =
         job == null || zone.takeovers().isPending(job.id)
             ? null
             : Transfers.decidedBy(job.transfers, verdict);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    if (transfer != null && zone.format().has(Feature.VERDICT_DATES)) {
+      zone.dates().onVerdict(transfer.leaf(), transfer.sealedMs, verdict.record().getTimeMs());
+    }
     if (job != null && transfer != null && verdict.record().getType() == RecordType.ADMIT) {
       long rank = Hop.rank(transfer.epoch(), true);
       if (!zone.history().add(job, new Hop(rank, transfer.leaf(), copy.number(), offset))) {
@@ -136,7 +133,7 @@ record Sender(ZoneState zone, RecordWriter recordWriter) {
       Map<Integer, String> workers) {
     boolean stillAway = job.isStillAwayBy(transfer);
     long takeover = Succession.lastTakeoverEpoch(job.endedEpoch);
-    if (takeover > transfer.epoch() && zone.format().has(5)) {
+    if (takeover > transfer.epoch() && zone.format().has(Feature.TAKEOVERS)) {
       // The job was taken over, and has come back before this zone heard so.
       new Taker(zone, recordWriter).dropBefore(takeover, job, /* isOwn= */ false);
       recordWriter.save(job);

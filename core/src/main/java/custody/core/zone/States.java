@@ -2,6 +2,7 @@ package custody.core.zone;
 
 import static java.util.Objects.requireNonNull;
 
+import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.UInt64Value;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A row costs about the same whatever its size, so small states share one: a page.
- *   <li>From format 5, a large state is a {@linkplain Store#putLarge large value}.
+ *   <li>From format 7, a large state is a {@linkplain Store#putLarge large value}.
  *   <li>Any other has a row of its own.
  * </ul>
  *
@@ -36,7 +37,7 @@ final class States {
   /** Changing one state rewrites its page, which should cost no more than a few rows do. */
   private static final int MAX_PAGED_BYTES = 512;
 
-  private static final int MAX_PAGED_BYTES_BEFORE_FORMAT_5 = 2 << 10;
+  private static final int MAX_PAGED_BYTES_BEFORE_FORMAT_7 = 2 << 10;
 
   /** Room for the biggest state, which its Start is about to read. */
   private static final int LEAST_HELD_BACK_BYTES = Limits.STATE_BYTES + (1 << 20);
@@ -101,7 +102,7 @@ final class States {
     job.isLarge = stored.getLarge();
   }
 
-  /** Stores a state that belongs to no stay, such as a copy of another zone's. Needs format 5. */
+  /** Stores a state that belongs to no stay, such as a copy of another zone's. Needs format 7. */
   StoredState put(ByteString state) {
     var owner = new Job("");
     owner.arrival = FIRST_WITHOUT_STAY + storedWithoutStay++;
@@ -274,11 +275,11 @@ final class States {
 
   private boolean isPaged(ByteString state) {
     return state.size()
-        <= (format.get().has(5) ? MAX_PAGED_BYTES : MAX_PAGED_BYTES_BEFORE_FORMAT_5);
+        <= (format.get().has(Feature.LARGE_STATES) ? MAX_PAGED_BYTES : MAX_PAGED_BYTES_BEFORE_FORMAT_7);
   }
 
   private boolean isLarge(ByteString state) {
-    return state.size() >= Store.LEAST_LARGE_BYTES && format.get().has(5);
+    return state.size() >= Store.LEAST_LARGE_BYTES && format.get().has(Feature.LARGE_STATES);
   }
 
   private static ByteString largeKey(Job job) {

@@ -1,5 +1,6 @@
 package custody.core.zone;
 
+import custody.core.Feature;
 import custody.api.Advanced;
 import custody.api.Advert;
 import custody.api.Certificate;
@@ -141,16 +142,17 @@ public final class ZoneState {
   private void raiseFormat(int format) {
     Committed.checkFormat(format);
     if (format > row.getFormat()) {
-      if (!usesFormat4() && format >= 4) {
+      var next = new Format(format);
+      if (!usesFormat4() && next.has(Feature.REFUSED_BRANCHES)) {
         Confirmations.noteEarlierRefusals(this);
       }
-      if (isFounded() && !format().has(6) && format >= 6) {
+      if (isFounded() && !format().has(Feature.TRUE_DISKS) && next.has(Feature.TRUE_DISKS)) {
         // Z2: an earlier backup may have no key for tags. It lacks this leaf, which peers witness.
         onDated(entryTimeMs);
         archive.append(roster());
       }
       row.setFormat(format);
-      if (format >= 5) {
+      if (next.has(Feature.RESTORE_CHECK)) {
         var _ = readvertise();
         otherZones().forEach(peer -> peers.acceptRecovery(peer, trust));
       }
@@ -221,15 +223,10 @@ public final class ZoneState {
             envelopes.getUnconfirmedList().stream()
                 .flatMap(bundle -> Stream.ofNullable(entry.opened(bundle)))
                 .toList();
-<<<<<<< HEAD
         peers.onSeals(seals.bundle().getCertificate());
-        var receiver = new Receiver(this, scribe, carried);
-        return new Applied(null, receiver.receive(seals, entry.consignment(command.getReceive())));
-=======
         var receiver = new Receiver(this, recordWriter, carried);
         return new Applied(
             null, receiver.receive(seals, entry.preparedSeals(command.getReceive())));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       }
       case PIECE -> {
         Committed whole = pieces.add(command.getPiece(), entry.timeMs());
@@ -316,11 +313,8 @@ public final class ZoneState {
           NOTE_ABSENCE,
           USE_OFFSITE_LOG,
           NOTE_SHIPPED,
-<<<<<<< HEAD
           DUE_TIMES_CHECKED,
-=======
           RECOVERY,
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
           UNDECIDED_SEAL,
           UNDECIDED_RECEIVE,
           UNDECIDED_SETTLE,
@@ -335,7 +329,7 @@ public final class ZoneState {
   /** T7: an absent sender cannot sign again, so any of its rosters will do for a mere reclaim. */
   private OpenBundle certifiedSeals(Envelopes envelopes, @Nullable OpenBundle seals) {
     return seals != null
-            && format().has(5)
+            && format().has(Feature.TAKEOVERS)
             && envelopes.getParcelsList().stream().allMatch(Parcel.getDefaultInstance()::equals)
             && trust.certifiesUnder(envelopes.getRoster(), seals.bundle().getCertificate())
         ? seals
@@ -354,18 +348,13 @@ public final class ZoneState {
     if (answer.getResult() == Advanced.Result.STRANDED) {
       sender.strand(answer);
     } else if (job != null && !job.unconfirmed.isEmpty()) {
-<<<<<<< HEAD
       boolean wasDisputed = job.standing == Standing.DISPUTED;
-      if (answer.getResult() == Advanced.Result.FORKED && format().has(6)) {
+      boolean namesForks =
+          answer.getResult() == Advanced.Result.FORKED && format().has(Feature.TRUE_DISKS);
+      if (namesForks) {
         Confirmations.dropCopiesBefore(answer.getHash(), job);
       }
-      boolean namesForks = answer.getResult() == Advanced.Result.FORKED && format().has(6);
       List<UncountedMove> admitted = namesForks ? Drains.admitted(job) : List.of();
-=======
-      if (answer.getResult() == Advanced.Result.FORKED && format().has(5)) {
-        Confirmations.dropCopiesBefore(answer.getHash(), job);
-      }
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       if (usesFormat4()) {
         Confirmations.takeIn(job, answer, archive);
       } else {
@@ -375,7 +364,7 @@ public final class ZoneState {
       if (!wasDisputed
           && job.standing == Standing.DISPUTED
           && answer.getOverruled()
-          && format().has(6)) {
+          && format().has(Feature.TRUE_DISKS)) {
         sender.dropOverruled(job);
       }
       drains.countEnded(job);
@@ -417,7 +406,7 @@ public final class ZoneState {
         .setTag(restoration.tag(advertVersion()))
         .setRecovering(restoration.recovery().getSearching())
         .setRecoveredRosterVersion(restoration.recovery().getRosterVersion())
-        .setFormat(format().has(5) ? format().number() : 0)
+        .setFormat(format().has(Feature.RESTORE_CHECK) ? format().number() : 0)
         .build();
   }
 
@@ -428,7 +417,7 @@ public final class ZoneState {
 
   /** Whether the advert has yet to say that the zone has been emptied, or that it is no longer. */
   public boolean hasOutdatedEmptied() {
-    return format().has(5) && isEmptied() != row.getEmptied();
+    return format().has(Feature.TAKEOVERS) && isEmptied() != row.getEmptied();
   }
 
   /** The roster that signed a certificate which this zone made or keeps. */
@@ -466,7 +455,7 @@ public final class ZoneState {
 
   /** Whether it has rows for jobs' sizes, and for any number of quarantined jobs. */
   public boolean usesFormat4() {
-    return format().has(4);
+    return format().has(Feature.REFUSED_BRANCHES);
   }
 
   public Policy policy() {

@@ -36,7 +36,7 @@ import java.util.stream.Stream;
  * <p>A record may follow one that another zone has yet to bring. So those that the shard cannot
  * take yet are offered again, in rounds, with this zone's copies of the records that they follow.
  */
-final class LostRecords {
+final class RecordsLostAtShard {
   private static final int RECORDS_IN_CALL = 512;
 
   /** Each may need a peer's bundle to be read and hashed. */
@@ -68,7 +68,7 @@ final class LostRecords {
 
   private long workedMs;
 
-  LostRecords(Term term, SinkLink sink, int recovery, Predicate<String> isOfShard, long fromLeaf) {
+  RecordsLostAtShard(Term term, SinkLink sink, int recovery, Predicate<String> isOfShard, long fromLeaf) {
     this.term = term;
     this.archive = term.state().archive();
     this.sink = sink;
