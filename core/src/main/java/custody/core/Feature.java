@@ -32,6 +32,27 @@ public enum Feature {
   /** A restored zone gives a job another worker within its epoch, and so signs nothing. */
   KEPT_EPOCHS(6),
 
+  /** A zone's run on a backup leaves no trace that would keep its original disks from returning. */
+  ORIGINAL_DISKS(6),
+
+  /** A shard retires a zone's roster only once it has all that the zone signed under it. */
+  STAGED_ROTATION(6),
+
+  /** A shard serves only once it has an off-site log, or its operator has chosen to go without. */
+  REQUIRED_LOG(6),
+
+  /** A shard logs its measures of its kernels' and its zones' clocks. */
+  CLOCK_NOTES(6),
+
+  /** A shard logs how long each zone has been silent, so that an election does not renew that. */
+  LOGGED_SILENCE(6),
+
+  /** A shard notes the jobs that a write-off strands after it is final. */
+  GROWN_LISTS(6),
+
+  /** A shard keeps when each job's id was reserved, and when the job was retired. */
+  JOB_DATES(6),
+
   /** Zones keep copies of each other's jobs. */
   STANDBYS(7),
 

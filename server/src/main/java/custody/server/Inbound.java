@@ -63,14 +63,13 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
 
   Inbound(
       SiteStateMachine stateMachine,
-      Executor events,
       ServerCall<I, O> call,
       boolean isStandby,
       O heartbeat,
       Predicate<I> isUnparsed,
       BiFunction<LeaderTerm, Consumer<O>, Handler<I>> newHandler) {
     this.stateMachine = stateMachine;
-    this.events = events;
+    this.events = new OneAtATime(stateMachine.loop());
     this.call = call;
     this.heartbeat = heartbeat;
     this.isUnparsed = isUnparsed;

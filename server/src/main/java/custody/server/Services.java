@@ -149,13 +149,6 @@ record Services(String site, SiteStateMachine stateMachine, Supplier<ReplicaInfo
     }
   }
 
-  /** Sites and workers limit what they have unanswered. A client need not. */
-  private Executor queueFor(Caller caller) {
-    return isReader(caller)
-        ? new SlicedQueue(stateMachine.loop(), System::nanoTime)
-        : stateMachine.loop();
-  }
-
   private <I extends MessageLite, O extends MessageLite> ServerServiceDefinition stream(
       MethodDescriptor<I, O> strict, O heartbeat, Opener<I, O> opener) {
     var unparsed = new Unparsed<>(strict.getRequestMarshaller());
@@ -175,7 +168,6 @@ record Services(String site, SiteStateMachine stateMachine, Supplier<ReplicaInfo
                   Origin origin = Listener.origin();
                   return new Inbound<>(
                       stateMachine,
-                      queueFor(Listener.caller()),
                       call,
                       headers.containsKey(Listener.STANDBY),
                       heartbeat,

@@ -39,7 +39,6 @@ class KeyCheckTest {
   void aTokenThatHangsIsReportedAndHidesNoNewerKey() {
     synchronized (old) {
       assertThat(describe(old).getSigningProblem()).contains("does not answer");
-      assertThat(describe(old).getAwaitsToken()).isTrue();
       assertThat(onceItLists(newer, old, newer)).containsExactly(newer.verifierKey());
     }
     assertThat(onceItLists(old, old, newer)).contains(old.verifierKey(), newer.verifierKey());

@@ -60,12 +60,12 @@ final class SinkLeaderTest implements Host, Clocks {
           ArchiveFiles.NONE,
           ByteString.copyFromUtf8("secret"));
 
-<<<<<<< HEAD
-  SinkLeaderTest() {
-    leader.forgetOffsiteLog();
-=======
   private String zone = "z01";
   private long nowMs;
+
+  SinkLeaderTest() {
+    leader.forgetOffsiteLog();
+  }
 
   @Test
   void aZonesPaymentOvertakesAnotherZonesFlood() {
@@ -105,7 +105,6 @@ final class SinkLeaderTest implements Host, Clocks {
     commitAll();
     assertThat(replies).hasSize(22);
     assertThat(replies).filteredOn(Reply::hasRefusal).extracting(Reply::getId).containsExactly(1L);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   @Test
