@@ -160,7 +160,7 @@ public final class History {
     } else {
       end.setHalted(
           ("it has lost decisions that it confirmed, as after a restore from a backup: %s has seen"
-                  + " an entry %d that is not among its %d. See \"The sink has halted\" in the manual")
+                  + " an entry %d that is not among its %d. See \"The sink has halted\" in the runbook")
               .formatted(shown.getShownBy(), Marks.entries(mark), end.getPosition()));
     }
   }

@@ -83,7 +83,7 @@ record Instructions(Ledger ledger, Trust trust) {
    * A job's time never goes back. Nor does it reach the instant that the job waits for until that
    * wait has been counted, or fast clocks and any instruction would bring a cut-off forward.
    */
-  private static long timeOfArrivalMs(Job job, SinkCall call) {
+  private long timeOfArrivalMs(Job job, SinkCall call) {
     LiveState live = job.live();
     long nowMs = call.getCalendarMs();
     if (live.getUntilMs() > 0 && nowMs < job.dueMs(ledger.offset(call.getOffsetMs()))) {

@@ -234,7 +234,7 @@ final class Screening {
     return Written.newBuilder()
         .setResult(Result.OTHER_INPUT)
         .setLastStep(job.lastStepToTell())
-        .setWaitMs(dueMs == 0 || job.isLive() || !calendar.isAgreed() ? 0 : waitMs(job, dueMs))
+        .setWaitMs(dueMs == 0 || job.isLive() || !calendar.isAgreed() ? 0 : calendar.waitMs(dueMs))
         .setVersions(job.versions());
   }
 
