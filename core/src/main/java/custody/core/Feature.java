@@ -17,9 +17,6 @@ public enum Feature {
   /** A zone is declared lost before its write-off is final. */
   STAGED_WRITE_OFFS(5),
 
-  /** A restored zone marks what it signs, so that its true disks can return and undo that. */
-  TRUE_DISKS(6),
-
   /** A zone keeps the newest mark from each worker and relay apart. */
   MARKS_BY_SOURCE(6),
 

@@ -42,7 +42,7 @@ final class FalseCopies {
   /** Returns whether it has just been through a shard's jobs for the first time. */
   boolean tick() {
     hasNews = false;
-    if (term.state().restoration().isRestored() && term.state().format().has(Feature.TRUE_DISKS)) {
+    if (term.state().restoration().isRestored() && term.state().format().has(Feature.KEPT_EPOCHS)) {
       searches.forEach(Search::tick);
     }
     return hasNews;

@@ -247,7 +247,7 @@ record GovernanceHandler(
     Inputs.atMost("the roster", request.getSerializedSize(), MAX_SITE_BYTES, "bytes");
     boolean isNewer = term.state().trust().isNewer(term.state().name(), request.getRoster());
     if (request.getAcceptRisk() || !isNewer) {
-      if (isNewer && term.state().format().has(Feature.TRUE_DISKS)) {
+      if (isNewer && term.state().format().has(Feature.STAGED_ROTATION)) {
         long forced = term.state().restoration().forcedRoster();
         long next = forced > 0 ? forced : term.state().roster().version() + 1;
         term.proposals().submit(Command.newBuilder().setNoteForcedRoster(next));

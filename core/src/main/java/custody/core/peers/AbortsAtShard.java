@@ -28,7 +28,7 @@ final class AbortsAtShard {
   }
 
   void askFor(AdvanceRequest.Builder probe) {
-    if (term.state().format().has(Feature.TRUE_DISKS)) {
+    if (term.state().format().has(Feature.ORIGINAL_DISKS)) {
       probe.setAbortsAdopted(adopted);
     }
   }

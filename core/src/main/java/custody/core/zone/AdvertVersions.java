@@ -40,7 +40,7 @@ final class AdvertVersions {
     long version = after(previous, timeMs, format);
     row.setAdvertVersion(version);
     previousByVersion.put(version, previous);
-    if (format.has(Feature.TRUE_DISKS)) {
+    if (format.has(Feature.ORIGINAL_DISKS)) {
       store.put(
           Key.of(Keys.ADVERT_STEPS, version),
           AdvertStep.newBuilder().setVersion(version).setPrevious(previous).build());
@@ -58,7 +58,7 @@ final class AdvertVersions {
     if (format.has(Feature.RESTORE_CHECK) && timeMs > previous) {
       return timeMs;
     }
-    return previous + 1 + (format.has(Feature.TRUE_DISKS) ? Math.floorMod(timeMs, LONGEST_STEP) : 0);
+    return previous + 1 + (format.has(Feature.ORIGINAL_DISKS) ? Math.floorMod(timeMs, LONGEST_STEP) : 0);
   }
 
   boolean lack(long version) {

@@ -86,7 +86,7 @@ public final class Peers {
 
   /** While the sink is away, only the receiver can show a sender the Seals that it has lost. */
   void onSeals(Certificate seals) {
-    if (ownFormat.get().has(Feature.TRUE_DISKS)) {
+    if (ownFormat.get().has(Feature.ORIGINAL_DISKS)) {
       put(seals.getZone(), having(seals));
     }
   }
@@ -162,7 +162,7 @@ public final class Peers {
    */
   public boolean endsAlarm(ConsistencyReply answer) {
     PeerRow row = get(answer.getCertificate().getZone());
-    if (!row.hasAlarm() || !ownFormat.get().has(Feature.TRUE_DISKS)) {
+    if (!row.hasAlarm() || !ownFormat.get().has(Feature.ORIGINAL_DISKS)) {
       return false;
     }
     Certificate part = row.getAlarm().getLater().getCertificate();

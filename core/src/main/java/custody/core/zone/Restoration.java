@@ -219,7 +219,7 @@ public final class Restoration {
 
   /** Empty until the zone has a key and format 6. */
   public ByteString tag(CertificateOrBuilder checkpoint) {
-    if (!tagsAdverts() || !zone.format().has(Feature.TRUE_DISKS)) {
+    if (!tagsAdverts() || !zone.format().has(Feature.ORIGINAL_DISKS)) {
       return ByteString.EMPTY;
     }
     HashCode tag =

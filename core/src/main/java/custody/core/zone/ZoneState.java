@@ -146,7 +146,7 @@ public final class ZoneState {
       if (!usesFormat4() && next.has(Feature.REFUSED_BRANCHES)) {
         Confirmations.noteEarlierRefusals(this);
       }
-      if (isFounded() && !format().has(Feature.TRUE_DISKS) && next.has(Feature.TRUE_DISKS)) {
+      if (isFounded() && !format().has(Feature.ORIGINAL_DISKS) && next.has(Feature.TRUE_DISKS)) {
         // Z2: an earlier backup may have no key for tags. It lacks this leaf, which peers witness.
         onDated(entryTimeMs);
         archive.append(roster());
@@ -350,7 +350,7 @@ public final class ZoneState {
     } else if (job != null && !job.unconfirmed.isEmpty()) {
       boolean wasDisputed = job.standing == Standing.DISPUTED;
       boolean namesForks =
-          answer.getResult() == Advanced.Result.FORKED && format().has(Feature.TRUE_DISKS);
+          answer.getResult() == Advanced.Result.FORKED && format().has(Feature.ORIGINAL_DISKS);
       if (namesForks) {
         Confirmations.dropCopiesBefore(answer.getHash(), job);
       }
@@ -364,7 +364,7 @@ public final class ZoneState {
       if (!wasDisputed
           && job.standing == Standing.DISPUTED
           && answer.getOverruled()
-          && format().has(Feature.TRUE_DISKS)) {
+          && format().has(Feature.ORIGINAL_DISKS)) {
         sender.dropOverruled(job);
       }
       drains.countEnded(job);
