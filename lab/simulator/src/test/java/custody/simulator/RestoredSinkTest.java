@@ -204,7 +204,6 @@ final class RestoredSinkTest extends Script {
     assertHaltsThoughZ1LosesItsLeaderAndWorker(old);
   }
 
-<<<<<<< HEAD
   @Test
   void andOneThatIsLowerThanAnotherWorkersMadeUpMark() {
     z1.addWorker();
@@ -272,7 +271,8 @@ final class RestoredSinkTest extends Script {
         network.hold(it -> it.body() instanceof Request request && !request.hasWrite());
     seconds(1);
     return tap;
-=======
+  }
+
   /** The limit of a sink with no off-site log: there is nothing left to ask. */
   @Test
   void aPaymentLeavesNoTraceIfItsWorkerAndEveryZoneDieBeforeTheirNextProbe() {
@@ -335,7 +335,6 @@ final class RestoredSinkTest extends Script {
     assertThat(info().getHalted()).contains("a worker or relay of z1");
     sink.restore(whole);
     writes.remove();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private long newestMark() {

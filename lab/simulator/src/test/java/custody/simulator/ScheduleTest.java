@@ -42,8 +42,6 @@ final class ScheduleTest extends Script {
     assertThat(world.books.steps("rent")).isEqualTo(4);
   }
 
-<<<<<<< HEAD
-=======
   /** One wrong clock allows no early step at all. This is why two allow a second. */
   @Test
   void twoClocksThatAreAheadPayAStepEarlyByTheSmallerError() {
@@ -60,7 +58,6 @@ final class ScheduleTest extends Script {
     assertThat(world.time.nowMs() - paidMs).isBetween(850L, 950L);
   }
 
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   /** Such a clock agrees with the others in some rounds, by the order in which they are read. */
   @ParameterizedTest
   @ValueSource(ints = {-1015, -1005, -1001, 1001, 1005, 1015})
@@ -74,8 +71,6 @@ final class ScheduleTest extends Script {
     assertThat(world.books.steps(JOB)).isBetween(100L, 101L);
   }
 
-<<<<<<< HEAD
-=======
   @Test
   void aLeaderThatFreezesWhileItLearnsTwoRebootedClocksLosesNoTime() {
     SimulatedSink sink = world.sinks.getFirst();
@@ -100,7 +95,6 @@ final class ScheduleTest extends Script {
     assertThat(world.timetable.behindMs(JOB)).isZero();
   }
 
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   @Test
   void aJobThatMovesJustAfterTheClocksAreSetBackPaysOnTime() {
     String job = createJobs(z1, "us", 1, 20_000).getFirst();
@@ -119,38 +113,25 @@ final class ScheduleTest extends Script {
 
   @Test
   void soDoesOneThatStartsInAZoneWhichHasYetToHearThatTheyWereSetForward() {
-<<<<<<< HEAD
     assertPaysOnTimeWithin(5, () -> {});
-=======
-    assertPaysOnceTheNewDateArrives(() -> {});
   }
 
   @Test
   void andSoDoesOneWhoseWorkerThenDialsAgain() {
-    assertPaysOnceTheNewDateArrives(() -> {
-      worker(z2).redial();
-      seconds(2);
-    });
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    assertPaysOnTimeWithin(
+        5,
+        () -> {
+          worker(z2).redial();
+          seconds(2);
+        });
   }
 
   @Test
   void andOneWhoseZoneThenElectsAnotherLeader() {
-<<<<<<< HEAD
     assertPaysOnTimeWithin(5, z2::replaceLeader);
   }
 
   private void assertPaysOnTimeWithin(int limitSeconds, Runnable afterItsStart) {
-=======
-    assertPaysOnceTheNewDateArrives(() -> {
-      z2.replaceLeader();
-      seconds(3);
-    });
-  }
-
-  /** A job starts in z2 with a due time from a new date, which z2 hears only afterwards. */
-  private void assertPaysOnceTheNewDateArrives(Runnable meanwhile) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     String job = createJobs(z1, "us", 1, 1000).getFirst();
     Network.Tap news =
         network.hold(it -> it.to().equals(z2.name) && (it.from().equals(SINK) || isRelayed(it)));
@@ -159,11 +140,7 @@ final class ScheduleTest extends Script {
     until(() -> world.books.steps(job) == before + 1);
     z1.operator.move(job, z2.name);
     until(() -> z2.workers().getFirst().epochOf(job) == 2);
-<<<<<<< HEAD
     afterItsStart.run();
-=======
-    meanwhile.run();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     news.deliver();
 
     long steps = world.books.steps(job);

@@ -282,16 +282,8 @@ class WriteOffStagesTest extends Script {
     assertListsTheJob("z1");
   }
 
-<<<<<<< HEAD
-  /** z1's new keys are revoked, so the sink can never take the Seal or z2's Admit. */
-  @Test
-  void recordsThatOnlyTheLostZoneCouldMakeGoodDoNotHoldItUp() {
-    var revoke = SetSiteRequest.newBuilder().setSite(z1.keys.revoking(2));
-    assertThat(call(Request.newBuilder().setSetSite(revoke)).await().hasSetSite()).isTrue();
-=======
   /** From now on z1 signs with keys that it never tells the sink of. */
   private void rotateKeysUnheard() {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     network.hold(packet -> packet.goes("z1", SINK));
     network.hold(packet -> packet.body() instanceof PeerCall call && call.hasRelay());
     z1.operator.rotateKeys();
@@ -338,8 +330,24 @@ class WriteOffStagesTest extends Script {
     assertThat(world.books.steps("new")).isZero();
   }
 
+  /** z1's new keys are revoked, so the sink can never take the Seal or z2's Admit. */
   @Test
   void recordsThatOnlyTheLostZoneCouldMakeGoodDoNotHoldItUp() {
+    var revoke = SetSiteRequest.newBuilder().setSite(z1.keys.revoking(2));
+    assertThat(call(Request.newBuilder().setSetSite(revoke)).await().hasSetSite()).isTrue();
+    rotateKeysUnheard();
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    seconds(3);
+    assertThat(z2.view().unconfirmedRecords(JOB)).isPositive();
+
+    declareLost("z1");
+
+    assertListsTheJob("z1");
+  }
+
+  @Test
+  void norDoRecordsWhoseKeysAreRevokedOnlyAfterTheMove() {
     Network.Tap advances = network.hold(packet -> packet.goes("z2", SINK) && packet.isAdvance());
     rotateKeysUnheard();
     z1.operator.move(JOB, "z2");

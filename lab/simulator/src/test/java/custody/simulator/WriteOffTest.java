@@ -16,11 +16,8 @@ import custody.api.GetHeadsRequest;
 import custody.api.JobInfo;
 import custody.api.LeftJob;
 import custody.api.LinkInfo;
-<<<<<<< HEAD
 import custody.api.ListHeadsRequest;
-=======
 import custody.api.PeerCall;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.api.Policy;
 import custody.api.Reply;
 import custody.api.Request;
