@@ -166,6 +166,7 @@ public final class SinkClient {
         .setFiles(total.getFiles() + shard.getFiles())
         .setSequence(total.getSequence() + shard.getSequence())
         .setLagMs(Math.max(total.getLagMs(), shard.getLagMs()))
+        .setBackupAgeMs(Math.max(total.getBackupAgeMs(), shard.getBackupAgeMs()))
         .setBackupTimeMs(Math.min(total.getBackupTimeMs(), shard.getBackupTimeMs()));
   }
 

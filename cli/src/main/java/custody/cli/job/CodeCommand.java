@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,8 +40,8 @@ public final class CodeCommand {
     @Option(names = "--zone", paramLabel = "ZONE", description = "Only this zone.")
     @Nullable String zone;
 
-    List<String> of(CustodyClient client) {
-      return Sites.zones(client.directory(), zone);
+    void each(CustodyClient client, Consumer<String> action) {
+      Sites.eachZone(client, zone, action);
     }
   }
 
@@ -53,8 +54,7 @@ public final class CodeCommand {
           "zone kind version fingerprint accepted workers",
           "No code.",
           rows ->
-              Sites.each(
-                  zones.of(client),
+              zones.each(client,
                   zone -> {
                     ZoneInfo info = await(client.zone(zone).info());
                     Stream.concat(info.getCodeList().stream(), offered(info))
@@ -98,8 +98,7 @@ public final class CodeCommand {
           "zone kind version fingerprint",
           NO_CHANGE,
           rows ->
-              Sites.each(
-                  zones.of(client),
+              zones.each(client,
                   zone -> {
                     ZoneInfo info = await(client.zone(zone).info());
                     for (Code code : offered(info).distinct().toList()) {
@@ -139,7 +138,7 @@ public final class CodeCommand {
               .heads()
               .filter(job -> UpgradeCommand.stillSteps(job, kind))
               .collect(toMap(SinkJob::getJob, SinkJob::getVersions));
-      for (String zone : zones.of(client)) {
+      zones.each(client, zone -> {
         List<String> needy =
             client
                 .zone(zone)
@@ -152,13 +151,12 @@ public final class CodeCommand {
               "version %d is still needed by %s in %s, such as %s, so nothing was dropped. Upgrade those, and wait until their states are stored and copied to any standby",
               version, Text.count(needy.size(), "job"), zone, needy.getFirst());
         }
-      }
+      });
       listing.print(
           "zone kind dropped",
           NO_CHANGE,
           rows ->
-              Sites.each(
-                  zones.of(client),
+              zones.each(client,
                   zone -> {
                     if (await(client.zone(zone).dropCode(kind, version))) {
                       rows.add(zone, kind, version);

@@ -98,6 +98,11 @@ final class JobList {
                 job.getHead()));
   }
 
+  /** Whether the sink has a record of a job with exactly this id. */
+  static boolean exists(CustodyClient client, String job) {
+    return CustodyClient.await(client.sink().heads(List.of(job))).stream().anyMatch(SinkJob::hasHead);
+  }
+
   /** Whether the job is alive, and has all these labels. */
   static boolean isWanted(SinkJob job, Map<String, String> labels) {
     return job.hasHead()

@@ -3,7 +3,6 @@ package custody.cli.job;
 import static custody.client.CustodyClient.await;
 
 import custody.api.MoveReply;
-import custody.api.SinkJob;
 import custody.cli.Connection;
 import custody.cli.Exit;
 import custody.cli.Failure;
@@ -100,7 +99,7 @@ public final class MoveCommand implements Callable<Integer> {
     return rows.readExisting(
         file,
         COLUMNS,
-        job -> await(client.sink().heads(List.of(job))).stream().anyMatch(SinkJob::hasHead),
+        job -> JobList.exists(client, job),
         row ->
             checked(
                 new Move(

@@ -83,7 +83,7 @@ public final class FinalizeCommand implements Runnable {
     return name.equals(Caller.SINK) ? directory.shards().sites().stream() : Stream.of(name);
   }
 
-  /** Each leader checks this too, but one of 0.3.1 does not know the call. */
+  /** Each leader checks this too, but by then other sites may have been finalized. */
   private void requireReady(CustodyClient client, List<SiteReport> reports) {
     var refusals = new ArrayList<String>();
     for (SiteReport report : reports) {

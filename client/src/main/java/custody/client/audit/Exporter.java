@@ -60,7 +60,7 @@ final class Exporter {
   private String whyUnconfirmed() {
     HeadsConfirmation confirmation = reply.getConfirmation();
     if (!reply.hasConfirmation()) {
-      return shard + " runs a release that confirms nothing";
+      return shard + " confirms nothing until it is finalized";
     }
     return confirmation.getSignature().isEmpty()
         ? shard + " confirms nothing while " + confirmation.getProblem()

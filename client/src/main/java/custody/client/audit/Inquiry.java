@@ -203,7 +203,9 @@ final class Inquiry {
   }
 
   private HeadsReply headsAt(String shard, List<String> jobs, boolean confirm) {
-    var request = GetHeadsRequest.newBuilder().addAllJobs(jobs).setConfirm(confirm);
+    var request = GetHeadsRequest.newBuilder().addAllJobs(jobs);
+    // Verifiers of earlier releases refuse a confirmation, and may be in use until finalizing.
+    request.setConfirm(confirm && SinkRecords.areKeptBy(this, shard));
     Reply reply = ask(shard, Request.newBuilder().setGetHeads(request));
     if (reply == null) {
       return HeadsReply.getDefaultInstance();
