@@ -50,6 +50,12 @@ public enum Feature {
   /** A shard keeps when each job's id was reserved, and when the job was retired. */
   JOB_DATES(6),
 
+  /** An off-site log's files say which log they are of, and where its last decision is. */
+  LOG_IDS(6),
+
+  /** A shard logs its archive's label, and the files whose loss an operator has accepted. */
+  ARCHIVE_LABELS(6),
+
   /** Zones keep copies of each other's jobs. */
   STANDBYS(7),
 

@@ -10,12 +10,7 @@ import custody.lineage.Hashes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-<<<<<<< HEAD
-import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
-=======
-import java.util.Set;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +22,12 @@ public final class BackupFiles {
   private static final int PART_BYTES = 4 << 20;
 
   /** A backup that is whole. */
-  public record Backup(long number, BackupManifest manifest) {}
+  public record Backup(long number, BackupManifest manifest) {
+    /** Whether it was taken once its shard had the format that a recovery needs. */
+    public boolean allowsRecovery() {
+      return !manifest.getMarksKey().isEmpty();
+    }
+  }
 
   private final Storage storage;
   private final NumberedFiles files;
@@ -38,8 +38,7 @@ public final class BackupFiles {
   }
 
   public @Nullable Backup newest() throws IOException {
-<<<<<<< HEAD
-    for (long number : files.numbersIn(BACKUPS).reversed()) {
+    for (long number : numbers().reversed()) {
       Backup backup = whole(number);
       if (backup != null) {
         return backup;
@@ -48,12 +47,24 @@ public final class BackupFiles {
     return null;
   }
 
-  /** The newest, unless a leader has begun another since. It does so only if that one is no use. */
-  public @Nullable Backup inUse() throws IOException {
-    List<Long> numbers = files.numbersIn(BACKUPS);
-    return numbers.isEmpty() ? null : whole(numbers.getLast());
+  /** The finished backups, newest first. */
+  public List<Backup> all() throws IOException {
+    var whole = new ArrayList<Backup>();
+    for (long number : numbers().reversed()) {
+      Backup backup = whole(number);
+      if (backup != null) {
+        whole.add(backup);
+      }
+    }
+    return whole;
   }
 
+  /** Of every backup that has been begun, in order. */
+  List<Long> numbers() throws IOException {
+    return files.numbersIn(BACKUPS);
+  }
+
+  /** A damaged manifest must not keep the other backups from being found, or a new one made. */
   private @Nullable Backup whole(long number) throws IOException {
     try {
       BackupManifest manifest = files.read(manifestOf(number), BackupManifest.parser());
@@ -63,57 +74,36 @@ public final class BackupFiles {
     }
   }
 
-  /** Visits the backup's rows in the order of their keys. */
-  public void read(Backup backup, BiConsumer<ByteString, ByteString> visitor) throws IOException {
-    for (int part = 1; part <= backup.manifest().getPartsCount(); part++) {
-      read(backup, part).getRowsList().forEach(row -> visitor.accept(row.getKey(), row.getValue()));
-=======
-    List<Backup> whole = all();
-    return whole.isEmpty() ? null : whole.getFirst();
-  }
-
-  /** The finished backups, newest first. */
-  public List<Backup> all() throws IOException {
-    var whole = new ArrayList<Backup>();
-    for (long number : files.numbersIn(BACKUPS).reversed()) {
-      BackupManifest manifest = manifestOrEmpty(number);
-      if (manifest.getPartsCount() > 0) {
-        whole.add(new Backup(number, manifest));
-      }
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+  /** The newest, unless a leader has found it useless. 0.4.1 says so only by beginning another. */
+  public @Nullable Backup inUse() throws IOException {
+    Backup newest = newest();
+    if (newest == null || isUseless(newest)) {
+      return null;
     }
-    return whole;
+    boolean isLast = numbers().stream().noneMatch(it -> it > newest.number());
+    return isLast || newest.allowsRecovery() ? newest : null;
   }
 
-  /** A damaged manifest must not keep the other backups from being found, or a new one made. */
-  private BackupManifest manifestOrEmpty(long number) throws IOException {
-    try {
-      BackupManifest manifest = files.find(manifestOf(number), BackupManifest.parser());
-      return manifest == null ? BackupManifest.getDefaultInstance() : manifest;
-    } catch (NumberedFiles.Damaged _) {
-      return BackupManifest.getDefaultInstance();
+  /** Tells later leaders that a rebuild from this backup would fail. */
+  public void markUseless(Backup backup) throws IOException {
+    // If the whole folder was lost, another backup may have its number.
+    if (backup.equals(whole(backup.number()))) {
+      var _ = storage.create(uselessMarkOf(backup.number()), ByteString.EMPTY);
     }
   }
 
-  /** Deletes every backup with a lower number, finished or not. */
-  public void deleteBefore(long kept) throws IOException {
-    for (long number : files.numbersIn(BACKUPS)) {
-      if (number < kept) {
-        storage.delete(manifestOf(number));
-        deleteParts(number);
-      }
-    }
+  public boolean isUseless(Backup backup) throws IOException {
+    return storage.exists(uselessMarkOf(backup.number()));
   }
 
-  /** A file that is gone, and that a rebuild from this backup through that file needs; or null. */
-  public @Nullable String findMissing(Backup backup, long lastFile) throws IOException {
-    Set<Long> listed = Set.copyOf(files.numbersIn(folderOf(backup.number())));
-    for (long part = 1; part <= backup.manifest().getPartsCount(); part++) {
-      if (!listed.contains(part) && !storage.exists(partOf(backup.number(), part))) {
-        return partOf(backup.number(), part);
-      }
+  /** Deletes a backup, finished or not. */
+  void delete(long number, Trimming.Guard guard) throws IOException {
+    var names = new ArrayList<>(List.of(manifestOf(number), uselessMarkOf(number)));
+    listedParts(number).forEach(part -> names.add(partOf(number, part)));
+    for (String name : names) {
+      guard.check();
+      storage.delete(name);
     }
-    return new LogFiles(storage).findMissing(backup.manifest().getNextFile(), lastFile);
   }
 
   /** The backup's parts, whose rows are in the order of their keys. */
@@ -121,19 +111,10 @@ public final class BackupFiles {
     return new InOrder<>(1, backup.manifest().getPartsCount(), threads, it -> read(backup, it));
   }
 
-  private BackupPart read(Backup backup, long number) throws IOException {
+  BackupPart read(Backup backup, long number) throws IOException {
     String name = partOf(backup.number(), number);
     BackupPart part = files.read(name, BackupPart.parser());
     if (!Hashes.sha256(part.toByteString()).equals(backup.manifest().getParts((int) number - 1))) {
-      throw new IOException("its file " + name + " is of another backup");
-    }
-    return part;
-  }
-
-  BackupPart read(Backup backup, int number) throws IOException {
-    String name = partOf(backup.number(), number);
-    BackupPart part = files.read(name, BackupPart.parser());
-    if (!Hashes.sha256(part.toByteString()).equals(backup.manifest().getParts(number - 1))) {
       throw new BadFile(name, "is of another backup");
     }
     return part;
@@ -157,7 +138,7 @@ public final class BackupFiles {
 
   /** Deletes the parts of the last backup, unless it is whole. Returns the next one's number. */
   public long abandonUnfinished() throws IOException {
-    List<Long> numbers = files.numbersIn(BACKUPS);
+    List<Long> numbers = numbers();
     long last = numbers.isEmpty() ? 1 : numbers.getLast();
     if (storage.list(folderOf(last)).isEmpty()) {
       return last;
@@ -176,7 +157,6 @@ public final class BackupFiles {
   /** The backup's writer may still run, and this keeps it from finishing. */
   private void takeManifest(long number) throws IOException {
     var _ = files.create(manifestOf(number), BackupManifest.getDefaultInstance());
-<<<<<<< HEAD
   }
 
   private void deleteUnlessWhole(long number, List<Long> parts) throws IOException {
@@ -184,16 +164,6 @@ public final class BackupFiles {
       for (long part : parts) {
         storage.delete(partOf(number, part));
       }
-=======
-    if (manifestOrEmpty(number).getPartsCount() == 0) {
-      deleteParts(number);
-    }
-  }
-
-  private void deleteParts(long number) throws IOException {
-    for (long part : files.numbersIn(folderOf(number))) {
-      storage.delete(partOf(number, part));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
   }
 
@@ -255,6 +225,10 @@ public final class BackupFiles {
 
   private static String manifestOf(long number) {
     return folderOf(number) + "/manifest" + SUFFIX;
+  }
+
+  private static String uselessMarkOf(long number) {
+    return folderOf(number) + "/useless";
   }
 
   private static String partOf(long number, long part) {

@@ -20,6 +20,10 @@ public final class LogCheck {
   private static final int FILES_IN_STEP = 32;
   private static final int BYTES_IN_STEP = 8 << 20;
 
+  private interface Look {
+    void run() throws IOException;
+  }
+
   private final LogFiles log;
   private final BackupFiles backups;
   private final String shard;
@@ -47,20 +51,57 @@ public final class LogCheck {
 
   /** Checks some more. Returns why the backup is no use, or empty. Throws if the storage fails. */
   public String step(long lastFile) throws IOException {
-    String flaw = look(lastFile);
-    // Storage that is unmounted for a moment has no file at all.
-    return flaw.isEmpty() ? flaw : look(lastFile);
+    return flawIn(
+        lastFile,
+        () -> {
+          listOneFolder(lastFile);
+          readSome(lastFile);
+        });
   }
 
-  private String look(long lastFile) throws IOException {
+  /** The same for a whole round that only lists. */
+  public String listAll(long lastFile) throws IOException {
+    return flawIn(
+        lastFile,
+        () -> {
+          for (long left = countFolders(lastFile); left > 0; left--) {
+            listOneFolder(lastFile);
+          }
+          if (firstFile <= lastFile) {
+            var _ = readFile(firstFile);
+          }
+        });
+  }
+
+  /** The same for reading every part, and the log's files through this one. 0 reads no file. */
+  public String readAll(long lastFile, long readThrough, Trimming.Guard guard) throws IOException {
+    return flawIn(
+        lastFile,
+        () -> {
+          for (long part = 1; part <= parts; part++) {
+            guard.check();
+            var _ = backups.read(backup, part);
+          }
+          for (long file = firstFile; file <= readThrough; file++) {
+            var _ = readFile(file);
+          }
+        });
+  }
+
+  private String flawIn(long lastFile, Look look) throws IOException {
+    String flaw = lookOnce(lastFile, look);
+    // Storage that is unmounted for a moment has no file at all.
+    return flaw.isEmpty() ? flaw : lookOnce(lastFile, look);
+  }
+
+  private String lookOnce(long lastFile, Look look) throws IOException {
     ByteString ofLog = backup.manifest().getLogId();
     if ((!ofLog.isEmpty() && !ofLog.equals(logId)) || firstFile > lastFile + 1) {
       return "its backup is of another log";
     }
     String flaw = "";
     try {
-      listOneFolder(lastFile);
-      readSome(lastFile);
+      look.run();
     } catch (BadFile e) {
       flaw = String.valueOf(e.getMessage());
     }
@@ -68,13 +109,18 @@ public final class LogCheck {
     return flaw;
   }
 
+  /** The backup's own folder counts too. */
+  private long countFolders(long lastFile) {
+    return 2 + lastFile / FILES_IN_FOLDER - firstFile / FILES_IN_FOLDER;
+  }
+
   private void listOneFolder(long lastFile) throws IOException {
     long firstFolder = firstFile / FILES_IN_FOLDER;
-    nextFolder = Math.floorMod(nextFolder, 2 + lastFile / FILES_IN_FOLDER - firstFolder);
+    nextFolder = Math.floorMod(nextFolder, countFolders(lastFile));
     if (nextFolder == 0) {
       backups.requireManifest(backup);
       for (long part : absent(1, parts, backups.listedParts(backup.number()))) {
-        var _ = backups.read(backup, (int) part);
+        var _ = backups.read(backup, part);
       }
     } else {
       long from = (firstFolder + nextFolder - 1) * FILES_IN_FOLDER;
@@ -99,7 +145,7 @@ public final class LogCheck {
       nextRead = Math.floorMod(nextRead, count);
       bytes +=
           nextRead < parts
-              ? backups.read(backup, (int) nextRead + 1).getSerializedSize()
+              ? backups.read(backup, nextRead + 1).getSerializedSize()
               : readFile(firstFile + nextRead - parts).getSerializedSize();
       nextRead--;
     }

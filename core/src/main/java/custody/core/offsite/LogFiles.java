@@ -8,8 +8,6 @@ import custody.core.log.OffsiteFile;
 import custody.core.log.OffsiteHeader;
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** An off-site log's header and its numbered files of entries. Every method blocks. */
@@ -34,7 +32,6 @@ public final class LogFiles {
 
   /** Makes an empty log for a shard to begin. Returns false if there is a log already. */
   public boolean initialize(String shard, ByteString randomId) throws IOException {
-    var header = OffsiteHeader.newBuilder().setVersion(VERSION).setShard(shard).setId(randomId);
     if (storage.exists(HEADER)) {
       return false;
     }
@@ -42,6 +39,16 @@ public final class LogFiles {
       throw new IOException(
           "%s has files of an earlier log. Move that whole folder aside".formatted(storage));
     }
+    return createHeader(shard, randomId);
+  }
+
+  public boolean hasHeader() throws IOException {
+    return storage.exists(HEADER);
+  }
+
+  /** Returns false if there is one already. */
+  public boolean createHeader(String shard, ByteString id) throws IOException {
+    var header = OffsiteHeader.newBuilder().setVersion(VERSION).setShard(shard).setId(id);
     return files.create(HEADER, header.build());
   }
 
@@ -96,19 +103,22 @@ public final class LogFiles {
     return storage.exists(nameOf(number)) && !storage.exists(nameOf(number + 1));
   }
 
-  /** The last of the files that follow this one, or null if there is none. It lists no folder. */
+  /** The last of the files that follow this one, or null if there is none. */
   public @Nullable OffsiteFile lastAfter(long known) throws IOException {
+    if (known == 0) {
+      // A log that lacks its first file may have been trimmed.
+      requireReaches(known);
+      return last();
+    }
     long last = known;
     while (storage.exists(nameOf(last + 1))) {
       if (++last - known > MOST_FOLLOWED) {
         throw new IOException("it has gone far past file " + known);
       }
     }
-    if (last > known) {
-      return read(last);
-    }
+    // Trimming goes from the oldest file, so while this one is there it has taken no later one.
     requireReaches(known);
-    return null;
+    return last > known ? read(last) : null;
   }
 
   private void requireReaches(long number) throws IOException {
@@ -123,35 +133,14 @@ public final class LogFiles {
     return files.numbersIn(folderOf(number));
   }
 
-  /** The name of a file in this range that is not there, or null. It lists, and reads no file. */
-  @Nullable String findMissing(long first, long last) throws IOException {
-    Set<Long> listed = Set.of();
-    for (long number = first; number <= last; number++) {
-      if (number == first || number % FILES_IN_FOLDER == 0) {
-        listed = Set.copyOf(files.numbersIn(folderOf(number)));
-      }
-      if (!listed.contains(number) && !has(number)) {
-        return nameOf(number);
-      }
-    }
-    return null;
-  }
-
   /** Returns false if the file's number is taken, or once was. */
   public boolean append(OffsiteFile file) throws IOException {
     long number = file.getEnd().getFile();
     // The storage may have been emptied or put back since the last file, which would leave a gap.
-<<<<<<< HEAD
     requireReaches(number - 1);
-    return files.create(nameOf(number), file);
-=======
-    String before = number == 1 ? HEADER : nameOf(number - 1);
-    if (!storage.exists(before)) {
-      throw NumberedFiles.missing(before);
-    }
     // Trimming frees names, and a writer that was frozen just now must not take one for the end.
     return files.create(nameOf(number), file)
-        && (number == 1 ? !endsAfter(number) : storage.exists(before));
+        && (number == 1 ? !endsAfter(number) : storage.exists(nameOf(number - 1)));
   }
 
   private boolean endsAfter(long number) throws IOException {
@@ -159,17 +148,28 @@ public final class LogFiles {
     return last != null && last.getEnd().getFile() > number;
   }
 
-  /** Deletes the files before this one, oldest first, for as long as the caller still wants it. */
-  public void deleteBefore(long kept, BooleanSupplier isWanted) throws IOException {
+  /** The first file that the storage lists, or 0. */
+  long first() throws IOException {
     for (long folder : files.numbersIn(ENTRIES)) {
-      for (long number : files.numbersIn(folderOf(folder))) {
-        if (number >= kept || !isWanted.getAsBoolean()) {
+      List<Long> numbers = listedBeside(folder);
+      if (!numbers.isEmpty()) {
+        return numbers.getFirst();
+      }
+    }
+    return 0;
+  }
+
+  /** Deletes the files before this one, oldest first. */
+  void deleteBefore(long kept, Trimming.Guard guard) throws IOException {
+    for (long folder : files.numbersIn(ENTRIES)) {
+      for (long number : listedBeside(folder)) {
+        if (number >= kept) {
           return;
         }
+        guard.check();
         storage.delete(nameOf(number));
       }
     }
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private static String folderOf(long number) {

@@ -13,11 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryStorage implements Storage {
   private final NavigableMap<String, ByteString> files = new TreeMap<>();
   private BooleanSupplier fails = () -> false;
-<<<<<<< HEAD
   private BooleanSupplier isFull = () -> false;
-=======
   private @Nullable String refusedPrefix;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
   /** Changing the map changes the storage. */
   public NavigableMap<String, ByteString> files() {
@@ -29,24 +26,19 @@ public final class MemoryStorage implements Storage {
     fails = condition;
   }
 
-<<<<<<< HEAD
   public void fullWhen(BooleanSupplier condition) {
     isFull = condition;
-=======
+  }
+
   /** No file whose name begins so can be created. Null allows all again. */
   public void refuseNew(@Nullable String prefix) {
     refusedPrefix = prefix;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   @Override
   public boolean create(String name, ByteString contents) throws IOException {
     mayFail();
-<<<<<<< HEAD
-    if (isFull.getAsBoolean()) {
-=======
-    if (refusedPrefix != null && name.startsWith(refusedPrefix)) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    if (isFull.getAsBoolean() || (refusedPrefix != null && name.startsWith(refusedPrefix))) {
       throw new IOException("the storage is full");
     }
     boolean created = files.putIfAbsent(name, contents) == null;

@@ -20,15 +20,6 @@ record NumberedFiles(Storage storage) {
   private static final Pattern NUMBERED = Pattern.compile("[0-9]{16}(\\.pb\\.gz)?");
   private static final int BUFFER_BYTES = 64 << 10;
 
-  /** A file was read, and cannot be decoded. */
-  static final class Damaged extends IOException {
-    private static final long serialVersionUID = 1;
-
-    Damaged(String name, IOException cause) {
-      super("its file %s is damaged (%s)".formatted(name, cause.getMessage()), cause);
-    }
-  }
-
   /** Padded, so that names sort as their numbers do. */
   static String digits(long number) {
     return String.format(Locale.ROOT, "%016d", number);
@@ -58,11 +49,7 @@ record NumberedFiles(Storage storage) {
     try (var gzip = new GZIPInputStream(packed.newInput(), BUFFER_BYTES)) {
       return parser.parseFrom(gzip);
     } catch (IOException e) {
-<<<<<<< HEAD
       throw new BadFile(name, "is damaged (" + e.getMessage() + ")", e);
-=======
-      throw new Damaged(name, e);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
   }
 

@@ -42,15 +42,9 @@ public record Offsite(Storage storage, Consumer<Supplier<Runnable>> threads, lon
     });
   }
 
-<<<<<<< HEAD
   /** The message of one of Java's subclasses is often only a path. */
-  private static String reasonOf(IOException e) {
-    return e.getClass() == IOException.class || e instanceof BadFile
-=======
-  /** The message of a subclass is often only a path. */
   public static String reasonOf(IOException e) {
-    return e.getClass() == IOException.class || e instanceof NumberedFiles.Damaged
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    return e.getClass() == IOException.class || e instanceof BadFile
         ? String.valueOf(e.getMessage())
         : e.toString();
   }

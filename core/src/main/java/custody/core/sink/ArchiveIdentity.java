@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import custody.api.ListPaymentsReply;
 import custody.core.Refused;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class ArchiveIdentity {
   private final SinkState state;
   private final Payments payments;
-  private final Notebook notebook;
+  private final ShardMetadata metadata;
   private final ArchiveFiles files;
 
   /** What the next label holds. A repeat keeps it, and so leaves no other file behind. */
@@ -31,10 +32,10 @@ final class ArchiveIdentity {
   /** Two writes at once would remove each other's drafts. Only the archiver ever waits here. */
   private @Nullable Runnable afterLabelling;
 
-  ArchiveIdentity(SinkState state, Notebook notebook, ArchiveFiles files, long random) {
+  ArchiveIdentity(SinkState state, ShardMetadata metadata, ArchiveFiles files, long random) {
     this.state = state;
     this.payments = state.ledger().payments();
-    this.notebook = notebook;
+    this.metadata = metadata;
     this.files = files;
     this.random = random;
   }
@@ -44,7 +45,7 @@ final class ArchiveIdentity {
     if (isLabelling) {
       afterLabelling = () -> require(next, failed);
     } else if (isKnownByLabel()) {
-      require("label", notebook.note.getArchiveLabel(), next, failed);
+      require("label", metadata.note.getArchiveLabel(), next, failed);
     } else if (payments.archived() > 0) {
       require("last file", payments.fileOf(payments.archived()), next, failed);
     } else if (lacksLabel()) {
@@ -67,18 +68,18 @@ final class ArchiveIdentity {
   }
 
   private boolean isKnownByLabel() {
-    return notebook.note.hasArchiveLabel()
-        && notebook.note.getArchivedAtLabel() == payments.archived()
+    return metadata.note.hasArchiveLabel()
+        && metadata.note.getArchivedAtLabel() == payments.archived()
         && (payments.archived() > 0 || files.needsLabel());
   }
 
   private boolean lacksLabel() {
-    return files.needsLabel() && payments.archived() == 0 && !notebook.note.hasArchiveLabel();
+    return files.needsLabel() && payments.archived() == 0 && !metadata.note.hasArchiveLabel();
   }
 
   /** Before format 6 a label lasts for one term, so none is written until a file needs it. */
   boolean wantsEarlyLabel() {
-    return lacksLabel() && state.format().has(6);
+    return lacksLabel() && state.format().has(Feature.ARCHIVE_LABELS);
   }
 
   boolean isLabelling() {
@@ -87,7 +88,7 @@ final class ArchiveIdentity {
 
   /** The label that the archive is known by, if it is known by one. */
   @Nullable ArchiveFile currentLabel() {
-    return isKnownByLabel() ? notebook.note.getArchiveLabel() : null;
+    return isKnownByLabel() ? metadata.note.getArchiveLabel() : null;
   }
 
   /** The operator says that the directory is the archive, whatever it lacks. */
@@ -111,7 +112,7 @@ final class ArchiveIdentity {
         label,
         List.of(block),
         () -> {
-          notebook.edit().setArchiveLabel(label).setArchivedAtLabel(payments.archived());
+          metadata.edit().setArchiveLabel(label).setArchivedAtLabel(payments.archived());
           onLabelled(next);
         },
         refused -> onLabelled(() -> failed.accept(refused)));

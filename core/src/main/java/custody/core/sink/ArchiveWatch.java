@@ -14,46 +14,82 @@ import java.util.function.BooleanSupplier;
 final class ArchiveWatch {
   private static final int EVERY_MS = 1000;
 
-  private final ArchivedList list;
+  /** Goes round the files of one list. */
+  private final class Round {
+    private final LostFiles lost;
+    private final ArchivedList list;
+    private long checkedThrough;
+    private long pass;
+
+    Round(LostFiles lost, long random) {
+      this.lost = lost;
+      list = lost.list();
+      checkedThrough = Math.floorMod(random, Math.max(1, list.archived()));
+      pass = random >>> Integer.SIZE;
+    }
+
+    void checkNextFile(Runnable passed) {
+      if (list.archived() == 0) {
+        passed.run();
+        return;
+      }
+      if (checkedThrough == list.archived()) {
+        checkedThrough = 0;
+        pass++;
+      }
+      long first = checkedThrough + 1;
+      Runnable goOn =
+          () -> {
+            checkedThrough = list.lastInFileOf(first);
+            passed.run();
+          };
+      if (lost.has(first)) {
+        lost.recheck(first, goOn);
+        return;
+      }
+      ArchiveFile file = list.fileOf(first);
+      files.read(
+          file,
+          (int) (pass % file.getBlocksCount()),
+          Empty.parser(),
+          _ -> goOn.run(),
+          refused -> {
+            lost.suspect(file);
+            onChecked(refused.reason(), () -> lost.has(first));
+          });
+    }
+  }
+
   private final ArchiveFiles files;
   private final ArchiveIdentity identity;
-  private final LostFiles lost;
   private final Host host;
-  private long checkedThrough;
-  private long pass;
+  private final Round payments;
+  private final Round bundles;
   private long nextMs;
   private String problem = "";
 
-<<<<<<< HEAD
   /** Whether an operator has since given up what the last check could not read. */
   private BooleanSupplier isGivenUp = () -> false;
 
   ArchiveWatch(
-      Ledger ledger,
       ArchiveFiles files,
       ArchiveIdentity identity,
-      LostFiles lost,
+      LostFiles lostPayments,
+      LostFiles lostBundles,
       Host host,
       long random) {
-    this.identity = identity;
-    this.lost = lost;
-    this.payments = ledger.payments();
-=======
-  ArchiveWatch(ArchivedList list, ArchiveFiles files, Host host, long random) {
-    this.list = list;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     this.files = files;
+    this.identity = identity;
     this.host = host;
+    payments = new Round(lostPayments, random);
+    bundles = new Round(lostBundles, random);
     nextMs = host.monotonicMs();
-    checkedThrough = Math.floorMod(random, Math.max(1, list.archived()));
-    pass = random >>> Integer.SIZE;
   }
 
   String problem() {
     return isGivenUp.getAsBoolean() ? "" : problem;
   }
 
-<<<<<<< HEAD
   void tick(boolean isServing) {
     if (host.monotonicMs() < nextMs || identity.isLabelling()) {
       return;
@@ -62,62 +98,18 @@ final class ArchiveWatch {
     ArchiveFile label = identity.currentLabel();
     if (label != null) {
       identity.require(
-          this::checkNextFile,
+          this::checkNextFiles,
           refused -> onChecked(refused.reason(), () -> !label.equals(identity.currentLabel())));
     } else if (isServing && identity.wantsEarlyLabel()) {
       // The directory need not exist yet.
       identity.require(this::onPassed, _ -> onPassed());
     } else {
-      checkNextFile();
+      checkNextFiles();
     }
   }
 
-  private void checkNextFile() {
-    if (payments.archived() == 0) {
-      onPassed();
-=======
-  void tick() {
-    if (list.archived() == 0 || host.monotonicMs() < nextMs) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
-      return;
-    }
-    if (checkedThrough == list.archived()) {
-      checkedThrough = 0;
-      pass++;
-    }
-<<<<<<< HEAD
-    long first = checkedThrough + 1;
-    Runnable goOn =
-        () -> {
-          checkedThrough = payments.lastInFileOf(first);
-          onPassed();
-        };
-    if (lost.has(first)) {
-      lost.recheck(first, goOn);
-      return;
-    }
-    ArchiveFile file = payments.fileOf(first);
-    files.read(
-        file,
-        (int) (pass % file.getBlocksCount()),
-        _ -> goOn.run(),
-        refused -> {
-          lost.suspect(file);
-          onChecked(refused.reason(), () -> lost.has(first));
-        });
-=======
-    nextMs = Long.MAX_VALUE;
-    ArchiveFile file = list.fileOf(checkedThrough + 1);
-    files.read(
-        file,
-        (int) (pass % file.getBlocksCount()),
-        Empty.parser(),
-        _ -> {
-          checkedThrough = file.getLast();
-          onChecked("");
-        },
-        refused -> onChecked(refused.reason()));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+  private void checkNextFiles() {
+    payments.checkNextFile(() -> bundles.checkNextFile(this::onPassed));
   }
 
   private void onPassed() {

@@ -1,5 +1,7 @@
 package custody.core.sink;
 
+import com.google.protobuf.ByteString;
+import java.util.Map;
 import custody.core.Key;
 import custody.core.Store;
 import custody.core.log.ArchiveFile;
@@ -13,15 +15,29 @@ interface ArchivedList {
   /** The file of an item that is in the archive. */
   ArchiveFile fileOf(long number);
 
-  /** Finds that file in a table whose keys are the files' last numbers. */
+  /** The last item that the replicas no longer have, or 0. */
+  default long freed() {
+    return archived();
+  }
+
+  /** The last item that is read from the same file as this one. */
+  default long lastInFileOf(long number) {
+    return fileOf(number).getLast();
+  }
+
+  /** Finds an item's file in a table whose keys are the files' last numbers. */
   static ArchiveFile fileIn(Store store, char table, long number) {
-    var found = new ArrayList<ArchiveFile>();
+    return rowIn(store, table, number).getValue();
+  }
+
+  static Map.Entry<ByteString, ArchiveFile> rowIn(Store store, char table, long number) {
+    var found = new ArrayList<Map.Entry<ByteString, ArchiveFile>>();
     store.scan(
         Key.of(table),
         Key.of(table, number),
         ArchiveFile.parser(),
-        (_, file) -> {
-          found.add(file);
+        (key, file) -> {
+          found.add(Map.entry(key, file));
           return false;
         });
     return found.getFirst();

@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.core.Feature;
 import com.google.common.collect.RangeSet;
 import com.google.protobuf.ByteString;
 import custody.api.ArchivePaymentsReply;
@@ -17,7 +18,6 @@ import custody.core.log.Command;
 import custody.lineage.Hashes;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +65,7 @@ final class Archiver {
   private final ArchiveFiles files;
   private final ArchiveIdentity identity;
   private final LostFiles lost;
+  private final LostFiles lostBundles;
   private final Proposals<Reply.Builder> proposals;
   private final Host host;
   private final BundleArchiver bundles;
@@ -76,6 +77,7 @@ final class Archiver {
       ArchiveFiles files,
       ArchiveIdentity identity,
       LostFiles lost,
+      LostFiles lostBundles,
       Proposals<Reply.Builder> proposals,
       Host host,
       LongSupplier delivered) {
@@ -85,9 +87,10 @@ final class Archiver {
     this.files = files;
     this.identity = identity;
     this.lost = lost;
+    this.lostBundles = lostBundles;
     this.proposals = proposals;
     this.host = host;
-    this.bundles = new BundleArchiver(ledger, files, proposals, host);
+    this.bundles = new BundleArchiver(ledger, files, identity, proposals, host);
   }
 
   void awaitDelivery(LongSupplier lastDelivered) {
@@ -97,19 +100,13 @@ final class Archiver {
   /** {@code nowMs} is the present by the sink's calendar, or 0 if that is not known. */
   void start(long beforeMs, long nowMs, boolean acceptsLostFiles, Answer answer) {
     ledger.history().requireRunning();
-    if (call != null || bundles.isBusy()) {
+    if (call != null) {
       throw Refused.unavailable("the sink is archiving for an earlier call; try again shortly");
     }
-<<<<<<< HEAD
-    if (acceptsLostFiles && !state.format().has(6)) {
+    if (acceptsLostFiles && !state.format().has(Feature.ARCHIVE_LABELS)) {
       throw Refused.notNow(
           "%1$s cannot accept lost files until its upgrade is finished with `custody finalize %1$s`"
               .formatted(state.shard().site()));
-=======
-    if (bundles.hasWork()) {
-      bundles.start(answer);
-      return;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
     call =
         new Call(
@@ -128,20 +125,30 @@ final class Archiver {
   /** The label is read again after the survey, since the storage may have gone away during it. */
   private void acceptLostFiles(Call current) {
     current.isSurveying = true;
-    Consumer<RangeSet<Long>> onSurveyed =
-        found ->
-            requireArchive(
-                current,
-                () -> {
-                  lost.accept(found);
-                  current.isSurveying = false;
-                  begin(current);
-                });
-    identity.relabel(() -> lost.survey(onSurveyed), refused -> end(current, refused.reply()));
+    identity.relabel(
+        () ->
+            lost.survey(payments ->
+                lostBundles.survey(records ->
+                    requireArchive(current, () -> accept(current, payments, records)))),
+        refused -> end(current, refused.reply()));
   }
 
+  private void accept(Call current, RangeSet<Long> payments, RangeSet<Long> records) {
+    lost.accept(payments);
+    if (!records.isEmpty()) {
+      lostBundles.accept(records);
+    }
+    current.isSurveying = false;
+    begin(current);
+  }
+
+  /** Records that are due go first, unless this call may have to replace a lost file. */
   private void begin(Call current) {
-    if (ledger.payments().freed() < ledger.payments().archived()) {
+    boolean isUnfinished = ledger.payments().freed() < ledger.payments().archived();
+    if (bundles.hasWork() && !(isUnfinished && current.acceptsLostFiles)) {
+      current.next = Next.MORE;
+      bundles.start(() -> end(current), refused -> end(current, refused.reply()));
+    } else if (isUnfinished) {
       resume(current);
     }
   }
@@ -176,12 +183,8 @@ final class Archiver {
 
   /** Gathers one block a turn, so that other calls wait for little. */
   void flush() {
-<<<<<<< HEAD
-    if (call != null && call.next == null && !call.isSurveying) {
-=======
     bundles.flush();
-    if (call != null && call.next == null) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    if (call != null && call.next == null && !call.isSurveying) {
       gatherBlock(call);
       if (call.next != null) {
         plan(call);
@@ -272,17 +275,7 @@ final class Archiver {
           if (through > from && payments.freed() < current.checkedThrough) {
             free(current);
           } else {
-            var reply =
-                ArchivePaymentsReply.newBuilder()
-                    .setArchived(payments.freed())
-<<<<<<< HEAD
-                    .setLost(lost.count())
-                    .setNext(current.next)
-=======
-                    .setNext(bundles.hasWork() ? Next.MORE : current.next)
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
-                    .setNextTimeMs(current.nextTimeMs);
-            end(current, Reply.newBuilder().setArchivePayments(reply));
+            end(current);
           }
         });
   }
@@ -305,6 +298,16 @@ final class Archiver {
 
   private ListPaymentsReply.Builder pageAfter(long sequence) {
     return Listings.payments(ledger, ListPaymentsRequest.newBuilder().setAfter(sequence).build());
+  }
+
+  private void end(Call current) {
+    var reply =
+        ArchivePaymentsReply.newBuilder()
+            .setArchived(ledger.payments().freed())
+            .setLost(lost.count())
+            .setNext(bundles.hasWork() ? Next.MORE : current.next)
+            .setNextTimeMs(current.nextTimeMs);
+    end(current, Reply.newBuilder().setArchivePayments(reply));
   }
 
   private void end(Call current, Reply.Builder reply) {

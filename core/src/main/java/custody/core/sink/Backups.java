@@ -2,222 +2,201 @@ package custody.core.sink;
 
 import com.google.protobuf.ByteString;
 import custody.api.OffsiteInfo;
+import custody.core.Feature;
 import custody.core.Host;
 import custody.core.Store;
-import custody.core.log.BackupManifest;
-import custody.core.log.HistoryRow;
 import custody.core.log.OffsiteEnd;
-import custody.core.log.OffsiteRow;
 import custody.core.offsite.BackupFiles;
 import custody.core.offsite.BackupFiles.Backup;
 import custody.core.offsite.LogCheck;
-import custody.core.offsite.LogFiles;
 import custody.core.offsite.Offsite;
-import java.io.IOException;
-<<<<<<< HEAD
-import java.io.UncheckedIOException;
-=======
-import java.util.List;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+import custody.core.offsite.Trimming;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
-<<<<<<< HEAD
- * Sees to it that the off-site log has a backup, from which its entries can be replayed. It keeps
- * checking those files, and takes a new backup if one is lost or damaged. Shipping goes on
- * meanwhile, since copying a big ledger takes hours.
+ * Sees to it that one off-site log has a recent backup, from which its entries can be replayed. It
+ * keeps checking those files, and takes a new backup if one is lost or damaged. After each backup
+ * it trims the log. Shipping goes on meanwhile, since copying a big ledger takes hours.
  */
 final class Backups {
   private static final int RETRY_MS = 10_000;
   private static final int CHECK_MS = 2000;
 
-  private record InUse(Backup backup, LogCheck check) {}
-=======
- * Sees to it that the off-site log has a recent backup, from which its entries can be replayed, and
- * deletes what no recovery needs. Shipping goes on meanwhile, since copying a big ledger takes
- * hours.
- *
- * <p>It keeps checking that every file which a recovery would read is there. If one is missing, it
- * says so and takes a new backup, which needs none of them.
- */
-final class Backups {
-  private static final int RETRY_MS = 10_000;
-  private static final int CHECK_MS = 60_000;
-
-  /** The older one serves if the newer turns out to be damaged. */
-  private static final int KEPT = 2;
-
   /** So little of the log is replayed in seconds. */
   private static final long LEAST_LOG_BYTES = 256 << 20;
 
-  /** The newest backup, and a missing file that a recovery from it would need. */
-  private record Found(@Nullable Backup backup, @Nullable String missing) {}
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+  private static final String TOO_OLD =
+      "its backup is from before `custody finalize`, and a recovery needs the one that the shard is"
+          + " taking now";
+
+  private record InUse(Backup backup, LogCheck check) {}
+
+  /** One kind of work on the storage. The kinds do not wait for each other. */
+  private final class Lane {
+    boolean isBusy;
+    long nextMs = host.monotonicMs();
+
+    boolean isFree() {
+      return !isBusy && host.monotonicMs() >= nextMs;
+    }
+
+    void pause(int ms) {
+      nextMs = host.monotonicMs() + ms;
+    }
+
+    <T extends @Nullable Object> void run(
+        Offsite.Work<T> work, Consumer<T> done, Consumer<String> failed) {
+      isBusy = true;
+      offsite.run(
+          work,
+          result -> {
+            isBusy = false;
+            done.accept(result);
+          },
+          reason -> {
+            isBusy = false;
+            failed.accept(reason);
+          });
+    }
+  }
 
   private final SinkState shard;
-  private final String site;
   private final Offsite offsite;
-  private final BackupFiles files;
-  private final LogFiles log;
   private final Host host;
   private final Consumer<Runnable> afterShipped;
-
-  /** The log that the other fields are about. A backup to any other stops. */
-  private volatile ByteString logId = ByteString.EMPTY;
+  private final ByteString logId;
+  private final Trimming trimming;
+  private final Lane checks;
+  private final Lane trims;
 
   private boolean hasLooked;
   private @Nullable InUse inUse;
   private @Nullable Backup useless;
-  private boolean working;
-  private boolean isWriting;
-  private long nextMs;
-<<<<<<< HEAD
+  private @Nullable BackupAttempt attempt;
+  private long nextAttemptMs;
+  private long requestedAfter;
+  private @Nullable Backup trimmedFor;
 
   /** It stays until the log has a backup that has passed a check. */
   private String problem = "";
-=======
-  private long nextCheckMs;
-  private long requestedAfter;
-  private String failure = "";
 
-  /** The file for want of which there is no backup. */
-  private @Nullable String missing;
+  /** Why the backup in use has not been replaced, though it is outdated. */
+  private String attemptFailure = "";
 
-  private volatile boolean closed;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+  private String trimFailure = "";
 
-  Backups(SinkState shard, Offsite offsite, Host host, Consumer<Runnable> afterShipped) {
+  /** For the log that the shard has now. It takes over the problem of the log before, if any. */
+  Backups(
+      SinkState shard,
+      Offsite offsite,
+      Host host,
+      Consumer<Runnable> afterShipped,
+      @Nullable Backups before) {
     this.shard = shard;
-    this.site = shard.shard().site();
     this.offsite = offsite;
-    this.files = new BackupFiles(offsite.storage());
-    this.log = new LogFiles(offsite.storage());
     this.host = host;
     this.afterShipped = afterShipped;
-    nextMs = host.monotonicMs();
+    logId = shard.ledger().outbox().logId();
+    trimming = new Trimming(offsite.storage(), shard.shard().site(), logId);
+    checks = new Lane();
+    trims = new Lane();
+    nextAttemptMs = host.monotonicMs();
+    if (before != null) {
+      problem = before.problem;
+      before.close();
+    }
+  }
+
+  /** Whether the shard still has the log that these are the backups of. */
+  boolean areOfPresentLog() {
+    return logId.equals(shard.ledger().outbox().logId());
   }
 
   void describe(OffsiteInfo.Builder info) {
-<<<<<<< HEAD
-    info.setBackupProblem(problem);
-    if (inUse != null && logId.equals(shard.ledger().outbox().logId())) {
-      info.setBackupTimeMs(inUse.backup().manifest().getTimeMs());
+    info.setBackupProblem(problem())
+        .setUpkeepProblem(attemptFailure.isEmpty() ? trimFailure : attemptFailure);
+    if (isScheduled()) {
+      info.setBackupEveryMs(offsite.backupEveryMs());
+    }
+    if (inUse != null && areOfPresentLog()) {
+      Backup backup = inUse.backup();
+      info.setBackupTimeMs(backup.manifest().getTimeMs())
+          .setBackup(backup.number())
+          .setBackupAgeMs(ageMs(backup));
     }
   }
 
-  /** Call it only while the shard serves, and ships to its log, which ends with this file. */
-  void flush(long lastFile) {
-    ByteString current = shard.ledger().outbox().logId();
-    if (!current.equals(logId)) {
-      logId = current;
-      hasLooked = working = isWriting = false;
-      inUse = null;
-      nextMs = host.monotonicMs();
-    }
-    if (working || host.monotonicMs() < nextMs) {
-      return;
-    }
-    if (inUse != null) {
-      InUse checked = inUse;
-      run(() -> checked.check().step(lastFile), flaw -> onChecked(checked.backup(), flaw));
-    } else if (hasLooked) {
-=======
-    info.setBackupEveryMs(offsite.backupEveryMs());
-    info.setBackupProblem(failure).setMissingFile(missing == null ? "" : missing);
-    if (newest != null && logId.equals(shard.ledger().outbox().logId())) {
-      info.setBackupTimeMs(newest.manifest().getTimeMs())
-          .setBackup(newest.number())
-          .setBackupAgeMs(ageMs(newest));
-    }
+  private String problem() {
+    boolean isTooOld = inUse != null && isScheduled() && !inUse.backup().allowsRecovery();
+    return problem.isEmpty() && isTooOld ? TOO_OLD : problem;
   }
 
   void requestAfter(long number) {
-    requestedAfter = newest == null ? 0 : Math.min(number, newest.number());
+    requestedAfter = inUse == null ? 0 : Math.min(number, inUse.backup().number());
   }
 
-  /** Call it only while the shard serves, and ships to its log. */
-  void flush(OffsiteEnd log) {
-    if (working || host.monotonicMs() < nextMs) {
+  /** Call it only while the shard serves, and ships to its log, which has this end. */
+  void flush(OffsiteEnd end) {
+    InUse present = inUse;
+    if (present != null) {
+      lookAfter(present, end);
+    } else if (attempt != null || !checks.isFree()) {
       return;
-    }
-    ByteString current = shard.ledger().outbox().logId();
-    if (!current.equals(logId) || host.monotonicMs() >= nextCheckMs) {
-      working = true;
-      nextCheckMs = host.monotonicMs() + CHECK_MS;
-      offsite.run(
-          () -> checkAndTrim(log.getFile()), found -> onFound(current, found), this::onFailed);
-    } else if (newest == null || isOutdated(newest, log)) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
-      backUp(current);
+    } else if (hasLooked) {
+      backUp();
     } else {
-      this.<@Nullable Backup>run(files::inUse, this::onFound);
+      checks.<@Nullable Backup>run(
+          new BackupFiles(offsite.storage())::inUse, this::onFound, this::onFailed);
+    }
+  }
+
+  private void lookAfter(InUse present, OffsiteEnd end) {
+    Backup backup = present.backup();
+    if (checks.isFree()) {
+      checks.run(
+          () -> present.check().step(end.getFile()),
+          flaw -> onChecked(present, flaw),
+          this::onFailed);
+    }
+    if (attempt == null && host.monotonicMs() >= nextAttemptMs && isOutdated(backup, end)) {
+      backUp();
+    }
+    if (isScheduled() && trims.isFree() && !backup.equals(trimmedFor)) {
+      trims.run(
+          () -> trimming.run(backup, end.getFile()),
+          flaw -> onTrimmed(present, flaw),
+          reason -> {
+            trimFailure = "trimming has failed: " + reason;
+            trims.pause(RETRY_MS);
+          });
     }
   }
 
   /** Whether a backup has begun, and has neither failed nor become whole. */
   boolean isWriting() {
-    return isWriting;
+    return attempt != null;
   }
 
-  /** Stops a backup that is being written. */
+  /** Stops a backup that is being written, and trimming. */
   void close() {
-    logId = ByteString.EMPTY;
+    cancelAttempt();
+    trimming.stop();
   }
 
-  /** Whatever comes of work on a log that has since been replaced is dropped. */
-  private <T extends @Nullable Object> void run(Offsite.Work<T> work, Consumer<T> done) {
-    ByteString ofLog = logId;
-    working = true;
-    offsite.run(
-        work,
-        result -> onEnded(ofLog, () -> done.accept(result)),
-        reason -> onEnded(ofLog, () -> onFailed(reason)));
-  }
-
-  private void onEnded(ByteString ofLog, Runnable next) {
-    if (ofLog.equals(logId)) {
-      working = false;
-      next.run();
-    }
-  }
-
-  private void onFound(@Nullable Backup backup) {
-    hasLooked = true;
-    isWriting = false;
-    if (backup != null && !backup.equals(useless)) {
-      inUse =
-          new InUse(backup, new LogCheck(offsite.storage(), site, logId, backup, host.wallMs()));
-    } else if (problem.isEmpty()) {
-      problem = "its backup is not whole yet";
-    }
-  }
-
-  private void onChecked(Backup backup, String flaw) {
-    if (flaw.isEmpty()) {
-      problem = "";
-      nextMs = host.monotonicMs() + CHECK_MS;
-    } else {
-      problem = flaw + ", so the shard is taking a new backup";
-      // Storage that spoils every file must not be filled with backups at full speed.
-      nextMs = host.monotonicMs() + (useless == null ? 0 : RETRY_MS);
-      useless = backup;
-      inUse = null;
-    }
-  }
-
-  private void onFailed(String reason) {
-    hasLooked = isWriting = false;
-    problem = reason;
-    nextMs = host.monotonicMs() + (inUse == null ? RETRY_MS : CHECK_MS);
+  /** A log that 0.4.1 may still write is never trimmed, so backups would only pile up in it. */
+  private boolean isScheduled() {
+    return shard.format().has(Feature.SINK_RECOVERY);
   }
 
   /** The rule on sizes keeps a recovery's replay about as short as its loading of the backup. */
-  private boolean isOutdated(Backup backup, OffsiteEnd log) {
-    long bytesSince = log.getBytes() - backup.manifest().getLogBytes();
-    return backup.number() <= requestedAfter
-        || ageMs(backup) >= offsite.backupEveryMs()
-        || bytesSince >= Math.max(LEAST_LOG_BYTES, backup.manifest().getRowBytes() / 2);
+  private boolean isOutdated(Backup backup, OffsiteEnd end) {
+    long bytesSince = end.getBytes() - backup.manifest().getLogBytes();
+    boolean isDue =
+        !backup.allowsRecovery()
+            || ageMs(backup) >= offsite.backupEveryMs()
+            || bytesSince >= Math.max(LEAST_LOG_BYTES, backup.manifest().getRowBytes() / 2);
+    return backup.number() <= requestedAfter || (isScheduled() && isDue);
   }
 
   /** A backup that a wrong clock dated in the future is replaced as soon as an old one. */
@@ -225,117 +204,78 @@ final class Backups {
     return Math.abs(host.wallMs() - backup.manifest().getTimeMs());
   }
 
-  private Found checkAndTrim(long lastFile) throws IOException {
-    List<Backup> kept = files.all().stream().limit(KEPT).toList();
-    if (kept.isEmpty()) {
-      return new Found(null, null);
+  private void backUp() {
+    Store.Copy rows = shard.ledger().store().copy();
+    if (rows != null) {
+      attempt = new BackupAttempt(shard, offsite, this::onMade, this::onAttemptFailed);
+      attempt.start(rows, host.wallMs(), useless, afterShipped);
     }
-    Backup backup = kept.getFirst();
-    String lost = files.findMissing(backup, lastFile);
-    if (lost == null) {
-      long needed = kept.stream().mapToLong(it -> it.manifest().getNextFile()).min().orElseThrow();
-      files.deleteBefore(kept.getLast().number());
-      // The newest file counts only while the one before it is there.
-      new LogFiles(offsite.storage()).deleteBefore(Math.min(needed, lastFile - 1), () -> !closed);
-    }
-    return new Found(backup, lost);
   }
 
-  private void backUp(ByteString toLog) {
-    Store.Copy rows = shard.ledger().store().copy();
-    if (rows == null) {
+  private void cancelAttempt() {
+    if (attempt != null) {
+      attempt.cancel();
+      attempt = null;
+    }
+    attemptFailure = "";
+  }
+
+  private void onMade(Backup backup) {
+    attempt = null;
+    attemptFailure = "";
+    onFound(backup);
+  }
+
+  private void onAttemptFailed(String reason) {
+    attempt = null;
+    if (inUse == null) {
+      onFailed(reason);
+    } else {
+      attemptFailure = "a new backup has failed: " + reason;
+      nextAttemptMs = host.monotonicMs() + RETRY_MS;
+    }
+  }
+
+  private void onFound(@Nullable Backup backup) {
+    hasLooked = true;
+    if (backup != null && !backup.equals(useless)) {
+      String site = shard.shard().site();
+      inUse =
+          new InUse(backup, new LogCheck(offsite.storage(), site, logId, backup, host.wallMs()));
+    } else if (problem.isEmpty()) {
+      problem = "its backup is not whole yet";
+    }
+  }
+
+  private void onChecked(InUse checked, String flaw) {
+    if (!checked.equals(inUse)) {
       return;
     }
-<<<<<<< HEAD
-    isWriting = true;
-    BackupManifest about =
-        BackupManifest.newBuilder()
-            .setTimeMs(host.wallMs())
-            .setLogId(shard.format().has(6) ? toLog : ByteString.EMPTY)
-            .build();
-    run(
-        () -> {
-          BackupFiles.Writer writer = files.start();
-          return orDiscard(writer, toLog, () -> write(rows, writer, about, toLog));
-        },
-        writer -> finishOnceShipped(writer, toLog));
-=======
-    working = true;
-    long timeMs = host.wallMs();
-    // A backup must not count before the log has reached it, or no replay could follow it.
-    offsite.run(
-        () -> write(rows, timeMs),
-        writer ->
-            afterShipped.accept(() ->
-                offsite.run(
-                    () -> finish(writer, toLog), made -> onMade(toLog, made), this::onFailed)),
-        this::onFailed);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
-  }
-
-  /** A backup must not count before the log has reached it, or no replay could follow it. */
-  private void finishOnceShipped(BackupFiles.Writer writer, ByteString toLog) {
-    Offsite.Work<Backup> finish =
-        () -> {
-          log.requireId(site, toLog);
-          return orDiscard(writer, toLog, writer::finish);
-        };
-    working = true;
-    afterShipped.accept(() -> onEnded(toLog, () -> run(finish, this::onFound)));
-  }
-
-  private BackupFiles.Writer write(
-      Store.Copy rows, BackupFiles.Writer writer, BackupManifest about, ByteString toLog)
-      throws IOException {
-    BackupManifest.Builder manifest = writer.manifest().mergeFrom(about);
-    rows.forEach((key, value) -> {
-      if (!toLog.equals(logId)) {
-        throw new IOException("the term has ended, or the log has been replaced");
-      } else if (key.equals(History.END)) {
-        HistoryRow history = HistoryRow.parseFrom(value);
-        manifest.setPosition(history.getPosition()).setMarksKey(history.getKey());
-      } else if (key.equals(Outbox.STATE)) {
-        OffsiteEnd shipped = OffsiteRow.parseFrom(value).getShipped();
-        manifest.setNextFile(shipped.getFile() + 1).setLogBytes(shipped.getBytes());
-      }
-      writer.add(key, value);
-    });
-    return writer;
-  }
-
-  private <T> T orDiscard(BackupFiles.Writer writer, ByteString toLog, Offsite.Work<T> work)
-      throws IOException {
-    try {
-      return work.run();
-    } catch (IOException | UncheckedIOException e) {
-      // Another log has parts of the same names.
-      log.requireId(site, toLog);
-      writer.discard();
-      throw e;
+    if (flaw.isEmpty()) {
+      problem = "";
+      checks.pause(CHECK_MS);
+    } else {
+      problem = flaw + ", so the shard is taking a new backup";
+      // Storage that spoils every file must not be filled with backups at full speed.
+      checks.pause(useless == null ? 0 : RETRY_MS);
+      useless = checked.backup();
+      inUse = null;
+      // One that began earlier may need the same file.
+      cancelAttempt();
     }
-<<<<<<< HEAD
-=======
-    return writer.finish();
   }
 
-  private void onMade(ByteString inLog, Backup backup) {
-    onFound(inLog, new Found(backup, null));
-    nextCheckMs = host.monotonicMs();
-  }
-
-  private void onFound(ByteString ofLog, Found found) {
-    working = false;
-    logId = ofLog;
-    missing = found.missing();
-    newest = missing == null ? found.backup() : null;
-    failure = "";
+  private void onTrimmed(InUse checked, String flaw) {
+    trimmedFor = checked.backup();
+    trimFailure = "";
+    if (!flaw.isEmpty()) {
+      onChecked(checked, flaw);
+    }
   }
 
   private void onFailed(String reason) {
-    working = false;
-    logId = ByteString.EMPTY;
-    failure = reason;
-    nextMs = host.monotonicMs() + RETRY_MS;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    hasLooked = false;
+    problem = reason;
+    checks.pause(inUse == null ? RETRY_MS : CHECK_MS);
   }
 }

@@ -1,11 +1,11 @@
 package custody.core.sink;
 
+import java.util.function.Consumer;
+import custody.core.Refused;
 import com.google.protobuf.ByteString;
-import custody.api.ArchivePaymentsReply;
 import custody.api.Bundle;
 import custody.api.RecordsReply;
 import custody.api.Reply;
-import custody.core.Answer;
 import custody.core.Host;
 import custody.core.Proposals;
 import custody.core.log.ArchiveFile;
@@ -28,24 +28,27 @@ final class BundleArchiver {
   /** A whole block is read for one record. */
   private static final int BLOCK_BYTES = 256 << 10;
 
-  private record Call(Answer answer, ArchiveFile.Builder file, List<ByteString> blocks) {}
+  private record Call(
+      ArchiveFile.Builder file, List<ByteString> blocks, Runnable done, Consumer<Refused> failed) {}
 
   private final Ledger ledger;
   private final ArchiveFiles files;
+  private final ArchiveIdentity identity;
   private final Proposals<Reply.Builder> proposals;
   private final Host host;
   private @Nullable Call gathering;
-  private boolean isBusy;
 
-  BundleArchiver(Ledger ledger, ArchiveFiles files, Proposals<Reply.Builder> proposals, Host host) {
+  BundleArchiver(
+      Ledger ledger,
+      ArchiveFiles files,
+      ArchiveIdentity identity,
+      Proposals<Reply.Builder> proposals,
+      Host host) {
     this.ledger = ledger;
     this.files = files;
+    this.identity = identity;
     this.proposals = proposals;
     this.host = host;
-  }
-
-  boolean isBusy() {
-    return isBusy;
   }
 
   boolean hasWork() {
@@ -53,11 +56,11 @@ final class BundleArchiver {
   }
 
   /** Only if it {@linkplain #hasWork has work}. */
-  void start(Answer answer) {
+  void start(Runnable done, Consumer<Refused> failed) {
     long archived = ledger.bundles().archived();
     var file = ArchiveFile.newBuilder().setOfRecords(true).setFirst(archived + 1).setLast(archived);
-    gathering = new Call(answer, file, new ArrayList<>());
-    isBusy = true;
+    gathering = new Call(file, new ArrayList<>(), done, failed);
+    host.askForTurn();
   }
 
   /** Gathers one block a turn, so that other calls wait for little. */
@@ -85,29 +88,19 @@ final class BundleArchiver {
     host.askForTurn();
   }
 
+  /** The archive is identified before and after, since its storage may go away in between. */
   private void write(Call call) {
     ArchiveFile file = call.file().build();
-    var more =
-        ArchivePaymentsReply.newBuilder()
-            .setArchived(ledger.payments().freed())
-            .setNext(ArchivePaymentsReply.Next.MORE);
-    files.write(
-        file,
-        call.blocks(),
+    Runnable free =
         () ->
-            proposals.submit(
-                Command.newBuilder().setAddArchiveFile(file),
-                _ -> end(call, Reply.newBuilder().setArchivePayments(more))),
-        refused -> end(call, refused.reply()));
+            proposals.submit(Command.newBuilder().setAddArchiveFile(file), _ -> call.done().run());
+    Runnable onWritten = () -> identity.require(free, call.failed());
+    identity.require(
+        () -> files.write(file, call.blocks(), onWritten, call.failed()), call.failed());
   }
 
   private boolean isDue(long number) {
     return number <= ledger.bundles().last()
         && ledger.bundles().get(number).getNextPayment() <= ledger.payments().freed();
-  }
-
-  private void end(Call call, Reply.Builder reply) {
-    isBusy = false;
-    call.answer().send(reply);
   }
 }

@@ -92,13 +92,7 @@ public final class Feed {
 
   /** Throws {@link Refused} if the cursor is not in this shard's history. */
   public Page after(Cursor cursor) {
-<<<<<<< HEAD
     requireOwn(cursor);
-=======
-    if (!wasImported(cursor) && !marks.isInHistory("the database", cursor.mark())) {
-      throw ofAnotherSink();
-    }
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     int shipped = Math.clamp(shipper.lastPayment() - cursor.sequence(), 0, Limits.PAGE_ITEMS);
     List<Payment> payments = shipped == 0 ? List.of() : payments(cursor.sequence(), shipped);
     boolean unclaimed = cursor.mark().getPosition() == 0;
@@ -144,7 +138,7 @@ public final class Feed {
 
   /** Refuses a cursor that is not in this shard's history. It needs nothing from the archive. */
   public void requireOwn(Cursor cursor) {
-    if (!marks.isKnown("the database", cursor.mark())) {
+    if (!wasImported(cursor) && !marks.isInHistory("the database", cursor.mark())) {
       throw ofAnotherSink();
     }
   }

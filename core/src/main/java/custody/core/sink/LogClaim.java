@@ -1,5 +1,9 @@
 package custody.core.sink;
 
+import java.util.ArrayList;
+import custody.core.offsite.LogCheck;
+import custody.core.Feature;
+import com.google.protobuf.ByteString;
 import custody.api.Marks;
 import custody.api.RecoveryInfo;
 import custody.core.Committed;
@@ -26,18 +30,36 @@ public final class LogClaim {
   /** A shard leaves 200 ms between its files, so only a backlog wins so many races. */
   private static final int MOST_TRIES = 1000;
 
-  /** The first with an off-site log. A later one would finalize the shard. */
-  private static final Format FORMAT = new Format(5);
+  /** The log has reached it, since a backup of it counts only then. So it finalizes nothing. */
+  private static final Format FORMAT = new Format(Feature.SINK_RECOVERY.format());
 
+  private static final String NOT_FINALIZED =
+      "it has no backup from after the upgrade was finished with `custody finalize`, and a recovery"
+          + " needs one. Nothing was changed. Bring back the replicas' disks";
+
+  private final Storage storage;
+  private final String shard;
   private final LogFiles log;
   private final BackupFiles backups;
+  private final ByteString logId;
 
   /** Fails unless the storage has this shard's log. */
   public LogClaim(Storage storage, String shard) throws IOException {
+    this.storage = storage;
+    this.shard = shard;
     log = new LogFiles(storage);
     backups = new BackupFiles(storage);
-    var _ = last();
-    var _ = log.id(shard);
+    OffsiteFile last = last();
+    logId = lacksOnlyItsHeader(last.getLogId()) ? last.getLogId() : log.id(shard);
+    LogFiles.requireOf(logId, last);
+  }
+
+  /** The header is the log's oldest file, so a rule that expires old files takes it first. */
+  private boolean lacksOnlyItsHeader(ByteString id) throws IOException {
+    return !log.hasHeader()
+        && backups.all().stream()
+            .map(Backup::manifest)
+            .anyMatch(it -> it.getShard().equals(shard) && it.getLogId().equals(id));
   }
 
   /** The recovery that has claimed the log, if its replicas have yet to add a file. */
@@ -58,9 +80,12 @@ public final class LogClaim {
         .orElse(null);
   }
 
-  /** Begins a recovery. It changes nothing if files are missing that a rebuild would need. */
+  /** Begins a recovery. It claims nothing if files are missing that a rebuild would need. */
   public RecoveryInfo take(int firstReplica, long nowMs, boolean importsDatabase)
       throws IOException {
+    if (!log.hasHeader()) {
+      var _ = log.createHeader(shard, logId);
+    }
     Backup backup = usableBackup();
     for (int tries = 0; tries < MOST_TRIES; tries++) {
       OffsiteFile last = last();
@@ -79,17 +104,26 @@ public final class LogClaim {
     throw new IOException("the shard keeps adding files to it. Stop its replicas first");
   }
 
+  /** The newest that will do. Reading all takes hours, so that is only for one known to be bad. */
   private Backup usableBackup() throws IOException {
     long lastFile = last().getEnd().getFile();
-    String problem = "it has no backup yet";
-    for (Backup backup : backups.all().reversed()) {
-      String missing = backups.findMissing(backup, lastFile);
-      if (missing == null) {
+    List<Backup> all = backups.all();
+    var flaws = new ArrayList<String>();
+    for (Backup backup : all.stream().filter(Backup::allowsRecovery).toList()) {
+      var check = new LogCheck(storage, shard, logId, backup, 0);
+      String flaw = check.listAll(lastFile);
+      if (flaw.isEmpty() && backups.isUseless(backup)) {
+        flaw = check.readAll(lastFile, lastFile, () -> {});
+      }
+      if (flaw.isEmpty()) {
         return backup;
       }
-      problem = "its file " + missing + " is missing";
+      flaws.add(flaw);
     }
-    throw new IOException(problem);
+    if (!flaws.isEmpty()) {
+      throw new IOException(flaws.getFirst());
+    }
+    throw new IOException(all.isEmpty() ? "it has no backup yet" : NOT_FINALIZED);
   }
 
   private OffsiteFile last() throws IOException {
@@ -119,6 +153,7 @@ public final class LogClaim {
     return OffsiteFile.newBuilder()
         .setEnd(end.toBuilder().setFile(end.getFile() + 1).setPosition(end.getPosition() + 1))
         .setMark(History.markOfClaim(backup.manifest().getMarksKey(), last.getMark(), entry))
+        .setLogId(backup.manifest().getLogId())
         .addEntries(entry.bytes())
         .build();
   }

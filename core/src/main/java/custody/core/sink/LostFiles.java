@@ -1,5 +1,8 @@
 package custody.core.sink;
 
+import custody.core.log.PaymentRange;
+import com.google.protobuf.Empty;
+import java.util.List;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -7,35 +10,40 @@ import custody.core.log.ArchiveFile;
 import java.util.function.Consumer;
 
 /**
- * The archived payments whose loss an operator has accepted. Reads of them still fail, but the
- * shard no longer reports their files, so that it can report the next loss.
+ * The archived payments, or bundles, whose loss an operator has accepted. Reads of them still fail,
+ * but the shard no longer reports their files, so that it can report the next loss.
  */
 final class LostFiles {
-  private final Payments payments;
-  private final Notebook notebook;
+  private final ArchivedList list;
   private final ArchiveFiles files;
+  private final Consumer<List<PaymentRange>> log;
   private final RangeSet<Long> accepted = TreeRangeSet.create();
 
-  /** The payments of each file that this leader has failed to read. */
+  /** The items of each file that this leader has failed to read. */
   private final RangeSet<Long> suspected = TreeRangeSet.create();
 
-  LostFiles(Payments payments, Notebook notebook, ArchiveFiles files) {
-    this.payments = payments;
-    this.notebook = notebook;
+  LostFiles(
+      ArchivedList list,
+      ArchiveFiles files,
+      List<PaymentRange> logged,
+      Consumer<List<PaymentRange>> log) {
+    this.list = list;
     this.files = files;
-    notebook
-        .note
-        .getLostPaymentsList()
-        .forEach(lost -> accepted.add(range(lost.getFirst(), lost.getLast())));
+    this.log = log;
+    logged.forEach(lost -> accepted.add(range(lost.getFirst(), lost.getLast())));
   }
 
-  boolean has(long sequence) {
-    return accepted.contains(sequence);
+  ArchivedList list() {
+    return list;
   }
 
-  /** If this payment is given up, the last of those in a row that are. Otherwise 0. */
-  long through(long sequence) {
-    Range<Long> lost = accepted.rangeContaining(sequence);
+  boolean has(long number) {
+    return accepted.contains(number);
+  }
+
+  /** If this item is given up, the last of those in a row that are. Otherwise 0. */
+  long through(long number) {
+    Range<Long> lost = accepted.rangeContaining(number);
     return lost == null ? 0 : lost.upperEndpoint() - 1;
   }
 
@@ -50,7 +58,7 @@ final class LostFiles {
   }
 
   /**
-   * Finds the freed payments whose files cannot be read. An archive can be very large, so it reads
+   * Finds the freed items whose files cannot be read. An archive can be very large, so it reads
    * only the first block of a file that is not suspected.
    */
   void survey(Consumer<RangeSet<Long>> done) {
@@ -58,12 +66,12 @@ final class LostFiles {
   }
 
   private void surveyFrom(long first, RangeSet<Long> found, Consumer<RangeSet<Long>> done) {
-    if (first > payments.freed()) {
+    if (first > list.freed()) {
       done.accept(found);
       return;
     }
-    ArchiveFile file = payments.fileOf(first);
-    long last = Math.min(payments.lastInFileOf(first), payments.freed());
+    ArchiveFile file = list.fileOf(first);
+    long last = Math.min(list.lastInFileOf(first), list.freed());
     Runnable next = () -> surveyFrom(last + 1, found, done);
     read(
         file,
@@ -80,12 +88,12 @@ final class LostFiles {
     log();
   }
 
-  /** If the file that begins with this payment is back, its next loss is reported again. */
+  /** If the file that begins with this item is back, its next loss is reported again. */
   void recheck(long first, Runnable next) {
-    ArchiveFile file = payments.fileOf(first);
+    ArchiveFile file = list.fileOf(first);
     Runnable onBack =
         () -> {
-          accepted.remove(range(first, payments.lastInFileOf(first)));
+          accepted.remove(range(first, list.lastInFileOf(first)));
           log();
           next.run();
         };
@@ -96,20 +104,19 @@ final class LostFiles {
     if (blocks == 0) {
       done.run();
     } else {
-      files.read(file, blocks - 1, _ -> read(file, blocks - 1, done, failed), _ -> failed.run());
+      files.read(file, blocks - 1, Empty.parser(), _ -> read(file, blocks - 1, done, failed), _ -> failed.run());
     }
   }
 
   private void log() {
-    notebook.edit().clearLostPayments();
-    for (Range<Long> lost : accepted.asRanges()) {
-      notebook
-          .edit()
-          .addLostPaymentsBuilder()
-          .setFirst(lost.lowerEndpoint())
-          .setLast(lost.upperEndpoint() - 1);
-    }
-    notebook.flush();
+    log.accept(
+        accepted.asRanges().stream()
+            .map(lost ->
+                PaymentRange.newBuilder()
+                    .setFirst(lost.lowerEndpoint())
+                    .setLast(lost.upperEndpoint() - 1)
+                    .build())
+            .toList());
   }
 
   /** Open at its end, so that neighbours merge. */

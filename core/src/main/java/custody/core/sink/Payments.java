@@ -13,7 +13,6 @@ import custody.core.log.PaymentsRow;
 import custody.core.migration.Format1Ledger;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  * read that needs one of those throws {@link InArchive} unless it is at hand.
  */
 public final class Payments implements ArchivedList {
-  private static final ByteString EXTENT = Key.of('o');
-  private static final char PAGES = 'q';
-  private static final char MILESTONES = 'i';
-  private static final char FILES = 'a';
+  private static final ByteString EXTENT = Key.of(Tables.PAYMENT_EXTENT);
+  private static final char PAGES = Tables.PAYMENTS;
+  private static final char MILESTONES = Tables.PAYMENT_MILESTONES;
+  private static final char FILES = Tables.PAYMENT_FILES;
   private static final int IN_PAGE = 32;
   static final int AT_HAND_BYTES = 64 << 20;
 
@@ -102,7 +101,8 @@ public final class Payments implements ArchivedList {
     return extent.getArchived();
   }
 
-  long freed() {
+  @Override
+  public long freed() {
     return extent.getFreed();
   }
 
@@ -158,33 +158,16 @@ public final class Payments implements ArchivedList {
         PAGES, Key.of(PAGES, Math.max(0, freed() - extent.getUnpaged()) / IN_PAGE));
   }
 
-<<<<<<< HEAD
-  /** Of a payment that is in the archive. */
-  ArchiveFile fileOf(long sequence) {
-    return rowOf(sequence).getValue();
-  }
-
-  /** The last payment that is read from the same file. Another may have replaced the file's end. */
-  long lastInFileOf(long sequence) {
-    return rowOf(sequence).getKey().substring(1).asReadOnlyByteBuffer().getLong();
-  }
-
-  private Map.Entry<ByteString, ArchiveFile> rowOf(long sequence) {
-    var found = new ArrayList<Map.Entry<ByteString, ArchiveFile>>();
-    store.scan(
-        Key.of(FILES),
-        Key.of(FILES, sequence),
-        ArchiveFile.parser(),
-        (key, file) -> {
-          found.add(Map.entry(key, file));
-          return false;
-        });
-    return found.getFirst();
-=======
   @Override
   public ArchiveFile fileOf(long sequence) {
     return ArchivedList.fileIn(store, FILES, sequence);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+  }
+
+  /** Another file may have replaced this one's end. */
+  @Override
+  public long lastInFileOf(long sequence) {
+    ByteString key = ArchivedList.rowIn(store, FILES, sequence).getKey();
+    return key.substring(1).asReadOnlyByteBuffer().getLong();
   }
 
   /** What it takes of the room for payments at hand. */

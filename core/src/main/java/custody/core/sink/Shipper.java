@@ -5,6 +5,7 @@ import custody.api.Mark;
 import custody.api.OffsiteInfo;
 import custody.api.Reply;
 import custody.api.Shipping;
+import custody.core.Feature;
 import custody.core.Host;
 import custody.core.Proposals;
 import custody.core.Refused;
@@ -43,12 +44,8 @@ final class Shipper implements OutsideCopy {
   private static final int FILE_BYTES = 4 << 20;
 
   private static final int FILE_ENTRIES = 2048;
-<<<<<<< HEAD
   static final int RETRY_MS = 500;
-=======
-  private static final int RETRY_MS = 500;
   private static final int USUAL_WRITE_MS = 20;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
   /** A shard that has nothing to ship looks this often whether its log still ends where it did. */
   private static final int IDLE_CHECK_MS = 2000;
@@ -73,15 +70,9 @@ final class Shipper implements OutsideCopy {
   private final Outbox outbox;
   private final Proposals<Reply.Builder> proposals;
   private final Host host;
-<<<<<<< HEAD
-  private final MarkDesk marks;
+  private final MarkHandler marks;
   private final OffsiteChoice choice;
   private final BooleanSupplier hasPassed;
-=======
-  private final MarkHandler marks;
-  private final Processes processes;
-  private final BooleanSupplier isOpen;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private @Nullable Offsite offsite;
   private @Nullable Backups backups;
@@ -131,15 +122,9 @@ final class Shipper implements OutsideCopy {
       SinkState shard,
       Proposals<Reply.Builder> proposals,
       Host host,
-<<<<<<< HEAD
-      MarkDesk marks,
+      MarkHandler marks,
       OffsiteChoice choice,
       BooleanSupplier hasPassed) {
-=======
-      MarkHandler marks,
-      Processes processes,
-      BooleanSupplier isOpen) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     this.shard = shard;
     this.history = shard.ledger().history();
     this.outbox = shard.ledger().outbox();
@@ -158,7 +143,6 @@ final class Shipper implements OutsideCopy {
   /** Call it before the first flush. */
   void shipTo(Offsite to) {
     offsite = to;
-    backups = new Backups(shard, to, host, action -> afterShipped(history.position(), action));
   }
 
   /** Whether the storage has a log that no shard has begun. That shows nothing of a restore. */
@@ -227,10 +211,32 @@ final class Shipper implements OutsideCopy {
     if (!outbox.hasLog()) {
       action.run();
     } else {
-<<<<<<< HEAD
       wanted = Math.max(wanted, position);
+      awaited = Math.max(awaited, position);
       waiters.add(new Waiter(position, action));
     }
+  }
+
+  boolean hasShipped(long position) {
+    return position <= shipped.getPosition();
+  }
+
+  /** Starts a backup, unless one with a higher number than this is finished or under way. */
+  OffsiteInfo backUpAfter(long number, long nowMs) {
+    if (offsite == null || !outbox.hasLog()) {
+      throw Refused.notNow(
+          shard.shard().site() + " ships to no off-site log; see `custody status` for it");
+    }
+    backupsIn(offsite).requestAfter(number);
+    return describe(nowMs).orElseThrow();
+  }
+
+  private Backups backupsIn(Offsite to) {
+    if (backups == null || !backups.areOfPresentLog()) {
+      backups =
+          new Backups(shard, to, host, action -> afterShipped(history.position(), action), backups);
+    }
+    return backups;
   }
 
   /**
@@ -253,26 +259,6 @@ final class Shipper implements OutsideCopy {
         },
         later -> isCurrent.accept(later == null || history.contains(lastDecisionOf(later))),
         _ -> isCurrent.accept(false));
-=======
-      wanted = history.position();
-      awaited = wanted;
-      waiters.add(new Waiter(wanted, action));
-    }
-  }
-
-  boolean hasShipped(long position) {
-    return position <= shipped.getPosition();
-  }
-
-  /** Starts a backup, unless one with a higher number than this is finished or under way. */
-  OffsiteInfo backUpAfter(long number) {
-    if (backups == null || !outbox.hasLog()) {
-      throw Refused.notNow(
-          shard.shard().site() + " ships to no off-site log; see `custody status` for it");
-    }
-    backups.requestAfter(number);
-    return describe().orElseThrow();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Why nothing is being shipped, or empty. */
@@ -370,7 +356,7 @@ final class Shipper implements OutsideCopy {
     if (workingSinceMs == null
         && history.hasBegun()
         && hasPassed.getAsBoolean()
-        && shard.format().has(5)) {
+        && shard.format().has(Feature.OFFSITE_LOG)) {
       propose();
     }
     if (offsite != null
@@ -380,13 +366,8 @@ final class Shipper implements OutsideCopy {
         && (host.monotonicMs() >= unhurriedMs || awaited > shipped.getPosition())) {
       work(offsite);
     }
-<<<<<<< HEAD
-    if (backups != null && compared && hasPassed.getAsBoolean()) {
-      backups.flush(shipped.getFile());
-=======
-    if (backups != null && compared && isOpen.getAsBoolean()) {
-      backups.flush(shipped);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    if (offsite != null && compared && hasPassed.getAsBoolean()) {
+      backupsIn(offsite).flush(shipped);
     }
   }
 
@@ -543,11 +524,7 @@ final class Shipper implements OutsideCopy {
     try {
       if (unusedLog != null) {
         startOver("", RETRY_MS);
-<<<<<<< HEAD
-      } else if (last != null && !marks.isKnown("the off-site log", lastDecisionOf(last))) {
-=======
-      } else if (last != null && !marks.isInHistory("the off-site log", last.getMark())) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+      } else if (last != null && !marks.isInHistory("the off-site log", lastDecisionOf(last))) {
         throw Refused.notNow(
             "it is another sink's log, or this sink was restored from before its first payment");
       } else if (last != null && !history.contains(last.getMark())) {
@@ -599,7 +576,7 @@ final class Shipper implements OutsideCopy {
 
   private OffsiteFile gather(OffsiteEnd after, long through) {
     var file = OffsiteFile.newBuilder();
-    if (shard.format().has(6)) {
+    if (shard.format().has(Feature.LOG_IDS)) {
       file.setLogId(outbox.logId());
     }
     OffsiteEnd.Builder next = after.toBuilder().setFile(after.getFile() + 1);
@@ -611,9 +588,11 @@ final class Shipper implements OutsideCopy {
           .setPayments(row.getPayments())
           .setRecords(row.getRecords());
       bytes += row.getEntry().size();
-      next.setBytes(after.getBytes() + bytes);
+      if (shard.format().has(Feature.SINK_RECOVERY)) {
+        next.setBytes(after.getBytes() + bytes);
+      }
     }
-    if (shard.format().has(6) && history.lastDecided() < next.getPosition()) {
+    if (shard.format().has(Feature.LOG_IDS) && history.lastDecided() < next.getPosition()) {
       file.setLastDecision(history.newest());
     }
     return file.setEnd(next).setMark(history.markAt(next.getPosition())).build();

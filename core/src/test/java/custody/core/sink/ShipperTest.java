@@ -10,13 +10,10 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.google.protobuf.ByteString;
 import custody.api.ArchivePaymentsReply;
 import custody.api.ArchivePaymentsRequest;
-<<<<<<< HEAD
 import custody.api.ExcuseZonesRequest;
 import custody.api.FinalizeRequest;
 import custody.api.GetHeadsRequest;
-=======
 import custody.api.BackUpRequest;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.api.GetSinkRequest;
 import custody.api.ListHeadsRequest;
 import custody.api.ListPaymentsRequest;
@@ -26,11 +23,8 @@ import custody.api.Payment;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkInfo;
-<<<<<<< HEAD
 import custody.core.Committed;
-=======
 import custody.core.Key;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import custody.core.MemoryStore;
 import custody.core.offsite.BackupComparison;
 import custody.core.offsite.BackupFiles;
@@ -934,15 +928,17 @@ final class ShipperTest {
       shard.pass(2000);
       storage.files().remove(name);
       storage.refuseNew("backups/");
+      var reported = new HashSet<String>();
+      shard.afterEachCall = () -> reported.add(shard.log().getBackupProblem());
 
       shard.pass(70_000);
       assertThat(shard.log().getBackupProblem()).as(name).isNotEmpty();
       assertThat(shard.log().getBackupTimeMs()).as(name).isZero();
-      assertThat(shard.log().getMissingFile()).isEqualTo(name.contains("manifest") ? "" : name);
+      assertThat(reported).anyMatch(it -> it.contains(name + " is missing"));
 
       storage.refuseNew(null);
       shard.pass(11_000);
-      assertThat(shard.log().getBackupProblem() + shard.log().getMissingFile()).isEmpty();
+      assertThat(shard.log().getBackupProblem()).isEmpty();
       assertRebuilds();
     }
   }

@@ -24,20 +24,12 @@ import java.util.zip.ZipOutputStream;
 record ArchiveDirectory(Path root, String shard, boolean holdsLog) implements ArchiveStore {
 
   Path pathOf(ArchiveFile file) {
-<<<<<<< HEAD
-    List<ByteString> hashes = file.getBlocksList().stream().map(it -> it.getHash()).toList();
-    byte[] hash = Hashes.sha256(ByteString.copyFrom(hashes)).substring(0, 8).toByteArray();
-    String hex = BaseEncoding.base16().lowerCase().encode(hash);
-    if (file.getLast() == 0) {
-      return root.resolve(shard, "label-" + hex);
-    }
-    return root.resolve(
-        shard,
-        digits(file.getFirst() / FOLDER_PAYMENTS * FOLDER_PAYMENTS),
-        String.join("-", digits(file.getFirst()), digits(file.getLast()), hex) + ".zip");
-=======
-    return root.resolve(shard, ArchiveNames.of(file) + ".zip");
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    return root.resolve(shard, ArchiveNames.of(file) + (ArchiveNames.isLabel(file) ? "" : ".zip"));
+  }
+
+  @Override
+  public boolean needsLabel() {
+    return !holdsLog;
   }
 
   @Override

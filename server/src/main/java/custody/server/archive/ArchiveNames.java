@@ -21,13 +21,21 @@ final class ArchiveNames {
   static String of(ArchiveFile file) {
     List<ByteString> hashes = file.getBlocksList().stream().map(it -> it.getHash()).toList();
     byte[] hash = Hashes.sha256(ByteString.copyFrom(hashes)).substring(0, 8).toByteArray();
+    String hex = BaseEncoding.base16().lowerCase().encode(hash);
+    if (isLabel(file)) {
+      return "label-" + hex;
+    }
     return "%s%s/%s-%s-%s"
         .formatted(
             file.getOfRecords() ? "records-" : "",
             digits(file.getFirst() / FOLDER_PAYMENTS * FOLDER_PAYMENTS),
             digits(file.getFirst()),
             digits(file.getLast()),
-            BaseEncoding.base16().lowerCase().encode(hash));
+            hex);
+  }
+
+  static boolean isLabel(ArchiveFile file) {
+    return file.getLast() == 0;
   }
 
   static String ofBlock(ArchiveFile file, int block) {

@@ -19,6 +19,11 @@ public sealed interface ArchiveStore permits ArchiveDirectory, ArchiveBucket {
     return new ArchiveBucket(folder);
   }
 
+  /** Whether nothing but its own files tells this place from an empty mount point. */
+  default boolean needsLabel() {
+    return false;
+  }
+
   /** For an operator. */
   String whereIs(ArchiveFile file);
 

@@ -16,11 +16,8 @@ import custody.core.log.SinkMessage;
 import custody.core.sink.ArchiveFiles;
 import custody.server.Siblings;
 import java.io.IOException;
-<<<<<<< HEAD
 import java.nio.file.Path;
 import java.time.Duration;
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -80,25 +77,13 @@ public final class SharedArchive {
   private final Map<Asked, CompletableFuture<String>> asked = new ConcurrentHashMap<>();
   private final Set<ArchiveFile> checking = ConcurrentHashMap.newKeySet();
 
-<<<<<<< HEAD
-  /** {@code offsite} is the directory of the off-site log, which may be the same. */
-  public SharedArchive(
-      @Nullable Path root, @Nullable Path offsite, String shard, Siblings siblings) {
-    this(root, offsite, shard, siblings, PATIENCE);
+  public SharedArchive(@Nullable ArchiveStore store, Siblings siblings) {
+    this(store, siblings, PATIENCE);
   }
 
-  SharedArchive(
-      @Nullable Path root,
-      @Nullable Path offsite,
-      String shard,
-      Siblings siblings,
-      Duration patience) {
+  SharedArchive(@Nullable ArchiveStore store, Siblings siblings, Duration patience) {
     this.patience = patience;
-    this.directory = root == null ? null : new ArchiveDirectory(root, shard, root.equals(offsite));
-=======
-  public SharedArchive(@Nullable ArchiveStore store, Siblings siblings) {
     this.store = store;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     this.siblings = siblings;
     threads.allowCoreThreadTimeOut(true);
   }
@@ -114,7 +99,7 @@ public final class SharedArchive {
 
       @Override
       public boolean needsLabel() {
-        return directory != null && !directory.holdsLog();
+        return store != null && store.needsLabel();
       }
 
       @Override

@@ -38,7 +38,10 @@ final class OffsiteProblems {
       problems.add(
           BACKUP_FAILING.saying(
               "its ledger could not be rebuilt from its off-site log: %s", log.getBackupProblem()));
-    } else if (log.getBackupAgeMs() > 2 * log.getBackupEveryMs()) {
+    } else if (!log.getUpkeepProblem().isEmpty()) {
+      problems.add(
+          BACKUP_FAILING.saying("its off-site log keeps growing, since %s", log.getUpkeepProblem()));
+    } else if (log.getBackupEveryMs() > 0 && log.getBackupAgeMs() > 2 * log.getBackupEveryMs()) {
       problems.add(
           BACKUP_FAILING.saying(
               "its newest backup is %d minutes old, which is over twice the setting backup_every_ms",

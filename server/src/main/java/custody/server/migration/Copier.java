@@ -49,13 +49,8 @@ final class Copier implements AutoCloseable {
     task.start();
   }
 
-<<<<<<< HEAD
-  Errand errand() {
-    return errand;
-=======
-  String problem() {
-    return task.problem();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+  DatabaseTask task() {
+    return task;
   }
 
   @Override
@@ -80,16 +75,12 @@ final class Copier implements AutoCloseable {
     task.<Command>onLoop(done -> proposals.submit(frozen, done));
     sql.begin(OldTables.connectionName(floor));
 
-<<<<<<< HEAD
     if (tables.has("feed")) {
       throw new DatabaseFailure(
           "this sink has copied it before, so the replicas were restored from before their upgrade."
               + " Leave the database as it is, and see \"The sink has halted\" in the runbook");
     }
-    long last = errand.onLoop(done -> done.accept(copy.ledger().totals().getPayments()));
-=======
     long last = task.onLoop(done -> done.accept(copy.ledger().totals().getPayments()));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     lastPayment = Payment.newBuilder().setSequence(last).build();
     copyAll(
         limit -> tables.paymentsAfter(lastPayment.getSequence(), limit),

@@ -56,7 +56,7 @@ final class CopyingLeader implements Leader {
     String problem =
         copier == null
             ? "give every replica the setting ledger that it had"
-            : copier.errand().problem();
+            : copier.task().problem();
     return "the sink must first copy its ledger from its database"
         + (problem.isEmpty()
             ? ", and has %d payments so far".formatted(copy.ledger().totals().getPayments())
@@ -81,13 +81,13 @@ final class CopyingLeader implements Leader {
     if (successor != null) {
       successor.tick();
     } else if (copier != null) {
-      copier.errand().tick(host.monotonicMs());
+      copier.task().tick(host.monotonicMs());
     }
   }
 
   /** Whether the copy has failed for so long that another replica should try. For any thread. */
   boolean keepsFailing() {
-    return successor == null && copier != null && copier.errand().keepsFailing();
+    return successor == null && copier != null && copier.task().keepsFailing();
   }
 
   @Override

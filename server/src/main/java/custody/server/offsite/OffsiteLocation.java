@@ -1,5 +1,11 @@
 package custody.server.offsite;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.SynchronousQueue;
+import java.util.UUID;
+import java.time.Duration;
 import com.google.protobuf.ByteString;
 import custody.core.offsite.LogFiles;
 import custody.core.offsite.Offsite;
@@ -17,9 +23,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What the setting {@code offsite} or {@code archive} names: a directory or a bucket. */
 public final class OffsiteLocation {
-  /** A leader has two calls open at most, but one that hangs keeps its thread. */
-  private static final Executor THREADS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("offsite").daemon().factory());
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+  /** A call that hangs keeps its thread. A leader needs over an hour to use so many. */
+  private static final int MOST_CALLS = 1000;
+
+  private static final ThreadFactory DAEMONS =
+      Thread.ofPlatform().name("offsite").daemon().factory();
+  private static final Executor THREADS = Executors.newCachedThreadPool(DAEMONS);
+  private static final Executor CALLS =
+      new ThreadPoolExecutor(0, MOST_CALLS, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), DAEMONS);
 
   private static final int ID_BYTES = 16;
 
@@ -91,10 +104,33 @@ public final class OffsiteLocation {
     }
   }
 
+  /** Fails unless the shard's log is there, and this machine can add a file to it. */
+  public void probe(String shard) throws IOException {
+    Storage storage = repeating(shard, PATIENCE);
+    var _ = new LogFiles(storage).id(shard);
+    String name = "trial-" + UUID.randomUUID();
+    try {
+      var _ = storage.create(name, ByteString.copyFromUtf8(name));
+    } finally {
+      storage.delete(name);
+    }
+  }
+
+  /** A bucket's client has time limits of its own, and a request that is sent cannot be stopped. */
+  private Storage repeating(String shard, Duration patience) {
+    return directory == null
+        ? storage(shard)
+        : new RepeatingStorage(storage(shard), CALLS, patience);
+  }
+
   /** For one term, whose loop this is. */
   public Offsite forTerm(String shard, Executor loop, long backupEveryMs) {
+    return forTerm(shard, loop, backupEveryMs, PATIENCE);
+  }
+
+  Offsite forTerm(String shard, Executor loop, long backupEveryMs, Duration patience) {
     return new Offsite(
-        storage(shard),
+        repeating(shard, patience),
         work -> {
           var done = CompletableFuture.supplyAsync(work, THREADS);
           var _ = done.whenComplete((_, _) -> loop.execute(() -> done.join().run()));

@@ -19,14 +19,10 @@ public final class DatabaseTask implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DatabaseTask.class);
   private static final int RETRY_MS = 500;
 
-<<<<<<< HEAD:server/src/main/java/custody/server/postgres/Errand.java
   /** Longer than a statement may take, or than most databases need to fail over. */
   private static final long PATIENCE_MS = 20_000;
 
-  /** One attempt. The errand is done when it returns. */
-=======
   /** One attempt. The task is done when it returns. */
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed):server/src/main/java/custody/server/postgres/DatabaseTask.java
   public interface Work {
     void run(Sql sql) throws InterruptedException;
   }

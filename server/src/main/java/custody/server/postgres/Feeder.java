@@ -34,43 +34,29 @@ final class Feeder implements AutoCloseable {
   }
 
   private final Feed feed;
-<<<<<<< HEAD
-  private final Errand errand;
+  private final DatabaseTask task;
   private final Mender mender;
   private final LineCounter counter;
   private final TransactionSize size = new TransactionSize(1 << 20);
-=======
-  private final DatabaseTask task;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private volatile long sequence;
   private @Nullable Ends left;
 
   Feeder(Connector connector, SinkLeader leader, Executor loop) {
-<<<<<<< HEAD
-    errand = new Errand(connector, loop, this::run);
-    feed = leader.feed(() -> errand.problem().isEmpty() ? sequence : 0);
-    mender = new Mender(feed, errand);
-    counter = new LineCounter(feed, errand, Mender.STEPS_AT_ONCE);
-    errand.start();
-  }
-
-  DatabaseInfo info() {
-    String failure = errand.problem();
-    String problem = failure.isEmpty() ? mender.problem() : failure;
-    return DatabaseInfo.newBuilder().setSequence(sequence).setProblem(problem).build();
-  }
-
-  Errand errand() {
-    return errand;
-=======
     task = new DatabaseTask(connector, loop, this::run);
     feed = leader.feed(() -> task.problem().isEmpty() ? sequence : 0);
+    mender = new Mender(feed, task);
+    counter = new LineCounter(feed, task, Mender.STEPS_AT_ONCE);
     task.start();
   }
 
   DatabaseInfo info() {
-    return DatabaseInfo.newBuilder().setSequence(sequence).setProblem(task.problem()).build();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    String failure = task.problem();
+    String problem = failure.isEmpty() ? mender.problem() : failure;
+    return DatabaseInfo.newBuilder().setSequence(sequence).setProblem(problem).build();
+  }
+
+  DatabaseTask task() {
+    return task;
   }
 
   @Override
@@ -107,17 +93,13 @@ final class Feeder implements AutoCloseable {
       sql.commit();
       left = leaving;
       sequence = to.sequence();
-<<<<<<< HEAD
       if (mender.isDue()) {
         mend(sql, tables, leaving, mender::takeTurn);
       }
       if (counter.isDue()) {
         mend(sql, tables, leaving, counter::takeTurn);
       }
-      errand.onProgress();
-=======
       task.onProgress();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       if (payments.size() < FEW_PAYMENTS) {
         Thread.sleep(IDLE_MS);
       }
@@ -125,7 +107,6 @@ final class Feeder implements AutoCloseable {
     }
   }
 
-<<<<<<< HEAD
   /** It has a transaction of its own, so that its failure keeps no new payment out. */
   private void mend(Sql sql, Tables tables, Ends expected, Turn turn) throws InterruptedException {
     configure(sql);
@@ -135,7 +116,8 @@ final class Feeder implements AutoCloseable {
       turn.take(tables, sequence);
     }
     sql.commit();
-=======
+  }
+
   private void importLaterPayments(Sql sql, Tables tables) throws InterruptedException {
     while (true) {
       OptionalLong after = task.onLoop(done -> done.accept(feed.importsAfter()));
@@ -152,13 +134,12 @@ final class Feeder implements AutoCloseable {
       }
       configure(sql);
     }
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Refuses another sink's database, before any of its connections is ended. */
   private void requireOwn(Tables tables, Ends found) throws InterruptedException {
     Cursor cursor = found.cursor();
-    errand.<Boolean>onLoop(done -> {
+    task.<Boolean>onLoop(done -> {
       feed.requireOwn(cursor);
       done.accept(true);
     });
@@ -217,28 +198,18 @@ final class Feeder implements AutoCloseable {
   }
 
   private Page pageAfter(Cursor cursor) throws InterruptedException {
-<<<<<<< HEAD
     Optional<Refused> failure = prepare(cursor.sequence());
     if (failure.isEmpty()) {
-      return errand.onLoop(done -> done.accept(feed.after(cursor)));
+      return task.onLoop(done -> done.accept(feed.after(cursor)));
     }
-    Cursor next = errand.onLoop(done -> done.accept(feed.skipLost(cursor)));
+    Cursor next = task.onLoop(done -> done.accept(feed.skipLost(cursor)));
     if (next.equals(cursor)) {
-=======
-    prepare(cursor.sequence());
-    return task.onLoop(done -> done.accept(feed.after(cursor)));
-  }
-
-  private void prepare(long after) throws InterruptedException {
-    Optional<Refused> failure = task.onLoop(done -> feed.prepare(after, done));
-    if (failure.isPresent()) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
       throw failure.get();
     }
     return new Page(List.of(), next);
   }
 
   private Optional<Refused> prepare(long after) throws InterruptedException {
-    return errand.onLoop(done -> feed.prepare(after, done));
+    return task.onLoop(done -> feed.prepare(after, done));
   }
 }

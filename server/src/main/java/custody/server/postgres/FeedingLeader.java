@@ -29,7 +29,7 @@ public final class FeedingLeader implements Leader {
   }
 
   public boolean isFailing() {
-    return !feeder.errand().problem().isEmpty();
+    return !feeder.task().problem().isEmpty();
   }
 
   @Override
@@ -52,10 +52,10 @@ public final class FeedingLeader implements Leader {
   @Override
   public void tick() {
     leader.tick();
-    Errand errand = feeder.errand();
-    errand.tick(host.monotonicMs());
+    DatabaseTask task = feeder.task();
+    task.tick(host.monotonicMs());
     // Each leader starts the backup again. If the database answers, the next would likely fail too.
-    givesWay = errand.keepsFailing() && !(errand.connects() && leader.isBackingUp());
+    givesWay = task.keepsFailing() && !(task.connects() && leader.isBackingUp());
   }
 
   @Override

@@ -12,7 +12,7 @@ import java.util.List;
  */
 final class LineCounter {
   private final Feed feed;
-  private final Errand errand;
+  private final DatabaseTask task;
   private final int span;
   private final Stopwatch sinceTurn = Stopwatch.createStarted();
 
@@ -23,9 +23,9 @@ final class LineCounter {
   private long end;
   private boolean isBusy = true;
 
-  LineCounter(Feed feed, Errand errand, int span) {
+  LineCounter(Feed feed, DatabaseTask task, int span) {
     this.feed = feed;
-    this.errand = errand;
+    this.task = task;
     this.span = span;
   }
 
@@ -57,9 +57,9 @@ final class LineCounter {
 
   /** Returns how far it got. It passes over what the archive cannot give, until the next round. */
   private long countPage(Tables tables, long after, long through) throws InterruptedException {
-    List<Payment> page = errand.onLoop(done -> done.accept(feed.atHand(after, through)));
+    List<Payment> page = task.onLoop(done -> done.accept(feed.atHand(after, through)));
     if (page.isEmpty()) {
-      return errand.<Long>onLoop(done -> done.accept(feed.skipUnreadable(after)));
+      return task.<Long>onLoop(done -> done.accept(feed.skipUnreadable(after)));
     }
     tables.countLines(page);
     return page.getLast().getSequence();

@@ -17,7 +17,7 @@ final class Mender {
   static final int STEPS_AT_ONCE = 100_000;
 
   private final Feed feed;
-  private final Errand errand;
+  private final DatabaseTask task;
   private final Stopwatch sinceTurn = Stopwatch.createStarted();
   private final TransactionSize size = new TransactionSize(64 << 10);
 
@@ -32,9 +32,9 @@ final class Mender {
   private boolean hasJustMended;
   private volatile boolean isMending;
 
-  Mender(Feed feed, Errand errand) {
+  Mender(Feed feed, DatabaseTask task) {
     this.feed = feed;
-    this.errand = errand;
+    this.task = task;
   }
 
   /** For any thread. */
@@ -71,14 +71,14 @@ final class Mender {
   }
 
   private boolean isGivenUp(long sequence) throws InterruptedException {
-    return errand.<Boolean>onLoop(done -> done.accept(feed.isGivenUp(sequence)));
+    return task.<Boolean>onLoop(done -> done.accept(feed.isGivenUp(sequence)));
   }
 
   /** Returns how far it got. It passes over what the archive cannot give, until the next round. */
   private long mendPage(Tables tables, long after, long fed) throws InterruptedException {
-    List<Payment> page = errand.onLoop(done -> done.accept(feed.atHand(after, fed)));
+    List<Payment> page = task.onLoop(done -> done.accept(feed.atHand(after, fed)));
     if (page.isEmpty()) {
-      return errand.<Long>onLoop(done -> done.accept(feed.skipUnreadable(after)));
+      return task.<Long>onLoop(done -> done.accept(feed.skipUnreadable(after)));
     }
     List<Payment> missing = tables.lacking(page);
     var some = new ArrayList<Payment>();
