@@ -142,7 +142,9 @@ final class Segment {
   private static ByteBuffer frameJoined(LogRecord record, long synced) throws IOException {
     int length = record.getSerializedSize();
     var framed = ByteBuffer.allocate(HEADER_BYTES + length).putInt(4, length).putLong(8, synced);
-    record.writeTo(CodedOutputStream.newInstance(framed.array(), HEADER_BYTES, length));
+    var out = CodedOutputStream.newInstance(framed.array(), HEADER_BYTES, length);
+    writeHead(record, out);
+    out.writeRawBytes(record.getCommand());
     var crc = new CRC32C();
     crc.update(framed.array(), 4, framed.capacity() - 4);
     return framed.putInt(0, (int) crc.getValue());
@@ -279,6 +281,16 @@ final class Segment {
   private static ByteString encode(LogRecord record) throws IOException {
     ByteString.Output head = ByteString.newOutput();
     CodedOutputStream out = CodedOutputStream.newInstance(head, Long.SIZE);
+    writeHead(record, out);
+    out.flush();
+    return head.toByteString().concat(record.getCommand());
+  }
+
+  /**
+   * Writes all of a record but its command's bytes. Those must come last, since the rows find a
+   * large value by counting back from its entry's end.
+   */
+  private static void writeHead(LogRecord record, CodedOutputStream out) throws IOException {
     if (record.hasCommand()) {
       record.toBuilder().clearCommand().build().writeTo(out);
       out.writeTag(LogRecord.COMMAND_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
@@ -286,8 +298,6 @@ final class Segment {
     } else {
       record.writeTo(out);
     }
-    out.flush();
-    return head.toByteString().concat(record.getCommand());
   }
 
   private void writePieces(ByteString bytes, long offset) throws IOException {

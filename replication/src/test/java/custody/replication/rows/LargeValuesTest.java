@@ -51,6 +51,16 @@ class LargeValuesTest {
 
   @TempDir Path root;
 
+  @ParameterizedTest
+  @ValueSource(ints = {4096, 8000, 16_000, 17_000, 100_000})
+  void aValueOfAnySizeIsReadBack(int bytes) throws IOException {
+    ByteString value = value(9, bytes);
+    try (var replica = new Data(root)) {
+      replica.put(1, value).compactLog();
+      assertThat(replica.get(1)).isEqualTo(value);
+    }
+  }
+
   @Test
   void aValueFromTheLogIsWrittenOnceAndOutlivesItsEntry() throws IOException {
     try (var replica = new Data(root)) {
@@ -412,7 +422,14 @@ class LargeValuesTest {
 
     LogRecord log(ByteString entry) {
       long index = disk.log().last().getIndex() + 1;
-      var record = LogRecord.newBuilder().setTerm(1).setIndex(index).setCommand(entry).build();
+      // Protobuf would write `committed` after the command.
+      var record =
+          LogRecord.newBuilder()
+              .setTerm(1)
+              .setIndex(index)
+              .setCommand(entry)
+              .setCommitted(index)
+              .build();
       disk.log().append(record);
       disk.log().sync();
       return record;
