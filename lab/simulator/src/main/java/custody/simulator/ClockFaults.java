@@ -9,11 +9,8 @@ import custody.api.FinalizeRequest;
 import custody.api.Request;
 import custody.core.Key;
 import custody.core.log.ShardNote;
-<<<<<<< HEAD
 import custody.core.log.ZoneClock;
 import custody.core.sink.Clocks;
-=======
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -33,12 +30,7 @@ final class ClockFaults {
   /** How often a shard notes the time. */
   private static final long NOTE_MS = 60_000;
 
-<<<<<<< HEAD
   private static final int SLEW_STEP_MS = 25;
-=======
-  /** How long a shard waits for a silent replica's clock. */
-  private static final int SILENT_MS = 10_000;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
   private final World world;
   private final Dice dice;
@@ -51,7 +43,8 @@ final class ClockFaults {
   ClockFaults(World world) {
     this.world = world;
     this.dice = world.dice;
-    world.timetable.allowForSeveralWrongClocks();
+    // Several clocks may now be out by as much as clocks that agree may differ.
+    world.timetable.excuseEarly(Clocks.TOLERANCE_MS);
   }
 
   List<Runnable> kinds() {
@@ -180,11 +173,7 @@ final class ClockFaults {
     }
     if (rebooted.size() == shard.machines.size()) {
       world.trace.reachIf(Math.abs(byMs) > HOUR_MS, Rarity.REBOOTED_WITH_WRONG_CLOCKS);
-<<<<<<< HEAD
       world.timetable.excuseLate(byMs == 0 ? 0 : NOTE_MS + 70_000);
-=======
-      excuseRebootOfAll(byMs);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
     if (rebooted.size() > 1) {
       world.timetable.excuseLate(Math.min(untoldMs(shard), NOTE_MS + 70_000));
@@ -199,7 +188,6 @@ final class ClockFaults {
       long boots = bootsOf(shard);
       later(outageMs + dice.spread(200, 30_000), () -> mend(shard, rebooted, byMs, boots));
     }
-<<<<<<< HEAD
     awaitEveryClock(shard);
     if (!isFinalized(shard)) {
       excuseAnUncountedOutage(shard, noteOf(shard).getElapsedMs());
@@ -212,14 +200,6 @@ final class ClockFaults {
         .mapToLong(ZoneClock::getUntoldMs)
         .max()
         .orElse(0);
-=======
-    awaitEveryClock(shard, rebooted, byMs, 0);
-  }
-
-  private void excuseRebootOfAll(long byMs) {
-    world.timetable.excuseEarly(byMs > 0 && byMs <= HOUR_MS ? byMs : 0);
-    world.timetable.excuseLate(byMs == 0 ? 0 : NOTE_MS + 70_000);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Not during a later reboot, after which the shard could not tell the two apart. */
@@ -233,7 +213,6 @@ final class ClockFaults {
     return shard.machines.stream().mapToLong(Machine::boot).sum();
   }
 
-<<<<<<< HEAD
   /** Before format 6, the outage is left out if no zone's leader counts from the last note. */
   private void excuseAnUncountedOutage(SimulatedSink shard, long notedMs) {
     world.time.after(
@@ -248,29 +227,14 @@ final class ClockFaults {
   }
 
   private void awaitEveryClock(SimulatedSink shard) {
-=======
-  /** A machine that stays silent while the others reboot counts as rebooted too. */
-  private void awaitEveryClock(
-      SimulatedSink shard, List<Machine> rebooted, long byMs, int silentMs) {
-    if (silentMs == SILENT_MS) {
-      excuseRebootOfAll(byMs);
-    }
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     later(
         500,
         () -> {
           shard.isRebooting = !hasEveryOrigin(shard);
           if (shard.isRebooting) {
-            awaitEveryClock(
-                shard, rebooted, byMs, isOnlyOtherDown(shard, rebooted) ? silentMs + 500 : 0);
+            awaitEveryClock(shard);
           }
         });
-  }
-
-  private static boolean isOnlyOtherDown(SimulatedSink shard, List<Machine> rebooted) {
-    SinkTerm term = shard.leader();
-    List<Machine> others = shard.machines.stream().filter(it -> !rebooted.contains(it)).toList();
-    return term != null && others.size() == 1 && term.isDown(others.getFirst());
   }
 
   private static boolean hasNotedEveryClock(SimulatedSink shard) {
