@@ -699,11 +699,7 @@ class RestoredZoneTest extends Script {
   }
 
   @Test
-<<<<<<< HEAD
   void anOlderRosterCountsOnlyForAnAbortThatItsSenderBrings() {
-=======
-  void aLoneRecordCountsUnderAnOlderRosterOnlyIfItIsAVerdictThatItsSenderBrings() {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     world.lineages.expectForks();
     z2.operator.create("own", "eu").await();
     var _ = network.hold(Packet::isEnvelope);
@@ -769,11 +765,7 @@ class RestoredZoneTest extends Script {
         AdvanceRequest.newBuilder()
             .setZone("z1")
             .setRoster(z1.foundingRoster)
-<<<<<<< HEAD
-            .addBundles(bundle)
-=======
             .addAllBundles(List.of(bundles))
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
             .addOtherRosters(z2.foundingRoster);
     assertThat(
             callSink(caller, Caller.Role.PEER, Request.newBuilder().setAdvance(advance))
