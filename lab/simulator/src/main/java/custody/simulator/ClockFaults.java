@@ -10,7 +10,6 @@ import custody.api.Request;
 import custody.core.Key;
 import custody.core.log.ShardNote;
 import custody.core.log.ZoneClock;
-import custody.core.sink.Clocks;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -43,8 +42,7 @@ final class ClockFaults {
   ClockFaults(World world) {
     this.world = world;
     this.dice = world.dice;
-    // Several clocks may now be out by as much as clocks that agree may differ.
-    world.timetable.excuseEarly(Clocks.TOLERANCE_MS);
+    world.timetable.allowForSeveralWrongClocks();
   }
 
   List<Runnable> kinds() {

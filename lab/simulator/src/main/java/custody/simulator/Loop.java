@@ -48,7 +48,6 @@ final class Loop {
 
   void resume() {
     paused = false;
-<<<<<<< HEAD
     catchUp();
   }
 
@@ -59,18 +58,6 @@ final class Loop {
   }
 
   private void catchUp() {
-=======
-    runBacklog();
-  }
-
-  /** The end of a pause does not wake a thread whose machine is suspended. */
-  void setSuspended(boolean suspended) {
-    this.suspended = suspended;
-    runBacklog();
-  }
-
-  private void runBacklog() {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     while (!paused && !suspended && !backlog.isEmpty()) {
       run(backlog.remove());
     }

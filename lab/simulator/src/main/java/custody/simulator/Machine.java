@@ -18,14 +18,11 @@ final class Machine {
   private final List<Loop> leaders = new ArrayList<>();
   private long wallAheadMs;
   private long monotonicAheadMs;
-<<<<<<< HEAD
   private long slewedMs;
   private long sleptMs;
   private boolean knowsItSleeps;
-=======
   private boolean hasJumped;
   private long aheadUntilMs = Long.MIN_VALUE;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private long boots;
   private long starts;
   private long suspendedSinceMs = -1;
@@ -134,11 +131,7 @@ final class Machine {
 
   void suspend() {
     suspendedSinceMs = runningMs();
-<<<<<<< HEAD
     leaders.forEach(it -> it.setSuspended(true));
-=======
-    leaders.forEach(leader -> leader.setSuspended(true));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Its monotonic clock has missed the time in between, and its wall clock makes up for that. */
@@ -148,11 +141,7 @@ final class Machine {
       sleptMs += knowsItSleeps ? time.nowMs() - suspendedSinceMs : 0;
       knowsItSleeps = false;
       suspendedSinceMs = -1;
-<<<<<<< HEAD
       leaders.forEach(it -> it.setSuspended(false));
-=======
-      leaders.forEach(leader -> leader.setSuspended(false));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     }
   }
 }

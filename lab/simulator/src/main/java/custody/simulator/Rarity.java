@@ -60,12 +60,9 @@ public enum Rarity {
   ZONE_EXCUSED,
   JOB_DISPUTED,
   RESTORE_NOTICED,
-<<<<<<< HEAD
   TRUE_DISKS_PUT_BACK,
-=======
   JOB_RECOVERED,
   JOB_LOST,
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   BOTH_ENDS_RESTORED,
   ABORT_FORGOTTEN,
   RESTORED_BEFORE_ROTATION,

@@ -27,23 +27,13 @@ import java.util.TreeSet;
  *
  * <p>Only these may go wrong. Two zones may compute one epoch. A move may return after "done", if
  * both of its ends were restored. A restored zone may give a request a new outcome. And a job may
-<<<<<<< HEAD
- * stay stopped, if a zone that is still on its backup sealed it, or has lost its last record.
-=======
- * stay stopped, if a restored zone has it, sealed it, or has lost the Admit that its sender heard.
- * Once the zone is recovered, a job may stay stopped only if no zone has a state of it.
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+ * stay stopped, if a zone that is still on its backup sealed it, or has lost its last record. Once
+ * the zone is recovered, a job may stay stopped only if no zone has a state of it.
  */
 final class RestoredZones {
   private static final int REST_MS = 300_000;
   private static final int LATE_MS = 30_000;
   private static final int STEP_MS = 250;
-<<<<<<< HEAD
-=======
-
-  /** A zone's first restore, if these shards had taken records that it lost. */
-  private record Exposed(Set<String> shards, long rosterVersion) {}
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
 
   private record Done(String job, long epoch, String from, String to) {}
 
@@ -123,11 +113,7 @@ final class RestoredZones {
         zone.name,
         job);
     Promise.RESTORE_IS_NOTICED.require(
-<<<<<<< HEAD
         record.getType() == RecordType.ABORT
-=======
-        !mustAwaitComparison(record.getType())
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
             || !shardsThatExpose(zone).contains(world.shards.siteOf(job)),
         "%s wrote a %s of %s, though the sink had records that it had lost",
         zone.name,
@@ -138,13 +124,6 @@ final class RestoredZones {
         "%s created %s again, though the sink had its first Create",
         zone.name,
         job);
-  }
-
-  /** A shard that was restored too may have lost the proof. */
-  private boolean mustAwaitComparison(RecordType type) {
-    return world.sinks.stream().anyMatch(SimulatedSink::hasBeenRestored)
-        ? Set.of(RecordType.CREATE, RecordType.SEAL, RecordType.ADMIT).contains(type)
-        : type != RecordType.ABORT;
   }
 
   void onReply(String zone, Request request, Reply reply) {
@@ -211,7 +190,7 @@ final class RestoredZones {
         .filter(it -> world.startingFormats.containsKey(it.name))
         .forEach(SimulatedZone::finalizeFormat);
     world.time.runFor(2000);
-    zones.stream().filter(it -> restored.contains(it.name)).forEach(it -> it.operator.recover());
+    zones.stream().filter(it -> isSuspect(it.name)).forEach(it -> it.operator.recover());
     boolean isAtRest = world.time.runUntil(() -> unrecovered().isEmpty(), STEP_MS, REST_MS);
     Promise.SETTLES.require(isAtRest, "after a recovery: %s", unrecovered());
     done.forEach(this::checkKept);

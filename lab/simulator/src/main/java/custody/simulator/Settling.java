@@ -73,16 +73,12 @@ final class Settling {
         Promise.SETTLES,
         REST_MS,
         () ->
-<<<<<<< HEAD
-            Stream.of(unanswered(_ -> false), runningDrains(), outOfPlace(), misplaced())
-=======
             Stream.of(
-                    unanswered(),
+                    unanswered(_ -> false),
                     runningDrains(),
                     outOfPlace(),
                     misplaced(),
                     world.copies.misplaced())
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
                 .flatMap(Function.identity()));
     world.remainingZones().forEach(this::checkAtRest);
     checkVerifiable();

@@ -22,11 +22,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-<<<<<<< HEAD
-import java.util.function.Supplier;
-=======
 import java.util.Map;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+import java.util.function.Supplier;
 
 /** The storage of one shard's off-site log. It outlasts whatever happens to the shard. */
 final class SimulatedOffsite {
@@ -181,7 +178,6 @@ final class SimulatedOffsite {
         sequence);
   }
 
-<<<<<<< HEAD
   private long lastShipped() {
     return Math.max(paidInEarlierLogs, lastFile().getEnd().getPayments());
   }
@@ -200,7 +196,6 @@ final class SimulatedOffsite {
     }
   }
 
-=======
   /** Returns a way to put the storage back as it is now. */
   Runnable snapshot() {
     var files = Map.copyOf(storage.files());
@@ -235,7 +230,6 @@ final class SimulatedOffsite {
     return rows;
   }
 
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   boolean hasBackup() {
     try {
       return new BackupFiles(storage).newest() != null;

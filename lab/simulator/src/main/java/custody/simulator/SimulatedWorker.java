@@ -262,16 +262,12 @@ final class SimulatedWorker {
   }
 
   private void compute(Task task) {
-<<<<<<< HEAD
-    if (!hasThreads) {
-      core.onComputed(new Computed.Stalled(task, 0), clockMs());
-    } else if (task.job().equals(fatalJob)) {
-=======
     Job code =
         LaterVersion.of(
             task.kind().equals(PayingJob.KIND) ? job : new ListeningJob(), task.version());
-    if (task.job().equals(fatalJob)) {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    if (!hasThreads) {
+      core.onComputed(new Computed.Stalled(task, 0), clockMs());
+    } else if (task.job().equals(fatalJob)) {
       world.time.after(fatalAfterMs, this::kill);
     } else if (task.job().equals(slowJob)) {
       world.time.after(

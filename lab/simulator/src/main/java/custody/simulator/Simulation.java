@@ -4,6 +4,7 @@ import custody.api.Caller;
 import custody.api.FinalizeRequest;
 import custody.api.Request;
 import custody.api.Shards;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Leader;
 import custody.core.Setting;
@@ -54,7 +55,7 @@ public final class Simulation {
     var shape = new Dice(~seed);
     int zones = shape.between(2, 4);
     int tickMs = shape.between(Leader.TICK_MS, 100);
-    hasDisasters = shape.percent(30);
+    hasDisasters = shape.percent(30) && format.has(Feature.TAKEOVERS);
     losesSink = hasDisasters && shape.percent(60);
     var shards =
         shape.percent(hasDisasters ? 50 : 30) ? new Shards(shape.between(2, 3)) : Shards.ONE;
@@ -66,16 +67,13 @@ public final class Simulation {
       world.sinks.forEach(SimulatedSink::addDatabase);
     }
     dice = world.dice;
-    losesZones = shape.percent(20) && format.has(5);
+    losesZones = shape.percent(20) && format.has(Feature.STAGED_WRITE_OFFS);
     world.settings.put(Setting.WRITE_OFF_SILENCE_MS, shape.spread(2000, 10_000));
-<<<<<<< HEAD
     if (!format.equals(Format.NEWEST)) {
       world.sites().forEach(site -> world.startingFormats.put(site.name, format));
     }
-=======
-    hasLiveJobs = shape.percent(hasDisasters ? 50 : 25);
-    namesStandbys = hasDisasters || shape.percent(25);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+    hasLiveJobs = shape.percent(hasDisasters ? 50 : 25) && format.has(Feature.LIVE_JOBS);
+    namesStandbys = hasDisasters || (shape.percent(25) && format.has(Feature.STANDBYS));
   }
 
   /** Runs a seed, and tells the printer each thing that happens, if there is one. */
@@ -169,13 +167,10 @@ public final class Simulation {
       scatter(
           dice.between(1, 2),
           durationMs,
-<<<<<<< HEAD
-          List.of(faults::restoreFromBackup, faults::restoreAfterAborts, faults::restoreByMistake));
-=======
           List.of(
               apartFromRecoveries(faults::restoreFromBackup),
-              apartFromRecoveries(faults::restoreAfterAborts)));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+              apartFromRecoveries(faults::restoreAfterAborts),
+              apartFromRecoveries(faults::restoreByMistake)));
     }
     // A recovery is a reboot of every machine, which ClockFaults would have to allow for.
     if (!losesSink && dice.percent(40)) {
@@ -218,12 +213,12 @@ public final class Simulation {
     }
   }
 
-<<<<<<< HEAD
   private void askToFinalize(SimulatedSite<?> site) {
     var operator = new Caller(site.name, Caller.Role.OPERATOR, "admin");
     var request = Request.newBuilder().setFinalize(FinalizeRequest.getDefaultInstance());
     world.calls.add(new Call(world, site, operator, request.build()));
-=======
+  }
+
   /** The restore of a zone, which is left out if a shard is being recovered. */
   private Runnable apartFromRecoveries(Runnable restore) {
     return () -> {
@@ -232,7 +227,6 @@ public final class Simulation {
         world.time.after(LONGEST_RESTORE_MS, world.dataLosses::endRestore);
       }
     };
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** A run that has only some kinds of event has enough of each for them to meet. */

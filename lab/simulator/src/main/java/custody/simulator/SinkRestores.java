@@ -152,13 +152,12 @@ final class SinkRestores {
   private static MemoryStore rowsOf(SimulatedSite.Backup backup) {
     var rows = new MemoryStore();
     rows.rows().putAll(backup.rows());
-<<<<<<< HEAD
     return rows;
   }
 
   private static long positionOf(SimulatedSite.Backup backup) {
     HistoryRow end = rowsOf(backup).get(Key.of('e'), HistoryRow.parser());
-    return end == null ? 0 : end.getPosition();
+    return end == null ? 0 : Marks.position(end.getRecoveries(), end.getPosition());
   }
 
   private static ByteString logOf(SimulatedSite.Backup backup) {
@@ -168,10 +167,6 @@ final class SinkRestores {
 
   private static Format formatOf(SimulatedSite.Backup backup) {
     return new SinkState(Shard.WHOLE, new Ledger(rowsOf(backup))).format();
-=======
-    HistoryRow end = requireNonNull(rows.get(Key.of('e'), HistoryRow.parser()));
-    return Marks.position(end.getRecoveries(), end.getPosition());
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private void addMishaps() {

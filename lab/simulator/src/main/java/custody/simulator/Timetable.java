@@ -47,14 +47,11 @@ final class Timetable {
 
   private final Timeline time;
   private final Map<String, Schedule> schedules = new HashMap<>();
-<<<<<<< HEAD
 
   /** By shard and zone, the note that the last probe's count of the time is from, or 0. */
   private final Table<String, String, Long> citedNotes = HashBasedTable.create();
 
-=======
   private long toleranceMs;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   private long excusedEarlyMs;
   private long excusedLateMs;
   private long clocksSetByMs;
@@ -78,14 +75,13 @@ final class Timetable {
     excusedLateMs += ms;
   }
 
-<<<<<<< HEAD
   boolean doesAnyZoneCount(String shard, long fromNoteMs) {
     return citedNotes.row(shard).containsValue(fromNoteMs);
-=======
+  }
+
   /** A live job that sees a wrong date may name an instant that is wrong by as much. */
   void onClockSet(long byMs) {
     clocksSetByMs += byMs;
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** A first step is due when the sink first hears of its job's Create. */
