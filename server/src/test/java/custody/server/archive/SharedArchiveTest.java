@@ -168,7 +168,6 @@ final class SharedArchiveTest {
     assertThat(refused).isGreaterThan(whole.length);
   }
 
-<<<<<<< HEAD
   /** Opening a pipe that nobody writes to hangs, as a call to a dead file server does. */
   @Test
   void aFileIsReadAgainThoughEarlierCallsHangForEver() throws IOException, InterruptedException {
@@ -178,7 +177,7 @@ final class SharedArchiveTest {
     Path aside = Files.move(path, shared.resolve("aside"));
     assertThat(new ProcessBuilder("mkfifo", path.toString()).start().waitFor()).isZero();
     ArchiveFiles files =
-        new SharedArchive(shared, null, "sink", siblingsOf(0), Duration.ofMillis(200))
+        new SharedArchive(storeIn(shared), siblingsOf(0), Duration.ofMillis(200))
             .filesFor(Runnable::run);
     for (int call = 0; call < 10; call++) {
       assertThatThrownBy(() -> read(files, 0)).hasMessageContaining("it takes too long");
@@ -190,10 +189,10 @@ final class SharedArchiveTest {
         .atMost(Duration.ofMinutes(1))
         .ignoreExceptions()
         .until(() -> read(files, 0).equals(PAYMENTS.subList(0, 1)));
-=======
+  }
+
   private @Nullable ArchiveStore storeIn(@Nullable Path root) {
     return root == null ? null : ArchiveStore.inDirectory(root, "sink", root.equals(offsite));
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   /** Returns the leader's view. */

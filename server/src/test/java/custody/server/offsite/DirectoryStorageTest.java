@@ -82,10 +82,9 @@ final class DirectoryStorageTest {
     assertThat(log.append(file(2))).isFalse();
     assertThatIOException().isThrownBy(() -> log.append(file(4))).withMessageContaining("missing");
 
-<<<<<<< HEAD
-    Files.delete(directory.log().resolve("header.pb.gz"));
-    assertThatIOException().as("no new header for old files").isThrownBy(directory::initialize);
-    assertThat(directory.log().resolve("header.pb.gz")).doesNotExist();
+    Files.delete(root.resolve("sink/log/header.pb.gz"));
+    assertThatIOException().as("no new header for old files").isThrownBy(() -> directory.initialize("sink"));
+    assertThat(root.resolve("sink/log/header.pb.gz")).doesNotExist();
   }
 
   @Test
@@ -117,10 +116,6 @@ final class DirectoryStorageTest {
     assertThat(cached.exists("folder/file")).isFalse();
     assertThat(cached.read("folder/file")).isNotNull();
     assertThat(cached.read("folder/file")).isNull();
-=======
-    Files.delete(root.resolve("sink/log/header.pb.gz"));
-    assertThat(directory.initialize("sink")).as("no new header for old files").isFalse();
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
   }
 
   private static OffsiteFile file(long number) {

@@ -19,7 +19,7 @@ import custody.core.log.SinkMessage;
 import custody.drill.LocalPostgres;
 import custody.drill.Signals;
 import custody.lineage.HashedRecord;
-import custody.server.offsite.OffsiteDirectory;
+import custody.server.offsite.OffsiteLocation;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -148,7 +148,7 @@ final class PostgresFaultTest {
     payAndCatchUp(1);
     sql("ALTER TABLE custody.payments ADD CONSTRAINT closed CHECK (step < 2)");
     pay(1);
-    assertThat(new OffsiteDirectory(offsite, "sink").initialize()).isTrue();
+    assertThat(OffsiteLocation.of(offsite).initialize("sink")).isTrue();
     sink.offsite = offsite;
     sink.backupsEnd = new CompletableFuture<>();
     elect(url);
