@@ -250,7 +250,7 @@ final class Repairs {
       withoutState.add(job.id());
     } else {
       long bytes = Footprints.toStart(copy.getState().getBytes(), copy.getFootprintBytes());
-      repair(job).setResumeOn(shard.term().pool().choose(job.kind(), bytes));
+      repair(job).setResumeOn(shard.term().pool().choose(job.id(), job.kind(), bytes));
     }
   }
 

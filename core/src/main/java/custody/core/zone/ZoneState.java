@@ -146,7 +146,7 @@ public final class ZoneState {
       if (!usesFormat4() && next.has(Feature.REFUSED_BRANCHES)) {
         Confirmations.noteEarlierRefusals(this);
       }
-      if (isFounded() && !format().has(Feature.ORIGINAL_DISKS) && next.has(Feature.TRUE_DISKS)) {
+      if (isFounded() && !format().has(Feature.ORIGINAL_DISKS) && next.has(Feature.ORIGINAL_DISKS)) {
         // Z2: an earlier backup may have no key for tags. It lacks this leaf, which peers witness.
         onDated(entryTimeMs);
         archive.append(roster());
