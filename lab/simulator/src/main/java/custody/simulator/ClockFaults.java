@@ -10,6 +10,7 @@ import custody.api.Request;
 import custody.core.Key;
 import custody.core.log.ShardNote;
 import custody.core.log.ZoneClock;
+import custody.core.sink.Clocks;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -42,7 +43,8 @@ final class ClockFaults {
   ClockFaults(World world) {
     this.world = world;
     this.dice = world.dice;
-    world.timetable.allowForSeveralWrongClocks();
+    // Several clocks may now be out by as much as clocks that agree may differ.
+    world.timetable.excuseEarly(Clocks.TOLERANCE_MS);
   }
 
   List<Runnable> kinds() {

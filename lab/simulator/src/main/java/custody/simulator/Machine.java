@@ -9,9 +9,6 @@ import java.util.List;
 final class Machine {
   private static final int MACHINES = 3;
 
-  /** How long a leader goes on using a reading of a clock. */
-  private static final int READING_KEPT_MS = 2000;
-
   final int number;
 
   private final Timeline time;
@@ -21,8 +18,6 @@ final class Machine {
   private long slewedMs;
   private long sleptMs;
   private boolean knowsItSleeps;
-  private boolean hasJumped;
-  private long aheadUntilMs = Long.MIN_VALUE;
   private long boots;
   private long starts;
   private long suspendedSinceMs = -1;
@@ -80,18 +75,11 @@ final class Machine {
   }
 
   void setWallAhead(long ms) {
-    aheadUntilMs = wallAheadMs > 0 ? time.nowMs() : aheadUntilMs;
     wallAheadMs = ms;
   }
 
   void jumpMonotonic(long ms) {
     monotonicAheadMs += ms;
-    hasJumped = true;
-  }
-
-  /** Whether a leader may have a reading of one of its clocks that is ahead of the true time. */
-  boolean wasAheadLately() {
-    return hasJumped || wallAheadMs > 0 || time.nowMs() <= aheadUntilMs + READING_KEPT_MS;
   }
 
   /** NTP moves the monotonic clock together with the wall clock, which the caller sets. */

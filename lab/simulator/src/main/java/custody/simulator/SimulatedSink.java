@@ -256,13 +256,6 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
     return new Call(world, this, operator(), Request.newBuilder().setExcuseZones(excuse).build());
   }
 
-  /** Call it after a clock has been set. The manual allows a second if several are ahead. */
-  void allowForWrongClocks() {
-    if (machines.stream().filter(Machine::wasAheadLately).count() > 1) {
-      world.timetable.allowForSeveralWrongClocks();
-    }
-  }
-
   /** From now on its clocks agree, and it has no reason to doubt them. */
   void expectRightDates() {
     expectsRightDates = true;

@@ -65,7 +65,6 @@ class SinkTerm extends Term implements Clocks {
   void setWrongClock(long byMs) {
     world.trace.note("clock %d of %s is %d ms ahead", wrong.number, site.name, byMs);
     site.machines.forEach(it -> it.setWallAhead(it.equals(wrong) ? byMs : 0));
-    site.allowForWrongClocks();
   }
 
   void shiftEveryClock(long byMs) {
@@ -99,7 +98,6 @@ class SinkTerm extends Term implements Clocks {
   void jumpClocks(long monotonicMs, long wallMs) {
     site.machines.getFirst().jumpMonotonic(monotonicMs);
     site.machines.forEach(it -> it.setWallAhead(it.number == 0 ? wallMs : 0));
-    site.allowForWrongClocks();
   }
 
   @Override

@@ -6,7 +6,6 @@ import custody.api.AdvanceRequest;
 import custody.api.Bundle;
 import custody.api.Payment;
 import custody.core.Committed;
-import custody.core.sink.Clocks;
 import custody.lineage.OpenBundle;
 import custody.promises.Promise;
 import java.time.Duration;
@@ -51,18 +50,12 @@ final class Timetable {
   /** By shard and zone, the note that the last probe's count of the time is from, or 0. */
   private final Table<String, String, Long> citedNotes = HashBasedTable.create();
 
-  private long toleranceMs;
   private long excusedEarlyMs;
   private long excusedLateMs;
   private long clocksSetByMs;
 
   Timetable(Timeline time) {
     this.time = time;
-  }
-
-  /** Several clocks may now be out by as much as clocks that agree may differ. */
-  void allowForSeveralWrongClocks() {
-    toleranceMs = Clocks.TOLERANCE_MS;
   }
 
   /** The sink cannot tell this much of a wrong time from time that has passed. */
@@ -103,7 +96,7 @@ final class Timetable {
     Schedule schedule = schedule(payment.getJob());
     long earlyMs = schedule.dueMs - time.nowMs();
     Promise.NEVER_EARLY.require(
-        earlyMs <= toleranceMs + excusedEarlyMs,
+        earlyMs <= excusedEarlyMs,
         "step %d of %s was paid %d ms early",
         payment.getStep(),
         payment.getJob(),

@@ -50,7 +50,6 @@ final class ScheduleTest extends Script {
     long paidMs = world.time.nowMs();
     requireNonNull(sink.leader()).jumpClocks(900, -86_400_000);
     sink.machines.get(1).setWallAhead(116);
-    sink.allowForWrongClocks();
 
     worker(z1).jumpClock(1000);
     awaitPayment(JOB);
