@@ -8,6 +8,7 @@ import custody.api.Bundle;
 import custody.api.Certificate;
 import custody.api.CustodyRecord;
 import custody.api.Limits;
+import custody.api.RecordType;
 import custody.api.Request;
 import custody.api.Shards;
 import custody.api.TakenHeads;
