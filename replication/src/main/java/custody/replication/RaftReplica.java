@@ -294,6 +294,7 @@ final class RaftReplica<E> implements Replica {
       raft.onHeardFrom(site);
     }
     raft.setEquipment(machine.equipment());
+    raft.setInLeadersCity(machine.isInLeadersCity());
     if (machine.isCondemned()) {
       raft.condemn();
     }

@@ -67,6 +67,11 @@ public interface StateMachine<E> {
     return 0;
   }
 
+  /** Whether it should lead, among replicas whose equipment is equal. Called on any thread. */
+  default boolean isInLeadersCity() {
+    return false;
+  }
+
   /** This replica no longer leads. Called before any entry of a later term is applied. */
   void onDeposed();
 

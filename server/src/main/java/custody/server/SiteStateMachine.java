@@ -251,7 +251,12 @@ final class SiteStateMachine implements StateMachine<Committed>, Siblings {
 
   @Override
   public int equipment() {
-    return 2 * machine.equipment() + (isInLeadersCity ? 1 : 0);
+    return machine.equipment();
+  }
+
+  @Override
+  public boolean isInLeadersCity() {
+    return isInLeadersCity;
   }
 
   /** Among replicas that are equally well equipped, this one should lead. */

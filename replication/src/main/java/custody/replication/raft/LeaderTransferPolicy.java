@@ -139,7 +139,7 @@ final class LeaderTransferPolicy {
     boolean isSettled = now >= shared * SETTLING_TICKS;
     Set<String> unheard = heir.provenSites(shared);
     int gain = unheard.size() - heir.condition.getMissed();
-    int equipment = heir.condition.getEquipment() - own.equipment();
+    int advantage = own.advantageOf(heir.condition);
     boolean isWell = gain >= 0 && ReplicaHealth.MARGIN * heir.stalled() < ReplicaHealth.SLOW;
     boolean hearsMore = gain > 0 && (isSettled || !own.hearsAnySiteWithin(QUIET_TICKS));
     // Only leading shows whether the workers that an heir once missed now reach it. So replicas
@@ -154,9 +154,9 @@ final class LeaderTransferPolicy {
         && lost >= ReplicaHealth.SLOW
         && ReplicaHealth.MARGIN * heir.stalled() <= lost) {
       reason = "this replica is stalled %.0f%% of the time".formatted(100 * Math.min(1, lost));
-    } else if (isWell && equipment > 0 && heir.condition.getUntried() && isSettled) {
+    } else if (isWell && advantage > 0 && heir.condition.getUntried() && isSettled) {
       reason = "it has a setting that this replica lacks, or cannot use";
-    } else if (isWell && equipment == 0 && heir.condition.getWantsTurn() && isSettled) {
+    } else if (isWell && advantage == 0 && heir.condition.getWantsTurn() && isSettled) {
       reason = "that spreads the leaders over the machines";
     } else {
       return Optional.empty();

@@ -191,6 +191,11 @@ public final class Raft {
     node.replicaHealth.setEquipment(equipment);
   }
 
+  /** The same, between replicas whose equipment is equal. */
+  public void setInLeadersCity(boolean isThere) {
+    node.replicaHealth.setInLeadersCity(isThere);
+  }
+
   /** Has the leader hand over to this replica, once, when both are settled. */
   public void askForTurn() {
     node.replicaHealth.askForTurn();

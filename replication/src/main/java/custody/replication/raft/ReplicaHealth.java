@@ -59,6 +59,7 @@ final class ReplicaHealth {
   private double stalledByOffice;
   private boolean wantsTurn;
   private int equipment;
+  private boolean isInLeadersCity;
   private long untriedAt = WARM_TICKS;
 
   void onStall(double ticks) {
@@ -88,8 +89,15 @@ final class ReplicaHealth {
     this.equipment = equipment;
   }
 
-  int equipment() {
-    return equipment;
+  void setInLeadersCity(boolean isThere) {
+    isInLeadersCity = isThere;
+  }
+
+  /** Above 0 if the other replica's settings make it the better leader, and 0 if neither is. */
+  int advantageOf(Condition other) {
+    return other.getEquipment() == equipment
+        ? Boolean.compare(other.getInLeadersCity(), isInLeadersCity)
+        : other.getEquipment() - equipment;
   }
 
   /** Nobody else remembers that it then failed to win, or to keep the lead. */
@@ -199,6 +207,7 @@ final class ReplicaHealth {
             .addAllHeard(unreported)
             .setMissed(missed.size())
             .setEquipment(equipment)
+            .setInLeadersCity(isInLeadersCity)
             .setUntried(now >= untriedAt)
             .setWantsTurn(wantsTurn && now >= WARM_TICKS)
             .build();

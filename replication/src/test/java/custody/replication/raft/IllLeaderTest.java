@@ -411,6 +411,21 @@ class IllLeaderTest {
     assertThat(elections()).isEqualTo(1);
   }
 
+  /** The follower reports what a replica of 0.4.1 does, which knows of no city. */
+  @Test
+  void theLeadersCityCountsOnlyBetweenEqualSettings() {
+    Run equipped = world.followers().getLast();
+    first.raft.setInLeadersCity(true);
+    first.raft.setEquipment(20);
+    equipped.raft.setEquipment(21);
+    world.pass(20 * SECOND);
+    assertThat(world.awaitLeader()).isEqualTo(equipped);
+
+    first.raft.setEquipment(21);
+    world.pass(30 * SECOND);
+    assertThat(world.awaitLeader()).isEqualTo(first);
+  }
+
   @Test
   void butNotBackToOneThatCouldNotHearASite() {
     first.raft.setEquipment(1);
