@@ -186,7 +186,7 @@ final class Operator {
               .setRecoverZone(RecoverZoneRequest.newBuilder().setDeclareRestored(true)))
           .await();
     }
-    rotateKeys().await();
+    forceNewKeys().await();
     Reply reply = beginRecovery().await();
     Promise.SETTLES.require(
         reply.hasRecoverZone(), "%s refused its recovery: %s", zone.name, reply);

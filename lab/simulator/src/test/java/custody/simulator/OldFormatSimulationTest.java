@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
  */
 @Tag("downloads")
 class OldFormatSimulationTest {
-  private static final Format LAST_RELEASE = new Format(5);
+  private static final Format LAST_RELEASE = new Format(6);
 
   @Test
   void sitesOfFormat4KeepEveryPromise() {
@@ -79,7 +79,7 @@ class OldFormatSimulationTest {
     return site.backUp().log().stream()
         .map(Committed::new)
         .takeWhile(
-            entry -> entry.commands().stream().allMatch(it -> LAST_RELEASE.has(it.getUseFormat())))
+            entry -> entry.commands().stream().allMatch(it -> it.getUseFormat() <= LAST_RELEASE.number()))
         .map(entry -> entry.bytes().toByteArray())
         .toList();
   }
@@ -96,7 +96,7 @@ class OldFormatSimulationTest {
   }
 
   private static Path lastRelease() throws IOException, InterruptedException {
-    String given = System.getenv("CUSTODY_0_4_0");
+    String given = System.getenv("CUSTODY_0_4_1");
     if (given != null) {
       return Path.of(given);
     }
