@@ -276,10 +276,6 @@ final class StalledJobsTest extends Script {
   }
 
   @Test
-<<<<<<< HEAD
-  void aZoneKnowsByItselfThatTheSinkIsWaitingOrHasJustResumed() {
-    seconds(15);
-=======
   void aResumedJobIsCalledCatchingUpUntilItStops() {
     String resumed = createJobs(z1, "eu", 1, 500).getFirst();
     z1.operator.live().setPaused(resumed, true).await();
@@ -298,8 +294,8 @@ final class StalledJobsTest extends Script {
   }
 
   @Test
-  void aZoneKnowsByItselfThatTheSinkIsWaiting() {
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
+  void aZoneKnowsByItselfThatTheSinkIsWaitingOrHasJustResumed() {
+    seconds(15);
     assertThat(describe().getShardsNotPayingList()).isEmpty();
     network.cut("z3", SINK);
     SimulatedSink sink = world.sinks.getFirst();
@@ -309,12 +305,8 @@ final class StalledJobsTest extends Script {
 
     network.heal();
     awaitPayment(JOB);
-<<<<<<< HEAD
     assertThat(describe().getShardsNotPayingList()).containsExactly(SINK);
     seconds(11);
-=======
-    seconds(2);
->>>>>>> d0b71365 (Keep the unreleased work on takeovers, recovery and speed)
     assertThat(describe().getShardsNotPayingList()).isEmpty();
   }
 
