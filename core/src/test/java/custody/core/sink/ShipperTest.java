@@ -320,7 +320,7 @@ final class ShipperTest {
     storage.files().clear();
     initialize("second");
     var empty = new MemoryStore();
-    new Ledger(empty).putTrust(GateTest.KNOWN_ZONE);
+    new Ledger(empty).putTrust(ColdStartGateTest.KNOWN_ZONE);
     var wiped = new Copy(new PayingSink(empty, new HashMap<>(), 5));
 
     wiped.pass(30_000);
