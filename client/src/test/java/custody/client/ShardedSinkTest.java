@@ -216,6 +216,7 @@ class ShardedSinkTest {
     } else if (request.hasListPayments()) {
       long after = request.getListPayments().getAfter();
       var page = ListPaymentsReply.newBuilder().setNext(after + 1 < timesMs.length ? after + 1 : 0);
+      page.setLastSequence(timesMs.length);
       LongStream.of(timesMs)
           .skip(after)
           .limit(1)

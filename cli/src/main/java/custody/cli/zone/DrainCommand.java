@@ -20,6 +20,7 @@ import custody.cli.output.Output;
 import custody.client.CustodyClient;
 import custody.client.CustodyException;
 import custody.client.ZoneClient;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.zone.Drains;
 import custody.core.zone.Governance;
@@ -134,7 +135,7 @@ public final class DrainCommand implements Callable<Integer> {
     String name = emptied.getSite().getName();
     List<Site> peers =
         emptied.getLinksList().stream()
-            .filter(link -> !link.getSilent() && Format.orV4(emptied.getFormat()).has(5))
+            .filter(link -> !link.getSilent() && new Format(emptied.getFormat()).has(Feature.TAKEOVERS))
             .map(LinkInfo::getZone)
             .filter(Sites.zones(client.directory(), null)::contains)
             .map(peer -> Sites.site(client.directory(), peer))
