@@ -15,6 +15,7 @@ import custody.keys.SiteKeys;
 import custody.lineage.Descriptions;
 import custody.replication.ReplicaConfig;
 import custody.server.http.HttpFront;
+import custody.server.health.Releases;
 import custody.server.migration.MigratingSink;
 import custody.server.offsite.RecoveredData;
 import custody.transport.Addresses;
@@ -203,8 +204,18 @@ public final class Server implements AutoCloseable {
     }
     served = front;
     LOG.info("Replica {} of {} listens on {}", member.getNumber(), site, member.getAddress());
+    failBesideAnOldRelease(new SiteSurvey(dialer, requireNonNull(directory.site(site))));
     refreshWhileLeaderless(
         stateMachine, new FederationWatch(config.federationFile(), directory, site::equals));
+  }
+
+  /** It asks in the background, so that a sibling which is down delays no start. */
+  private void failBesideAnOldRelease(SiteSurvey survey) {
+    Thread asking =
+        Thread.startVirtualThread(() ->
+            Releases.objectionToJoining(survey.askAll())
+                .ifPresent(why -> failure.complete(new IllegalArgumentException(why))));
+    undo.push(asking::interrupt);
   }
 
   /** A replica that missed its site's new authority trusts no sibling, so cannot fetch the log. */

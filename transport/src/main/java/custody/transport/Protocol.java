@@ -29,8 +29,8 @@ import org.slf4j.LoggerFactory;
 public final class Protocol {
   public static final int VERSION = 3;
 
-  /** That of 0.3.1. A replica that states nothing counts as 0. */
-  private static final int OLDEST = 2;
+  /** That of 0.4.0 and 0.4.1. A replica that states nothing counts as 0. */
+  private static final int OLDEST = 3;
 
   private static final Metadata.Key<String> HEADER =
       Metadata.Key.of("custody-protocol", Metadata.ASCII_STRING_MARSHALLER);

@@ -70,16 +70,17 @@ public record Custody(Path launcher, Path directory) {
     return start(command);
   }
 
-  /** Starts a worker that has the stand-in job, or a replica that has no off-site log. */
-  public Running serve(String command, Path processDirectory, Path federation) {
+  /** Starts a worker that has the stand-in job, or a replica, by default with no off-site log. */
+  public Running serve(String command, Path processDirectory, Path federation, Object... options) {
     var args =
         new ArrayList<Object>(
             List.of(command, "--dir", processDirectory, "--federation", federation));
     if (command.equals("worker")) {
       args.add("--stand-in");
-    } else if (command.equals("sink")) {
+    } else if (command.equals("sink") && options.length == 0) {
       args.add("--set=offsite=none");
     }
+    args.addAll(List.of(options));
     return start(args.toArray());
   }
 

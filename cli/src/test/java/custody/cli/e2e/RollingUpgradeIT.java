@@ -3,9 +3,15 @@ package custody.cli.e2e;
 import static custody.cli.e2e.Cluster.eventually;
 import static custody.client.CustodyClient.await;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import com.google.protobuf.ByteString;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.FinalizeRequest;
@@ -14,10 +20,10 @@ import custody.api.Site;
 import custody.cli.Sites;
 import custody.cli.zone.SiteReports;
 import custody.client.CustodyClient;
-import custody.client.ZoneClient;
 import custody.drill.Launcher;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
+import custody.drill.job.SettlementJob;
 import custody.server.health.Health;
 import custody.server.health.SiteReport;
 import java.io.IOException;
@@ -25,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
@@ -43,6 +50,10 @@ import org.junit.jupiter.api.Test;
 class RollingUpgradeIT {
   private static final int JOBS = 60;
   private static final int LATE_MS = 2000;
+  private static final int LATE_AFTER_A_KILL_MS = 30_000;
+  private static final String OLD_RELEASE = "0.4.1";
+  private static final int OLD_FORMAT = 6;
+  private static final int NEW_FORMAT = 7;
   private static final String SHARD = "sink-1-of-2";
   private static final List<String> ZONES = List.of("z01", "z02");
 
@@ -51,35 +62,25 @@ class RollingUpgradeIT {
   /** By the time at which it began, what the test was doing. */
   private final NavigableMap<Long, String> story = new TreeMap<>();
 
+  /** The times from each kill of a worker until its jobs had paid again. */
+  private final RangeSet<Long> withoutAWorker = TreeRangeSet.create();
+
   private final List<LocalCluster> builds = new ArrayList<>();
   private int drains;
 
   RollingUpgradeIT() throws IOException {}
 
-  /** {@code shown} is what this build calls it. */
-  private record Release(String shown, int format, String commit, String variable) {}
-
   @Test
-  void from040() throws IOException {
-    upgradeGoBackUpgradeAgainAndFinalize(new Release("0.4.0", 5, "5cd2c71e", "CUSTODY_0_4_0"));
-  }
-
-  @Test
-  void from031() throws IOException {
-    upgradeGoBackUpgradeAgainAndFinalize(
-        new Release("0.3.1 or earlier", 4, "b6e5f822", "CUSTODY_0_3_1"));
-  }
-
-  private void upgradeGoBackUpgradeAgainAndFinalize(Release old) throws IOException {
-    Path release = checkoutOf(old);
+  void aClusterIsUpgradedTakenBackFinalizedAndThenOutlivesAZoneAndAShard() throws IOException {
+    Path release = checkoutOfTheOldRelease();
     var oldCommand = new Custody(release.resolve("custody"), cluster.custody().directory());
     oldCommand.ok("up", "--zones=2", "--shards=2", "--workers=2");
-    Stream<String> ids = IntStream.range(0, JOBS).mapToObj(i -> "job-" + i);
-    Files.write(cluster.file("jobs.csv"), Stream.concat(Stream.of("job"), ids).toList());
-    oldCommand.ok("job", "import", "jobs.csv", "--zone=z01", "--every=1s");
+    Stream<String> rows = IntStream.range(0, JOBS).mapToObj(RollingUpgradeIT::rowOf);
+    Files.write(cluster.file("jobs.csv"), Stream.concat(Stream.of("job,state_base64"), rows).toList());
+    oldCommand.ok("job", "import", "jobs.csv", "--zone=z01");
     cluster
         .run("status")
-        .says("The release is %s, and the format is %d".formatted(old.shown(), old.format()));
+        .says("The release is %s, and the format is %d".formatted(OLD_RELEASE, OLD_FORMAT));
 
     try (var clock = new FairClock(cluster.file("clock"));
         CustodyClient client = cluster.client();
@@ -93,31 +94,41 @@ class RollingUpgradeIT {
       List<Node> others = processes.stream().filter(it -> !firstReplicas.contains(it)).toList();
 
       restartEach(client, firstReplicas, newer, "upgrading");
-      checkFinalizeNamesTheOthers(old);
+      checkFinalizeNamesTheOthers();
       restartEach(client, others, newer, "upgrading");
       cluster
           .ok("finalize", "sink", "z01", "--dry-run")
-          .says("z01 can go from format " + old.format() + " to 6");
+          .says("z01 can go from format " + OLD_FORMAT + " to " + NEW_FORMAT);
+      killAWorker(client, newer);
       restartEach(client, processes.reversed(), older, "taking back");
       oldCommand.ok("audit");
       restartEach(client, processes, newer, "upgrading again");
       List<Node> followers = List.of(follower(newer, "z02"), follower(newer, SHARD));
       followers.forEach(
-          replica -> checkOneReplicaHoldsItsSiteBack(client, replica, old, older, newer));
-      finalizeAll(client, old);
+          replica -> checkOneReplicaHoldsItsSiteBack(client, replica, older, newer));
+      finalizeAll(client);
       checkPayments(client, clock);
 
-      followers.forEach(replica -> checkTheOldReleaseRefuses(client, replica, old, older, newer));
+      followers.forEach(replica -> checkTheOldReleaseRefuses(client, replica, older, newer));
       cluster.ok("audit");
+      takeOverAZone(client, newer);
+      recoverAShard(newer);
     }
   }
 
-  /** Builds it from this repository's history, unless its variable names a built checkout. */
-  private Path checkoutOf(Release old) {
-    String given = System.getenv(old.variable());
+  /** Each third state is of over 4 KiB, which format 7 stores in another way. */
+  private static String rowOf(int number) {
+    String job = "job-" + number;
+    ByteString state = SettlementJob.initialState(job, number % 3 == 0 ? 8192 : 256, 1000);
+    return job + "," + Base64.getEncoder().encodeToString(state.toByteArray());
+  }
+
+  /** Builds it from this repository's history, unless CUSTODY_0_4_1 names a built checkout. */
+  private Path checkoutOfTheOldRelease() {
+    String given = System.getenv("CUSTODY_0_4_1");
     var script =
         new Custody(Custody.ROOT.resolve("lab/release/build"), cluster.custody().directory());
-    return Path.of(given != null ? given : script.ok(old.commit()).out().strip());
+    return Path.of(given != null ? given : script.ok().out().strip());
   }
 
   /**
@@ -142,6 +153,23 @@ class RollingUpgradeIT {
       build.start(node);
       awaitWell(client, build, node.site());
     }
+  }
+
+  /** The leader of z02 must hand the worker's jobs to another in entries that 0.4.1 can apply. */
+  private void killAWorker(CustodyClient client, LocalCluster build) {
+    eventually(() -> {
+      keepDraining(client);
+      assertThat(await(client.zone("z02").info()).getWorkersList())
+          .allMatch(worker -> worker.getRunning() >= JOBS / 6);
+    });
+    Node worker = build.nodes("z02").getLast();
+    long killedMs = System.currentTimeMillis();
+    story.put(killedMs, "killing " + worker);
+    build.kill(worker);
+    awaitPaidThrough(client, killedMs + 1000);
+    withoutAWorker.add(Range.closed(killedMs, System.currentTimeMillis()));
+    build.start(worker);
+    awaitWell(client, build, "z02");
   }
 
   /** The build that started a process would take any other's stop for a crash. */
@@ -174,30 +202,33 @@ class RollingUpgradeIT {
   /** The zones take turns to drain into each other. */
   private void keepDraining(CustodyClient client) {
     if (drains > 0) {
-      ZoneClient last = client.zone(ZONES.get((drains - 1) % 2));
-      DrainInfo drain = await(last.drain("drain-" + (drains - 1)));
+      DrainInfo drain = lastDrain(client);
       if (drain.getState() == DrainInfo.State.RUNNING) {
         return;
       }
       assertThat(drain.getMoved()).as("%s", drain).isEqualTo(JOBS);
-      await(last.reopen());
+      await(client.zone(ZONES.get((drains - 1) % 2)).reopen());
     }
     var plan = DrainPlan.newBuilder().setId("drain-" + drains).setPerMinute(3 * JOBS);
     await(client.zone(ZONES.get(drains % 2)).startDrain(plan.build()));
     drains++;
   }
 
-  private void checkFinalizeNamesTheOthers(Release old) {
+  private DrainInfo lastDrain(CustodyClient client) {
+    return await(client.zone(ZONES.get((drains - 1) % 2)).drain("drain-" + (drains - 1)));
+  }
+
+  private void checkFinalizeNamesTheOthers() {
     cluster
         .run("finalize", "z01", "sink")
         .exits(1)
-        .says("z01 cannot take format 6")
-        .says("replica 2 runs %s; replica 3 runs %s".formatted(old.shown(), old.shown()));
+        .says("z01 cannot take format " + NEW_FORMAT)
+        .says("replica 2 runs %s; replica 3 runs %s".formatted(OLD_RELEASE, OLD_RELEASE));
     cluster.run("status").says("upgrade or start its other replicas");
   }
 
   private void checkOneReplicaHoldsItsSiteBack(
-      CustodyClient client, Node replica, Release old, LocalCluster older, LocalCluster newer) {
+      CustodyClient client, Node replica, LocalCluster older, LocalCluster newer) {
     story.put(System.currentTimeMillis(), "holding back " + replica);
     stop(replica);
     newer.saveDisk(replica);
@@ -206,22 +237,26 @@ class RollingUpgradeIT {
     awaitWell(client, older, replica.site());
     // An old replica that happened to lead would not know the call.
     if (!older.leader(replica.site()).equals(replica)) {
-      checkTheLeaderRefuses(client, replica, "runs " + old.shown());
+      checkTheLeaderRefuses(client, replica, "runs " + OLD_RELEASE);
+    }
+    if (!replica.isOfSink()) {
+      killAWorker(client, newer);
+      awaitWell(client, older, replica.site());
     }
     restartEach(client, List.of(replica), newer, "upgrading once more");
   }
 
-  private void finalizeAll(CustodyClient client, Release old) {
+  private void finalizeAll(CustodyClient client) {
     story.put(System.currentTimeMillis(), "finalizing");
     cluster.run("status").says("`custody finalize " + SHARD + "`");
     // A zone may go first or last.
     cluster
         .ok("finalize", "z01", "sink")
-        .says(SHARD + " has gone from format " + old.format() + " to 6");
+        .says(SHARD + " has gone from format " + OLD_FORMAT + " to " + NEW_FORMAT);
     keepDraining(client);
     awaitPaidThrough(client, System.currentTimeMillis() + 1000);
-    cluster.ok("finalize", "z01", "z02").says("z01 already has format 6");
-    cluster.run("status").says("and the format is 6");
+    cluster.ok("finalize", "z01", "z02").says("z01 already has format " + NEW_FORMAT);
+    eventually(() -> cluster.run("status").says("and the format is " + NEW_FORMAT));
   }
 
   private static Collection<List<Payment>> paymentsByJob(CustodyClient client) {
@@ -242,12 +277,13 @@ class RollingUpgradeIT {
     var delays = new TreeMap<Long, String>();
     long worstWallMs = 0;
     for (List<Payment> steps : paymentsByJob(client)) {
-      assertThat(steps.stream().map(Payment::getStep))
-          .containsExactlyElementsOf(LongStream.rangeClosed(1, steps.size()).boxed().toList());
+      assertThat(steps.stream().map(Payment::getStep)).isEqualTo(firstSteps(steps.size()));
       for (int i = 1; i < steps.size(); i++) {
         Payment paid = steps.get(i);
         long dueMs = steps.get(i - 1).getNextDueMs();
-        if (dueMs >= beganMs) {
+        if (withoutAWorker.intersects(Range.closed(dueMs, Math.max(dueMs, paid.getTimeMs())))) {
+          assertThat(clock.betweenMs(dueMs, paid.getTimeMs())).isLessThan(LATE_AFTER_A_KILL_MS);
+        } else if (dueMs >= beganMs) {
           worstWallMs = Math.max(worstWallMs, paid.getTimeMs() - dueMs);
           delays.put(
               clock.betweenMs(dueMs, paid.getTimeMs()),
@@ -266,15 +302,53 @@ class RollingUpgradeIT {
     assertThat(delays.lastKey()).as(delays.lastEntry().getValue()).isLessThanOrEqualTo(LATE_MS);
   }
 
+  private static List<Long> firstSteps(int count) {
+    return LongStream.rangeClosed(1, count).boxed().toList();
+  }
+
+  private void takeOverAZone(CustodyClient client, LocalCluster build) {
+    eventually(() -> assertThat(lastDrain(client).getState()).isEqualTo(DrainInfo.State.FINISHED));
+    String empty = ZONES.get((drains - 1) % 2);
+    String lost = ZONES.get(drains % 2);
+    await(client.zone(empty).reopen());
+    eventually(() -> cluster.ok("standby", "set", lost, "--in", empty));
+    cluster.ok("standby", "show", lost, "--wait", "--timeout=2m");
+    build.nodes(lost).forEach(build::kill);
+
+    cluster.ok("takeover", lost, "--patience=2m").says("No job is left in " + lost);
+
+    awaitPaidThrough(client, System.currentTimeMillis());
+  }
+
+  /** Its off-site log was begun by the old release. */
+  private void recoverAShard(LocalCluster build) {
+    build.nodes(SHARD).forEach(build::kill);
+    Path log = build.layout().offsite();
+    cluster.ok("ledger", "recover", SHARD, "--from", log, "--accept-risk", build.freeAddress(), build.freeAddress(), build.freeAddress());
+    for (int number = 4; number <= 6; number++) {
+      cluster.serve("sink", SHARD + "/replica-" + number, "--set=offsite=" + log);
+    }
+    eventually(() -> cluster.ok("federation", "excuse", ZONES.get(drains % 2), "--accept-risk"));
+    cluster.ok("ledger", "recover", SHARD).says(SHARD + " is recovered");
+
+    try (CustodyClient client = cluster.client()) {
+      awaitPaidThrough(client, System.currentTimeMillis());
+      var inDoubt = client.sink().shard(SHARD).stepsInDoubt();
+      Stream.concat(client.sink().payments(""), inDoubt)
+          .collect(groupingBy(Payment::getJob, mapping(Payment::getStep, toList())))
+          .forEach((job, steps) -> assertThat(steps).as(job).containsExactlyInAnyOrderElementsOf(firstSteps(steps.size())));
+    }
+  }
+
   private static Node follower(LocalCluster build, String site) {
     return Node.replica(site, build.leader(site).number() % 3 + 1);
   }
 
   /** An old disk stands for a replica that went back just before the entry reached it. */
   private void checkTheOldReleaseRefuses(
-      CustodyClient client, Node replica, Release old, LocalCluster older, LocalCluster newer) {
+      CustodyClient client, Node replica, LocalCluster older, LocalCluster newer) {
     stop(replica);
-    checkEnds(replica, older, "has format 6 and this release reads up to " + old.format());
+    checkEnds(replica, older, "has format 7 and this release reads up to 6");
     newer.restoreDisk(replica);
     checkTakesNothingNew(replica, older);
     newer.start(replica);
@@ -289,8 +363,8 @@ class RollingUpgradeIT {
             .content()
             .contains(
                 older.crash(replica).isPresent()
-                    ? "the log has entries of format 6; run a newer release"
-                    : "these rows have format 6, and the caller reads up to"));
+                    ? "the log has entries of format 7; run a newer release"
+                    : "these rows have format 7, and the caller reads up to"));
     stop(replica);
   }
 

@@ -15,6 +15,7 @@ import custody.api.JobInfo;
 import custody.api.RecordType;
 import custody.client.CustodyClient;
 import custody.client.audit.Auditor;
+import custody.core.Format;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Instant;
@@ -52,7 +53,7 @@ class UpgradeIT {
         eventually(() -> ZONES.forEach((part, zones) -> checkSettled(client, part, zones)));
         checkOrders(cluster, client);
         checkHistory(client);
-        cluster.ok("finalize", "z01", "z02", "sink").says("z01 has gone from format 3 to 6");
+        cluster.ok("finalize", "z01", "z02", "sink").says("z01 has gone from format 3 to " + Format.NEWEST.number());
         cluster.ok("move", "idle-early", "--to", "z01");
         eventually(() -> assertThat(runners(client, "idle-early")).containsExactly("z01"));
         cluster.ok("audit");

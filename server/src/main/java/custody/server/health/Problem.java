@@ -52,6 +52,7 @@ public record Problem(Kind kind, Severity severity, String text) {
     JOBS_UNPROTECTED(Severity.WARNING),
     STANDBY_UNFIT(Severity.WARNING),
     ZONE_ABSENT(Severity.WARNING),
+    UPGRADE_NEEDS_STOP(Severity.WARNING),
     CHANGE_UNFINISHED(Severity.WARNING);
 
     private final Severity severity;

@@ -3,9 +3,16 @@ package custody.server.health;
 import custody.api.ReplicaInfo;
 import custody.core.Format;
 import java.util.List;
+import java.util.Optional;
 
 /** What a site's replicas say of their releases, and so whether the site can be finalized. */
 public final class Releases {
+  /** That of 0.4.1. A site with an older format needs a stop to come to this release. */
+  private static final int OLDEST_ROLLING_FORMAT = 6;
+
+  private static final String WAYS_UP =
+      "Stop every site before you start this release, or upgrade to 0.4.1 and finalize first. See docs/upgrading.md";
+
   private Releases() {}
 
   public static String of(ReplicaInfo replica) {
@@ -34,6 +41,27 @@ public final class Releases {
   public static String refusal(String site, int format, List<String> missing) {
     return "%s cannot take format %d until every replica runs a release that reads it: %s. Upgrade, start or replace each"
         .formatted(site, format, String.join("; ", missing));
+  }
+
+  /** Why a replica of this release must not run beside these siblings, if it must not. */
+  public static Optional<String> objectionToJoining(List<ReplicaReport> siblings) {
+    // One that only waits may be a stray from before its site was finalized, and does no harm.
+    List<ReplicaReport> serving = siblings.stream().filter(ReplicaReport::serves).toList();
+    return missing(serving, OLDEST_ROLLING_FORMAT).stream()
+        .findFirst()
+        .map(old -> "%s, and this release cannot run beside it. %s".formatted(old, WAYS_UP));
+  }
+
+  /** Reports a site that has yet to come to this release, and cannot do so while it runs. */
+  static void checkUpgradable(SiteReport site, List<Problem> problems) {
+    if (site.answered()
+        && site.format() < OLDEST_ROLLING_FORMAT
+        && site.answers().stream().anyMatch(it -> newestFormat(it) < Format.NEWEST.number())) {
+      problems.add(
+          Problem.Kind.UPGRADE_NEEDS_STOP.saying(
+              "it has format %d, so it cannot be upgraded one process at a time. %s",
+              site.format(), WAYS_UP));
+    }
   }
 
   private static String describe(ReplicaReport replica) {

@@ -30,6 +30,7 @@ final class ReplicaProblems {
         .distinct()
         .forEach(certificate -> problems.add(expiring(certificate, site.name())));
     CityProblems.find(site, problems);
+    Releases.checkUpgradable(site, problems);
     int all = site.replicas().size();
     if (!site.answered()) {
       problems.add(unanswered(site));
