@@ -35,7 +35,7 @@ final class RerunCalls {
   private static boolean mayYetMove(MoveReply reply) {
     return switch (reply.getOutcome()) {
       case IN_ANOTHER_MOVE, FORBIDDEN, DESTINATION_CLOSED, GAVE_UP, DISPUTED -> true;
-      case DONE, RETURNED, ALREADY_THERE, EPOCH_NOT_HELD, RETIRED, STRANDED -> false;
+      case DONE, RETURNED, ALREADY_THERE, EPOCH_NOT_HELD, RETIRED, STRANDED, TAKEN_OVER -> false;
       case OUTCOME_UNSPECIFIED, UNRECOGNIZED -> false;
     };
   }
