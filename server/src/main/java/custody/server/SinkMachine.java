@@ -75,7 +75,10 @@ public final class SinkMachine implements Machine {
     this.unbegunLog = offsite == null ? null : new UnbegunLog(offsite, shard.site());
     this.databaseProbe =
         new Probe(Executors.callable(() -> requireNonNull(database).connect().close()));
-    this.logProbe = new Probe(Executors.callable(() -> requireNonNull(settings.offsite()).probe(shard.site())));
+    this.logProbe = new Probe(() -> {
+      requireNonNull(settings.offsite()).probe(shard.site());
+      return true;
+    });
     this.shard = shard;
     this.cacheBytes = cacheBytes;
     this.federation = federation;
