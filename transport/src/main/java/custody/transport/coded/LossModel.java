@@ -136,12 +136,6 @@ final class LossModel {
   }
 
   private double burst() {
-    // Where queues cause most losses, a lone burst was most likely an overflow too.
-    boolean overflows = seen.share(0, 1) > 2 * own.lasting.recurringShare(0, 1) + OVERFLOW_SHARE;
-    double length =
-        overflows
-            ? own.lasting.recurringBurst(all.lasting.recurringBurst(1, 1), UNSEEN_BURSTS)
-            : own.lasting.burst(all.lasting.burst(1, 1), UNSEEN_BURSTS);
-    return Math.clamp(length, 1, 12);
+    return Math.clamp(own.lasting.burst(all.lasting.burst(1, 1), UNSEEN_BURSTS), 1, 12);
   }
 }

@@ -11,9 +11,7 @@ final class Tally {
   private double gaps;
   private long episodeEndsAt;
   private double episodeLost;
-  private double episodeGaps;
   private double worstEpisodeLost;
-  private double worstEpisodeGaps;
 
   Tally(int remembered) {
     this.remembered = remembered;
@@ -29,12 +27,8 @@ final class Tally {
     if (newLost > 0 && now >= episodeEndsAt) {
       episodeEndsAt = now + EPISODE_US;
       episodeLost = 0;
-      episodeGaps = 0;
     }
     episodeLost = episodeLost * kept + newLost;
-    episodeGaps = episodeGaps * kept + newGaps;
-    worstEpisodeGaps =
-        episodeLost >= worstEpisodeLost * kept ? episodeGaps : worstEpisodeGaps * kept;
     worstEpisodeLost = Math.max(worstEpisodeLost * kept, episodeLost);
   }
 
@@ -48,7 +42,6 @@ final class Tally {
     lost = 0;
     gaps = 0;
     worstEpisodeLost = 0;
-    worstEpisodeGaps = 0;
   }
 
   /** As {@link #share}, but for the worst second, which may have been a stall that never recurs. */
@@ -64,11 +57,5 @@ final class Tally {
   /** The mean length of a gap, had there been so many more, of that length. */
   double burst(double length, double moreGaps) {
     return (lost + length * moreGaps) / (gaps + moreGaps);
-  }
-
-  /** As {@link #burst}, but for the worst second. */
-  double recurringBurst(double length, double moreGaps) {
-    return (Math.max(0, lost - worstEpisodeLost) + length * moreGaps)
-        / (Math.max(0, gaps - worstEpisodeGaps) + moreGaps);
   }
 }

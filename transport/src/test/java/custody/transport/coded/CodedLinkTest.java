@@ -4,7 +4,6 @@ import static custody.transport.coded.Wan.MS;
 import static custody.transport.coded.Wan.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import custody.knownbug.KnownBug;
 import custody.transport.coded.Wan.End;
 import custody.transport.coded.Wan.Flow;
 import custody.transport.coded.Wan.Wire;
@@ -350,7 +349,6 @@ class CodedLinkTest {
   }
 
   @Test
-  @KnownBug(value = "K26", failsWith = "Mbit/s offered after the overflow")
   void norOnAVeryShortQueueThatTheySeldomNotice() {
     wan.random.setSeed(2);
     assertThat(lateAfterAnOverflow(150, 20, 0.05, 0)).isLessThan(0.01 + 150 / 8000.0);
