@@ -19,6 +19,7 @@ import java.util.function.Function;
 /**
  * T11: answers a {@code GetHeads} that asks for the sink's signature. The signature leaves only
  * once the heads are in the off-site log, so a shard that is recovered from that log has them too.
+ * The log must also show that no other copy of the shard has gone past them.
  */
 final class ConfirmedHeads {
   /** After this the caller gets the heads unsigned, so that exports work while the log is away. */
@@ -30,6 +31,7 @@ final class ConfirmedHeads {
   private final SinkState state;
   private final Turns turns;
   private final Shipper shipper;
+  private final WaitingLists lists;
   private final Host host;
 
   /** Each still counts against its caller's allowance in {@link Turns}. */
@@ -38,10 +40,11 @@ final class ConfirmedHeads {
   private Function<HeadTree, HeadsConfirmation> signer =
       _ -> HeadsConfirmation.newBuilder().setProblem("it has no key").build();
 
-  ConfirmedHeads(SinkState state, Turns turns, Shipper shipper, Host host) {
+  ConfirmedHeads(SinkState state, Turns turns, Shipper shipper, WaitingLists lists, Host host) {
     this.state = state;
     this.turns = turns;
     this.shipper = shipper;
+    this.lists = lists;
     this.host = host;
   }
 
@@ -61,10 +64,18 @@ final class ConfirmedHeads {
         to ->
             () -> {
               long position = state.ledger().history().lastDecided();
-              waiting.add(new Waiting(read(asked), position, host.monotonicMs() + PATIENCE_MS, to));
-              flush();
+              var signed = new Waiting(read(asked), position, host.monotonicMs() + PATIENCE_MS, to);
+              lists.add(0, isCurrent -> onLooked(signed, isCurrent));
               return false;
             });
+  }
+
+  private void onLooked(Waiting signed, boolean isCurrent) {
+    if (isCurrent) {
+      waiting.add(signed);
+    } else {
+      sendUnsigned(signed, "its off-site log has yet to show that no other copy has gone on");
+    }
   }
 
   private HeadsReply.Builder read(GetHeadsRequest request) {
@@ -79,17 +90,24 @@ final class ConfirmedHeads {
 
   void flush() {
     while (!waiting.isEmpty()) {
-      Waiting next = waiting.element();
-      HeadsConfirmation.Builder confirmation = next.heads().getConfirmationBuilder();
       if (!state.ledger().outbox().hasLog()) {
-        confirmation.clearSignature().setProblem("it has no off-site log");
-      } else if (!shipper.hasShipped(next.position())) {
-        if (host.monotonicMs() < next.untilMs()) {
-          return;
-        }
-        confirmation.clearSignature().setProblem("its off-site log is behind");
+        sendUnsigned(waiting.remove(), "it has no off-site log");
+      } else if (shipper.hasShipped(waiting.element().position())) {
+        send(waiting.remove());
+      } else if (host.monotonicMs() >= waiting.element().untilMs()) {
+        sendUnsigned(waiting.remove(), "its off-site log is behind");
+      } else {
+        return;
       }
-      waiting.remove().answer().send(Reply.newBuilder().setGetHeads(next.heads()));
     }
+  }
+
+  private static void sendUnsigned(Waiting signed, String problem) {
+    signed.heads().getConfirmationBuilder().clearSignature().setProblem(problem);
+    send(signed);
+  }
+
+  private static void send(Waiting done) {
+    done.answer().send(Reply.newBuilder().setGetHeads(done.heads()));
   }
 }

@@ -55,7 +55,7 @@ final class MarkHandler {
   Request admit(Caller caller, Request request) {
     // Until the shard halts, an auditor may show it a zone's mark.
     boolean checked = holdsMarks(caller) || history.halted().isEmpty();
-    if (checked && !isKnown(caller.toString(), request.getMark()) && holdsMarks(caller)) {
+    if (checked && !isInHistoryOrRecoverable(caller.toString(), request.getMark()) && holdsMarks(caller)) {
       forgetOldStrangers();
       if (strangersSeenMs.size() < MAX_STRANGERS) {
         strangersSeenMs.put(caller.toString(), host.monotonicMs());
@@ -72,7 +72,7 @@ final class MarkHandler {
   }
 
   /** As {@link #isInHistory}, for a zone or a worker. A recovery asks those what it has lost. */
-  boolean isKnown(String holder, Mark mark) {
+  boolean isInHistoryOrRecoverable(String holder, Mark mark) {
     history.requireRunning();
     return (history.predatesRecovery(mark) && history.gave(mark)) || isInHistory(holder, mark);
   }

@@ -1,5 +1,8 @@
 package custody.core.sink;
 
+import custody.core.log.LowestOffset;
+import java.util.ArrayList;
+import java.util.List;
 import custody.core.Feature;
 import custody.api.AdvanceRequest;
 import custody.api.ImportedPayments;
@@ -34,6 +37,7 @@ final class Recovery {
   /** By zone, a leaf below which the shard has judged every record. */
   private final Map<String, RecoveringZone> confirmedBelow = new TreeMap<>();
 
+  private final List<LowestOffset> lowestOffsets;
   private RecoveryInfo latest;
   private long unprovenSteps;
 
@@ -44,6 +48,7 @@ final class Recovery {
     RecoveryRow row = stored.read(RecoveryRow.getDefaultInstance());
     latest = row.getLatest();
     unprovenSteps = row.getUnprovenSteps();
+    lowestOffsets = new ArrayList<>(row.getLowestOffsetsList());
     row.getConfirmedList().forEach(it -> confirmedBelow.put(it.getZone(), it));
   }
 
@@ -51,6 +56,7 @@ final class Recovery {
     return RecoveryRow.newBuilder()
         .setLatest(latest)
         .setUnprovenSteps(unprovenSteps)
+        .addAllLowestOffsets(lowestOffsets)
         .addAllConfirmed(confirmedBelow.values())
         .build();
   }
@@ -133,6 +139,14 @@ final class Recovery {
         noteConfirmed(earlier.getZone(), earlier.getFromLeaf(), earlier.getRosterVersion());
       }
     }
+    // A zone that has yet to report may know of dates from before an earlier recovery.
+    if (latest.getZonesList().stream().allMatch(it -> it.getStage() != Stage.SENDING_STEPS)) {
+      lowestOffsets.add(
+          LowestOffset.newBuilder()
+              .setAfterPayment(ledger.payments().last())
+              .setOffsetMs(ledger.offset().ms())
+              .build());
+    }
     RecoveryInfo.Builder next = begun.toBuilder().addAllImported(latest.getImportedList());
     if (begun.getImportsDatabase()) {
       long last = ledger.payments().last();
@@ -143,6 +157,26 @@ final class Recovery {
             .setPayments(ledger.payments().last())
             .setStepsInDoubt(latest.getStepsInDoubt()));
     addNewZones();
+  }
+
+  /**
+   * R12: the offset by which to store a date that comes with a step in doubt, or an imported one.
+   * Nobody knows the offset that the shard had when it gave that date, and the lowest errs late.
+   */
+  long offsetMsFor(long sequence) {
+    return lowestOffsets.reversed().stream()
+        .filter(it -> it.getAfterPayment() < sequence)
+        .findFirst()
+        .orElseThrow()
+        .getOffsetMs();
+  }
+
+  /** The shard's offset is now this, or lower. */
+  void onOffset(long ms) {
+    if (lowestOffsets.stream().anyMatch(it -> ms < it.getOffsetMs())) {
+      lowestOffsets.replaceAll(it -> it.toBuilder().setOffsetMs(Math.min(ms, it.getOffsetMs())).build());
+      stored.onChanged();
+    }
   }
 
   /** Whether it has yet to take the payments that only its database has. */

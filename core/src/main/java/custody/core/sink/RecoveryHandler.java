@@ -211,6 +211,13 @@ final class RecoveryHandler {
         .toList();
   }
 
+  /** Whether the zone, even an excused one, may yet bring something that the shard can take. */
+  boolean awaitsMoreOf(String zone) {
+    RecoveryInfo info = recovery.describe();
+    return info.getZonesList().stream()
+        .anyMatch(part -> part.getZone().equals(zone) && isAwaited(part, info));
+  }
+
   /**
    * A zone's records may follow those of an excused zone. So a zone has done all that it can once
    * it has offered them since the shard last took any record.

@@ -262,7 +262,7 @@ final class Screening {
       return live.dueMs(job, item.write);
     }
     return item.afterUnhashedMs > 0
-        ? offset.dateAfterUnhashed(item.afterUnhashedMs)
+        ? steps.dateAfterUnhashed(job, item.afterUnhashedMs, offset)
         : Steps.nextDueMs(job, offset);
   }
 
@@ -283,7 +283,7 @@ final class Screening {
         Offset offset = steps.offset(calendar.offsetMs());
         // A step with no hash left no due time in the row, and its repeat has computed one.
         long dueMs =
-            job.hasSchedule() ? job.dueMs(offset) : offset.dateAfterUnhashed(written.getDueMs());
+            job.hasSchedule() ? job.dueMs(offset) : steps.dateAfterUnhashed(job, written.getDueMs(), offset);
         written.setWaitMs(calendar.waitMs(dueMs));
       }
     }

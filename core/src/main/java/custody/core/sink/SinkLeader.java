@@ -123,6 +123,7 @@ public final class SinkLeader implements Leader {
             state,
             proposals,
             shipper::afterShipped,
+            recovery::awaitsMoreOf,
             host,
             new Silence.Log(metadata, clocks.process()));
     this.absences = new AbsenceHandler(state, proposals, shipper::afterShipped, writeOffs, host);
@@ -141,7 +142,7 @@ public final class SinkLeader implements Leader {
     this.waitingLists = new WaitingLists(shipper, host);
     this.paymentReads =
         new PaymentReads(state.ledger(), turns, archive.reader(), shipper, gate, waitingLists);
-    this.confirmedHeads = new ConfirmedHeads(state, turns, shipper, host);
+    this.confirmedHeads = new ConfirmedHeads(state, turns, shipper, waitingLists, host);
     this.writeQueues =
         new WriteQueues(state.steps(), calendar, archive.reader(), shipper, proposals, barriers, host);
     this.instructions = new InstructionHandler(state, proposals, calendar, shipper, host);
@@ -293,7 +294,9 @@ public final class SinkLeader implements Leader {
     } else if (request.hasListHeads()) {
       listHeads(caller, request, answer);
     } else if (request.hasGetTakenRecords()) {
-      RecordPage.serve(caller, request, answer, state, turns, files);
+      RecordPage.serve(caller, request, slowLookUp(request, answer), state, turns, files);
+    } else if (request.hasListInDoubt()) {
+      onceCurrent(caller, request, answer, it -> read(caller, request, it));
     } else if (request.hasExcuseZones()) {
       answer.send(Reply.newBuilder().setExcuseZones(gate.excuse(request.getExcuseZones())));
     } else if (request.hasReportSteps()) {
@@ -314,7 +317,7 @@ public final class SinkLeader implements Leader {
       proposals.submit(
           Command.newBuilder().setNoteShard(metadata.loggable()), _ -> answer.send(reply));
     } else if (request.hasOrderTakeover()) {
-      absences.onOrder(caller, request.getOrderTakeover(), answer);
+      ifStillServing(answer, () -> absences.onOrder(caller, request.getOrderTakeover(), answer));
     } else if (request.getAdvance().getHasTakeovers()) {
       Answer shipped = absences.onceShipped(caller, request.getSerializedSize(), answer);
       shipped.attempt(() -> submit(caller, request, shipped));
@@ -327,12 +330,13 @@ public final class SinkLeader implements Leader {
       archive.archiver().start(limitMs(call), calendar.reachedMs(), call.getAcceptLostFiles(), answer);
     } else if (request.hasListPayments()) {
       paymentReads.list(caller, request, answer);
-    } else if (request.getGetHeads().getConfirm()) {
-      confirmedHeads.onRequest(caller, request, answer);
+    } else if (request.getGetHeads().getConfirm() && state.format().has(Feature.RECORDS_AT_SINK)) {
+      confirmedHeads.onRequest(caller, request, slowLookUp(request, answer));
     } else if (request.getGetHeads().getStateStepsCount() > 0) {
-      turns.work(caller, request, answer, to -> new StateHashRead(state, archive.reader(), request, to));
+      turns.work(caller, request, slowLookUp(request, answer), to -> new StateHashRead(state, archive.reader(), request, to));
     } else if (request.getGetHeads().getOnceShipped()) {
-      read(caller, request, absences.onceShipped(caller, request.getSerializedSize(), answer));
+      Answer shipped = absences.onceShipped(caller, request.getSerializedSize(), slowLookUp(request, answer));
+      shipped.attempt(() -> read(caller, request, shipped));
     } else if (!SinkRequests.changesState(request)) {
       read(caller, request, answer);
     } else if (request.hasWrite()) {
@@ -354,7 +358,7 @@ public final class SinkLeader implements Leader {
     }
   }
 
-  /** A deposed leader may not know of a write-off, and passes no barrier. */
+  /** A deposed leader may not know of a write-off or an absence, and passes no barrier. */
   private void ifStillServing(Answer answer, Runnable action) {
     barriers.after(
         answer,
@@ -367,21 +371,30 @@ public final class SinkLeader implements Leader {
   }
 
   private void listHeads(Caller caller, Request request, Answer answer) {
-    if (request.getListHeads().getAllowIncomplete() || !state.ledger().outbox().hasLog()) {
+    if (request.getListHeads().getAllowIncomplete()) {
       readHeads(caller, request, answer);
     } else {
-      Answer counted = deferredBytes.take(caller.toString(), request.getSerializedSize(), answer);
-      waitingLists.add(
-          0,
-          isCurrent ->
-              counted.attempt(() -> {
-                gate.requireOpenFor(request);
-                if (!isCurrent) {
-                  throw waitingLists.notCurrent();
-                }
-                readHeads(caller, request, counted);
-              }));
+      onceCurrent(caller, request, answer, it -> readHeads(caller, request, it));
     }
+  }
+
+  /** Lists once the off-site log, if there is one, has shown that no other copy has gone on. */
+  private void onceCurrent(Caller caller, Request request, Answer answer, Consumer<Answer> list) {
+    if (!state.ledger().outbox().hasLog()) {
+      list.accept(answer);
+      return;
+    }
+    Answer counted = deferredBytes.take(caller.toString(), request.getSerializedSize(), answer);
+    waitingLists.add(
+        0,
+        isCurrent ->
+            counted.attempt(() -> {
+              gate.requireOpenFor(request);
+              if (!isCurrent) {
+                throw waitingLists.notCurrent();
+              }
+              list.accept(counted);
+            }));
   }
 
   private void readHeads(Caller caller, Request request, Answer answer) {
@@ -436,7 +449,7 @@ public final class SinkLeader implements Leader {
     boolean direct = caller.site().equals(probe.getZone());
     String holder = (direct ? "a worker or relay of " : "a relay of ") + probe.getZone();
     for (Mark mark : Iterables.limit(probe.getHearsayList(), Limits.HEARSAY_MARKS)) {
-      var _ = marks.isKnown(holder, mark);
+      var _ = marks.isInHistoryOrRecoverable(holder, mark);
     }
     if (direct) {
       noteRestored(probe);
@@ -475,11 +488,27 @@ public final class SinkLeader implements Leader {
   }
 
   private void read(Caller caller, Request request, Answer answer) {
+    requireAWitness(request);
+    answer.attempt(
+        () -> turns.read(caller, request, answer, () -> withOwn(request, state.read(request))));
+  }
+
+  private void requireAWitness(Request request) {
     if (!SinkRequests.passesShutGate(request) && state.ledger().outbox().hasLog()) {
       waitingLists.requireAWitness();
     }
-    answer.attempt(
-        () -> turns.read(caller, request, answer, () -> withOwn(request, state.read(request))));
+  }
+
+  /** The way to answer a look-up that waits, in which time the shard may halt. */
+  private Answer slowLookUp(Request request, Answer answer) {
+    requireAWitness(request);
+    return new Answer(
+        answer.id(),
+        reply ->
+            answer.attempt(() -> {
+              gate.requireOpenFor(request);
+              answer.caller().accept(reply);
+            }));
   }
 
   /** Adds what only the leader knows. */

@@ -140,6 +140,7 @@ public final class SinkState {
       ledger.setBack().apply(command.getDueTimesChecked(), ledger);
     } else if (command.hasNoteShard()) {
       ledger.putNote(command.getNoteShard());
+      recovery.onOffset(command.getNoteShard().getOffsetMs());
     } else if (!command.hasUseFormat()
         && !ledger.history().apply(command)
         && !ledger.outbox().apply(command)) {

@@ -258,6 +258,11 @@ final class Steps {
     return paidMs.getLast() + Math.max(longestMs, delayMs(write));
   }
 
+  /** Where a time that counts from the job's last step, which has no hash, falls by this offset. */
+  long dateAfterUnhashed(Job job, long dueMs, Offset offset) {
+    return endsInDoubt(job) ? inDoubt.dateAfter(job, dueMs, offset) : offset.dateAfterUnhashed(dueMs);
+  }
+
   /** Whether the write's delay has no due time to count from. */
   static boolean needsAnchor(Job job, Write write) {
     return isHashed(write) && !job.hasSchedule();

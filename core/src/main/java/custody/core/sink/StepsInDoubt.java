@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.core.log.ShardNote;
 import com.google.protobuf.ByteString;
 import custody.api.KnownStep;
 import custody.api.Limits;
@@ -73,6 +74,11 @@ final class StepsInDoubt {
   }
 
   ReportStepsReply.Builder apply(String zone, ReportStepsRequest report, long timeMs) {
+    ShardNote note = ledger.note();
+    if (note != null && timeMs > 0) {
+      // The report may be dated by wall clocks that the shard has yet to follow back.
+      recovery.onOffset(timeMs - note.getElapsedMs());
+    }
     long room = MOST_IN_REPORT;
     for (KnownStep known : report.getStepsList()) {
       room -= room > 0 && isLost(known) ? take(zone, known, room, timeMs) : 0;
@@ -146,7 +152,7 @@ final class StepsInDoubt {
               .setTimeMs(timeMs)
               .setNextDueMs(step == last.getStep() ? Steps.bounded(last.getDueMs()) : 0);
       store.put(Key.of(TABLE, job.id(), step), line.build());
-      ledger.pay(job, line.build(), ledger.offset());
+      ledger.pay(job, line.build(), ledger.offset(recovery.offsetMsFor(line.getSequence())));
     }
     ledger.save(job);
   }
@@ -154,6 +160,11 @@ final class StepsInDoubt {
   /** Whether a recovery has lost the hash and the input of the job's last step. */
   boolean endsInDoubtOrImported(Job job) {
     return has(job.id(), job.lastStep()) || recovery.wasImported(job.lastSequence());
+  }
+
+  /** Where a date that counts from such a step falls under this offset. */
+  long dateAfter(Job job, long dateMs, Offset offset) {
+    return dateMs + Math.max(0, offset.ms() - recovery.offsetMsFor(job.lastSequence()));
   }
 
   /**

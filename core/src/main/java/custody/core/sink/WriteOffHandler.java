@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import java.util.function.Predicate;
 import custody.core.Feature;
 import static java.util.Objects.requireNonNull;
 
@@ -52,6 +53,7 @@ final class WriteOffHandler {
   private final LostZones lost;
   private final Proposals<Reply.Builder> proposals;
   private final Consumer<Runnable> afterShipped;
+  private final Predicate<String> owesLostRecords;
   private final Silence silence;
 
   /** By zone, the lost zones that it has caught up with. Every probe repeats them. */
@@ -66,6 +68,7 @@ final class WriteOffHandler {
       SinkState state,
       Proposals<Reply.Builder> proposals,
       Consumer<Runnable> afterShipped,
+      Predicate<String> owesLostRecords,
       Host host,
       Silence.Log silences) {
     this.state = state;
@@ -73,6 +76,7 @@ final class WriteOffHandler {
     this.lost = state.ledger().lostZones();
     this.proposals = proposals;
     this.afterShipped = afterShipped;
+    this.owesLostRecords = owesLostRecords;
     this.silence = new Silence(state.shard().site(), this::zonesInService, host, silences);
   }
 
@@ -184,11 +188,11 @@ final class WriteOffHandler {
 
   /**
    * A zone must have caught up with every lost zone. Otherwise it could still get, from a second
-   * one, a job with a Seal to the first.
+   * one, a job with a Seal to the first. After a recovery it must also have brought what the shard lost.
    */
   private List<String> zonesBehind(List<String> declared) {
     return zonesInService().stream()
-        .filter(zone -> !caughtUp.getOrDefault(zone, List.of()).containsAll(declared))
+        .filter(zone -> !caughtUp.getOrDefault(zone, List.of()).containsAll(declared) || owesLostRecords.test(zone))
         .toList();
   }
 

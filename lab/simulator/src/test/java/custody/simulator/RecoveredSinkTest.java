@@ -1,5 +1,6 @@
 package custody.simulator;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -678,6 +679,38 @@ final class RecoveredSinkTest extends Script {
     seconds(60);
     assertThat(world.books.steps("loan")).isOne();
     within(60_000, () -> world.books.steps("loan") == 2);
+  }
+
+  /** The clocks are set before the log ends, and again once the shard is recovered. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "600000, 600000", "600000, 0", "-600000, -600000", "-600000, 0", "0, 600000"})
+  void settingTheDateMakesNoStepEarlyAfterOneInDoubt(long aheadBeforeMs, long aheadAfterMs) {
+    offsite.heal();
+    sink.machines.forEach(it -> it.setWallAhead(aheadBeforeMs));
+    seconds(20);
+    // An idle shard does not ship its date.
+    z1.operator.create("other", "eu", 1000, 2).await();
+    seconds(5);
+    offsite.fail(100);
+    z1.operator.create("loan", "eu", 100_000, 2).await();
+    until(() -> world.books.steps("loan") == 1);
+    long paidMs = world.time.nowMs();
+    worker(z1).kill();
+    z1.addWorker();
+    seconds(5);
+    worker(z1).kill();
+    seconds(5);
+    replaceTheSink();
+    awaitTheEnd();
+    assertThat(stepsInDoubt("loan")).containsExactly(1L);
+    sink.machines.forEach(it -> it.setWallAhead(aheadAfterMs));
+    seconds(5);
+
+    z1.addWorker();
+
+    long setBackMs = Math.max(0, aheadBeforeMs - aheadAfterMs);
+    within(130_000 + setBackMs, () -> world.books.steps("loan") == 2);
+    assertThat(world.time.nowMs() - paidMs).isGreaterThanOrEqualTo(100_000);
   }
 
   @Test
