@@ -54,7 +54,6 @@ class InboundTest {
       var _ =
           new Inbound<>(
               stateMachine,
-              stateMachine.loop(),
               this,
               /* isStandby= */ false,
               Empty.getDefaultInstance(),

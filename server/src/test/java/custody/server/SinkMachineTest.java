@@ -23,7 +23,7 @@ import custody.core.offsite.Offsite;
 import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
 import custody.server.migration.MigratingSink;
-import custody.server.offsite.OffsiteDirectory;
+import custody.server.offsite.OffsiteLocation;
 import custody.server.offsite.SeenLog;
 import custody.server.offsite.UnbegunLog;
 import java.io.IOException;
@@ -39,6 +39,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class SinkMachineTest {
+  private static final String SHARD = Shard.WHOLE.site();
+
   @Test
   void aReplicaThatWouldGiveTheDatabaseUpTakesTheLeadFromNoneThatFeedsIt(@TempDir Path archive) {
     assertThat(machine("none", archive).equipment())
@@ -67,7 +69,7 @@ final class SinkMachineTest {
 
     assertThat(whenAsked.call()).isLessThan(well);
 
-    assertThat(new OffsiteDirectory(root, Shard.WHOLE.site()).initialize()).isTrue();
+    assertThat(OffsiteLocation.of(root).initialize(SHARD)).isTrue();
     await().atMost(Duration.ofMinutes(2)).until(() -> whenAsked.call() == well);
   }
 
@@ -139,15 +141,15 @@ final class SinkMachineTest {
   @Test
   void oldDataBesideALogThatHasBegunGivesItsClockOnlyToALeaderThatChecksTheLog(@TempDir Path root)
       throws IOException {
-    var directory = new OffsiteDirectory(root, Shard.WHOLE.site());
+    var directory = OffsiteLocation.of(root);
     var first = OffsiteFile.newBuilder().setEnd(OffsiteEnd.newBuilder().setFile(1)).build();
-    var atOnce = new Offsite(directory.storage(), work -> work.get().run());
-    var unbegun = new UnbegunLog(atOnce, directory.shard());
+    var atOnce = new Offsite(directory.storage(SHARD), work -> work.get().run());
+    var unbegun = new UnbegunLog(atOnce, SHARD);
     assertThat(unbegun.isShown()).as("while the storage is not mounted").isFalse();
-    assertThat(directory.initialize()).isTrue();
+    assertThat(directory.initialize(SHARD)).isTrue();
     assertThat(unbegun.isShown()).isTrue();
-    assertThat(new LogFiles(directory.storage()).append(first)).isTrue();
-    assertThat(new UnbegunLog(atOnce, directory.shard()).isShown()).isFalse();
+    assertThat(new LogFiles(directory.storage(SHARD)).append(first)).isTrue();
+    assertThat(new UnbegunLog(atOnce, SHARD).isShown()).isFalse();
 
     var siblings = new NoSiblings();
     SinkMachine machine = machineAmong(Map.of(Setting.OFFSITE, root.toString()), siblings);
@@ -179,23 +181,23 @@ final class SinkMachineTest {
 
   @Test
   void aReplicaTellsItsLeaderWhichLogItSees(@TempDir Path root) throws IOException {
-    var directory = new OffsiteDirectory(root, Shard.WHOLE.site());
-    var atOnce = new Offsite(directory.storage(), work -> work.get().run());
+    var directory = OffsiteLocation.of(root);
+    var atOnce = new Offsite(directory.storage(SHARD), work -> work.get().run());
     var siblings = new NoSiblings();
     var clocks =
         new ClockExchange(
-            siblings, SinkSettings.of(Map.of()), new SeenLog(atOnce, directory.shard()));
+            siblings, SinkSettings.of(Map.of()), new SeenLog(atOnce, SHARD));
     var question = ClockReading.newBuilder().setWantsOffsiteLog(true).build();
 
     clocks.onMessage(2, question);
-    assertThat(directory.initialize()).isTrue();
+    assertThat(directory.initialize(SHARD)).isTrue();
     clocks.onMessage(2, question);
 
     assertThat(siblings.told)
         .map(message -> ((SinkMessage) message).getClock())
         .allMatch(ClockReading::hasOffsiteLog)
         .map(ClockReading::getOffsiteLog)
-        .containsExactly(ByteString.EMPTY, new LogFiles(directory.storage()).id(directory.shard()));
+        .containsExactly(ByteString.EMPTY, new LogFiles(directory.storage(SHARD)).id(SHARD));
   }
 
   @Test

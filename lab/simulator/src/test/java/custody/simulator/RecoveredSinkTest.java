@@ -684,7 +684,7 @@ final class RecoveredSinkTest extends Script {
   /** The clocks are set before the log ends, and again once the shard is recovered. */
   @ParameterizedTest
   @CsvSource({"0, 0", "600000, 600000", "600000, 0", "-600000, -600000", "-600000, 0", "0, 600000"})
-  void settingTheDateMakesNoStepEarlyAfterOneInDoubt(long aheadBeforeMs, long aheadAfterMs) {
+  void settingTheDateMakesNoStepEarlyAfterOneInDoubt(int aheadBeforeMs, int aheadAfterMs) {
     offsite.heal();
     sink.machines.forEach(it -> it.setWallAhead(aheadBeforeMs));
     seconds(20);
@@ -708,7 +708,7 @@ final class RecoveredSinkTest extends Script {
 
     z1.addWorker();
 
-    long setBackMs = Math.max(0, aheadBeforeMs - aheadAfterMs);
+    int setBackMs = Math.max(0, aheadBeforeMs - aheadAfterMs);
     within(130_000 + setBackMs, () -> world.books.steps("loan") == 2);
     assertThat(world.time.nowMs() - paidMs).isGreaterThanOrEqualTo(100_000);
   }

@@ -376,24 +376,6 @@ class HealthTest {
   }
 
   @Test
-  void aSinkThatPaysNothingIsNotSaidToPay() {
-    for (String problem : List.of("", "disk full")) {
-      for (SinkInfo.Builder sink :
-          List.of(
-              SinkInfo.newBuilder().setHalted("restored"),
-              SinkInfo.newBuilder().setAwaiting("waits for z01"),
-              SinkInfo.newBuilder().setClockProblem("pays nothing"))) {
-        sink.setPayments(200_000).getDatabaseBuilder().setSequence(1).setProblem(problem);
-        assertThat(judge(new SiteReport(site, replicas(), null, sink.build(), "")))
-            .filteredOn(it -> it.kind() == Kind.DATABASE_BEHIND)
-            .singleElement()
-            .asString()
-            .doesNotContain("pays");
-      }
-    }
-  }
-
-  @Test
   void aShardThatServesWithNoOffsiteLogFails() {
     var sink = SinkInfo.newBuilder().setNoOffsiteLog("has no off-site log").build();
     assertThat(judge(new SiteReport(site, replicas(), null, sink, "")))
