@@ -89,7 +89,7 @@ final class ColdStartGateTest {
 
     sink.leader.forgetOffsiteLog();
     assertThat(ask(info).getGetSink().getNoOffsiteLog()).isEmpty();
-    assertThat(ask(finalize).getFinalize().getFormat()).isEqualTo(6);
+    assertThat(ask(finalize).getFinalize().getFormat()).isEqualTo(Committed.FORMAT);
   }
 
   @Test

@@ -116,7 +116,7 @@ final class FinalizedDueTimesTest {
     assertThat(refused.getRefusal().getMessage()).contains("1800 s", "--due-times keep");
 
     Reply kept = finalizeBy(FinalizeRequest.newBuilder().setRepairDueTimes(false));
-    assertThat(kept.getFinalize().getFormat()).isEqualTo(6);
+    assertThat(kept.getFinalize().getFormat()).isEqualTo(Committed.FORMAT);
     assertThat(waits()).isEqualTo(before);
   }
 

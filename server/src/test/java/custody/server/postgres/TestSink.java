@@ -171,11 +171,11 @@ final class TestSink implements AutoCloseable {
 
     /** For a leader that feeds no database, so that the test takes the turns. */
     Mender mender(Connector database) {
-      return new Mender(feed(), new Errand(database, this::run, _ -> {}));
+      return new Mender(feed(), new DatabaseTask(database, this::run, _ -> {}));
     }
 
     LineCounter counter(Connector database, int span) {
-      return new LineCounter(feed(), new Errand(database, this::run, _ -> {}), span);
+      return new LineCounter(feed(), new DatabaseTask(database, this::run, _ -> {}), span);
     }
 
     private Feed feed() {
