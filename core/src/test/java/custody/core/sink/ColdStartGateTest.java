@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.core.Committed;
 import static custody.api.Written.Result.PAID;
 import static custody.api.Written.Result.STALE;
 import static custody.core.sink.PayingSink.ZONE;

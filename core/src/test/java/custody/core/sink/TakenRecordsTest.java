@@ -79,7 +79,7 @@ final class TakenRecordsTest {
     sink = sink.restarted();
 
     assertThat(sink.ledger.bundles().archived()).isEqualTo(8);
-    assertThat(sink.rows.rows()).doesNotContainKey(Key.of('B', 0)).containsKey(Key.of('B', 1));
+    assertThat(sink.rows.rows()).doesNotContainKey(Key.of(Tables.BUNDLES, 0)).containsKey(Key.of(Tables.BUNDLES, 1));
     assertThat(fetch(creates.keySet())).containsExactlyInAnyOrderElementsOf(creates.values());
   }
 
@@ -89,7 +89,7 @@ final class TakenRecordsTest {
     pay("a0");
     assertThat(call(archiving()).getArchivePayments().getNext()).isEqualTo(Next.MORE);
     sink.ask(archiving());
-    while (sink.archived.size() < 2) {
+    while (filesBesideTheLabel() < 2) {
       sink.step();
     }
     sink = sink.restarted();
@@ -97,7 +97,7 @@ final class TakenRecordsTest {
 
     archive();
 
-    assertThat(sink.archived).hasSize(2);
+    assertThat(filesBesideTheLabel()).isEqualTo(2);
     assertThat(sink.ledger.bundles().archived()).isEqualTo(4);
     assertThat(fetch(creates.keySet())).hasSize(JOBS);
   }
@@ -114,6 +114,10 @@ final class TakenRecordsTest {
     sink.settle();
     var info = Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance());
     assertThat(call(info).getGetSink().getArchiveProblem()).contains("missing");
+  }
+
+  private long filesBesideTheLabel() {
+    return sink.archived.keySet().stream().filter(file -> file.getLast() > 0).count();
   }
 
   /** Brings the sink one bundle of Creates. */
