@@ -2,12 +2,14 @@ package custody.client;
 
 import custody.api.CustodyRecord;
 import custody.api.JobInfo;
+import custody.api.ZoneInfo;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
 /** Looks for a copy of a job beside the real one, as a restored zone has. Its methods block. */
-record FalseCopies(Locator locator, RecordBatches records) {
+record FalseCopies(CustodyClient client, Locator locator, RecordBatches records) {
   /** Why another zone may list the job as its own, or "" if none can. */
   String doubtAbout(JobInfo real) {
     Map<String, JobInfo> sights = locator.sightsOf(real);
@@ -38,7 +40,13 @@ record FalseCopies(Locator locator, RecordBatches records) {
         return false;
       }
       var line = new RecordBatches.Line(zones.get(next), "", /* withCopies= */ false);
-      for (CustodyRecord record : records.recordsOf(real.getJob(), line)) {
+      List<CustodyRecord> own = records.recordsOf(real.getJob(), line);
+      long sinceMs = own.stream().mapToLong(CustodyRecord::getTimeMs).min().orElse(0);
+      ZoneInfo zone = CustodyClient.await(client.zone(zones.get(next)).info());
+      if (Restores.mayHaveForgotten(zone, Instant.ofEpochMilli(sinceMs))) {
+        return false;
+      }
+      for (CustodyRecord record : own) {
         if (!record.getPeer().isEmpty() && !zones.contains(record.getPeer())) {
           zones.add(record.getPeer());
         }

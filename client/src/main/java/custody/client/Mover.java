@@ -46,7 +46,7 @@ final class Mover {
     this.locator = locator;
     var records = new RecordBatches(client);
     this.past = new PastMoves(client, records);
-    this.falseCopies = new FalseCopies(locator, records);
+    this.falseCopies = new FalseCopies(client, locator, records);
   }
 
   /** The request as it is sent after a wait. Each leader counts its patience from when it comes. */

@@ -24,6 +24,7 @@ import custody.api.RetireJobReply;
 import custody.api.RetryJobReply;
 import custody.api.SinkJob;
 import custody.api.Site;
+import custody.api.ZoneInfo;
 import io.grpc.Status;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,6 +49,7 @@ class MoverTest {
 
   @TempDir Path home;
   private final List<String> moves = new CopyOnWriteArrayList<>();
+  private final ZoneInfo.Builder holder = ZoneInfo.newBuilder();
   private ScriptedSites sites;
   private CustodyClient client;
   private volatile SinkJob atSink = head("z02", 3).build();
@@ -305,6 +307,15 @@ class MoverTest {
   }
 
   @Test
+  void unlessTheHolderMayHaveForgottenAMoveBeforeItsRecovery() {
+    serveAHolderBesideASilentZ01(
+        CustodyRecord.newBuilder().setType(RecordType.CREATE).setZone("z02").setEpoch(1));
+    holder.getRecoveryBuilder().setTimeMs(1);
+
+    assertThat(failure(client.retire("j", ""))).hasMessageContainingAll("z01", "--zone z02");
+  }
+
+  @Test
   void aRetryAndARetirementNameTheEpochAtWhichTheJobWasFound() {
     serveAll();
     var epochs = new CopyOnWriteArrayList<Long>();
@@ -407,6 +418,7 @@ class MoverTest {
         request ->
             switch (request.getCallCase()) {
               case GET_RECORDS -> records(arrival);
+              case GET_ZONE -> Reply.newBuilder().setGetZone(holder);
               case RETIRE_JOB ->
                   Reply.newBuilder().setRetireJob(RetireJobReply.newBuilder().setRetired(true));
               default -> null;

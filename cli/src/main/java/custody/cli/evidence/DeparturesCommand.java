@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "departures",
-    description = "List what left a zone in a period: where to, who asked, why, and the verdict.")
+    description = "List what left a zone in a period: where to, who asked, why, and the outcome.")
 final class DeparturesCommand implements Runnable {
   @Parameters(paramLabel = "ZONE", description = "The zone that they left.")
   String zone = "";
@@ -65,7 +65,7 @@ final class DeparturesCommand implements Runnable {
         Text.time(seal.getTimeMs()),
         seal.getJob(),
         seal.getEpoch(),
-        seal.getPeer(),
+        departure.destination(),
         departure.outcome(),
         seal.getRequestedBy(),
         seal.getReason(),

@@ -60,7 +60,7 @@ final class VisitsCommand implements Runnable {
     }
     try (CustodyClient client = connection.open()) {
       zones.forEach(zone -> Sites.zone(client.directory(), zone));
-      var standbys = new StandbyHistory(client);
+      StandbyHistory standbys = new Auditor(client).standbys();
       listing.print(
           "job zone from until outcome came_from went_to stranded_by",
           "No such job was there.",

@@ -46,7 +46,18 @@ public record AuditReport(
       long findingCount,
       List<Finding> findings,
       SortedMap<String, String> unreachable) {
-    this(verdict, jobs, incompleteJobs, strandedJobs, forkedJobs, records, checkpoints, findingCount, findings, unreachable, Collections.emptySortedMap());
+    this(
+        verdict,
+        jobs,
+        incompleteJobs,
+        strandedJobs,
+        forkedJobs,
+        records,
+        checkpoints,
+        findingCount,
+        findings,
+        unreachable,
+        Collections.emptySortedMap());
   }
 
   /** A fault outweighs a site that could not be read. */

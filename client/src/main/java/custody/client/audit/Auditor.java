@@ -1,8 +1,7 @@
 package custody.client.audit;
 
-import com.google.common.collect.Iterators;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import custody.api.Federation;
 import custody.api.Limits;
 import custody.api.Reply;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -40,6 +38,9 @@ public final class Auditor {
   public interface Progress {
     void passed(long jobs, long total);
   }
+
+  /** A silent zone has already been waited for, for its records. */
+  private static final Duration NOTES_PATIENCE = Duration.ofSeconds(5);
 
   private final Calls calls;
   private final Supplier<Federation> federation;
@@ -79,7 +80,7 @@ public final class Auditor {
             .gather(Gatherers.mapConcurrent(HeadPages.IN_FLIGHT, fetcher::heads))
             .flatMap(List::stream)
             .iterator();
-    fetchAll(fetcher::fetch, heads, each);
+    LineageFetcher.inPages(heads, fetcher::fetch).forEach(each);
   }
 
   /** The same, with the sink's confirmation of each lineage and the standby notes that it needs. */
@@ -95,25 +96,13 @@ public final class Auditor {
    * @throws IncompleteException after the rest, if a shard of the sink did not list its jobs
    */
   public void lineagesWith(Map<String, String> labels, Consumer<Lineage> each) {
-    Inquiry inquiry = newInquiry();
     Predicate<String> areWanted =
         encoded -> Labels.decode(encoded).entrySet().containsAll(labels.entrySet());
-    Iterator<SinkJob> heads =
-        Iterators.filter(
-            Census.everyHead(inquiry),
-            job -> job.hasHead() ? areWanted.test(job.getHead().getLabels()) : !job.getReleased());
-    var fetcher = new LineageFetcher(inquiry);
-    fetchAll(page -> fetcher.fetch(fetcher.existing(page, areWanted)), heads, each);
-    inquiry.shards().sites().forEach(inquiry::requireReachable);
-  }
-
-  private static void fetchAll(
-      Function<List<SinkJob>, List<Lineage>> fetch,
-      Iterator<SinkJob> heads,
-      Consumer<Lineage> each) {
-    Streams.stream(new HeadPages(heads))
-        .gather(Gatherers.mapConcurrent(HeadPages.IN_FLIGHT, fetch))
-        .forEach(page -> page.forEach(each));
+    LineageFetcher fetcher = newFetcher();
+    fetcher.forEach(
+        job -> job.hasHead() ? areWanted.test(job.getHead().getLabels()) : !job.getReleased(),
+        page -> fetcher.existing(page, areWanted),
+        each);
   }
 
   /**
@@ -131,10 +120,11 @@ public final class Auditor {
   /**
    * Passes on each Seal that the zone wrote from {@code from} until just before {@code until}, by
    * its own clock, in the order of its tree. A verdict's date counts too, if it is over a minute
-   * from its Seal's. Those that a restore made it forget come last, and finding them reads every
-   * lineage.
+   * from its Seal's. Last come the Takeovers of its jobs, and the Seals that a restore made it
+   * forget. Finding those Seals reads every lineage.
    *
-   * @throws IncompleteException if the zone stops answering or, after the rest, if it was restored
+   * @throws IncompleteException if the zone or the sink stops answering or, after the rest, if the
+   *     zone may have forgotten a Seal of the period
    * @throws custody.lineage.LineageException if a zone sends false evidence
    */
   public void departures(String zone, Instant from, Instant until, Consumer<Departure> each) {
@@ -143,7 +133,12 @@ public final class Auditor {
     if (until.isBefore(from)) {
       throw new IllegalArgumentException("the period ends before it starts; swap its two times");
     }
-    new Departures(inquiry, zone, from, until).scan(all -> lineagesWith(Map.of(), all), each);
+    new Departures(inquiry, zone, from, until).scan(each);
+  }
+
+  /** For one question about where standby copies may have been. It is not thread-safe. */
+  public StandbyHistory standbys() {
+    return new StandbyHistory(newInquiry(Comparators.min(patience, NOTES_PATIENCE)));
   }
 
   private LineageFetcher newFetcher() {
@@ -151,6 +146,10 @@ public final class Auditor {
   }
 
   private Inquiry newInquiry() {
+    return newInquiry(patience);
+  }
+
+  private Inquiry newInquiry(Duration patience) {
     Federation now = federation.get();
     return new Inquiry(calls, now, new Rosters(now), patience);
   }

@@ -8,8 +8,9 @@ import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Limits;
 import custody.api.RecordType;
+import custody.api.SinkJob;
 import custody.api.Span;
-import custody.api.WantedRecord;
+import custody.api.ZoneInfo;
 import custody.client.audit.Departure.Outcome;
 import custody.client.audit.ZoneRecords.Scope;
 import custody.lineage.CertifiedRecord;
@@ -23,104 +24,102 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a zone's Seals of one period, and their verdicts. The sink supplies those that a restored
- * zone has forgotten.
+ * Finds a zone's Seals of one period, with their verdicts, and the Takeovers of its jobs. The
+ * zone's own tree has most. The lineages show what a Takeover voided, or a restore made it forget.
  */
 final class Departures {
-  private static final Set<RecordType> VERDICTS = Set.of(RecordType.ADMIT, RecordType.ABORT);
-
   private final Inquiry inquiry;
+  private final LineageFetcher fetcher;
   private final String zone;
-  private final Instant from;
-  private final Instant until;
+  private final Period period;
+
+  /** The Seals that the zone's tree has. They are noted only if it may lack some. */
+  private final Set<ByteString> inTree = new HashSet<>();
 
   Departures(Inquiry inquiry, String zone, Instant from, Instant until) {
     this.inquiry = inquiry;
+    this.fetcher = new LineageFetcher(inquiry);
     this.zone = zone;
-    this.from = from;
-    this.until = until;
+    this.period = new Period(inquiry, zone, from, until);
   }
 
-  /** It calls {@code everyLineage} only if the zone's tree may lack a Seal, since that is slow. */
-  void scan(Consumer<Consumer<Lineage>> everyLineage, Consumer<Departure> each) {
-    boolean mayLackSeals = Restores.mayHaveForgotten(inquiry.infoOfZone(zone), from);
-    var inTree = new HashSet<ByteString>();
-    var period = new Period(inquiry, zone, from, until);
+  void scan(Consumer<Departure> each) {
+    ZoneInfo info = inquiry.infoOfZone(zone);
+    boolean usesSink = info.getFormat() >= SinkRecords.FORMAT;
+    boolean mayLackSeals = inquiry.mayHaveForgotten(zone, period.from());
     period.read(records -> {
       List<HashedRecord> seals =
           records.stream().filter(it -> it.record().getType() == RecordType.SEAL).toList();
-      Map<ByteString, HashedRecord> successors = successorsOf(seals, period);
-      addForgottenVerdicts(seals, successors);
-      seals.stream()
-          .filter(seal -> isIn(period, seal, successors.get(seal.hash())))
-          .forEach(seal -> each.accept(departure(seal, successors)));
-      if (mayLackSeals) {
-        seals.forEach(seal -> inTree.add(seal.hash()));
+      Map<ByteString, HashedRecord> successors = successorsOf(seals);
+      Map<String, Lineage> lineages = usesSink ? lineagesThatMayOverrule(seals) : Map.of();
+      for (HashedRecord seal : seals) {
+        HashedRecord verdict = successors.get(seal.hash());
+        if (isInPeriod(seal, verdict)) {
+          each.accept(departure(seal, verdict, lineages.get(seal.record().getJob())));
+        }
+        if (mayLackSeals) {
+          inTree.add(seal.hash());
+        }
       }
     });
-    if (mayLackSeals && inquiry.shards().sites().stream().allMatch(it -> SinkRecords.areKeptBy(inquiry, it))) {
-      everyLineage.accept(lineage -> forgottenIn(lineage, inTree).forEach(each));
+    if (usesSink && (mayLackSeals || info.getProtection().getHighestVersion() > 0)) {
+      Predicate<SinkJob> mayShowMore = job -> job.hasHead() && (mayLackSeals || wasTakenOver(job));
+      fetcher.forEach(mayShowMore, lineage -> findIn(lineage, mayLackSeals, each));
     }
-    String doubt = inquiry.whyNoWitness(zone);
+    String doubt = inquiry.whyNoWitness(zone, period.from());
     if (!doubt.isEmpty()) {
       throw new IncompleteException(doubt);
     }
   }
 
-  private Stream<Departure> forgottenIn(Lineage lineage, Set<ByteString> inTree) {
-    if (!lineage.isVerified()) {
-      throw new IncompleteException(
-          "%s was restored from a backup, and the lineage of %s does not verify: %s"
-              .formatted(zone, lineage.job(), lineage.problem()));
+  /** Passes on the departures that the zone's tree lacks. */
+  private void findIn(Lineage lineage, boolean mayLackSeals, Consumer<Departure> each) {
+    for (CertifiedRecord found : lineage.records()) {
+      CustodyRecord record = found.record();
+      boolean isOwn = record.getZone().equals(zone);
+      if (!period.dates(found.hashed())) {
+        continue;
+      }
+      if (record.getType() == RecordType.TAKEOVER && record.getPeer().equals(zone) && !isOwn) {
+        each.accept(new Departure(record, Outcome.BY_TAKEOVER, null));
+      } else if (record.getType() == RecordType.SEAL
+          && isOwn
+          && mayLackSeals
+          && !inTree.contains(found.hashed().hash())) {
+        each.accept(departure(found.hashed(), null, lineage));
+      }
     }
-    var verdicts = new HashMap<ByteString, HashedRecord>();
-    addVerdicts(lineage.records(), verdicts);
-    return lineage.records().stream()
-        .map(CertifiedRecord::hashed)
-        .filter(it -> isWantedSeal(it.record()) && !inTree.contains(it.hash()))
-        .map(seal -> departure(seal, verdicts));
   }
 
-  private boolean isWantedSeal(CustodyRecord record) {
-    Instant time = Instant.ofEpochMilli(record.getTimeMs());
-    return record.getType() == RecordType.SEAL
-        && record.getZone().equals(zone)
-        && !time.isBefore(from)
-        && time.isBefore(until);
+  private static boolean wasTakenOver(SinkJob job) {
+    return Succession.lastTakeoverEpoch(job.getHead().getEpoch()) > 0;
   }
 
-  /** A restored destination may also have given a second verdict, which the sink's replaces. */
-  private void addForgottenVerdicts(
-      List<HashedRecord> seals, Map<ByteString, HashedRecord> verdicts) {
-    seals.stream()
-        .map(HashedRecord::record)
-        .filter(seal -> Restores.mayHaveForgotten(inquiry.infoOfZone(seal.getPeer()), Instant.MIN))
-        .filter(seal -> SinkRecords.areKeptBy(inquiry, inquiry.shards().siteOf(seal.getJob())))
-        .map(seal ->
-            WantedRecord.newBuilder()
-                .setJob(seal.getJob())
-                .setPosition(seal.getPosition() + 1)
-                .build())
-        .collect(groupingBy(wanted -> inquiry.shards().siteOf(wanted.getJob())))
-        .forEach((shard, wanted) -> {
-          addVerdicts(SinkRecords.fetch(inquiry, shard, wanted), verdicts);
-          inquiry.requireReachable(shard);
-        });
-  }
-
-  private static void addVerdicts(
-      List<CertifiedRecord> records, Map<ByteString, HashedRecord> bySeal) {
-    records.stream()
-        .filter(it -> VERDICTS.contains(it.record().getType()))
-        .forEach(it -> bySeal.put(it.record().getPrevious(), it.hashed()));
+  /** By job, those that a Takeover or a destination's restore may have given another outcome. */
+  private Map<String, Lineage> lineagesThatMayOverrule(List<HashedRecord> seals) {
+    Map<String, List<CustodyRecord>> byJob =
+        seals.stream().map(HashedRecord::record).collect(groupingBy(CustodyRecord::getJob));
+    List<SinkJob> heads = inquiry.heads(byJob.keySet());
+    List<SinkJob> inDoubt =
+        heads.stream()
+            .filter(job ->
+                byJob.getOrDefault(job.getJob(), List.of()).stream()
+                    .anyMatch(seal ->
+                        seal.getEpoch() < Succession.lastTakeoverEpoch(job.getHead().getEpoch())
+                            || inquiry.mayHaveForgotten(seal.getPeer(), dateOf(seal))))
+            .toList();
+    List<Lineage> lineages = fetcher.fetch(inDoubt);
+    // A shard has each Takeover and all that follows it, so no other gap can hide one.
+    byJob.keySet().stream().map(inquiry.shards()::siteOf).forEach(inquiry::requireReachable);
+    return lineages.stream().collect(toMap(Lineage::job, it -> it));
   }
 
   /** Where the two zones' clocks disagree about a move, either may be the right one. */
-  private static boolean isIn(Period period, HashedRecord seal, @Nullable HashedRecord verdict) {
+  private boolean isInPeriod(HashedRecord seal, @Nullable HashedRecord verdict) {
     return period.dates(seal)
         || (verdict != null
             && period.dates(verdict)
@@ -129,10 +128,10 @@ final class Departures {
   }
 
   /**
-   * Records of these jobs, by the hash that each cites. The sender's copies come first, since a
-   * restored destination may have forgotten the verdict that counted, or given another.
+   * The verdicts on these Seals, by the hash that each cites. The sender's copies come first, since
+   * a restored destination may have forgotten the verdict that counted, or given another.
    */
-  private Map<ByteString, HashedRecord> successorsOf(List<HashedRecord> seals, Period period) {
+  private Map<ByteString, HashedRecord> successorsOf(List<HashedRecord> seals) {
     var successors = new HashMap<ByteString, HashedRecord>();
     addMissing(seals, _ -> zone, Scope.WITH_COPIES, successors);
     List<HashedRecord> within = seals.stream().filter(period::dates).toList();
@@ -157,6 +156,7 @@ final class Departures {
             byKeeper.entrySet(), e -> ZoneRecords.fetch(inquiry, e.getKey(), e.getValue(), scope))
         .stream()
         .flatMap(List::stream)
+        .filter(found -> Succession.isVerdict(found.record().getType()))
         // Z6: the sender may have closed that move as done.
         .filter(found ->
             scope == Scope.WITH_COPIES ? !isOverruled(found) : !mayFollowAForgottenAdmit(found))
@@ -170,18 +170,22 @@ final class Departures {
     if (!ZoneRecords.isAbortOnBackup(copy)) {
       return false;
     }
-    var fetcher = new LineageFetcher(inquiry);
     Lineage lineage = fetcher.fetch(fetcher.heads(List.of(copy.record().getJob()))).getFirst();
     return lineage.falseRecords().stream()
         .map(CertifiedRecord::record)
         .anyMatch(copy.record()::equals);
   }
 
-  /** A restored zone of 0.4.0 does not mark its certificates. */
+  /** A zone marks no certificate before it knows of its restore, and 0.4.0 marked none. */
   private boolean mayFollowAForgottenAdmit(CertifiedRecord found) {
     CustodyRecord record = found.record();
     return ZoneRecords.isAbortOnBackup(found)
-        || (record.getType() == RecordType.ABORT && inquiry.isRestored(record.getZone()));
+        || (record.getType() == RecordType.ABORT
+            && inquiry.mayHaveForgotten(record.getZone(), dateOf(record)));
+  }
+
+  private static Instant dateOf(CustodyRecord record) {
+    return Instant.ofEpochMilli(record.getTimeMs());
   }
 
   private static Span epochOf(CustodyRecord seal) {
@@ -195,15 +199,33 @@ final class Departures {
         .build();
   }
 
-  private Departure departure(HashedRecord seal, Map<ByteString, HashedRecord> successors) {
-    HashedRecord verdict = successors.get(seal.hash());
+  /** What the sink's chain shows counts for more than the verdict that a zone has. */
+  private Departure departure(
+      HashedRecord seal, @Nullable HashedRecord heard, @Nullable Lineage lineage) {
+    if (lineage == null) {
+      return departure(seal, heard);
+    }
+    CustodyRecord record = seal.record();
+    HashedRecord verdict = heard;
+    for (CertifiedRecord taken : lineage.records()) {
+      if (Trail.voids(taken.record(), record.getPosition() + 1, record.getEpoch())) {
+        return new Departure(record, Outcome.TAKEN_OVER, null);
+      } else if (taken.record().getPrevious().equals(seal.hash())
+          && (verdict == null || lineage.isVerified())) {
+        verdict = taken.hashed();
+      }
+    }
+    return departure(seal, verdict);
+  }
+
+  private Departure departure(HashedRecord seal, @Nullable HashedRecord verdict) {
+    CustodyRecord record = seal.record();
     if (verdict == null
         || Succession.objection(Succession.headAfter(null, seal), verdict) != null) {
-      boolean asked = inquiry.whyNoWitness(seal.record().getPeer()).isEmpty();
-      return new Departure(seal.record(), asked ? Outcome.UNSETTLED : Outcome.UNKNOWN, null);
+      boolean asked = inquiry.whyNoWitness(record.getPeer(), dateOf(record)).isEmpty();
+      return new Departure(record, asked ? Outcome.UNSETTLED : Outcome.UNKNOWN, null);
     }
     boolean admitted = verdict.record().getType() == RecordType.ADMIT;
-    return new Departure(
-        seal.record(), admitted ? Outcome.ADMITTED : Outcome.ABORTED, verdict.record());
+    return new Departure(record, admitted ? Outcome.ADMITTED : Outcome.ABORTED, verdict.record());
   }
 }

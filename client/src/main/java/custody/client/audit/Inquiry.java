@@ -22,8 +22,10 @@ import custody.api.SinkInfo;
 import custody.api.SinkJob;
 import custody.api.Site;
 import custody.api.ZoneInfo;
+import custody.client.Restores;
 import custody.lineage.Rosters;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -237,23 +239,27 @@ final class Inquiry {
   }
 
   /**
-   * Why a record may exist though this zone, which would have written it, gave none. If this is
-   * empty, there is none. Every "no" of an auditor rests on this.
+   * Why a record of that time or later may exist though this zone, which would have written it,
+   * gave none. If this is empty, there is none. Every "no" of an auditor rests on this.
    */
-  String whyNoWitness(String zone) {
-    return isRestored(zone)
+  String whyNoWitness(String zone, Instant since) {
+    return mayHaveForgotten(zone, since)
         ? zone + " was restored from a backup, and has forgotten records"
         : unreachable.getOrDefault(zone, "");
   }
 
   /** The same for the first of these zones that is no witness. Empty names are passed over. */
-  String whyNoWitnesses(Stream<String> zones) {
+  String whyNoWitnesses(Stream<String> zones, Instant since) {
     return zones
         .filter(not(String::isEmpty))
-        .map(this::whyNoWitness)
+        .map(zone -> whyNoWitness(zone, since))
         .filter(not(String::isEmpty))
         .findFirst()
         .orElse("");
+  }
+
+  boolean mayHaveForgotten(String zone, Instant since) {
+    return Restores.mayHaveForgotten(infoOfZone(zone), since);
   }
 
   /** Whether the zone says that it has lost records. It is asked once. */

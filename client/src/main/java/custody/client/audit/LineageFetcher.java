@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import custody.api.HeadsReply;
@@ -17,16 +18,20 @@ import custody.client.audit.ZoneRecords.Scope;
 import custody.lineage.CertifiedRecord;
 import custody.lineage.LineageException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,9 +66,7 @@ final class LineageFetcher {
     requireIds(jobs);
     Map<String, HeadsReply> replies = inquiry.headsByShard(jobs, /* confirm= */ true);
     Map<String, Exporter> exporters = Map.copyOf(Maps.transformEntries(replies, Exporter::new));
-    return Streams.stream(new HeadPages(inOrder(jobs, Inquiry.jobsIn(replies)).iterator()))
-        .gather(Gatherers.mapConcurrent(HeadPages.IN_FLIGHT, this::fetch))
-        .flatMap(List::stream)
+    return inPages(inOrder(jobs, Inquiry.jobsIn(replies)).iterator(), this::fetch)
         .map(it ->
             Objects.requireNonNull(exporters.get(inquiry.shards().siteOf(it.job()))).export(it));
   }
@@ -94,7 +97,7 @@ final class LineageFetcher {
     var begun = new ArrayList<String>();
     reserved.forEach((zone, ids) -> {
       Answer answer = ask(zone, ids, Scope.OWN);
-      if (answer.fault() != null || !inquiry.whyNoWitness(zone).isEmpty()) {
+      if (answer.fault() != null || !inquiry.whyNoWitness(zone, Instant.MIN).isEmpty()) {
         begun.addAll(ids);
       } else {
         answer.records().stream()
@@ -123,6 +126,33 @@ final class LineageFetcher {
                 ? Objects.requireNonNull(trails.get(job.getJob())).judge()
                 : headless(job))
         .toList();
+  }
+
+  /**
+   * Passes on the lineage of each of the sink's jobs that is wanted, in order of id.
+   *
+   * @throws IncompleteException after the rest, if a shard did not list its jobs
+   */
+  void forEach(Predicate<SinkJob> isWanted, Consumer<Lineage> each) {
+    forEach(isWanted, page -> page, each);
+  }
+
+  /** The same, for those that {@code sift} leaves of each page. */
+  void forEach(
+      Predicate<SinkJob> isWanted, UnaryOperator<List<SinkJob>> sift, Consumer<Lineage> each) {
+    inPages(
+            Iterators.filter(Census.everyHead(inquiry), isWanted::test),
+            page -> fetch(sift.apply(page)))
+        .forEach(each);
+    inquiry.shards().sites().forEach(inquiry::requireReachable);
+  }
+
+  /** Fetches a few pages at a time, and keeps the order. */
+  static Stream<Lineage> inPages(
+      Iterator<SinkJob> heads, Function<List<SinkJob>, List<Lineage>> fetch) {
+    return Streams.stream(new HeadPages(heads))
+        .gather(Gatherers.mapConcurrent(HeadPages.IN_FLIGHT, fetch))
+        .flatMap(List::stream);
   }
 
   /** A trail for each job that has a head. It waits for each zone to give all that it wrote. */

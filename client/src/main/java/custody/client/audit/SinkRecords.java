@@ -12,8 +12,8 @@ import java.util.List;
 
 /** Fetches the records that the sink has taken, and lets through only those that are certified. */
 final class SinkRecords {
-  /** The first format at which a shard keeps records. */
-  private static final int FORMAT = 7;
+  /** The first format at which a shard keeps records, and a zone has a part in Takeovers. */
+  static final int FORMAT = 7;
 
   private SinkRecords() {}
 

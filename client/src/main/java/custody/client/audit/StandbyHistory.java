@@ -4,11 +4,11 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import custody.api.DatedStandbyNote;
 import custody.api.GetZoneRequest;
+import custody.api.Reply;
 import custody.api.Request;
+import custody.api.SinkInfo;
 import custody.api.ZoneInfo;
-import custody.client.CustodyClient;
-import custody.client.CustodyException;
-import custody.lineage.Rosters;
+import custody.client.Restores;
 import custody.lineage.StandbyNote;
 import java.time.Duration;
 import java.time.Instant;
@@ -33,20 +33,27 @@ public final class StandbyHistory {
   /** Copies outlast their use by no longer, unless the next holder or the sink is silent. */
   private static final Duration ERASED_WITHIN = Duration.ofMinutes(10);
 
-  private static final Duration PATIENCE = Duration.ofSeconds(5);
-
   /** A time during which a zone was a standby. */
-  private record Period(String standby, Instant from, @Nullable Instant until) {}
+  private record Period(String standby, Instant from, @Nullable Instant until) {
+    /** When it may have had a copy of a job that its zone held at these dates. */
+    Dates ofCopyDuring(Dates held) {
+      return new Dates(
+          Comparators.max(held.earliest(), from),
+          Stream.of(held.latest(), until)
+              .filter(Objects::nonNull)
+              .min(Comparator.naturalOrder())
+              .map(end -> end.plus(ERASED_WITHIN))
+              .orElse(null));
+    }
+  }
 
-  private final CustodyClient client;
-  private final Rosters rootKeys;
+  private final Inquiry inquiry;
   private final Map<String, List<Period>> periodsByHolder = new HashMap<>();
   private final Map<String, ZoneInfo> lackingNotes = new HashMap<>();
   private final Set<String> incomplete = new TreeSet<>();
 
-  public StandbyHistory(CustodyClient client) {
-    this.client = client;
-    this.rootKeys = new Rosters(client.directory().federation());
+  StandbyHistory(Inquiry inquiry) {
+    this.inquiry = inquiry;
   }
 
   /**
@@ -60,20 +67,21 @@ public final class StandbyHistory {
     for (Period period :
         periodsByHolder.computeIfAbsent(held.zone(), zone -> periodsIn(notesOf(zone)))) {
       if (held.overlaps(period.from(), Objects.requireNonNullElse(period.until(), Instant.MAX))) {
-        Instant from = Comparators.max(held.from(), period.from());
-        Instant until =
-            Stream.of(held.until(), period.until())
-                .filter(Objects::nonNull)
-                .min(Comparator.naturalOrder())
-                .map(end -> end.plus(ERASED_WITHIN))
-                .orElse(null);
+        Dates signed = period.ofCopyDuring(new Dates(held.from(), held.until()));
         visits.add(
             new Visit(
-                held.job(), period.standby(), from, until, Visit.Outcome.STANDBY, held.zone(), "", new Dates(from, until)));
+                held.job(),
+                period.standby(),
+                signed.earliest(),
+                signed.latest(),
+                Visit.Outcome.STANDBY,
+                held.zone(),
+                "",
+                period.ofCopyDuring(held.dates())));
       }
     }
     ZoneInfo lacking = lackingNotes.get(held.zone());
-    if (lacking != null && Restores.mayHaveForgotten(lacking, held.from())) {
+    if (lacking != null && Restores.mayHaveForgotten(lacking, held.dates().earliest())) {
       incomplete.add(held.zone());
     }
     return visits;
@@ -91,7 +99,7 @@ public final class StandbyHistory {
     var periods = new ArrayList<Period>();
     var since = new TreeMap<String, Instant>();
     for (DatedStandbyNote dated : notes) {
-      StandbyNote note = rootKeys.openStandbyNote(dated.getNote());
+      StandbyNote note = inquiry.rosters().openStandbyNote(dated.getNote());
       Instant time = Instant.ofEpochMilli(dated.getTimeMs());
       Maps.filterKeys(since, standby -> !note.names(standby))
           .forEach((standby, from) -> periods.add(new Period(standby, from, time)));
@@ -103,24 +111,25 @@ public final class StandbyHistory {
   }
 
   private List<DatedStandbyNote> notesOf(String zone) {
-    var ask =
-        Request.newBuilder().setGetZone(GetZoneRequest.newBuilder().setWithStandbyNotes(true));
-    try {
-      ZoneInfo info = CustodyClient.await(client.call(zone, ask.build(), PATIENCE)).getGetZone();
-      if (info.getStandbyNotesCount() < info.getProtection().getHighestVersion()) {
-        lackingNotes.put(zone, info);
-      }
-      return info.getStandbyNotesList();
-    } catch (CustodyException _) {
-      return newestAtSink(zone);
+    // The sink may know that the zone is lost, which spares a wait.
+    String shard = inquiry.shards().sites().getFirst();
+    SinkInfo sink = inquiry.infoOf(shard);
+    var ask = GetZoneRequest.newBuilder().setWithStandbyNotes(true);
+    Reply reply = inquiry.ask(zone, Request.newBuilder().setGetZone(ask));
+    if (reply == null) {
+      inquiry.requireReachable(shard);
+      return newestAt(sink, zone);
     }
+    ZoneInfo info = reply.getGetZone();
+    if (info.getStandbyNotesCount() < info.getProtection().getHighestVersion()) {
+      lackingNotes.put(zone, info);
+    }
+    return info.getStandbyNotesList();
   }
 
   /** It counts as having always been in force. */
-  private List<DatedStandbyNote> newestAtSink(String zone) {
-    String shard = client.directory().shards().sites().getFirst();
-    for (String text :
-        CustodyClient.await(client.sink().shard(shard).info()).getStandbyNotesList()) {
+  private List<DatedStandbyNote> newestAt(SinkInfo sink, String zone) {
+    for (String text : sink.getStandbyNotesList()) {
       StandbyNote note = StandbyNote.unchecked(text);
       if (note.zone().equals(zone)) {
         if (note.version() > 1) {

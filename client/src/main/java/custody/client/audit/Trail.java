@@ -1,5 +1,6 @@
 package custody.client.audit;
 
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.HashBasedTable;
@@ -16,6 +17,7 @@ import custody.lineage.CertifiedRecord;
 import custody.lineage.Chain;
 import custody.lineage.LineageException;
 import custody.lineage.Succession;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -109,11 +111,16 @@ final class Trail {
 
   /**
    * Ends the tracing, and gives the other zones that may have a copy. A restored zone may have
-   * forgotten the only record that names one.
+   * forgotten the only record that names one, and an absent zone cannot give it.
    */
   List<String> takeUnnamedZones() {
     strays = new ArrayList<>();
-    return wanted == null && namedZones.stream().anyMatch(inquiry::isRestored)
+    boolean wasTakenOver = Succession.lastTakeoverEpoch(head.getEpoch()) > 0;
+    Predicate<String> mayHideOne =
+        zone ->
+            inquiry.mayHaveForgotten(zone, Instant.MIN)
+                || (wasTakenOver && inquiry.whyUnreachable(zone) != null);
+    return wanted == null && namedZones.stream().anyMatch(mayHideOne)
         ? inquiry.zones().stream().filter(zone -> !namedZones.contains(zone)).toList()
         : List.of();
   }
@@ -126,8 +133,11 @@ final class Trail {
     CustodyRecord record = certified.record();
     name(record.getPeer());
     if (record.getPosition() > head.getPosition()) {
-      later.put(record.getPrevious(), certified.hashed().hash(), certified);
-      followOn();
+      // T9: a Takeover counts for nothing, and nothing follows it, until the sink has taken it.
+      if (record.getType() != RecordType.TAKEOVER) {
+        later.put(record.getPrevious(), certified.hashed().hash(), certified);
+        followOn();
+      }
       return;
     }
     ByteString hash = certified.hashed().hash();
@@ -173,7 +183,7 @@ final class Trail {
     Stream<String> next =
         end.getType() == RecordType.RETIRE ? Stream.of() : Stream.of(Succession.nextWriter(end));
     return inquiry.whyNoWitnesses(
-        Stream.concat(sequel.stream().map(it -> it.record().getZone()), next));
+        Stream.concat(sequel.stream().map(it -> it.record().getZone()), next), Instant.MAX);
   }
 
   void reject(String problem) {
@@ -342,126 +352,78 @@ final class Trail {
 
   /** Whether it has a second branch, even one that is no fault any more. */
   boolean hasFork() {
-    return forkIn(everyBranch()) != null;
-  }
-
-  /** Like those, but its zone may still run on the backup. */
-  private boolean isMarked(CertifiedRecord record) {
-    ByteString hash = record.hashed().hash();
-    return isMarkedOnlyInCopies.containsKey(hash) || inquiry.voidedAborts.contains(hash);
+    return forkIn(withoutVoidRecords()) != null;
   }
 
   /**
-   * Leaves out what the sink has overruled, and what honest zones may have signed in vain: a Takeover that the sink refused, and any
-   * record that a Takeover in the sink's chain took the place of. It also leaves out the false
-   * branches of a zone that has since been recovered.
+   * Whether the first is a Takeover that leaves no place for a record of this position and epoch.
    */
-  private List<CertifiedRecord> records() {
-    var takeovers = new ArrayList<CustodyRecord>();
-    var taken = new HashMap<Long, CustodyRecord>();
-    for (CertifiedRecord at = found.get(head.getHash());
-        at != null;
-        at = found.get(at.record().getPrevious())) {
-      taken.put(at.record().getPosition(), at.record());
-      if (at.record().getType() == RecordType.TAKEOVER) {
-        takeovers.add(at.record());
-      }
-    }
+  static boolean voids(CustodyRecord takeover, long position, long epoch) {
+    return takeover.getType() == RecordType.TAKEOVER
+        && takeover.getPosition() <= position
+        && takeover.getEpoch() > epoch;
+  }
+
+  /**
+   * Leaves out what honest zones may have signed in vain: a Takeover that the sink refused, and any
+   * record that a Takeover in the sink's chain took the place of.
+   */
+  private List<CertifiedRecord> withoutVoidRecords() {
+    List<CustodyRecord> takeovers =
+        tracedRecords().filter(it -> it.getType() == RecordType.TAKEOVER).toList();
     Predicate<CustodyRecord> isVoid =
         record ->
             (record.getType() == RecordType.TAKEOVER && !takeovers.contains(record))
                 || takeovers.stream()
-                    .anyMatch(it ->
-                        it.getPosition() <= record.getPosition()
-                            && it.getEpoch() > record.getEpoch());
-    var kept = new HashMap<>(found);
-    abortsOnBackups()
-        .flatMap(abort -> overruledAt(abort).stream())
-        .forEach(it -> kept.remove(it.hashed().hash()));
-    return kept.values().stream()
-        .filter(it -> !isVoid.test(it.record()) && !isOfRecoveredFork(it.record(), taken))
+                    .anyMatch(it -> voids(it, record.getPosition(), record.getEpoch()));
+    return found.values().stream()
+        .filter(it -> !isVoid.test(it.record()))
         .sorted(BY_POSITION)
         .toList();
   }
 
   /**
-   * Of such an Abort and the true disks' verdict, the one that the sink refused, and all that
-   * follows it.
+   * It also leaves out the branch that the sink refused after an Abort on a backup, and the false
+   * branches of a zone that has since been recovered.
    */
-  private List<CertifiedRecord> overruledAt(CertifiedRecord abort) {
-    return branchAfter(
-        abort.record().getPrevious(),
-        Stream.concat(found.values().stream(), later.values().stream()));
-  }
-
-  /** Those of the records that follow that hash, and do not lead to the head. */
-  private List<CertifiedRecord> branchAfter(ByteString start, Stream<CertifiedRecord> among) {
-    var cited = new HashSet<>(Set.of(start));
-    var branch = new ArrayList<CertifiedRecord>();
-    for (CertifiedRecord next : among.sorted(BY_POSITION).toList()) {
-      ByteString hash = next.hashed().hash();
-      if (cited.contains(next.record().getPrevious()) && !traced.contains(hash)) {
-        cited.add(hash);
-        branch.add(next);
-      }
-    }
-    return List.copyOf(branch);
-  }
-
-  /** Every branch beside the verified chain that is known, or that no witness rules out. */
-  private List<OverruledBranch> otherBranches(List<CertifiedRecord> chain) {
-    return Streams.concat(
-            found.values().stream()
-                .filter(this::isMarked)
-                .sorted(BY_POSITION)
-                .map(this::overruledBranch),
-            strayBranches(),
-            possibleBranches(chain))
+  private List<CertifiedRecord> records() {
+    Set<ByteString> overruled =
+        abortsOnBackups()
+            .flatMap(
+                abort -> OtherBranches.after(abort.record().getPrevious(), offChain()).stream())
+            .map(it -> it.hashed().hash())
+            .collect(toSet());
+    Map<Long, CustodyRecord> taken =
+        tracedRecords().collect(toMap(CustodyRecord::getPosition, it -> it, (one, _) -> one));
+    return withoutVoidRecords().stream()
+        .filter(it -> !overruled.contains(it.hashed().hash()))
+        .filter(it -> !isOfRecoveredFork(it.record(), taken))
         .toList();
   }
 
-  /** Those that begin above the head are left out, since the sink may yet take them. */
-  private Stream<OverruledBranch> strayBranches() {
-    List<CertifiedRecord> all = Objects.requireNonNullElse(strays, List.of());
-    Set<ByteString> hashes = all.stream().map(it -> it.hashed().hash()).collect(toSet());
-    return all.stream()
-        .map(CertifiedRecord::record)
-        .filter(it -> it.getPosition() <= head.getPosition() && !hashes.contains(it.getPrevious()))
-        .map(first -> branchAfter(first.getPrevious(), all.stream()))
-        .filter(branch -> !branch.isEmpty())
-        .map(branch ->
-            new OverruledBranch(branch, Dates.of(plain(branch), /* goesOn= */ false), ""));
+  private Stream<CustodyRecord> tracedRecords() {
+    return found.values().stream()
+        .filter(it -> traced.contains(it.hashed().hash()))
+        .map(CertifiedRecord::record);
   }
 
-  /** During each visit, its zone may have passed the job on and then forgotten that. */
-  private Stream<OverruledBranch> possibleBranches(List<CertifiedRecord> chain) {
-    List<CustodyRecord> records = plain(Stream.concat(chain.stream(), sequel.stream()).toList());
-    return Visit.along(records, lifetime).stream()
-        .map(it -> new OverruledBranch(List.of(), it.dates(), inquiry.whyNoWitness(it.zone())))
-        .filter(branch -> !branch.doubt().isEmpty());
+  /** The records that do not lead to the head, by position. A refused Takeover leads nowhere. */
+  private List<CertifiedRecord> offChain() {
+    List<CertifiedRecord> ofUnnamedZones = Objects.requireNonNullElse(strays, List.of());
+    return Streams.concat(found.values().stream(), later.values().stream(), ofUnnamedZones.stream())
+        .filter(it -> !traced.contains(it.hashed().hash()))
+        .filter(it -> it.record().getType() != RecordType.TAKEOVER)
+        .sorted(BY_POSITION)
+        .toList();
   }
 
-  private static List<CustodyRecord> plain(List<CertifiedRecord> records) {
-    return records.stream().map(CertifiedRecord::record).toList();
-  }
-
-  /** Only the Abort's zone and those on the branch can show that there is no more of it. */
-  private OverruledBranch overruledBranch(CertifiedRecord abort) {
-    List<CertifiedRecord> branch = overruledAt(abort);
-    List<CustodyRecord> records = plain(branch);
-    String doubt =
-        inquiry.whyNoWitnesses(
-            Stream.concat(
-                Stream.of(abort.record().getZone()), records.stream().map(CustodyRecord::getPeer)));
-    var dated = new ArrayList<>(records);
-    dated.add(abort.record());
-    Stream.ofNullable(found.get(abort.record().getPrevious()))
-        .forEach(seal -> dated.add(seal.record()));
-    return new OverruledBranch(branch, Dates.of(dated, /* goesOn= */ false), doubt);
-  }
-
-  private List<CertifiedRecord> everyBranch() {
-    return found.values().stream().sorted(BY_POSITION).toList();
+  private List<OverruledBranch> otherBranches(List<CertifiedRecord> chain) {
+    var branches = new OtherBranches(inquiry, chain.stream().map(CertifiedRecord::record).toList());
+    List<CustodyRecord> withSequel =
+        Stream.concat(chain.stream(), sequel.stream()).map(CertifiedRecord::record).toList();
+    return Stream.concat(
+            branches.madeOf(offChain()), branches.possibleDuring(Visit.along(withSequel, lifetime)))
+        .toList();
   }
 
   /**

@@ -31,7 +31,8 @@ final class TreeCheck {
   Result run(List<String> zones) {
     var findings = new ArrayList<Finding>();
     var kept = new ArrayList<Kept>();
-    List<ZoneInfo> infos = Inquiry.concurrently(inquiry.zones(), inquiry::infoOfZone);
+    // Afresh, since an audit checks again at its end.
+    List<ZoneInfo> infos = Inquiry.concurrently(inquiry.zones(), inquiry::describeZone);
     for (int i = 0; i < infos.size(); i++) {
       String keeper = inquiry.zones().get(i);
       String restored = infos.get(i).getRestored();

@@ -99,7 +99,9 @@ public record Visit(
 
   private static Visit stay(List<CustodyRecord> chain, int first, Lifetime life) {
     int last = first + 1;
-    while (last < chain.size() && !beginsStay(chain.get(last)) && chain.get(last).getType() != RETIRE) {
+    while (last < chain.size()
+        && !beginsStay(chain.get(last))
+        && chain.get(last).getType() != RETIRE) {
       last++;
     }
     CustodyRecord begin = chain.get(first);

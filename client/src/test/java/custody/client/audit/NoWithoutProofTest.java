@@ -4,6 +4,7 @@ import static custody.api.RecordType.ABORT;
 import static custody.api.RecordType.ADMIT;
 import static custody.api.RecordType.CREATE;
 import static custody.api.RecordType.SEAL;
+import static custody.api.RecordType.TAKEOVER;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -15,6 +16,7 @@ import com.google.common.collect.ListMultimap;
 import custody.api.Certificate;
 import custody.api.Cosignature;
 import custody.api.CustodyRecord;
+import custody.api.DatedStandbyNote;
 import custody.api.Federation;
 import custody.api.Head;
 import custody.api.HeadsReply;
@@ -24,10 +26,12 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkJob;
 import custody.api.Site;
+import custody.api.ZoneInfo;
 import custody.lineage.Ed25519;
 import custody.lineage.HashedRecord;
 import custody.lineage.NoteSigner;
 import custody.lineage.Roster;
+import custody.lineage.StandbyNote;
 import custody.lineage.Succession;
 import java.security.KeyPair;
 import java.time.Duration;
@@ -58,6 +62,8 @@ class NoWithoutProofTest {
 
   private final Set<String> down = new HashSet<>();
   private final Set<String> restored = new HashSet<>();
+  private final Map<String, Long> recoveredMs = new HashMap<>();
+  private final ListMultimap<String, DatedStandbyNote> notes = ArrayListMultimap.create();
   private final Set<CustodyRecord> signedOnBackups = new HashSet<>();
   private final SinkJob.Builder atSink = SinkJob.newBuilder().setJob("a").setReservedBy("z1");
   private final AtomicInteger readsOfRestored = new AtomicInteger();
@@ -547,6 +553,211 @@ class NoWithoutProofTest {
     assertThat(report.findings()).map(Finding::check).containsExactly(Finding.Check.LEDGER);
   }
 
+  /** Cut off together, z1 moves the job to z3. Its standby z2 then takes the job over. */
+  private void voidAMoveToZ3(int reassignments) {
+    write(10, "z1", CREATE, "");
+    kept.putAll("sink", kept.get("z1"));
+    Head create = end;
+    move(20, "z1", 21, "z3");
+    for (int i = 0; i < reassignments; i++) {
+      write(22, "z3", RecordType.REASSIGN, "");
+    }
+    end = create;
+    write(30, "z2", TAKEOVER, "z1");
+    confirm();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aZoneThatAdmittedAMoveWhichATakeoverVoidedWasVisited(int laterRecords) {
+    voidAMoveToZ3(0);
+    for (int i = 0; i < laterRecords; i++) {
+      write(40, "z2", RecordType.REASSIGN, "");
+    }
+    confirm();
+
+    Lineage lineage = auditor.lineage("a");
+
+    assertThat(outcomes(lineage.visits()))
+        .containsExactly("z1 TAKEN_OVER", "z2 STILL_THERE", "z3 OVERRULED");
+    assertThat(lineage.falseRecords()).hasSize(2);
+    assertThatThrownBy(() -> lineage.at(time(25))).hasMessageContaining("overruled");
+    assertThat(lineage.at(Instant.MAX).zone()).isEqualTo("z2");
+    AuditReport report = auditor.audit(null, (_, _) -> {});
+    assertThat(report.findings()).noneMatch(it -> it.check() == Finding.Check.CHAIN);
+    assertThat(report.forkedJobs()).as("a cut is no fault").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"z1", "z3"})
+  void thatCopyMayHaveGoneOnUntilEachZoneThatHadItAnswers(String silent) {
+    voidAMoveToZ3(1);
+    down.add(silent);
+
+    Lineage lineage = auditor.lineage("a");
+
+    assertThatThrownBy(lineage::visits).hasMessageContaining(silent + " cannot be reached");
+    assertThat(outcomes(lineage.knownVisits())).contains("z3 OVERRULED");
+    assertThat(lineage.at(Instant.MAX).zone()).isEqualTo("z2");
+  }
+
+  private void takeASealedJobBack() {
+    write(10, "z1", CREATE, "");
+    write(20, "z1", SEAL, "z2");
+    write(30, "z1", TAKEOVER, "z1");
+    confirm();
+  }
+
+  @Test
+  void aSenderThatTakesItsJobBackHasOneStayAndItsSealWasOnlyAnOffer() {
+    takeASealedJobBack();
+
+    assertThat(outcomes(auditor.lineage("a").visits()))
+        .containsExactly("z1 STILL_THERE", "z2 OFFERED");
+  }
+
+  @Test
+  void aTakeoverThatTheSinkHasNotTakenMovesNoJob() {
+    movedToZ2();
+    write(30, "z1", TAKEOVER, "z2");
+
+    Lineage lineage = auditor.lineage("a");
+
+    assertThat(lineage.at(Instant.MAX).zone()).isEqualTo("z2");
+    assertThat(outcomes(lineage.visits())).containsExactly("z1 MOVED", "z2 STILL_THERE");
+  }
+
+  @Test
+  void aVoidMoveIsNoAdmittedDepartureAndTheTakeoverIsOneToo() {
+    voidAMoveToZ3(0);
+    nameStandby("z1", "z2", 0);
+
+    assertThat(departures())
+        .containsExactly(Departure.Outcome.TAKEN_OVER, Departure.Outcome.BY_TAKEOVER);
+    assertThat(departures(time(25), time(DAY))).containsExactly(Departure.Outcome.BY_TAKEOVER);
+    assertThat(departures(time(DAY), time(2 * DAY))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSealThatItsSenderTookBackIsSettled(boolean isReceiverDown) {
+    takeASealedJobBack();
+    nameStandby("z1", "z3", 0);
+    down.add(isReceiverDown ? "z2" : "");
+
+    assertThat(departures()).containsExactly(Departure.Outcome.TAKEN_OVER);
+  }
+
+  @Test
+  void aMoveBeforeATakeoverKeepsItsVerdictButOnlyTheSinkCanTell() {
+    movedToZ2();
+    write(30, "z3", TAKEOVER, "z2");
+    confirm();
+    assertThat(departures()).containsExactly(Departure.Outcome.ADMITTED);
+
+    down.add("sink");
+
+    assertThatThrownBy(this::departures).hasMessageContaining("sink cannot be reached");
+  }
+
+  @Test
+  void aRecoveredZoneIsNoWitnessToTheTimeBeforeItsRecovery() {
+    forgetAMoveToZ2();
+    restored.clear();
+    recoveredMs.put("z1", 25L);
+    write(30, "z1", SEAL, "z3");
+    write(31, "z3", ABORT, "z1");
+    write(32, "z1", RecordType.RETURN, "z3");
+    confirm();
+
+    Lineage lineage = auditor.lineage("a");
+
+    assertThatThrownBy(lineage::visits).hasMessageContaining("z1 was restored");
+    assertThat(outcomes(lineage.knownVisits())).contains("z2 OVERRULED");
+    assertThat(lineage.at(Instant.MAX).zone()).isEqualTo("z1");
+    assertThatThrownBy(this::departures).hasMessageContaining("z1 was restored");
+    assertThat(departures(time(26), time(DAY))).containsExactly(Departure.Outcome.ABORTED);
+  }
+
+  @Test
+  void butItIsOneForAJobThatCameLater() {
+    recoveredMs.put("z1", 5L);
+    movedToZ2();
+
+    assertThat(outcomes(auditor.lineage("a").visits()))
+        .containsExactly("z1 MOVED", "z2 STILL_THERE");
+  }
+
+  @Test
+  void theForkThatARecoveryExcusesStillShowsItsVisits() {
+    write(10, "z1", CREATE, "");
+    Head create = end;
+    move(20, "z1", 21, "z2");
+    end = create;
+    move(22, "z1", 23, "z3");
+    confirm();
+    recoveredMs.put("z1", 25L);
+
+    assertThat(outcomes(auditor.lineage("a").knownVisits()))
+        .containsExactly("z1 MOVED", "z3 STILL_THERE", "z2 OVERRULED");
+  }
+
+  @Test
+  void aRecoveredReceiverDoesNotShowThatAMoveIsUnsettled() {
+    write(10, "z1", CREATE, "");
+    write(20, "z1", SEAL, "z2");
+    recoveredMs.put("z2", 25L);
+
+    assertThat(departures()).containsExactly(Departure.Outcome.UNKNOWN);
+  }
+
+  @Test
+  void theStandbyOfAZoneThatHadAnOverruledCopyMayHaveHadOneToo() {
+    overruleACopy(0);
+    confirm();
+    nameStandby("z3", "z1", 0);
+
+    assertThat(standbyVisits()).map(Visit::cameFrom).containsExactly("z3");
+  }
+
+  @Test
+  void aHoldersFastClockHidesNoStandby() {
+    write(10, "z1", CREATE, "");
+    move(20, "z1", DAY + 21, "z2");
+    confirm();
+    nameStandby("z2", "z3", 0);
+
+    assertThat(standbyVisits()).singleElement().matches(it -> it.overlaps(time(25), time(26)));
+  }
+
+  @Test
+  void anAuditAsksEachZoneAfreshAtItsEnd() {
+    movedToZ2();
+    write(30, "z2", RecordType.RETIRE, "");
+    confirm();
+
+    AuditReport report = auditor.audit(null, (jobs, _) -> restored.add(jobs > 0 ? "z2" : ""));
+
+    assertThat(report.findings()).map(Finding::subject).containsExactly("z2");
+  }
+
+  private List<Visit> standbyVisits() {
+    StandbyHistory standbys = auditor.standbys();
+    return auditor.lineage("a").knownVisits().stream()
+        .flatMap(held -> standbys.during(held).stream())
+        .toList();
+  }
+
+  private void nameStandby(String zone, String standby, long ms) {
+    String note =
+        StandbyNote.issue(zone, 1, List.of(standby), 0, requireNonNull(keys.get(zone))).note();
+    notes.put(zone, DatedStandbyNote.newBuilder().setNote(note).setTimeMs(ms).build());
+  }
+
+  private static List<String> outcomes(List<Visit> visits) {
+    return visits.stream().map(it -> it.zone() + " " + it.outcome()).toList();
+  }
+
   private List<String> faults() {
     return auditor.audit(null, (_, _) -> {}).findings().stream().map(Finding::problem).toList();
   }
@@ -594,12 +805,17 @@ class NoWithoutProofTest {
           .setPosition(end.getPosition() + 1)
           .setPrevious(end.getHash())
           .setEpoch(end.getEpoch() + (Succession.opensEpoch(type) ? 1 : 0));
+      if (type == TAKEOVER) {
+        record.setAbsence(1).setEpoch(Succession.nextTakeoverEpoch(end.getEpoch()));
+      }
     }
     var hashed =
         HashedRecord.of(record.setTimeMs(ms).setZone(zone).setType(type).setPeer(peer).build());
     end = Succession.headAfter(end, hashed);
     kept.put(zone, hashed);
-    kept.put(peer, hashed);
+    if (type != TAKEOVER) {
+      kept.put(peer, hashed);
+    }
   }
 
   private synchronized Reply.Builder answer(String site, Request request) {
@@ -607,8 +823,8 @@ class NoWithoutProofTest {
     switch (request.getCallCase()) {
       case GET_HEADS -> reply.setGetHeads(HeadsReply.newBuilder().addJobs(atSink));
       case LIST_HEADS -> reply.setListHeads(HeadsReply.newBuilder().addJobs(atSink));
-      case GET_SINK -> reply.getGetSinkBuilder().setHalted(halted);
-      case GET_ZONE -> reply.getGetZoneBuilder().setRestored(restored.contains(site) ? "yes" : "");
+      case GET_SINK -> reply.getGetSinkBuilder().setHalted(halted).setFormat(7);
+      case GET_ZONE -> describe(site, reply.getGetZoneBuilder());
       case GET_RECORDS -> {
         readsOfRestored.addAndGet(restored.contains(site) ? 1 : 0);
         boolean withCopies = request.getGetRecords().getWithCopies();
@@ -616,6 +832,8 @@ class NoWithoutProofTest {
             .filter(it -> withCopies || it.record().getZone().equals(site))
             .forEach(it -> certify(site, it, reply.getGetRecordsBuilder()));
       }
+      case GET_TAKEN_RECORDS ->
+          kept.get(site).forEach(it -> certify(site, it, reply.getGetTakenRecordsBuilder()));
       case LIST_RECORDS ->
           certify(
               site,
@@ -624,6 +842,15 @@ class NoWithoutProofTest {
       default -> {}
     }
     return reply;
+  }
+
+  private void describe(String zone, ZoneInfo.Builder info) {
+    info.setFormat(7).setRestored(restored.contains(zone) ? "yes" : "");
+    info.addAllStandbyNotes(notes.get(zone));
+    info.getProtectionBuilder().setHighestVersion(notes.get(zone).size());
+    if (recoveredMs.containsKey(zone)) {
+      info.getRecoveryBuilder().setTimeMs(recoveredMs.get(zone));
+    }
   }
 
   /** As the only leaf of a tree. */
