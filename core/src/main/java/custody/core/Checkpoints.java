@@ -8,7 +8,9 @@ public final class Checkpoints {
 
   /** Whether a site of this format keeps it. A restored zone's would condemn its true disks. */
   public static boolean isProof(Certificate checkpoint, Format keepers) {
-    return keepers.has(Feature.ORIGINAL_DISKS) ? !checkpoint.getByRestoredZone() : keepers.has(Feature.RESTORE_CHECK);
+    return keepers.has(Feature.ORIGINAL_DISKS)
+        ? !checkpoint.getByRestoredZone()
+        : keepers.has(Feature.RESTORE_CHECK);
   }
 
   /** A newer roster comes first, so that a thief of old keys cannot leave a huge one for ever. */

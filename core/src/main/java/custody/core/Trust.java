@@ -11,6 +11,7 @@ import custody.core.rows.TrustRow;
 import custody.lineage.Descriptions;
 import custody.lineage.LineageException;
 import custody.lineage.OpenBundle;
+import custody.lineage.RevokedKeys;
 import custody.lineage.Roster;
 import custody.lineage.StandbyNote;
 import custody.lineage.Succession;
@@ -314,15 +315,20 @@ public final class Trust {
     }
   }
 
-  /** Whether a quorum of this roster signed it, and the zone's root key signed the roster. */
+  /**
+   * Whether a quorum of this roster signed it, the zone's root key signed the roster, and no
+   * signer's key is revoked.
+   */
   public boolean certifiesUnder(String roster, Certificate certificate) {
     Site site = sites.get(certificate.getZone());
     if (site == null) {
       return false;
     }
     try {
-      Roster.open(roster, site.getName(), site.getRootKey()).check(certificate);
-      return true;
+      Roster signers = Roster.open(roster, site.getName(), site.getRootKey());
+      signers.check(certificate);
+      return certificate.getSignaturesList().stream()
+          .noneMatch(it -> RevokedKeys.include(site, signers.keys().get(it.getKeyIndex())));
     } catch (LineageException _) {
       return false;
     }

@@ -1,9 +1,9 @@
 package custody.core.leader;
 
-import custody.core.Feature;
 import com.google.common.collect.Lists;
 import custody.api.Limits;
 import custody.api.SinkJob;
+import custody.core.Feature;
 import custody.core.log.Command;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;

@@ -1,6 +1,5 @@
 package custody.core.leader;
 
-import custody.core.Feature;
 import custody.api.Caller;
 import custody.api.CloseReply;
 import custody.api.CloseRequest;
@@ -20,6 +19,7 @@ import custody.api.SetStandbysReply;
 import custody.api.SetStandbysRequest;
 import custody.api.UpdateDrainRequest;
 import custody.core.Answer;
+import custody.core.Feature;
 import custody.core.Inputs;
 import custody.core.Refused;
 import custody.core.drains.DrainHandler;
@@ -31,6 +31,7 @@ import custody.core.queries.Queries;
 import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
 import custody.core.zone.Governance;
+import custody.core.zone.Restoration;
 import custody.core.zone.Rules;
 import custody.core.zone.ZoneState;
 import java.util.ArrayList;
@@ -96,10 +97,30 @@ record GovernanceHandler(
       return;
     }
     SetPolicyRequest change = request.toBuilder().setPolicy(asked).build();
+    changeIfSound("policy", answer, () -> countAndReplace(caller, change, answer));
+  }
+
+  /** Z2: a change that a backup confirmed would be lost when the true disks are put back. */
+  void changeIfSound(String what, Answer answer, Runnable change) {
     boolean isNew = isNew();
     awaitComparison(
         this::hasComparedWithAShard,
-        () -> answer.attempt(() -> replaceIfSound(caller, change, isNew, answer)));
+        () ->
+            answer.attempt(() -> {
+              requireSound(what, isNew);
+              change.run();
+            }));
+  }
+
+  private void requireSound(String what, boolean isNew) {
+    Restoration restoration = term.state().restoration();
+    if (restoration.isRestored() && !restoration.hasNewKeys()) {
+      throw restoration.refusal("its %s cannot be changed".formatted(what));
+    } else if (!isNew && !hasComparedWithAShard()) {
+      throw Refused.notNow(
+          "%s has not heard from the sink since it restarted, and may be running on a backup; set the %s again once it has"
+              .formatted(term.state().name(), what));
+    }
   }
 
   private void awaitComparison(BooleanSupplier hasCompared, Runnable action) {
@@ -121,16 +142,7 @@ record GovernanceHandler(
         && zone.archive().tree().size() == zone.archive().rostersOf(zone.name()).size();
   }
 
-  /** Z2: a policy that a backup confirmed would be lost when the true disks are put back. */
-  private void replaceIfSound(
-      Caller caller, SetPolicyRequest change, boolean isNew, Answer answer) {
-    if (term.state().restoration().isRestored()) {
-      throw term.state().restoration().refusal("its policy cannot be changed");
-    } else if (!isNew && !hasComparedWithAShard()) {
-      throw Refused.notNow(
-          "%s has not heard from the sink since it restarted, and may be running on a backup; set the policy again once it has"
-              .formatted(term.state().name()));
-    }
+  private void countAndReplace(Caller caller, SetPolicyRequest change, Answer answer) {
     Policy asked = change.getPolicy();
     if (asked.getStay().isEmpty() || asked.getStay().equals(term.state().policy().getStay())) {
       replace(change, 0, answer);

@@ -1,6 +1,5 @@
 package custody.core.leader;
 
-import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import custody.api.Caller;
 import custody.api.CreateJobReply;
@@ -15,6 +14,7 @@ import custody.api.RetireJobRequest;
 import custody.api.Versions;
 import custody.core.Allowance;
 import custody.core.Answer;
+import custody.core.Feature;
 import custody.core.Inputs;
 import custody.core.Refused;
 import custody.core.log.Command;
@@ -293,7 +293,7 @@ final class JobHandler {
   private boolean isForAnotherEpoch(RetireJobRequest request) {
     var job = term.state().jobs().find(request.getJob());
     return request.getEpoch() != 0
-        && !job.holds(request.getEpoch())
+        && !(job.canBeRetired() && job.epoch() == request.getEpoch())
         && job.standing() != JobRow.Standing.RETIRED
         && job.standing() != JobRow.Standing.STRANDED;
   }

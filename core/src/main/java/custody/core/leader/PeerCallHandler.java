@@ -1,6 +1,5 @@
 package custody.core.leader;
 
-import custody.core.zone.Restoration;
 import custody.api.Advert;
 import custody.api.Caller;
 import custody.api.GetConsistencyRequest;
@@ -19,6 +18,7 @@ import custody.core.standby.Standbys;
 import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
 import custody.core.workers.FreeCapacity;
+import custody.core.zone.Restoration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;

@@ -59,10 +59,8 @@ final class Rotations {
     }
   }
 
-  /** A peer of 0.4.0 does not say, and is not waited for. */
   void onPing(String zone, Ping ping) {
-    peersCaughtUpTo.put(
-        zone, ping.hasCaughtUpToRoster() ? ping.getCaughtUpToRoster() : Long.MAX_VALUE);
+    peersCaughtUpTo.put(zone, ping.getCaughtUpToRoster());
   }
 
   void tick() {
@@ -73,12 +71,15 @@ final class Rotations {
       }
     }
     owed.values().removeIf(CatchUp::isDone);
-    if (term.state().restoration().forcedRoster() > 0) {
+    boolean wasForced = term.state().restoration().forcedRoster() > 0;
+    if (wasForced) {
       awaitPeers();
-      return;
     }
+    // Z5: a zone in recovery waits for nobody, since its peers' copies count under retired keys.
+    boolean isOfRecovery =
+        term.state().restoration().recovery().getRosterVersion() == rosterVersion;
     for (SinkLink shard : sink.all()) {
-      if (!owed.containsKey(shard)) {
+      if (isOfRecovery || !(wasForced || owed.containsKey(shard))) {
         shard.reportCaughtUpTo(rosterVersion);
       }
     }

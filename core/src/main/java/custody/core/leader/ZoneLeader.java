@@ -244,7 +244,9 @@ public final class ZoneLeader implements Leader {
       case PAUSE_JOB -> new ChangeHandler(term, sink).pause(caller, request.getPauseJob(), answer);
       case UPGRADE_JOB ->
           new ChangeHandler(term, sink).upgrade(caller, request.getUpgradeJob(), answer);
-      case SET_CODE -> new CodeHandler(term).onRequest(request.getSetCode(), answer);
+      case SET_CODE ->
+          governance.changeIfSound(
+              "code", answer, () -> new CodeHandler(term).onRequest(request.getSetCode(), answer));
       case QUERY_JOB -> jobQueries.onRequest(request.getQueryJob(), answer);
       case SEND_TO_JOB -> sends.onRequest(request.getSendToJob(), answer);
       case START_DRAIN -> drains.start(caller, request.getStartDrain().getPlan(), answer);
@@ -257,7 +259,9 @@ public final class ZoneLeader implements Leader {
       case REOPEN -> governance.reopen(answer);
       case CLOSE -> governance.close(answer);
       case SET_ROSTER -> governance.setRoster(request.getSetRoster(), answer);
-      case SET_STANDBYS -> governance.setStandbys(request.getSetStandbys(), answer);
+      case SET_STANDBYS ->
+          governance.changeIfSound(
+              "standbys", answer, () -> governance.setStandbys(request.getSetStandbys(), answer));
       case RECOVER_ZONE -> recoveries.onRequest(caller, request.getRecoverZone(), answer);
       case FINALIZE ->
           new Finalization(term.state()::format, term.proposals(), term.barriers())

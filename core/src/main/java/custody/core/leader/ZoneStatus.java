@@ -2,7 +2,6 @@ package custody.core.leader;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.List;
 import com.google.common.collect.Multiset;
 import custody.api.Certificate;
 import custody.api.DrainInfo;
@@ -34,6 +33,7 @@ import custody.core.zone.Transfer;
 import custody.core.zone.ZoneState;
 import custody.lineage.Labels;
 import custody.lineage.Succession;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;

@@ -253,6 +253,9 @@ public final class Arrivals {
       putOff(call, call.rehearsals()::whenOver);
       return;
     }
+    if (call.answerer() instanceof AbsentSender) {
+      command.getReceiveBuilder().setForAbsentSender(true);
+    }
     int big = bytes > URGENT_BYTES ? 1 : 0;
     bigProposalsByZone.add(call.zone(), big);
     Consumer<Applied> then =

@@ -1,8 +1,8 @@
 package custody.core.peers;
 
-import custody.core.Feature;
 import custody.api.AdvanceRequest;
 import custody.api.Bundle;
+import custody.core.Feature;
 import custody.core.log.AbortsAdopted;
 import custody.core.log.Command;
 import custody.core.term.Term;
@@ -14,33 +14,38 @@ import java.util.List;
  */
 final class AbortsAtShard {
   private final Term term;
-  private final int shard;
-  private long adopted;
+  private AbortsAdopted adopted;
 
   AbortsAtShard(Term term, int shard) {
     this.term = term;
-    this.shard = shard;
-    this.adopted = term.state().restoration().abortsAdopted(shard);
+    this.adopted =
+        term.state().restoration().abortsAdopted(shard).toBuilder().setShard(shard).build();
   }
 
-  long adopted() {
+  AbortsAdopted adopted() {
     return adopted;
+  }
+
+  /** The shard may have lost the end of its list. Adopting an Abort twice changes nothing. */
+  void onRecovery(int number) {
+    if (number > adopted.getRecovery()) {
+      adopted = adopted.toBuilder().setRecovery(number).clearCount().build();
+    }
   }
 
   void askFor(AdvanceRequest.Builder probe) {
     if (term.state().format().has(Feature.ORIGINAL_DISKS)) {
-      probe.setAbortsAdopted(adopted);
+      probe.setAbortsAdopted(adopted.getCount());
     }
   }
 
   /** Takes the answer to a probe that was sent when the zone had so many. */
-  void onPage(long after, List<Bundle> aborts) {
-    if (after != adopted || aborts.isEmpty() || term.proposals().isBacklogged()) {
+  void onPage(AbortsAdopted after, List<Bundle> aborts) {
+    if (!after.equals(adopted) || aborts.isEmpty() || term.proposals().isBacklogged()) {
       return;
     }
-    adopted += aborts.size();
+    adopted = adopted.toBuilder().setCount(adopted.getCount() + aborts.size()).build();
     aborts.forEach(abort -> term.proposals().submit(Command.newBuilder().setAdoptRecords(abort)));
-    var note = AbortsAdopted.newBuilder().setShard(shard).setCount(adopted);
-    term.proposals().submit(Command.newBuilder().setNoteAbortsAdopted(note));
+    term.proposals().submit(Command.newBuilder().setNoteAbortsAdopted(adopted));
   }
 }

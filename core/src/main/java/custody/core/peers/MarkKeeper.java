@@ -1,11 +1,11 @@
 package custody.core.peers;
 
-import custody.core.Feature;
 import custody.api.Limits;
 import custody.api.Mark;
 import custody.api.NewestMark;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.core.Feature;
 import custody.core.log.Command;
 import custody.core.log.KeepMark;
 import custody.core.term.Term;

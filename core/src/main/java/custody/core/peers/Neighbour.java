@@ -2,7 +2,6 @@ package custody.core.peers;
 
 import static java.util.Objects.requireNonNull;
 
-import custody.core.Feature;
 import custody.api.Advert;
 import custody.api.Certificate;
 import custody.api.ConsistencyReply;
@@ -12,6 +11,7 @@ import custody.api.PeerAnswer;
 import custody.api.PeerCall;
 import custody.api.Ping;
 import custody.api.Pong;
+import custody.core.Feature;
 import custody.core.Setting;
 import custody.core.log.Command;
 import custody.core.rows.PeerRow;
@@ -311,7 +311,8 @@ public final class Neighbour {
               .setCaughtUpToRoster(caughtUpToRoster)
               .setRosterVersion(roster == null ? 0 : roster.version())
               .setLacksStandbyNote(
-                  term.state().format().has(Feature.STANDBYS) && term.state().trust().standbyNote(zone) == null)
+                  term.state().format().has(Feature.STANDBYS)
+                      && term.state().trust().standbyNote(zone) == null)
               .setLastSeen(term.state().peers().lastSeen(zone));
       term.host().toPeer(zone, Lane.EXPRESS, PeerCall.newBuilder().setPing(ping).build());
     }

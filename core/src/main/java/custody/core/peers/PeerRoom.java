@@ -1,20 +1,16 @@
 package custody.core.peers;
 
 import custody.api.Certificate;
-import custody.api.Pong;
-import custody.api.Room;
-import custody.core.term.RestoreCheck;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import custody.api.Code;
 import custody.api.Pong;
 import custody.api.Room;
+import custody.core.term.RestoreCheck;
 import custody.core.zone.AcceptedCode;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What another zone's workers can still take: what it last said, less what has been sent since. */

@@ -15,10 +15,12 @@ import custody.api.RecoveringZone.Stage;
 import custody.api.Reply;
 import custody.api.ReportStepsRequest;
 import custody.api.Request;
+import custody.core.rows.JobRow;
 import custody.core.rows.Place;
 import custody.core.term.Term;
 import custody.core.zone.Archive;
 import custody.core.zone.History;
+import custody.core.zone.Job;
 import custody.lineage.HashedRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -68,7 +70,8 @@ final class RecordsLostAtShard {
 
   private long workedMs;
 
-  RecordsLostAtShard(Term term, SinkLink sink, int recovery, Predicate<String> isOfShard, long fromLeaf) {
+  RecordsLostAtShard(
+      Term term, SinkLink sink, int recovery, Predicate<String> isOfShard, long fromLeaf) {
     this.term = term;
     this.archive = term.state().archive();
     this.sink = sink;
@@ -111,7 +114,7 @@ final class RecordsLostAtShard {
         leaf < end && thisRound.isEmpty();
         leaf++) {
       CustodyRecord record = archive.leaf(leaf) == null ? null : archive.record(leaf);
-      if (record != null && mayBeLost(record)) {
+      if (record != null && mayBeLost(record, leaf)) {
         records.add(new Own(leaf, record.getJob(), record.getEpoch()));
       }
     }
@@ -134,9 +137,14 @@ final class RecordsLostAtShard {
 
   /**
    * The sink confirms a Takeover only once it is shipped, and one that it refused must stay void.
+   * So must any other refused record, once the zone has let go of that branch (Z6).
    */
-  private boolean mayBeLost(CustodyRecord record) {
-    return isOfShard.test(record.getJob()) && record.getType() != RecordType.TAKEOVER;
+  private boolean mayBeLost(CustodyRecord record, long itsLeaf) {
+    if (!isOfShard.test(record.getJob()) || record.getType() == RecordType.TAKEOVER) {
+      return false;
+    }
+    Job job = term.state().jobs().find(record.getJob());
+    return !job.wasRefusedAt(itsLeaf) || job.standing() == JobRow.Standing.DISPUTED;
   }
 
   private void addCopiesBeside(Own own, List<Place> places) {

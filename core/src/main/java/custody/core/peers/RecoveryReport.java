@@ -57,6 +57,11 @@ final class RecoveryReport {
     return number;
   }
 
+  /** Whether the shard needs no more of the zone's records. */
+  boolean isDone() {
+    return isDone;
+  }
+
   void onInventory(Inventory inventory) {
     if (sink.shard() >= inventory.getReportedRecoveriesCount()) {
       giveUp(inventory.getWorker());

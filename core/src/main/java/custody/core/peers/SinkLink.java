@@ -1,9 +1,9 @@
 package custody.core.peers;
 
-import custody.core.Feature;
 import com.google.common.collect.Iterables;
-import custody.api.AdvanceReply;
+import com.google.common.primitives.Longs;
 import custody.api.Absence;
+import custody.api.AdvanceReply;
 import custody.api.AdvanceRequest;
 import custody.api.Bundle;
 import custody.api.GetHeadsRequest;
@@ -15,11 +15,13 @@ import custody.api.PeerCall;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.ShardView;
-import custody.api.SinkJob;
 import custody.api.Shards;
+import custody.api.SinkJob;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Lru;
 import custody.core.Refused;
+import custody.core.log.AbortsAdopted;
 import custody.core.term.Lane;
 import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
@@ -49,7 +51,7 @@ public final class SinkLink {
   /** The shard's reply, or what a peer says that it was. */
   public record Said(Reply reply, boolean relayed) {}
 
-  private record Probe(long sentMs, List<Mark> hearsay, long abortsAdopted) {}
+  private record Probe(long sentMs, List<Mark> hearsay, AbortsAdopted abortsAdopted) {}
 
   private final Term term;
   private final Neighbours neighbours;
@@ -90,6 +92,7 @@ public final class SinkLink {
   private long rumouredMs = Long.MIN_VALUE;
   private List<String> caughtUpWith = List.of();
   private long adoptableRoster = 1;
+  private long adoptedRoster;
   private @Nullable RecoveryReport recovery;
   private long confirmedBelow;
   private String relay = NO_RELAY;
@@ -177,6 +180,7 @@ public final class SinkLink {
       advert.onShown(seen);
     }
     standbyNoteVersion = seen.getStandbyNoteVersion();
+    adoptedRoster = seen.getAdoptedRosterVersion();
     if (toProbe.getAdvance().hasShipping()) {
       shipping.onAnswer(toProbe.getId(), toProbe.getAdvance().getShipping());
     }
@@ -316,6 +320,26 @@ public final class SinkLink {
     adoptableRoster = rosterVersion;
   }
 
+  /** The shard has retired the zone's rosters before this one. It is 0 until the shard says. */
+  public long adoptedRoster() {
+    return adoptedRoster;
+  }
+
+  /**
+   * Z5: only its operator's recovery does that. A thief of those keys and a replica's data can make
+   * the zone take itself for restored.
+   */
+  private boolean letsRetiredKeysCount() {
+    return term.state().restoration().recovery().getSearching()
+        && format().has(Feature.ZONE_RECOVERY);
+  }
+
+  /** A recovered shard may have lost records that only peers have under the old keys. */
+  private boolean owesEarlierRecords() {
+    return term.state().roster().version() > adoptableRoster
+        || (recovery != null && !recovery.isDone());
+  }
+
   /** Whether it has been heard, and did not list the zone among those that can pay. */
   public boolean lacks(String zone) {
     return view.getVersion() > 0 && !view.getZonesList().contains(zone);
@@ -358,10 +382,8 @@ public final class SinkLink {
     return AdvanceRequest.newBuilder()
         .setZone(term.state().name())
         .setRoster(term.state().roster().note())
-        .setOwesEarlierRecords(term.state().roster().version() > adoptableRoster)
-        .setRestored(
-            term.state().restoration().isRestoredOrSearching()
-                && format().has(Feature.ZONE_RECOVERY))
+        .setOwesEarlierRecords(owesEarlierRecords())
+        .setRestored(letsRetiredKeysCount())
         .setConfirmedBelow(confirmedBelow)
         .setViewVersion(viewVersion);
   }
@@ -484,6 +506,7 @@ public final class SinkLink {
       // The recovered shard may count its views from an earlier one.
       view = view.toBuilder().clearVersion().build();
       viewVersion = 0;
+      aborts.onRecovery(recovery.number());
     }
     hearCalendar(reply);
     Probe probe = probes.get(reply.getId());
@@ -492,7 +515,7 @@ public final class SinkLink {
       return;
     }
     liveness.onEcho(probe.sentMs());
-    stoppage.onProbeAnswered(reply, term.nowMs());
+    stoppage.onProbeAnswered(reply, format(), term.nowMs());
     time.onReply(reply.getAdvance(), term.nowMs() - probe.sentMs());
     if (compare(reply)) {
       aborts.onPage(probe.abortsAdopted(), reply.getAdvance().getAbortsOnBackupsList());
@@ -587,8 +610,10 @@ public final class SinkLink {
       marks.onProbing();
       if (format().has(Feature.SINK_RECOVERY)) {
         confirmedBelow =
-            Math.min(
-                term.state().jobs().firstUnconfirmedLeaf(), term.state().archive().tree().size());
+            Longs.min(
+                term.state().jobs().firstUnconfirmedLeaf(),
+                term.state().restoration().firstLeafInDoubt(),
+                term.state().archive().tree().size());
       }
       lastProbeId += Channel.ID_STEP;
       List<Mark> hearsay = marks.hearsay();

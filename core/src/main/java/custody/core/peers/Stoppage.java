@@ -1,6 +1,8 @@
 package custody.core.peers;
 
 import custody.api.Reply;
+import custody.core.Feature;
+import custody.core.Format;
 
 /**
  * When a shard last took no payments. Steps that are overdue just after that are not a worker's
@@ -16,9 +18,10 @@ final class Stoppage {
   private long answeredMs = Long.MAX_VALUE / 2;
   private long stoppedMs = Long.MIN_VALUE / 2;
 
-  /** A shard that has halted or is waiting gives no mark. */
-  void onProbeAnswered(Reply reply, long nowMs) {
-    if (!reply.hasMark() || nowMs - answeredMs >= SILENT_MS) {
+  /** A shard that has halted or is waiting gives no mark. One in recovery ships nothing yet. */
+  void onProbeAnswered(Reply reply, Format format, long nowMs) {
+    boolean isRecovering = format.has(Feature.SINK_RECOVERY) && !reply.getAdvance().hasShipping();
+    if (!reply.hasMark() || isRecovering || nowMs - answeredMs >= SILENT_MS) {
       stoppedMs = nowMs;
     }
     answeredMs = nowMs;

@@ -1,6 +1,5 @@
 package custody.core.queries;
 
-import custody.core.Feature;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.DrainPreview;
@@ -8,6 +7,7 @@ import custody.api.Head;
 import custody.api.LeftJob;
 import custody.api.Limits;
 import custody.api.Policy;
+import custody.core.Feature;
 import custody.core.Inputs;
 import custody.core.rows.JobRow;
 import custody.core.zone.Job;
@@ -72,7 +72,10 @@ public final class Previews {
     return scan(
         job -> {
           if (selector.test(job)) {
-            int bytes = state.format().has(Feature.DRAIN_UNDO) ? state.jobs().find(job.getJob()).stateBytes() : 0;
+            int bytes =
+                state.format().has(Feature.DRAIN_UNDO)
+                    ? state.jobs().find(job.getJob()).stateBytes()
+                    : 0;
             totals.setTotal(totals.getTotal() + 1).setTotalBytes(totals.getTotalBytes() + bytes);
           }
         },

@@ -1,6 +1,5 @@
 package custody.core.restore;
 
-import custody.core.Feature;
 import custody.api.Caller;
 import custody.api.RecoverZoneReply;
 import custody.api.RecoverZoneRequest;
@@ -8,6 +7,7 @@ import custody.api.Reply;
 import custody.api.ZoneInfo;
 import custody.api.ZoneRecovery;
 import custody.core.Answer;
+import custody.core.Feature;
 import custody.core.Refused;
 import custody.core.log.Command;
 import custody.core.log.ZoneRecoveryStep;

@@ -63,7 +63,7 @@ final class Search {
 
   /** The sites that it is waiting for. */
   Stream<String> awaited() {
-    return shard.link().isReachable()
+    return shard.link().isReachable() && hasRetiredOldKeys()
         ? Stream.concat(silentZones(), last.awaitedZones.stream())
         : Stream.of(shard.site());
   }
@@ -77,11 +77,16 @@ final class Search {
     return zone.restoration().recovery().getSearching();
   }
 
+  /** Until it has, the zone's true disks could still add to the heads that a round reads. */
+  private boolean hasRetiredOldKeys() {
+    return shard.link().adoptedRoster() >= zone.restoration().recovery().getRosterVersion();
+  }
+
   void tick() {
     if (isRecovering() && silentZones().findAny().isPresent()) {
       onChange();
     }
-    if (!shard.link().isReachable() || !shard.link().hasCompared()) {
+    if (!shard.link().isReachable() || !shard.link().hasCompared() || !hasRetiredOldKeys()) {
       return;
     }
     if (round == null && hasWork() && isDue()) {

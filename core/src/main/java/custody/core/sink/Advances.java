@@ -1,8 +1,5 @@
 package custody.core.sink;
 
-import custody.core.Feature;
-import custody.core.sink.OfferedRecords.Weight;
-import custody.api.Certificate;
 import custody.api.Absence;
 import custody.api.AdvanceReply;
 import custody.api.AdvanceRequest;
@@ -10,6 +7,7 @@ import custody.api.Advanced;
 import custody.api.Advanced.Result;
 import custody.api.AdvertNews;
 import custody.api.Bundle;
+import custody.api.Certificate;
 import custody.api.CustodyRecord;
 import custody.api.Head;
 import custody.api.LastSeen;
@@ -19,14 +17,14 @@ import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.api.SinkJob;
 import custody.api.Site;
-import custody.core.Checkpoints;
 import custody.core.Committed;
-import custody.core.Format;
+import custody.core.Feature;
 import custody.core.TakeoverRule;
 import custody.core.Trust;
 import custody.core.log.ShardNote;
 import custody.core.log.SinkCall;
 import custody.core.sink.OfferedRecords.Offered;
+import custody.core.sink.OfferedRecords.Weight;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
 import custody.lineage.Pauses;
@@ -78,6 +76,9 @@ record Advances(
             .setAdvertTag(advert.getTag())
             .setStandbyNoteVersion(trust.standbyNoteVersion(request.getZone()));
     Roster adopted = trust.roster(request.getZone());
+    if (adopted != null && ledger.has(Feature.ZONE_RECOVERY)) {
+      seen.setAdoptedRosterVersion(adopted.version());
+    }
     String newest =
         adopted == null || adopted.version() < checkpoint.getRosterVersion()
             ? ledger.checkpoints().rosterAhead(request.getZone())
@@ -221,7 +222,8 @@ record Advances(
     HashedRecord record = offered.record();
     long bundle = ledger.has(Feature.RECORDS_AT_SINK) ? offered.storeIn(ledger) : 0;
     job.extend(
-        record, ledger.addRecordHash(id, offered.position(), record.hash(), previousNumber, bundle));
+        record,
+        ledger.addRecordHash(id, offered.position(), record.hash(), previousNumber, bundle));
     if (offered.isAbortOnBackup() && ledger.has(Feature.ORIGINAL_DISKS)) {
       abortsOnBackups().add(record.record());
     }

@@ -2,7 +2,6 @@ package custody.core.term;
 
 import static custody.core.zone.Parcels.isReclaim;
 
-import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.CustodyRecord;
@@ -15,6 +14,7 @@ import custody.api.Parcel;
 import custody.api.Policy;
 import custody.api.RecordType;
 import custody.api.SetPolicyRequest;
+import custody.core.Feature;
 import custody.core.Refused;
 import custody.core.Store;
 import custody.core.log.AdoptPolicy;
@@ -22,6 +22,7 @@ import custody.core.log.Command;
 import custody.core.log.CreateJob;
 import custody.core.log.ReceiveJobs;
 import custody.core.log.SettleJobs;
+import custody.core.rows.CopyRow;
 import custody.core.workers.AwaitedRehearsals;
 import custody.core.workers.Footprints;
 import custody.core.workers.FreeCapacity;
@@ -130,7 +131,8 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
       if (byRule == null) {
         worker =
             isPaying
-                ? freeCapacity.chooseForPaying(seal, parcel.getState(), footprint, rehearsals)
+                ? freeCapacity.chooseForPaying(
+                    seal, () -> stateOf(seal, parcel), footprint, rehearsals)
                 : freeCapacity.choose(seal.getJob(), kind, footprint);
       }
       String refusal = byRule;
@@ -156,6 +158,12 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
     if (rehearsals.arePending()) {
       freeCapacity.cancel();
     }
+  }
+
+  /** A job is rehearsed on the state that it would start from. */
+  private ByteString stateOf(CustodyRecord seal, Parcel parcel) {
+    CopyRow copy = parcel.getFromCopy() ? zone.copies().sealedBy(seal) : null;
+    return copy == null ? parcel.getState() : zone.copies().state(copy);
   }
 
   private boolean hasVerdict(ByteString sealBytes) {

@@ -1,9 +1,9 @@
 package custody.core.term;
 
-import custody.core.Feature;
 import custody.api.LastSeen;
 import custody.api.MoveReply;
 import custody.api.MoveRequest;
+import custody.core.Feature;
 import custody.core.log.Command;
 import custody.core.log.RefuseMove;
 import custody.core.zone.Restoration;

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -141,7 +142,7 @@ public final class FreeCapacity {
    * leaves no rehearsal pending.
    */
   public String chooseForPaying(
-      CustodyRecord seal, ByteString state, long bytes, AwaitedRehearsals rehearsals) {
+      CustodyRecord seal, Supplier<ByteString> state, long bytes, AwaitedRehearsals rehearsals) {
     String job = seal.getJob();
     String kind = seal.getKind();
     long shard = pool.shardBitOf(job);
@@ -156,7 +157,11 @@ public final class FreeCapacity {
     if (best.record.isUnproven(kind)) {
       rehearsals.add(
           best,
-          Rehearse.newBuilder().setJob(job).setKind(kind).setState(state).setStep(seal.getStep()));
+          Rehearse.newBuilder()
+              .setJob(job)
+              .setKind(kind)
+              .setState(state.get())
+              .setStep(seal.getStep()));
     } else if (best.needsTest(kind)) {
       best.record.beginTest(kind, job);
       pool.onRanksChanged();

@@ -58,7 +58,9 @@ final class AdvertVersions {
     if (format.has(Feature.RESTORE_CHECK) && timeMs > previous) {
       return timeMs;
     }
-    return previous + 1 + (format.has(Feature.ORIGINAL_DISKS) ? Math.floorMod(timeMs, LONGEST_STEP) : 0);
+    return previous
+        + 1
+        + (format.has(Feature.ORIGINAL_DISKS) ? Math.floorMod(timeMs, LONGEST_STEP) : 0);
   }
 
   boolean lack(long version) {

@@ -1,6 +1,5 @@
 package custody.core.zone;
 
-import custody.core.Feature;
 import com.google.protobuf.StringValue;
 import custody.api.Advert;
 import custody.api.DrainInfo;
@@ -9,6 +8,7 @@ import custody.api.Limits;
 import custody.api.Policy;
 import custody.api.Site;
 import custody.api.UpdateDrainRequest;
+import custody.core.Feature;
 import custody.core.Key;
 import custody.core.Refused;
 import custody.core.log.AdoptPolicy;

@@ -1,11 +1,11 @@
 package custody.core.zone;
 
-import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Head;
 import custody.api.RecordType;
 import custody.api.Versions;
+import custody.core.Feature;
 import custody.core.Refused;
 import custody.core.log.AssignJob;
 import custody.core.log.AssignJobs;

@@ -1,6 +1,5 @@
 package custody.core.zone;
 
-import custody.core.Feature;
 import custody.api.Advert;
 import custody.api.Alarm;
 import custody.api.Certificate;
@@ -8,6 +7,7 @@ import custody.api.ConsistencyReply;
 import custody.api.GetConsistencyRequest;
 import custody.api.LastSeen;
 import custody.core.Checkpoints;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Key;
 import custody.core.Store;

@@ -2,11 +2,11 @@ package custody.core.zone;
 
 import static java.util.Objects.requireNonNull;
 
-import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Head;
 import custody.api.RecordType;
+import custody.core.Feature;
 import custody.core.Refused;
 import custody.core.log.ReceiveJobs;
 import custody.core.rows.CopyRow;

@@ -1,10 +1,10 @@
 package custody.core.zone;
 
-import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Head;
 import custody.api.RecordType;
+import custody.core.Feature;
 import custody.core.rows.JobRow;
 import custody.core.rows.Place;
 import custody.core.rows.Stay;

@@ -2,7 +2,6 @@ package custody.core.zone;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import custody.core.Feature;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
@@ -12,9 +11,9 @@ import custody.api.CertificateOrBuilder;
 import custody.api.Head;
 import custody.api.LastSeen;
 import custody.api.Site;
-import custody.core.Key;
-
 import custody.api.ZoneRecovery;
+import custody.core.Feature;
+import custody.core.Key;
 import custody.core.Refused;
 import custody.core.log.AbortsAdopted;
 import custody.core.rows.JobRow.Standing;
@@ -68,7 +67,7 @@ public final class Restoration {
     return !finding().isEmpty();
   }
 
-  /** Z5: whether other zones may still have to bring the sink records that this one forgot. */
+  /** Whether other zones may still have to bring the sink records that this one forgot. */
   public boolean isRestoredOrSearching() {
     return isRestored() || recovery().getSearching();
   }
@@ -118,10 +117,10 @@ public final class Restoration {
   }
 
   /** Z7: how many of its Aborts on backups the zone has had from that shard. */
-  public long abortsAdopted(int shard) {
+  public AbortsAdopted abortsAdopted(int shard) {
     AbortsAdopted noted =
         zone.store().get(Key.of(Keys.ABORTS_ADOPTED, shard), AbortsAdopted.parser());
-    return noted == null ? 0 : noted.getCount();
+    return noted == null ? AbortsAdopted.getDefaultInstance() : noted;
   }
 
   void note(AbortsAdopted adopted) {
@@ -132,12 +131,36 @@ public final class Restoration {
     if (!zone.format().has(Feature.ZONE_RECOVERY)) {
       row.setRestored(finding);
     } else if (!isLogged()) {
-      row.setRestored(finding).setRestoredRosterVersion(zone.roster().version());
+      row.setRestored(finding);
+      noteWhereItStands();
       if (row.hasRecovery()) {
         zone.readvertise().getRecoveryBuilder().setSearching(false);
       }
     }
     unlogged = "";
+  }
+
+  /** Call it also when the zone reaches format 7, since earlier ones do not note this. */
+  void noteWhereItStands() {
+    if (isLogged()) {
+      row.setRestoredRosterVersion(zone.roster().version())
+          .setRestoredTreeSize(zone.archive().tree().size());
+    }
+  }
+
+  /** Z4: whether it has replaced its keys since it found out, and so given up its true disks. */
+  public boolean hasNewKeys() {
+    return isLogged()
+        && zone.format().has(Feature.ZONE_RECOVERY)
+        && zone.roster().version() > row.getRestoredRosterVersion();
+  }
+
+  /**
+   * No job waits for a record that the zone signs again (Z7), so the sink may lack one from here
+   * on.
+   */
+  public long firstLeafInDoubt() {
+    return isLogged() || recovery().getSearching() ? row.getRestoredTreeSize() : Long.MAX_VALUE;
   }
 
   /** The latest, which is empty if there has been none. */
@@ -160,12 +183,12 @@ public final class Restoration {
           "%1$s has found no sign that it was restored. If it was, run `custody zone recover %1$s --declare-restored`"
               .formatted(zone.name()));
     } else if (isLogged() && !recovery().getSearching()) {
-      if (zone.roster().version() <= row.getRestoredRosterVersion()) {
+      if (!hasNewKeys()) {
         throw Refused.notNow(
-            "%1$s needs new signing keys first. Run `custody keys add-signing` for each replica, and then `custody keys rotate-signing %1$s`"
+            "%1$s needs new signing keys first. Run `custody keys add-signing` for each replica, and then `custody keys rotate-signing %1$s --accept-risk`"
                 .formatted(zone.name()));
       }
-      // With a new key, the tags of forgotten adverts prove nothing any more.
+      // With a new key, the tags of forgotten adverts and checkpoints prove nothing any more.
       zone.readvertise()
           .clearAdvertTagKey()
           .setRecoveryLeaf(zone.archive().tree().size() - 1)
@@ -283,10 +306,13 @@ public final class Restoration {
 
   /**
    * Retired keys may be in other hands. But those that were replaced by force are not retired until
-   * the zone has compared with every site, so that the new ones hide nothing.
+   * the zone has compared with every site, so that the new ones hide nothing. A recovery has
+   * already made up for all that earlier keys could show.
    */
   private long oldestBelievedRoster() {
-    return forcedRoster() > 0 ? forcedRoster() - 1 : zone.roster().version();
+    return forcedRoster() > 0
+        ? Math.max(forcedRoster() - 1, recovery().getRosterVersion())
+        : zone.roster().version();
   }
 
   private boolean believes(Certificate checkpoint) {

@@ -1,11 +1,11 @@
 package custody.core.zone;
 
-import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import custody.api.Advanced;
 import custody.api.Advert;
 import custody.api.Head;
 import custody.api.RecordType;
+import custody.core.Feature;
 import custody.core.Refused;
 import custody.core.log.Checkpoint;
 import custody.core.log.SealJobs;

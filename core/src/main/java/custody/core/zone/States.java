@@ -2,11 +2,11 @@ package custody.core.zone;
 
 import static java.util.Objects.requireNonNull;
 
-import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.UInt64Value;
 import custody.api.Limits;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Key;
 import custody.core.Store;
@@ -275,7 +275,9 @@ final class States {
 
   private boolean isPaged(ByteString state) {
     return state.size()
-        <= (format.get().has(Feature.LARGE_STATES) ? MAX_PAGED_BYTES : MAX_PAGED_BYTES_BEFORE_FORMAT_7);
+        <= (format.get().has(Feature.LARGE_STATES)
+            ? MAX_PAGED_BYTES
+            : MAX_PAGED_BYTES_BEFORE_FORMAT_7);
   }
 
   private boolean isLarge(ByteString state) {

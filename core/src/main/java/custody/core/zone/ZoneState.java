@@ -1,20 +1,20 @@
 package custody.core.zone;
 
-import custody.core.Feature;
 import custody.api.Advanced;
 import custody.api.Advert;
 import custody.api.Certificate;
 import custody.api.Envelopes;
-import custody.api.Parcel;
 import custody.api.Policy;
 import custody.api.Site;
 import custody.core.Committed;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Key;
 import custody.core.Refused;
 import custody.core.Store;
 import custody.core.Trust;
 import custody.core.log.Command;
+import custody.core.log.ReceiveJobs;
 import custody.core.log.TakenLeaves;
 import custody.core.migration.Format1;
 import custody.core.migration.Format2Transfers;
@@ -146,10 +146,15 @@ public final class ZoneState {
       if (!usesFormat4() && next.has(Feature.REFUSED_BRANCHES)) {
         Confirmations.noteEarlierRefusals(this);
       }
-      if (isFounded() && !format().has(Feature.ORIGINAL_DISKS) && next.has(Feature.ORIGINAL_DISKS)) {
+      if (isFounded()
+          && !format().has(Feature.ORIGINAL_DISKS)
+          && next.has(Feature.ORIGINAL_DISKS)) {
         // Z2: an earlier backup may have no key for tags. It lacks this leaf, which peers witness.
         onDated(entryTimeMs);
         archive.append(roster());
+      }
+      if (!format().has(Feature.ZONE_RECOVERY) && next.has(Feature.ZONE_RECOVERY)) {
+        restoration.noteWhereItStands();
       }
       row.setFormat(format);
       if (next.has(Feature.RESTORE_CHECK)) {
@@ -218,7 +223,7 @@ public final class ZoneState {
         Envelopes envelopes = command.getReceive().getEnvelopes();
         governance.learnRoster(
             envelopes.getSeals().getCertificate().getZone(), envelopes.getRoster());
-        OpenBundle seals = certifiedSeals(envelopes, entry.opened(envelopes.getSeals()));
+        OpenBundle seals = certifiedSeals(command.getReceive(), entry.opened(envelopes.getSeals()));
         List<OpenBundle> carried =
             envelopes.getUnconfirmedList().stream()
                 .flatMap(bundle -> Stream.ofNullable(entry.opened(bundle)))
@@ -326,12 +331,11 @@ public final class ZoneState {
     return Applied.OK;
   }
 
-  /** T7: an absent sender cannot sign again, so any of its rosters will do for a mere reclaim. */
-  private OpenBundle certifiedSeals(Envelopes envelopes, @Nullable OpenBundle seals) {
+  /** T7: an absent sender cannot sign again, so any roster will do whose keys are not revoked. */
+  private OpenBundle certifiedSeals(ReceiveJobs run, @Nullable OpenBundle seals) {
     return seals != null
-            && format().has(Feature.TAKEOVERS)
-            && envelopes.getParcelsList().stream().allMatch(Parcel.getDefaultInstance()::equals)
-            && trust.certifiesUnder(envelopes.getRoster(), seals.bundle().getCertificate())
+            && run.getForAbsentSender()
+            && trust.certifiesUnder(run.getEnvelopes().getRoster(), seals.bundle().getCertificate())
         ? seals
         : certified(seals);
   }

@@ -95,7 +95,11 @@ final class RestoredZones {
     }
   }
 
+  /** None once its operator has begun its recovery, after which it may sign again. */
   private Set<String> shardsThatExpose(SimulatedZone zone) {
+    if (zone.view().recovery().getRosterVersion() > 0) {
+      return Set.of();
+    }
     return exposed.getOrDefault(zone.name, Set.of());
   }
 

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import custody.api.Bundle;
 import custody.api.Caller;
 import custody.api.CloseRequest;
+import custody.api.Code;
 import custody.api.GetRecordsRequest;
 import custody.api.JobInfo;
 import custody.api.MoveReply.Outcome;
@@ -15,6 +16,7 @@ import custody.api.Policy;
 import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.SetCodeRequest;
 import custody.api.SetSiteRequest;
 import custody.api.Shards;
 import custody.api.Site;
@@ -237,6 +239,29 @@ final class MistakenRestoreTest extends Script {
     Call change = z1.operator.setPolicy(Policy.newBuilder().setEnter("false"));
 
     assertThat(change.await().getRefusal().getMessage()).contains("has not heard from the sink");
+    network.heal();
+    assertIsSoundAfter(putTrueDisksBack);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norItsStandbysOrItsCode(boolean hasFoundOut) {
+    Runnable putTrueDisksBack = restoreZ1ByMistake();
+    if (hasFoundOut) {
+      until(() -> z1.view().isRestored());
+    } else {
+      isolateZ1();
+    }
+    var code = SetCodeRequest.newBuilder().setCode(Code.newBuilder().setKind("new").setVersion(2));
+
+    List<Call> changes =
+        List.of(
+            z1.operator.setStandbys(0, "z2"),
+            z1.operator.call(Request.newBuilder().setSetCode(code)));
+
+    assertThat(changes)
+        .map(change -> change.await().getRefusal().getMessage())
+        .allMatch(refusal -> refusal.contains("backup"));
     network.heal();
     assertIsSoundAfter(putTrueDisksBack);
   }

@@ -3,6 +3,7 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import custody.api.AdvanceRequest;
 import custody.api.Advanced;
 import custody.api.Caller;
@@ -13,7 +14,9 @@ import custody.api.LeftJob;
 import custody.api.MoveReply;
 import custody.api.MoveReply.Outcome;
 import custody.api.OrderTakeoverRequest;
+import custody.api.Parcel;
 import custody.api.PeerAnswer;
+import custody.api.PeerCall;
 import custody.api.Policy;
 import custody.api.RecordType;
 import custody.api.Reply;
@@ -26,6 +29,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** T5 to T10, with two shards. z3 is the standby of z1 and z2. */
 class TakeoverTest extends Script {
@@ -375,6 +380,42 @@ class TakeoverTest extends Script {
 
     awaitTakeoverBy(z3);
     assertThat(lineage()).isEqualTo("z1 CREATE, z1 SEAL, z3 TAKEOVER");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"z2", SINK})
+  void evenIfTheSenderHasChangedItsKeysAndOnlyOneSiteHasHeard(String unaware) {
+    sealUndelivered();
+    network.cut("z1", unaware);
+    network.cut("z1", "z3");
+    if (unaware.equals(SINK)) {
+      world.sinks.forEach(shard -> network.cut("z1", shard.name));
+      network.hold(it -> it.body() instanceof PeerCall call && call.hasRelay());
+    }
+    z1.operator.rotateKeys().await();
+    seconds(2);
+    takeOver(z1);
+
+    awaitTakeoverBy(z3);
+  }
+
+  @Test
+  void aPeerCannotReclaimAJobWithItsRetiredKeys() {
+    world.lineages.expectForks();
+    z1.operator.rotateKeys().await();
+    seconds(3);
+    var thief = new Forger("z1", z1.keys);
+    PeerCall.Builder reclaim =
+        thief
+            .envelope(thief.seal(z1.view().head(JOB), "z2", ByteString.EMPTY), ByteString.EMPTY)
+            .toBuilder();
+    reclaim.getEnvelopesBuilder().setParcels(0, Parcel.getDefaultInstance());
+    long size = z2.view().treeSize();
+
+    z2.hearCall("z1", reclaim.build());
+    seconds(2);
+
+    assertThat(z2.view().treeSize()).isEqualTo(size);
   }
 
   @Test
