@@ -30,7 +30,7 @@ export function lineagePage(lineage, until) {
   const start = Math.max(0, end - PAGE);
   const page = records.slice(start, end);
   // Only a whole chain shows the job's present version, and whether it is paused.
-  const chain = lineage.status === "VERIFIED" ? records : [];
+  const chain = lineage.status === "VERIFIED" ? records.filter((record) => !record.mark) : [];
   const version = chain.map(versionSetBy).findLast(Boolean);
   return [
     html(

@@ -47,7 +47,9 @@ public final class ConsoleCommand implements Callable<Integer> {
     var overview = new Overview(client);
     try {
       return new ConsoleServer(
-          overview::sites, job -> LineageView.of(auditor(client, overview, job).lineage(job)), port);
+          overview::sites,
+          job -> LineageView.of(auditor(client, overview, job).lineage(job)),
+          port);
     } catch (UncheckedIOException e) {
       throw Failure.badInput(
           "cannot listen on port %d (%s). Choose another with --port",
@@ -55,7 +57,9 @@ public final class ConsoleCommand implements Callable<Integer> {
     }
   }
 
-  /** It goes by what the overview has learnt, so it waits for no site that is down, shut or lost. */
+  /**
+   * It goes by what the overview has learnt, so it waits for no site that is down, shut or lost.
+   */
   private static Auditor auditor(CustodyClient client, Overview overview, String job) {
     boolean isShut = overview.isShut(client.directory().shards().siteOf(job));
     return new Auditor(

@@ -54,7 +54,8 @@ public final class CodeCommand {
           "zone kind version fingerprint accepted workers",
           "No code.",
           rows ->
-              zones.each(client,
+              zones.each(
+                  client,
                   zone -> {
                     ZoneInfo info = await(client.zone(zone).info());
                     Stream.concat(info.getCodeList().stream(), offered(info))
@@ -98,7 +99,8 @@ public final class CodeCommand {
           "zone kind version fingerprint",
           NO_CHANGE,
           rows ->
-              zones.each(client,
+              zones.each(
+                  client,
                   zone -> {
                     ZoneInfo info = await(client.zone(zone).info());
                     for (Code code : offered(info).distinct().toList()) {
@@ -138,25 +140,28 @@ public final class CodeCommand {
               .heads()
               .filter(job -> UpgradeCommand.stillSteps(job, kind))
               .collect(toMap(SinkJob::getJob, SinkJob::getVersions));
-      zones.each(client, zone -> {
-        List<String> needy =
-            client
-                .zone(zone)
-                .jobs(Map.of())
-                .filter(job -> needs(job, jobs.get(job.getJob()), version))
-                .map(JobInfo::getJob)
-                .toList();
-        if (!needy.isEmpty()) {
-          throw Failure.failed(
-              "version %d is still needed by %s in %s, such as %s, so nothing was dropped. Upgrade those, and wait until their states are stored and copied to any standby",
-              version, Text.count(needy.size(), "job"), zone, needy.getFirst());
-        }
-      });
+      zones.each(
+          client,
+          zone -> {
+            List<String> needy =
+                client
+                    .zone(zone)
+                    .jobs(Map.of())
+                    .filter(job -> needs(job, jobs.get(job.getJob()), version))
+                    .map(JobInfo::getJob)
+                    .toList();
+            if (!needy.isEmpty()) {
+              throw Failure.failed(
+                  "version %d is still needed by %s in %s, such as %s, so nothing was dropped. Upgrade those, and wait until their states are stored and copied to any standby",
+                  version, Text.count(needy.size(), "job"), zone, needy.getFirst());
+            }
+          });
       listing.print(
           "zone kind dropped",
           NO_CHANGE,
           rows ->
-              zones.each(client,
+              zones.each(
+                  client,
                   zone -> {
                     if (await(client.zone(zone).dropCode(kind, version))) {
                       rows.add(zone, kind, version);

@@ -100,7 +100,8 @@ final class JobList {
 
   /** Whether the sink has a record of a job with exactly this id. */
   static boolean exists(CustodyClient client, String job) {
-    return CustodyClient.await(client.sink().heads(List.of(job))).stream().anyMatch(SinkJob::hasHead);
+    return CustodyClient.await(client.sink().heads(List.of(job))).stream()
+        .anyMatch(SinkJob::hasHead);
   }
 
   /** Whether the job is alive, and has all these labels. */

@@ -104,7 +104,10 @@ abstract class PauseCommand implements Callable<Integer> {
   private List<Chosen> choose(CustodyClient client, Map<String, String> wanted) throws IOException {
     if (file != null) {
       return rows.readExisting(
-          file, List.of("job"), job -> JobList.exists(client, job), row -> new Chosen(row.line(), row.cells().getOrDefault("job", "")));
+          file,
+          List.of("job"),
+          job -> JobList.exists(client, job),
+          row -> new Chosen(row.line(), row.cells().getOrDefault("job", "")));
     } else if (wanted.isEmpty()) {
       return ids.stream().distinct().map(id -> new Chosen(0, id)).toList();
     }

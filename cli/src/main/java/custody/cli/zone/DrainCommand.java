@@ -135,7 +135,8 @@ public final class DrainCommand implements Callable<Integer> {
     String name = emptied.getSite().getName();
     List<Site> peers =
         emptied.getLinksList().stream()
-            .filter(link -> !link.getSilent() && new Format(emptied.getFormat()).has(Feature.TAKEOVERS))
+            .filter(
+                link -> !link.getSilent() && new Format(emptied.getFormat()).has(Feature.TAKEOVERS))
             .map(LinkInfo::getZone)
             .filter(Sites.zones(client.directory(), null)::contains)
             .map(peer -> Sites.site(client.directory(), peer))

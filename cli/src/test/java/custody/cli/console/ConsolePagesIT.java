@@ -206,10 +206,10 @@ class ConsolePagesIT {
         "z01 certified two records at position 1",
         entry(0, CREATE, ""),
         entry(1, REASSIGN, "paused=true"),
-        new Entry(1, SEAL, "z01", "z03", 1, NOW_MS, "", "", "", true, "bad0bad0bad0", 2));
+        new Entry(1, SEAL, "z01", "z03", 1, NOW_MS, "", "", "", "bad0bad0bad0", 2, "false branch"));
     BROWSER.awaitText(".verdict.bad", "Broken", "z01 certified two records at position 1");
     assertThat(BROWSER.texts("td[data-name=Record]"))
-        .containsExactly("seal to z03 false branch", "pause", "create");
+        .containsExactly("seal to z03 (false branch)", "pause", "create");
     assertThat(text(".verdict.good, .paused")).isEmpty();
     screenshots("false-branch");
   }
@@ -223,8 +223,7 @@ class ConsolePagesIT {
         entry(1, REASSIGN, "first_version=2"),
         entry(2, REASSIGN, "paused=true"),
         entry(3, REASSIGN, "version=3"),
-        new Entry(
-            4, TAKEOVER, "z02", "z01", 1L << 32, NOW_MS, "", "", "", false, "0123456789ab", 2));
+        new Entry(4, TAKEOVER, "z02", "z01", 1L << 32, NOW_MS, "", "", "", "0123456789ab", 2, ""));
     BROWSER.awaitText(".paused", "Paused", "z01/operator/ops paused it");
     BROWSER.awaitText("h1", "version 3");
     assertThat(BROWSER.texts("td[data-name=Record]"))
@@ -237,7 +236,9 @@ class ConsolePagesIT {
         "",
         entry(0, CREATE, ""),
         entry(1, REASSIGN, "paused=true"),
-        entry(2, REASSIGN, "paused=false"));
+        entry(2, REASSIGN, "paused=false"),
+        new Entry(
+            2, REASSIGN, "z01", "", 3, NOW_MS, "", "", "paused=true", "bad0", 2, "false branch"));
     BROWSER.awaitText(".timeline", "resume");
     assertThat(text(".paused")).isEmpty();
   }
@@ -251,7 +252,8 @@ class ConsolePagesIT {
   private void openLineage(Status status, String problem, Entry... records) {
     lineages.put(
         "loan-7",
-        new LineageView("loan-7", status, problem, "", NOW_MS, "loan", "", List.of(records)));
+        new LineageView(
+            "loan-7", status, problem, "", "", List.of(), NOW_MS, "loan", "", List.of(records)));
     open("&job=loan-7");
   }
 
@@ -266,9 +268,9 @@ class ConsolePagesIT {
         "z01/operator/ops",
         "",
         labels,
-        false,
         "0123456789ab",
-        2);
+        2,
+        "");
   }
 
   private static Histogram lateness(long within50Ms, long within250Ms, long later) {

@@ -95,7 +95,8 @@ public final class Cluster implements AutoCloseable {
   /** Starts a process that `up` does not know, from a directory in the home. */
   public Custody.Running serve(String command, String directory, Object... options) {
     Custody.Running server =
-        custody.serve(command, home().resolve(directory), home().resolve("federation.json"), options);
+        custody.serve(
+            command, home().resolve(directory), home().resolve("federation.json"), options);
     servers.add(server);
     return server;
   }

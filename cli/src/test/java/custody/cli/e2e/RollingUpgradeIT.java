@@ -76,7 +76,8 @@ class RollingUpgradeIT {
     var oldCommand = new Custody(release.resolve("custody"), cluster.custody().directory());
     oldCommand.ok("up", "--zones=2", "--shards=2", "--workers=2");
     Stream<String> rows = IntStream.range(0, JOBS).mapToObj(RollingUpgradeIT::rowOf);
-    Files.write(cluster.file("jobs.csv"), Stream.concat(Stream.of("job,state_base64"), rows).toList());
+    Files.write(
+        cluster.file("jobs.csv"), Stream.concat(Stream.of("job,state_base64"), rows).toList());
     oldCommand.ok("job", "import", "jobs.csv", "--zone=z01");
     cluster
         .run("status")
@@ -104,8 +105,7 @@ class RollingUpgradeIT {
       oldCommand.ok("audit");
       restartEach(client, processes, newer, "upgrading again");
       List<Node> followers = List.of(follower(newer, "z02"), follower(newer, SHARD));
-      followers.forEach(
-          replica -> checkOneReplicaHoldsItsSiteBack(client, replica, older, newer));
+      followers.forEach(replica -> checkOneReplicaHoldsItsSiteBack(client, replica, older, newer));
       finalizeAll(client);
       checkPayments(client, clock);
 
@@ -324,7 +324,16 @@ class RollingUpgradeIT {
   private void recoverAShard(LocalCluster build) {
     build.nodes(SHARD).forEach(build::kill);
     Path log = build.layout().offsite();
-    cluster.ok("ledger", "recover", SHARD, "--from", log, "--accept-risk", build.freeAddress(), build.freeAddress(), build.freeAddress());
+    cluster.ok(
+        "ledger",
+        "recover",
+        SHARD,
+        "--from",
+        log,
+        "--accept-risk",
+        build.freeAddress(),
+        build.freeAddress(),
+        build.freeAddress());
     for (int number = 4; number <= 6; number++) {
       cluster.serve("sink", SHARD + "/replica-" + number, "--set=offsite=" + log);
     }
@@ -336,7 +345,10 @@ class RollingUpgradeIT {
       var inDoubt = client.sink().shard(SHARD).stepsInDoubt();
       Stream.concat(client.sink().payments(""), inDoubt)
           .collect(groupingBy(Payment::getJob, mapping(Payment::getStep, toList())))
-          .forEach((job, steps) -> assertThat(steps).as(job).containsExactlyInAnyOrderElementsOf(firstSteps(steps.size())));
+          .forEach((job, steps) ->
+              assertThat(steps)
+                  .as(job)
+                  .containsExactlyInAnyOrderElementsOf(firstSteps(steps.size())));
     }
   }
 

@@ -53,7 +53,9 @@ class UpgradeIT {
         eventually(() -> ZONES.forEach((part, zones) -> checkSettled(client, part, zones)));
         checkOrders(cluster, client);
         checkHistory(client);
-        cluster.ok("finalize", "z01", "z02", "sink").says("z01 has gone from format 3 to " + Format.NEWEST.number());
+        cluster
+            .ok("finalize", "z01", "z02", "sink")
+            .says("z01 has gone from format 3 to " + Format.NEWEST.number());
         cluster.ok("move", "idle-early", "--to", "z01");
         eventually(() -> assertThat(runners(client, "idle-early")).containsExactly("z01"));
         cluster.ok("audit");
