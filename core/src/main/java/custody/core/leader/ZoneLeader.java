@@ -130,7 +130,7 @@ public final class ZoneLeader implements Leader {
     requests = new MoveRequests(term, moves, calls);
     evictor = new Evictor(term, destinations);
     var arrivals = new Arrivals(term, sink);
-    standbys = new Standbys(term, neighbours, sink, arrivals);
+    standbys = new Standbys(term, neighbours, sink, arrivals, restores);
     takeovers = new Takeovers(term, sink, moves, arrivals, standbys::fetch);
     moves.ignoreVerdictsWhile(takeovers::isUnderWay);
     recoveries = new Recoveries(term, sink, neighbours, standbys);

@@ -5,6 +5,7 @@ import custody.api.Head;
 import custody.core.Feature;
 import custody.core.peers.Neighbours;
 import custody.core.peers.SinkLinks;
+import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
 import custody.core.zone.Copies;
 import custody.core.zone.Job;
@@ -14,7 +15,7 @@ import java.util.Collections;
 import java.util.List;
 
 /** Which of the zone's standbys may have a job's copy, and which can take one now. */
-record Choices(Term term, Neighbours neighbours, SinkLinks sink) {
+record Choices(Term term, Neighbours neighbours, SinkLinks sink, RestoreCheck restores) {
   /** Longer than an election at either end. */
   private static final int STOPS_COUNTING_MS = 10_000;
 
@@ -42,7 +43,21 @@ record Choices(Term term, Neighbours neighbours, SinkLinks sink) {
 
   /** Whether the job has an acknowledged copy that still counts. */
   boolean isProtected(Job job) {
-    return hasCopy(job) && answers(job.standby());
+    return hasCopy(job) && answers(job.standby()) && !isRestored();
+  }
+
+  /** Z2: such a zone may count on copies that were erased since its backup. */
+  boolean isRestored() {
+    return term.state().restoration().isRestored();
+  }
+
+  /**
+   * Z2: whether the zone may have another store or erase the job's copy. On a backup its note and
+   * rules may be old, and its true disks would not know what it had done.
+   */
+  boolean mayChangeCopy(String job, String other) {
+    return restores.maySign(sink.shards().indexOf(job))
+        && (other.equals(term.state().name()) || restores.mayPublishTo(other));
   }
 
   /** Whether the job's copy stays where it is. One in a silent standby is better than none. */
@@ -117,7 +132,9 @@ record Choices(Term term, Neighbours neighbours, SinkLinks sink) {
   }
 
   long countCopiesIn(String standby) {
-    return couldTakeOver(standby) ? term.state().jobs().countHeldWithStandby(standby) : 0;
+    return couldTakeOver(standby) && !isRestored()
+        ? term.state().jobs().countHeldWithStandby(standby)
+        : 0;
   }
 
   long countProtected() {

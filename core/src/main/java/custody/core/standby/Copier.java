@@ -83,7 +83,7 @@ final class Copier implements CopyStream.Listener {
     } else if (job.standby().equals(asker)) {
       return CopyReport.IN_USE;
     }
-    return choices.isProtected(job) || !expectsCopy(job)
+    return choices.mayChangeCopy(id, asker) && (choices.isProtected(job) || !expectsCopy(job))
         ? CopyReport.NOT_NEEDED
         : CopyReport.NOT_REPLACED_YET;
   }
@@ -123,8 +123,10 @@ final class Copier implements CopyStream.Listener {
     }
     // Jobs are looked at only under choices that were noted, or a quick change back goes unseen.
     followChoices();
-    lookAtSome(arrived, CopyStream::hasRoom);
-    lookAtSome(backlog, CopyStream::hasRoomForBacklog);
+    if (!choices.isRestored()) {
+      lookAtSome(arrived, CopyStream::hasRoom);
+      lookAtSome(backlog, CopyStream::hasRoomForBacklog);
+    }
     withdrawals.values().forEach(it -> log(it, PlaceCopies.newBuilder()));
     withdrawals.clear();
     streams.values().forEach(CopyStream::flush);
@@ -184,7 +186,7 @@ final class Copier implements CopyStream.Listener {
       return;
     }
     for (String standby : allowed) {
-      if (takesMore.test(standby)) {
+      if (takesMore.test(standby) && choices.mayChangeCopy(job.id(), standby)) {
         stream(standby).add(begin(job, standby));
         return;
       }

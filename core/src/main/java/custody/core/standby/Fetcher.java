@@ -63,7 +63,8 @@ final class Fetcher {
     List<String> zones =
         term.state().otherZones().stream()
             .filter(zone ->
-                !neighbours.get(zone).isSilent() && term.state().peers().format(zone).has(Feature.STANDBYS))
+                !neighbours.get(zone).isSilent()
+                    && term.state().peers().format(zone).has(Feature.STANDBYS))
             .toList();
     var added = new ArrayList<String>();
     for (String job : jobs) {

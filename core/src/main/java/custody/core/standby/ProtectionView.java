@@ -84,7 +84,9 @@ public final class ProtectionView {
   }
 
   private String whyUnprotected(Job job) {
-    if (choices.named().contains(job.standby()) && !choices.answers(job.standby())) {
+    if (choices.isRestored()) {
+      return term.state().restoration().objection();
+    } else if (choices.named().contains(job.standby()) && !choices.answers(job.standby())) {
       return "its copy is in " + job.standby() + ", which is silent";
     }
     String zone = term.state().name();

@@ -63,7 +63,8 @@ final class Reports {
     long askedMs = term.nowMs();
     holder.afterRefresh(() -> {
       boolean stillIs =
-          holder.isFreshSince(askedMs) && !term.state().peers().format(holder.zone()).has(Feature.STANDBYS);
+          holder.isFreshSince(askedMs)
+              && !term.state().peers().format(holder.zone()).has(Feature.STANDBYS);
       hear.accept(Collections.nCopies(stillIs ? jobs : 0, CopyReport.NOT_NEEDED));
     });
   }

@@ -10,6 +10,7 @@ import custody.core.moves.Fences;
 import custody.core.peers.Neighbours;
 import custody.core.peers.SinkLinks;
 import custody.core.rows.JobRow;
+import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
 import custody.core.zone.Job;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.function.Consumer;
 /** All of one leader's work on standby copies. This class only routes. */
 public final class Standbys {
   private final Term term;
+  private final RestoreCheck restores;
   private final Questions questions;
   private final Reminders reminders;
   private final Copier copier;
@@ -31,9 +33,11 @@ public final class Standbys {
   private final Giver giver;
   private final ProtectionView protection;
 
-  public Standbys(Term term, Neighbours neighbours, SinkLinks sink, Arrivals arrivals) {
+  public Standbys(
+      Term term, Neighbours neighbours, SinkLinks sink, Arrivals arrivals, RestoreCheck restores) {
     this.term = term;
-    var choices = new Choices(term, neighbours, sink);
+    this.restores = restores;
+    var choices = new Choices(term, neighbours, sink, restores);
     questions = new Questions(term, sink);
     reminders = new Reminders(term);
     copier = new Copier(term, neighbours, choices, reminders);
@@ -72,7 +76,8 @@ public final class Standbys {
     Consumer<CopyAnswer.Builder> reply =
         answer -> answerer.send(PeerAnswer.newBuilder().setCopies(answer));
     if (call.getSerializedSize() > Limits.REQUEST_BYTES
-        || term.state().trust().isWrittenOff(zone)) {
+        || term.state().trust().isWrittenOff(zone)
+        || !restores.hasCompared(zone)) {
       reply.accept(CopyAnswer.newBuilder());
       return;
     }

@@ -22,6 +22,8 @@ import custody.core.rows.CopyRow;
 import custody.lineage.Hashes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies are made, follow their jobs, and are erased only once they have been replaced. */
 final class StandbyCopiesTest extends Script {
@@ -289,6 +291,59 @@ final class StandbyCopiesTest extends Script {
     createJobs(z1, "eu", 3, 60_000);
     until(() -> z2.view().copy("later") != null);
     assertThat(z2.view().isRestored()).as("its tree shows nothing").isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRunOnABackupErasesNoCopy(boolean isCutFromSink) {
+    String job = createJobs(z1, "eu", 1, 86_400_000).getFirst();
+    SimulatedSite.Backup backup = z1.backUp();
+    protectIn(z2);
+    seconds(5);
+    if (isCutFromSink) {
+      network.cut("z1", SINK);
+    }
+
+    Runnable putTrueDisksBack = z1.restoreByMistake(backup);
+    seconds(100);
+    putTrueDisksBack.run();
+    network.heal();
+
+    assertThat(z2.view().copy(job)).as("the copy").isNotNull();
+    until(() -> protection().getProtectedJobs() == 2);
+  }
+
+  @Test
+  void norDoesItSendAStateThatItsTrueRulesForbid() {
+    protectIn(z2);
+    Network.Tap held = network.hold(packet -> copyCall(packet).hasStore());
+    String job = createJobs(z1, "ch", 1, 86_400_000).getFirst();
+    SimulatedSite.Backup backup = z1.backUp();
+    z1.operator.setPolicy(Policy.newBuilder().setLeave("labels.region != 'ch'")).await();
+    seconds(5);
+
+    Runnable putTrueDisksBack = z1.restoreByMistake(backup);
+    held.remove();
+    seconds(8);
+
+    assertThat(z2.view().copy(job)).as("the copy").isNull();
+    putTrueDisksBack.run();
+  }
+
+  @Test
+  void norDoesItCountCopiesThatMayHaveBeenErasedSince() {
+    protectIn(z2);
+    SimulatedSite.Backup backup = z1.backUp();
+    z1.operator.setStandbys(0).await();
+    until(() -> !hasCopy(z2));
+
+    Runnable putTrueDisksBack = z1.restoreByMistake(backup);
+    until(() -> z1.view().isRestored());
+
+    assertThat(protection().getProtectedJobs()).isZero();
+    assertThat(z1.operator.getJob(JOB).await().getGetJob().getUnprotected())
+        .isEqualTo("z1 was restored from a backup");
+    putTrueDisksBack.run();
   }
 
   @Test
