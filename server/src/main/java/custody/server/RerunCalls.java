@@ -47,6 +47,7 @@ final class RerunCalls {
       case CREATE_JOB -> same.getCreateJobBuilder().clearRequestId();
       case MOVE -> same.getMoveBuilder().clearRequestId().clearPatienceMs();
       case START_DRAIN -> same.getStartDrainBuilder().getPlanBuilder().clearId();
+      case UNDO_DRAIN -> same.getUndoDrainBuilder().clearId();
       default -> {}
     }
     return same.build();

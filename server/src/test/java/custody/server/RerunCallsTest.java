@@ -27,6 +27,7 @@ class RerunCallsTest {
     "move { job: 'a' request_id: '#' }, move { outcome: DONE }, false",
     "move { job: 'job-#' }, move { outcome: GAVE_UP }, false",
     "start_drain { plan { id: 'drain-#' } }, start_drain {}, true",
+    "undo_drain { id: 'undo-#' drain { id: 'night' } }, undo_drain {}, true",
   })
   void aFirstRunsCopyIsDoubtedIfItCouldUndoTheSecondRunsAnswer(
       String call, String answer, boolean isDoubted) throws ParseException {

@@ -85,28 +85,31 @@ public final class History {
     while (opening > 0 && ending(job, opening) != null) {
       opening--;
     }
-    // A Create or an Admit. A peer that lies can make the zone judge one epoch twice.
-    var openings = new ArrayList<Episode>();
-    store.forEach(Keys.ending(job.id, opening), Episode.parser(), (_, it) -> openings.add(it));
-    Stream.ofNullable(hop(job, Hop.rank(opening, false))).map(Hop::episode).forEach(openings::add);
+    List<Episode> openings = openings(job, opening);
     return !openings.isEmpty()
         && openings.stream().allMatch(it -> it.getRecords(0).getIndex() >= leaf);
   }
 
+  /** The Create or Admit after an epoch. A peer that lies can make the zone judge one twice. */
+  private List<Episode> openings(Job job, long epoch) {
+    var openings = new ArrayList<Episode>();
+    store.forEach(Keys.ending(job.id, epoch), Episode.parser(), (_, it) -> openings.add(it));
+    Stream.ofNullable(hop(job, Hop.rank(epoch, false))).map(Hop::episode).forEach(openings::add);
+    return openings;
+  }
+
   /** The Admit by which the job's stay began and its Seal, or null if it began otherwise. */
-  @Nullable Episode arrivalOf(Job job) {
+  @Nullable Episode arrivalOf(Job job, Archive archive) {
     for (Hop hop : Hop.unpack(ByteString.copyFrom(job.hops))) {
       if (hop.leaf() == job.arrival) {
         return hop.episode();
       }
     }
-    // Releases up to 0.2.0 gave every verdict a row of its own.
-    var rows = new ArrayList<Episode>();
-    if (job.judgedEpoch > 0) {
-      store.forEach(
-          Keys.ending(job.id, job.judgedEpoch), Episode.parser(), (_, it) -> rows.add(it));
+    if (job.judgedEpoch == 0) {
+      return null;
     }
-    return rows.stream()
+    // Reassigns push it onto a page, and releases up to 0.2.0 gave every verdict a row of its own.
+    return openings(job, archive.record(job.arrival).getEpoch() - 1).stream()
         .filter(it -> it.getRecordsCount() > 1 && it.getRecords(0).getIndex() == job.arrival)
         .findFirst()
         .orElse(null);

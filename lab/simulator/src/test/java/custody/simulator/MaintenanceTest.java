@@ -16,6 +16,8 @@ import custody.api.UndoDrainRequest;
 import custody.api.UpdateDrainRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A zone is emptied, and its operator then asks for its jobs back. */
 class MaintenanceTest extends Script {
@@ -64,6 +66,48 @@ class MaintenanceTest extends Script {
     assertThat(awaitEnd(z2, "morning").getDrain().getMoved()).isEqualTo(19);
     assertThat(drained.subList(1, 20)).allMatch(z1.view()::holds);
     assertThat(z1.view().countHeld()).isEqualTo(19);
+  }
+
+  @Test
+  void soDoesAJobThatHasChangedWorkersManyTimes() {
+    drainZ1IntoZ2();
+    for (int reassigns = 1; reassigns <= 30; reassigns++) {
+      worker(z2).kill();
+      z2.addWorker();
+      seconds(10);
+      assertThat(count(RecordType.REASSIGN)).isEqualTo(reassigns);
+    }
+    z1.operator.reopen().await();
+
+    var _ = askZ2("z1", undo());
+
+    assertThat(awaitEnd(z2, "morning").getDrain().getMoved()).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PAUSED", "CANCELLED"})
+  void anUndoThatIsStoppedSaysHowManyJobsMayYetMove(DrainInfo.State state) {
+    var _ = createJobs(z1, "us", 20, 5000);
+    drainZ1IntoZ2();
+    z1.operator.reopen().await();
+    seconds(1);
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    var _ = askZ2("z1", undo());
+    until(() -> z1.view().countHeld() == 21);
+
+    DrainInfo stopped = z2.operator.updateDrain("morning", state).await().getUpdateDrain();
+
+    assertThat(stopped.getUnsettled()).isEqualTo(21);
+    assertThat(z2.operator.getDrain("morning").await().getGetDrain().getDrain().getUnsettled())
+        .isEqualTo(21);
+    assertThat(z2.operator.getZone().await().getGetZone().getDrains(0).getUnsettled())
+        .isEqualTo(21);
+    verdicts.remove();
+    seconds(10);
+    DrainInfo end = z2.operator.getDrain("morning").await().getGetDrain().getDrain();
+    assertThat(end.getUnsettled()).isZero();
+    assertThat(end.getMoved()).isEqualTo(21);
+    z2.operator.updateDrain("morning", DrainInfo.State.CANCELLED).await();
   }
 
   @Test
