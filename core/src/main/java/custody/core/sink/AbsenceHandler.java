@@ -12,7 +12,6 @@ import custody.core.Host;
 import custody.core.Proposals;
 import custody.core.Refused;
 import custody.core.log.Command;
-import custody.lineage.StandbyNote;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -41,11 +40,6 @@ final class AbsenceHandler {
   private final Allowance<String> openCalls =
       new Allowance<>(32 << 20, "calls are waiting for the off-site log");
 
-  /** Since then this leader has served without a pause, in touch with most zones. */
-  private final Map<String, Long> watchedSinceMs = new HashMap<>();
-
-  private long tickedMs;
-
   AbsenceHandler(
       SinkState state,
       Proposals<Reply.Builder> proposals,
@@ -59,7 +53,6 @@ final class AbsenceHandler {
     this.writeOffs = writeOffs;
     this.host = host;
     this.ledSinceMs = host.monotonicMs();
-    this.tickedMs = ledSinceMs;
   }
 
   /** Only a zone's own replica counts. Its workers outlive it, and a relay could lie. */
@@ -119,22 +112,12 @@ final class AbsenceHandler {
 
   /** Call it only while the shard serves. */
   void tick() {
-    if (host.monotonicMs() - tickedMs > IN_TOUCH_MS) {
-      watchedSinceMs.clear();
-    }
-    tickedMs = host.monotonicMs();
     List<String> zones =
         state.trust().sites().stream()
             .map(Site::getName)
             .filter(it -> state.trust().isZone(it) && !isLost(it))
             .toList();
-    long inTouch = zones.stream().filter(this::isInTouch).count();
     for (String zone : zones) {
-      if (isInTouch(zone) || 2 * inTouch <= zones.size() - 1) {
-        watchedSinceMs.remove(zone);
-      } else {
-        watchedSinceMs.putIfAbsent(zone, tickedMs);
-      }
       if (absences.isAbsent(zone) ? isInTouch(zone) : hasBeenSilentTooLong(zone)) {
         log(Absence.newBuilder().setZone(zone).setEnded(absences.isAbsent(zone)));
       }
@@ -142,14 +125,7 @@ final class AbsenceHandler {
   }
 
   private boolean hasBeenSilentTooLong(String zone) {
-    StandbyNote note = state.trust().standbyNote(zone);
-    long silentMs =
-        Math.min(writeOffs.silentMs(zone), tickedMs - watchedSinceMs.getOrDefault(zone, tickedMs));
-    return note != null
-        && note.takeoverAfterMs() > 0
-        && !note.standbys().isEmpty()
-        && silentMs >= Math.max(note.takeoverAfterMs(), StandbyNote.LEAST_SILENCE_MS)
-        && state.ledger().outbox().hasLog();
+    return writeOffs.consentsToTakeover(zone) && state.ledger().outbox().hasLog();
   }
 
   private boolean isInTouch(String zone) {

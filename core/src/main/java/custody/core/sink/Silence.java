@@ -111,7 +111,7 @@ final class Silence {
     }
   }
 
-  /** So that an election does not begin the silences again. */
+  /** So that an election does not begin the silences again. It takes the longest that matters. */
   void log(int silenceMs) {
     count();
     var silent = new TreeMap<String, Integer>();
@@ -124,17 +124,16 @@ final class Silence {
     log.put(silent);
   }
 
-  long silentMs(String zone) {
+  boolean hasLasted(String zone, long silenceMs) {
     count();
-    return silentMs(zone, Integer.MAX_VALUE);
+    return inTouchUntilMs() >= countedMs && silentMs(zone, silenceMs) >= silenceMs;
   }
 
   /** The last leader may have heard the zone as it fell, so this one listens for a while too. */
-  private long silentMs(String zone, int silenceMs) {
+  private long silentMs(String zone, long silenceMs) {
     Heard heard = lastHeard.get(zone);
     return heard == null
-        ? listenedMs
-            + Math.clamp((long) silenceMs - FINDING_MS, 0, inheritedMs.getOrDefault(zone, 0))
+        ? listenedMs + Math.clamp(silenceMs - FINDING_MS, 0, inheritedMs.getOrDefault(zone, 0))
         : Math.max(0, listenedMs - heard.listenedMs());
   }
 

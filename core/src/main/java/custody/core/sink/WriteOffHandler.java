@@ -1,7 +1,5 @@
 package custody.core.sink;
 
-import java.util.function.Predicate;
-import custody.core.Feature;
 import static java.util.Objects.requireNonNull;
 
 import custody.api.AdvanceRequest;
@@ -16,6 +14,7 @@ import custody.api.WriteOffReply.Stage;
 import custody.api.WriteOffRequest;
 import custody.core.Allowance;
 import custody.core.Answer;
+import custody.core.Feature;
 import custody.core.Host;
 import custody.core.Inputs;
 import custody.core.Proposals;
@@ -24,11 +23,13 @@ import custody.core.Setting;
 import custody.core.Trust;
 import custody.core.log.Command;
 import custody.lineage.Descriptions;
+import custody.lineage.StandbyNote;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Takes a write-off through its two stages, neither of which can be undone.
@@ -165,7 +166,8 @@ final class WriteOffHandler {
   /** Call it only while the shard serves, since the last steps must be the true ones. */
   void tick() {
     if (state.format().has(Feature.LOGGED_SILENCE)) {
-      silence.log(silenceMs);
+      long longestMs = zonesInService().stream().mapToLong(this::consentedMs).max().orElse(0);
+      silence.log(Math.clamp(longestMs, silenceMs, Integer.MAX_VALUE));
     }
     List<String> declared = state.declaredLost();
     if (!declared.isEmpty() && !isFinishing && zonesBehind(declared).isEmpty()) {
@@ -188,11 +190,14 @@ final class WriteOffHandler {
 
   /**
    * A zone must have caught up with every lost zone. Otherwise it could still get, from a second
-   * one, a job with a Seal to the first. After a recovery it must also have brought what the shard lost.
+   * one, a job with a Seal to the first. After a recovery it must also have brought what the shard
+   * lost.
    */
   private List<String> zonesBehind(List<String> declared) {
     return zonesInService().stream()
-        .filter(zone -> !caughtUp.getOrDefault(zone, List.of()).containsAll(declared) || owesLostRecords.test(zone))
+        .filter(zone ->
+            !caughtUp.getOrDefault(zone, List.of()).containsAll(declared)
+                || owesLostRecords.test(zone))
         .toList();
   }
 
@@ -233,8 +238,17 @@ final class WriteOffHandler {
     return lost.contains(zone) ? Stage.DECLARED_LOST : Stage.IN_SERVICE;
   }
 
-  /** How long neither this leader nor any zone that calls it has heard the zone. */
-  long silentMs(String zone) {
-    return silence.silentMs(zone);
+  /** T6: whether the zone has been silent for so long that it consents to a takeover. */
+  boolean consentsToTakeover(String zone) {
+    long consentedMs = consentedMs(zone);
+    return consentedMs > 0 && silence.hasLasted(zone, consentedMs);
+  }
+
+  /** The silence that its note names, or 0. */
+  private long consentedMs(String zone) {
+    StandbyNote note = trust.standbyNote(zone);
+    return note == null || note.takeoverAfterMs() == 0 || note.standbys().isEmpty()
+        ? 0
+        : Math.max(note.takeoverAfterMs(), StandbyNote.LEAST_SILENCE_MS);
   }
 }
