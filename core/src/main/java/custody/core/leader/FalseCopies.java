@@ -1,16 +1,20 @@
 package custody.core.leader;
 
 import com.google.common.collect.Lists;
+import custody.api.Head;
 import custody.api.Limits;
 import custody.api.SinkJob;
 import custody.core.Feature;
 import custody.core.log.Command;
+import custody.core.log.TakenOverJobs;
+import custody.core.log.TakeoverStep;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
 import custody.core.rows.JobRow.Standing;
 import custody.core.term.Term;
 import custody.core.zone.Job;
 import custody.core.zone.Restoration;
+import custody.lineage.Succession;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -94,10 +98,19 @@ final class FalseCopies {
         Job job = term.state().jobs().find(atSink.getJob());
         if (Restoration.isFalseCopy(job, atSink.getHead())) {
           pending++;
-          term.proposals()
-              .submit(Command.newBuilder().setDispute(atSink.getHead()), _ -> pending--);
+          term.proposals().submit(commandFor(job, atSink.getHead()), _ -> pending--);
         }
       }
+    }
+
+    /** T9: a job that was taken over is in no dispute. */
+    private Command.Builder commandFor(Job job, Head atSink) {
+      long takeover = Succession.lastTakeoverEpoch(atSink.getEpoch());
+      if (takeover <= job.epoch() || !term.state().format().has(Feature.TAKEOVERS)) {
+        return Command.newBuilder().setDispute(atSink);
+      }
+      var jobs = TakenOverJobs.newBuilder().addJobs(job.id()).addEpochs(takeover);
+      return Command.newBuilder().setTakeover(TakeoverStep.newBuilder().setTakenOver(jobs));
     }
   }
 }

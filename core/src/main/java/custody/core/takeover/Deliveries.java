@@ -100,7 +100,10 @@ final class Deliveries {
             .setTaken(isTaken)
             .setEnded(isTaken && !isOpen)
             .setLastStep(answer.getLastStep())
-            .setWorker(isOpen ? term.pool().choose(head.getJob(), head.getKind(), item.getFootprintBytes()) : "");
+            .setWorker(
+                isOpen
+                    ? term.pool().choose(head.getJob(), head.getKind(), item.getFootprintBytes())
+                    : "");
       }
     }
     if (settle.getJobsCount() == 0) {

@@ -65,7 +65,8 @@ public final class Takeovers {
 
   /** T10: a write-off becomes final only once each zone has taken over all that it can. */
   public boolean haveFinished(int shard) {
-    return !term.state().format().has(Feature.TAKEOVERS) || shards.get(shard).rounds().haveFinished();
+    return !term.state().format().has(Feature.TAKEOVERS)
+        || shards.get(shard).rounds().haveFinished();
   }
 
   /** Takes a standby's reminder. The zone believes only what the sink then says. */
@@ -105,6 +106,8 @@ public final class Takeovers {
   }
 
   private boolean canWork(AtShard shard) {
-    return term.state().format().has(Feature.TAKEOVERS) && shard.link().hasCompared() && shard.link().isReachable();
+    return term.state().format().has(Feature.TAKEOVERS)
+        && shard.link().hasCompared()
+        && shard.link().isReachable();
   }
 }

@@ -43,6 +43,9 @@ public final class Drains {
   /** Why a disputed job does not. */
   public static final String DISPUTED = "the sink has another branch of the job's chain";
 
+  private static final String TAKEN_OVER =
+      "this zone took it over from the zone that it was sent to";
+
   private static final int MAX_UNFINISHED = 32;
   private static final int ENDED_IN_MEMORY = 20;
 
@@ -315,6 +318,16 @@ public final class Drains {
         name(job, move, DISPUTED, timeMs);
       }
     }
+  }
+
+  /**
+   * Names a job that is back by this zone's Takeover before these moves of it have settled. It has
+   * arrived anew, so their drains would pass over it.
+   */
+  void onBackByTakeover(Job job, List<Transfer> unsettled, long timeMs) {
+    unsettled.stream()
+        .filter(transfer -> !transfer.drain().isEmpty())
+        .forEach(transfer -> name(job, moveOf(transfer), TAKEN_OVER, timeMs));
   }
 
   private void name(Job job, UncountedMove move, String reason, long timeMs) {

@@ -13,6 +13,7 @@ import custody.core.rows.CopyRow;
 import custody.core.rows.Episode;
 import custody.core.rows.JobRow.Standing;
 import custody.lineage.Succession;
+import java.util.List;
 import java.util.Map;
 
 /** Applies the steps of takeovers: of other zones' jobs by this one, and of its own by others. */
@@ -99,6 +100,7 @@ public record Taker(ZoneState zone, RecordWriter recordWriter) {
     // A sender goes on with its stay, as after a Return, so that a drain still selects the job.
     boolean isTakenBack = takeover.getPeer().equals(zone.name());
     long arrival = isTakenBack ? job.arrival : answer.getLeaf();
+    List<Transfer> unsettled = List.copyOf(job.transfers);
     dropBefore(takeover.getEpoch(), job, /* isOwn= */ true);
     CopyRow copy = zone.copies().find(job.id);
     if (copy == null || answer.getEnded()) {
@@ -116,6 +118,9 @@ public record Taker(ZoneState zone, RecordWriter recordWriter) {
     zone.copies().beginStay(job, copy, arrival);
     job.lastStep = Math.max(job.lastStep, answer.getLastStep());
     recordWriter.hold(job, answer.getWorker());
+    if (!isTakenBack) {
+      zone.drains().onBackByTakeover(job, unsettled, recordWriter.timeMs());
+    }
   }
 
   private void noteTakenOver(TakenOverJobs command) {

@@ -116,6 +116,35 @@ final class DrainToStandbysTest extends Script {
   }
 
   @Test
+  void aNewWorkerRehearsesTheStateOfTheCopy() {
+    createJobs(z1, "eu", 20, 1000);
+    protectIn("z2");
+
+    z1.operator.drain(plan()).await();
+
+    assertThat(awaitEnd(z1, "all").getDrain().getMoved()).isEqualTo(21);
+    assertThat(count(RecordType.ABORT)).as("Aborts").isZero();
+    assertThat(z2.view().countHeld()).isEqualTo(21);
+  }
+
+  @Test
+  void aStandbyWhoseWorkerFailsTheKindIsPassedOver() {
+    createJobs(z1, "eu", 20, 1000);
+    protectIn("z2");
+    worker(z2).setJob(WorkersTest.job((_, _) -> null));
+    z2.operator.create("first", "eu").await();
+    seconds(2);
+
+    z1.operator.drain(plan()).await();
+
+    assertThat(awaitEnd(z1, "all").getDrain().getMoved()).isEqualTo(21);
+    assertThat(count(RecordType.ABORT)).as("Aborts").isZero();
+    assertThat(z3.view().countHeld()).isEqualTo(21);
+    worker(z2).kill();
+    z2.addWorker();
+  }
+
+  @Test
   void aZoneThatHasNamedNoStandbyRefusesSuchADrain() {
     assertThat(z1.operator.drain(plan()).await().getRefusal().getMessage()).contains("no standby");
   }

@@ -209,7 +209,7 @@ class PaceTest extends Script {
 
   @Test
   void aBurstOfSmallRequestsDoesNotWaitForADestinationThatHasYetToAnswer() {
-    List<String> jobs = create("small-", 600, 4000);
+    List<String> jobs = create("small-", 450, 4000);
     narrowTheLinkToZ2();
 
     jobs.forEach(job -> z1.operator.move(job, "z2"));

@@ -7,7 +7,9 @@ import com.google.protobuf.ByteString;
 import custody.api.AdvanceRequest;
 import custody.api.Advanced;
 import custody.api.Caller;
+import custody.api.DrainInfo;
 import custody.api.DrainPlan;
+import custody.api.GetDrainReply;
 import custody.api.GetTakeoverObstaclesRequest;
 import custody.api.GetZoneRequest;
 import custody.api.LeftJob;
@@ -22,6 +24,7 @@ import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Shards;
+import custody.api.WriteOffReply;
 import custody.api.WriteOffRequest;
 import custody.core.Setting;
 import java.util.List;
@@ -246,6 +249,41 @@ class TakeoverTest extends Script {
         .as("the jobs named as left")
         .extracting(LeftJob::getJob)
         .contains(JOB);
+  }
+
+  @Test
+  void aDrainNamesAJobThatItsZoneTakesOverFromTheReceiver() {
+    z2.operator.setStandbys(0, "z1").await();
+    seconds(5);
+    network.hold(
+        packet -> packet.isVerdict() || packet.body() instanceof PeerCall it && it.hasCopies());
+    z1.operator.drain(DrainPlan.newBuilder().setId("out").putLabels("region", "eu").addTo("z2"));
+    until(() -> requireNonNull(world.books.head(JOB)).getType() == RecordType.ADMIT);
+    takeOver(z2);
+
+    awaitTakeoverBy(z1);
+
+    GetDrainReply end = awaitEnd(z1, "out");
+    assertThat(end.getLeftJobsList()).extracting(LeftJob::getJob).containsExactly(JOB);
+    assertThat(end.getDrain().getMoved()).isZero();
+    assertThat(end.getDrain().getUnsettled()).isZero();
+  }
+
+  @Test
+  void aDrainDoesNotCountAMoveThatATakeoverMadeVoid() {
+    network.hold(packet -> packet.isAdvance() && !packet.from().equals("z3"));
+    z1.operator.drain(DrainPlan.newBuilder().setId("out").addTo("z2"));
+    until(() -> z1.view().hasHeardAdmit(JOB, 1));
+    seconds(2);
+    isolate(z2);
+    takeOver(z1);
+    awaitTakeoverBy(z3);
+
+    network.heal();
+
+    DrainInfo end = awaitEnd(z1, "out").getDrain();
+    assertThat(end.getMoved()).as("jobs moved").isZero();
+    assertThat(end.getUnsettled()).isZero();
   }
 
   @Test
@@ -554,6 +592,40 @@ class TakeoverTest extends Script {
     assertThat(count(RecordType.TAKEOVER)).isZero();
 
     awaitTakeoverBy(z3);
+  }
+
+  @Test
+  void electionsAtTheSinkDoNotPutThatOff() {
+    z1.operator.setStandbys(180_000, "z3").await();
+    seconds(5);
+    isolate(z1);
+
+    electEvery16Seconds(world.sinks, 11);
+    assertThat(count(RecordType.TAKEOVER)).isZero();
+    electEvery16Seconds(world.sinks, 9);
+
+    assertThat(count(RecordType.TAKEOVER)).as("Takeovers written").isOne();
+  }
+
+  @Test
+  void electionsInAStandbyDoNotPutOffAWriteOff() {
+    isolate(z1);
+    var writeOff = WriteOffRequest.newBuilder().setZone("z1").setForce(true).setNoWait(true);
+    world.sinks.forEach(shard -> call(shard, Request.newBuilder().setWriteOff(writeOff)));
+
+    electEvery16Seconds(List.of(z2, z3), 2);
+
+    assertThat(world.sinks)
+        .map(shard -> call(shard, Request.newBuilder().setWriteOff(writeOff.setDryRun(true))))
+        .allMatch(reply -> reply.getWriteOff().getStage() == WriteOffReply.Stage.FINAL);
+    assertPaysIn(z3);
+  }
+
+  private void electEvery16Seconds(List<? extends SimulatedSite<?>> sites, int times) {
+    for (int i = 0; i < times; i++) {
+      sites.forEach(SimulatedSite::replaceLeader);
+      seconds(16);
+    }
   }
 
   @Test
