@@ -57,8 +57,16 @@ final class LeaderTransferPolicy {
     Condition condition = Condition.getDefaultInstance();
     long reportedAt;
 
+    /** The share of its time that the leader was losing when that report came. */
+    double leaderLost;
+
     double stalled() {
       return condition.getStalledPercent() / 100.0;
+    }
+
+    /** It compares figures of one moment, or a stall that all share could seem the leader's own. */
+    boolean wasSpared() {
+      return leaderLost >= ReplicaHealth.SLOW / 2 && ReplicaHealth.MARGIN * stalled() <= leaderLost;
     }
 
     double slowdown() {
@@ -85,6 +93,7 @@ final class LeaderTransferPolicy {
     Follower follower = followers.computeIfAbsent(member, _ -> new Follower());
     follower.condition = condition;
     follower.reportedAt = now;
+    follower.leaderLost = own.lost(follower.slowdown());
     for (String site : condition.getHeardList()) {
       long silence = Math.min(now, own.silentTicks(site));
       if (silence >= QUIET_TICKS) {
@@ -146,13 +155,12 @@ final class LeaderTransferPolicy {
     // that each miss some take turns, in which every zone pays.
     boolean isWorkersTurn =
         unheard.stream()
-            .anyMatch(it -> !ReplicaHealth.isSite(it) && now >= allowance(it, shared * SETTLING_TICKS));
+            .anyMatch(
+                it -> !ReplicaHealth.isSite(it) && now >= allowance(it, shared * SETTLING_TICKS));
     String reason;
     if ((hearsMore || isWorkersTurn) && heir.stalled() < ReplicaHealth.SLOW) {
       reason = "it hears " + String.join(", ", unheard) + ", and this replica does not";
-    } else if (gain >= 0
-        && lost >= ReplicaHealth.SLOW
-        && ReplicaHealth.MARGIN * heir.stalled() <= lost) {
+    } else if (gain >= 0 && lost >= ReplicaHealth.SLOW && heir.wasSpared()) {
       reason = "this replica is stalled %.0f%% of the time".formatted(100 * Math.min(1, lost));
     } else if (isWell && advantage > 0 && heir.condition.getUntried() && isSettled) {
       reason = "it has a setting that this replica lacks, or cannot use";

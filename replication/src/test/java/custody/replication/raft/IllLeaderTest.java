@@ -122,6 +122,18 @@ class IllLeaderTest {
   }
 
   @Test
+  void aStallThatReachesAllAtOnceMovesNoLeader() {
+    for (int seed = 1; seed <= 20; seed++) {
+      var group = new World(seed, 3).calm();
+      Run leader = group.awaitLeader();
+      long term = leader.raft.term();
+      group.runs().forEach(run -> run.stallsPerTick = () -> 4 * group.random.nextDouble());
+      group.pass(2 * SECOND);
+      assertThat(leader.raft.term()).as("seed %d", seed).isEqualTo(term);
+    }
+  }
+
+  @Test
   void replicasThatAreAllSlowKeepTheirLeader() {
     world.runs().forEach(run -> run.stallsPerTick = () -> 4 * world.random.nextDouble());
     world.pass(600 * SECOND);
