@@ -20,4 +20,6 @@ By reading, small messages ignore the pace and get more parity beside a backlog,
 
 **What is left to try.** Send no extra parity on a link that is known to overflow, and begin no trial until a cut's backlog has had time to cross. A whole cure needs congestion control for small messages, shared among the processes of a site.
 
-**Test.** `RecoveryTest.aNarrowLinkIsNotOverfilledLongAfterAShortCut` is marked as a known bug. It shows the flood, and not the stall, since it has no trials.
+**Test.** `RecoveryTest.aNarrowLinkIsNotOverfilledLongAfterAShortCut` showed the flood, and not the stall, since it has no trials.
+
+**Since 0.5.0** that test passes, on eight seeds, and has lost its mark. The new pace learns no parity from samples that met a queue. The stall on real processes has not been tried again, so the bug stays open.

@@ -4,7 +4,6 @@ import static custody.transport.coded.Wan.MS;
 import static custody.transport.coded.Wan.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import custody.knownbug.KnownBug;
 import custody.transport.coded.Wan.End;
 import custody.transport.coded.Wan.Flow;
 import custody.transport.coded.Wan.Wire;
@@ -72,7 +71,6 @@ class RecoveryTest {
 
   /** Nine processes use half of a narrow link to three others. */
   @Test
-  @KnownBug(value = "narrow-link-floods-after-a-cut", failsWith = "kbit/s offered")
   void aNarrowLinkIsNotOverfilledLongAfterAShortCut() {
     Wire back = wan.new Wire();
     for (Wire wire : List.of(out, back)) {
@@ -207,6 +205,9 @@ class RecoveryTest {
 
   @Test
   void aSenderThatWaitsForACoreDoesNotBlameItsLink() {
+    // It cannot make up for each wait in one burst.
+    out.mbit = 100;
+    out.queueUs = 5 * MS;
     End end = wan.connect(new Crowd(), out, new Crowd(), wan.new Wire(), 2 * MS);
     end.wakesLateUs = 600 * MS;
     end.readsOnlyWhenWoken = true;

@@ -1,0 +1,9 @@
+# Tests of replication and the transport that the join changed
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| `RecoveryTest.aSenderThatWaitsForACoreDoesNotBlameItsLink` | Its link is now 100 Mbit/s with a queue of 5 ms | The test requires its sender to be slow enough to lag. The new pace makes up for each wait in one burst, so on an endless link that premise failed. With this link it carries 2.6 MB, and the test fails if `CodedLink` stops counting its own stalls |
+| `CarriersTest.aLinkThatHealsDuringATrialStaysOnUdp` and `RecoveryTest.aLinkThatHealsAsATrialBeginsStopsLaggingBeforeItsDetour`, of the branch | Deleted | They tested the branch's wait before a detour, which is gone. 0.4.1's `aLinkThatHealsAsATrialBeginsNeverLagsAfterIt` covers the same case |
+| `RestartedMajorityTest.aLeaderOfTermsThatTheVouchedReplicasHaveForgotten…`, of the branch | Deleted | It tested `FORGOTTEN_TERMS`, which is gone. The class is 0.4.1's |
+| `SharedConnectionTest` | 0.4.1's, except that it does not count QUIC's one trial of a large packet as a lost message | That packet is new, and leaves with the handshake |
+| `CodedLinkTest.norOnAVeryShortQueue…` and `RecoveryTest.aNarrowLinkIsNotOverfilled…` | They lost their marks as known bugs | They pass |
