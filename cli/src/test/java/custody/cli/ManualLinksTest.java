@@ -19,8 +19,10 @@ class ManualLinksTest {
   @Test
   void everyLinkLeadsToAPageAndAHeading() throws IOException {
     var pages = new ArrayList<>(List.of(Path.of("../README.md"), Path.of("../CHANGELOG.md")));
-    try (var manual = Files.newDirectoryStream(Path.of("../docs"), "*.md")) {
-      manual.forEach(pages::add);
+    for (String folder : List.of("../docs", "../journal")) {
+      try (var files = Files.walk(Path.of(folder))) {
+        files.filter(it -> it.toString().endsWith(".md")).forEach(pages::add);
+      }
     }
     var broken = new ArrayList<String>();
     for (Path page : pages) {
