@@ -15,12 +15,10 @@ import custody.api.RecoveringZone.Stage;
 import custody.api.Reply;
 import custody.api.ReportStepsRequest;
 import custody.api.Request;
-import custody.core.rows.JobRow;
 import custody.core.rows.Place;
 import custody.core.term.Term;
 import custody.core.zone.Archive;
 import custody.core.zone.History;
-import custody.core.zone.Job;
 import custody.lineage.HashedRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -137,14 +135,12 @@ final class RecordsLostAtShard {
 
   /**
    * The sink confirms a Takeover only once it is shipped, and one that it refused must stay void.
-   * So must any other refused record, once the zone has let go of that branch (Z6).
+   * So must an overruled record, which could otherwise displace the branch that is running.
    */
   private boolean mayBeLost(CustodyRecord record, long itsLeaf) {
-    if (!isOfShard.test(record.getJob()) || record.getType() == RecordType.TAKEOVER) {
-      return false;
-    }
-    Job job = term.state().jobs().find(record.getJob());
-    return !job.wasRefusedAt(itsLeaf) || job.standing() == JobRow.Standing.DISPUTED;
+    return isOfShard.test(record.getJob())
+        && record.getType() != RecordType.TAKEOVER
+        && !archive.isOverruled(itsLeaf);
   }
 
   private void addCopiesBeside(Own own, List<Place> places) {

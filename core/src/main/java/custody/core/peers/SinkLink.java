@@ -180,7 +180,7 @@ public final class SinkLink {
       advert.onShown(seen);
     }
     standbyNoteVersion = seen.getStandbyNoteVersion();
-    adoptedRoster = seen.getAdoptedRosterVersion();
+    adoptedRoster = toProbe.getAdvance().getAdoptedRosterVersion();
     if (toProbe.getAdvance().hasShipping()) {
       shipping.onAnswer(toProbe.getId(), toProbe.getAdvance().getShipping());
     }

@@ -135,7 +135,7 @@ final class Repairs {
     Job job = zone.jobs().find(head.getJob());
     boolean isOver = head.getType() == RecordType.RETIRE || !atSink.getStrandedBy().isEmpty();
     boolean isHere = !isOver && Succession.holder(head).equals(zone.name());
-    if (!isOver && isMoving(head)) {
+    if (!isOver && isMoving(head) && !lacksOwnSeal(job, head)) {
       awaitMove(head);
     }
     if (job.awaitsSink() || zone.takeovers().isPending(job.id())) {
@@ -188,6 +188,16 @@ final class Repairs {
     }
   }
 
+  /**
+   * The sink keeps no Seal that it took before format 7, and one under revoked keys proves nothing.
+   * Such a job stays lost unless its receiver admits it, and the recovery does not wait for that.
+   */
+  private boolean lacksOwnSeal(Job job, Head moving) {
+    return job.standing() == Standing.LOST
+        && job.type() == RecordType.SEAL
+        && !records.containsKey(sealOf(moving));
+  }
+
   private static boolean isStuck(Job job) {
     return job.standing() == Standing.LOST || job.standing() == Standing.DISPUTED;
   }
@@ -238,7 +248,6 @@ final class Repairs {
 
   private void recoverLost(Job job, Head head) {
     if (job.type() == RecordType.SEAL) {
-      // The sink lacks a Seal that it took before it was finalized. Such a job stays lost.
       HashedRecord seal = records.get(sealOf(head));
       if (seal != null && seal.hash().equals(job.hash())) {
         repair(job).setReclaim(seal.bytes());

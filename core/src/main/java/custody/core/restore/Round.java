@@ -131,6 +131,7 @@ final class Round {
                 Lists.transform(reply.getListHeads().getJobsList(), SinkJob::getJob);
             Lists.partition(jobs, BATCH_JOBS).forEach(this::lookUp);
           } else {
+            findings.awaitedZones.add(shard.site());
             listAtMs = shard.term().nowMs() + RETRY_MS;
           }
         });

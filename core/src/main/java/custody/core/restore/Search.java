@@ -63,7 +63,8 @@ final class Search {
 
   /** The sites that it is waiting for. */
   Stream<String> awaited() {
-    return shard.link().isReachable() && hasRetiredOldKeys()
+    boolean isRoundStuck = round != null && round.findings.awaitedZones.contains(shard.site());
+    return shard.link().isReachable() && hasRetiredOldKeys() && !isRoundStuck
         ? Stream.concat(silentZones(), last.awaitedZones.stream())
         : Stream.of(shard.site());
   }

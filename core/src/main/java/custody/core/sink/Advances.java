@@ -59,6 +59,10 @@ record Advances(
     int stages = ledger.lostZones().all().size() + view.getWrittenOffCount();
     view.setVersion(1 + zones + stages + ledger.absences().changes() + view.getFormat());
     var reply = AdvanceReply.newBuilder().setLastSeen(lastSeen(request));
+    Roster adopted = trust.roster(request.getZone());
+    if (adopted != null && ledger.has(Feature.ZONE_RECOVERY)) {
+      reply.setAdoptedRosterVersion(adopted.version());
+    }
     if (request.hasAbortsAdopted()) {
       reply.addAllAbortsOnBackups(
           abortsOnBackups().finalAfter(request.getZone(), request.getAbortsAdopted()));
@@ -76,9 +80,6 @@ record Advances(
             .setAdvertTag(advert.getTag())
             .setStandbyNoteVersion(trust.standbyNoteVersion(request.getZone()));
     Roster adopted = trust.roster(request.getZone());
-    if (adopted != null && ledger.has(Feature.ZONE_RECOVERY)) {
-      seen.setAdoptedRosterVersion(adopted.version());
-    }
     String newest =
         adopted == null || adopted.version() < checkpoint.getRosterVersion()
             ? ledger.checkpoints().rosterAhead(request.getZone())

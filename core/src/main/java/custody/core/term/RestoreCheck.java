@@ -46,7 +46,7 @@ public final class RestoreCheck {
     this.term = term;
     this.restoration = term.state().restoration();
     MoveReply noted = term.state().refusedMoves().find(EVERY_MOVE);
-    if (noted != null) {
+    if (noted != null && restoration.recovery().getRosterVersion() == 0) {
       restoration.onFound(noted.getDetail());
     }
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import com.google.protobuf.Empty;
 import com.google.protobuf.StringValue;
 import custody.api.Bundle;
 import custody.api.Certificate;
@@ -145,6 +146,15 @@ public final class Archive {
   public List<Place> carriedBefore(long leaf) {
     Episode carried = store.get(Key.of(Keys.CARRIED, leaf), Episode.parser());
     return carried == null ? List.of() : carried.getRecordsList();
+  }
+
+  void noteOverruled(long leaf) {
+    store.put(Key.of(Keys.OVERRULED, leaf), Empty.getDefaultInstance());
+  }
+
+  /** Z6: whether the sink has taken a restored zone's other verdict in place of this branch. */
+  public boolean isOverruled(long leaf) {
+    return store.get(Key.of(Keys.OVERRULED, leaf), Empty.parser()) != null;
   }
 
   /** The record at a leaf, or null if the leaf is a roster or a standby note. */

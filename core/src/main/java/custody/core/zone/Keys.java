@@ -64,6 +64,9 @@ final class Keys {
   /** By a verdict's leaf: Episode, with the unconfirmed records that came with its Seal. */
   static final char CARRIED = 'E';
 
+  /** By leaf: Empty, for each of the zone's records that the sink has overruled. */
+  static final char OVERRULED = 'O';
+
   /** By drain: DrainRow. By drain and job: LeftJob. */
   static final char DRAINS = 'd';
 

@@ -100,7 +100,7 @@ public final class Restoration {
 
   /** The leader acts on a finding at once, before it is logged. */
   public void onFound(String finding) {
-    unlogged = finding;
+    unlogged = isLogged() ? "" : finding;
   }
 
   /** Whether the zone holds an epoch of the job that the sink has ended. */

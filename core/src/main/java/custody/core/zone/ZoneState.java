@@ -359,10 +359,16 @@ public final class ZoneState {
         Confirmations.dropCopiesBefore(answer.getHash(), job);
       }
       List<UncountedMove> admitted = namesForks ? Drains.admitted(job) : List.of();
+      List<Unconfirmed> before = job.unconfirmed;
       if (usesFormat4()) {
         Confirmations.takeIn(job, answer, archive);
       } else {
         Confirmations.takeIn(job, answer);
+      }
+      if (answer.getOverruled() && format().has(Feature.SINK_RECOVERY)) {
+        before.stream()
+            .filter(it -> it.isOwn() && !job.unconfirmed.contains(it))
+            .forEach(it -> archive.noteOverruled(it.index()));
       }
       drains.onForked(job, admitted, entryTimeMs);
       if (!wasDisputed

@@ -118,6 +118,11 @@ class ZoneTerm extends Term implements ZoneHost {
   }
 
   private Request asSent(Request request) {
+    if (world.zonesReadUnshippedHeads && request.hasListHeads()) {
+      return request.toBuilder()
+          .setListHeads(request.getListHeads().toBuilder().setAllowIncomplete(true))
+          .build();
+    }
     return world.zonesReadUnshippedHeads && request.hasGetHeads()
         ? request.toBuilder()
             .setGetHeads(request.getGetHeads().toBuilder().clearOnceShipped())

@@ -1,11 +1,11 @@
 package custody.simulator;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.Caller;
 import custody.api.KnownStep;
+import custody.api.MoveReply;
 import custody.api.OrderTakeoverRequest;
 import custody.api.Payment;
 import custody.api.RecordType;
@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** S6 to S8. Each story starts as the storage goes away, so that all which follows is lost. */
@@ -97,7 +98,7 @@ final class RecoveredSinkTest extends Script {
     until(() -> row(JOB).getHead().getType() == RecordType.ADMIT);
     seconds(2);
     offsite.fail(100);
-    restore(z2, backup);
+    restoreZ2ToGiveASecondVerdict(backup);
     verdicts.remove();
     until(() -> z1.view().disputes(JOB));
     z2.operator.recover();
@@ -145,6 +146,107 @@ final class RecoveredSinkTest extends Script {
     assertPaysIn(z1);
   }
 
+  @Test
+  void anAdmitThatTheLostTailHadOverruledStaysOverruled() {
+    abortOnABackupWhatZ2HasAdmitted().run();
+    seconds(10);
+    Network.Tap ofSender = network.hold(it -> it.isAdvance() && it.from().equals("z1"));
+
+    replaceTheSink();
+    seconds(5);
+    ofSender.deliver();
+    awaitTheEnd();
+
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void aZoneSignsAgainItsAbortsFromAfterTheRecoveryThoughTheTailHadEarlierOnes() {
+    abortOnABackupWhatZ2HasAdmitted().run();
+    seconds(10);
+    Network.Tap ofSender = network.hold(it -> it.isAdvance() && it.from().equals("z1"));
+    replaceTheSink();
+    seconds(5);
+    ofSender.deliver();
+    awaitTheEnd();
+    seconds(5);
+
+    abortOnABackupWhatZ2HasAdmitted().run();
+    long size = z2.view().treeSize();
+    seconds(10);
+
+    assertThat(z2.view().treeSize()).isEqualTo(size + 1);
+  }
+
+  @Test
+  void aRestoredZoneWouldBringAllThatItHasSignedSinceItsBackup() {
+    offsite.heal();
+    long size = z2.view().treeSize();
+    var _ = abortOnABackupWhatZ2HasAdmitted();
+    seconds(2);
+    z1.operator.move(JOB, "z3").await();
+    var probe = network.record(it -> it.from().equals("z2") && it.body() instanceof Request);
+    seconds(2);
+
+    assertThat(z2.view().treeSize()).isGreaterThan(size);
+    assertThat(probe.packets())
+        .isNotEmpty()
+        .allMatch(it -> ((Request) it.body()).getAdvance().getConfirmedBelow() <= size);
+  }
+
+  /** Returns what puts z2's original disks back. */
+  private Runnable abortOnABackupWhatZ2HasAdmitted() {
+    SimulatedSite.Backup backup = z2.backUp();
+    z2.operator.create("later-" + world.time.nowMs(), "eu").await();
+    Network.Tap admit =
+        network.hold(it -> it.from().equals("z2") && (it.isVerdict() || it.isAdvance()));
+    Call move = z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    Runnable putOriginalDisksBack = z2.restoreByMistake(backup);
+    admit.remove();
+    assertThat(move.outcome()).isEqualTo(MoveReply.Outcome.RETURNED);
+    return putOriginalDisksBack;
+  }
+
+  @Test
+  void aZoneThatChangedKeysInTheLostTailMayDieBeforeItHasBroughtItsRecords() {
+    moveAndWait(z1, z2);
+    z1.operator.rotateKeys().await();
+    seconds(5);
+    Network.Tap records = network.hold(it -> it.isAdvance() && !it.from().equals("z3"));
+    replaceTheSink();
+    awaitPacket(records);
+    seconds(2);
+    records.remove();
+    // Its first call has only some of its records.
+    Request first =
+        records.packets().stream()
+            .filter(it -> it.from().equals("z1"))
+            .map(it -> (Request) it.body())
+            .findFirst()
+            .orElseThrow();
+    loseZ1();
+    var part = first.toBuilder().setAdvance(first.getAdvance().toBuilder().clearBundles());
+    new Call(world, sink, new Caller("z1", Caller.Role.PEER, "1"), part.build()).await();
+
+    recovery.excuse("z1");
+    awaitTheEnd();
+
+    assertPaysIn(z2);
+  }
+
+  @Test
+  void zonesSayThatARecoveringShardIsNotPaying() {
+    seconds(15);
+    loseZ1();
+    replaceTheSink();
+    seconds(30);
+
+    assertThat(z2.operator.getZone().await().getGetZone().getShardsNotPayingList())
+        .containsExactly(SINK);
+    network.heal();
+  }
+
   /** Returns the tap that holds both of z2's verdicts. */
   private Network.Tap forgetAnUnshippedAdmit() {
     SimulatedSite.Backup backup = z2.backUp();
@@ -152,9 +254,18 @@ final class RecoveredSinkTest extends Script {
     z1.operator.move(JOB, "z2");
     until(() -> row(JOB).getHead().getType() == RecordType.ADMIT);
     seconds(4);
-    restore(z2, backup);
+    restoreZ2ToGiveASecondVerdict(backup);
     seconds(10);
     return verdicts;
+  }
+
+  /** A zone that knew of its restore would mark its Abort, and the sender would ask the sink. */
+  private void restoreZ2ToGiveASecondVerdict(SimulatedSite.Backup backup) {
+    z1.operator.abort(JOB);
+    seconds(1);
+    z2.restoreUnnoticed(backup);
+    worker(z2).kill();
+    z2.addWorker();
   }
 
   private void loseTheForgottenRecords() {
@@ -195,14 +306,12 @@ final class RecoveredSinkTest extends Script {
   }
 
   @Test
-  void aReceiversCopyOfAForgottenSealCountsOnceItsSenderIsRecoveredAgain() {
+  void aReceiversCopyOfAForgottenSealCountsThoughItsSenderHasBeenRecovered() {
     world.zonesReadUnshippedHeads = true;
     SimulatedSite.Backup backup = z1.backUp();
     moveAndWait(z1, z2);
-    recoverZ1AndThenTheSink(backup);
-    assertPaysNothingFor(30);
 
-    z1.operator.recover();
+    recoverZ1AndThenTheSink(backup);
 
     assertPaysIn(z2);
     assertEveryLostStepIsInDoubt();
@@ -467,6 +576,7 @@ final class RecoveredSinkTest extends Script {
 
   @Test
   void aSenderBringsALostAdmitAgainThoughItsTakeoverIsPending() {
+    world.zonesReadUnshippedHeads = true;
     offsite.heal();
     z1.operator.setStandbys(0, "z3").await();
     z2.operator.setStandbys(0, "z1").await();

@@ -4,14 +4,18 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.DrainPlan;
+import custody.api.Head;
 import custody.api.JobInfo;
 import custody.api.MoveReply.Outcome;
 import custody.api.Policy;
 import custody.api.RecordType;
 import custody.api.RecoverZoneRequest;
 import custody.api.Request;
+import custody.api.RetireJobRequest;
 import custody.api.ZoneInfo;
 import custody.knownbug.KnownBug;
+import custody.lineage.HashedRecord;
+import custody.lineage.Succession;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,7 +68,6 @@ class RecoveredZoneTest extends Script {
   void everyJobPaysAgainAndTheZoneCanBeDrained() {
     List<String> jobs = createJobs(z1, "eu", 600, 10_000);
     restoreToBeforeARestart();
-    within(61_000, () -> !z2.view().alarms().isEmpty());
 
     recover(z1);
 
@@ -81,11 +84,51 @@ class RecoveredZoneTest extends Script {
   }
 
   @Test
+  void itsPeersEndTheAlarmsThatItCausedBeforeItNoticed() {
+    SimulatedSite.Backup backup = z1.backUp();
+    z1.operator.create("later", "eu").await();
+    seconds(40);
+    z1.restoreUnnoticed(backup);
+    within(61_000, () -> !z2.view().alarms().isEmpty());
+
+    recover(z1);
+
+    seconds(61);
+    assertThat(z2.view().alarms()).isEmpty();
+    assertThat(z2.view().witnessedSize("z1")).isEqualTo(z1.view().treeSize());
+  }
+
+  @Test
+  @StartsWithFormat(sites = "z1")
+  void aRestoreThatWasNotedAtFormat4EndsForLaterLeadersToo() {
+    restoreUnfinalized();
+    z1.finalizeFormat();
+    z1.replaceLeader();
+    until(() -> z1.view().hasLoggedRestore());
+    z1.replaceLeader();
+
+    recover(z1);
+    z1.replaceLeader();
+
+    assertThat(info(z1).getRestored()).isEmpty();
+  }
+
+  private void restoreUnfinalized() {
+    SimulatedSite.Backup backup = z1.backUp();
+    z1.operator.create("later", "eu").await();
+    z1.restore(backup);
+    until(() -> z1.view().isRestored());
+    seconds(1);
+  }
+
+  @Test
   void itNeedsARestoreNewKeysAndThePresentPolicy() {
     assertThat(refusal(z1.operator.beginRecovery())).contains("no sign that it was restored");
     restoreToBeforeARestart();
     assertThat(refusal(z1.operator.beginRecovery())).contains("needs new signing keys");
-    z1.operator.rotateKeys().await();
+    Call early = z1.operator.setPolicy(Policy.newBuilder().setEnter("false"));
+    assertThat(refusal(early)).contains("restored");
+    z1.operator.forceNewKeys().await();
     z1.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
 
     Call stale =
@@ -100,6 +143,41 @@ class RecoveredZoneTest extends Script {
   @StartsWithFormat(sites = "z1")
   void andAZoneThatIsFinalized() {
     assertThat(refusal(z1.operator.beginRecovery())).contains("finalized");
+  }
+
+  @Test
+  @StartsWithFormat(number = 6, sites = "z1")
+  void aRestoreFromBeforeThatNeedsNewKeysToo() {
+    restoreToBeforeARestart();
+    z1.finalizeFormat();
+    seconds(2);
+
+    assertThat(refusal(z1.operator.beginRecovery())).contains("needs new signing keys");
+    recover(z1);
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void aSilentPeerNeitherHoldsItUpNorKeepsItsOldKeysInForce() {
+    world.lineages.expectForks();
+    restoreToBeforeARestart();
+    world.sites().forEach(site -> network.cut("z3", site.name));
+    Head head = Succession.headAfter(null, HashedRecord.of(requireNonNull(world.books.head(JOB))));
+    var originalDisks = new Forger("z1", z1.keys);
+    var rival = originalDisks.after(head, RecordType.REASSIGN).setReason("on the original disks");
+    Network.Tap records = network.hold(Packet::isAdvance);
+
+    z1.operator.recover();
+    until(() -> !z1.view().isRestored());
+    records.remove();
+    var _ = advance(z1, originalDisks.certify(rival));
+
+    assertThat(world.books.head(JOB)).isNotEqualTo(rival.build());
+    records.deliver();
+    seconds(20);
+    assertThat(info(z1).getRestored()).isEmpty();
+    assertThat(info(z1).getRecovery().getWaitingForList()).containsExactly("z3");
+    assertPaysIn(z1);
   }
 
   @Test
@@ -160,7 +238,10 @@ class RecoveredZoneTest extends Script {
     assertThat(z2.operator.move(JOB, "z3").outcome()).isEqualTo(Outcome.FORBIDDEN);
     z2.operator.drain(DrainPlan.newBuilder().setId("out"));
     assertThat(awaitEnd(z2, "out").getLeftJobs(0).getReason()).contains("state was lost");
-    assertThat(z2.operator.retire(JOB).await().getRetireJob().getRetired()).isTrue();
+    // As the client asks, with the epoch at which it has found the job.
+    var retire = RetireJobRequest.newBuilder().setJob(JOB).setEpoch(job(z2, JOB).getEpoch());
+    Call call = z2.operator.call(Request.newBuilder().setRetireJob(retire));
+    assertThat(call.await().getRetireJob().getRetired()).isTrue();
     assertThat(headAtSink()).isEqualTo(RecordType.RETIRE);
     assertThat(info(z2).getLost()).isZero();
   }
@@ -214,7 +295,9 @@ class RecoveredZoneTest extends Script {
     Network.Tap verdicts = network.hold(Packet::isVerdict);
     z1.operator.move(JOB, "z2");
     until(() -> headAtSink() == RecordType.ADMIT);
-    restore(z2, backup);
+    z1.operator.abort(JOB);
+    seconds(1);
+    z2.restoreUnnoticed(backup);
     verdicts.remove();
     until(() -> z1.view().disputes(JOB));
 

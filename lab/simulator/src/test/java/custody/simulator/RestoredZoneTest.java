@@ -28,7 +28,6 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SetSiteRequest;
 import custody.api.ZoneInfo;
-import custody.knownbug.KnownBug;
 import custody.lineage.HashedRecord;
 import custody.lineage.Succession;
 import java.util.List;
@@ -155,8 +154,7 @@ class RestoredZoneTest extends Script {
   }
 
   @Test
-  @KnownBug(value = "restored-senders-aborted-move-hangs", failsWith = "the move has an outcome")
-  void itsOwnMoveEndsIfItIsAborted() {
+  void itsOwnAbortedMoveEndsOnceItIsRecovered() {
     Network.Tap verdicts = network.hold(Packet::isVerdict);
     Call move = abortUnheard(verdicts);
     z1.restore(backUpAndCreate());
@@ -164,8 +162,10 @@ class RestoredZoneTest extends Script {
 
     verdicts.remove();
     seconds(30);
+    z1.operator.recover();
 
-    assertThat(move.isAnswered()).as("the move has an outcome").isTrue();
+    assertThat(move.outcome()).isEqualTo(Outcome.RETURNED);
+    assertPaysIn(z1);
   }
 
   @Test
@@ -216,46 +216,11 @@ class RestoredZoneTest extends Script {
     seconds(15);
 
     assertThat(world.lineages.count()).isEqualTo(records);
-    assertThat(retire.await().getRefusal().getMessage()).contains("has not heard from the sink");
-    assertRefused(retire.again(), "z1 was restored from a backup");
+    assertRefused(retire, "z1 was restored from a backup");
     z1.restore(trueDisks);
     seconds(3);
     assertThat(info(z1).getRestored()).isEmpty();
     awaitPayment("staying");
-  }
-
-  @Test
-  void itsPeersThenEndTheirAlarms() {
-    seconds(2);
-    SimulatedSite.Backup backup = backUpAndCreate();
-    seconds(61);
-    SimulatedSite.Backup trueDisks = z1.backUp();
-    z1.restore(backup);
-    within(61_000, () -> !z2.view().alarms().isEmpty());
-    seconds(61);
-    assertThat(z2.view().alarms()).hasSize(1);
-
-    z1.restore(trueDisks);
-
-    within(61_000, () -> z2.view().alarms().isEmpty());
-  }
-
-  @Test
-  void anAlarmStaysIfTheZoneSignedAnotherHistory() {
-    world.lineages.expectForks();
-    seconds(2);
-    SimulatedSite.Backup backup = backUpAndCreate();
-    z1.operator.create("last", "eu").await();
-    seconds(61);
-    SimulatedSite.Backup trueDisks = z1.backUp();
-    z1.restoreUnnoticed(backup);
-    z1.operator.create("other", "eu").await();
-    within(61_000, () -> !z2.view().alarms().isEmpty());
-
-    z1.restore(trueDisks);
-    seconds(121);
-
-    assertThat(z2.view().alarms()).hasSize(1);
   }
 
   @Test

@@ -117,6 +117,28 @@ final class RotationTest extends Script {
     });
   }
 
+  /** A thief of those keys could have made it, with the sink's help. */
+  @Test
+  void aRecoveryEndsWithoutSigningAgainASealUnderRevokedKeys() {
+    SimulatedSite.Backup backup = z1.backUp();
+    Network.Tap lost = network.hold(Packet::isEnvelope);
+    z1.operator.move(JOB, "z2");
+    until(() -> world.books.endedEpoch(JOB) == 1);
+    z1.restore(backup);
+    lost.remove();
+    until(() -> z1.view().hasLoggedRestore());
+    z1.operator.forceNewKeys().await();
+    var revoke = SetSiteRequest.newBuilder().setSite(z1.keys.revoking(1));
+    z1.operator.call(Request.newBuilder().setSetSite(revoke)).await();
+    long size = z1.view().treeSize();
+
+    z1.operator.beginRecovery().await();
+    until(() -> !z1.view().recovery().getSearching());
+
+    assertThat(z1.view().treeSize()).isEqualTo(size);
+    assertThat(z1.view().hasLost(JOB)).isTrue();
+  }
+
   @Test
   void aSnapshotKeepsAJobWhoseSealItForgotAndTheMovesOfTheOtherCopyEnd() {
     seconds(2);
