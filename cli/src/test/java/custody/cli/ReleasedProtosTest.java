@@ -41,6 +41,8 @@ class ReleasedProtosTest {
   }
 
   private static FileDescriptorProto presentFormOf(FileDescriptorProto file) throws Exception {
+    // GeneratorNames fails to initialize unless this comes first.
+    var _ = FileDescriptorSet.getDescriptor();
     Class<?> generated =
         Class.forName(
             GeneratorNames.getFileJavaPackage(file) + "." + GeneratorNames.getFileClassName(file));
