@@ -91,7 +91,8 @@ final class SimulatedOffsite {
     String last = storage.files().lowerKey("header");
     List<String> names =
         last == null ? List.of() : List.copyOf(storage.files().headMap(last).keySet());
-    if (!names.isEmpty()) {
+    // A shard that is lost together with part of its log cannot be recovered.
+    if (!names.isEmpty() && !world.dataLosses.isRecovering()) {
       String name = world.dice.pick(names);
       wasSpoilt = true;
       boolean isLost = world.dice.percent(50);

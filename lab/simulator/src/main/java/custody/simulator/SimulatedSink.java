@@ -195,10 +195,10 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
     return offsite;
   }
 
-  /** As the runbook says, the operator does this only for a shard that was not restored. */
+  /** As the runbook says, the operator does this only for a shard that has its own data. */
   void replaceOffsiteLog(int takesMs) {
     SimulatedOffsite log = offsite;
-    if (log != null && !hasLostData) {
+    if (log != null && !hasLostData && !world.dataLosses.isRecovering()) {
       log.moveAside();
       world.time.after(
           takesMs,

@@ -39,7 +39,7 @@ final class SinkLosses {
     when(
         () ->
             world.dataLosses.areOver()
-                && log.hasBackup()
+                && log.hasWholeBackup()
                 && hasShippedEveryRecord()
                 && (world.time.nowMs() >= latestMs || sink.hasShippedAnAbsence()),
         () -> {
