@@ -339,6 +339,7 @@ final class RecoveredSinkTest extends Script {
   @Test
   void aZonesRecoveryWaitsForTheOffsiteLogAndSaysSo() {
     forgetAnUnshippedAdmit().remove();
+    until(() -> z1.view().disputes(JOB));
     z2.operator.recover();
     seconds(30);
     assertThat(z2.operator.getZone().await().getGetZone().getRecovery().getWaitingForList())
