@@ -487,8 +487,12 @@ final class Session implements LeaderStream.Handler<Replies> {
       fail(
           call,
           Status.Code.DEADLINE_EXCEEDED,
-          "%s did not answer%s%s: the call may still take effect, and is safe to repeat"
-              .formatted(site, within, earlier));
+          "%s did not answer%s%s: the call %sis safe to repeat"
+              .formatted(
+                  site,
+                  within,
+                  earlier,
+                  Calls.changes(call.request) ? "may still take effect, and " : ""));
     } else {
       fail(
           call,

@@ -23,6 +23,7 @@ import custody.api.MoveRequest;
 import custody.api.RecordType;
 import custody.api.RecordsReply;
 import custody.api.Refusal;
+import custody.api.ReopenRequest;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Requests;
@@ -267,9 +268,13 @@ class CustodyClientTest {
         "z01", _ -> seen.incrementAndGet() == 1 ? refusal(Refusal.Code.RESOURCE_EXHAUSTED) : null);
     await(client.connect("z01"));
 
-    var late = failure(client.call("z01", INFO, Duration.ofSeconds(4)));
+    var change = Request.newBuilder().setReopen(ReopenRequest.getDefaultInstance()).build();
+    var late = failure(client.call("z01", change, Duration.ofSeconds(4)));
     assertThat(late.code()).isEqualTo(Status.Code.DEADLINE_EXCEEDED);
     assertThat(late).hasMessageContaining("may still take effect");
+    assertThat(failure(client.call("z01", INFO, Duration.ofSeconds(1))))
+        .as("a read")
+        .hasMessageNotContaining("take effect");
   }
 
   @Test

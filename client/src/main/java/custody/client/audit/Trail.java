@@ -180,10 +180,21 @@ final class Trail {
         return record.record().getZone() + " has given it two branches";
       }
     }
+    if (isForgottenByItsHolder()) {
+      return head.getZone()
+          + " was restored from a backup, and has forgotten that it holds the job, which pays nowhere";
+    }
     Stream<String> next =
         end.getType() == RecordType.RETIRE ? Stream.of() : Stream.of(Succession.nextWriter(end));
     return inquiry.whyNoWitnesses(
         Stream.concat(sequel.stream().map(it -> it.record().getZone()), next), Instant.MAX);
+  }
+
+  private boolean isForgottenByItsHolder() {
+    return sequel.isEmpty()
+        && Succession.opensEpoch(head.getType())
+        && onlyCopied.containsKey(head.getHash())
+        && inquiry.isRestored(head.getZone());
   }
 
   void reject(String problem) {

@@ -12,7 +12,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
 import custody.api.Certificate;
 import custody.api.Cosignature;
 import custody.api.CustodyRecord;
@@ -42,7 +44,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,7 +67,7 @@ class NoWithoutProofTest {
   private final ListMultimap<String, DatedStandbyNote> notes = ArrayListMultimap.create();
   private final Set<CustodyRecord> signedOnBackups = new HashSet<>();
   private final SinkJob.Builder atSink = SinkJob.newBuilder().setJob("a").setReservedBy("z1");
-  private final AtomicInteger readsOfRestored = new AtomicInteger();
+  private final Multiset<String> reads = HashMultiset.create();
   private final Federation.Builder federation =
       Federation.newBuilder().setSink(Site.newBuilder().setName("sink"));
   private final Auditor auditor;
@@ -238,8 +239,28 @@ class NoWithoutProofTest {
     restored.add("z2");
 
     assertThat(auditor.lineage("a").isVerified()).as("by the sender's copy").isTrue();
-    assertThat(readsOfRestored).as("one for its records, and one for its copies").hasValue(2);
+    assertThat(reads.count("z2")).as("one for its records, and one for its copies").isEqualTo(2);
     assertThat(faults()).contains("record 2 is missing: z2 wrote it and no longer has it");
+  }
+
+  @Test
+  void norIsAnyZoneOnceTheChainIsWhole() {
+    movedToZ2();
+    kept.removeAll("z2");
+
+    assertThat(auditor.lineage("a").isVerified()).isTrue();
+    assertThat(reads.count("z2")).as("twice for its records, and once for its copies").isEqualTo(3);
+  }
+
+  @Test
+  void aLineageSaysThatItsJobHasStoppedOnlyIfARestoredHolderHasForgottenIt() {
+    movedToZ2();
+    restored.add("z2");
+    assertThat(auditor.lineage("a").sequel().doubt()).doesNotContain("pays nowhere");
+
+    kept.removeAll("z2");
+
+    assertThat(auditor.lineage("a").sequel().doubt()).contains("z2 was restored", "pays nowhere");
   }
 
   @ParameterizedTest
@@ -826,7 +847,7 @@ class NoWithoutProofTest {
       case GET_SINK -> reply.getGetSinkBuilder().setHalted(halted).setFormat(7);
       case GET_ZONE -> describe(site, reply.getGetZoneBuilder());
       case GET_RECORDS -> {
-        readsOfRestored.addAndGet(restored.contains(site) ? 1 : 0);
+        reads.add(site);
         boolean withCopies = request.getGetRecords().getWithCopies();
         kept.get(site).stream()
             .filter(it -> withCopies || it.record().getZone().equals(site))
