@@ -73,8 +73,15 @@ public final class UpCommand implements Runnable {
   public void run() {
     boolean existed = LocalCluster.exists(home.directory());
     try (LocalCluster cluster = existed ? reopen() : create()) {
+      List<Node> wereDown = cluster.nodes().stream().filter(it -> !cluster.isRunning(it)).toList();
       cluster.startAll();
       cluster.awaitReady();
+      for (String zone : cluster.zonesGivenUp()) {
+        cluster.nodes(zone).stream().filter(wereDown::contains).forEach(cluster::kill);
+        System.err.printf(
+            "%1$s is left out, since the sink has given it up. To finish that, run `custody federation write-off %1$s`.%n",
+            zone);
+      }
       cluster.detach();
       List<Node> nodes = cluster.remainingNodes();
       var started =

@@ -184,6 +184,10 @@ class ConsoleAlarmsIT {
       browser.awaitText(".attention li:first-child", "The sink is waiting");
       browser.trace("there");
       browser.awaitText(".verdict.warn", "Incomplete", "the head is missing");
+
+      cluster.ok("up").says("2 zones", "z02 is left out, since the sink has given it up");
+      assertThat(processes.nodes("z02")).noneMatch(processes::isRunning);
+      cluster.ok("federation", "write-off", "z02", "--timeout=2m").says("there");
     }
   }
 

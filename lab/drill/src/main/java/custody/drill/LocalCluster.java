@@ -7,7 +7,10 @@ import com.google.gson.JsonParseException;
 import custody.api.Federation;
 import custody.api.ReplicaInfo;
 import custody.api.Shards;
+import custody.api.SinkInfo;
 import custody.api.Site;
+import custody.api.WriteOffReply.Stage;
+import custody.client.WriteOff;
 import custody.keys.SiteKeys;
 import custody.lineage.Descriptions;
 import custody.transport.Directory;
@@ -23,6 +26,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -46,6 +51,10 @@ public final class LocalCluster implements AutoCloseable {
   private final Ports ports;
   private final Processes processes;
   private final Observer observer;
+
+  /** The zones that a shard has declared lost. The federation file notes only final write-offs. */
+  private final Set<String> givenUp = new ConcurrentSkipListSet<>();
+
   private volatile Function<Node, Route> routes = _ -> Route.DIRECT;
 
   private LocalCluster(ClusterLayout layout, PlanFile file, Launcher launcher, Ports ports)
@@ -159,7 +168,7 @@ public final class LocalCluster implements AutoCloseable {
     this.routes = routes;
   }
 
-  /** Without the replicas that have been removed, and the zones that have been written off. */
+  /** Without the replicas that have been removed, and the zones that are known to be given up. */
   public List<Node> remainingNodes() {
     return remainingSites().stream()
         .flatMap(site ->
@@ -172,7 +181,7 @@ public final class LocalCluster implements AutoCloseable {
     var directory = new Directory(federation);
     return plan.siteNames().stream()
         .map(directory::site)
-        .filter(site -> site != null && !site.getWrittenOff())
+        .filter(site -> site != null && !site.getWrittenOff() && !givenUp.contains(site.getName()))
         .toList();
   }
 
@@ -183,20 +192,36 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Waits until every replica serves, and every zone hears its workers, its peers and the sink. */
   public void awaitReady() {
+    Shards.sinksIn(federation).forEach(this::awaitReady);
+    remainingSites().stream()
+        .filter(site -> !Shards.isSink(site.getName()))
+        .forEach(this::awaitReady);
+  }
+
+  /** The zones that {@link #awaitReady} did not wait for, since the sink has given them up. */
+  public List<String> zonesGivenUp() {
+    return List.copyOf(givenUp);
+  }
+
+  private void awaitReady(Site site) {
     int processesPerCore = nodes().size() / Runtime.getRuntime().availableProcessors();
-    Duration patience = Duration.ofSeconds(120 + 15L * processesPerCore);
-    List<Site> sites = remainingSites();
-    int peers = sites.size() - plan.shards().count() - 1;
-    for (Site site : sites.reversed()) {
-      Await.until(
-          patience,
-          POLL_INTERVAL,
-          () -> {
-            nodes().forEach(this::failIfCrashed);
-            return Readiness.obstacle(site, plan, peers, observer)
-                .map(obstacle -> obstacle + ". See the logs in " + layout.logs() + ".");
-          });
-    }
+    int peers = remainingSites().size() - plan.shards().count() - 1;
+    Await.until(
+        Duration.ofSeconds(120 + 15L * processesPerCore),
+        POLL_INTERVAL,
+        () -> {
+          remainingNodes().forEach(this::failIfCrashed);
+          return Readiness.obstacle(site, plan, peers, observer, this::noteZonesGivenUp)
+              .map(obstacle -> obstacle + ". See the logs in " + layout.logs() + ".");
+        });
+  }
+
+  private void noteZonesGivenUp(SinkInfo shard) {
+    federation.getZonesList().stream()
+        .filter(zone -> !zone.getWrittenOff())
+        .map(Site::getName)
+        .filter(zone -> WriteOff.stageIn(shard, zone) != Stage.IN_SERVICE)
+        .forEach(givenUp::add);
   }
 
   /** Waits until no replica is still compiling its code, and returns how many are after all. */

@@ -9,6 +9,7 @@ import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.api.ZoneInfo;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Says what keeps a site from being ready for moves. */
 public final class Readiness {
@@ -23,7 +24,10 @@ public final class Readiness {
     if (!zone.getSinkReachable()) {
       return Optional.of(name + " has not heard from the sink");
     }
-    long heard = zone.getLinksList().stream().filter(link -> !link.getSilent()).count();
+    long heard =
+        zone.getLinksList().stream()
+            .filter(link -> !link.getSilent() && !link.getWrittenOff())
+            .count();
     return heard < peers
         ? Optional.of(name + " hears " + heard + " of " + peers + " other zones")
         : Optional.empty();
@@ -45,7 +49,9 @@ public final class Readiness {
         : Optional.empty();
   }
 
-  static Optional<String> obstacle(Site described, ClusterPlan plan, int peers, Observer observer) {
+  /** {@code onShard} is told what the site says of itself, if it is a shard. */
+  static Optional<String> obstacle(
+      Site described, ClusterPlan plan, int peers, Observer observer, Consumer<SinkInfo> onShard) {
     String site = described.getName();
     Node leader = null;
     for (Member member : described.getReplicasList()) {
@@ -68,8 +74,11 @@ public final class Readiness {
       return Optional.of(site + " has no leader");
     }
     Optional<String> silent = Optional.of(site + "'s leader does not answer");
-    return Shards.isSink(site)
-        ? observer.sink(leader).map(shard -> obstacle(site, shard)).orElse(silent)
-        : observer.zone(leader).map(zone -> obstacle(zone, plan.workers(), peers)).orElse(silent);
+    if (!Shards.isSink(site)) {
+      return observer.zone(leader).map(it -> obstacle(it, plan.workers(), peers)).orElse(silent);
+    }
+    Optional<SinkInfo> shard = observer.sink(leader);
+    shard.ifPresent(onShard);
+    return shard.map(it -> obstacle(site, it)).orElse(silent);
   }
 }
