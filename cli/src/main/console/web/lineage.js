@@ -6,6 +6,8 @@ const PAGE = 50;
 const LANE_HEIGHT = 24;
 const CHART_WIDTH = 1300;
 const MARGIN = 90;
+// A phone shows only the chart's left end, so a short route must fit there.
+const WIDEST_STEP = 50;
 
 const TONES = {
   CREATE: "good",
@@ -161,8 +163,9 @@ function lanes(page) {
   const zones = [...new Set(page.map((record) => record.zone))].sort();
   /** @type {(zone: string) => number} */
   const y = (zone) => LANE_HEIGHT * (zones.indexOf(zone) + 0.5);
+  const step = Math.min(WIDEST_STEP, (CHART_WIDTH - MARGIN) / page.length);
   /** @type {(i: number) => number} */
-  const x = (i) => MARGIN + ((CHART_WIDTH - MARGIN) * (i + 0.5)) / page.length;
+  const x = (i) => MARGIN + step * (i + 0.5);
   return svg(
     "svg",
     { viewBox: [0, 0, CHART_WIDTH, LANE_HEIGHT * zones.length].join(" "), class: "lanes" },

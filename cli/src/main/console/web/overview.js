@@ -25,7 +25,7 @@ export function overview(now, past) {
     panel("flows", "Live flows", legend, flowMap(zones, now.flows)),
     panel("sites", "Zones", `${count(zones.length)} and ${sink}`, sites(now)),
     drains(zones, now.sites),
-    transfers(zones),
+    transfers(zones, now.sites),
   ];
 }
 

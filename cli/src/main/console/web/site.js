@@ -46,7 +46,7 @@ export function sitePage(now, name) {
       panel("workers", "Workers", "", workers(site.zone)),
     ],
     (site.zone ?? site.drains[0]) && drains([site], now.sites),
-    site.zone && transfers([site]),
+    site.zone && transfers([site], now.sites),
   ];
 }
 

@@ -116,8 +116,12 @@ function drainState({ name, zone }, { state, plan, left }, federation) {
     : ["warn", "running", `${name} cannot reach the sink, which each move waits for`];
 }
 
-/** @type {(sites: Reading[]) => Element} */
-export function transfers(sites) {
+/** @type {(sites: Reading[], federation: Reading[]) => Element} */
+export function transfers(sites, federation) {
+  /** @type {(zone: string) => Child} */
+  const ifLost = (zone) =>
+    federation.some((it) => it.name === zone && it.write_off && !it.write_off.is_final) &&
+    html("small", {}, `${zone} is declared lost`);
   const waiting = sum(sites.flatMap((site) => site.zone?.links.map((it) => it.waiting) ?? []));
   const total = waiting + sum(sites.map((site) => site.zone?.unsettled));
   const rows = sites
@@ -128,7 +132,7 @@ export function transfers(sites) {
       jobLink(job),
       `${from} → ${to}`,
       duration(age_ms),
-      [waiting_for, unsealed && html("small", {}, "not sealed, so its job runs")],
+      [waiting_for, ifLost(to), unsealed && html("small", {}, "not sealed, so its job runs")],
     ]);
   return panel(
     "transfers",

@@ -12,7 +12,7 @@ export function writeOffs(sites) {
 function writeOff({ zone, is_final, text, stranded }) {
   const heading = stranded
     ? `Stranded jobs that still owe: ${count(stranded.count)}`
-    : "The sink has yet to list its stranded jobs.";
+    : "Its stranded jobs will be listed once every shard of the sink serves, and has been read.";
   return html(
     "article",
     { class: "write-off", "data-key": zone },

@@ -47,6 +47,12 @@ public final class Timeline {
                   Text.count(later.size(), "later record"),
                   describe(Whereabouts.after(later.getLast().record()))));
     }
+    if (!lineage.strandedBy().isEmpty()) {
+      // Its own shard may be further on with the write-off than another.
+      caveats.add(
+          "Do not create it again until `custody federation write-off %s` has listed it."
+              .formatted(lineage.strandedBy()));
+    }
     if (!lineage.declaredLost().isEmpty()) {
       caveats.add(
           "%s is declared lost, so the job pays nothing there. Do not create it again until the write-off has listed it."

@@ -7,6 +7,7 @@ import custody.api.ReplicaInfo;
 import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.api.ZoneInfo;
+import custody.core.Format;
 import custody.keys.SigningKeys;
 import custody.keys.SiteKeys;
 import custody.server.health.ReplicaReport;
@@ -89,6 +90,7 @@ final class FakeFederation {
       var info =
           ReplicaInfo.newBuilder()
               .setNumber(number)
+              .setNewestFormat(Format.NEWEST.number())
               .setRole(number == 1 ? ReplicaInfo.Role.LEADER : ReplicaInfo.Role.FOLLOWER)
               .setLeader(site.getReplicas(0).getAddress())
               .addAllSigningKeys(SigningKeys.list(keys.resolve("replica-" + number)));

@@ -14,6 +14,7 @@ import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.api.WorkerInfo;
 import custody.api.ZoneInfo;
+import custody.core.Format;
 import custody.keys.SigningKeys;
 import custody.keys.SiteKeys;
 import custody.server.health.Problem.Kind;
@@ -46,6 +47,7 @@ class HealthTest {
               .setRole(number == 1 ? Role.LEADER : Role.FOLLOWER)
               .setLeader("a:1")
               .setProtocol(Protocol.VERSION)
+              .setNewestFormat(Format.NEWEST.number())
               .setDataBytes(1 << 20)
               .setDiskFreeBytes(2L << 30)
               .addAllSigningKeys(SigningKeys.list(home.resolve("z01/replica-" + number))));
@@ -381,6 +383,28 @@ class HealthTest {
     assertThat(judge(new SiteReport(site, replicas(), null, sink, "")))
         .extracting(Problem::severity)
         .containsExactly(Problem.Severity.FAILING);
+  }
+
+  @Test
+  void onlyASiteOfFormat6CanBeUpgradedWhileItRuns() {
+    replica(1).setRelease("0.4.1").setNewestFormat(6);
+    zone.setFormat(6);
+    assertThat(problems()).isEmpty();
+
+    replica(1).setRelease("0.4.0").setNewestFormat(5);
+    zone.setFormat(5);
+    assertKinds(Kind.UPGRADE_NEEDS_STOP);
+  }
+
+  @Test
+  void aReplicaJoinsNoSiteInWhichOneOf040Serves() {
+    replica(2).setRelease("0.4.1").setNewestFormat(6);
+    replica(3).setRelease("0.4.0").setNewestFormat(5);
+    assertThat(Releases.objectionToJoining(replicas()).orElseThrow())
+        .contains("replica 3 runs 0.4.0", "Stop every site");
+
+    replica(3).setRole(Role.WAITING);
+    assertThat(Releases.objectionToJoining(replicas())).isEmpty();
   }
 
   private void assertKinds(Kind... kinds) {
