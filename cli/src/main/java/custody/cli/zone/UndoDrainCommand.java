@@ -26,6 +26,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -68,8 +70,13 @@ final class UndoDrainCommand implements Callable<Integer> {
   @Mixin Connection connection;
   @Mixin Output output;
 
+  /** {@code away} has the jobs that are still elsewhere, and that no zone's ending names. */
   private record Result(
-      String undone, long moved, long back, Map<String, DrainWatch.Ending> zones) {}
+      String undone,
+      long moved,
+      long back,
+      Map<String, DrainWatch.Ending> zones,
+      SortedMap<String, String> away) {}
 
   /** A zone that does not answer holds up no other. The command fails at its end. */
   private final LeftOut leftOut = new LeftOut();
@@ -88,24 +95,19 @@ final class UndoDrainCommand implements Callable<Integer> {
   }
 
   private int run(CustodyClient client, ZoneClient home) {
-    DrainInfo undone = chosenDrain(home);
-    UndoDrainRequest request =
-        UndoDrainRequest.newBuilder()
-            .setDrain(DrainName.newBuilder().setZone(zone).setId(undone.getPlan().getId()))
-            .setId("undo-" + UUID.randomUUID().toString().substring(0, 8))
-            .build();
-    List<String> peers = peers(home, undone);
+    DrainInfo undone = cancel ? chosenDrain(home) : onceSettled(home, chosenDrain(home));
+    UndoDrainRequest request = requestFor(undone);
     if (cancel) {
       var drains =
-          ask(peers, it -> client.zone(it).undoDrain(request.toBuilder().setCancel(true).build()));
+          ask(
+              peers(home, undone),
+              it -> client.zone(it).undoDrain(request.toBuilder().setCancel(true).build()));
       drains.values().removeIf(drain -> !drain.hasPlan());
       output.say(drains, "Cancelled in %s.".formatted(Text.count(drains.size(), "zone")));
       return Exit.OK;
     }
-    var counts =
-        ask(peers, it -> client.zone(it).undoDrain(request.toBuilder().setDryRun(true).build()));
-    counts.values().removeIf(drain -> drain.getTotal() == 0);
-    long total = counts.values().stream().mapToLong(DrainInfo::getTotal).sum();
+    Map<String, DrainInfo> counts = count(client, undone);
+    long total = total(counts);
     if (dryRun) {
       output.say(
           Maps.transformValues(counts, DrainInfo::getTotal),
@@ -114,6 +116,7 @@ final class UndoDrainCommand implements Callable<Integer> {
                   Text.count(undone.getMoved(), "job"),
                   undone.getPlan().getId(),
                   Text.number(total)));
+      requireSettled(undone);
       return Exit.OK;
     }
     var _ = await(home.reopen());
@@ -124,18 +127,80 @@ final class UndoDrainCommand implements Callable<Integer> {
                 client
                     .zone(it)
                     .undoDrain(paced(request, requireNonNull(counts.get(it)).getTotal(), total)));
-    return report(client, undone, awaitEnd(client, started));
+    Map<String, DrainInfo> ended = awaitEnd(client, started);
+    int exit = report(client, undone, ended);
+    mentionEarlierDrain(client, undone);
+    requireSettled(undone);
+    return exit;
+  }
+
+  private UndoDrainRequest requestFor(DrainInfo undone) {
+    return UndoDrainRequest.newBuilder()
+        .setDrain(DrainName.newBuilder().setZone(zone).setId(undone.getPlan().getId()))
+        .setId("undo-" + UUID.randomUUID().toString().substring(0, 8))
+        .build();
+  }
+
+  /** What each zone would send back, if that is anything. */
+  private Map<String, DrainInfo> count(CustodyClient client, DrainInfo undone) {
+    UndoDrainRequest dry = requestFor(undone).toBuilder().setDryRun(true).build();
+    var counts = ask(peers(client.zone(zone), undone), it -> client.zone(it).undoDrain(dry));
+    counts.values().removeIf(drain -> drain.getTotal() == 0);
+    return counts;
+  }
+
+  private static long total(Map<String, DrainInfo> drains) {
+    return drains.values().stream().mapToLong(DrainInfo::getTotal).sum();
+  }
+
+  /** A job that was sealed when its drain ended may yet move. It waits no longer than --timeout. */
+  private DrainInfo onceSettled(ZoneClient source, DrainInfo ended) {
+    return ended.getUnsettled() == 0
+        ? ended
+        : Polling.until(
+            () -> await(source.drain(ended.getPlan().getId())),
+            drain -> drain.getUnsettled() == 0,
+            connection.timeout());
+  }
+
+  private void requireSettled(DrainInfo undone) {
+    if (undone.getUnsettled() > 0) {
+      leftOut.throwIfAny();
+      throw new Failure(
+          Exit.NO_ANSWER,
+          "%s of %s had not settled, so more jobs may be away. See `custody transfers`, and then run this command again."
+              .formatted(Text.count(undone.getUnsettled(), "move"), undone.getPlan().getId()));
+    }
+  }
+
+  /** The zone may have been emptied by several drains, as when the first was cancelled. */
+  private void mentionEarlierDrain(CustodyClient client, DrainInfo undone) {
+    latestDrain(client.zone(zone), undone.getStartedMs())
+        .ifPresent(earlier -> {
+          long away = total(count(client, earlier));
+          if (away > 0) {
+            System.err.println(
+                Text.printable(
+                    "To bring back %1$s that %2$s moved before, run `custody drain undo %3$s %2$s`."
+                        .formatted(Text.count(away, "job"), earlier.getPlan().getId(), zone)));
+          }
+        });
+  }
+
+  /** Of an operator's drains that began before this time, and may have moved a job. */
+  private static Optional<DrainInfo> latestDrain(ZoneClient home, long beforeMs) {
+    return await(home.info()).getDrainsList().stream()
+        .filter(it -> it.getStartedMs() < beforeMs)
+        .filter(it -> it.getMoved() + it.getUnsettled() > 0 || !Drains.hasEnded(it))
+        .filter(it -> !it.getPlan().hasUndoes() && !Governance.isEviction(it.getPlan().getId()))
+        .max(Comparator.comparingLong(DrainInfo::getStartedMs));
   }
 
   private DrainInfo chosenDrain(ZoneClient home) {
     DrainInfo drain =
         id != null
             ? await(home.drain(id))
-            : await(home.info()).getDrainsList().stream()
-                .filter(it -> it.getMoved() > 0 || !Drains.hasEnded(it))
-                .filter(
-                    it -> !it.getPlan().hasUndoes() && !Governance.isEviction(it.getPlan().getId()))
-                .max(Comparator.comparingLong(DrainInfo::getStartedMs))
+            : latestDrain(home, Long.MAX_VALUE)
                 .orElseThrow(() ->
                     Failure.failed(
                         "%s lists no drain that moved a job. Give the drain's id", zone));
@@ -206,10 +271,21 @@ final class UndoDrainCommand implements Callable<Integer> {
   private int report(CustodyClient client, DrainInfo undone, Map<String, DrainInfo> ended) {
     Function<String, DrainWatch> watch = it -> new DrainWatch(it, client.zone(it), output);
     var endings = new TreeMap<String, DrainWatch.Ending>();
-    ended.forEach((name, drain) -> endings.put(name, watch.apply(name).ending(drain)));
-    long back = ended.values().stream().mapToLong(DrainInfo::getMoved).sum();
+    ended.forEach((name, drain) ->
+        endings.put(name, watch.apply(name).ending(onceSettled(client.zone(name), drain))));
+    long back = endings.values().stream().mapToLong(it -> it.drain().getMoved()).sum();
+    var jobsAway = new JobsAway(zone, undone.getPlan().getId());
+    var away = new TreeMap<String, String>();
+    if (undone.getUnsettled() == 0 && back != undone.getMoved()) {
+      try {
+        away.putAll(jobsAway.find(client));
+      } catch (CustodyException e) {
+        leftOut.add("the search for jobs that are still away", e);
+      }
+      endings.values().forEach(it -> it.leftJobs().forEach(left -> away.remove(left.getJob())));
+    }
     output.show(
-        new Result(undone.getPlan().getId(), undone.getMoved(), back, endings),
+        new Result(undone.getPlan().getId(), undone.getMoved(), back, endings, away),
         () -> {
           endings.forEach((name, ending) -> watch.apply(name).print(ending));
           System.out.println(
@@ -220,8 +296,9 @@ final class UndoDrainCommand implements Callable<Integer> {
                           Text.number(back),
                           Text.count(undone.getMoved(), "job"),
                           undone.getPlan().getId())));
+          jobsAway.print(away);
         });
-    return endings.values().stream().allMatch(DrainWatch.Ending::isComplete)
+    return away.isEmpty() && endings.values().stream().allMatch(DrainWatch.Ending::isComplete)
         ? Exit.OK
         : Exit.FAILED;
   }

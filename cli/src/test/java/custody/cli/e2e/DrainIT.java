@@ -119,6 +119,23 @@ class DrainIT {
     CLUSTER.ok("drain", "undo", "z03").says("brought back 0 of the 30 jobs");
   }
 
+  @Test
+  void anUndoNamesTheJobsThatAreStillAway() throws IOException {
+    create("z01", "early", 3);
+    CLUSTER.ok("drain", "z01", "-l", "set=early", "--id", "early", "--to", "z02");
+    create("z01", "late", 5);
+    CLUSTER.ok("drain", "z01", "--id", "late", "--to", "z02");
+    CLUSTER.ok("move", "late-0", "--to", "z03");
+    CLUSTER.ok("job", "retire", "late-1");
+
+    Result undo = CLUSTER.run("drain", "undo", "z01").exits(1);
+
+    undo.says("brought back 3 of the 5 jobs", "drain jobs late --zone z01 --back");
+    assertThat(undo.out()).containsPattern("late-0 +z03").doesNotContain("late-1");
+    undo.says("3 jobs that early moved", "custody drain undo z01 early");
+    CLUSTER.ok("drain", "undo", "z01", "early").says("brought back 3 of the 3 jobs");
+  }
+
   /** A zone tells its peers a moment after its drain has ended. */
   private static void awaitKnownAsEmptied(String zone, List<String> peers) {
     try (CustodyClient client = CLUSTER.client()) {
