@@ -26,9 +26,11 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 
 /** {@code custody standby}. */
 @Command(
@@ -37,6 +39,22 @@ import picocli.CommandLine.Parameters;
     synopsisSubcommandLabel = "COMMAND")
 public final class StandbyCommand {
   private static final Duration POLL = Duration.ofMillis(200);
+
+  /** Reads "never" as 0, as a note has it. */
+  static final class AsSilence implements ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      if (text.equals("never")) {
+        return Duration.ZERO;
+      }
+      Duration silence = new Times.AsDuration().convert(text);
+      if (silence.toMillis() < StandbyNote.LEAST_SILENCE_MS) {
+        throw new TypeConversionException(
+            "it must be at least 3m, so that no short cut causes a takeover");
+      }
+      return silence;
+    }
+  }
 
   @Command(
       name = "set",
@@ -55,21 +73,22 @@ public final class StandbyCommand {
       @Option(
               names = "--takeover-after",
               paramLabel = "TIME",
-              converter = Times.AsDuration.class,
+              converter = AsSilence.class,
               description =
-                  "Consent to a takeover with no order, after this much silence: 3m or more. Default: never.")
+                  "Consent to a takeover with no order, after this much silence: 3m or more, or never. Default: as before, and at first never.")
           @Nullable Duration silence) {
-    if (silence != null && silence.toMillis() < StandbyNote.LEAST_SILENCE_MS) {
-      throw Failure.badInput(
-          "--takeover-after must be at least 3m, so that no short cut causes a takeover");
-    }
-    Protection protection =
-        install(
-            own, standbys.stream().distinct().toList(), silence == null ? 0 : silence.toMillis());
+    Protection protection = install(own, standbys.stream().distinct().toList(), silence);
+    long takeoverAfterMs = takeoverAfterMs(protection);
     own.output.say(
         protection,
-        "%1$s now copies its jobs to %2$s. `custody standby show %1$s` tells how many are protected."
-            .formatted(own.name, String.join(", ", standbys)));
+        "%1$s now copies its jobs to %2$s. `custody standby show %1$s` tells how many are protected. %3$s"
+            .formatted(
+                own.name,
+                String.join(", ", standbys),
+                takeoverAfterMs == 0
+                    ? "A takeover needs an order."
+                    : "After %s of silence, a takeover needs no order."
+                        .formatted(Text.duration(takeoverAfterMs))));
     for (StandbyInfo standby : protection.getStandbysList()) {
       if (!standby.getShortfall().isEmpty()) {
         System.err.println(
@@ -85,7 +104,7 @@ public final class StandbyCommand {
       description = "Leave a zone with no standby, and have its copies erased.")
   void clear(@Mixin OwnSite own) {
     own.output.say(
-        install(own, List.of(), 0),
+        install(own, List.of(), Duration.ZERO),
         "%s has no standby now, so none of its jobs is protected.".formatted(own.name));
   }
 
@@ -128,12 +147,26 @@ public final class StandbyCommand {
     return info;
   }
 
-  /** Returns once the zone and every shard of the sink have the note. */
-  private static Protection install(OwnSite own, List<String> standbys, long takeoverAfterMs) {
+  /** The consent in force. A note that a newer one has replaced gives none. */
+  private static long takeoverAfterMs(Protection protection) {
+    if (protection.getNote().isEmpty()) {
+      return 0;
+    }
+    StandbyNote note = StandbyNote.unchecked(protection.getNote());
+    return note.version() == protection.getHighestVersion() ? note.takeoverAfterMs() : 0;
+  }
+
+  /**
+   * Returns once the zone and every shard of the sink have the note. With no silence given, it
+   * keeps the consent in force.
+   */
+  private static Protection install(
+      OwnSite own, List<String> standbys, @Nullable Duration silence) {
     try (CustodyClient client = own.connection.open()) {
       ZoneClient zone = client.zone(Sites.zone(client.directory(), own.name));
       standbys.forEach(standby -> Sites.zone(client.directory(), standby));
       Protection before = await(zone.info()).getProtection();
+      long takeoverAfterMs = silence == null ? takeoverAfterMs(before) : silence.toMillis();
       StandbyNote next = sign(own, before.getHighestVersion() + 1, standbys, takeoverAfterMs);
       if (!isInForce(next, before)) {
         var _ = await(zone.setStandbys(next.note()));

@@ -42,7 +42,8 @@ class StandbyCopiesIT {
     create("big", "eu", 2 << 20).exits(0);
     cluster.run("standby", "set", "z01", "--in", "z01").exits(2).says("its own standby");
     cluster.run("standby", "set", "z01", "--in", "z09").exits(2).says("z09");
-    cluster.ok("standby", "set", "z01", "--in", "z02,z03");
+    cluster.ok("standby", "set", "z01", "--in", "z02", "--takeover-after", "1h").says("no order");
+    cluster.ok("standby", "set", "z01", "--in", "z02,z03").says("no order");
     create("ended", "eu", 20_000, "--wait-for-copy").exits(0).says("Its copy is in z02");
     create("swiss", "ch", 100, "--wait-for-copy").exits(1).says("Created swiss", "leave rule");
     create("moved", "us", 5000).exits(0);
@@ -60,7 +61,9 @@ class StandbyCopiesIT {
     cluster.ok("standby", "set", "z02", "--in", "z03");
     cluster.ok("move", "moved", "--to", "z02");
     cluster.ok("job", "retire", "ended");
-    cluster.ok("standby", "set", "z01", "--in", "z03");
+    cluster
+        .ok("standby", "set", "z01", "--in", "z03", "--takeover-after", "never")
+        .says("needs an order");
     eventually(() -> {
       assertThat(storedCopies("z01")).isEmpty();
       assertThat(storedCopies("z02")).isEmpty();
