@@ -10,7 +10,6 @@ import custody.api.Reply;
 import custody.api.ReportStepsRequest;
 import custody.api.Request;
 import custody.core.term.Term;
-import custody.core.zone.Restoration;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -123,10 +122,8 @@ final class RecoveryReport {
 
   /** The shard's leaf may be one of a tree that a restore of this zone has since cut short. */
   private long fromLeaf(RecoveringZone own) {
-    Restoration restoration = term.state().restoration();
-    return own.getRosterVersion() < restoration.recovery().getRosterVersion()
-        ? Math.min(own.getFromLeaf(), restoration.recoveryLeaf())
-        : own.getFromLeaf();
+    return Math.min(
+        own.getFromLeaf(), term.state().restoration().firstReusedLeafSince(own.getRosterVersion()));
   }
 
   private void onReply(Reply reply) {

@@ -1,5 +1,6 @@
 package custody.core.restore;
 
+import custody.lineage.OpenBundle;
 import custody.api.AdvanceReply;
 import custody.api.Advanced;
 import custody.api.GetTakenRecordsRequest;
@@ -48,6 +49,7 @@ final class Repairs {
   private final AtShard shard;
   private final ZoneState zone;
   private final Findings findings;
+  private final ForgottenRecords forgotten;
   private final Map<WantedRecord, HashedRecord> records = new HashMap<>();
   private final RepairJobs.Builder repairs = RepairJobs.newBuilder();
   private final List<String> withoutState = new ArrayList<>();
@@ -57,15 +59,17 @@ final class Repairs {
     this.shard = shard;
     this.zone = shard.term().state();
     this.findings = findings;
+    this.forgotten = new ForgottenRecords(shard.term());
   }
 
   /** Runs {@code done} once what it has decided is in the log. */
   void run(List<SinkJob> all, Runnable done) {
     List<SinkJob> jobs = all.stream().filter(SinkJob::hasHead).toList();
-    read(jobs.stream().flatMap(job -> recordsNeededFor(job.getHead())).toList(), jobs, done);
+    read(jobs.stream().flatMap(this::recordsNeededFor).toList(), jobs, done);
   }
 
-  private Stream<WantedRecord> recordsNeededFor(Head head) {
+  private Stream<WantedRecord> recordsNeededFor(SinkJob atSink) {
+    Head head = atSink.getHead();
     Stream.Builder<WantedRecord> wanted = Stream.builder();
     if (isMoving(head) && Succession.holder(head).equals(zone.name())) {
       wanted.add(sealOf(head));
@@ -74,7 +78,25 @@ final class Repairs {
     if (job != null && job.step() == 0 && !job.mayRun() && job.hasState()) {
       wanted.add(createOf(head.getJob()));
     }
+    Job known = zone.jobs().find(head.getJob());
+    if (isHere(atSink) && !isAwaited(known) && isStale(known, head, /* isHere= */ true)) {
+      // A Seal at the chain's end is signed again when it is reclaimed.
+      long last = isMoving(head) ? sealOf(head).getPosition() - 1 : head.getPosition();
+      forgotten.through(last, known).forEach(wanted);
+    }
     return wanted.build();
+  }
+
+  private static boolean isOver(SinkJob atSink) {
+    return atSink.getHead().getType() == RecordType.RETIRE || !atSink.getStrandedBy().isEmpty();
+  }
+
+  private boolean isHere(SinkJob atSink) {
+    return !isOver(atSink) && Succession.holder(atSink.getHead()).equals(zone.name());
+  }
+
+  private boolean isAwaited(Job job) {
+    return job.awaitsSink() || zone.takeovers().isPending(job.id());
   }
 
   private static boolean isMoving(Head head) {
@@ -115,11 +137,13 @@ final class Repairs {
 
   /** The zone will sign a Seal again, so the sink's word is not enough. */
   private void keepCertified(RecordsReply reply) {
-    reply.getBundlesList().stream()
+    List<OpenBundle> certified = reply.getBundlesList().stream()
         .filter(bundle ->
             reply.getRostersList().stream()
                 .anyMatch(roster -> zone.trust().certifiesUnder(roster, bundle.getCertificate())))
-        .flatMap(bundle -> Stream.ofNullable(Committed.tryOpen(bundle)))
+        .flatMap(bundle -> Stream.ofNullable(Committed.tryOpen(bundle))).toList();
+    certified.forEach(forgotten::signAgain);
+    certified.stream()
         .flatMap(bundle -> bundle.records().stream())
         .forEach(it ->
             records.put(
@@ -133,12 +157,12 @@ final class Repairs {
   private void decide(SinkJob atSink) {
     Head head = atSink.getHead();
     Job job = zone.jobs().find(head.getJob());
-    boolean isOver = head.getType() == RecordType.RETIRE || !atSink.getStrandedBy().isEmpty();
-    boolean isHere = !isOver && Succession.holder(head).equals(zone.name());
+    boolean isOver = isOver(atSink);
+    boolean isHere = isHere(atSink);
     if (!isOver && isMoving(head) && !lacksOwnSeal(job, head)) {
       awaitMove(head);
     }
-    if (job.awaitsSink() || zone.takeovers().isPending(job.id())) {
+    if (isAwaited(job)) {
       findings.unsettled.add(job.id());
       findings.hasStaleJob |= job.hasState() && isPast(head, job);
       refuseRivalOf(head, job);

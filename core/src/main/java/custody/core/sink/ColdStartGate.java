@@ -1,6 +1,5 @@
 package custody.core.sink;
 
-import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import custody.api.AdvanceRequest;
 import custody.api.ExcuseZonesReply;
@@ -10,6 +9,7 @@ import custody.api.Limits;
 import custody.api.Request;
 import custody.api.Shards;
 import custody.api.Site;
+import custody.core.Feature;
 import custody.core.Host;
 import custody.core.Inputs;
 import custody.core.Refused;

@@ -1,11 +1,11 @@
 package custody.core.sink;
 
-import custody.core.Feature;
 import custody.api.FinalizeRequest;
 import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.SinkJob;
 import custody.core.Committed;
+import custody.core.Feature;
 import custody.core.Proposals;
 import custody.core.Refused;
 import custody.core.log.Command;
@@ -49,7 +49,9 @@ final class DueTimeCheck {
     ShardNote note = state.ledger().note();
     long setBackMs = note == null ? 0 : SetBack.ms(note);
     int wanted = request.getFormat() == 0 ? Committed.FORMAT : request.getFormat();
-    if (setBackMs > 0 && wanted == Feature.CALENDAR.format() && !state.format().has(Feature.CALENDAR)) {
+    if (setBackMs > 0
+        && wanted == Feature.CALENDAR.format()
+        && !state.format().has(Feature.CALENDAR)) {
       throw Refused.notNow(
           "format 5 could pay steps early, since the shard's date was once set back. Finalize it"
               + " with the `custody` command of the release that it runs");

@@ -1,9 +1,9 @@
 package custody.core.sink;
 
-import custody.core.Feature;
 import custody.api.GrownList;
 import custody.api.SinkInfo;
 import custody.api.WriteOffRequest;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Trust;
 import java.util.List;
@@ -20,7 +20,9 @@ final class GrownLists {
 
   /** The job has just taken a record. A stranded job takes none, so it was not stranded before. */
   static void onExtended(Job job, Trust trust, SinkInfo.Builder totals) {
-    if (!job.isStranded(trust) || job.isFinished() || !Format.orV4(totals.getFormat()).has(Feature.GROWN_LISTS)) {
+    if (!job.isStranded(trust)
+        || job.isFinished()
+        || !Format.orV4(totals.getFormat()).has(Feature.GROWN_LISTS)) {
       return;
     }
     String zone = Listings.strandedBy(job.row(), trust.writtenOff());

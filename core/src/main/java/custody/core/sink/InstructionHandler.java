@@ -1,6 +1,5 @@
 package custody.core.sink;
 
-import custody.core.Feature;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import custody.api.AddInstructionsRequest.Addition;
@@ -11,6 +10,7 @@ import custody.api.Request;
 import custody.api.Shipping;
 import custody.core.Allowance;
 import custody.core.Answer;
+import custody.core.Feature;
 import custody.core.Host;
 import custody.core.Proposals;
 import custody.core.Refused;

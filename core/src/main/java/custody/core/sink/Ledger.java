@@ -1,10 +1,10 @@
 package custody.core.sink;
 
-import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import custody.api.Payment;
 import custody.api.SinkInfo;
 import custody.api.SinkJob;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Key;
 import custody.core.Store;

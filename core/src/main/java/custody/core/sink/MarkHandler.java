@@ -55,7 +55,9 @@ final class MarkHandler {
   Request admit(Caller caller, Request request) {
     // Until the shard halts, an auditor may show it a zone's mark.
     boolean checked = holdsMarks(caller) || history.halted().isEmpty();
-    if (checked && !isInHistoryOrRecoverable(caller.toString(), request.getMark()) && holdsMarks(caller)) {
+    if (checked
+        && !isInHistoryOrRecoverable(caller.toString(), request.getMark())
+        && holdsMarks(caller)) {
       forgetOldStrangers();
       if (strangersSeenMs.size() < MAX_STRANGERS) {
         strangersSeenMs.put(caller.toString(), host.monotonicMs());

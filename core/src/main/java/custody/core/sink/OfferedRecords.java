@@ -1,22 +1,19 @@
 package custody.core.sink;
 
-import custody.core.Feature;
-import java.util.function.Predicate;
-import custody.core.Checkpoints;
-import custody.api.RecordType;
 import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import custody.api.Bundle;
 import custody.api.Certificate;
 import custody.api.CustodyRecord;
-import custody.api.Shards;
+import custody.api.RecordType;
+import custody.core.Checkpoints;
+import custody.core.Feature;
 import custody.core.Trust;
 import custody.core.log.SinkCall;
 import custody.lineage.HashedRecord;
-import custody.lineage.LineageException;
 import custody.lineage.OpenBundle;
 import custody.lineage.Roster;
-import custody.lineage.Rosters;
 import custody.lineage.Succession;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,8 +23,8 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The records of one advance, and the rule for which of them the sink believes (Z5).
@@ -36,9 +33,9 @@ import org.jspecify.annotations.Nullable;
  * retired certifies it. Retired keys may be in a thief's hands, so a sound zone's abort no move:
  * they can only replace an Abort that the shard has taken.
  *
- * <p>A zone that is lost, or restored and under new keys, cannot sign its records again. So any
- * unrevoked roster of that zone will do if a second zone relies on the record: a believed record
- * descends from it, or it is the verdict on the caller's own Seal.
+ * <p>A zone that is lost, or is being recovered under new keys, cannot sign its records again. So
+ * any unrevoked roster of that zone will do if a second zone relies on the record: a believed
+ * record descends from it, or it is the verdict on the caller's own Seal.
  */
 final class OfferedRecords {
   /** What a bundle's signatures are worth. */
@@ -46,10 +43,12 @@ final class OfferedRecords {
     /** Its roster is the shard's, or a newer one. */
     FULL,
 
-    /** Its roster is retired, and its zone could sign again. Only an Abort for the caller is kept. */
+    /**
+     * Its roster is retired, and its zone could sign again. Only an Abort for the caller is kept.
+     */
     RETIRED,
 
-    /** Its roster is retired, and its zone is lost or restored. */
+    /** Its roster is retired, and its zone is lost or is being recovered. */
     LAST_COPY
   }
 
@@ -141,12 +140,14 @@ final class OfferedRecords {
     } else if (isRetired(other) && cannotSignAgain(other.zone())) {
       add(bundle, other, Weight.LAST_COPY, it -> rosters.mayCertify(other, certificate, it));
     } else {
-      Weight weight = call.getDoubtsRetiredKeys() && isRetired(other) ? Weight.RETIRED : Weight.FULL;
+      Weight weight =
+          call.getDoubtsRetiredKeys() && isRetired(other) ? Weight.RETIRED : Weight.FULL;
       add(bundle, other, weight, isVerdictForCaller.and(it -> it.getType() == RecordType.ABORT));
     }
   }
 
-  private void add(OpenBundle bundle, Roster roster, Weight weight, Predicate<CustodyRecord> counts) {
+  private void add(
+      OpenBundle bundle, Roster roster, Weight weight, Predicate<CustodyRecord> counts) {
     var source = new Source(bundle, roster, weight, new HashMap<>());
     areAllBelieved &= isBelievedAlone(source);
     for (int offset = 0; offset < bundle.records().size(); offset++) {

@@ -80,6 +80,8 @@ record OfferedRosters(Trust trust, SinkCall call, boolean revokesByKeyId) {
   private Rosters rosters() {
     return new Rosters(
         Shards.federationOf(trust.sites()),
-        revokesByKeyId ? RevokedKeys::include : (zone, key) -> zone.getRevokedKeysList().contains(key));
+        revokesByKeyId
+            ? RevokedKeys::include
+            : (zone, key) -> zone.getRevokedKeysList().contains(key));
   }
 }

@@ -1,6 +1,5 @@
 package custody.core.sink;
 
-import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +12,7 @@ import custody.core.log.OffsiteRow;
 import custody.core.log.OutboxRow;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * The committed entries that may not be in the off-site log yet. They are rows like any other, so

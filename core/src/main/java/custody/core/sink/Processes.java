@@ -84,7 +84,10 @@ final class Processes {
       add(withSameClock(replica, boot).toBuilder().setId(id).setBoot(boot));
     }
     ShardNote.Process.Builder logged = metadata.process(id);
-    if (logged != null && !logged.hasReplica() && boot != 0 && format.get().has(Feature.CLOCK_NOTES)) {
+    if (logged != null
+        && !logged.hasReplica()
+        && boot != 0
+        && format.get().has(Feature.CLOCK_NOTES)) {
       metadata.edit();
       logged.setReplica(replica);
     }

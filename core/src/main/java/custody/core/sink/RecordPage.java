@@ -76,10 +76,11 @@ final class RecordPage {
       long position = wanted.getPosition();
       boolean isTaken = job.hasHead() && position >= 0 && position <= job.getHead().getPosition();
       long bundle = isTaken ? hashes.bundleOf(job, position) : 0;
-      if (bundle != 0) {
+      boolean isGiven = bundle > (wanted.getUnlessArchived() ? bundles.archived() : 0);
+      if (isGiven) {
         lacking.computeIfAbsent(bundle, _ -> new HashSet<>()).add(hashes.get(job, position));
       }
-      if (bundle != 0 && bundle <= bundles.archived()) {
+      if (isGiven && bundle <= bundles.archived()) {
         ArchiveFile file = bundles.fileOf(bundle);
         blocks.add(ArchivedList.firstOf(file, ArchivedList.blockOf(file, bundle)));
       }

@@ -1,9 +1,5 @@
 package custody.core.sink;
 
-import custody.core.log.LowestOffset;
-import java.util.ArrayList;
-import java.util.List;
-import custody.core.Feature;
 import custody.api.AdvanceRequest;
 import custody.api.ImportedPayments;
 import custody.api.RecoveringZone;
@@ -11,12 +7,16 @@ import custody.api.RecoveringZone.Stage;
 import custody.api.RecoveryInfo;
 import custody.api.ReportStepsRequest;
 import custody.api.Site;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Key;
 import custody.core.Trust;
+import custody.core.log.LowestOffset;
 import custody.core.log.RecoveryChange;
 import custody.core.log.RecoveryRow;
 import custody.lineage.Roster;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -109,7 +109,9 @@ final class Recovery {
 
   /** A relay is not believed, since it could make a recovery skip another zone's records. */
   void onAdvance(String caller, AdvanceRequest advance, Format format) {
-    if (format.has(Feature.SINK_RECOVERY) && advance.getConfirmedBelow() > 0 && caller.equals(advance.getZone())) {
+    if (format.has(Feature.SINK_RECOVERY)
+        && advance.getConfirmedBelow() > 0
+        && caller.equals(advance.getZone())) {
       Roster roster = trust.roster(caller);
       noteConfirmed(caller, advance.getConfirmedBelow(), roster == null ? 0 : roster.version());
       stored.onChanged();
@@ -174,7 +176,8 @@ final class Recovery {
   /** The shard's offset is now this, or lower. */
   void onOffset(long ms) {
     if (lowestOffsets.stream().anyMatch(it -> ms < it.getOffsetMs())) {
-      lowestOffsets.replaceAll(it -> it.toBuilder().setOffsetMs(Math.min(ms, it.getOffsetMs())).build());
+      lowestOffsets.replaceAll(
+          it -> it.toBuilder().setOffsetMs(Math.min(ms, it.getOffsetMs())).build());
       stored.onChanged();
     }
   }

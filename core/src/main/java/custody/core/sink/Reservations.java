@@ -1,11 +1,10 @@
 package custody.core.sink;
 
-import custody.core.Feature;
 import custody.api.AdvanceRequest;
 import custody.api.ReserveReply;
 import custody.api.ReserveRequest;
 import custody.api.SinkInfo;
-import custody.core.Format;
+import custody.core.Feature;
 import custody.lineage.HashedRecord;
 import custody.lineage.Succession;
 

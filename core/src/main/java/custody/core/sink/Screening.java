@@ -283,7 +283,9 @@ final class Screening {
         Offset offset = steps.offset(calendar.offsetMs());
         // A step with no hash left no due time in the row, and its repeat has computed one.
         long dueMs =
-            job.hasSchedule() ? job.dueMs(offset) : steps.dateAfterUnhashed(job, written.getDueMs(), offset);
+            job.hasSchedule()
+                ? job.dueMs(offset)
+                : steps.dateAfterUnhashed(job, written.getDueMs(), offset);
         written.setWaitMs(calendar.waitMs(dueMs));
       }
     }

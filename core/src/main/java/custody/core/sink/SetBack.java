@@ -1,7 +1,7 @@
 package custody.core.sink;
 
-import custody.core.Feature;
 import com.google.protobuf.ByteString;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Key;
 import custody.core.Store;
@@ -43,7 +43,10 @@ final class SetBack {
 
   /** Unless the date has been set back, every format gives the same due times. */
   void onFormat(Format before, Format after, @Nullable ShardNote note) {
-    if (!before.has(Feature.CLOCK_NOTES) && after.has(Feature.CLOCK_NOTES) && note != null && ms(note) > 0) {
+    if (!before.has(Feature.CLOCK_NOTES)
+        && after.has(Feature.CLOCK_NOTES)
+        && note != null
+        && ms(note) > 0) {
       put(
           before.has(Feature.CALENDAR)
               ? SetBackRow.newBuilder().setUncheckedAfter("")

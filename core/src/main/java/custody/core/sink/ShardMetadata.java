@@ -1,7 +1,7 @@
 package custody.core.sink;
 
-import custody.core.Feature;
 import custody.api.Reply;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Proposals;
 import custody.core.log.Command;

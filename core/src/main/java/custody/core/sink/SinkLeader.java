@@ -1,7 +1,5 @@
 package custody.core.sink;
 
-import custody.core.Feature;
-import custody.lineage.Roster;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import custody.api.AdvanceReply;
@@ -22,6 +20,7 @@ import custody.core.Allowance;
 import custody.core.Answer;
 import custody.core.Barriers;
 import custody.core.Committed;
+import custody.core.Feature;
 import custody.core.Finalization;
 import custody.core.Host;
 import custody.core.Leader;
@@ -33,8 +32,8 @@ import custody.core.offsite.Offsite;
 import custody.core.queries.Turns;
 import custody.lineage.Hashes;
 import custody.lineage.HeadTree;
+import custody.lineage.Roster;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
@@ -100,7 +99,8 @@ public final class SinkLeader implements Leader {
     this.metadata = new ShardMetadata(state.ledger().note(), proposals, state::format);
     this.processes = new Processes(metadata, clocks, state::format);
     this.database = new DatabaseCopy(metadata, processes);
-    this.marks = new MarkHandler(state.ledger().history(), proposals, host, secret, this::hasResumed);
+    this.marks =
+        new MarkHandler(state.ledger().history(), proposals, host, secret, this::hasResumed);
     this.offsiteChoice = new OffsiteChoice(state.ledger().outbox(), processes);
     this.shipper = new Shipper(state, proposals, host, marks, offsiteChoice, this::hasPassed);
     this.calendar = new Calendar(host, clocks, metadata, state);
@@ -144,7 +144,8 @@ public final class SinkLeader implements Leader {
         new PaymentReads(state.ledger(), turns, archive.reader(), shipper, gate, waitingLists);
     this.confirmedHeads = new ConfirmedHeads(state, turns, shipper, waitingLists, host);
     this.writeQueues =
-        new WriteQueues(state.steps(), calendar, archive.reader(), shipper, proposals, barriers, host);
+        new WriteQueues(
+            state.steps(), calendar, archive.reader(), shipper, proposals, barriers, host);
     this.instructions = new InstructionHandler(state, proposals, calendar, shipper, host);
     this.calls = new WaitingCalls(proposals);
     this.dueTimeCheck = new DueTimeCheck(state, archive.reader(), calendar, proposals);
@@ -303,7 +304,9 @@ public final class SinkLeader implements Leader {
       recovery.onReport(caller, request.getReportSteps(), answer);
     } else if (request.hasBackUp()) {
       answer.send(
-          Reply.newBuilder().setBackUp(shipper.backUpAfter(request.getBackUp().getAfter(), calendar.reachedMs())));
+          Reply.newBuilder()
+              .setBackUp(
+                  shipper.backUpAfter(request.getBackUp().getAfter(), calendar.reachedMs())));
     } else if (request.hasFinalize()) {
       if (!noOffsiteLog().isEmpty()) {
         throw Refused.notNow(state.shard().site() + " " + noOffsiteLog());
@@ -327,15 +330,22 @@ public final class SinkLeader implements Leader {
       instructions.add(caller.site(), request, answer);
     } else if (request.hasArchivePayments()) {
       ArchivePaymentsRequest call = request.getArchivePayments();
-      archive.archiver().start(limitMs(call), calendar.reachedMs(), call.getAcceptLostFiles(), answer);
+      archive
+          .archiver()
+          .start(limitMs(call), calendar.reachedMs(), call.getAcceptLostFiles(), answer);
     } else if (request.hasListPayments()) {
       paymentReads.list(caller, request, answer);
     } else if (request.getGetHeads().getConfirm() && state.format().has(Feature.RECORDS_AT_SINK)) {
       confirmedHeads.onRequest(caller, request, slowLookUp(request, answer));
     } else if (request.getGetHeads().getStateStepsCount() > 0) {
-      turns.work(caller, request, slowLookUp(request, answer), to -> new StateHashRead(state, archive.reader(), request, to));
+      turns.work(
+          caller,
+          request,
+          slowLookUp(request, answer),
+          to -> new StateHashRead(state, archive.reader(), request, to));
     } else if (request.getGetHeads().getOnceShipped()) {
-      Answer shipped = absences.onceShipped(caller, request.getSerializedSize(), slowLookUp(request, answer));
+      Answer shipped =
+          absences.onceShipped(caller, request.getSerializedSize(), slowLookUp(request, answer));
       shipped.attempt(() -> read(caller, request, shipped));
     } else if (!SinkRequests.changesState(request)) {
       read(caller, request, answer);

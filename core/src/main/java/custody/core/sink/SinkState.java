@@ -1,6 +1,5 @@
 package custody.core.sink;
 
-import custody.core.Feature;
 import custody.api.Absence;
 import custody.api.RecoveringZone;
 import custody.api.Reply;
@@ -9,6 +8,7 @@ import custody.api.SetSiteReply;
 import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.core.Committed;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Refused;
 import custody.core.Trust;

@@ -1,6 +1,5 @@
 package custody.core.sink;
 
-import custody.core.Feature;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import custody.api.Effects;
@@ -14,7 +13,7 @@ import custody.api.WriteRequest;
 import custody.api.Written;
 import custody.api.Written.Result;
 import custody.core.Durations;
-import custody.core.Format;
+import custody.core.Feature;
 import custody.core.Trust;
 import custody.core.log.SinkCall;
 import custody.lineage.Hashes;
@@ -260,7 +259,9 @@ final class Steps {
 
   /** Where a time that counts from the job's last step, which has no hash, falls by this offset. */
   long dateAfterUnhashed(Job job, long dueMs, Offset offset) {
-    return endsInDoubt(job) ? inDoubt.dateAfter(job, dueMs, offset) : offset.dateAfterUnhashed(dueMs);
+    return endsInDoubt(job)
+        ? inDoubt.dateAfter(job, dueMs, offset)
+        : offset.dateAfterUnhashed(dueMs);
   }
 
   /** Whether the write's delay has no due time to count from. */

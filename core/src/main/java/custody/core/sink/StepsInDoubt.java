@@ -1,6 +1,5 @@
 package custody.core.sink;
 
-import custody.core.log.ShardNote;
 import com.google.protobuf.ByteString;
 import custody.api.KnownStep;
 import custody.api.Limits;
@@ -16,6 +15,7 @@ import custody.api.Write;
 import custody.core.Key;
 import custody.core.Store;
 import custody.core.Trust;
+import custody.core.log.ShardNote;
 import custody.core.log.UnprovenStep;
 import org.jspecify.annotations.Nullable;
 

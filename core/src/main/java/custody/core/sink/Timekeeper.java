@@ -1,10 +1,10 @@
 package custody.core.sink;
 
-import custody.core.Feature;
 import static custody.core.sink.Clocks.TOLERANCE_MS;
 
 import custody.api.AcceptClocksRequest.OverdueSteps;
 import custody.core.Adjustments;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Refused;
 import custody.core.log.ClockAdjustments;
@@ -84,7 +84,8 @@ final class Timekeeper {
   /** Since when zones have told the time in it. */
   private long toldSinceMs;
 
-  Timekeeper(ShardMetadata metadata, ClockRounds rounds, ZoneClocks zones, Supplier<Format> format) {
+  Timekeeper(
+      ShardMetadata metadata, ClockRounds rounds, ZoneClocks zones, Supplier<Format> format) {
     this.metadata = metadata;
     this.rounds = rounds;
     this.zones = zones;

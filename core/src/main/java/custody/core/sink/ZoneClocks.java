@@ -1,12 +1,12 @@
 package custody.core.sink;
 
-import custody.core.Feature;
 import static custody.core.sink.Clocks.TOLERANCE_MS;
 import static java.util.Objects.requireNonNull;
 
 import custody.api.AdvanceRequest;
 import custody.api.Shards;
 import custody.api.Site;
+import custody.core.Feature;
 import custody.core.Host;
 import custody.core.log.ZoneClock;
 import java.util.Comparator;
@@ -165,7 +165,8 @@ final class ZoneClocks {
   }
 
   private boolean canTell(Heard zone) {
-    boolean citesNote = !state.format().has(Feature.CLOCK_NOTES) && zone.notedMs() == metadata.note.getElapsedMs();
+    boolean citesNote =
+        !state.format().has(Feature.CLOCK_NOTES) && zone.notedMs() == metadata.note.getElapsedMs();
     return hasTime(zone) && (noted(zone) != null || citesNote);
   }
 

@@ -24,6 +24,7 @@ import custody.lineage.RevokedKeys;
 import custody.lineage.Roster;
 import custody.lineage.Succession;
 import java.security.MessageDigest;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -168,6 +169,14 @@ public final class Restoration {
     return row.getRecovery();
   }
 
+  /** The first leaf whose number a restore may have given anew, since the zone had this roster. */
+  public long firstReusedLeafSince(long rosterVersion) {
+    return row.getReusedLeavesMap().entrySet().stream()
+        .filter(recovery -> recovery.getKey() > rosterVersion)
+        .mapToLong(Map.Entry::getValue)
+        .reduce(firstLeafInDoubt(), Math::min);
+  }
+
   /**
    * The last leaf before the latest recovery. A resumed job counts as having arrived here, so a
    * drain that began meanwhile takes it.
@@ -191,6 +200,7 @@ public final class Restoration {
       // With a new key, the tags of forgotten adverts and checkpoints prove nothing any more.
       zone.readvertise()
           .clearAdvertTagKey()
+          .putReusedLeaves(zone.roster().version(), row.getRestoredTreeSize())
           .setRecoveryLeaf(zone.archive().tree().size() - 1)
           .setRecovery(
               ZoneRecovery.newBuilder()

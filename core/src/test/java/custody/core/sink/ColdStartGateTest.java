@@ -1,6 +1,5 @@
 package custody.core.sink;
 
-import custody.core.Committed;
 import static custody.api.Written.Result.PAID;
 import static custody.api.Written.Result.STALE;
 import static custody.core.sink.PayingSink.ZONE;
@@ -23,6 +22,7 @@ import custody.api.Request;
 import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.api.WriteOffRequest;
+import custody.core.Committed;
 import custody.core.Key;
 import custody.core.MemoryStore;
 import custody.core.log.Awaited;

@@ -10,12 +10,14 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.google.protobuf.ByteString;
 import custody.api.ArchivePaymentsReply;
 import custody.api.ArchivePaymentsRequest;
+import custody.api.BackUpRequest;
 import custody.api.ExcuseZonesRequest;
 import custody.api.FinalizeRequest;
 import custody.api.GetHeadsRequest;
-import custody.api.BackUpRequest;
 import custody.api.GetSinkRequest;
+import custody.api.GetTakenRecordsRequest;
 import custody.api.ListHeadsRequest;
+import custody.api.ListInDoubtRequest;
 import custody.api.ListPaymentsRequest;
 import custody.api.Mark;
 import custody.api.OffsiteInfo;
@@ -266,6 +268,41 @@ final class ShipperTest {
     assertThat(idle.lastPageOf(listing("", 0)).hasRefusal()).as("refuses to list").isTrue();
     var head = Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addJobs(JOB));
     assertThat(idle.call(head).getRefusal().getMessage()).contains("could be short");
+  }
+
+  @Test
+  void norDoesItTellOfRecordsOrStatesThen() {
+    Copy idle = superseded();
+    storage.failWhen(() -> true);
+    idle.pass(30_000);
+
+    var heads = GetHeadsRequest.newBuilder().addJobs(JOB);
+    for (Request.Builder read :
+        List.of(
+            Request.newBuilder().setGetHeads(heads.clone().setConfirm(true)),
+            Request.newBuilder().setGetHeads(heads.clone().putStateSteps(JOB, 11)),
+            Request.newBuilder().setGetTakenRecords(GetTakenRecordsRequest.getDefaultInstance()))) {
+      assertThat(idle.call(read).getRefusal().getMessage()).contains("could be short");
+    }
+  }
+
+  @Test
+  void norDoesItConfirmAHeadOrListStepsInDoubtBeforeItsNextLook() {
+    for (Request.Builder read :
+        List.of(
+            Request.newBuilder()
+                .setGetHeads(GetHeadsRequest.newBuilder().addJobs("new").setConfirm(true)),
+            Request.newBuilder().setListInDoubt(ListInDoubtRequest.getDefaultInstance()))) {
+      assertThat(superseded().call(read).getRefusal().getMessage()).contains("has halted");
+    }
+  }
+
+  private Copy superseded() {
+    Copy idle = shard.next();
+    idle.pass(1000);
+    shard.pay(3);
+    shard.pass(1000);
+    return idle;
   }
 
   @Test

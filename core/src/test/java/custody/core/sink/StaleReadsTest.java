@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.Caller;
 import custody.api.GetHeadsRequest;
+import custody.api.OrderTakeoverRequest;
 import custody.api.Reply;
 import custody.api.Request;
 import java.util.ArrayList;
@@ -27,6 +28,18 @@ class StaleReadsTest {
     assertThat(old.getFirst().getRefusal().getMessage()).contains("too many reads");
     assertThat(auditors.getFirst().getGetHeads().getJobsCount()).isOne();
     assertThat(fresh.getFirst().getGetHeads().getJobsCount()).isOne();
+  }
+
+  /** A deposed leader passes no barrier, and may not know that the zone has named standbys. */
+  @Test
+  void anOrderToTakeOverIsRefusedOnlyAfterABarrier() {
+    var order = OrderTakeoverRequest.newBuilder().setZone(PayingSink.ZONE);
+    List<Reply> replies = sink.ask(Request.newBuilder().setOrderTakeover(order));
+    assertThat(replies).isEmpty();
+
+    sink.settle();
+
+    assertThat(replies.getFirst().getRefusal().getMessage()).contains("is unknown here");
   }
 
   private List<Reply> lookUp(Caller.Role role, long id) {

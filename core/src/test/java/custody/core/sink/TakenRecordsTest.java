@@ -79,7 +79,9 @@ final class TakenRecordsTest {
     sink = sink.restarted();
 
     assertThat(sink.ledger.bundles().archived()).isEqualTo(8);
-    assertThat(sink.rows.rows()).doesNotContainKey(Key.of(Tables.BUNDLES, 0)).containsKey(Key.of(Tables.BUNDLES, 1));
+    assertThat(sink.rows.rows())
+        .doesNotContainKey(Key.of(Tables.BUNDLES, 0))
+        .containsKey(Key.of(Tables.BUNDLES, 1));
     assertThat(fetch(creates.keySet())).containsExactlyInAnyOrderElementsOf(creates.values());
   }
 

@@ -1,5 +1,6 @@
 package custody.simulator;
 
+import custody.api.Head;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -126,5 +127,69 @@ final class ImportedPaymentsTest extends Script {
     assertThat(requireNonNull(sink.ledger().job("live")).getLastSequence())
         .isLessThanOrEqualTo(recovery.info().getRecovery().getPayments());
     z1.operator.retire("live").await();
+  }
+
+  @Test
+  void aZoneSignsAgainTheForgottenRecordsThatItsRecoveryBuildsOn() {
+    SimulatedSite.Backup backup = z1.backUp();
+    reassignInZ1();
+    moveAndWait(z1, z2);
+    moveAndWait(z2, z1);
+    reassignInZ1();
+    restoreAndRecoverZ1(backup);
+
+    recoverAndAssertThatTheChainIsWhole();
+  }
+
+  @Test
+  void aZoneThatWasRecoveredTwiceBringsTheRecordsOfBothRecoveries() {
+    SimulatedSite.Backup backup = z1.backUp();
+    for (int i = 0; i < 8; i++) {
+      // The log comes to name a leaf beyond those that the recoveries will use.
+      String job = "short-" + i;
+      z1.operator.create(job, "eu", 100, 1).await();
+      until(() -> z1.view().hasRetired(job));
+      seconds(1);
+    }
+    seconds(2);
+    putBackTheLog = offsite.snapshot();
+    restoreAndRecoverZ1(backup);
+    reassignInZ1();
+    restoreAndRecoverZ1(z1.backUp());
+
+    recoverAndAssertThatTheChainIsWhole();
+  }
+
+  private void reassignInZ1() {
+    long epoch = head().getEpoch();
+    worker(z1).kill();
+    z1.addWorker();
+    until(() -> head().getEpoch() > epoch);
+    seconds(2);
+  }
+
+  private void restoreAndRecoverZ1(SimulatedSite.Backup backup) {
+    z1.restore(backup);
+    worker(z1).kill();
+    z1.addWorker();
+    seconds(5);
+    z1.operator.recover();
+    until(() -> !z1.view().recovery().getSearching());
+    assertPaysIn(z1);
+  }
+
+  private void recoverAndAssertThatTheChainIsWhole() {
+    Head before = head();
+
+    recover();
+
+    assertThat(head().getPosition()).as("the recovered head").isGreaterThanOrEqualTo(before.getPosition());
+    assertThat(sink.ledger().recordHash(requireNonNull(sink.ledger().job(JOB)), before.getPosition()))
+        .isEqualTo(before.getHash());
+    assertPaysIn(z1);
+  }
+
+  private Head head() {
+    return requireNonNull(sink.ledger().job(JOB)).getHead();
   }
 }

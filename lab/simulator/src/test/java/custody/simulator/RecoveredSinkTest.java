@@ -1,5 +1,6 @@
 package custody.simulator;
 
+import custody.api.WriteOffRequest;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -375,6 +376,38 @@ final class RecoveredSinkTest extends Script {
         .hasSizeGreaterThan(2)
         .anyMatch(it -> it.getStateHash().isEmpty());
     assertThat(part("z2").getUnheardWorkersList()).hasSize(1);
+  }
+
+  @Test
+  void aWriteOffWaitsForTheLostRecordsOfAnExcusedZoneThatReturns() {
+    offsite.heal();
+    moveAndWait(z1, z2);
+    assertPaysIn(z2);
+    seconds(2);
+    offsite.fail(100);
+    moveAndWait(z2, z3);
+    assertPaysIn(z3);
+    List.of(SINK, "z1", "z3").forEach(site -> network.cut("z2", site));
+    List.of(SINK, "z1").forEach(site -> network.cut("z3", site));
+    replaceTheSink();
+    seconds(2);
+    List.of("z2", "z3").forEach(recovery::excuse);
+    awaitTheEnd();
+    var writeOff = WriteOffRequest.newBuilder().setZone("z2").setForce(true).setNoWait(true);
+    new Call(world, sink, OPERATOR, Request.newBuilder().setWriteOff(writeOff).build()).await();
+    Network.Tap records =
+        network.hold(
+            it -> it.body() instanceof Request request && request.getAdvance().getRecovery() > 0);
+
+    List.of(SINK, "z1").forEach(site -> network.heal("z3", site));
+    seconds(20);
+
+    assertThat(recovery.info().getDeclaredLostList())
+        .singleElement()
+        .satisfies(it -> assertThat(it.getWaitingForList()).containsExactly("z3"));
+    records.remove();
+    until(() -> recovery.info().getDeclaredLostCount() == 0);
+    assertPaysIn(z3);
   }
 
   @Test

@@ -42,9 +42,8 @@ final class ScheduleTest extends Script {
     assertThat(world.books.steps("rent")).isEqualTo(4);
   }
 
-  /** One wrong clock allows no early step at all. This is why two allow a second. */
   @Test
-  void twoClocksThatAreAheadPayAStepEarlyByTheSmallerError() {
+  void twoClocksThatAreALittleAheadPayNoStepEarly() {
     SimulatedSink sink = world.sinks.getFirst();
     awaitPayment(JOB);
     long paidMs = world.time.nowMs();
@@ -54,7 +53,7 @@ final class ScheduleTest extends Script {
     worker(z1).jumpClock(1000);
     awaitPayment(JOB);
 
-    assertThat(world.time.nowMs() - paidMs).isBetween(850L, 950L);
+    assertThat(world.time.nowMs() - paidMs).isBetween(1000L, 1100L);
   }
 
   /** Such a clock agrees with the others in some rounds, by the order in which they are read. */
