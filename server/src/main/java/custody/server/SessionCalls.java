@@ -72,7 +72,8 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
       if (doubt == null) {
         Consumer<Reply> replies =
             requests.getClient() == 0 ? this : leaderTerm.rerunCalls().watch(request, from, this);
-        leaderTerm.onRequest(caller, request, leaderTerm.answeredCalls().watch(request, from, replies));
+        leaderTerm.onRequest(
+            caller, request, leaderTerm.answeredCalls().watch(request, from, replies));
       } else {
         accept(Refused.unavailable(Calls.ASK_AGAIN).reply().setId(request.getId()).build());
       }

@@ -1,12 +1,12 @@
 package custody.server;
 
-import custody.core.Feature;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.Federation;
 import custody.core.Committed;
+import custody.core.Feature;
 import custody.core.Host;
 import custody.core.Leader;
 import custody.core.Setting;
@@ -15,7 +15,6 @@ import custody.core.Trust;
 import custody.core.log.ClockReading;
 import custody.core.log.Command;
 import custody.core.log.SinkMessage;
-import custody.core.offsite.LogFiles;
 import custody.core.offsite.Offsite;
 import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
@@ -70,15 +69,15 @@ public final class SinkMachine implements Machine {
     this.clocks =
         new ClockExchange(
             siblings, settings, offsite == null ? null : new SeenLog(offsite, shard.site()));
-    this.archive =
-        new SharedArchive(settings.archiveOf(shard.site()), siblings);
+    this.archive = new SharedArchive(settings.archiveOf(shard.site()), siblings);
     this.unbegunLog = offsite == null ? null : new UnbegunLog(offsite, shard.site());
     this.databaseProbe =
         new Probe(Executors.callable(() -> requireNonNull(database).connect().close()));
-    this.logProbe = new Probe(() -> {
-      requireNonNull(settings.offsite()).probe(shard.site());
-      return true;
-    });
+    this.logProbe =
+        new Probe(() -> {
+          requireNonNull(settings.offsite()).probe(shard.site());
+          return true;
+        });
     this.shard = shard;
     this.cacheBytes = cacheBytes;
     this.federation = federation;

@@ -184,9 +184,7 @@ final class SinkMachineTest {
     var directory = OffsiteLocation.of(root);
     var atOnce = new Offsite(directory.storage(SHARD), work -> work.get().run());
     var siblings = new NoSiblings();
-    var clocks =
-        new ClockExchange(
-            siblings, SinkSettings.of(Map.of()), new SeenLog(atOnce, SHARD));
+    var clocks = new ClockExchange(siblings, SinkSettings.of(Map.of()), new SeenLog(atOnce, SHARD));
     var question = ClockReading.newBuilder().setWantsOffsiteLog(true).build();
 
     clocks.onMessage(2, question);

@@ -1,6 +1,5 @@
 package custody.core.restore;
 
-import custody.lineage.OpenBundle;
 import custody.api.AdvanceReply;
 import custody.api.Advanced;
 import custody.api.GetTakenRecordsRequest;
@@ -26,6 +25,7 @@ import custody.core.zone.Job;
 import custody.core.zone.Unconfirmed;
 import custody.core.zone.ZoneState;
 import custody.lineage.HashedRecord;
+import custody.lineage.OpenBundle;
 import custody.lineage.Succession;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -137,11 +137,14 @@ final class Repairs {
 
   /** The zone will sign a Seal again, so the sink's word is not enough. */
   private void keepCertified(RecordsReply reply) {
-    List<OpenBundle> certified = reply.getBundlesList().stream()
-        .filter(bundle ->
-            reply.getRostersList().stream()
-                .anyMatch(roster -> zone.trust().certifiesUnder(roster, bundle.getCertificate())))
-        .flatMap(bundle -> Stream.ofNullable(Committed.tryOpen(bundle))).toList();
+    List<OpenBundle> certified =
+        reply.getBundlesList().stream()
+            .filter(bundle ->
+                reply.getRostersList().stream()
+                    .anyMatch(
+                        roster -> zone.trust().certifiesUnder(roster, bundle.getCertificate())))
+            .flatMap(bundle -> Stream.ofNullable(Committed.tryOpen(bundle)))
+            .toList();
     certified.forEach(forgotten::signAgain);
     certified.stream()
         .flatMap(bundle -> bundle.records().stream())

@@ -1,11 +1,11 @@
 package custody.core.sink;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import static custody.core.sink.PayingSink.ZONE;
 import static custody.core.sink.PayingSink.request;
 import static custody.core.sink.PayingSink.step;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import custody.api.Head;
 import custody.api.RecordType;

@@ -1,9 +1,9 @@
 package custody.simulator;
 
-import custody.api.Head;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.Head;
 import custody.api.JobInfo;
 import custody.api.JobVersions;
 import custody.api.Payment;
@@ -183,8 +183,11 @@ final class ImportedPaymentsTest extends Script {
 
     recover();
 
-    assertThat(head().getPosition()).as("the recovered head").isGreaterThanOrEqualTo(before.getPosition());
-    assertThat(sink.ledger().recordHash(requireNonNull(sink.ledger().job(JOB)), before.getPosition()))
+    assertThat(head().getPosition())
+        .as("the recovered head")
+        .isGreaterThanOrEqualTo(before.getPosition());
+    assertThat(
+            sink.ledger().recordHash(requireNonNull(sink.ledger().job(JOB)), before.getPosition()))
         .isEqualTo(before.getHash());
     assertPaysIn(z1);
   }

@@ -113,7 +113,8 @@ final class LastCopiesTest extends Script {
   }
 
   private void call(String site, Caller.Role role, Request.Builder request) {
-    var call = new Call(world, world.sinks.getFirst(), new Caller(site, role, "1"), request.build());
+    var call =
+        new Call(world, world.sinks.getFirst(), new Caller(site, role, "1"), request.build());
     assertThat(call.await().getRefusal().getMessage()).isEmpty();
   }
 

@@ -1,6 +1,5 @@
 package custody.simulator;
 
-import custody.api.WriteOffRequest;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +16,7 @@ import custody.api.ReportStepsRequest;
 import custody.api.Request;
 import custody.api.SinkJob;
 import custody.api.Write;
+import custody.api.WriteOffRequest;
 import custody.api.WriteRequest;
 import java.util.List;
 import java.util.stream.LongStream;

@@ -42,7 +42,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -118,9 +117,7 @@ public final class Health {
           ZONE_RESTORED.saying(
               "it was restored from a backup: %s. It creates, moves and changes no job, and those that it has forgotten pay nowhere.%s%s Start it on its original disks, or else use `custody zone recover`. See \"A zone was restored\" in the manual",
               zone.getRestored(),
-              disputed == 0
-                  ? ""
-                  : " It has put " + jobs(disputed) + " in dispute in other zones.",
+              disputed == 0 ? "" : " It has put " + jobs(disputed) + " in dispute in other zones.",
               restored.hasRetiredKeys(site)
                   ? " Its signing keys are retired, so it can abort no move, and jobs that are sealed to it wait."
                   : ""));

@@ -40,7 +40,8 @@ final class OffsiteProblems {
               "its ledger could not be rebuilt from its off-site log: %s", log.getBackupProblem()));
     } else if (!log.getUpkeepProblem().isEmpty()) {
       problems.add(
-          BACKUP_FAILING.saying("its off-site log keeps growing, since %s", log.getUpkeepProblem()));
+          BACKUP_FAILING.saying(
+              "its off-site log keeps growing, since %s", log.getUpkeepProblem()));
     } else if (log.getBackupEveryMs() > 0 && log.getBackupAgeMs() > 2 * log.getBackupEveryMs()) {
       problems.add(
           BACKUP_FAILING.saying(
