@@ -49,12 +49,12 @@ final class Format6Test {
   }
 
   @Test
-  void declaringAZoneLostGetsNoMark() {
+  void declaringAZoneLostGetsAMark() {
     long decided = ledger.history().lastDecided();
 
     apply(Command.newBuilder().setDeclareLost("z09"));
 
-    assertThat(ledger.history().lastDecided()).isEqualTo(decided);
+    assertThat(ledger.history().lastDecided()).isGreaterThan(decided);
   }
 
   @Test

@@ -125,26 +125,35 @@ final class RecoveredSinkTest extends Script {
   }
 
   /** The reader checks that each step moves money once, or else is in doubt. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aSenderWhoseRefusedReturnTheNewSinkTakesPaysOnceItIsRecovered(boolean receiverPaysFirst) {
+  @Test
+  void aSenderWhoseRefusedReturnTheNewSinkTakesPaysOnceItIsRecovered() {
     forgetAnUnshippedAdmit().remove();
     until(() -> z1.view().disputes(JOB));
-    if (receiverPaysFirst) {
-      world.zonesReadUnshippedHeads = true;
-      z2.operator.recover();
-      until(() -> !z2.view().recovery().getSearching());
-      assertPaysIn(z2);
-    }
 
     loseTheForgottenRecords();
     awaitTheEnd();
     assertPaysNothingFor(30);
-    assertThat((receiverPaysFirst ? z2 : z1).view().disputes(JOB)).isTrue();
+    assertThat(z1.view().disputes(JOB)).isTrue();
     z1.operator.recover();
 
     within(60_000, () -> row(JOB).getLastStep() > paidSteps);
     assertPaysIn(z1);
+  }
+
+  @Test
+  void aReceiverThatHasResumedTheJobBringsItsForgottenAdmitAndPaysOn() {
+    forgetAnUnshippedAdmit().remove();
+    until(() -> z1.view().disputes(JOB));
+    world.zonesReadUnshippedHeads = true;
+    z2.operator.recover();
+    until(() -> !z2.view().recovery().getSearching());
+    assertPaysIn(z2);
+
+    loseTheForgottenRecords();
+    awaitTheEnd();
+
+    within(60_000, () -> row(JOB).getLastStep() > paidSteps);
+    assertPaysIn(z2);
   }
 
   @Test
