@@ -8,7 +8,6 @@ import custody.api.SetSiteReply;
 import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.core.Committed;
-import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Refused;
 import custody.core.Trust;
@@ -103,7 +102,7 @@ public final class SinkState {
     for (Command command : entry.commands()) {
       writesOff |= command.getSinkCall().getRequest().getSetSite().getSite().getWrittenOff();
       writesOff |= command.hasNoteAbsence();
-      writesOff |= command.hasDeclareLost() && format().has(Feature.TAKEOVERS);
+      writesOff |= command.hasDeclareLost();
       try {
         replies.add(apply(command, entry));
       } catch (Refused refused) {

@@ -353,7 +353,7 @@ class HealthTest {
   void aWaitingSinkIsBlamedWithoutItsOwnReport() {
     zone.addShardsNotPaying("sink").addWorkersBuilder().setId("w").setOverdueMs(12_000);
     assertKinds(Kind.SINK_UNREACHABLE);
-    assertThat(problems().getFirst().text()).contains("nothing is paid at sink");
+    assertThat(problems().getFirst().text()).contains("overdue because of sink");
   }
 
   @Test
