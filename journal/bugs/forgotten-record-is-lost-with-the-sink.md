@@ -10,19 +10,21 @@
 
 **Tests.** `RecoveredSinkTest.aJobPaysThoughTheRecordThatItsZoneForgotIsLostWithTheSink`, whose case of a Reassign failed before the fix, and `aZonesRecoveryWaitsForTheOffsiteLogAndSaysSo`.
 
+## With an older copy of the log
+
+Waiting for the log is not enough if the sink is later recovered from an older copy of it. So a zone's recovery also fetches its own forgotten records of each job that it keeps, and signs them again (`restore.ForgottenRecords`). It then brings them to a recovered sink like any others.
+`ImportedPaymentsTest.aZoneSignsAgainTheForgottenRecordsThatItsRecoveryBuildsOn` failed before that.
+
 ## What is left
 
-A forgotten record can still be lost with the sink. In the last three rows a zone has built on it, which now needs a recovery from an older copy of the log.
+A zone fetches at most a job's last 256 records, and none that is archived or that a roster signed which it has forgotten. A log that lacks such a record still stops that job for good.
+
+In these cases a job stops until an operator acts. `RecoveredSinkTest` has both.
 
 | The forgotten record | After the sink's recovery | What makes the job pay again |
 | --- | --- | --- |
-| An Admit, and the sender has heard no verdict | The sink takes the restored zone's Abort, and the job returns | Nothing is needed |
 | An Admit, and the old sink has refused the sender's Return | The new sink takes that Return, but the job stays disputed in the sender | Declare the **sender** restored, and recover it |
-| The same, and the receiver has resumed the job | The job becomes disputed in the receiver | The same |
-| A Seal, whose sender has finished its recovery | The sink does not believe the receiver's copy, since the sender has new keys | Declare the sender restored, and recover it again |
-| A Reassign, from which the zone's recovery went on | `status` reports `records_unconfirmed` | **Nothing.** Drain the zone, write it off, and create the job again. That way out was not tried |
-
-`RecoveredSinkTest` has the first four rows. For the third and fourth it lets zones read unshipped heads, in place of an older copy of the log.
+| A Seal of a job that has left, whose sender has finished its recovery | The sink may not believe the receiver's copy, since the sender has new keys | Declare the sender restored, and recover it again |
 
 **No money moves twice with a whole log.** Every step after the lost record was unshipped too, so no reader or database got it. In each test, a reader checks that it gets every step once.
 A lost step is listed in doubt if a zone that holds the job in the new chain reports it. The others are paid as new.

@@ -10,6 +10,6 @@
 
 A zone's recovery now also [waits for the off-site log](forgotten-record-is-lost-with-the-sink.md). So this fix matters mainly when the sink is recovered from an older copy of the log.
 
-**Not covered.** A zone remembers only its latest recovery. If it was restored and recovered twice since the log's end, it can still skip the records between the two. Sending from leaf 0 would cover that, but the shard would wait for the zone's whole history.
+**Recovered twice.** At first a zone remembered only its latest recovery, and so could skip the records between two. It now keeps one leaf for each recovery: the size of its tree when it found that it was restored. `ImportedPaymentsTest.aZoneThatWasRecoveredTwiceBringsTheRecordsOfBothRecoveries` failed before that.
 
 **Test.** `RecoveredSinkTest.aRecoveredZoneBringsTheRecordsThatReuseItsForgottenLeaves`, which failed before the fix.

@@ -1,20 +1,13 @@
-# step-after-one-in-doubt-pays-early
+# The step after one in doubt was paid early
 
-**Found by** reading, and then shown in the simulator. No release had it.
+**Found by** a reader (a model) of the two lines before they were joined, and shown in the simulator. No release had it.
 
-**How it showed.** A step in doubt has no due time for the next step, unless someone reports one. In two cases the next step was then paid over 80 s early, of a delay of 100 s.
+**How it showed.** The sink's clocks had been set ten minutes back. The sink was lost and recovered, and its clocks were then set right. A step whose delay was 100 s came 18 s after the step in doubt before it.
 
-1. The job started from a state that was past the step in doubt, so no replay gave its delay. The sink guessed from the job's other delays, as it does for steps of 0.2.0.
-2. A replay did give the delay, which counted from the date of the step in doubt. That date came from the leader's clock alone, and this clock was behind.
+**Cause.** A step in doubt has no due time in the ledger, so the shard counted from a date. It stored that date as it does for payments of 0.2.0, which are older than any setting of the clocks. So it added the shard's whole offset to a date that had it already.
 
-**Fix.** The sink guesses nothing after a step in doubt. Every stored state has its due time beside it, and a worker gets that with the Start. The worker now sends it with its first new step, unless it has replayed the step before. The sink refuses a write that gives neither the due time nor the delay. A fetched copy keeps its due time if the sink has none.
-Steps in doubt are dated by a majority of the clocks.
+**Fix.** A recovery logs the lowest offset that the shard has had since the log's end. Each date that comes with a step in doubt, or an imported one, is stored by that offset, and so errs late.
 
-**Cost.** Seven bytes on the first write after a move.
+**Limit.** A setting back that was lost with the log's end leaves no trace if the new machines' clocks are right. The manual says so under "Wrong clocks".
 
-| Also considered | Why not |
-| --- | --- |
-| A longer guess | No guess is safe, since a step can ask for any delay |
-| Have zones report the due time | It would serve older workers too. But each way to start from a copy would need a report, and the sink would need a way to ask for one |
-
-**Tests.** In `RecoveredSinkTest`, `theStepAfterOneInDoubtWaitsForTheDueTimeThatWasStoredWithItsState` and `aLeaderWhoseClockIsBehindPaysNothingEarlyAfterAStepInDoubt` failed before the fix. `itIsRefusedIfItsWriteDoesNotSayWhenItIsDue` covers the refusal.
+**Test.** `RecoveredSinkTest.settingTheDateMakesNoStepEarlyAfterOneInDoubt`.

@@ -275,7 +275,7 @@ public final class SinkLeader implements Leader {
       }
       serve(caller, request, answer);
     } else if (request.hasAdvance() && request.getAdvance().getRecovery() == 0) {
-      // It takes no record. A zone of 0.3.1 answers the inquiry only if that is not a refusal.
+      // It takes no record. A refusal could not carry the inquiry.
       answer.send(Reply.newBuilder().setAdvance(probe(caller, request.getAdvance())));
     } else if (gate.awaitedZones().contains(request.getWriteOff().getZone())) {
       throw WriteOffHandler.mustExcuseFirst(request.getWriteOff().getZone(), gate.describe());

@@ -384,7 +384,7 @@ final class RecoveredSinkTest extends Script {
     assertThat(recovery.inDoubt())
         .hasSizeGreaterThan(2)
         .anyMatch(it -> it.getStateHash().isEmpty());
-    assertThat(part("z2").getUnheardWorkersList()).hasSize(1);
+    assertThat(part("z1").getUnheardWorkersList()).hasSize(1);
   }
 
   @Test
