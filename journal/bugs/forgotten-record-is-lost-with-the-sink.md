@@ -19,12 +19,7 @@ Waiting for the log is not enough if the sink is later recovered from an older c
 
 A zone fetches at most a job's last 256 records, and none that is archived or that a roster signed which it has forgotten. A log that lacks such a record still stops that job for good.
 
-In these cases a job stops until an operator acts. `RecoveredSinkTest` has both.
-
-| The forgotten record | After the sink's recovery | What makes the job pay again |
-| --- | --- | --- |
-| An Admit, and the old sink has refused the sender's Return | The new sink takes that Return, but the job stays disputed in the sender | Declare the **sender** restored, and recover it |
-| A Seal of a job that has left, whose sender has finished its recovery | The sink may not believe the receiver's copy, since the sender has new keys | Declare the sender restored, and recover it again |
+One case needs an operator. A zone has forgotten an Admit, and the old sink has refused the sender's Return. The new sink takes that Return, but the job stays disputed in the sender. Declare the **sender** restored, and recover it. `RecoveredSinkTest.aSenderWhoseRefusedReturnTheNewSinkTakesPaysOnceItIsRecovered` shows that.
 
 **No money moves twice with a whole log.** Every step after the lost record was unshipped too, so no reader or database got it. In each test, a reader checks that it gets every step once.
 A lost step is listed in doubt if a zone that holds the job in the new chain reports it. The others are paid as new.
