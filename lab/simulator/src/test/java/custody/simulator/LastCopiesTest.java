@@ -92,6 +92,8 @@ final class LastCopiesTest extends Script {
 
   private void sayRestored(String caller, String roster) {
     var probe = AdvanceRequest.newBuilder().setZone("z2").setRoster(roster).setRestored(true);
+    // Otherwise the shard would log another roster, and not take the call for a probe.
+    probe.setOwesEarlierRecords(true);
     call(caller, Caller.Role.PEER, Request.newBuilder().setAdvance(probe));
   }
 
