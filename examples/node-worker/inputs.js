@@ -13,8 +13,9 @@ const TAG_BYTES = 16;
  */
 export function decrypt({ step, timeMs, instructions }, salt) {
   const key = createHmac('sha256', salt).update('custody-inbox').digest();
-  const opened = instructions.map(({ ciphertext, timeMs }) => {
+  const opened = instructions.map(({ ciphertext, keyHash, timeMs }) => {
     const cipher = createDecipheriv('aes-256-gcm', key, ciphertext.subarray(0, NONCE_BYTES));
+    cipher.setAAD(keyHash);
     cipher.setAuthTag(ciphertext.subarray(-TAG_BYTES));
     const text = cipher.update(ciphertext.subarray(NONCE_BYTES, -TAG_BYTES));
     return { timeMs, body: Buffer.concat([text, cipher.final()]) };

@@ -13,7 +13,7 @@ import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Hides a job's instructions from the sink. The key is derived from the job's salt, so it is
- * wherever the state is, and is erased with it.
+ * wherever the state is, backups included, and it stays the same for the life of the job.
  */
 public final class InboxKey {
   public static final int NONCE_BYTES = 12;
@@ -35,22 +35,30 @@ public final class InboxKey {
   /** The nonce must be random. */
   public EncryptedInstruction encrypt(String name, ByteString body, ByteString nonce) {
     byte[] hash = hmac.hashString("custody-key " + name, UTF_8).asBytes();
+    ByteString keyHash = ByteString.copyFrom(hash, 0, KEY_HASH_BYTES);
     return EncryptedInstruction.newBuilder()
-        .setKeyHash(ByteString.copyFrom(hash, 0, KEY_HASH_BYTES))
-        .setCiphertext(nonce.concat(crypt(Cipher.ENCRYPT_MODE, nonce, body)))
+        .setKeyHash(keyHash)
+        .setCiphertext(nonce.concat(crypt(Cipher.ENCRYPT_MODE, nonce, keyHash, body)))
         .build();
   }
 
-  /** Throws {@link IllegalArgumentException} if this key did not encrypt it. */
+  /**
+   * Throws {@link IllegalArgumentException} if this key did not encrypt it with that key's hash.
+   */
   public ByteString decrypt(EncryptedInstruction instruction) {
     ByteString text = instruction.getCiphertext();
-    return crypt(Cipher.DECRYPT_MODE, text.substring(0, NONCE_BYTES), text.substring(NONCE_BYTES));
+    return crypt(
+        Cipher.DECRYPT_MODE,
+        text.substring(0, NONCE_BYTES),
+        instruction.getKeyHash(),
+        text.substring(NONCE_BYTES));
   }
 
-  private ByteString crypt(int mode, ByteString nonce, ByteString input) {
+  private ByteString crypt(int mode, ByteString nonce, ByteString keyHash, ByteString input) {
     try {
       Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
       cipher.init(mode, key, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce.toByteArray()));
+      cipher.updateAAD(keyHash.toByteArray());
       return ByteString.copyFrom(cipher.doFinal(input.toByteArray()));
     } catch (GeneralSecurityException e) {
       throw new IllegalArgumentException("an instruction does not match its job's key", e);
