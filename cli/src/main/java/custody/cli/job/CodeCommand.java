@@ -2,24 +2,18 @@ package custody.cli.job;
 
 import static custody.client.CustodyClient.await;
 import static java.util.Comparator.comparing;
-import static java.util.stream.Collectors.toMap;
 
 import custody.api.Code;
-import custody.api.JobInfo;
-import custody.api.JobVersions;
-import custody.api.SinkJob;
 import custody.api.Versions;
 import custody.api.ZoneInfo;
 import custody.cli.Connection;
 import custody.cli.Failure;
 import custody.cli.Sites;
-import custody.cli.Text;
 import custody.cli.output.Listing;
 import custody.client.CustodyClient;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -134,45 +128,15 @@ public final class CodeCommand {
       @Mixin Connection connection,
       @Mixin Listing listing) {
     try (CustodyClient client = connection.open()) {
-      Map<String, JobVersions> jobs =
-          client
-              .sink()
-              .heads()
-              .filter(job -> UpgradeCommand.stillSteps(job, kind))
-              .collect(toMap(SinkJob::getJob, SinkJob::getVersions));
-      zones.each(
-          client,
-          zone -> {
-            List<String> needy =
-                client
-                    .zone(zone)
-                    .jobs(Map.of())
-                    .filter(job -> needs(job, jobs.get(job.getJob()), version))
-                    .map(JobInfo::getJob)
-                    .toList();
-            if (!needy.isEmpty()) {
-              throw Failure.failed(
-                  "version %d is still needed by %s in %s, such as %s, so nothing was dropped. Upgrade those, and wait until their states are stored and copied to any standby",
-                  version, Text.count(needy.size(), "job"), zone, needy.getFirst());
-            }
-          });
+      var drop = new CodeDrop(client, kind, version, connection.timeout());
+      zones.each(client, drop::addZone);
+      drop.requireUnused();
+      List<String> dropped = drop.dropUnlessUsed();
       listing.print(
           "zone kind dropped",
           NO_CHANGE,
-          rows ->
-              zones.each(
-                  client,
-                  zone -> {
-                    if (await(client.zone(zone).dropCode(kind, version))) {
-                      rows.add(zone, kind, version);
-                    }
-                  }));
+          rows -> dropped.forEach(zone -> rows.add(zone, kind, version)));
     }
-  }
-
-  private static boolean needs(JobInfo job, @Nullable JobVersions versions, int version) {
-    return versions != null
-        && Versions.neededAfter(versions, job.getStoredStep()).anyMatch(it -> it == version);
   }
 
   /** Workers keep a dropped version until they restart, and new jobs would start at it again. */

@@ -3,10 +3,12 @@ package custody.cli.e2e;
 import static custody.cli.e2e.Cluster.eventually;
 import static custody.client.CustodyClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonObject;
 import com.google.protobuf.ByteString;
 import custody.api.Caller;
+import custody.api.Code;
 import custody.api.CreateJobReply;
 import custody.api.Effect;
 import custody.api.Head;
@@ -17,6 +19,7 @@ import custody.api.Shards;
 import custody.api.Write;
 import custody.api.WriteRequest;
 import custody.api.Written;
+import custody.cli.job.CodeDrop;
 import custody.cli.local.LedgerCheck;
 import custody.client.CustodyClient;
 import custody.drill.job.SettlementJob;
@@ -25,6 +28,7 @@ import custody.transport.FederationFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -97,6 +101,28 @@ class JobsIT {
         .isEqualTo(1);
     JsonObject zone = cluster.run("status", "z01", "--json").json().getAsJsonObject("zone");
     assertThat(zone.get("closed").getAsBoolean()).isFalse();
+  }
+
+  @Test
+  void aVersionIsNotDroppedWhileAJobOfAnyZoneNeedsItHoweverNewThatIs() {
+    try (CustodyClient client = cluster.client()) {
+      var drop = new CodeDrop(client, "twice", 1, Duration.ofSeconds(30));
+      for (String zone : List.of("z01", "z02", "z03")) {
+        var second = Code.newBuilder().setKind("twice").setVersion(2).build();
+        assertThat(client.zone(zone).acceptCode(second).join()).isTrue();
+        drop.addZone(zone);
+      }
+      drop.requireUnused();
+      cluster.ok("job", "create", "old-code", "--zone", "z01", "--kind", "twice", "--state", "0");
+
+      assertThatThrownBy(drop::dropUnlessUsed).hasMessageContaining("such as old-code");
+
+      assertThat(client.zone("z01").info().join().getCodeList())
+          .contains(Code.newBuilder().setKind("twice").setVersion(1).build());
+    }
+    cluster.run("code", "drop", "twice", "1", "--zone", "z02").exits(1).says("such as old-code");
+    cluster.ok("job", "retire", "old-code");
+    cluster.ok("code", "drop", "twice", "1").says("z01", "z02", "z03");
   }
 
   @Test
