@@ -1,5 +1,7 @@
 package custody.core.live;
 
+import static custody.core.workers.OrderNumbers.ORDER_BITS;
+
 import custody.api.GetHeadsRequest;
 import custody.api.Limits;
 import custody.api.Query;
@@ -35,14 +37,12 @@ public final class QueryHandler {
   private final Workers workers;
   private final Allowance<Integer> open = new Allowance<>(16 << 20, "queries are waiting");
   private final SequencedMap<Long, Asked> asked = new LinkedHashMap<>();
-  private long lastId;
+  private long queries;
 
   public QueryHandler(Term term, SinkLinks sink, Workers workers) {
     this.term = term;
     this.sink = sink;
     this.workers = workers;
-    // A worker may give this leader the answer to its predecessor's query.
-    this.lastId = term.number() << 40;
   }
 
   public void onRequest(QueryJobRequest request, Answer answer) {
@@ -69,16 +69,24 @@ public final class QueryHandler {
     Job job = term.state().jobs().findActive(request.getJob());
     var query =
         Query.newBuilder()
-            .setId(++lastId)
+            .setId(nextId())
             .setJob(request.getJob())
             .setEpoch(atSink.getHead().getEpoch())
             .setStep(atSink.getLastStep())
             .setQuestion(request.getQuestion());
     if (job != null && job.hash().equals(atSink.getHead().getHash()) && workers.ask(job, query)) {
-      asked.put(lastId, new Asked(answer, term.nowMs() + PATIENCE_MS));
+      asked.put(query.getId(), new Asked(answer, term.nowMs() + PATIENCE_MS));
     } else {
       answer.send(reply(QueryJobReply.newBuilder()));
     }
+  }
+
+  /**
+   * The term is part of it, since a worker may give this leader the answer to its predecessor's
+   * query. Far fewer queries can be open than it takes for the count to wrap round.
+   */
+  private long nextId() {
+    return (term.number() << ORDER_BITS) + ++queries % (1L << ORDER_BITS);
   }
 
   public void onAnswer(QueryAnswer heard) {

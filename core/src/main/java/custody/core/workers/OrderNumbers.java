@@ -7,12 +7,12 @@ import custody.api.Inventory;
  * than the last. A zone that was restored from a backup uses its terms again, so its leader may
  * have to continue from the worker's.
  */
-final class OrderNumbers {
+public final class OrderNumbers {
   /**
    * Terms have 31 bits, and a JavaScript worker holds 53. After a leader that gave more orders, its
    * successor goes on in the worker's next term.
    */
-  private static final int ORDER_BITS = 22;
+  public static final int ORDER_BITS = 22;
 
   private long overtakenTerm;
   private long sequenceOffset;

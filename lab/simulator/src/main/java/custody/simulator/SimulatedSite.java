@@ -237,6 +237,11 @@ abstract class SimulatedSite<T extends Term> {
     terms = backup.term();
   }
 
+  /** As many cold starts would, each of which skips up to 65,536. */
+  void skipTerms(long count) {
+    terms += count;
+  }
+
   /** Tells the checks that the site has been restored. */
   void expectForks() {
     world.expectForks();

@@ -62,6 +62,25 @@ class LiveJobTest extends Script {
     return world.books.live(LIVE).consumed();
   }
 
+  /** JavaScript rounds an integer that is over 2^53. */
+  @Test
+  void aWorkerThatHoldsIdsAsDoublesAnswersEachQueryInALateTerm() {
+    List<String> jobs = createJobs(z1, "eu", 10, HOUR_MS);
+    worker(z1)
+        .setMistake(report -> {
+          var changed = report.toBuilder();
+          changed.getAnswersBuilderList().forEach(it -> it.setId((long) (double) it.getId()));
+          return changed.build();
+        });
+    z1.skipTerms(1 << 20);
+    z1.replaceLeader();
+    seconds(5);
+
+    List<Call> queries = jobs.stream().map(z1.operator.live()::query).toList();
+
+    assertThat(queries).allMatch(query -> query.await().getQueryJob().hasAnswer());
+  }
+
   @Test
   void anInstructionWakesItsJobAndItsKeyCountsOnce() {
     createLive(HOUR_MS);
