@@ -175,6 +175,11 @@ async function execute(run) {
     const { result, dueMs, receipt } = written;
     if (next && ['PAID', 'REPEATED', 'EARLY'].includes(result)) record.isConfirmed = true;
     waitMs = written.waitMs;
+    const isNotDue = waitMs > 0 && result !== 'NOT_YET';
+    if (run.reportPayment && (result === 'PAID' || isNotDue)) {
+      run.reportPayment = false;
+      report(run, 'PAID');
+    }
     if (takesInput) [input] = written.inputs;
     notYetMs = result === 'NOT_YET' ? Math.min(2 * notYetMs + 10, REPEAT_MS) : 0;
     if (result === 'OTHER_INPUT') continue;
@@ -301,13 +306,35 @@ function reportInventory(complete, inPages = false) {
   const held = { count: runs.size, complete, jobs, marks: allMarks() };
   const unprovenKinds = Object.fromEntries(loans.isProven ? [] : [[job.kind, loans.rehearsed]]);
   const failingKinds = kinds.filter((kind) => recordOf({ kind }).isFailing);
-  zone.send({ inventory: { ...self, ...newest, ...held, unprovenKinds, failingKinds } });
+  const abilities = { unprovenKinds, failingKinds, reportsPayments: true };
+  const sinkAuthorities = newestSinkAuthorities();
+  zone.send({ inventory: { ...self, ...newest, ...held, ...abilities, sinkAuthorities } });
+}
+
+/** For each shard, the generation of the newest authority that a new stream would trust. */
+function newestSinkAuthorities() {
+  try {
+    return readFederation().sinks.map(({ tlsAuthority }) => {
+      const names = tlsAuthority
+        .split(/(?=-----BEGIN)/)
+        .map((pem) => new X509Certificate(pem).subject);
+      return Math.max(...names.map((name) => Number(name.match(/CN=authority (\d+)/)?.[1] ?? 0)));
+    });
+  } catch {
+    return []; // The file is being replaced.
+  }
 }
 
 /** @returns {{ zones: T.Site[], sinks: T.Site[] }} */
 function readFederation() {
   const { zones, sink, sinkShards } = JSON.parse(readFileSync(federationFile, 'utf8'));
-  return { zones, sinks: sink ? [sink] : sinkShards };
+  /** @type {T.Site[]} */
+  const sinks = sink ? [sink] : sinkShards;
+  // The file may list the shards in any order, and sink-10-of-12 comes after sink-9-of-12.
+  return {
+    zones,
+    sinks: sinks.sort((a, b) => a.name.localeCompare(b.name, 'en', { numeric: true })),
+  };
 }
 
 /** @param {string} name */
@@ -334,8 +361,7 @@ console.log(`worker ${worker} of ${home.name} runs ${kinds.join(' and ')}`);
 zone.onConnected = () => reportInventory(runs.size <= PAGE_JOBS);
 zone.onMessage = obey;
 zone.keepOpen(directory, () => describe(home.name), api['custody.v1.Workers'].Attach);
-// The file may list the shards in any order, and sink-10-of-12 comes after sink-9-of-12.
-for (const site of sinks.sort((a, b) => a.name.localeCompare(b.name, 'en', { numeric: true }))) {
+for (const site of sinks) {
   const shard = new LeaderStream();
   const index = shards.push(shard) - 1;
   unanswered.push(new Writes());

@@ -10,6 +10,7 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import javax.security.auth.x500.X500Principal;
 
 /**
@@ -42,15 +43,23 @@ public final class Authorities {
     return certificates.stream().map(X509Certificate.class::cast).toList();
   }
 
-  /** Empty if they cannot be read, and then they vouch for nobody. */
+  /** 0 if none has a generation. */
+  public static long newestGeneration(Site site) {
+    return generations(site).max().orElse(0);
+  }
+
   private static OptionalLong oldestGeneration(Site site) {
+    return generations(site).min();
+  }
+
+  /** Empty if they cannot be read, and then they vouch for nobody. */
+  private static LongStream generations(Site site) {
     try {
       return parse(site.getTlsAuthority()).stream()
           .flatMap(it -> GENERATION.matcher(it.getSubjectX500Principal().getName()).results())
-          .mapToLong(name -> Long.parseLong(name.group(1)))
-          .min();
+          .mapToLong(name -> Long.parseLong(name.group(1)));
     } catch (CertificateException _) {
-      return OptionalLong.empty();
+      return LongStream.empty();
     }
   }
 }

@@ -25,7 +25,7 @@ public sealed interface Computed {
   /** The answer to a query, from the state after that step. */
   record Answered(Task task, long step, String answer) implements Computed {}
 
-  /** It was not begun, since others' results fill its window. */
+  /** It was not begun, since others' results fill its window, or too many queries wait. */
   record PutBack(Task task) implements Computed {}
 
   /** A long replay has further to go, and {@code rest} goes on with it. */

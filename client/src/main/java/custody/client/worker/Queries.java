@@ -53,8 +53,6 @@ final class Queries {
       case Computed.Answered(_, long step, String answer) ->
           zone.add(answerTo(query).setStep(step).setAnswer(answer));
       case Computed.Failed(_, String problem, _) -> refuse(query, problem);
-      case Computed.Fatal(_, String problem) -> refuse(query, problem);
-      case Computed.Slow _ -> {}
       default -> zone.add(answerTo(query));
     }
   }

@@ -95,6 +95,9 @@ final class Run {
   /** Whether the zone waits to hear that its next step does not end the process. */
   boolean onTrial;
 
+  /** Whether the zone waits to hear that it has paid a new step, or has none due. */
+  boolean owesPaymentReport;
+
   /** When its step fell due, if {@link Lateness} counts it. */
   long dueSinceMs;
 
@@ -152,6 +155,7 @@ final class Run {
     this.reportedBytes = Math.max(checkpointedBytes, start.getFootprintBytes());
     this.lastStep = start.getLastStep();
     this.onTrial = start.getTrial();
+    this.owesPaymentReport = start.getReportPayment();
     this.firstDueMs = start.getDueMs();
   }
 

@@ -4,6 +4,7 @@ import static custody.api.JobReport.Event.DECLINED;
 import static custody.api.JobReport.Event.FAILED;
 import static custody.api.JobReport.Event.FENCED;
 import static custody.api.JobReport.Event.FINISHED;
+import static custody.api.JobReport.Event.PAID;
 import static custody.api.JobReport.Event.RESIZED;
 import static custody.api.JobReport.Event.STOPPED;
 import static custody.api.JobReport.Event.TRIED;
@@ -96,13 +97,20 @@ final class Runs {
   Inventory.Builder describeKinds(Inventory.Builder inventory, long nowMs) {
     return inventory
         .addAllFailingKinds(failingKinds.list(nowMs, runs.values()))
-        .putAllUnprovenKinds(failingKinds.unproven(kinds))
+        .putAllUnprovenKinds(
+            failingKinds.unproven(kinds.stream().filter(this::canRehearse).toList()))
         .addAllThreadlessKinds(stalls.threadlessKinds(nowMs))
         .addAllStalledJobs(stalls.nextJobs());
   }
 
   void rehearse(Rehearse order) {
-    admitted.add(rehearsals.begin(order));
+    if (kinds.contains(order.getKind()) && canRehearse(order.getKind())) {
+      admitted.add(rehearsals.begin(order));
+    }
+  }
+
+  private boolean canRehearse(String kind) {
+    return versionsOf(kind).canBeRehearsed();
   }
 
   void onWallClock(long wallMs, long nowMs) {
@@ -181,7 +189,9 @@ final class Runs {
     }
   }
 
-  /** A drain may be waiting to learn whether a failing kind runs here. The sink pays nothing early. */
+  /**
+   * A drain may be waiting to learn whether a failing kind runs here. The sink pays nothing early.
+   */
   long firstWaitMs(Run run, long dueInMs) {
     return failingKinds.has(run.kind) ? 0 : Math.clamp(dueInMs, 0, LONGEST_FIRST_WAIT_MS);
   }
@@ -285,6 +295,7 @@ final class Runs {
       paidSteps++;
       run.hasPaid = true;
       run.arriving = false;
+      reportPayment(run);
     }
     if (!write.getFinishes()) {
       room.resize(run, Footprint.of(state.size()));
@@ -332,7 +343,7 @@ final class Runs {
     announce(run);
     if (waitMs > 0) {
       run.arriving &= waitMs < Alarms.SLOT_MS;
-      endTrial(run);
+      endTrial(run, /* isNoneDue= */ true);
       sleepUntilDue(run, waitMs, nowMs);
     } else {
       compute(run, nowMs);
@@ -349,6 +360,7 @@ final class Runs {
       }
       run.inputs.onSleep();
     }
+    reportPayment(run);
     sleep(run, waitMs > LONGEST_FIRST_WAIT_MS ? waitMs - waitMs / 100 : waitMs, nowMs);
   }
 
@@ -443,9 +455,20 @@ final class Runs {
   }
 
   private void endTrial(Run run) {
+    endTrial(run, /* isNoneDue= */ false);
+  }
+
+  private void endTrial(Run run, boolean isNoneDue) {
     if (run.onTrial) {
       run.onTrial = false;
-      zone.add(run.report(TRIED).build());
+      zone.add(run.report(TRIED).setNoneDue(isNoneDue).build());
+    }
+  }
+
+  private void reportPayment(Run run) {
+    if (run.owesPaymentReport) {
+      run.owesPaymentReport = false;
+      zone.add(run.report(PAID).build());
     }
   }
 

@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 final class StepThread implements LiveJob {
   private static final int RESULTS_PER_WAKE = 512;
 
-  /** A query has the number 0, and an upgrade -1. */
+  /** An upgrade has the number -1. */
   record Call(Task task, long number, long thread) {
     String name() {
-      return number > 0 ? "step " + number : number == 0 ? "the query" : "the upgrade";
+      return number > 0 ? "step " + number : "the upgrade";
     }
   }
 
@@ -190,12 +190,6 @@ final class StepThread implements LiveJob {
   public ByteString upgrade(ByteString state, int fromVersion) throws Exception {
     onCall(-1);
     return job.upgrade(state, fromVersion);
-  }
-
-  @Override
-  public String query(ByteString state, String question) throws Exception {
-    onCall(0);
-    return job.query(state, question);
   }
 
   private void onCall(long number) {

@@ -56,6 +56,8 @@ public final class WorkerCore {
   private final List<StepReport> stepReports;
   private final Runs runs;
   private final SinkAnswers answers;
+  private List<String> kindsWithHungQueries = List.of();
+  private List<Long> sinkAuthorities = List.of();
   private long term;
   private long sequence;
   private boolean leaving;
@@ -89,6 +91,15 @@ public final class WorkerCore {
             .setVersion(job.version())
             .setFingerprint(fingerprint)
             .build());
+  }
+
+  void setKindsWithHungQueries(List<String> hung) {
+    kindsWithHungQueries = hung;
+  }
+
+  /** For each shard, the generation of the newest TLS authority that the worker trusts. */
+  void setSinkAuthorities(List<Long> generations) {
+    sinkAuthorities = generations;
   }
 
   public void onZoneConnected() {
@@ -251,6 +262,9 @@ public final class WorkerCore {
         .setWorker(worker)
         .setProtocol(PROTOCOL)
         .setAnswersQueries(true)
+        .setReportsPayments(true)
+        .addAllKindsWithHungQueries(kindsWithHungQueries)
+        .addAllSinkAuthorities(sinkAuthorities)
         .addAllKinds(kinds)
         .addAllCode(code)
         .addAllMarks(marks())

@@ -18,7 +18,9 @@ import custody.api.SessionGrpc;
 import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
 import custody.api.WorkersGrpc;
+import custody.lineage.Authorities;
 import custody.transport.Dialer;
+import custody.transport.Directory;
 import custody.transport.FederationWatch;
 import custody.transport.LeaderStream;
 import io.grpc.Status;
@@ -60,6 +62,8 @@ final class WorkerLoop {
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private final Table<String, Integer, StepRunner> runners = HashBasedTable.create();
   private final Watchdog watchdog = new Watchdog();
+  private final Table<String, Integer, Job> jobs;
+  private final QueryRunner queries;
   private final WorkerCore core;
   private final Dialer dialer;
   private final FederationWatch federation;
@@ -86,9 +90,12 @@ final class WorkerLoop {
     this.core =
         new WorkerCore(id, jobs.rowKeySet(), dialer.directory().shards(), config.roomBytes());
     jobs.values().forEach(job -> core.addCode(job, Fingerprints.of(job)));
+    this.jobs = jobs;
+    this.queries = new QueryRunner(config.stepTimeout(), this::wake, it -> onComputed(it, nowMs()));
     this.status = core.status(0);
     this.dialer = dialer;
     this.federation = new FederationWatch(config.federationFile(), dialer.directory(), _ -> true);
+    core.setSinkAuthorities(sinkAuthorities());
     var carriers = new Carriers();
     jobs.values()
         .forEach(job ->
@@ -143,6 +150,7 @@ final class WorkerLoop {
       streams.forEach(LeaderStream::close);
       dialer.close();
       runners.values().forEach(StepRunner::close);
+      queries.close();
     }
   }
 
@@ -214,6 +222,8 @@ final class WorkerLoop {
     }
     long nowMs = nowMs();
     runners.values().forEach(runner -> runner.collect(computed -> onComputed(computed, nowMs)));
+    queries.supervise(nowMs);
+    core.setKindsWithHungQueries(queries.kindsThatHang());
   }
 
   private void onComputed(Computed computed, long nowMs) {
@@ -238,6 +248,7 @@ final class WorkerLoop {
       status = core.status(nowMs);
       statusAtMs = nowMs + STATUS_EVERY_MS;
       federation.refresh();
+      core.setSinkAuthorities(sinkAuthorities());
     }
     Starts.log(output.ready());
     unsent.addAll(output.toZone());
@@ -245,16 +256,29 @@ final class WorkerLoop {
       logFailures(unsent.remove());
     }
     output.toSink().forEach(out -> write(out, nowMs));
-    output
-        .tasks()
-        .forEach(
-            task -> Objects.requireNonNull(runners.get(task.kind(), task.version())).add(task));
+    output.tasks().forEach(this::compute);
     long nextMs = unsent.isEmpty() ? core.nextPollMs() : nowMs + RETRY_FULL_STREAM_MS;
     nextMs = Math.min(nextMs, nowMs + 2 * STATUS_EVERY_MS);
     for (StepRunner runner : runners.values()) {
       nextMs = Math.min(nextMs, runner.supervise(nowMs));
     }
     return nextMs;
+  }
+
+  private void compute(Task task) {
+    if (task.query == null) {
+      Objects.requireNonNull(runners.get(task.kind(), task.version())).add(task);
+    } else {
+      queries.add(task, Objects.requireNonNull(jobs.get(task.kind(), task.version())));
+    }
+  }
+
+  private List<Long> sinkAuthorities() {
+    Directory directory = dialer.directory();
+    return directory.shards().sites().stream()
+        .map(directory::site)
+        .map(shard -> shard == null ? 0 : Authorities.newestGeneration(shard))
+        .toList();
   }
 
   /** A write that finds no room counts as refused, so the core sends it again. */
@@ -269,7 +293,7 @@ final class WorkerLoop {
   }
 
   private void onOrders(WorkerOrders orders) {
-    int jobs = core.jobCount();
+    int jobsBefore = core.jobCount();
     core.onOrders(orders, nowMs());
     if (!orders.getRefusedKindsList().equals(refusedKinds)) {
       refusedKinds = List.copyOf(orders.getRefusedKindsList());
@@ -278,7 +302,7 @@ final class WorkerLoop {
               "The zone gives this worker no job of the kind {}, since it accepts other code. See `custody code list`",
               kind));
     }
-    if (endAtMs != Long.MAX_VALUE && core.jobCount() < jobs) {
+    if (endAtMs != Long.MAX_VALUE && core.jobCount() < jobsBefore) {
       endAtMs = nowMs() + LEAVING_PATIENCE_MS;
     }
   }

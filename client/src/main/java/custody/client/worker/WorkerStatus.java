@@ -33,7 +33,17 @@ public record WorkerStatus(
       boolean reachesZone,
       int unreachableShards,
       boolean leaving) {
-    this(jobs, failedJobs, usedBytes, roomBytes, paidSteps, overdueMs, reachesZone, unreachableShards, leaving, /* isCodeRefused= */ false);
+    this(
+        jobs,
+        failedJobs,
+        usedBytes,
+        roomBytes,
+        paidSteps,
+        overdueMs,
+        reachesZone,
+        unreachableShards,
+        leaving,
+        /* isCodeRefused= */ false);
   }
 
   /** Whether it can take jobs and pay them. */

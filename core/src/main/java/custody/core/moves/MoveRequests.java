@@ -298,11 +298,13 @@ public final class MoveRequests {
         .build();
   }
 
-  private static String waitingFor(Call call) {
+  private String waitingFor(Call call) {
     if (call.isBeingSealed()) {
       return "its worker's state, and this zone's log";
     } else if (call.move != null) {
       return call.move.run().route.waiting().reason(call.move.job);
+    } else if (term.pool().overdueArrivals().holdUp(call.identity.job(), call.deadlineMs)) {
+      return "the job to pay an overdue step";
     }
     return call.refreshing
         ? call.identity.to() + " to say whether it still refuses the job"
@@ -442,10 +444,19 @@ public final class MoveRequests {
       refuse(call, gaveUp(move, job));
     } else if (call.reruns.isRefused) {
       refuse(call, here(job, Outcome.IN_ANOTHER_MOVE, RERUN_REFUSED));
+    } else if (term.pool().overdueArrivals().holdUp(move.job(), call.deadlineMs)) {
+      awaitPayment(call, hasFreshAdvert);
     } else {
       call.move = new Move(job, move.requestId(), call.askedMs, call.deadlineMs, call);
       moves.request(move.to(), new Cause(call.caller.toString(), move.reason(), ""), call.move);
     }
+  }
+
+  private void awaitPayment(Call call, boolean hasFreshAdvert) {
+    call.displaced = true;
+    term.pool()
+        .overdueArrivals()
+        .afterPayment(call.identity.job(), () -> decide(call, hasFreshAdvert));
   }
 
   /** Running out of patience is noted at once, since a drain may take the job the next moment. */

@@ -452,10 +452,19 @@ final class Scheduler {
     } else if (placement != null) {
       start(job, placement);
     } else if (worker.load.canPlace(pool.footprints().toStart(job))) {
+      if (endsMove(job)
+          && worker.reportsPayments
+          && sink.waitMs(job.id(), job.stay().getDueMs()) == 0) {
+        pool.overdueArrivals().add(job.id());
+      }
       start(job, placements.add(job, worker, pool.footprints().toStart(job)));
     } else {
       reassign(job, "had no room");
     }
+  }
+
+  private static boolean endsMove(Job job) {
+    return job.type() == RecordType.ADMIT || job.type() == RecordType.RETURN;
   }
 
   private void start(Job job, Placement placement) {
@@ -466,8 +475,7 @@ final class Scheduler {
     String id = job.id();
     Stay stay = job.stay();
     boolean trial = trials.isSuspect(id) && worker.answersTrials();
-    boolean endsMove = job.type() == RecordType.ADMIT || job.type() == RecordType.RETURN;
-    DeferredStarts deferred = endsMove ? worker.deferredMoves : worker.deferredOthers;
+    DeferredStarts deferred = endsMove(job) ? worker.deferredMoves : worker.deferredOthers;
     if (stay.getSalt().isEmpty()) {
       decide(job, salting(job));
     } else if (isBehind(worker, job)) {
@@ -500,6 +508,7 @@ final class Scheduler {
                       .setFootprintBytes(placement.bytes)
                       .addAllUnacceptedVersions(
                           state.workers().unacceptedVersions(worker.id, job.kind()))
+                      .setReportPayment(pool.overdueArrivals().has(id))
                       .setTrial(trial || (isTest && worker.answersTrials()))));
       unobeyedBytes += worker.unobeyedBytes();
     }

@@ -87,6 +87,7 @@ final class WorkerLink {
 
   boolean leaving;
   boolean answersQueries;
+  boolean reportsPayments;
 
   /** How many lists of its jobs it has begun, and how many jobs the latest has had. */
   int lists;
@@ -115,6 +116,8 @@ final class WorkerLink {
 
   private long inquiriesAnswered;
 
+  private List<String> kindsWithHungQueries = List.of();
+  private List<Long> sinkAuthorities = List.of();
   private int protocol;
   private int unreachableShards;
   private long unreachableBits;
@@ -225,6 +228,9 @@ final class WorkerLink {
     threadlessKinds = Set.copyOf(inventory.getThreadlessKindsList());
     stalledJobs = inventory.getStalledJobsList().stream().limit(MOST_STALLED_JOBS).toList();
     answersQueries = inventory.getAnswersQueries();
+    reportsPayments = inventory.getReportsPayments();
+    kindsWithHungQueries = inventory.getKindsWithHungQueriesList();
+    sinkAuthorities = inventory.getSinkAuthoritiesList();
     leaving |= inventory.getLeaving();
     unreachableShards = Math.max(0, inventory.getUnreachableShards());
     long bits = inventory.getUnreachableShardBits();
@@ -251,6 +257,8 @@ final class WorkerLink {
         .setRoomBytes(load.roomBytes())
         .setUnreachableShards(unreachableShards)
         .setOverdueMs(overdueMs)
+        .addAllKindsWithHungQueries(kindsWithHungQueries)
+        .addAllSinkAuthorities(sinkAuthorities)
         .setUnobeyedMs(unobeyedMs);
   }
 

@@ -65,6 +65,7 @@ public final class WorkerPool {
   final UnansweredRehearsals unanswered = new UnansweredRehearsals();
 
   private final Footprints footprints;
+  private final OverdueArrivals overdueArrivals;
 
   private final int timeoutMs;
   private final Map<String, WorkerLink> links = new TreeMap<>();
@@ -89,6 +90,7 @@ public final class WorkerPool {
     this.proposals = proposals;
     this.timeoutMs = timeoutMs;
     this.footprints = new Footprints(state);
+    this.overdueArrivals = new OverdueArrivals(host);
     this.tickedMs = host.monotonicMs();
     this.droppedMs = tickedMs;
     for (WorkerInfo worker : state.workers().all()) {
@@ -161,6 +163,10 @@ public final class WorkerPool {
 
   public Footprints footprints() {
     return footprints;
+  }
+
+  public OverdueArrivals overdueArrivals() {
+    return overdueArrivals;
   }
 
   public FreeCapacity freeCapacity() {
@@ -339,6 +345,9 @@ public final class WorkerPool {
         || inventory.getFailingKindsCount() > MAX_KINDS
         || inventory.getUnprovenKindsCount() > MAX_KINDS
         || inventory.getThreadlessKindsCount() > MAX_KINDS
+        || inventory.getKindsWithHungQueriesCount() > MAX_KINDS
+        || !inventory.getKindsWithHungQueriesList().stream().allMatch(Limits::isName)
+        || inventory.getSinkAuthoritiesCount() > Shards.MOST
         || inventory.getCodeCount() > MAX_KINDS
         || !inventory.getCodeList().stream().allMatch(Versions::isValid)
         || !inventory.getKindsList().stream().allMatch(Limits::isName)
@@ -350,7 +359,8 @@ public final class WorkerPool {
     worker.heardMs = host.monotonicMs();
     unsettled |= inventory.getComplete();
     WorkerInfo logged = state.workers().get(id);
-    List<Code> code = state.format().has(Feature.CODE_VERSIONS) ? inventory.getCodeList() : List.of();
+    List<Code> code =
+        state.format().has(Feature.CODE_VERSIONS) ? inventory.getCodeList() : List.of();
     if (!worker.leaving && !(isLive(worker) && logged.getCodeList().equals(code))) {
       // A live worker is logged again only for its code, as when the zone is finalized.
       worker.metMs = isLive(worker) ? worker.metMs : worker.heardMs;
@@ -404,6 +414,7 @@ public final class WorkerPool {
     }
     links.values().removeIf(worker -> hasGone(worker, elapsedMs));
     links.values().forEach(this::judgeAge);
+    overdueArrivals.tick();
     if (wasInDoubt != freeCapacity().areInDoubt()) {
       wasInDoubt = !wasInDoubt;
       changes++;

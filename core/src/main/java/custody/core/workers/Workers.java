@@ -315,7 +315,9 @@ public final class Workers {
     Job job = state.jobs().findActive(report.getJob());
     if (report.getEvent() == JobReport.Event.TRIED) {
       scheduler.trials.onTried(report.getJob(), worker);
-      worker.record.onComputed(report.getJob());
+      if (!report.getNoneDue()) {
+        worker.record.onComputed(report.getJob());
+      }
     } else if (report.getEvent() == JobReport.Event.DECLINED) {
       scheduler.onDeclined(worker, job, report);
     } else if (job != null && report.getEvent() == JobReport.Event.STOPPED) {
@@ -342,6 +344,7 @@ public final class Workers {
           scheduler.reassign(job, "was fenced");
         }
       }
+      case PAID -> pool.overdueArrivals().release(job.id());
       case FAILED -> {
         placements.fail(placement, report.getProblem(), report.getPublicProblem());
         if (report.getFatal()) {
@@ -349,6 +352,7 @@ public final class Workers {
               job.id(), "its step ended its worker's process" + QUARANTINED, () -> {});
         }
         review(job);
+        pool.overdueArrivals().release(job.id());
       }
       case FINISHED -> finishes.ask(job.id(), placement);
       case STOPPED, DECLINED, TRIED, EVENT_UNSPECIFIED, UNRECOGNIZED -> {}

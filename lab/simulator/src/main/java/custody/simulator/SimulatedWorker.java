@@ -1,5 +1,6 @@
 package custody.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import custody.api.Caller;
@@ -8,7 +9,6 @@ import custody.api.Order;
 import custody.api.Replies;
 import custody.api.Reply;
 import custody.api.Request;
-import custody.api.Versions;
 import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
 import custody.client.worker.Computed;
@@ -17,7 +17,9 @@ import custody.client.worker.Task;
 import custody.client.worker.WorkerCore;
 import custody.client.worker.WorkerStatus;
 import custody.core.term.Lane;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -34,7 +36,9 @@ final class SimulatedWorker {
   private final SimulatedZone zone;
   private final WorkerCore core;
   private final Loop loop;
+  private final Set<Integer> versions = new HashSet<>();
   private Job job = new PayingJob();
+  private Job liveJob = new ListeningJob();
   private UnaryOperator<WorkerReport> mistake = report -> report;
   private @Nullable Connection connection;
   private long nextPollMs = Long.MAX_VALUE;
@@ -59,7 +63,7 @@ final class SimulatedWorker {
     this.id = id;
     this.core =
         new WorkerCore(id, List.of(PayingJob.KIND, ListeningJob.KIND), world.shards, roomBytes);
-    IntStream.rangeClosed(Versions.FIRST, zone.newestVersion).forEach(this::addVersion);
+    IntStream.rangeClosed(zone.oldestVersion, zone.newestVersion).forEach(this::addVersion);
     this.loop = new Loop(world.time, this::poll);
   }
 
@@ -69,6 +73,7 @@ final class SimulatedWorker {
   }
 
   void addVersion(int version) {
+    versions.add(version);
     core.addCode(LaterVersion.of(new PayingJob(), version), zone.build);
     core.addCode(LaterVersion.of(new ListeningJob(), version), "");
   }
@@ -102,6 +107,10 @@ final class SimulatedWorker {
   /** Gives it other code for the same kind. */
   void setJob(Job other) {
     job = other;
+  }
+
+  void setLiveJob(Job other) {
+    liveJob = other;
   }
 
   /** Changes all that it tells its zone. */
@@ -262,9 +271,8 @@ final class SimulatedWorker {
   }
 
   private void compute(Task task) {
-    Job code =
-        LaterVersion.of(
-            task.kind().equals(PayingJob.KIND) ? job : new ListeningJob(), task.version());
+    checkState(versions.contains(task.version()), "%s lacks version %s", id, task.version());
+    Job code = LaterVersion.of(task.kind().equals(PayingJob.KIND) ? job : liveJob, task.version());
     if (!hasThreads) {
       core.onComputed(new Computed.Stalled(task, 0), clockMs());
     } else if (task.job().equals(fatalJob)) {

@@ -48,6 +48,7 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   private int restores;
   private long newestRosterBeforeRestore;
 
+  int oldestVersion = 1;
   int newestVersion = 1;
 
   /** The fingerprint of the paying job that new workers get. */

@@ -15,6 +15,7 @@ import static custody.server.health.Problem.Kind.JOBS_UNLISTED;
 import static custody.server.health.Problem.Kind.LINK_SILENT;
 import static custody.server.health.Problem.Kind.MOVES_WAITING;
 import static custody.server.health.Problem.Kind.NO_WORKER;
+import static custody.server.health.Problem.Kind.QUERIES_HANG;
 import static custody.server.health.Problem.Kind.RECORDS_UNCONFIRMED;
 import static custody.server.health.Problem.Kind.SINK_HALTED;
 import static custody.server.health.Problem.Kind.SINK_UNREACHABLE;
@@ -146,6 +147,12 @@ public final class Health {
                 "worker %s %s, so it gets no job of that kind. Restart it with the accepted jars, or see `custody code accept --help`",
                 worker.getId(),
                 Versions.lack(kind, zone.getCodeList(), worker.getCodeList()).orElseThrow()));
+      }
+      if (worker.getKindsWithHungQueriesCount() > 0) {
+        problems.add(
+            QUERIES_HANG.saying(
+                "worker %s has lost threads to queries of the kind %s that hang, so it refuses some queries. Fix that code, and restart it",
+                worker.getId(), String.join(", ", worker.getKindsWithHungQueriesList())));
       }
       if (worker.getAvoidedKindsCount() > 0) {
         problems.add(

@@ -47,6 +47,7 @@ public record Problem(Kind kind, Severity severity, String text) {
     CERTIFICATE_EXPIRING(Severity.WARNING),
     DATABASE_BEHIND(Severity.WARNING),
     BACKUP_FAILING(Severity.WARNING),
+    QUERIES_HANG(Severity.WARNING),
     JOBS_CATCHING_UP(Severity.WARNING),
     JOBS_OUT_OF_PLACE(Severity.WARNING),
     JOBS_UNPROTECTED(Severity.WARNING),

@@ -364,6 +364,13 @@ class HealthTest {
   }
 
   @Test
+  void aKindWhoseQueriesHangIsNamed() {
+    zone.addWorkersBuilder().setId("w3").addKindsWithHungQueries("fee");
+    assertKinds(Kind.QUERIES_HANG);
+    assertThat(problems().getFirst().text()).contains("w3", "kind fee");
+  }
+
+  @Test
   void aWorkerThatObeysNoOrderFails() {
     zone.addWorkersBuilder().setUnobeyedMs(10_000);
     assertKinds(Kind.WORKER_NOT_PAYING);
