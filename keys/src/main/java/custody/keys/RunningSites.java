@@ -2,6 +2,7 @@ package custody.keys;
 
 import custody.api.ReplicaInfo;
 import custody.api.Site;
+import custody.api.WorkerInfo;
 import custody.lineage.Roster;
 import custody.transport.Credentials;
 import java.util.List;
@@ -31,6 +32,9 @@ public interface RunningSites {
   Site description(String site);
 
   Roster roster(String zone);
+
+  /** The live workers, as the leader of the zone knows them. */
+  List<WorkerInfo> workers(String zone);
 
   /** Every one that has been in force. */
   List<Roster> rosters(String zone);

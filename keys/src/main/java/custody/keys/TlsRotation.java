@@ -6,8 +6,11 @@ import custody.api.Caller;
 import custody.api.ReplicaInfo;
 import custody.api.Shards;
 import custody.api.Site;
+import custody.api.WorkerInfo;
+import custody.lineage.Authorities;
 import custody.transport.Credentials;
 import custody.transport.Trust;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,17 +29,40 @@ public record TlsRotation(SiteChange change) {
   /**
    * Drops the old authorities at every site, and returns the others.
    *
-   * @param lockOutWorkers whether to go on while workers use an old certificate, as a thief's would
+   * @param lockOutWorkers whether to go on while workers use an old certificate, as a thief's
+   *     would, or trust only an old authority of the sink
    */
   public List<String> finish(boolean lockOutWorkers) {
     Site next = Rotation.withoutOldAuthorities(change.directory());
     checkRenewed(next);
-    if (!lockOutWorkers && !Shards.isSink(next.getName())) {
-      change.sites().await(() -> workersAtRisk(next));
+    if (!lockOutWorkers) {
+      boolean isSink = Shards.isSink(next.getName());
+      change.sites().await(() -> isSink ? workersThatDistrust(next) : workersAtRisk(next));
     }
     Rotation.dropOldAuthorities(change.directory());
     change.tellItself();
     return change.tellOthers(List.of());
+  }
+
+  /** A worker learns of the sink's authorities only from its own federation file. */
+  private Optional<String> workersThatDistrust(Site shard) {
+    int index = Shards.including(shard.getName()).sites().indexOf(shard.getName());
+    long generation = Authorities.newestGeneration(shard);
+    var behind = new ArrayList<String>();
+    for (String site : change.sites().names()) {
+      for (WorkerInfo worker :
+          Shards.isSink(site) ? List.<WorkerInfo>of() : change.sites().workers(site)) {
+        if (worker.getSinkAuthoritiesCount() <= index
+            || worker.getSinkAuthorities(index) < generation) {
+          behind.add(worker.getId() + " of " + site);
+        }
+      }
+    }
+    return behind.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "these workers have not said that they trust the new authority of %s, so nothing was revoked: %s. Give them the federation file, and upgrade any that has it, or add --lock-out-workers"
+                .formatted(shard.getName(), String.join(", ", behind)));
   }
 
   /** Every running worker calls the leader, so only its answer shows that there is none. */

@@ -8,6 +8,8 @@ import custody.api.Caller;
 import custody.api.Member;
 import custody.api.ReplicaInfo;
 import custody.api.Site;
+import custody.api.WorkerInfo;
+import custody.lineage.Authorities;
 import custody.lineage.Descriptions;
 import custody.lineage.Roster;
 import custody.lineage.VerifierKey;
@@ -459,6 +461,32 @@ class KilledChangesTest {
     assertThat(sites.known.values()).noneMatch(it -> Trust.of(it).accepts(Credentials.load(old)));
   }
 
+  @Test
+  void norIsTheSinksAuthorityWhileAWorkerTrustsNoOther() {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    sites.changed = home.resolve("sink");
+    Site old = SiteKeys.create(sites.changed, Caller.SINK, List.of("a:1", "b:1", "c:1"));
+    sites.known.replaceAll((_, _) -> old);
+    var rotation = new TlsRotation(new SiteChange(sites.changed, sites));
+    rotation.begin(List.of());
+    Site both = sites.description(Caller.SINK);
+
+    var silent = WorkerInfo.newBuilder().setId("w1").build();
+    for (WorkerInfo worker : List.of(silent, trusting(silent, old))) {
+      sites.workers = List.of(worker);
+      assertThatThrownBy(() -> rotation.finish(false)).hasMessageContaining("w1 of z01");
+      assertThat(sites.known.values()).containsOnly(both);
+    }
+
+    sites.workers = List.of(trusting(silent, both));
+    rotation.finish(false);
+    assertThat(sites.known.values()).doesNotContain(both);
+  }
+
+  private static WorkerInfo trusting(WorkerInfo worker, Site sink) {
+    return worker.toBuilder().addSinkAuthorities(Authorities.newestGeneration(sink)).build();
+  }
+
   private void atEveryPoint(Consumer<FakeSites> story) {
     int point = 0;
     FakeSites sites;
@@ -478,9 +506,14 @@ class KilledChangesTest {
     final Map<String, Site> known = new HashMap<>();
     final List<Roster> replaced = new ArrayList<>();
     Roster roster;
+
+    /** The directory of the site whose operator calls. */
+    Path changed;
+
     ReplicaInfo said = ReplicaInfo.newBuilder().setRole(ReplicaInfo.Role.LEADER).build();
     Runnable afterWrite = () -> {};
     Set<Integer> dead = Set.of();
+    List<WorkerInfo> workers = List.of();
 
     /** For how many more answers the token of replica 1 is silent. */
     int silentAnswers;
@@ -491,6 +524,7 @@ class KilledChangesTest {
 
     FakeSites(Path zone, int killAt) {
       this.zone = zone;
+      changed = zone;
       pointsLeft = killAt;
       Site site = SiteKeys.create(zone, "z01", List.of("a:1", "b:1", "c:1"));
       SITES.forEach(name -> known.put(name, site));
@@ -527,7 +561,7 @@ class KilledChangesTest {
 
     @Override
     public List<Credentials> credentials() {
-      return List.of(Credentials.load(zone.resolve("operator")));
+      return List.of(Credentials.load(changed.resolve("operator")));
     }
 
     @Override
@@ -538,6 +572,11 @@ class KilledChangesTest {
     @Override
     public Roster roster(String zone) {
       return roster;
+    }
+
+    @Override
+    public List<WorkerInfo> workers(String zone) {
+      return workers;
     }
 
     @Override

@@ -2,6 +2,7 @@ package custody.cli.site;
 
 import custody.api.Shards;
 import custody.api.Site;
+import custody.api.WorkerInfo;
 import custody.api.ZoneInfo;
 import custody.cli.Connection;
 import custody.cli.Sites;
@@ -83,6 +84,11 @@ final class CalledSites implements RunningSites, AutoCloseable {
   @Override
   public Roster roster(String zone) {
     return open(zone, zone(zone).getRoster());
+  }
+
+  @Override
+  public List<WorkerInfo> workers(String zone) {
+    return zone(zone).getWorkersList();
   }
 
   @Override

@@ -218,7 +218,8 @@ public final class KeysCommand {
       @Mixin OwnSite own,
       @Option(
               names = "--lock-out-workers",
-              description = "Do not wait for running workers to use their new certificates.")
+              description =
+                  "Do not wait for running workers to use their new certificates, or to trust the sink's.")
           boolean lockOutWorkers) {
     Announcement told =
         own.toldTo(own.change(change -> new TlsRotation(change).finish(lockOutWorkers)));
