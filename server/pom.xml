@@ -42,21 +42,31 @@
       <artifactId>s3</artifactId>
       <version>2.59.7</version>
       <exclusions>
-        <!-- The JDK's own HTTP client is enough for a few calls a second. -->
+        <!-- No call is asynchronous. -->
         <exclusion>
           <groupId>software.amazon.awssdk</groupId>
           <artifactId>netty-nio-client</artifactId>
         </exclusion>
-        <exclusion>
-          <groupId>software.amazon.awssdk</groupId>
-          <artifactId>apache5-client</artifactId>
-        </exclusion>
       </exclusions>
     </dependency>
+    <!-- The JDK's HttpURLConnection cannot end an upload that has stalled over TLS. -->
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
-      <artifactId>url-connection-client</artifactId>
+      <artifactId>apache5-client</artifactId>
       <version>2.59.7</version>
+    </dependency>
+    <!-- The SDK needs it to take a role, as with a pod's web identity token. -->
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>sts</artifactId>
+      <version>2.59.7</version>
+      <scope>runtime</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>netty-nio-client</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>org.postgresql</groupId>

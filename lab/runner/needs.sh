@@ -51,13 +51,13 @@ install_missing() {
   find_missing
   [ ${#packages[@]} = 0 ] || install "${packages[@]}" || true
   find_missing
-  find_s3_server || { packages+=(seaweedfs) tags+=(s3); }
+  find_s3_server || { packages+=(minio-server) tags+=(s3); }
 }
 
 # Debian has no S3 server, so this one comes from conda-forge.
 find_s3_server() {
-  local prefix=${XDG_CACHE_HOME:-$HOME/.cache}/custody/seaweedfs
+  local prefix=${XDG_CACHE_HOME:-$HOME/.cache}/custody/minio
   PATH=$PATH:$prefix/bin
-  command -v weed >/dev/null ||
-    { command -v micromamba >/dev/null && micromamba create -qy -p "$prefix" -c conda-forge seaweedfs=4.18; }
+  command -v minio >/dev/null ||
+    { command -v micromamba >/dev/null && micromamba create -qy -p "$prefix" -c conda-forge minio-server=2025.01.20.14.49.07; }
 }

@@ -57,7 +57,9 @@ final class InitOffsiteCommand implements Runnable {
     }
     output.say(
         new Made(root.toString(), made),
-        "Made an empty off-site log for %s. Start each replica with --set offsite=%s"
-            .formatted(String.join(", ", made), root));
+        "Made an empty off-site log for %s. Start each replica with --set %s"
+            .formatted(
+                String.join(", ", made),
+                root.directory() == null ? "'offsite=" + root + "'" : "offsite=" + root));
   }
 }

@@ -1,81 +1,73 @@
 package custody.cli.e2e;
 
 import static custody.cli.e2e.Cluster.eventually;
+import static custody.cli.e2e.S3Clients.KEY;
+import static custody.cli.e2e.S3Clients.SECRET;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import com.google.common.net.HostAndPort;
 import custody.drill.Ports;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.util.Base64;
+import java.util.Map;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 
-/** A SeaweedFS server on loopback, with one empty bucket and one user. */
+/** A MinIO server on loopback, over HTTPS. Unlike some, it syncs each object before it answers. */
 final class LocalS3 implements AutoCloseable {
-  static final String KEY = "custody-test";
-  static final String SECRET = "not-a-secret";
-
-  private static final String USERS =
-      """
-      {"identities": [{"name": "test", "actions": ["Admin"],
-        "credentials": [{"accessKey": "%s", "secretKey": "%s"}]}]}
-      """
-          .formatted(KEY, SECRET);
-
   private final Ports ports = new Ports();
   private final String address = ports.freeAddress();
   private final Process server;
 
-  LocalS3(Path directory) throws IOException {
+  LocalS3(Path directory) throws IOException, GeneralSecurityException {
+    KeyStore keys = S3Clients.prepare(directory);
+    Path certificates = Files.createDirectory(directory.resolve("certificates"));
+    byte[] key = keys.getKey(S3Clients.ALIAS, S3Clients.PASSWORD.toCharArray()).getEncoded();
+    writePem(certificates.resolve("private.key"), "PRIVATE KEY", key);
+    byte[] certificate = keys.getCertificate(S3Clients.ALIAS).getEncoded();
+    writePem(certificates.resolve("public.crt"), "CERTIFICATE", certificate);
     var command =
-        new ArrayList<>(
-            List.of(
-                "weed",
-                "server",
-                "-ip=127.0.0.1",
-                "-ip.bind=127.0.0.1",
-                "-dir=" + directory,
-                "-master.peers=none",
-                "-master.telemetry=false",
-                "-master.volumeSizeLimitMB=64",
-                "-volume.max=32",
-                "-filer.localSocket=" + directory.resolve("filer.sock"),
-                "-s3",
-                "-s3.localSocket=" + directory.resolve("s3.sock"),
-                "-s3.config=" + Files.writeString(directory.resolve("users.json"), USERS),
-                "-s3.port.iceberg=0",
-                "-s3.port=" + portOf(address)));
-    for (String option :
-        List.of(
-            "master.port",
-            "master.port.grpc",
-            "volume.port",
-            "volume.port.grpc",
-            "filer.port",
-            "filer.port.grpc",
-            "s3.port.grpc")) {
-      command.add("-" + option + "=" + portOf(ports.freeAddress()));
-    }
+        new ProcessBuilder(
+            "minio", "server", "--address=" + address, "--certs-dir=" + certificates, "data");
+    command
+        .environment()
+        .putAll(
+            Map.of(
+                "MINIO_ROOT_USER",
+                KEY,
+                "MINIO_ROOT_PASSWORD",
+                SECRET,
+                "MINIO_UPDATE",
+                "off",
+                "MINIO_BROWSER",
+                "off",
+                "HOME",
+                directory.toString()));
     server =
-        new ProcessBuilder(command)
+        command
             .directory(directory.toFile())
             .redirectErrorStream(true)
-            .redirectOutput(directory.resolve("weed.log").toFile())
+            .redirectOutput(directory.resolve("minio.log").toFile())
             .start();
+  }
+
+  private static void writePem(Path file, String type, byte[] bytes) throws IOException {
+    String body = Base64.getMimeEncoder().encodeToString(bytes);
+    Files.writeString(
+        file, "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----\n".formatted(type, body));
   }
 
   /** Waits for the server, and returns a value for the setting {@code offsite}. */
   String makeBucket() {
     try (S3Client s3 =
         S3Client.builder()
-            .endpointOverride(URI.create("http://" + address))
+            .endpointOverride(URI.create("https://" + address))
             .forcePathStyle(true)
             .region(Region.US_EAST_1)
             .credentialsProvider(
@@ -83,17 +75,8 @@ final class LocalS3 implements AutoCloseable {
             .build()) {
       eventually(() ->
           assertThatNoException().isThrownBy(() -> s3.createBucket(it -> it.bucket("ledger"))));
-      // A bucket needs only the filer. An object also needs the volume server, which starts apart.
-      RequestBody body = RequestBody.fromBytes(new byte[1000]);
-      eventually(() ->
-          assertThatNoException()
-              .isThrownBy(() -> s3.putObject(it -> it.bucket("ledger").key("ready"), body)));
     }
-    return "s3://ledger/custody?region=us-east-1&endpoint=http://" + address;
-  }
-
-  private static int portOf(String address) {
-    return HostAndPort.fromString(address).getPort();
+    return "s3://ledger/custody?region=us-east-1&endpoint=https://" + address;
   }
 
   @Override

@@ -1,6 +1,8 @@
 package custody.cli.e2e;
 
 import static custody.cli.e2e.Cluster.eventually;
+import static custody.cli.e2e.S3Clients.KEY;
+import static custody.cli.e2e.S3Clients.SECRET;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,10 +38,7 @@ class S3IT {
   private final List<Custody.Running> newReplicas = new ArrayList<>();
 
   @BeforeAll
-  static void startTheServer(@TempDir Path data) throws IOException {
-    System.setProperty("aws.accessKeyId", LocalS3.KEY);
-    System.setProperty("aws.secretAccessKey", LocalS3.SECRET);
-    System.setProperty("aws.disableEc2Metadata", "true");
+  static void startTheServer(@TempDir Path data) throws Exception {
     server = new LocalS3(data);
     bucket = server.makeBucket();
   }
@@ -55,14 +54,12 @@ class S3IT {
     Custody custody = Custody.in(directory);
     Storage log = OffsiteLocation.parse(bucket).storage("sink");
     try {
-      run(custody, LocalS3.SECRET, "up --zones=2 --set 'offsite=%s'").exits(0);
+      run(custody, SECRET, "up --zones=2 --set 'offsite=%s'").exits(0);
       custody.ok("job", "create", "job", "--zone=z01", "--every=100ms");
       eventually(() -> assertThat(log.list("entries/0000000000000000")).hasSizeGreaterThan(10));
       custody.ok("ledger", "backup");
 
-      run(custody, LocalS3.SECRET, "ledger check-backup '%s'")
-          .exits(0)
-          .says("Backup 2 and the log");
+      run(custody, SECRET, "ledger check-backup '%s'").exits(0).says("Backup 2 and the log");
 
       eventually(() ->
           assertThat(log.exists("entries/0000000000000000/0000000000000001.pb.gz")).isFalse());
@@ -88,13 +85,11 @@ class S3IT {
         LocalCluster.open(custody.directory().resolve(".custody"), Launcher.likeThisProcess())) {
       processes.nodes("sink").forEach(processes::kill);
       String addresses = Stream.generate(processes::freeAddress).limit(3).collect(joining(" "));
-      run(custody, LocalS3.SECRET, "ledger recover sink --from '%s' --accept-risk " + addresses)
-          .exits(0);
+      run(custody, SECRET, "ledger recover sink --from '%s' --accept-risk " + addresses).exits(0);
       for (int number = 4; number <= 6; number++) {
         String replica =
             "sink --federation .custody/federation.json --dir .custody/sink/replica-" + number;
-        newReplicas.add(
-            custody.startScript(withKeys(LocalS3.SECRET, replica + " --set 'offsite=%s'")));
+        newReplicas.add(custody.startScript(withKeys(SECRET, replica + " --set 'offsite=%s'")));
       }
       custody.ok("ledger", "recover", "sink").says("sink is recovered");
       processes.nodes("z01").stream().filter(it -> !it.isReplica()).forEach(processes::kill);
@@ -141,7 +136,12 @@ class S3IT {
   }
 
   private static String withKeys(String secret, String command) {
-    return "AWS_EC2_METADATA_DISABLED=true AWS_ACCESS_KEY_ID=%s AWS_SECRET_ACCESS_KEY=%s custody %s"
-        .formatted(LocalS3.KEY, secret, command.formatted(bucket));
+    String trust =
+        Stream.of("javax.net.ssl.trustStore", "javax.net.ssl.trustStorePassword")
+            .map(name -> "-D" + name + "=" + System.getProperty(name))
+            .collect(joining(" "));
+    return ("JAVA_TOOL_OPTIONS='%s' AWS_EC2_METADATA_DISABLED=true"
+            + " AWS_ACCESS_KEY_ID=%s AWS_SECRET_ACCESS_KEY=%s custody %s")
+        .formatted(trust, KEY, secret, command.formatted(bucket));
   }
 }

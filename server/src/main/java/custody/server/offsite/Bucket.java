@@ -11,26 +11,33 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** A place on S3-compatible storage. The SDK finds the credentials, in its usual places. */
 final class Bucket {
   private static final String FORM = "s3://BUCKET[/PREFIX]?region=REGION[&endpoint=URL]";
 
-  /** Enough for a file of 4 MiB at 1 Mbit/s. */
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+  /** MinIO closes a connection, unannounced, once it has refused a write. Each costs an attempt. */
+  private static final int MOST_ATTEMPTS = 10;
+
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._-]+");
 
   private final String name;
   private final String prefix;
+  private final Duration patience;
 
   /** Making one takes most of a second, so that waits for the first call, which is off the loop. */
   private final Supplier<S3Client> client;
 
-  Bucket(String address) {
+  Bucket(String address, Duration patience) {
+    this.patience = patience;
     URI uri = URI.create(address);
     Map<String, String> options =
         Splitter.on('&')
@@ -38,9 +45,8 @@ final class Bucket {
             .withKeyValueSeparator('=')
             .split(Strings.nullToEmpty(uri.getQuery()));
     String region = options.getOrDefault("region", "");
-    if (uri.getHost() == null
-        || uri.getPort() >= 0
-        || uri.getUserInfo() != null
+    name = Strings.nullToEmpty(uri.getAuthority());
+    if (!NAME.matcher(name).matches()
         || region.isBlank()
         || !Set.of("region", "endpoint").containsAll(options.keySet())) {
       throw new IllegalArgumentException(
@@ -49,13 +55,12 @@ final class Bucket {
     URI endpoint =
         options.containsKey("endpoint") ? checked(URI.create(options.get("endpoint"))) : null;
     String path = CharMatcher.is('/').trimFrom(uri.getPath());
-    name = uri.getHost();
     prefix = path.isEmpty() ? "" : path + "/";
     client = Suppliers.memoize(() -> connect(region, endpoint));
   }
 
   Storage folder(String folder) {
-    return new S3Storage(client, name, prefix + folder + "/");
+    return new S3Storage(client, name, prefix + folder + "/", patience);
   }
 
   /** The log has every payment in the clear. */
@@ -75,13 +80,20 @@ final class Bucket {
   }
 
   private static S3Client connect(String region, @Nullable URI endpoint) {
+    var retries =
+        AwsRetryStrategy.standardRetryStrategy().toBuilder()
+            .maxAttempts(MOST_ATTEMPTS)
+            .backoffStrategy(
+                BackoffStrategy.exponentialDelay(Duration.ofMillis(5), Duration.ofMillis(200)))
+            .circuitBreakerEnabled(false)
+            .build();
     var builder =
         S3Client.builder()
             .region(Region.of(region))
-            .httpClientBuilder(UrlConnectionHttpClient.builder())
-            // Not every server takes the SDK's trailing checksums. Each file has gzip's own.
+            .httpClientBuilder(Apache5HttpClient.builder().expectContinueEnabled(false))
+            // Not every server takes the SDK's trailing checksums. Each write has its MD5.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-            .overrideConfiguration(it -> it.apiCallTimeout(CALL_TIMEOUT));
+            .overrideConfiguration(it -> it.retryStrategy(retries));
     return (endpoint == null ? builder : builder.endpointOverride(endpoint).forcePathStyle(true))
         .build();
   }

@@ -1,11 +1,5 @@
 package custody.server.offsite;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.SynchronousQueue;
-import java.util.UUID;
-import java.time.Duration;
 import com.google.protobuf.ByteString;
 import custody.core.offsite.LogFiles;
 import custody.core.offsite.Offsite;
@@ -15,15 +9,24 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What the setting {@code offsite} or {@code archive} names: a directory or a bucket. */
 public final class OffsiteLocation {
   private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+  /** Many times what a healthy store needs for a small object. */
+  private static final Duration BUCKET_PATIENCE = Duration.ofSeconds(3);
 
   /** A call that hangs keeps its thread. A leader needs over an hour to use so many. */
   private static final int MOST_CALLS = 1000;
@@ -54,11 +57,14 @@ public final class OffsiteLocation {
 
   /** Throws {@link IllegalArgumentException} for a bucket's address that is not valid. */
   public static OffsiteLocation parse(String text) {
-    if (!isBucket(text)) {
-      return of(Path.of(text).toAbsolutePath().normalize());
-    }
-    var bucket = new Bucket(text);
-    return new OffsiteLocation(text, null, bucket::folder);
+    return isBucket(text)
+        ? ofBucket(text, BUCKET_PATIENCE)
+        : of(Path.of(text).toAbsolutePath().normalize());
+  }
+
+  /** A small call that takes longer than the patience is made again. */
+  public static OffsiteLocation ofBucket(String address, Duration patience) {
+    return new OffsiteLocation(address, null, new Bucket(address, patience)::folder);
   }
 
   public static boolean isBucket(String text) {

@@ -1,61 +1,129 @@
 package custody.server.offsite;
 
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import custody.core.offsite.Storage;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Map;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * The objects under a prefix of a bucket. A write with {@code If-None-Match: *} creates each once.
+ *
+ * @param patience how long a small call may take before it is made again, on a new connection
  */
-record S3Storage(Supplier<S3Client> client, String bucket, String prefix) implements Storage {
-  /** The SDK repeats a write whose answer was lost, and then hears that the name is taken. */
+record S3Storage(Supplier<S3Client> client, String bucket, String prefix, Duration patience)
+    implements Storage {
+  /** For the repeat, so that a slow store still works. It is enough for 4 MiB at 1 Mbit/s. */
+  private static final Duration LONGEST_CALL = Duration.ofSeconds(60);
+
+  /** An upload gets the patience once more for each so many bytes. */
+  private static final int BYTES_PER_PATIENCE = 512 << 10;
+
+  /** Amazon asks for a repeat of a write that has raced with another, which it calls a conflict. */
+  private static final int MOST_CONFLICTS = 5;
+
+  /** In each object's metadata, a random token of the call that created it. */
+  private static final String WRITER = "custody-writer";
+
+  private interface Call<T> {
+    T make(S3Client s3, AwsRequestOverrideConfiguration limit);
+  }
+
+  /**
+   * A write whose answer was lost is repeated, and then hears that the name is taken. Only the
+   * token shows who took it, since two leaders can write the same contents.
+   */
   @Override
   public boolean create(String name, ByteString contents) throws IOException {
-    RequestBody body = RequestBody.fromByteBuffer(contents.asReadOnlyByteBuffer());
-    return unless(
-            HTTP_PRECON_FAILED,
-            s3 -> s3.putObject(it -> it.bucket(bucket).key(prefix + name).ifNoneMatch("*"), body))
-        != null;
+    String token = UUID.randomUUID().toString();
+    if (put(name, contents, token)) {
+      return true;
+    }
+    HeadObjectResponse taken = head(name);
+    // Servers differ in the case of a key.
+    return taken != null && taken.metadata().containsValue(token);
+  }
+
+  private boolean put(String name, ByteString contents, String token) throws IOException {
+    PutObjectRequest.Builder request =
+        PutObjectRequest.builder()
+            .bucket(bucket)
+            .key(prefix + name)
+            .ifNoneMatch("*")
+            .contentMD5(Md5Utils.md5AsBase64(contents.newInput()))
+            .metadata(Map.of(WRITER, token));
+    var body =
+        RequestBody.fromContentProvider(
+            contents::newInput, contents.size(), "application/octet-stream");
+    Call<PutObjectResponse> put =
+        (s3, limit) -> s3.putObject(request.overrideConfiguration(limit).build(), body);
+    for (int conflicts = 0; ; conflicts++) {
+      try {
+        return unless(HTTP_PRECON_FAILED, contents.size(), put) != null;
+      } catch (IOException e) {
+        if (!hasStatus(e.getCause(), HTTP_CONFLICT) || conflicts == MOST_CONFLICTS) {
+          throw e;
+        }
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20L << conflicts));
+      }
+    }
   }
 
   @Override
   public boolean exists(String name) throws IOException {
-    return unless(HTTP_NOT_FOUND, s3 -> s3.headObject(it -> it.bucket(bucket).key(prefix + name)))
-        != null;
+    return head(name) != null;
+  }
+
+  private @Nullable HeadObjectResponse head(String name) throws IOException {
+    return ifFound((s3, limit) ->
+        s3.headObject(it -> it.bucket(bucket).key(prefix + name).overrideConfiguration(limit)));
   }
 
   @Override
   public @Nullable ByteString read(String name) throws IOException {
     var object =
-        unless(
-            HTTP_NOT_FOUND, s3 -> s3.getObjectAsBytes(it -> it.bucket(bucket).key(prefix + name)));
+        ifFound((s3, limit) ->
+            s3.getObjectAsBytes(
+                it -> it.bucket(bucket).key(prefix + name).overrideConfiguration(limit)));
     return object == null ? null : UnsafeByteOperations.unsafeWrap(object.asByteArrayUnsafe());
   }
 
   @Override
   public List<String> list(String folder) throws IOException {
-    List<String> names = unless(HTTP_NOT_FOUND, s3 -> namesAfter(prefix + folder + "/", s3));
+    List<String> names = ifFound((s3, limit) -> namesAfter(prefix + folder + "/", s3, limit));
     return names == null ? List.of() : names;
   }
 
-  private List<String> namesAfter(String start, S3Client s3) {
-    return s3.listObjectsV2Paginator(it -> it.bucket(bucket).prefix(start).delimiter("/")).stream()
+  private List<String> namesAfter(
+      String start, S3Client s3, AwsRequestOverrideConfiguration limit) {
+    return s3
+        .listObjectsV2Paginator(
+            it -> it.bucket(bucket).prefix(start).delimiter("/").overrideConfiguration(limit))
+        .stream()
         .flatMap(page ->
             Stream.concat(
                 page.contents().stream().map(S3Object::key),
@@ -69,19 +137,38 @@ record S3Storage(Supplier<S3Client> client, String bucket, String prefix) implem
   @Override
   public void delete(String name) throws IOException {
     var _ =
-        unless(HTTP_NOT_FOUND, s3 -> s3.deleteObject(it -> it.bucket(bucket).key(prefix + name)));
+        ifFound((s3, limit) ->
+            s3.deleteObject(
+                it -> it.bucket(bucket).key(prefix + name).overrideConfiguration(limit)));
+  }
+
+  private <T> @Nullable T ifFound(Call<T> call) throws IOException {
+    return unless(HTTP_NOT_FOUND, 0, call);
   }
 
   /** Returns null if the server answers with this status. */
-  private <T> @Nullable T unless(int status, Function<S3Client, T> call) throws IOException {
+  private <T> @Nullable T unless(int status, int sentBytes, Call<T> call) throws IOException {
     try {
-      return call.apply(client.get());
+      try {
+        return makeWithin(patience.multipliedBy(1 + sentBytes / BYTES_PER_PATIENCE), call);
+      } catch (ApiCallTimeoutException _) {
+        return makeWithin(LONGEST_CALL, call);
+      }
     } catch (SdkException e) {
-      if (e instanceof S3Exception answer && answer.statusCode() == status) {
+      if (hasStatus(e, status)) {
         return null;
       }
       throw new IOException(e.getMessage(), e);
     }
+  }
+
+  private <T> T makeWithin(Duration limit, Call<T> call) {
+    return call.make(
+        client.get(), AwsRequestOverrideConfiguration.builder().apiCallTimeout(limit).build());
+  }
+
+  private static boolean hasStatus(@Nullable Throwable failure, int status) {
+    return failure instanceof S3Exception answer && answer.statusCode() == status;
   }
 
   @Override
