@@ -6,6 +6,7 @@ import static custody.core.sink.PayingSink.step;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.protobuf.ByteString;
 import custody.api.ArchivePaymentsReply;
@@ -50,6 +51,7 @@ import org.junit.jupiter.api.Test;
 /** Each test starts with a shard that made ten payments, and then began a log. */
 final class ShipperTest {
   private static final String JOB = "job";
+  private static final String FIRST_FILE = "entries/0000000000000000/0000000000000001.pb.gz";
 
   private MemoryStorage storage = new MemoryStorage();
   private Copy shard;
@@ -1053,6 +1055,162 @@ final class ShipperTest {
 
     assertThat(shard.log().getBackup()).isEqualTo(4);
     assertThat(frozen.log().getSequence()).isEqualTo(10);
+  }
+
+  @Test
+  void aBackupThatWasDamagedIsNotOneOfTheTwoThatAreKept() throws IOException {
+    payInFiles(3);
+    var request = BackUpRequest.newBuilder().setAfter(1);
+    shard.afterEachCall = () -> storage.files().replace(firstPartOf(2), ByteString.EMPTY);
+    var _ = shard.call(Request.newBuilder().setBackUp(request));
+    shard.pass(5000);
+    assertThat(shard.log().getBackup()).isEqualTo(3);
+
+    assertThat(backupNumbers()).containsExactly(3L, 2L, 1L);
+    assertThat(storage.files()).containsKey(FIRST_FILE);
+  }
+
+  @Test
+  void norIsAnOlderOneThatIsDamagedThoughNoLeaderHasSaidSo() throws IOException {
+    payInFiles(3);
+    backUp();
+    // The next backup becomes whole before any check reads this one again.
+    shard.afterEachCall =
+        () -> {
+          if (storage.files().containsKey("backups/0000000000000003/manifest.pb.gz")) {
+            storage.files().replace(firstPartOf(2), ByteString.EMPTY);
+          }
+        };
+
+    backUp();
+
+    assertThat(backupNumbers()).containsExactly(3L, 2L, 1L);
+  }
+
+  @Test
+  void backupsOfAnEarlierLogMakeNothingOfThisOneNeedless() throws IOException {
+    payInFiles(30);
+    backUp();
+    backUp();
+    Map<String, ByteString> earlier = new TreeMap<>(storage.files().headMap("entries"));
+    storage.files().clear();
+    initialize("second");
+    storage.files().putAll(earlier);
+    storage.refuseNew("backups/");
+    payInFiles(20);
+
+    assertThat(shard.log().getFiles()).isGreaterThan(10);
+    assertThat(storage.files()).containsKey(FIRST_FILE);
+    assertThatIOException().isThrownBy(this::claim).withMessageContaining("of another log");
+    storage.refuseNew(null);
+    shard.pass(11_000);
+    assertRebuilds();
+  }
+
+  @Test
+  void trimmingDeletesNothingOfALogThatTakesItsPlace() {
+    payInFiles(10);
+    Map<String, ByteString> other = new TreeMap<>(storage.files());
+    var header = new MemoryStorage();
+    assertThatNoException()
+        .isThrownBy(() ->
+            new LogFiles(header).initialize(Shard.WHOLE.site(), ByteString.copyFromUtf8("b")));
+    other.putAll(header.files());
+    backUp();
+    storage.failWhen(() -> {
+      if (!storage.files().containsKey(FIRST_FILE)) {
+        storage.failWhen(() -> false);
+        storage.files().clear();
+        storage.files().putAll(other);
+      }
+      return false;
+    });
+
+    var _ = shard.call(Request.newBuilder().setBackUp(BackUpRequest.newBuilder().setAfter(2)));
+    shard.pass(3000);
+
+    assertThat(storage.files()).isEqualTo(other);
+  }
+
+  @Test
+  void aNewLeaderRemembersThatABackupIsUselessButNotThatAnotherWasBegun() throws IOException {
+    var files = new BackupFiles(storage);
+    storage.files().put(firstPartOf(2), ByteString.EMPTY);
+    BackupFiles.Backup first = requireNonNull(files.inUse());
+
+    storage.refuseNew("backups/0000000000000003");
+    storage.files().put(firstPartOf(1), ByteString.EMPTY);
+    shard.pass(5000);
+
+    assertThat(files.newest()).isEqualTo(first);
+    assertThat(files.inUse()).isNull();
+    assertThatIOException().isThrownBy(this::claim).withMessageContaining("damaged");
+  }
+
+  @Test
+  void aTrimmedLogDoesNotLookEmptyToACopyThatHasShippedNothing() throws IOException {
+    payInFiles(5);
+    backUp();
+    backUp();
+
+    assertThat(storage.files()).doesNotContainKey(FIRST_FILE);
+    assertThat(new LogFiles(storage).lastAfter(0)).isEqualTo(new LogFiles(storage).last());
+  }
+
+  @Test
+  void aLogThatHasLostItsHeaderIsReportedAndCanStillBeRecovered() throws IOException {
+    storage.files().remove("header.pb.gz");
+    shard.pass(3000);
+    assertThat(shard.log().getProblem()).contains("no log is there");
+    assertThatIOException().isThrownBy(() -> new LogClaim(storage, "sink-1-of-2"));
+
+    claim();
+
+    assertThat(Rebuild.from(storage, Shard.WHOLE, new MemoryStore()).ledger().payments().last())
+        .isEqualTo(10);
+  }
+
+  @Test
+  void anUpgradedShardsLogCanBeClaimedOnlyOnceItIsFinalizedAndBackedUp() throws IOException {
+    var old = new PayingSink();
+    old.ledger.putTotals(SinkInfo.newBuilder().setFormat(6).build());
+    storage = new MemoryStorage();
+    initialize("second");
+    shard = new Copy(old.restarted());
+    shard.sink.open(JOB);
+    payInFiles(3);
+    shard.sink.pass(3 * PayingSink.DAY_MS);
+    shard.pass(3000);
+    assertThat(backupNumbers()).as("no schedule, since nothing trims").containsExactly(1L);
+    assertThat(shard.log().getBackupProblem()).isEmpty();
+    assertThatIOException().isThrownBy(this::claim).withMessageContaining("custody finalize");
+
+    storage.refuseNew("backups/");
+    var _ = shard.call(Request.newBuilder().setFinalize(FinalizeRequest.newBuilder().setFormat(7)));
+    shard.pass(3000);
+    assertThat(shard.log().getBackupProblem()).contains("custody finalize");
+    assertThatIOException().isThrownBy(this::claim).withMessageContaining("custody finalize");
+
+    storage.refuseNew(null);
+    shard.pass(11_000);
+    assertThat(shard.log().getBackupProblem()).isEmpty();
+    claim();
+    assertThat(requireNonNull(new LogFiles(storage).last()).getLogId().toStringUtf8())
+        .isEqualTo("second");
+    assertThat(Rebuild.from(storage, Shard.WHOLE, new MemoryStore()).recovery().number()).isOne();
+  }
+
+  private void claim() throws IOException {
+    var claim = new LogClaim(storage, Shard.WHOLE.site());
+    var _ = claim.take(4, shard.sink.nowMs(), /* importsDatabase= */ false);
+  }
+
+  private List<Long> backupNumbers() throws IOException {
+    return new BackupFiles(storage).all().stream().map(BackupFiles.Backup::number).toList();
+  }
+
+  private static String firstPartOf(int backup) {
+    return "backups/%016d/0000000000000001.pb.gz".formatted(backup);
   }
 
   private void payInFiles(int files) {

@@ -118,6 +118,60 @@ final class TakenRecordsTest {
     assertThat(call(info).getGetSink().getArchiveProblem()).contains("missing");
   }
 
+  @Test
+  void noRecordIsFreedIntoADirectoryThatIsNotTheArchive() {
+    create("a");
+    pay("a0");
+    assertThat(call(archiving()).getArchivePayments().getNext()).isEqualTo(Next.MORE);
+    var mounted = Map.copyOf(sink.archived);
+
+    sink.archived.clear();
+    assertThat(call(archiving()).getRefusal().getMessage()).contains("mount its storage");
+    assertThat(sink.archived).isEmpty();
+
+    sink.archived.putAll(mounted);
+    List<Reply> replies = sink.ask(archiving());
+    while (sink.archived.size() == mounted.size()) {
+      sink.step();
+    }
+    sink.archived.keySet().removeAll(mounted.keySet());
+    sink.settle();
+    assertThat(replies.getFirst().getRefusal().getMessage()).contains("mount its storage");
+    assertThat(sink.ledger.bundles().archived()).isZero();
+  }
+
+  @Test
+  void aLossOfRecordsThatIsAcceptedIsNotReportedAndGivesUpNoPayment() {
+    create("a");
+    pay("a0");
+    archive();
+    create("b");
+    pay("b0");
+    assertThat(call(archiving()).getArchivePayments().getNext()).isEqualTo(Next.MORE);
+    sink.archived.keySet().removeIf(ArchiveFile::getOfRecords);
+    assertThat(problemAfterARound()).contains("missing");
+
+    var accepting = archiving();
+    accepting.getArchivePaymentsBuilder().setAcceptLostFiles(true);
+    assertThat(call(accepting).getArchivePayments().getLost()).isZero();
+    sink = sink.restarted();
+
+    assertThat(problemAfterARound()).isEmpty();
+    assertThat(fetch(List.of("b1"))).containsExactly(creates.get("b1"));
+    sink.archived.keySet().removeIf(ArchiveFile::getOfRecords);
+    assertThat(problemAfterARound()).as("the next loss").contains("missing");
+  }
+
+  private String problemAfterARound() {
+    for (int file = 0; file < 4; file++) {
+      sink.pass(1000);
+      sink.leader.tick();
+      sink.settle();
+    }
+    var info = Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance());
+    return call(info).getGetSink().getArchiveProblem();
+  }
+
   private long filesBesideTheLabel() {
     return sink.archived.keySet().stream().filter(file -> file.getLast() > 0).count();
   }
