@@ -71,6 +71,7 @@ export class Cluster {
       ...this.sites.map((site) => `${this.home}/${site}/site.json`),
     );
     await this.succeed('ledger', 'init-offsite', `${this.dir}/offsite`);
+    await this.succeed('ledger', 'init-archive', `${this.dir}/archive`);
     for (const site of this.sites) await this.startReplicas(site);
     for (const [index, zone] of [...ZONES, ZONES[0]].entries()) {
       const jar = `--jobs=${checkout}lab/outside-check/build/job.jar`;

@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       CheckBackupCommand.class,
       RecoverCommand.class,
       InDoubtCommand.class,
+      InitArchiveCommand.class,
       ArchiveCommand.class
     })
 public final class LedgerCommand {}

@@ -40,7 +40,11 @@ class ArchiveIT {
           .forEach(CustodyClient::await);
       eventually(() -> assertThat(await(client.sink().info()).getPayments()).isGreaterThan(JOBS));
       cluster.run("ledger", "archive", "--older-than=1ms").exits(1).says("is not a directory");
+      // An empty mount point looks like this too.
       Files.createDirectory(archive);
+      cluster.run("ledger", "archive", "--older-than=1ms").exits(1).says("ledger init-archive");
+      assertThat(archive).isEmptyDirectory();
+      cluster.ok("ledger", "init-archive", archive);
 
       try (var _ =
           cluster.custody().start("ledger", "archive", "--older-than=1ms", "--every=1ms")) {
@@ -89,6 +93,7 @@ class ArchiveIT {
   void aShardThatHasLostAFileKeepsNoOtherFromArchiving(@TempDir Path archive) throws IOException {
     String first = "sink-1-of-2";
     try (Cluster cluster = Cluster.up("--zones=1", "--shards=2", "--set=archive=" + archive)) {
+      cluster.ok("ledger", "init-archive", archive);
       eventually(() -> assertThat(archive.resolve(first)).isDirectoryContaining("glob:**/label-*"));
       String job =
           Stream.iterate("j", id -> id + "j")
@@ -108,6 +113,7 @@ class ArchiveIT {
               .run("ledger", "archive", "--older-than=1d")
               .exits(1)
               .says(first + " cannot read all of them", "sink-2-of-2 has"));
+      cluster.run("payments", job, "--timeout=3s").exits(3).says("cannot read");
 
       cluster
           .run("ledger", "archive", "--older-than=1s", "--accept-lost-files")

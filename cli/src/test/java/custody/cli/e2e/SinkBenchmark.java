@@ -156,7 +156,9 @@ final class SinkBenchmark {
             IntStream.range(0, sites.size())
                 .mapToObj(at -> found(layout, sites.get(at), at))
                 .toList()));
-    Files.createDirectories(archiveIn(layout));
+    for (String shard : plan.shards().sites()) {
+      Files.createDirectories(archiveIn(layout).resolve(shard));
+    }
     plan.shards().sites().forEach(site -> plan.nodes(site).forEach(replicas::start));
     for (String name : plan.zoneNames()) {
       zones.add(new StandInZone(layout, name, jobs / plan.zones()));

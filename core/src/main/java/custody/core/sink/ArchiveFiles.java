@@ -55,6 +55,11 @@ public interface ArchiveFiles {
     read(file, block, ListPaymentsReply.parser(), it -> done.accept(it.getPaymentsList()), failed);
   }
 
+  /** An operator says that this place is the archive, so it is made if it is not there. */
+  default void create(Runnable done, Consumer<Refused> failed) {
+    done.run();
+  }
+
   /** Whether nothing but its own files tells this place from an empty mount point. */
   default boolean needsLabel() {
     return false;

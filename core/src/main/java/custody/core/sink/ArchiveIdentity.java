@@ -1,8 +1,8 @@
 package custody.core.sink;
 
-import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import custody.api.ListPaymentsReply;
+import custody.core.Feature;
 import custody.core.Refused;
 import custody.core.log.ArchiveFile;
 import custody.lineage.Hashes;
@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the archive from any other directory, such as its empty mount point. It is known by the
- * last thing that was put there, which is a file or a label. The shard writes a label when it first
- * serves with the setting, and when an operator accepts lost files.
+ * last thing that was put there, which is a file or a label. The shard writes a label once a
+ * command has made the archive, and when an operator accepts lost files.
  *
  * <p>A label holds a random number, and counts only once every replica has read it. That proves
  * that they share the directory. A file does not, since each leader in turn may write the same one.
@@ -93,8 +93,12 @@ final class ArchiveIdentity {
 
   /** The operator says that the directory is the archive, whatever it lacks. */
   void relabel(Runnable next, Consumer<Refused> failed) {
+    files.create(() -> labelAnew(next, failed), failed);
+  }
+
+  private void labelAnew(Runnable next, Consumer<Refused> failed) {
     if (isLabelling) {
-      afterLabelling = () -> relabel(next, failed);
+      afterLabelling = () -> labelAnew(next, failed);
     } else {
       random++;
       label(next, failed);

@@ -207,7 +207,9 @@ final class ArchiveReader {
             if (!lost.has(sequence)) {
               report(refused, sequence);
             }
-            onRead(first, last, fetch -> end(fetch, Optional.of(refused)));
+            // Unless the file is given up, the storage may come back, and a repeat may work.
+            Refused why = lost.has(sequence) ? refused : Refused.unavailable(refused.reason());
+            onRead(first, last, fetch -> end(fetch, Optional.of(why)));
           });
     }
   }

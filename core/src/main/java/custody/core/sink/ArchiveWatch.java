@@ -101,7 +101,7 @@ final class ArchiveWatch {
           this::checkNextFiles,
           refused -> onChecked(refused.reason(), () -> !label.equals(identity.currentLabel())));
     } else if (isServing && identity.wantsEarlyLabel()) {
-      // The directory need not exist yet.
+      // No command need have made the archive yet.
       identity.require(this::onPassed, _ -> onPassed());
     } else {
       checkNextFiles();

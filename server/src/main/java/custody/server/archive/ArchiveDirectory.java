@@ -19,7 +19,7 @@ import java.util.zip.ZipOutputStream;
 /**
  * One shard's archive in a directory: zip files with an entry for each block.
  *
- * @param holdsLog whether the root also has the off-site log, and so must have the shard's folder
+ * @param holdsLog whether the root also has the off-site log, which then shows that it is mounted
  */
 record ArchiveDirectory(Path root, String shard, boolean holdsLog) implements ArchiveStore {
 
@@ -33,6 +33,15 @@ record ArchiveDirectory(Path root, String shard, boolean holdsLog) implements Ar
   }
 
   @Override
+  public void create() throws IOException {
+    if (!Files.isDirectory(root)) {
+      throw new IOException(root + " is not a directory. Mount its storage");
+    } else if (!holdsLog) {
+      Durable.createDirectory(root.resolve(shard));
+    }
+  }
+
+  @Override
   public String whereIs(ArchiveFile file) {
     return pathOf(file).toString();
   }
@@ -40,9 +49,12 @@ record ArchiveDirectory(Path root, String shard, boolean holdsLog) implements Ar
   @Override
   public void write(ArchiveFile file, List<ByteString> blocks) throws IOException {
     // A file that is written under a mount point is hidden once the storage is back.
-    Path mounted = holdsLog ? root.resolve(shard) : root;
+    Path mounted = root.resolve(shard);
     if (!Files.isDirectory(mounted)) {
-      throw new IOException(mounted + " is not a directory. Mount its storage");
+      throw new IOException(
+          mounted
+              + " is not a directory. Mount its storage"
+              + (holdsLog ? "" : " and, for a new archive, run `custody ledger init-archive`"));
     }
     Path path = pathOf(file);
     Path folder = requireNonNull(path.getParent());

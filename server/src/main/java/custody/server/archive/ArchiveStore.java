@@ -24,6 +24,9 @@ public sealed interface ArchiveStore permits ArchiveDirectory, ArchiveBucket {
     return false;
   }
 
+  /** Makes an empty archive, unless there is one. Only an operator's command may call it. */
+  default void create() throws IOException {}
+
   /** For an operator. */
   String whereIs(ArchiveFile file);
 

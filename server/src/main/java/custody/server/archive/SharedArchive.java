@@ -16,7 +16,6 @@ import custody.core.log.SinkMessage;
 import custody.core.sink.ArchiveFiles;
 import custody.server.Siblings;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +32,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +95,16 @@ public final class SharedArchive {
       public void write(
           ArchiveFile file, List<ByteString> blocks, Runnable done, Consumer<Refused> failed) {
         report(thenAskOthers(writeAndCheck(file, blocks), file), loop, _ -> done.run(), failed);
+      }
+
+      @Override
+      public void create(Runnable done, Consumer<Refused> failed) {
+        Io<Boolean> create =
+            own -> {
+              own.create();
+              return true;
+            };
+        report(inBackground(_ -> "make the archive", create), loop, _ -> done.run(), failed);
       }
 
       @Override
@@ -199,6 +209,10 @@ public final class SharedArchive {
 
   /** Fails with a {@link Refused} that names the file. */
   private <T> CompletableFuture<T> inBackground(String verb, ArchiveFile file, Io<T> io) {
+    return inBackground(own -> verb + " " + own.whereIs(file), io);
+  }
+
+  private <T> CompletableFuture<T> inBackground(Function<ArchiveStore, String> what, Io<T> io) {
     ArchiveStore own = store;
     if (own == null) {
       return CompletableFuture.failedFuture(ArchiveFiles.unset());
@@ -220,10 +234,9 @@ public final class SharedArchive {
         .exceptionally(failure -> {
           Throwable cause = Throwables.getRootCause(failure);
           throw Refused.notNow(
-              "cannot %s %s: %s"
+              "cannot %s: %s"
                   .formatted(
-                      verb,
-                      own.whereIs(file),
+                      what.apply(own),
                       cause instanceof TimeoutException ? "it takes too long" : cause));
         });
   }

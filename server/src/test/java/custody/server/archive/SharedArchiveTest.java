@@ -36,8 +36,9 @@ final class SharedArchiveTest {
   private final List<SharedArchive> replicas = new ArrayList<>();
   private @Nullable Path offsite;
 
-  SharedArchiveTest(@TempDir Path shared) {
+  SharedArchiveTest(@TempDir Path shared) throws IOException {
     this.shared = shared;
+    ArchiveStore.inDirectory(shared, "sink", /* holdsLog= */ false).create();
   }
 
   @Test
@@ -100,7 +101,15 @@ final class SharedArchiveTest {
   }
 
   @Test
+  void nothingIsWrittenInADirectoryThatNoCommandHasMadeAnArchive(@TempDir Path mountPoint) {
+    assertThatThrownBy(() -> write(start(mountPoint, mountPoint), PAYMENTS))
+        .hasMessageContaining("custody ledger init-archive");
+    assertThat(mountPoint).isEmptyDirectory();
+  }
+
+  @Test
   void nothingIsWrittenUnderTheMountPointOfTheOffsiteLog() throws IOException {
+    Files.delete(shared.resolve("sink"));
     offsite = shared;
     assertThatThrownBy(() -> write(start(shared, shared), PAYMENTS))
         .hasMessageContaining("Mount its storage");

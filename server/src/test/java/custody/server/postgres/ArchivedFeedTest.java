@@ -30,7 +30,7 @@ final class ArchivedFeedTest {
   @Test
   void nothingIsFreedUntilItIsDeliveredAndAnEmptyDatabaseIsFedFromTheArchive(
       @TempDir Path archive) {
-    sink.archive = archive;
+    sink.archiveIn(archive);
     String url = DATABASES.create("");
     var founder = new Calls(sink.elect(null));
     HashedRecord job = founder.open(sink.z1, "a");
@@ -42,7 +42,7 @@ final class ArchivedFeedTest {
             .mapToObj(n -> step(job, n, effect(n)))
             .toArray(Write[]::new));
     assertThat(archive(unfed).getNext()).isEqualTo(ArchivePaymentsReply.Next.UNDELIVERED);
-    assertThat(archive).isEmptyDirectory();
+    assertThat(archive.resolve("sink")).isEmptyDirectory();
 
     unfed.term().depose();
     var fed = new Calls(sink.elect(url));
@@ -61,7 +61,7 @@ final class ArchivedFeedTest {
 
   @Test
   void aLostFileKeepsNoLaterRowFromBeingFedOrPutBack(@TempDir Path archive) throws IOException {
-    sink.archive = archive;
+    sink.archiveIn(archive);
     String url = DATABASES.create("");
     var founder = new Calls(sink.elect(null));
     HashedRecord job = founder.open(sink.z1, "a");
@@ -139,7 +139,7 @@ final class ArchivedFeedTest {
 
   /** Returns the leader. */
   private Calls loseTheFirstOfTwoPayments(Path archive) throws IOException {
-    sink.archive = archive;
+    sink.archiveIn(archive);
     var leader = new Calls(sink.elect(null));
     HashedRecord job = leader.open(sink.z1, "a");
     leader.write(sink.z1, step(job, 1, effect(1)));

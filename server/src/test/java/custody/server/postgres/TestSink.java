@@ -2,6 +2,7 @@ package custody.server.postgres;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
@@ -27,6 +28,7 @@ import custody.core.sink.SinkLeader;
 import custody.server.NoSiblings;
 import custody.server.SinkMachine;
 import custody.server.SinkSettings;
+import custody.server.archive.ArchiveStore;
 import custody.server.migration.MigratingSink;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -46,7 +48,7 @@ final class TestSink implements AutoCloseable {
   final Notary z1 = new Notary("z01");
   final Notary z2 = new Notary("z02");
   final MemoryStore rows = new MemoryStore();
-  @Nullable Path archive;
+  private @Nullable Path archive;
   @Nullable Path offsite;
 
   /** A backup of the rows lasts until this is done. */
@@ -73,6 +75,14 @@ final class TestSink implements AutoCloseable {
       var _ = term.call(operator, Request.newBuilder().setExcuseZones(zones));
     }
     return term;
+  }
+
+  /** Makes an archive there, for the next leaders. */
+  void archiveIn(Path directory) {
+    assertThatNoException()
+        .isThrownBy(
+            ArchiveStore.inDirectory(directory, Caller.SINK, /* holdsLog= */ false)::create);
+    archive = directory;
   }
 
   void restore(Map<ByteString, ByteString> backup) {
