@@ -163,7 +163,7 @@ record Advances(
           abortsOnBackups().addFinal(abort.source().bundle(), abort.offset());
         }
         inDoubt.onRecord(job);
-        new DatabaseImport(ledger, totals).onRecord(job);
+        new DatabaseImport(ledger, totals, inDoubt).onRecord(job);
       }
     }
     if (job.headNumber() != headNumber) {

@@ -11,7 +11,7 @@ import java.util.List;
  * <p>Each keeps its sequence and effects. The database has no hash or due time, so its job goes on
  * as it would after a step in doubt.
  */
-record DatabaseImport(Ledger ledger, SinkInfo.Builder totals) {
+record DatabaseImport(Ledger ledger, SinkInfo.Builder totals, StepsInDoubt inDoubt) {
 
   /** Stops at the first that does not continue the ledger and its job. */
   void apply(List<Payment> payments) {
@@ -27,10 +27,13 @@ record DatabaseImport(Ledger ledger, SinkInfo.Builder totals) {
         totals.setJobs(totals.getJobs() + 1);
         job.reserve(payment.getZone(), 0, false);
       }
-      if (job.awaitsVersion()) {
+      if (job.awaitsVersion() && !payment.getInDoubt()) {
         startVersion(job, payment.getStep());
       }
       totals.setPayments(payment.getSequence());
+      if (payment.getInDoubt()) {
+        inDoubt.onImported(payment);
+      }
       ledger.pay(job, payment, ledger.offset());
       ledger.save(job);
     }

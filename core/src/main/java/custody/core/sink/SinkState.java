@@ -8,6 +8,7 @@ import custody.api.SetSiteReply;
 import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.core.Committed;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Refused;
 import custody.core.Trust;
@@ -131,7 +132,7 @@ public final class SinkState {
       note(command.getNoteAbsence());
     } else if (command.hasRecovery()) {
       if (recovery.isImporting()) {
-        new DatabaseImport(ledger, totals)
+        new DatabaseImport(ledger, totals, inDoubt)
             .apply(command.getRecovery().getImportRows().getPaymentsList());
       }
       recovery.apply(command.getRecovery());

@@ -157,6 +157,12 @@ final class StepsInDoubt {
     ledger.save(job);
   }
 
+  /** Takes a line that an earlier recovery entered, and that only the database still had. */
+  void onImported(Payment line) {
+    recovery.countStepsInDoubt(1);
+    store.put(Key.of(TABLE, line.getJob(), line.getStep()), line);
+  }
+
   /** Whether a recovery has lost the hash and the input of the job's last step. */
   boolean endsInDoubtOrImported(Job job) {
     return has(job.id(), job.lastStep()) || recovery.wasImported(job.lastSequence());

@@ -126,7 +126,7 @@ final class Feeder implements AutoCloseable {
       }
       tables.hold();
       Cursor cursor = tables.ends().cursor();
-      List<Payment> next = tables.paymentsAfter(after.getAsLong(), Limits.PAGE_ITEMS);
+      List<Payment> next = tables.wholePaymentsAfter(after.getAsLong(), Limits.PAGE_ITEMS);
       sql.commit();
       Optional<Refused> failure = task.onLoop(done -> feed.importRows(cursor, next, done));
       if (failure.isPresent()) {

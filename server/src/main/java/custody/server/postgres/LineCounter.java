@@ -11,6 +11,13 @@ import java.util.List;
  * the oldest, and pauses only after one that needed nothing.
  */
 final class LineCounter {
+  private static final int WAIT_MS = 200;
+
+  /** Autovacuum gives way only to one who has waited for {@code deadlock_timeout}, which is 1 s. */
+  private static final int LONG_WAIT_MS = 1500;
+
+  private static final int TURNS_PER_LONG_WAIT = 30;
+
   private final Feed feed;
   private final DatabaseTask task;
   private final int span;
@@ -22,6 +29,7 @@ final class LineCounter {
   private long reached;
   private long end;
   private boolean isBusy = true;
+  private long turns;
 
   LineCounter(Feed feed, DatabaseTask task, int span) {
     this.feed = feed;
@@ -42,7 +50,7 @@ final class LineCounter {
   /** {@code fed} is the last payment that the tables should have. */
   void takeTurn(Tables tables, long fed) throws InterruptedException {
     sinceTurn.reset().start();
-    if (!tables.tryToAddLines()) {
+    if (!tables.tryToAddLines(turns++ % TURNS_PER_LONG_WAIT == 0 ? LONG_WAIT_MS : WAIT_MS)) {
       isBusy = false;
       return;
     }

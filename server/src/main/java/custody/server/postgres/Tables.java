@@ -14,6 +14,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 
 /** Reads and writes the tables of schema.sql, many rows to a statement. */
 public final class Tables {
@@ -95,20 +96,21 @@ public final class Tables {
 
   /**
    * Returns whether the table now has that column. A dump keeps it out for as long as it runs. The
-   * wait for the lock is short, since the feed and the table's readers wait behind it.
+   * feed and the table's readers wait behind this for as long as it waits for the lock.
    */
-  boolean tryToAddLines() {
+  boolean tryToAddLines(int waitMs) {
     if (hasLines()) {
       return true;
     }
     sql.execute(
         """
         DO $$ BEGIN
-          SET LOCAL lock_timeout = '200ms';
+          SET LOCAL lock_timeout = %d;
           ALTER TABLE custody.steps ADD lines integer;
         EXCEPTION WHEN lock_not_available THEN NULL;
         END $$
-        """);
+        """
+            .formatted(waitMs));
     return hasLines();
   }
 
@@ -154,7 +156,7 @@ public final class Tables {
         .isEmpty()) {
       throw new DatabaseFailure("another process is feeding it");
     }
-    addPayments(payments.stream().filter(payment -> !payment.getInDoubt()).toList());
+    addPayments(payments);
   }
 
   public List<Payment> paymentsAfter(long sequence, int limit) {
@@ -184,6 +186,38 @@ public final class Tables {
                 .build(),
         sequence,
         limit);
+  }
+
+  /**
+   * The next payments for a recovery to import, as far as each has all of its effects. The ledger
+   * could never get one that a restore has yet to load.
+   */
+  List<Payment> wholePaymentsAfter(long sequence, int limit) {
+    List<Payment> payments = paymentsAfter(sequence, limit);
+    // It reads no column by name, since the table may lack this one.
+    Set<List<Long>> counts =
+        Set.copyOf(
+            sql.query(
+                """
+                SELECT sequence, coalesce((to_jsonb(steps) ->> 'lines')::bigint, -1)
+                FROM custody.steps WHERE sequence > ? ORDER BY sequence LIMIT ?
+                """,
+                row -> List.of(row.getLong(1), row.getLong(2)),
+                sequence,
+                limit));
+    List<Payment> whole =
+        payments.stream()
+            .takeWhile(
+                it -> counts.contains(List.of(it.getSequence(), (long) it.getEffectsCount())))
+            .map(it -> it.toBuilder().setInDoubt(it.getWorker().isEmpty()).build())
+            .toList();
+    if (whole.isEmpty() && !payments.isEmpty()) {
+      throw new DatabaseFailure(
+          ("its step of sequence %d cannot be imported until custody.payments has as many rows for it"
+                  + " as its column lines says. Finish the restore, or put those rows back")
+              .formatted(payments.getFirst().getSequence()));
+    }
+    return whole;
   }
 
   private static List<Effect> effects(ResultSet row) throws SQLException {

@@ -8,6 +8,7 @@ CREATE TABLE IF NOT EXISTS custody.steps (
   paid_at timestamptz NOT NULL,
   job text COLLATE "C" NOT NULL,
   zone text NOT NULL,
+  -- Empty for a step in doubt, which has no effects.
   worker text NOT NULL,
   -- How many rows it has in `payments`. Releases before 0.4.1 leave it null.
   lines integer,

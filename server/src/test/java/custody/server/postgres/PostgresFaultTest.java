@@ -3,6 +3,8 @@ package custody.server.postgres;
 import static custody.api.Written.Result.PAID;
 import static custody.server.postgres.Calls.effect;
 import static custody.server.postgres.Calls.step;
+import static custody.server.postgres.ManualsReader.manualsQuery;
+import static custody.server.postgres.ManualsReader.readOn;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -99,7 +101,7 @@ final class PostgresFaultTest {
     term.pass(0);
     assertThat(term.machine.equipment()).isEqualTo(well);
 
-    sink.archive = archive;
+    sink.archiveIn(archive);
     elect("none");
     assertThat(calls.term().machine.equipment()).isLessThan(failing);
   }
@@ -402,6 +404,34 @@ final class PostgresFaultTest {
   }
 
   @Test
+  void aLongAutovacuumDoesNotKeepThatColumnOut() {
+    payAndCatchUp(2);
+    calls.term().depose();
+    sql(
+        """
+        ALTER TABLE custody.steps DROP lines, SET (
+          autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1);
+        INSERT INTO custody.steps SELECT n, n - 1, n, 1, now(), 'a', 'z', 'w'
+          FROM generate_series(3, 300000) AS n;
+        DELETE FROM custody.steps WHERE sequence > 2
+        """);
+    sql("ALTER SYSTEM SET autovacuum_naptime = 1");
+    sql("SELECT pg_reload_conf()");
+    String vacuums =
+        "SELECT pid FROM pg_stat_progress_vacuum WHERE relid = 'custody.steps'::regclass";
+    await().atMost(PATIENCE).until(() -> !sql(vacuums).isEmpty());
+    sql("ALTER SYSTEM RESET autovacuum_naptime");
+    sql("SELECT pg_reload_conf()");
+
+    elect(url);
+
+    await()
+        .atMost(PATIENCE)
+        .ignoreException(IllegalStateException.class)
+        .until(() -> sql("SELECT sequence FROM custody.steps WHERE lines = 1").size() == 2);
+  }
+
+  @Test
   void theReaderPassesNoStepOfAnEarlierReleasesDumpUntilItIsCounted()
       throws IOException, SQLException {
     payAndCatchUp(3);
@@ -475,23 +505,27 @@ final class PostgresFaultTest {
     assertThat(seen).containsExactly(1L, 2L, 3L);
   }
 
-  private static String manualsQuery() throws IOException {
-    String manual = Files.readString(Path.of("../docs/sink.md"));
-    int start = manual.indexOf("WITH page");
-    return manual.substring(start, manual.indexOf(';', start)).replaceAll("\\$\\d", "?");
+  /** Above a certain estimate, PostgreSQL compiles the query at each call, which is slow. */
+  @Test
+  void theEstimatedCostOfTheManualsQueryDoesNotGrowWithTheTables() throws IOException {
+    payAndCatchUp(1);
+    calls.term().depose();
+
+    assertThat(costWithSteps(2, 100_000) * 1.2).isGreaterThan(costWithSteps(100_001, 500_000));
   }
 
-  /** Each payment has one line. */
-  private static void readOn(PreparedStatement reader, List<Long> seen) throws SQLException {
-    for (int parameter : List.of(1, 3, 4)) {
-      reader.setLong(parameter, seen.isEmpty() ? 0 : seen.getLast());
-    }
-    reader.setInt(2, 1);
-    try (var rows = reader.executeQuery()) {
-      while (rows.next()) {
-        seen.add(rows.getLong("sequence"));
-      }
-    }
+  private double costWithSteps(int first, int last) throws IOException {
+    sql(
+        """
+        INSERT INTO custody.steps SELECT n, n - 1, n, 1, now(), 'a', 'z', 'w', 1
+          FROM generate_series(%d, %d) AS n;
+        INSERT INTO custody.payments SELECT n, n, 5, 1, 'a', 'a', 'b', 'EUR', ''
+          FROM generate_series(%1$d, least(%2$d, 100000)) AS n;
+        ANALYZE
+        """
+            .formatted(first, last));
+    String plan = sql("EXPLAIN " + manualsQuery().replace("?", "1")).getFirst();
+    return Double.parseDouble(plan.replaceAll(".*\\.\\.([0-9.]+) .*", "$1"));
   }
 
   @ParameterizedTest
@@ -612,7 +646,7 @@ final class PostgresFaultTest {
   void aLeaderWithoutTheSettingSaysSoAndArchivesNothingUntilTheDatabaseIsGivenUp(
       @TempDir Path archive) {
     payAndCatchUp(1);
-    sink.archive = archive;
+    sink.archiveIn(archive);
     var all = ArchivePaymentsRequest.newBuilder().setBeforeMs(Long.MAX_VALUE);
     var archiving = Request.newBuilder().setArchivePayments(all);
 
