@@ -15,7 +15,7 @@ class EntryCodecTest {
   @Test
   void anEntryComesOutAsItWentIn() throws IOException {
     for (int bytes : new int[] {0, 100, 4095, 4096, 3_000_000}) {
-      Entry entry = entry(5, bytes);
+      Entry entry = entry(7, bytes);
       ByteString encoded = EntryCodec.encode(entry);
 
       assertThat(EntryCodec.decode(encoded).equals(entry)).isTrue();
@@ -26,14 +26,14 @@ class EntryCodecTest {
 
   @Test
   void anUnfinalizedSiteLogsWhatTheReleaseBeforeCanRead() {
-    Entry entry = entry(4, 70_000);
+    Entry entry = entry(6, 70_000);
 
     assertThat(EntryCodec.encode(entry)).isEqualTo(entry.toByteString());
   }
 
   @Test
   void onlyLargeStatesShareTheBytesOfTheEntry() throws IOException {
-    byte[] logged = EntryCodec.encode(entry(5, 70_000)).toByteArray();
+    byte[] logged = EntryCodec.encode(entry(7, 70_000)).toByteArray();
     Entry decoded = EntryCodec.decode(UnsafeByteOperations.unsafeWrap(logged));
 
     Arrays.fill(logged, (byte) 0);

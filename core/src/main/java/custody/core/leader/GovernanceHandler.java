@@ -133,13 +133,14 @@ record GovernanceHandler(
   }
 
   /**
-   * Whether no shard has ever served the zone, and its tree has only rosters. Such a zone needs its
+   * Whether no shard has ever served the zone, and its tree has no record. Such a zone needs its
    * rules before the sink knows it, and so before it can compare.
    */
   private boolean isNew() {
     ZoneState zone = term.state();
     return sink.all().stream().allMatch(shard -> shard.mark().getPosition() == 0)
-        && zone.archive().tree().size() == zone.archive().rostersOf(zone.name()).size();
+        && zone.archive().tree().size()
+            == zone.archive().rostersOf(zone.name()).size() + zone.archive().standbyNotes().size();
   }
 
   private void countAndReplace(Caller caller, SetPolicyRequest change, Answer answer) {

@@ -27,6 +27,7 @@ import custody.core.rows.Episode;
 import custody.core.rows.JobRow;
 import custody.core.term.Term;
 import custody.core.zone.Applied;
+import custody.core.zone.Job;
 import custody.lineage.Hashes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +97,13 @@ final class JobHandler {
 
   private @Nullable Refused refusal(CreateJob command) {
     try {
-      if (!term.state().jobs().get(command.getJob()).hasHead()) {
+      Job job = term.state().jobs().find(command.getJob());
+      if (job.hasVoidCreate()) {
+        // A second Create in its tree would be a fork.
+        return Refused.notNow(
+            "%s cannot create %s, since the sink refused a Create of that id which a restore brought back; create it in another zone"
+                .formatted(term.state().name(), job.id()));
+      } else if (!job.hasHead()) {
         term.state().routing().checkMayCreate(command);
         checkVersion(command);
       }

@@ -10,6 +10,7 @@ import custody.api.ReserveRequest;
 import custody.core.peers.Outbox;
 import custody.core.peers.SinkLink;
 import custody.core.term.Term;
+import custody.core.zone.Job;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -87,7 +88,7 @@ final class Reservations {
         _ -> {
           if (inUse.containsKey(job)) {
             awaitingUse.put(job, overtaken);
-          } else if (term.state().jobs().find(job).hasHead()) {
+          } else if (isUsed(job)) {
             overtaken.run();
           } else {
             released.run();
@@ -138,7 +139,12 @@ final class Reservations {
 
   /** Z2: the true disks of a restored zone may have the id's Create. */
   private boolean mayRelease(String job) {
-    return !inUse.containsKey(job) && !term.state().jobs().find(job).hasHead() && sink.maySign();
+    return !inUse.containsKey(job) && !isUsed(job) && sink.maySign();
+  }
+
+  private boolean isUsed(String id) {
+    Job job = term.state().jobs().find(id);
+    return job.hasHead() && !job.hasVoidCreate();
   }
 
   private Outbox.@Nullable Letter<Ask, Request, SinkLink.Said> pack(SequencedCollection<Ask> line) {

@@ -180,7 +180,6 @@ public final class SinkLink {
       advert.onShown(seen);
     }
     standbyNoteVersion = seen.getStandbyNoteVersion();
-    adoptedRoster = toProbe.getAdvance().getAdoptedRosterVersion();
     if (toProbe.getAdvance().hasShipping()) {
       shipping.onAnswer(toProbe.getId(), toProbe.getAdvance().getShipping());
     }
@@ -536,6 +535,7 @@ public final class SinkLink {
       viewedMs = Math.max(viewedMs, probe.sentMs());
     }
     if (reply.hasAdvance() && probe.sentMs() >= connectedMs) {
+      adoptedRoster = reply.getAdvance().getAdoptedRosterVersion();
       probed.accept(reply.getAdvance());
     }
   }

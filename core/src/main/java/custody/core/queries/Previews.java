@@ -85,6 +85,7 @@ public final class Previews {
   /** Where its jobs would go if the zone had that policy, and what blocks the rest. */
   Work dryRun(DrainPlan plan, Policy policy, Consumer<DrainPreview.Builder> next) {
     Routing routing = state.routing();
+    routing.checkStandbys(plan);
     List<String> destinations = routing.destinations(plan);
     Predicate<Head> selector = routing.selector(plan);
     Function<Head, @Nullable LeftJob> failures = routing.failures(plan);

@@ -190,6 +190,7 @@ public final class Queries {
    */
   public void count(
       Caller caller, DrainPlan plan, Answer answer, BiConsumer<DrainInfo, Answer> next) {
+    state.routing().checkStandbys(plan);
     if (Drains.takesEverything(plan)) {
       barriers.after(answer, () -> next.accept(DrainInfo.getDefaultInstance(), answer));
     } else {

@@ -64,8 +64,17 @@ final class Repairs {
 
   /** Runs {@code done} once what it has decided is in the log. */
   void run(List<SinkJob> all, Runnable done) {
+    all.stream().filter(it -> !it.hasHead()).forEach(this::dropIfRefused);
     List<SinkJob> jobs = all.stream().filter(SinkJob::hasHead).toList();
     read(jobs.stream().flatMap(this::recordsNeededFor).toList(), jobs, done);
+  }
+
+  /** On other disks the zone refused that create, and gave the id back. */
+  private void dropIfRefused(SinkJob unknown) {
+    Job job = zone.jobs().find(unknown.getJob());
+    if (job.standing() == Standing.DISPUTED && job.type() == RecordType.CREATE) {
+      repair(job).setDropCreate(true);
+    }
   }
 
   private Stream<WantedRecord> recordsNeededFor(SinkJob atSink) {

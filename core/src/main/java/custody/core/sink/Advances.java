@@ -155,12 +155,10 @@ record Advances(
           job.beginSchedule(call.getAnchorMs(), ledger.offset(call.getOffsetMs()));
         }
         append(id, job, last, job.headNumber());
-        if (i > 0
-            && records.get(i - 1).isAbortOnBackup()
-            && job.type() == RecordType.RETURN
-            && ledger.has(Feature.ORIGINAL_DISKS)) {
-          Offered abort = records.get(i - 1);
-          abortsOnBackups().addFinal(abort.source().bundle(), abort.offset());
+        if (job.type() == RecordType.RETURN && ledger.has(Feature.ORIGINAL_DISKS)) {
+          boolean cameWithIt = i > 0 && records.get(i - 1).isAbortOnBackup();
+          abortsOnBackups()
+              .onReturn(record.record(), cameWithIt ? alone(records.get(i - 1)) : null);
         }
         inDoubt.onRecord(job);
         new DatabaseImport(ledger, totals, inDoubt).onRecord(job);
@@ -228,12 +226,19 @@ record Advances(
     if (offered.isAbortOnBackup() && ledger.has(Feature.ORIGINAL_DISKS)) {
       abortsOnBackups().add(record.record());
     }
+    if (offered.isAbortOnBackup() && ledger.has(Feature.RECORDS_AT_SINK)) {
+      abortsOnBackups().keep(record.record(), alone(offered));
+    }
     if (ledger.has(Feature.LIVE_JOBS)) {
       job.setPaused(Pauses.isPausedAfter(record.record(), job.isPaused()));
     }
     if (ledger.has(Feature.CODE_VERSIONS)) {
       job.setVersions(Upgrades.after(record.record(), job.versions()));
     }
+  }
+
+  private static Bundle alone(Offered record) {
+    return record.source().bundle().select(new int[] {record.offset()});
   }
 
   private AbortsOnBackups abortsOnBackups() {

@@ -152,7 +152,7 @@ public final class Archive {
     store.put(Key.of(Keys.OVERRULED, leaf), Empty.getDefaultInstance());
   }
 
-  /** Z6: whether the sink has taken a restored zone's other verdict in place of this branch. */
+  /** Whether what the zone did on other disks has made this record void for good. */
   public boolean isOverruled(long leaf) {
     return store.get(Key.of(Keys.OVERRULED, leaf), Empty.parser()) != null;
   }

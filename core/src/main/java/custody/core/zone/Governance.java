@@ -134,7 +134,7 @@ public record Governance(ZoneState zone, long timeMs) {
       zone.trust().learn(site);
     }
     learnRoster(site.getName(), advert.getRoster());
-    if (!advert.getStandbyNote().isEmpty()) {
+    if (!advert.getStandbyNote().isEmpty() && zone.format().has(Feature.STANDBYS)) {
       zone.trust().learn(zone.trust().openStandbyNote(site.getName(), advert.getStandbyNote()));
     }
     zone.peers().learn(advert);

@@ -352,6 +352,11 @@ public final class Job {
     return holds(epoch) || (standing == Standing.SEALED && this.epoch == epoch);
   }
 
+  /** Z4: whether all that the zone has of it is a Create that the sink refused. */
+  public boolean hasVoidCreate() {
+    return standing == Standing.STRANGER && type == RecordType.CREATE;
+  }
+
   public boolean canBeRetired() {
     return standing == Standing.HELD || (standing == Standing.LOST && type != RecordType.SEAL);
   }

@@ -36,17 +36,19 @@ public final class Peers {
     return rows.getOrDefault(zone, PeerRow.getDefaultInstance());
   }
 
-  /** The format that the zone has advertised. Until it has, it may run 0.3.1. */
+  /** The format that the zone has advertised. It is 4 until it has. */
   public Format format(String zone) {
     return Format.orV4(get(zone).getAdvert().getFormat());
   }
 
   void learn(Advert advert) {
     String zone = advert.getSite().getName();
-    put(
-        zone,
-        get(zone).toBuilder()
-            .setAdvert(advert.toBuilder().clearSite().clearRoster().clearStandbyNote()));
+    Advert.Builder rest = advert.toBuilder().clearSite().clearRoster();
+    // A leader of 0.4.1 logs a note as it came, and its replicas leave it in the row.
+    if (ownFormat.get().has(Feature.STANDBYS)) {
+      rest.clearStandbyNote();
+    }
+    put(zone, get(zone).toBuilder().setAdvert(rest));
   }
 
   /** Whether the zone says that it has been recovered from a restore. */

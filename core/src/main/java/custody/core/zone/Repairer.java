@@ -6,6 +6,7 @@ import custody.api.RecordType;
 import custody.core.log.RepairJobs;
 import custody.core.log.ZoneRecoveryStep;
 import custody.core.rows.CopyRow;
+import custody.core.rows.Episode;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Stay;
 import custody.lineage.HashedRecord;
@@ -35,10 +36,21 @@ record Repairer(ZoneState zone, RecordWriter recordWriter) {
     }
     if (item.hasCatchUp()) {
       catchUp(job, item.getCatchUp());
+    } else if (item.getDropCreate()) {
+      dropCreate(job);
     } else if (job.standing == Standing.LOST && item.hasReclaim()) {
       reclaim(job, HashedRecord.parse(item.getReclaim()));
     } else if (job.standing == Standing.LOST) {
       resume(job, item.getResumeOn());
+    }
+  }
+
+  private void dropCreate(Job job) {
+    Episode creation = zone.history().ending(job, 0);
+    if (job.standing == Standing.DISPUTED && creation != null) {
+      zone.archive().noteOverruled(creation.getRecords(0).getIndex());
+      new Sender(zone, recordWriter).dropOverruled(job);
+      recordWriter.save(job);
     }
   }
 

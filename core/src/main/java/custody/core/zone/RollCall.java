@@ -3,7 +3,6 @@ package custody.core.zone;
 import com.google.protobuf.ByteString;
 import custody.api.Member;
 import custody.api.Site;
-import custody.core.Format;
 import custody.core.log.Presence;
 import java.util.HashMap;
 import java.util.List;
@@ -16,9 +15,6 @@ import java.util.stream.Collectors;
  * replica tells all the others its root at that size.
  */
 public final class RollCall {
-  /** A leader of 0.3.1 switches to the format that all replicas name, without being asked. */
-  private static final int AUTOMATIC = Format.V4.number();
-
   private final ZoneState state;
   private final Map<Integer, Presence> heard = new HashMap<>();
 
@@ -31,7 +27,7 @@ public final class RollCall {
     // Another's answer can overtake the leader's question.
     heard.values().removeIf(presence -> presence.getSize() != asked);
     long size = Math.clamp(asked, 0, state.archive().tree().size());
-    return Presence.newBuilder().setSize(size).setRoot(root(size)).setFormat(AUTOMATIC).build();
+    return Presence.newBuilder().setSize(size).setRoot(root(size)).build();
   }
 
   /** Throws {@link IllegalStateException} if a majority has another root than this replica. */

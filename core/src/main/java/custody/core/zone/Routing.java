@@ -143,11 +143,15 @@ public final class Routing {
     }
   }
 
-  /** Where a drain may send jobs. Throws {@link Refused} if its list is wrong. */
-  public List<String> destinations(DrainPlan plan) {
+  /** Only the leader checks this, since one of 0.4.1 starts such a drain as a plain one. */
+  public void checkStandbys(DrainPlan plan) {
     if (plan.getToStandbys() && zone.standbyNote().isEmpty()) {
       throw Refused.notNow(zone.name() + " has named no standby; drain it without --to-standbys");
     }
+  }
+
+  /** Where a drain may send jobs. Throws {@link Refused} if its list is wrong. */
+  public List<String> destinations(DrainPlan plan) {
     plan.getToList().forEach(this::checkZone);
     if (plan.getToList().contains(zone.name())) {
       throw Refused.invalid(zone.name() + " cannot be drained into itself; list other zones");

@@ -214,17 +214,17 @@ record Sender(ZoneState zone, RecordWriter recordWriter) {
    * from the one that the sink has refused. The job goes on elsewhere, so nothing of it is kept.
    */
   void dropOverruled(Job job) {
+    // The state of a stay that has ended may have become a standby copy, which T4 erases.
+    boolean ownsState = job.hasState() || !zone.format().has(Feature.STANDBYS);
     for (Transfer transfer : job.transfers) {
       if (job.wasRefusedAt(transfer.leaf())) {
-        zone.states().erase(transfer.sealed);
-        file(job, transfer, RecordType.ABORT);
-        close(job, transfer);
+        closeAsFalse(job, transfer);
       }
     }
-    if (job.hasStay()) {
-      zone.states().erase(job);
-      job.setStay(Stay.getDefaultInstance());
+    if (job.hasStay() && ownsState) {
+      recordWriter.letGo(job, /* mayKeep= */ false);
     }
+    job.setStay(Stay.getDefaultInstance());
     job.standing = Standing.STRANGER;
     job.forkedBy = "";
     job.worker = "";

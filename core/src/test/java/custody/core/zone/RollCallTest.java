@@ -46,11 +46,6 @@ class RollCallTest {
   }
 
   @Test
-  void aLeaderOf031IsOfferedNoFormatBeyondItsOwn() {
-    assertThat(own.begin(3).getFormat()).isEqualTo(4);
-  }
-
-  @Test
   void aReplicaStopsAtANewerFormatInItsLogOrItsRows() {
     apply(state, Command.newBuilder().setUseFormat(Committed.FORMAT));
     assertThat(state.format().number()).isEqualTo(Committed.FORMAT);

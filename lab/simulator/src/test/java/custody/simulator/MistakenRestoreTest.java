@@ -21,6 +21,8 @@ import custody.api.SetSiteRequest;
 import custody.api.Shards;
 import custody.api.Site;
 import custody.core.Leader;
+import custody.core.rows.CopyRow;
+import custody.core.zone.ZoneState;
 import custody.knownbug.KnownBug;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
@@ -414,6 +416,27 @@ final class MistakenRestoreTest extends Script {
   }
 
   @Test
+  void aCopyThatTheyKeptForTheirStandbysKeepsItsState() {
+    z2.operator.setStandbys(0, "z1").await();
+    z3.operator.setStandbys(0, "z1").await();
+    Runnable putTrueDisksBack = abortOnABackupWhatZ2HasAdmitted();
+    assertPaysIn(z1);
+    Network.Tap late = network.hold(Packet::isAdvance);
+    putTrueDisksBack.run();
+    seconds(1);
+    z2.operator.move(JOB, "z3");
+    until(() -> holds(z3));
+    until(() -> z2.view().copy(JOB) != null);
+
+    late.deliver();
+    until(() -> z2.view().unconfirmedRecords(JOB) == 0);
+
+    z2.store().writeHeldBack();
+    CopyRow copy = requireNonNull(z2.view().copy(JOB));
+    assertThat(new ZoneState("z2", z2.store()).copies().state(copy)).isNotEmpty();
+  }
+
+  @Test
   void orIfThatAdmitReachesTheSinkJustBeforeTheReturn() {
     Network.Tap back = network.hold(it -> it.isAdvance() && it.from().equals("z1") && holds(z1));
     var _ = network.hold(it -> it.isAdvance() && it.from().equals("z2") && z2.view().isRestored());
@@ -456,7 +479,6 @@ final class MistakenRestoreTest extends Script {
   }
 
   @Test
-  @KnownBug(value = "abort-revoked-before-its-return", failsWith = "leaves of z2")
   void evenIfItsKeysAreRevokedBeforeTheSinkHasTheReturn() {
     SimulatedSite.Backup backup = z2.backUp();
     z2.operator.create("later", "eu").await();

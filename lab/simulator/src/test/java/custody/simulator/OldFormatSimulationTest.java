@@ -20,7 +20,8 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Seeds whose sites have not been finalized. {@code -Dold.replay=SEED} prints one seed's events.
@@ -30,14 +31,11 @@ import org.junit.jupiter.api.Test;
 class OldFormatSimulationTest {
   private static final Format LAST_RELEASE = new Format(6);
 
-  @Test
-  void sitesOfFormat4KeepEveryPromise() {
-    runSeeds(2001, 60, Format.V4, _ -> {});
-  }
-
-  /** Its replicas run beside this build's until the site is finalized. */
-  @Test
-  void soDoThoseOfTheLastReleaseWhichMakesTheSameRowsOfTheirLogs() throws Exception {
+  /** The last release's replicas run beside this build's until the site is finalized. */
+  @ParameterizedTest
+  @CsvSource({"4, 2001, 60", "6, 1001, 120"})
+  void theyKeepEveryPromiseAndTheLastReleaseMakesTheSameRowsOfTheirLogs(
+      int format, long firstSeed, int seeds) throws Exception {
     try (URLClassLoader release = loadLastRelease()) {
       assertThat(release.loadClass(Committed.class.getName()).getField("FORMAT").getInt(null))
           .isEqualTo(LAST_RELEASE.number());
@@ -47,9 +45,9 @@ class OldFormatSimulationTest {
               release.loadClass(Follower.class.getName()).getConstructor().newInstance();
 
       runSeeds(
-          1001,
-          120,
-          LAST_RELEASE,
+          firstSeed,
+          seeds,
+          new Format(format),
           site -> {
             List<byte[]> log = logUntilFinalized(site);
             MapDifference<String, String> rows =
@@ -78,8 +76,8 @@ class OldFormatSimulationTest {
   private static List<byte[]> logUntilFinalized(SimulatedSite<?> site) {
     return site.backUp().log().stream()
         .map(Committed::new)
-        .takeWhile(
-            entry -> entry.commands().stream().allMatch(it -> it.getUseFormat() <= LAST_RELEASE.number()))
+        .takeWhile(entry ->
+            entry.commands().stream().allMatch(it -> it.getUseFormat() <= LAST_RELEASE.number()))
         .map(entry -> entry.bytes().toByteArray())
         .toList();
   }

@@ -13,7 +13,6 @@ import custody.api.RecoverZoneRequest;
 import custody.api.Request;
 import custody.api.RetireJobRequest;
 import custody.api.ZoneInfo;
-import custody.knownbug.KnownBug;
 import custody.lineage.HashedRecord;
 import custody.lineage.Succession;
 import java.util.List;
@@ -362,18 +361,17 @@ class RecoveredZoneTest extends Script {
   }
 
   @Test
-  @KnownBug(value = "refused-create-stays-disputed", failsWith = "disputed after the recovery")
   void aRefusedCreateThatABackupBringsBackLeavesNoDispute() {
     bringBackARefusedCreate();
-    long disputed = info(z1).getDisputed();
+
+    assertThat(info(z1).getDisputed()).isZero();
+    assertThat(z1.view().hasStateOf("refused")).isFalse();
     assertThat(world.books.steps("refused")).isZero();
-
-    // This is the operator's way out.
+    // A second Create in its tree would be a fork.
+    assertThat(refusal(z1.operator.create("refused", "eu"))).contains("in another zone");
     z2.operator.create("refused", "eu").await();
+    assertThat(z2.operator.move("refused", "z1").outcome()).isEqualTo(Outcome.DONE);
     awaitPayment("refused");
-    until(() -> !z1.view().disputes("refused"));
-
-    assertThat(disputed).as("disputed after the recovery").isZero();
   }
 
   private void bringBackARefusedCreate() {

@@ -117,6 +117,76 @@ final class RotationTest extends Script {
     });
   }
 
+  @Test
+  @KnownBug(value = "forgotten-hop-under-old-keys", failsWith = "steps of job")
+  void evenOnceItIsRecovered() {
+    assertPaysAfterAForgottenHop(() -> {
+      z2.operator.forceNewKeys().await();
+      var revoke = SetSiteRequest.newBuilder().setSite(z2.keys.revoking(1));
+      z2.operator.call(Request.newBuilder().setSetSite(revoke)).await();
+      callSink("z2", Request.newBuilder().setSetSite(revoke));
+      network.cut("z1", "z2");
+      network.heal("z2", SINK);
+      seconds(5);
+      z2.operator.recover();
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobThatCameBackToTheSnapshotPaysOnceThatIsRecovered(boolean leavesAgain) {
+    world.lineages.expectForks();
+    seconds(2);
+    SimulatedSite.Backup backup = z2.backUp();
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    z2.operator.move(JOB, "z1");
+    until(() -> holds(z1));
+    seconds(1);
+    z2.restoreUnnoticed(backup);
+    z2.operator.rotateKeys().await();
+    seconds(3);
+    Call move = z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    if (leavesAgain) {
+      z2.operator.move(JOB, "z3");
+      until(() -> holds(z3));
+    }
+    advances.remove();
+    seconds(20);
+
+    z2.operator.recover();
+
+    assertThat(move.outcome()).isEqualTo(MoveReply.Outcome.DONE);
+    assertPaysIn(leavesAgain ? z3 : z2);
+    until(() -> !z2.view().recovery().getSearching());
+  }
+
+  @Test
+  void soDoesOneThatTheSnapshotSealedTwice() {
+    world.lineages.expectForks();
+    seconds(2);
+    SimulatedSite.Backup backup = z1.backUp();
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    seconds(1);
+    z1.restoreUnnoticed(backup);
+    z1.operator.rotateKeys().await();
+    seconds(3);
+    z1.operator.move(JOB, "z2");
+    seconds(3);
+    advances.remove();
+    seconds(20);
+
+    z1.operator.recover();
+
+    awaitPayment(JOB);
+    until(() -> !z1.view().recovery().getSearching());
+    until(() -> z2.view().countUnconfirmed() + z2.view().countDisputed() == 0);
+  }
+
   /** A thief of those keys could have made it, with the sink's help. */
   @Test
   void aRecoveryEndsWithoutSigningAgainASealUnderRevokedKeys() {
