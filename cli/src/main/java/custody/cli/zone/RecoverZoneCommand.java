@@ -59,7 +59,8 @@ final class RecoverZoneCommand implements Runnable {
         var _ =
             await(zone.recover(RecoverZoneRequest.newBuilder().setDeclareRestored(true).build()));
         System.err.println(
-            name + " now counts as restored. Rotate its signing keys, and then recover it.");
+            name
+                + " now counts as restored. Rotate its signing keys with --accept-risk, and then recover it.");
         return;
       }
       begin(zone);

@@ -40,7 +40,8 @@ final class FalseCopies {
 
   /** Whether the zone was restored, and has been through all its jobs of this one's shard. */
   boolean hasChecked(Job job) {
-    return searches.get(sink.shards().indexOf(job.id())).hasEndedOnce;
+    return term.state().restoration().isRestored()
+        && searches.get(sink.shards().indexOf(job.id())).hasEndedOnce;
   }
 
   /** Returns whether it has just been through a shard's jobs for the first time. */
