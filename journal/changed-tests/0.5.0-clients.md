@@ -7,7 +7,7 @@
 | `RunbookIT.aJobIsDisputed` | `audit` exits with 3 beside a written-off zone | It passes, with the same words | The same. It still exits with 3 once that zone's keys are revoked |
 | `ShardedSinkTest.aHaltedShardOf031…` and `norIsTheLedgerOfOneThatIsWaiting` | The client checks a running shard of 0.3.1 | Deleted | So is that code. The scripted shards now give `last_sequence`, as every later one does |
 | `CustodyClientTest.aCallThatIsPutOff…` | A read that times out "may still take effect" | A change says so, and a read does not | The words were wrong for a read |
-| `RollingUpgradeIT#from031` and `#from040` | Those releases upgrade one process at a time | One test, from 0.4.1. It also has states of 8 KiB, kills two workers, and ends with a takeover and a recovery. A payment that waits for a killed worker may be 30 s late | Only 0.4.1 can run beside this release |
+| `RollingUpgradeIT#from031` and `#from040` | Those releases upgrade one process at a time | Two tests from 0.4.1, with states of 8 KiB and a killed worker. One goes back, and upgrades again with a stop. The other finalizes, and ends with a takeover and a recovery. As one test they took 838 s on starved cores, of the 900 that a job may take. A payment that waits for a killed worker may be 30 s late | Only 0.4.1 can run beside this release |
 | `HealthTest`, `FakeFederation` | Their replicas name no format | They name the newest | One that names none is of 0.3.1, which `status` now reports |
 | `UpgradeIT` | `finalize` goes to format 6 | It goes to the newest | |
 | `ConsolePagesIT` | The mark is `false branch` | It is `(false branch)` | The released page's words |

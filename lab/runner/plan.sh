@@ -3,7 +3,7 @@
 # (see `check`) or planted:NAME.
 
 # Each method of these is a job. They are long, and their methods share nothing.
-split='DrillIT|KeysIT|ReshapeIT|RestoredSinkIT|RunbookIT|ArchiveIT|OffsiteLogIT'
+split='DrillIT|KeysIT|ReshapeIT|RestoredSinkIT|RunbookIT|ArchiveIT|OffsiteLogIT|RollingUpgradeIT'
 
 # These never wait for the real clock, so they can run on whatever CPU the others leave.
 # shellcheck disable=SC2034 # It is for ./test.

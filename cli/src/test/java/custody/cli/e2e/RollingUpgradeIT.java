@@ -3,8 +3,6 @@ package custody.cli.e2e;
 import static custody.cli.e2e.Cluster.eventually;
 import static custody.client.CustodyClient.await;
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,7 +28,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
@@ -39,7 +37,9 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -65,16 +65,25 @@ class RollingUpgradeIT {
   /** The times from each kill of a worker until its jobs had paid again. */
   private final RangeSet<Long> withoutAWorker = TreeRangeSet.create();
 
-  private final List<LocalCluster> builds = new ArrayList<>();
+  private final Custody oldCommand;
+  private final FairClock clock;
+  private final CustodyClient client;
+  private final LocalCluster older;
+  private final LocalCluster newer;
   private int drains;
 
-  RollingUpgradeIT() throws IOException {}
-
-  @Test
-  void aClusterIsUpgradedTakenBackFinalizedAndThenOutlivesAZoneAndAShard() throws IOException {
+  RollingUpgradeIT() throws IOException {
     Path release = checkoutOfTheOldRelease();
-    var oldCommand = new Custody(release.resolve("custody"), cluster.custody().directory());
+    oldCommand = new Custody(release.resolve("custody"), cluster.custody().directory());
     oldCommand.ok("up", "--zones=2", "--shards=2", "--workers=2");
+    clock = new FairClock(cluster.file("clock"));
+    client = cluster.client();
+    older = LocalCluster.open(cluster.home(), Launcher.ofBuild(release).shortLived());
+    newer = LocalCluster.open(cluster.home(), Launcher.likeThisProcess().shortLived());
+  }
+
+  @BeforeEach
+  void upgrade() throws IOException {
     Stream<String> rows = IntStream.range(0, JOBS).mapToObj(RollingUpgradeIT::rowOf);
     Files.write(
         cluster.file("jobs.csv"), Stream.concat(Stream.of("job,state_base64"), rows).toList());
@@ -82,38 +91,54 @@ class RollingUpgradeIT {
     cluster
         .run("status")
         .says("The release is %s, and the format is %d".formatted(OLD_RELEASE, OLD_FORMAT));
+    warmUp();
+    awaitPaidThrough(client, System.currentTimeMillis());
+    List<Node> firstReplicas = List.of(Node.replica("z01", 1), Node.replica(SHARD, 1));
+    List<Node> others = newer.nodes().stream().filter(it -> !firstReplicas.contains(it)).toList();
 
-    try (var clock = new FairClock(cluster.file("clock"));
-        CustodyClient client = cluster.client();
-        var older = LocalCluster.open(cluster.home(), Launcher.ofBuild(release).shortLived());
-        var newer = LocalCluster.open(cluster.home(), Launcher.likeThisProcess().shortLived())) {
-      builds.addAll(List.of(older, newer));
-      warmUp(client);
-      awaitPaidThrough(client, System.currentTimeMillis());
-      List<Node> processes = newer.nodes();
-      List<Node> firstReplicas = List.of(Node.replica("z01", 1), Node.replica(SHARD, 1));
-      List<Node> others = processes.stream().filter(it -> !firstReplicas.contains(it)).toList();
+    restartEach(firstReplicas, newer, "upgrading");
+    checkFinalizeNamesTheOthers();
+    restartEach(others, newer, "upgrading");
+    cluster
+        .ok("finalize", "sink", "z01", "--dry-run")
+        .says("z01 can go from format " + OLD_FORMAT + " to " + NEW_FORMAT);
+  }
 
-      restartEach(client, firstReplicas, newer, "upgrading");
-      checkFinalizeNamesTheOthers();
-      restartEach(client, others, newer, "upgrading");
-      cluster
-          .ok("finalize", "sink", "z01", "--dry-run")
-          .says("z01 can go from format " + OLD_FORMAT + " to " + NEW_FORMAT);
-      killAWorker(client, newer);
-      restartEach(client, processes.reversed(), older, "taking back");
-      oldCommand.ok("audit");
-      restartEach(client, processes, newer, "upgrading again");
-      List<Node> followers = List.of(follower(newer, "z02"), follower(newer, SHARD));
-      followers.forEach(replica -> checkOneReplicaHoldsItsSiteBack(client, replica, older, newer));
-      finalizeAll(client);
-      checkPayments(client, clock);
-
-      followers.forEach(replica -> checkTheOldReleaseRefuses(client, replica, older, newer));
-      cluster.ok("audit");
-      takeOverAZone(client, newer);
-      recoverAShard(newer);
+  @AfterEach
+  void close() {
+    try (clock;
+        client;
+        older) {
+      newer.close();
     }
+  }
+
+  @Test
+  void aClusterGoesBackAndIsUpgradedAgain() {
+    killAWorker();
+    restartEach(newer.nodes().reversed(), older, "taking back");
+    oldCommand.ok("audit");
+    checkPayments();
+
+    older.stopAll();
+    cluster.ok("up").says("`custody finalize ");
+    eventually(() -> cluster.ok("finalize", "z01", "z02", "sink"));
+    awaitPaidThrough(client, System.currentTimeMillis());
+    paymentsByJob(client).forEach(RollingUpgradeIT::checkEachStepIsThereOnce);
+    cluster.ok("audit");
+  }
+
+  @Test
+  void aClusterIsFinalizedAndThenOutlivesAZoneAndAShard() {
+    List<Node> followers = List.of(follower(newer, "z02"), follower(newer, SHARD));
+    followers.forEach(this::checkOneReplicaHoldsItsSiteBack);
+    finalizeAll();
+    checkPayments();
+
+    followers.forEach(this::checkTheOldReleaseRefuses);
+    cluster.ok("audit");
+    takeOverAZone();
+    recoverAShard();
   }
 
   /** Each third state is of over 4 KiB, which format 7 stores in another way. */
@@ -135,7 +160,7 @@ class RollingUpgradeIT {
    * A cluster that is upgraded has moved jobs before. A new one's first moves run interpreted, and
    * take seconds while another JVM starts on the same few cores.
    */
-  private static void warmUp(CustodyClient client) {
+  private void warmUp() {
     for (String zone : List.of("z02", "z01", "z02", "z01")) {
       for (int i = 0; i < JOBS; i++) {
         assertThat(await(client.move("job-" + i, zone, "warming up")).getZone()).isEqualTo(zone);
@@ -143,42 +168,43 @@ class RollingUpgradeIT {
     }
   }
 
-  private void restartEach(CustodyClient client, List<Node> nodes, LocalCluster build, String why) {
+  private void restartEach(List<Node> nodes, LocalCluster build, String why) {
     for (Node node : nodes) {
-      keepDraining(client);
+      keepDraining();
       story.put(System.currentTimeMillis(), why + " " + node);
       stop(node);
       // A JVM that starts would slow the fair clock just while this process hands over.
       awaitPaidThrough(client, System.currentTimeMillis());
       build.start(node);
-      awaitWell(client, build, node.site());
+      awaitWell(build, node.site());
     }
   }
 
   /** The leader of z02 must hand the worker's jobs to another in entries that 0.4.1 can apply. */
-  private void killAWorker(CustodyClient client, LocalCluster build) {
+  private void killAWorker() {
     eventually(() -> {
-      keepDraining(client);
+      keepDraining();
       assertThat(await(client.zone("z02").info()).getWorkersList())
           .allMatch(worker -> worker.getRunning() >= JOBS / 6);
     });
-    Node worker = build.nodes("z02").getLast();
+    Node worker = newer.nodes("z02").getLast();
     long killedMs = System.currentTimeMillis();
     story.put(killedMs, "killing " + worker);
-    build.kill(worker);
+    newer.kill(worker);
     awaitPaidThrough(client, killedMs + 1000);
     withoutAWorker.add(Range.closed(killedMs, System.currentTimeMillis()));
-    build.start(worker);
-    awaitWell(client, build, "z02");
+    newer.start(worker);
+    awaitWell(newer, "z02");
   }
 
   /** The build that started a process would take any other's stop for a crash. */
   private void stop(Node node) {
-    builds.forEach(build -> build.stop(node));
+    older.stop(node);
+    newer.stop(node);
   }
 
   /** Until `custody status SITE` would exit with 0, and a zone has both its workers. */
-  private static void awaitWell(CustodyClient client, LocalCluster build, String name) {
+  private void awaitWell(LocalCluster build, String name) {
     Site site = Sites.site(client.directory(), name);
     eventually(() -> {
       failOnCrash(build);
@@ -200,9 +226,9 @@ class RollingUpgradeIT {
   }
 
   /** The zones take turns to drain into each other. */
-  private void keepDraining(CustodyClient client) {
+  private void keepDraining() {
     if (drains > 0) {
-      DrainInfo drain = lastDrain(client);
+      DrainInfo drain = lastDrain();
       if (drain.getState() == DrainInfo.State.RUNNING) {
         return;
       }
@@ -214,7 +240,7 @@ class RollingUpgradeIT {
     drains++;
   }
 
-  private DrainInfo lastDrain(CustodyClient client) {
+  private DrainInfo lastDrain() {
     return await(client.zone(ZONES.get((drains - 1) % 2)).drain("drain-" + (drains - 1)));
   }
 
@@ -227,33 +253,32 @@ class RollingUpgradeIT {
     cluster.run("status").says("upgrade or start its other replicas");
   }
 
-  private void checkOneReplicaHoldsItsSiteBack(
-      CustodyClient client, Node replica, LocalCluster older, LocalCluster newer) {
+  private void checkOneReplicaHoldsItsSiteBack(Node replica) {
     story.put(System.currentTimeMillis(), "holding back " + replica);
     stop(replica);
     newer.saveDisk(replica);
-    checkTheLeaderRefuses(client, replica, "is down");
+    checkTheLeaderRefuses(replica, "is down");
     older.start(replica);
-    awaitWell(client, older, replica.site());
+    awaitWell(older, replica.site());
     // An old replica that happened to lead would not know the call.
     if (!older.leader(replica.site()).equals(replica)) {
-      checkTheLeaderRefuses(client, replica, "runs " + OLD_RELEASE);
+      checkTheLeaderRefuses(replica, "runs " + OLD_RELEASE);
     }
     if (!replica.isOfSink()) {
-      killAWorker(client, newer);
-      awaitWell(client, older, replica.site());
+      killAWorker();
+      awaitWell(older, replica.site());
     }
-    restartEach(client, List.of(replica), newer, "upgrading once more");
+    restartEach(List.of(replica), newer, "upgrading once more");
   }
 
-  private void finalizeAll(CustodyClient client) {
+  private void finalizeAll() {
     story.put(System.currentTimeMillis(), "finalizing");
     cluster.run("status").says("`custody finalize " + SHARD + "`");
     // A zone may go first or last.
     cluster
         .ok("finalize", "z01", "sink")
         .says(SHARD + " has gone from format " + OLD_FORMAT + " to " + NEW_FORMAT);
-    keepDraining(client);
+    keepDraining();
     awaitPaidThrough(client, System.currentTimeMillis() + 1000);
     cluster.ok("finalize", "z01", "z02").says("z01 already has format " + NEW_FORMAT);
     eventually(() -> cluster.run("status").says("and the format is " + NEW_FORMAT));
@@ -270,14 +295,14 @@ class RollingUpgradeIT {
             .containsOnly(true));
   }
 
-  private void checkPayments(CustodyClient client, FairClock clock) {
+  private void checkPayments() {
     long beganMs = story.firstKey();
     long endedMs = System.currentTimeMillis();
     awaitPaidThrough(client, endedMs);
     var delays = new TreeMap<Long, String>();
     long worstWallMs = 0;
     for (List<Payment> steps : paymentsByJob(client)) {
-      assertThat(steps.stream().map(Payment::getStep)).isEqualTo(firstSteps(steps.size()));
+      checkEachStepIsThereOnce(steps);
       for (int i = 1; i < steps.size(); i++) {
         Payment paid = steps.get(i);
         long dueMs = steps.get(i - 1).getNextDueMs();
@@ -285,10 +310,19 @@ class RollingUpgradeIT {
           assertThat(clock.betweenMs(dueMs, paid.getTimeMs())).isLessThan(LATE_AFTER_A_KILL_MS);
         } else if (dueMs >= beganMs) {
           worstWallMs = Math.max(worstWallMs, paid.getTimeMs() - dueMs);
-          delays.put(
-              clock.betweenMs(dueMs, paid.getTimeMs()),
-              "step %d of %s, while %s"
-                  .formatted(paid.getStep(), paid.getJob(), story.floorEntry(dueMs).getValue()));
+          String step =
+              "step %d of %s, due at %s and paid %d ms later, while %s"
+                  .formatted(
+                      paid.getStep(),
+                      paid.getJob(),
+                      Instant.ofEpochMilli(dueMs),
+                      paid.getTimeMs() - dueMs,
+                      story.floorEntry(dueMs).getValue());
+          long lateMs = clock.betweenMs(dueMs, paid.getTimeMs());
+          delays.put(lateMs, step);
+          if (paid.getTimeMs() - dueMs > LATE_MS / 2) {
+            System.out.printf("%d ms by the fair clock: %s%n", lateMs, step);
+          }
         }
       }
     }
@@ -302,18 +336,19 @@ class RollingUpgradeIT {
     assertThat(delays.lastKey()).as(delays.lastEntry().getValue()).isLessThanOrEqualTo(LATE_MS);
   }
 
-  private static List<Long> firstSteps(int count) {
-    return LongStream.rangeClosed(1, count).boxed().toList();
+  private static void checkEachStepIsThereOnce(List<Payment> steps) {
+    assertThat(steps.stream().map(Payment::getStep))
+        .containsExactlyElementsOf(LongStream.rangeClosed(1, steps.size()).boxed().toList());
   }
 
-  private void takeOverAZone(CustodyClient client, LocalCluster build) {
-    eventually(() -> assertThat(lastDrain(client).getState()).isEqualTo(DrainInfo.State.FINISHED));
+  private void takeOverAZone() {
+    eventually(() -> assertThat(lastDrain().getState()).isEqualTo(DrainInfo.State.FINISHED));
     String empty = ZONES.get((drains - 1) % 2);
     String lost = ZONES.get(drains % 2);
     await(client.zone(empty).reopen());
     eventually(() -> cluster.ok("standby", "set", lost, "--in", empty));
     cluster.ok("standby", "show", lost, "--wait", "--timeout=2m");
-    build.nodes(lost).forEach(build::kill);
+    newer.nodes(lost).forEach(newer::kill);
 
     cluster.ok("takeover", lost, "--patience=2m").says("No job is left in " + lost);
 
@@ -321,9 +356,9 @@ class RollingUpgradeIT {
   }
 
   /** Its off-site log was begun by the old release. */
-  private void recoverAShard(LocalCluster build) {
-    build.nodes(SHARD).forEach(build::kill);
-    Path log = build.layout().offsite();
+  private void recoverAShard() {
+    newer.nodes(SHARD).forEach(newer::kill);
+    Path log = newer.layout().offsite();
     cluster.ok(
         "ledger",
         "recover",
@@ -331,24 +366,18 @@ class RollingUpgradeIT {
         "--from",
         log,
         "--accept-risk",
-        build.freeAddress(),
-        build.freeAddress(),
-        build.freeAddress());
+        newer.freeAddress(),
+        newer.freeAddress(),
+        newer.freeAddress());
     for (int number = 4; number <= 6; number++) {
       cluster.serve("sink", SHARD + "/replica-" + number, "--set=offsite=" + log);
     }
     eventually(() -> cluster.ok("federation", "excuse", ZONES.get(drains % 2), "--accept-risk"));
     cluster.ok("ledger", "recover", SHARD).says(SHARD + " is recovered");
 
-    try (CustodyClient client = cluster.client()) {
-      awaitPaidThrough(client, System.currentTimeMillis());
-      var inDoubt = client.sink().shard(SHARD).stepsInDoubt();
-      Stream.concat(client.sink().payments(""), inDoubt)
-          .collect(groupingBy(Payment::getJob, mapping(Payment::getStep, toList())))
-          .forEach((job, steps) ->
-              assertThat(steps)
-                  .as(job)
-                  .containsExactlyInAnyOrderElementsOf(firstSteps(steps.size())));
+    try (CustodyClient informed = cluster.client()) {
+      awaitPaidThrough(informed, System.currentTimeMillis());
+      paymentsByJob(informed).forEach(RollingUpgradeIT::checkEachStepIsThereOnce);
     }
   }
 
@@ -357,18 +386,17 @@ class RollingUpgradeIT {
   }
 
   /** An old disk stands for a replica that went back just before the entry reached it. */
-  private void checkTheOldReleaseRefuses(
-      CustodyClient client, Node replica, LocalCluster older, LocalCluster newer) {
+  private void checkTheOldReleaseRefuses(Node replica) {
     stop(replica);
     checkEnds(replica, older, "has format 7 and this release reads up to 6");
     newer.restoreDisk(replica);
-    checkTakesNothingNew(replica, older);
+    checkTakesNothingNew(replica);
     newer.start(replica);
-    awaitWell(client, newer, replica.site());
+    awaitWell(newer, replica.site());
   }
 
   /** It ends at the first new entry, or is refused a copy if the log has been compacted since. */
-  private void checkTakesNothingNew(Node replica, LocalCluster older) {
+  private void checkTakesNothingNew(Node replica) {
     older.start(replica);
     eventually(() ->
         assertThat(older.layout().log(replica))
@@ -388,7 +416,7 @@ class RollingUpgradeIT {
   }
 
   /** The command would refuse this by itself, so the call is made without it. */
-  private static void checkTheLeaderRefuses(CustodyClient client, Node replica, String reason) {
+  private void checkTheLeaderRefuses(Node replica, String reason) {
     var request = FinalizeRequest.getDefaultInstance();
     assertThatThrownBy(() -> await(client.finalizeSite(replica.site(), request)))
         .hasMessageContaining("replica %d %s", replica.number(), reason);
