@@ -45,4 +45,4 @@ Every seed that restores a zone now recovers it after the heal, and half of the 
 With a restore forced into every seed, two more cases showed. In 10064 a job stayed disputed though the sink had it as stranded. In 11136 a false branch had passed through two zones that both changed keys, so the sink could never judge it. The zone now sees for itself that one of its records is in the head's place.
 Seed 20657 had such a branch in a sound zone, so peers look for that too.
 
-**Open.** In seed 21767, also with restores forced, [a refused Create stays disputed](bugs/refused-create-stays-disputed.md). It never paid.
+**Since fixed.** In seed 21767, also with restores forced, [a refused Create stays disputed](bugs/refused-create-stays-disputed.md). It never paid.

@@ -6,6 +6,6 @@
 
 **Cause.** A shard keeps such an Abort for its zone only if it counts in the same advance as the Return.
 
-**Still open.** No fix was tried. The shard could keep the Abort's bundle when it first takes it, but that changes how entries are applied, and no payment is at risk.
+**Fix.** From format 7 the shard keeps the Abort's bundle when it first takes it, and gives it to the zone once the Return has come.
 
-**Test.** `MistakenRestoreTest.evenIfItsKeysAreRevokedBeforeTheSinkHasTheReturn` is expected to fail.
+**Test.** `MistakenRestoreTest.evenIfItsKeysAreRevokedBeforeTheSinkHasTheReturn`, which failed before the fix.

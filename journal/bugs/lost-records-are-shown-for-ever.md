@@ -6,6 +6,6 @@
 
 **Cause.** Not proved. In three seeds the job had come back to the restored zone before that noticed its restore. [Rule Z7](forgotten-hop-under-old-keys.md) signs nothing again for a job that the zone holds.
 
-**Still open.** No fix was tried. A zone could sign again the records that its own head descends from, if that gives a thief of retired keys nothing.
+**Fix.** `zone recover`. While it searches, the sink takes the zone's records under retired keys from the zones that rely on them (Z5). Until then the job stops, and the manual says so.
 
-**Tests.** Two cases of `OpenSeedsTest` are expected to fail.
+**Tests.** `RotationTest.aJobThatCameBackToTheSnapshotPaysOnceThatIsRecovered` and `soDoesOneThatTheSnapshotSealedTwice`. They were written from the account above, since those seeds now play other runs.

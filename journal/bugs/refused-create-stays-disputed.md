@@ -12,4 +12,8 @@
 
 **Cost.** An id that a restored zone has reserved stays taken, unless its true disks come back. Those may make a job that the backup had refused.
 
-A tester (a model) only read the fix, and ran nothing against it.
+**If the zone does not notice the restore,** it still gives the id back, and a second restore can bring the Create back as a dispute that `zone recover` did not end, since the sink has no head to go on from.
+A recovery now lets go of such a job and erases its state. The zone refuses to create that id again, since that would fork its tree, and says to use another zone.
+`RecoveredZoneTest.aRefusedCreateThatABackupBringsBackLeavesNoDispute` failed before that.
+
+A tester (a model) only read the first fix, and ran nothing against it.

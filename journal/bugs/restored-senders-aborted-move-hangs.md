@@ -6,6 +6,6 @@
 
 **Cause.** A move is returned only by its sender's Return, and a restored zone writes none.
 
-**Why it stays.** The manual lets that job stop, until `zone recover`. Refusing the call would wrongly say that nothing had changed.
+**Fix.** `zone recover` lets the zone write the Return. The call then hears "returned", and the job pays. Until then the manual lets that job stop, since refusing the call would wrongly say that nothing had changed.
 
-**Test.** `RestoredZoneTest.itsOwnMoveEndsIfItIsAborted` is expected to fail. In the seeds, `RestoredZones.mayStayOpen` excuses a restored zone's own unsettled move, and no other call.
+**Test.** `RestoredZoneTest.itsOwnAbortedMoveEndsOnceItIsRecovered`. Before their recovery, the seeds excuse a restored zone's own unsettled move, and no other call (`RestoredZones.mayStayOpen`).

@@ -21,7 +21,7 @@ BOUND(STRICT, 0);    // 1: a restore does not excuse OneZoneAnEpoch. 2: nor Neve
 
 RULE(AbortWithReturn);   // Z1: the sink only notes an Abort, and takes it with its Return
 RULE(AdoptsHead);        // a recovered zone continues from a head of its own that it had lost
-RULE(SinkKeepsRecords);  // Z6: which the sink gives it
+RULE(SinkKeepsRecords);  // Z8: which the sink gives it
 RULE(FetchesCopy);       // and it gets a lost state from its standby
 RULE(OldRosterVerdict);  // Z5: the sink takes a verdict under an older roster from the Seal's sender
 RULE(OnlyStandby);       // T7: only a standby that the holder names may take over from it

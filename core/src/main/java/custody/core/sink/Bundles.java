@@ -18,7 +18,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The records that the shard has taken, with their proofs and rosters (Z6). They are kept in the
+ * The records that the shard has taken, with their proofs and rosters (Z8). They are kept in the
  * bundles that brought them, numbered from 1, so records that came together share one proof. {@link
  * RecordHashes} has each record's bundle. The oldest bundles may be only in the archive.
  */

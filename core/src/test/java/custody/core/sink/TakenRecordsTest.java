@@ -42,7 +42,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Z6: the sink keeps each record with its proof, in its rows and then in its archive. */
+/** Z8: the sink keeps each record with its proof, in its rows and then in its archive. */
 final class TakenRecordsTest {
   private static final int JOBS = 100;
   private static final String ZONE = PayingSink.ZONE;

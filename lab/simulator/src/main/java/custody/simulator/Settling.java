@@ -263,7 +263,7 @@ final class Settling {
     Promise.VERIFIABLE.require(wanted.isEmpty(), "no zone serves %d of the records", wanted.size());
   }
 
-  /** Z6: the sink alone gives enough to verify the chain. */
+  /** Z8: the sink alone gives enough to verify the chain. */
   private void checkSinkHasWholeChains(SimulatedSink shard) {
     var request = GetTakenRecordsRequest.newBuilder();
     var wanted = new HashSet<ByteString>();

@@ -154,7 +154,8 @@ final class RotationTest extends Script {
       until(() -> holds(z3));
     }
     advances.remove();
-    seconds(20);
+    seconds(5);
+    assertPaysNothingFor(20);
 
     z2.operator.recover();
 
@@ -178,7 +179,8 @@ final class RotationTest extends Script {
     z1.operator.move(JOB, "z2");
     seconds(3);
     advances.remove();
-    seconds(20);
+    seconds(5);
+    assertPaysNothingFor(20);
 
     z1.operator.recover();
 
