@@ -18,8 +18,9 @@
 - Only the state is an amount. Other columns count only where there is no state, and ignored ones never.
 - Ids with the same first word, or plain numbers, are a series. This replaces the two systems of numberings and shapes, and the rule about a numbering's first two rows.
 - The last row is in doubt, whatever its id, if it has the sum or the count of three or more rows, or alone has no amount. So is one that ends a single series and is not in it.
+- `job send --file` uses the same reader. A key belongs to its job. A row that names its job is doubted only for summing up three or more rows, since `refund-1,140` below invoices of 100 and 40 is ordinary.
 
-`Totals`, `Notes`, `Oddities` and `Amounts` have 398 lines, where the first three had 460. The options take 74 more.
+`Totals`, `Notes`, `Oddities` and `Amounts` have about 400 lines, where the first three had 460. The options take 74 more.
 
 ## Measured
 

@@ -49,6 +49,10 @@ final class CsvRows {
   private final int width;
   private final Notes notes;
   private final int verbatimColumn;
+
+  /** In a file of instructions, the column that names their jobs. Otherwise -1. */
+  private final int addressColumn;
+
   private final List<Integer> amountColumns;
   private final Totals totals = new Totals();
   private final Oddities oddities;
@@ -67,6 +71,7 @@ final class CsvRows {
     int keyColumn = names.indexOf(columns.key());
     this.notes = new Notes(keyColumn, width, Streams.stream(rows));
     this.verbatimColumn = VERBATIM.stream().mapToInt(names::indexOf).max().orElseThrow();
+    this.addressColumn = columns.key().equals(RowFile.JOB) ? -1 : names.indexOf(RowFile.JOB);
     // Beside a state, labels hold days, terms and ranks, which often add up by chance.
     this.amountColumns =
         verbatimColumn >= 0
@@ -210,7 +215,8 @@ final class CsvRows {
           && notes.isDoubtful(cells, row.followsEmptyRow())) {
         sink.doubt(line, "it may be a total or a note");
       }
-      totals.add(line, id, amountColumns.stream().map(cells::get).toList());
+      boolean isAddressed = addressColumn >= 0 && !isBlank(cells.get(addressColumn));
+      totals.add(line, id, amountColumns.stream().map(cells::get).toList(), isAddressed);
       oddities.add(row, id, IntStream.range(0, width).filter(this::isRead).mapToObj(cells::get));
       readCells(line, cells);
     }

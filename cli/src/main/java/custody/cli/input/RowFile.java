@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,6 +27,7 @@ public final class RowFile {
   /** Begins the name of a column that holds one label. */
   public static final String LABEL = "label:";
 
+  static final String JOB = "job";
   static final String ROUNDED = " is a number that a tool rounded. Format its column as text";
 
   private static final int MAX_BYTES = 512 << 20;
@@ -55,7 +57,19 @@ public final class RowFile {
    */
   public <T> List<T> read(Path file, List<String> columns, Function<Row, T> parser)
       throws IOException {
-    return read(file, new Columns(columns, ignored, /* idsAreNew= */ true), _ -> false, parser);
+    return readInstructions(file, columns, "", parser);
+  }
+
+  /**
+   * As {@link #read}, where the first column is a key that belongs to a job. Rows of different jobs
+   * may have the same.
+   *
+   * @param job for rows that name none
+   */
+  public <T> List<T> readInstructions(
+      Path file, List<String> columns, String job, Function<Row, T> parser) throws IOException {
+    var known = new Columns(columns, ignored, /* idsAreNew= */ true);
+    return read(file, known, () -> new Found<>(known.key(), job, _ -> false, parser));
   }
 
   /**
@@ -66,14 +80,15 @@ public final class RowFile {
   public <T> List<T> readExisting(
       Path file, List<String> columns, Predicate<String> exists, Function<Row, T> parser)
       throws IOException {
-    return read(file, new Columns(columns, ignored, /* idsAreNew= */ false), exists, parser);
+    var known = new Columns(columns, ignored, /* idsAreNew= */ false);
+    return read(file, known, () -> new Found<>(known.key(), "", exists, parser));
   }
 
-  private <T> List<T> read(
-      Path file, Columns columns, Predicate<String> exists, Function<Row, T> parser)
+  private <T> List<T> read(Path file, Columns columns, Supplier<Found<T>> found)
       throws IOException {
     try {
-      return readWhole(file, columns, new Found<>(columns.key(), exists, parser));
+      // What was found must be garbage by the time that memory has run out.
+      return readWhole(file, columns, found.get());
     } catch (OutOfMemoryError e) {
       throw Failure.badInput(
           "%s needs more than %d MiB of memory. Split it, or raise -Xmx in CUSTODY_JAVA_OPTS",
@@ -129,6 +144,7 @@ public final class RowFile {
 
   private final class Found<T> implements RowSink {
     private final String key;
+    private final String defaultJob;
     private final Predicate<String> exists;
     private final Function<Row, T> parser;
     private final Map<String, Long> lines = new HashMap<>();
@@ -137,8 +153,9 @@ public final class RowFile {
     private final BadLines bad = new BadLines();
     private final BadLines doubted = new BadLines();
 
-    Found(String key, Predicate<String> exists, Function<Row, T> parser) {
+    Found(String key, String defaultJob, Predicate<String> exists, Function<Row, T> parser) {
       this.key = key;
+      this.defaultJob = defaultJob;
       this.exists = exists;
       this.parser = parser;
     }
@@ -146,7 +163,8 @@ public final class RowFile {
     @Override
     public void row(Row row) {
       String id = idOf(row);
-      Long earlier = lines.putIfAbsent(id, row.line());
+      String unique = key.equals(JOB) ? id : row.text(JOB, defaultJob) + "\0" + id;
+      Long earlier = lines.putIfAbsent(unique, row.line());
       if (id.isEmpty()) {
         problem(row.line(), "the " + key + " is missing");
       } else if (ROUNDED_NUMBER.matcher(id).matches()

@@ -27,7 +27,8 @@ final class Totals {
   private static final String NUMBERS = "#";
 
   /** An amount is "" where its cell has none. */
-  private record Entry(long line, String id, String firstWord, List<String> amounts) {
+  private record Entry(
+      long line, String id, String firstWord, List<String> amounts, boolean isAddressed) {
     boolean hasAmount() {
       return !amounts.stream().allMatch(String::isEmpty);
     }
@@ -36,10 +37,14 @@ final class Totals {
   private final List<Entry> rows = new ArrayList<>();
   private final Multiset<String> firstWords = HashMultiset.create();
 
-  /** Takes the next row, with its cells in the columns that may hold amounts. */
-  void add(long line, String id, List<String> cells) {
+  /**
+   * Takes the next row, with its cells in the columns that may hold amounts.
+   *
+   * @param isAddressed whether it is an instruction that names its job, as few trailers would
+   */
+  void add(long line, String id, List<String> cells, boolean isAddressed) {
     List<String> amounts = cells.stream().map(it -> Amounts.isOne(it) ? it : "").toList();
-    rows.add(new Entry(line, id, firstWord(id).intern(), amounts));
+    rows.add(new Entry(line, id, firstWord(id).intern(), amounts, isAddressed));
     firstWords.add(rows.getLast().firstWord());
   }
 
@@ -53,7 +58,7 @@ final class Totals {
       return;
     }
     readings().forEach(reading -> reading.report(sink));
-    if (endsWithATrailer()) {
+    if (!rows.getLast().isAddressed() && endsWithATrailer()) {
       sink.doubt(rows.getLast().line(), "it ends the file, and is unlike the other rows");
     }
   }
@@ -175,12 +180,14 @@ final class Totals {
       }
       return isSumOf(row, afterTotal, row + 1, leastRows(row))
           || isSumOf(row, 0, end, leastRows(row))
-          || isSumOf(row, groupStart, groupEnd, 2);
+          || isSumOf(row, groupStart, groupEnd, rows.get(row).isAddressed() ? 3 : 2);
     }
 
     /** Sums come about by chance, so the more a row is like the others, the more it must sum. */
     private int leastRows(int row) {
-      if (followsItsLike(row) || (row + 1 < rows.size() && followsItsLike(row + 1))) {
+      if (rows.get(row).isAddressed()
+          || followsItsLike(row)
+          || (row + 1 < rows.size() && followsItsLike(row + 1))) {
         return 3;
       }
       return isWord(row) && row > 0 && !isWord(row - 1) ? 1 : 2;

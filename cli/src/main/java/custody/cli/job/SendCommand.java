@@ -36,8 +36,8 @@ import picocli.CommandLine.Parameters;
     description =
         "Send instructions to live jobs. Safe to run again, since a job takes each key once.",
     footer =
-        "%nColumns of a file: key, job, and body (text) or body_base64. No two rows may have the same"
-            + " key. Each job gets its rows in the file's order.")
+        "%nColumns of a file: key, job, and body (text) or body_base64. No two rows of one job may have"
+            + " the same key. Each job gets its rows in the file's order.")
 final class SendCommand implements Callable<Integer> {
   private static final List<String> COLUMNS = List.of("key", "job", "body", "body_base64");
 
@@ -115,7 +115,7 @@ final class SendCommand implements Callable<Integer> {
     } else if (!key.isEmpty() || body != null || bodyFile != null) {
       throw Failure.badInput("with --file, each row gives its own key and body");
     }
-    List<Line> lines = rows.read(file, COLUMNS, this::parse);
+    List<Line> lines = rows.readInstructions(file, COLUMNS, job, this::parse);
     if (dryRun) {
       return Bulk.checked(lines, "instruction", output);
     }
@@ -164,6 +164,11 @@ final class SendCommand implements Callable<Integer> {
       throw new IllegalArgumentException("the body is missing");
     }
     String to = row.text("job", job);
+    if (!row.cells().getOrDefault("job", to).strip().equals(to.strip())) {
+      // An old job may have one in its id, beside another that has not.
+      throw new IllegalArgumentException(
+          "its job has a no-break space at an end. Remove that, or send this row by itself");
+    }
     return new Line(row.line(), to, checked(to, row.text("key", ""), bytes));
   }
 

@@ -271,6 +271,34 @@ class RowFileTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "rate-04,loan-1,3.25\nrate-04,loan-2,3.25\nrate-04,,3.25",
+        "invoice-1,net-1,100\ninvoice-2,net-1,40\nclose,net-1,close early",
+        "invoice-1,net-1,100\ninvoice-2,net-1,40\nrefund-1,net-1,140",
+      })
+  void ordinaryInstructionsAreRead(String rows) throws IOException {
+    assertThat(readInstructions(rows)).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "'a,net-1,1\na,,2' | line 3: a is also on line 2",
+        "'INV7001,,100\nINV7002,,40\nTOTAL2027,,140' | line 4: its 140 is the sum",
+        "'INV1,n,100\nINV2,n,40\nINV3,n,15\nTOTAL2027,n,155' | line 5: its 155 is the sum",
+      })
+  void aKeyTwiceForOneJobIsRefusedAndSoIsATotal(String rows, String cause) {
+    assertThatThrownBy(() -> readInstructions(rows)).hasMessageContaining(cause);
+  }
+
+  private List<Row> readInstructions(String rows) throws IOException {
+    Path file = Files.writeString(directory.resolve("sends.csv"), "key,job,body\n" + rows);
+    return reader.readInstructions(file, List.of("key", "job", "body"), "net-1", row -> row);
+  }
+
   @Test
   void aCountFindsWhatNoRuleCan() {
     give("--count", "2");

@@ -117,7 +117,7 @@ record GovernanceHandler(
     if (restoration.isRestored() && !restoration.hasNewKeys()) {
       throw restoration.refusal("its %s cannot be changed".formatted(what));
     } else if (!isNew && !hasComparedWithAShard()) {
-      throw Refused.notNow(
+      throw Refused.unavailable(
           "%s has not heard from the sink since it restarted, and may be running on a backup; set the %s again once it has"
               .formatted(term.state().name(), what));
     }
