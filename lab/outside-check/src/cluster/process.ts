@@ -17,7 +17,7 @@ export class Process {
     readonly dir: string,
     /** The `custody` command that it next starts with. */
     public program: string,
-    readonly args: string[],
+    private readonly args: string[],
     public federation: string,
     private readonly log: string,
     private readonly env: NodeJS.ProcessEnv,

@@ -1,5 +1,4 @@
 import { randomBytes } from 'node:crypto';
-import { mkdir } from 'node:fs/promises';
 import { openExport } from '../checks/exports.js';
 import { STEP_MS, stateHashes } from '../hash-chain.js';
 import type { Stage } from '../load/stage.js';
@@ -8,10 +7,7 @@ import type { Scene } from './scenes.js';
 
 const JOB = 'taken-over';
 
-/**
- * z03 is cut off while it runs on, and its standby z01 takes over. That needs an off-site log, which
- * the other scenes do without. So it is played last.
- */
+/** z03 is cut off while it runs on, and its standby z01 takes over. */
 export const takeover: Scene = {
   check: 'STANDBY_TAKES_OVER',
   seconds: 300,
@@ -19,7 +15,7 @@ export const takeover: Scene = {
     const { client, cluster, faults } = stage;
     const state = randomBytes(256);
     await stage.create('z03', JOB, 'protected', 'hash-chain', state);
-    await Promise.all([nameStandby(stage), addOffsiteLog(stage)]);
+    await nameStandby(stage);
     const old = must((await client.head(JOB)).head);
 
     await faults.cutLink(['z03', 'z01'], true, () =>
@@ -68,24 +64,6 @@ export const takeover: Scene = {
 async function nameStandby({ cluster }: Stage): Promise<void> {
   await cluster.succeed('standby', 'set', 'z03', '--in=z01', '--timeout=2m');
   await cluster.succeed('standby', 'show', 'z03', '--wait', '--timeout=2m');
-}
-
-async function addOffsiteLog(stage: Stage): Promise<void> {
-  const { cluster } = stage;
-  await mkdir(`${cluster.dir}/offsite`);
-  await cluster.succeed('ledger', 'init-offsite', `${cluster.dir}/offsite`);
-  await Promise.all(cluster.shards.map((shard) => startShipping(stage, shard)));
-}
-
-async function startShipping({ client, cluster, faults }: Stage, shard: string): Promise<void> {
-  await faults.whileDead(shard, async () => {
-    for (const { args } of cluster.replicasOf(shard))
-      args.push(`--set=offsite=${cluster.dir}/offsite`);
-  });
-  await until(`${shard} to begin its log`, async () => {
-    const { offsite, awaiting } = await client.read(shard, 'getSink', {});
-    return offsite?.begun && !awaiting;
-  });
 }
 
 /** An export is unconfirmed if the shard took over 2 s to ship. */
