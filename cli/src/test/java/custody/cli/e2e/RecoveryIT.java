@@ -265,8 +265,7 @@ class RecoveryIT {
         .forEach((job, steps) -> checkSteps(job, steps, listed));
     List<String> paid =
         read.stream()
-            .filter(it -> !it.getInDoubt())
-            .map(it -> it.getJob() + " " + it.getStep())
+            .map(it -> it.getJob() + " " + it.getStep() + (it.getInDoubt() ? " in doubt" : ""))
             .toList();
     eventually(() -> assertThat(fedThrough(read.size())).isEqualTo(paid));
   }
@@ -298,11 +297,12 @@ class RecoveryIT {
     try (var connection = DriverManager.getConnection(database.url("postgres"));
         var query =
             connection.prepareStatement(
-                "SELECT job, step FROM custody.steps WHERE sequence <= ? ORDER BY sequence")) {
+                "SELECT job, step, worker = '' AND lines = 0 FROM custody.steps WHERE sequence <= ? ORDER BY sequence")) {
       query.setLong(1, sequence);
       try (var rows = query.executeQuery()) {
         while (rows.next()) {
-          steps.add(rows.getString(1) + " " + rows.getLong(2));
+          steps.add(
+              rows.getString(1) + " " + rows.getLong(2) + (rows.getBoolean(3) ? " in doubt" : ""));
         }
       }
     }

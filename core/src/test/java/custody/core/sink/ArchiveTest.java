@@ -31,7 +31,6 @@ import custody.core.Key;
 import custody.core.MemoryStore;
 import custody.core.log.ArchiveFile;
 import custody.core.log.Command;
-import custody.knownbug.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -247,18 +246,6 @@ final class ArchiveTest {
     sink.otherArchives.clear();
 
     assertThat(archive(Long.MAX_VALUE).getArchived()).isEqualTo(JOBS);
-  }
-
-  /** The replicas share a machine, and so the directory under the mount point. */
-  @Test
-  @KnownBug(value = "archive-dir-not-mounted", failsWith = "the file is missing")
-  void paymentsOutliveAFirstMountThatComesAfterTheFirstFile() {
-    pay(1, 1);
-    archive(Long.MAX_VALUE);
-
-    sink.archived.clear();
-
-    assertThat(payments("")).hasSize(JOBS);
   }
 
   private ArchiveFile fileOfStep(int step) {

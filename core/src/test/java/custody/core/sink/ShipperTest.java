@@ -54,6 +54,7 @@ final class ShipperTest {
   private static final String FIRST_FILE = "entries/0000000000000000/0000000000000001.pb.gz";
 
   private MemoryStorage storage = new MemoryStorage();
+  private long backupEveryMs = PayingSink.DAY_MS;
   private Copy shard;
 
   /** A copy of the shard under one leader. Its storage answers only while time passes. */
@@ -65,7 +66,7 @@ final class ShipperTest {
 
     Copy(PayingSink sink) {
       this.sink = sink;
-      sink.leader.shipTo(new Offsite(storage, calls::add));
+      sink.leader.shipTo(new Offsite(storage, calls::add, backupEveryMs));
     }
 
     Copy next() {
@@ -1198,6 +1199,29 @@ final class ShipperTest {
     assertThat(requireNonNull(new LogFiles(storage).last()).getLogId().toStringUtf8())
         .isEqualTo("second");
     assertThat(Rebuild.from(storage, Shard.WHOLE, new MemoryStore()).recovery().number()).isOne();
+  }
+
+  @Test
+  void withABackupEachSecondTheLogOutlastsTheLossOrDamageOfAnyFile() throws IOException {
+    backupEveryMs = 1000;
+    shard = shard.next();
+    payInFiles(4);
+    PayingSink before = shard.sink;
+    var whole = new TreeMap<>(storage.files());
+    assertThat(whole).doesNotContainKey(FIRST_FILE);
+    for (String name : whole.headMap(whole.lowerKey("header")).keySet()) {
+      for (boolean isLost : List.of(true, false)) {
+        storage = new MemoryStorage();
+        storage.files().putAll(whole);
+        shard = new Copy(before.restarted());
+        storage.files().compute(name, (_, bytes) -> isLost ? null : bytes.substring(1));
+
+        payInFiles(4);
+
+        assertRebuilds();
+        assertThat(backupNumbers()).as(name).hasSize(2);
+      }
+    }
   }
 
   private void claim() throws IOException {
