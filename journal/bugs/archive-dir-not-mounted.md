@@ -17,10 +17,11 @@ A label now counts only once every replica has read it, and no first file is wri
 
 **Before finalizing.** Such a shard had no label, and so no proof on separate machines either. Its leader now writes one before the first file, and keeps it in memory, since the log cannot hold it. Without that, `norBeforeFinalizing…` frees 50 payments into three mount points. A replica of 0.4.0 cannot read a label, so the first file waits until all are upgraded. Refusing that file until `finalize` was turned down, since a shard that came from 0.2.0 may archive before that.
 
-**One machine: open.** Its replicas do share the directory under a mount point. Take one run in which the operator chose a local directory, and another in which storage will be mounted there tomorrow. Up to `ledger archive`, the settings, the commands and the bytes are the same. The first must free its payments, or no local archive ever frees a disk. The second must not. So no rule in the shard gets both right.
-In the second run nothing is destroyed. The mount hides the files and `status` fails, until they are copied out from under it. `paymentsOutliveAFirstMount…` shows this, and is expected to fail.
+**On one machine** the replicas do share the directory under a mount point, and no rule in the shard can tell it from a local archive. A tester (a model) archived 99 payments there, and the mount then hid them all.
+So only a command makes an archive: `ledger init-archive`, or `--accept-lost-files`. It makes the folder `DIR/SHARD`, without which no replica writes. An archive that has a label or files has that folder, so only a new set-up has the step.
+`SharedArchiveTest.nothingIsWrittenInADirectoryThatNoCommandHasMadeAnArchive` and `ArchiveIT` test it. An operator who runs the command under the mount point still gets a local archive.
 
-**Turned down.** A marker that the operator must make would catch a mount that fails unnoticed. But it is a new step that breaks every released set-up, as well as the script hung-archive-is-never-read-again, which archives into a plain directory. And it could be made under the mount point just as well. Requiring a file system of its own breaks the same set-ups. Looking the directory up in `/etc/fstab` would miss mount units, containers and mounts made by hand.
+**Turned down.** Requiring a file system of its own breaks released set-ups. Looking the directory up in `/etc/fstab` would miss mount units, containers and mounts made by hand.
 
 **The tester of the fix** (a model) found lost-archive-blocks-archiving-for-good in its first form. A tester (a model) later unmounted the archive in one run, and the label refused the first file.
 Another (a model) ran `ledger archive` beside a replica of 0.4.0. It refused the first file, as it should, but its message names a missing `0-0-HASH.zip` and not the old release. That message is unchanged.

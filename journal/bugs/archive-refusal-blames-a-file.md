@@ -4,4 +4,4 @@
 
 The tester of the fixes to the sink (a model) saw it once. The label that e682d31a added causes it.
 
-It is open. No fix has landed, and it has no test.
+It can no longer happen, since no replica of this release runs beside one of 0.4.0.

@@ -4,7 +4,6 @@
 
 **Cause.** The leader looked only at the log's last file, and read the backup's manifest once in each term. A missing part of the backup went unnoticed in the same way.
 
-**Fix.** Each minute, and at the start of a term, the leader lists every file that a recovery would read. If one is missing, the backup no longer counts. `status` fails and names the file, and the leader takes a new backup, which needs none of the old files.
-Reading the files would also find damage, but a busy shard writes 12 GB an hour. A listing costs one call for each 10,000 files.
+**Fix.** The leader keeps listing and reading the files that a recovery would read (`LogCheck`). If one is missing or damaged, the backup no longer counts. `status` fails and names the file, and the leader takes a new backup, which needs none of the old files.
 
 **Test.** `ShipperTest.aMissingFileIsReportedUntilANewBackupMakesItNeedless` deletes each file in turn. It failed before.
