@@ -161,6 +161,8 @@ final class PeerCallHandler {
   private Advert.Builder underKnownVersion(Ping ping) {
     return term.state().advert().toBuilder()
         .clearStandbyNote()
+        .clearRecovering()
+        .clearRecoveredRosterVersion()
         .setVersion(Math.max(1, ping.getAdvertVersion()))
         .setTag(ping.getLastSeen().getAdvertTag());
   }

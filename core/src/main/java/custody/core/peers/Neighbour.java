@@ -242,9 +242,16 @@ public final class Neighbour {
         : advert.toBuilder().clearStandbyNote().build();
   }
 
-  /** A zone that was restored may give its new keys under an old version. */
+  /**
+   * A zone that was restored may give its new keys under an old version. Once it is recovered, its
+   * versions may be lower than those that it has forgotten.
+   */
   private boolean isNews(Advert advert) {
-    return advert.getVersion() > advertVersion()
+    long recovery = advert.getRecoveredRosterVersion();
+    long knownRecovery = row().getAdvert().getRecoveredRosterVersion();
+    return (recovery == knownRecovery
+            ? advert.getVersion() > advertVersion()
+            : recovery > knownRecovery)
         || (advert.getVersion() == advertVersion()
             && !advert.getStandbyNote().isEmpty()
             && term.state().trust().standbyNote(zone) == null)

@@ -97,6 +97,28 @@ class RecoveredZoneTest extends Script {
     assertThat(z2.view().witnessedSize("z1")).isEqualTo(z1.view().treeSize());
   }
 
+  /** Two changes in one millisecond also put an advert's version ahead of the clock. */
+  @Test
+  void andLearnOfTheRecoveryThoughAForgottenAdvertHadAHigherVersion() {
+    SimulatedSite.Backup backup = z1.backUp();
+    z1.operator.create("later", "eu").await();
+    requireNonNull(z1.leader()).jumpClocks(0, 86_400_000);
+    z1.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
+    requireNonNull(z1.leader()).jumpClocks(0, -86_400_000);
+    seconds(40);
+    restore(z1, backup);
+    z1.operator.forceNewKeys().await();
+    seconds(5);
+
+    z1.operator.beginRecovery().await();
+    seconds(61);
+
+    assertThat(z2.view().alarms()).isEmpty();
+    assertThat(z2.view().witnessedSize("z1")).isEqualTo(z1.view().treeSize());
+    z2.operator.create("other", "eu").await();
+    assertThat(z2.operator.move("other", "z1").outcome()).isEqualTo(Outcome.DONE);
+  }
+
   @Test
   @StartsWithFormat(sites = "z1")
   void aRestoreThatWasNotedAtFormat4EndsForLaterLeadersToo() {

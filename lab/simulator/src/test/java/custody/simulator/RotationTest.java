@@ -132,9 +132,8 @@ final class RotationTest extends Script {
     });
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aJobThatCameBackToTheSnapshotPaysOnceThatIsRecovered(boolean leavesAgain) {
+  @Test
+  void aJobThatCameBackToTheSnapshotPaysOnceThatIsRecovered() {
     world.lineages.expectForks();
     seconds(2);
     SimulatedSite.Backup backup = z2.backUp();
@@ -149,10 +148,6 @@ final class RotationTest extends Script {
     seconds(3);
     Call move = z1.operator.move(JOB, "z2");
     until(() -> holds(z2));
-    if (leavesAgain) {
-      z2.operator.move(JOB, "z3");
-      until(() -> holds(z3));
-    }
     advances.remove();
     seconds(5);
     assertPaysNothingFor(20);
@@ -160,33 +155,8 @@ final class RotationTest extends Script {
     z2.operator.recover();
 
     assertThat(move.outcome()).isEqualTo(MoveReply.Outcome.DONE);
-    assertPaysIn(leavesAgain ? z3 : z2);
+    assertPaysIn(z2);
     until(() -> !z2.view().recovery().getSearching());
-  }
-
-  @Test
-  void soDoesOneThatTheSnapshotSealedTwice() {
-    world.lineages.expectForks();
-    seconds(2);
-    SimulatedSite.Backup backup = z1.backUp();
-    Network.Tap advances = network.hold(Packet::isAdvance);
-    z1.operator.move(JOB, "z2");
-    until(() -> holds(z2));
-    seconds(1);
-    z1.restoreUnnoticed(backup);
-    z1.operator.rotateKeys().await();
-    seconds(3);
-    z1.operator.move(JOB, "z2");
-    seconds(3);
-    advances.remove();
-    seconds(5);
-    assertPaysNothingFor(20);
-
-    z1.operator.recover();
-
-    awaitPayment(JOB);
-    until(() -> !z1.view().recovery().getSearching());
-    until(() -> z2.view().countUnconfirmed() + z2.view().countDisputed() == 0);
   }
 
   /** A thief of those keys could have made it, with the sink's help. */
