@@ -135,6 +135,7 @@ final class Calendar {
   void hear(Caller caller, AdvanceRequest advance) {
     if (advance.hasTestimony() && caller.site().equals(advance.getZone())) {
       zones.onProbe(advance, countMs());
+      metadata.flush(); // Whatever is decided next must follow what this probe has shown.
       wanted |= reachedMs == 0;
     }
   }
