@@ -185,7 +185,7 @@ public final class Advancer {
     }
     if (term.nowMs() >= overdueSweepAtMs && sink.isReachable()) {
       overdueSweepAtMs = term.nowMs() + OVERDUE_SWEEP_MS;
-      verdicts.closeAdmitted(overdueTransfers());
+      verdicts.closeEnded(overdueTransfers());
     }
   }
 
@@ -406,7 +406,7 @@ public final class Advancer {
     if (believed.getJobsCount() > 0) {
       log(Command.newBuilder().setConfirm(believed), taken, refused);
     }
-    verdicts.closeAdmitted(movedOn);
+    verdicts.closeEnded(movedOn);
   }
 
   /**

@@ -335,7 +335,7 @@ public final class Moves {
           .asMap()
           .forEach((shard, aborted) ->
               new TakenVerdicts(term, shard)
-                  .closeAdmitted(List.copyOf(aborted), jobs -> take(heard, jobs::contains)));
+                  .closeEnded(List.copyOf(aborted), jobs -> take(heard, jobs::contains)));
     }
   }
 

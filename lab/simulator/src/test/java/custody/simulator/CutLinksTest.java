@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.AdvanceRequest;
 import custody.api.DrainPlan;
+import custody.api.GetRecordsRequest;
 import custody.api.Head;
 import custody.api.JobInfo;
 import custody.api.LinkInfo;
@@ -40,6 +41,20 @@ class CutLinksTest extends Script {
 
     until(() -> PayingJob.countStatesIn(z1.store()) == 0);
     assertThat(kept).as("states at the sender").isZero();
+  }
+
+  @Test
+  void itThenKeepsTheSinksCopyOfThatAdmit() {
+    network.hold(Packet::isVerdict);
+    Call move = z1.operator.move(JOB, "z2");
+    within(80_000, move::isAnswered);
+
+    assertThat(move.outcome()).isEqualTo(DONE);
+    var all = GetRecordsRequest.newBuilder().addJobs(JOB).setWithCopies(true);
+    var read = Request.newBuilder().setGetRecords(all);
+    assertThat(z1.operator.call(read).await().getGetRecords().getBundlesList())
+        .extracting(it -> it.getCertificate().getZone())
+        .contains("z2");
   }
 
   @Test

@@ -65,6 +65,29 @@ class TakeoverTest extends Script {
     assertPaysIn(z1);
   }
 
+  /** The sender hears the restored receiver's Abort before its own look-ups find the Takeover. */
+  @Test
+  void aTakeoverIsNotTakenForAnAdmitThatTheReceiverHasForgotten() {
+    SimulatedSite.Backup backup = z2.backUp();
+    z2.operator.create("later", "eu").await();
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    Call move = z1.operator.move(JOB, "z2");
+    until(() -> world.books.endedEpoch(JOB) == 1);
+    z2.restore(backup);
+    until(() -> z2.view().isRestored());
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    envelopes.deliver();
+    until(() -> requireNonNull(world.books.head(JOB)).getType() == RecordType.ABORT);
+    takeOver(z1);
+    awaitTakeoverBy(z3);
+
+    network.heal();
+    verdicts.deliver();
+
+    assertThat(move.outcome()).isEqualTo(MoveReply.Outcome.TAKEN_OVER);
+    assertPaysIn(z3);
+  }
+
   @Test
   void aJobIsEvictedIfTheStayRuleChangedWhileItsTakeoverWasUnjudged() {
     Network.Tap takeovers =

@@ -106,6 +106,20 @@ class WriteOffTest extends Script {
     assertThat(move.outcome()).isEqualTo(DONE);
   }
 
+  @ParameterizedTest(name = "later moves: {0}")
+  @ValueSource(ints = {0, 1, 2, 3})
+  @StartsWithFormat(sites = SINK, number = 6)
+  void norDoesARestoredSenderIfTheSinkKeepsNoRecords(int laterMoves) {
+    aRestoredSenderCallsNoReturnedMoveDone(laterMoves);
+  }
+
+  @ParameterizedTest(name = "later moves: {0}")
+  @ValueSource(ints = {0, 1, 2})
+  @StartsWithFormat(sites = SINK, number = 6)
+  void andASoundSenderStillHearsIt(int laterMoves) {
+    aSoundSenderHearsFromTheSinkThatTheLostZoneHadAdmittedTheJob(laterMoves);
+  }
+
   private void moveBetweenZ1AndZ3(int moves) {
     for (int i = 0; i < moves; i++) {
       moveAndWait(i % 2 == 0 ? z1 : z3, i % 2 == 0 ? z3 : z1);
