@@ -97,7 +97,7 @@ final class Timekeeper {
   }
 
   long uncountedMs() {
-    return uncounted.totalMs(rounds);
+    return uncounted.totalMs();
   }
 
   /** The most by which a due time that was once given out can be later than it now is. */
@@ -314,7 +314,7 @@ final class Timekeeper {
       }
       // The count falls behind only as far as most machines do, and each of those adds its share.
       zones.onMayHaveLost(lostMs / rounds.majority());
-      uncounted.onSlewedBack(reading.process(), lostMs);
+      uncounted.onSlewedBack(reading.process(), lostMs, rounds);
     }
     noteOrigin(reading, countedMs(reading));
   }

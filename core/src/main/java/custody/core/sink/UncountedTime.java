@@ -2,7 +2,9 @@ package custody.core.sink;
 
 import static custody.core.sink.Clocks.TOLERANCE_MS;
 
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -10,13 +12,23 @@ import java.util.Map;
  * every schedule. It is only reported.
  */
 final class UncountedTime {
-  /** By process, what NTP has taken off its monotonic clock. */
+  /** By process, what NTP has taken off its monotonic clock. A new one begins at the total. */
   private final Map<Long, Long> slewedBackMs = new HashMap<>();
 
+  private long inSlewsMs;
   private long inOutagesMs;
 
-  void onSlewedBack(long process, long ms) {
+  /** The count falls behind only as far as most of the machines do. */
+  void onSlewedBack(long process, long ms, ClockRounds rounds) {
+    List<Long> running = rounds.since(0).stream().map(ClockRounds.Reading::process).toList();
+    slewedBackMs.keySet().retainAll(running);
+    running.forEach(it -> slewedBackMs.putIfAbsent(it, inSlewsMs));
     slewedBackMs.merge(process, ms, Long::sum);
+    slewedBackMs.values().stream()
+        .sorted(Comparator.reverseOrder())
+        .skip(rounds.majority() - 1L)
+        .findFirst()
+        .ifPresent(ofMostMs -> inSlewsMs = Math.max(inSlewsMs, ofMostMs));
   }
 
   /** The shard goes on from this date. Its own clocks matter only if no zone could correct them. */
@@ -26,14 +38,8 @@ final class UncountedTime {
   }
 
   /** Returns 0 if it is no more than right clocks may differ by. */
-  long totalMs(ClockRounds rounds) {
-    long[] slewsMs =
-        rounds.since(0).stream()
-            .mapToLong(it -> slewedBackMs.getOrDefault(it.process(), 0L))
-            .sorted()
-            .toArray();
-    int ofMost = slewsMs.length - rounds.majority();
-    long totalMs = inOutagesMs + (ofMost < 0 ? 0 : slewsMs[ofMost]);
+  long totalMs() {
+    long totalMs = inOutagesMs + inSlewsMs;
     return totalMs > TOLERANCE_MS ? totalMs : 0;
   }
 }

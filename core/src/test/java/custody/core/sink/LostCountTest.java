@@ -472,6 +472,18 @@ final class LostCountTest {
     assertThat(info().getUncountedMs() - lateMs()).isBetween(-200L, 0L);
   }
 
+  @Test
+  void itSaysSoStillOnceItsFollowersHaveRestarted() {
+    begin(Format.NEWEST);
+    slewBackByEightSeconds();
+    long saidMs = info().getUncountedMs();
+    for (int follower = 1; follower <= 2; follower++) {
+      sink.processes[follower] += 3;
+      run(5000);
+    }
+    assertThat(info().getUncountedMs()).isEqualTo(saidMs);
+  }
+
   @ParameterizedTest
   @CsvSource({"false, 0, 23000", "true, -5000, 5000", "true, 0, 0", "true, 600000, 0"})
   void andHowMuchARebootHas(boolean zonesRunOn, long aheadMs, long delayMs) {
