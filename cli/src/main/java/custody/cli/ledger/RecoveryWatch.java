@@ -87,6 +87,10 @@ final class RecoveryWatch {
     } else if (info.getRecovery().getUnderWay()) {
       show(progress(info));
       return false;
+    } else if (!info.getClockProblem().isEmpty()) {
+      // Its machines are new, so it must learn from its zones how long it was away.
+      show("%s has its ledger again. It %s.".formatted(shard, info.getClockProblem()));
+      return false;
     }
     output.show(info.getRecovery(), () -> report(info.getRecovery()));
     return true;

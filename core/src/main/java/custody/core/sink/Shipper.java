@@ -207,6 +207,19 @@ final class Shipper implements OutsideCopy {
     afterShipped(history.lastDecided(), action);
   }
 
+  /** The same, once the log has every site's present description. */
+  void afterSitesShipped(Runnable action) {
+    watchSites();
+    if (!outbox.hasLog() || hasShipped(wanted)) {
+      action.run();
+    } else if (problem().isEmpty()) {
+      afterShipped(wanted, action);
+    } else {
+      throw Refused.unavailable(
+          "the description is in force, but is not in the off-site log yet: " + problem());
+    }
+  }
+
   private void afterShipped(long position, Runnable action) {
     if (!outbox.hasLog()) {
       action.run();

@@ -441,10 +441,27 @@ public final class SinkLeader implements Leader {
             reservationNews.onApplied(caller.site(), request.getReserve(), applied.getReserve());
           }
           early.onAdvanced();
-          // A shut shard may need a description to hear its zones, but may be running on a backup.
-          answer.send(
-              applied.hasSetSite() && !gate.isOpen() ? gate.refusal().reply() : dated(applied));
+          if (applied.hasSetSite()) {
+            answer.attempt(() -> confirmDescription(caller, applied, answer));
+          } else {
+            answer.send(dated(applied));
+          }
         });
+  }
+
+  /**
+   * A shut shard may need a description to hear its zones, but may be running on a backup. And a
+   * recovery loses one that is not shipped.
+   */
+  private void confirmDescription(Caller caller, Reply.Builder applied, Answer answer) {
+    if (!gate.isOpen()) {
+      throw gate.refusal();
+    } else if (!state.format().has(Feature.SINK_RECOVERY)) {
+      answer.send(applied);
+    } else {
+      Answer counted = deferredBytes.take(caller.toString(), 0, answer);
+      counted.attempt(() -> shipper.afterSitesShipped(() -> counted.send(applied)));
+    }
   }
 
   /**

@@ -292,9 +292,10 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
     hasLostData = mayHalt = !isTrueData;
   }
 
-  /** Starts new replicas on rows that were rebuilt from the off-site log. */
+  /** Starts new replicas, on new machines, with rows that were rebuilt from the off-site log. */
   void recoverOn(Backup rebuilt, SinkRecovery by) {
     recovery = by;
+    machines.forEach(Machine::reboot);
     restore(rebuilt);
     mayHalt = false;
     payments = ledger().totals().getPayments();

@@ -2,7 +2,10 @@ package custody.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import custody.api.AcceptClocksRequest;
+import custody.api.Caller;
 import custody.api.RecoveringZone;
+import custody.api.Request;
 import custody.api.SinkJob;
 import custody.promises.Promise;
 import java.util.List;
@@ -13,6 +16,7 @@ import java.util.function.BooleanSupplier;
 final class SinkLosses {
   private static final int POLL_MS = 100;
   private static final int RECOVERED_WITHIN_MS = 30_000;
+  private static final int CLOCKS_ACCEPTED_AFTER_MS = 2000;
 
   private final World world;
   private final Dice dice;
@@ -116,6 +120,19 @@ final class SinkLosses {
       replaceReplicas();
     }
     stopped = true;
+    world.time.after(CLOCKS_ACCEPTED_AFTER_MS, this::acceptClocks);
+  }
+
+  /** As the runbook says, if the zones' clocks have jumped and cannot confirm the new machines'. */
+  private void acceptClocks() {
+    var operator = new Caller(sink.name, Caller.Role.OPERATOR, "ada");
+    var accept = AcceptClocksRequest.newBuilder().setOverdue(AcceptClocksRequest.OverdueSteps.PAY);
+    new Call(world, sink, operator, Request.newBuilder().setAcceptClocks(accept).build())
+        .then(reply -> {
+          if (reply.hasRefusal()) {
+            world.time.after(500, this::acceptClocks);
+          }
+        });
   }
 
   /** Call it once everything has settled. */

@@ -3,6 +3,7 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.AcceptClocksRequest;
 import custody.api.Caller;
 import custody.api.KnownStep;
 import custody.api.MoveReply;
@@ -14,7 +15,9 @@ import custody.api.RecoveringZone.Stage;
 import custody.api.Reply;
 import custody.api.ReportStepsRequest;
 import custody.api.Request;
+import custody.api.SetSiteRequest;
 import custody.api.SinkJob;
+import custody.api.Site;
 import custody.api.Write;
 import custody.api.WriteOffRequest;
 import custody.api.WriteRequest;
@@ -65,6 +68,56 @@ final class RecoveredSinkTest extends Script {
     assertPaysIn(z1);
     assertEveryLostStepIsInDoubt();
     assertThat(recovery.inDoubt()).allMatch(step -> step.getEffectsCount() > 0);
+  }
+
+  @Test
+  void aRevocationIsConfirmedOnlyOnceARecoveryWouldKeepIt() {
+    Site revoking = z3.keys.revoking(2);
+    var request = Request.newBuilder().setSetSite(SetSiteRequest.newBuilder().setSite(revoking));
+    Call revoke =
+        new Call(world, sink, new Caller("z3", Caller.Role.OPERATOR, "ada"), request.build());
+    seconds(5);
+    assertThat(revoke.isAnswered() && revoke.await().hasSetSite()).as("confirmed").isFalse();
+
+    offsite.heal();
+    seconds(3);
+    assertThat(revoke.again().await().hasSetSite()).isTrue();
+    offsite.fail(100);
+    replaceTheSink();
+    awaitTheEnd();
+
+    assertThat(recovery.info().getFederation().getZonesList()).contains(revoking);
+  }
+
+  @Test
+  void newMachinesWhoseClocksAreAheadPayNoStepEarly() {
+    sink.machines.forEach(it -> it.setWallAhead(1_800_000));
+
+    replaceTheSink();
+    awaitTheEnd();
+    assertThat(recovery.info().getClockProblem()).contains("pays nothing");
+
+    assertPaysIn(z1);
+    assertThat(recovery.info().getClockProblem()).isEmpty();
+  }
+
+  @Test
+  void aRecoveryEndsThoughNoZoneConfirmsTheTimeSoThatTheClocksCanBeAccepted() {
+    for (SimulatedZone zone : world.zones()) {
+      network.cut(zone.name, SINK);
+      zone.replaceLeader();
+      requireNonNull(zone.leader()).jumpClocks(0, -86_400_000);
+    }
+    replaceTheSink();
+    network.heal();
+    awaitTheEnd();
+    assertPaysNothingFor(20);
+    assertThat(recovery.info().getClockProblem()).contains("clocks accept --overdue");
+
+    var accept = AcceptClocksRequest.newBuilder().setOverdue(AcceptClocksRequest.OverdueSteps.PAY);
+    new Call(world, sink, OPERATOR, Request.newBuilder().setAcceptClocks(accept).build()).await();
+
+    assertPaysIn(z1);
   }
 
   @Test
