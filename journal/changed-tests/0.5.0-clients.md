@@ -4,6 +4,7 @@
 | --- | --- | --- | --- |
 | `NoWithoutProofTest.aRestoredZoneIsNotWaitedFor…` and `theTrueDisksAreNotFaulted…` | A lineage is broken if a zone lacks a record that it wrote | The audit names that record or fork. The lineage verifies if copies make it whole | The sink now keeps records, so that lineages outlive a restore |
 | `ConsoleAlarmsIT.showsADispute…` | The job that a restored zone forgot is "Broken" | It is "Verified", and the page says that the zone was restored | The same |
+| `ConsoleAlarmsIT.aLossThatIsNotFinal…` | A job that a lost zone created is "Incomplete", with records 1 to 2 | It has records 0 to 2, and the page names the loss | The same |
 | `RunbookIT.aJobIsDisputed` | `audit` exits with 3 beside a written-off zone | It passes, with the same words | The same. It still exits with 3 once that zone's keys are revoked |
 | `ShardedSinkTest.aHaltedShardOf031…` and `norIsTheLedgerOfOneThatIsWaiting` | The client checks a running shard of 0.3.1 | Deleted | So is that code. The scripted shards now give `last_sequence`, as every later one does |
 | `CustodyClientTest.aCallThatIsPutOff…` | A read that times out "may still take effect" | A change says so, and a read does not | The words were wrong for a read |

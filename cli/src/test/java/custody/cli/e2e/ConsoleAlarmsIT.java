@@ -43,10 +43,9 @@ class ConsoleAlarmsIT {
       browser.awaitText(".sites .badge.bad", "zone restored");
       browser.screenshot("alarms");
       browser.trace("forgotten");
-      browser.awaitText(".verdict", "Verified", "retired in z01");
-      browser.screenshot("broken-lineage");
+      browser.awaitText(".verdict.warn", "Verified", "retired in z01", "z01 was restored");
       browser.trace("twice");
-      browser.awaitText(".verdict.bad", "By the sink's head it is held by z02.");
+      browser.awaitText(".verdict.warn", "By the sink's head it is held by z02.", "was restored");
 
       // Only a zone that misses its restore forks a job, and gives its peer cause for an alarm.
       processes.nodes("z01").forEach(processes::kill);
@@ -59,6 +58,7 @@ class ConsoleAlarmsIT {
       browser.trace("twice");
       browser.awaitText(".timeline .badge.bad", "(false branch)");
       browser.awaitText(".verdict.bad", "By the sink's head it is held by z02.");
+      browser.screenshot("broken-lineage");
       assertThat(browser.errors()).isEmpty();
     }
   }
@@ -172,8 +172,8 @@ class ConsoleAlarmsIT {
       browser.trace("there");
       browser.awaitText(".verdict.warn", "held by z02", "declared lost, so the job pays nothing");
       browser.trace("left");
-      browser.awaitText(".verdict.warn", "Incomplete", "held by z01");
-      browser.awaitText("nav", "records 1 to 2");
+      browser.awaitText(".verdict.warn", "held by z01", "z02 is declared lost");
+      browser.awaitText("nav", "records 0 to 2");
 
       processes.nodes("sink").forEach(processes::kill);
       browser.click("Custody");
