@@ -119,6 +119,7 @@ final class LineageFetcher {
   /** One lineage for each job, in order. It waits for no zone once a chain is whole. */
   List<Lineage> fetch(List<SinkJob> jobs) {
     Map<String, Trail> trails = trace(jobs, Trail::hasGap);
+    ask(trails, Scope.WITH_COPIES, Trail::keeperOfTheLastVerdict);
     ask(trails, Scope.OWN, Trail::takeUnnamedZones);
     return jobs.stream()
         .map(job ->

@@ -109,6 +109,13 @@ final class Trail {
     return taken;
   }
 
+  /** The sender of the last Seal, if only its copy can show the verdict. */
+  List<String> keeperOfTheLastVerdict() {
+    return end.getType() == RecordType.SEAL && inquiry.whyUnreachable(end.getPeer()) != null
+        ? List.of(end.getZone())
+        : List.of();
+  }
+
   /**
    * Ends the tracing, and gives the other zones that may have a copy. A restored zone may have
    * forgotten the only record that names one, and an absent zone cannot give it.

@@ -121,6 +121,18 @@ class NoWithoutProofTest {
   }
 
   @Test
+  void theSendersCopyShowsAnAdmitThatALostZoneNeverToldTheSinkOf() {
+    write(10, "z1", CREATE, "");
+    write(20, "z1", SEAL, "z2");
+    confirm();
+    write(21, "z2", ADMIT, "z1");
+    atSink.setStrandedBy("z2");
+
+    assertThat(outcomes(auditor.lineage("a").knownVisits()))
+        .containsExactly("z1 MOVED", "z2 STILL_THERE");
+  }
+
+  @Test
   void orIfThatWasRestored() {
     movedToZ2();
     restored.add("z2");
