@@ -12,6 +12,8 @@
 | Both lines used the letters B and K | | The branch's moved to P and J. `Tables` has every letter | `TablesTest` |
 | The branch changed what old formats store | | Versions and inputs in a logged write, Takeovers in a bundle and the outbox's count of records wait for format 7. A halted shard's stored reason keeps its words | `Format6Test`, `OldFormatSimulationTest`. Nothing tests the Takeover |
 
+The guard against a restored leader of 0.3.1 (`UnbegunLog`) stays, since replicas of that release can still connect to their siblings.
+
 ## Findings
 
 **Retired keys (S4).** The branch took any verdict under retired keys, which lets a thief decide a move. Main took almost none, which strands a recovered zone's forgotten records.
@@ -29,7 +31,7 @@ Zones first said it as soon as they were restored. Main's `RotationTest` then fa
 
 **The leader's city (S14).** It has its own field, so `equipment` keeps the scale of 0.4.1. Test: `IllLeaderTest.theLeadersCity…`. Two builds were not run together for it.
 
-**Smaller ones.** An order to take over waits for a barrier (`StaleReadsTest`). An instruction's time goes by the shard's own offset, which has no test of its own.
+**Smaller ones.** An order to take over waits for a barrier (`StaleReadsTest`). An instruction's time goes by the shard's own offset (`InstructionsTest`).
 
 **Two losses with an older copy of the log.** A recovery now signs again [the records that it builds on](../bugs/forgotten-record-is-lost-with-the-sink.md), and a zone [remembers each of its recoveries](../bugs/recovery-skips-a-restored-zones-records.md). Letting a zone go back to the sink's older head was turned down, since its epochs would then fall.
 
