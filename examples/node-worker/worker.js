@@ -315,10 +315,10 @@ function reportInventory(complete, inPages = false) {
 function newestSinkAuthorities() {
   try {
     return readFederation().sinks.map(({ tlsAuthority }) => {
-      const names = tlsAuthority
-        .split(/(?=-----BEGIN)/)
-        .map((pem) => new X509Certificate(pem).subject);
-      return Math.max(...names.map((name) => Number(name.match(/CN=authority (\d+)/)?.[1] ?? 0)));
+      // Lines of other text come before the first certificate.
+      const pems = tlsAuthority.match(/-----BEGIN.+?END CERTIFICATE-----/gs) ?? [];
+      const names = pems.map((pem) => new X509Certificate(pem).subject);
+      return Math.max(0, ...names.map((name) => Number(name.match(/CN=authority (\d+)/)?.[1] ?? 0)));
     });
   } catch {
     return []; // The file is being replaced.
