@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -58,6 +59,7 @@ public final class JobClient {
     return CustodyClient.inBackground(() ->
         change(
             at -> Versions.of(at.getVersions()) >= version,
+            /* canBeUndone= */ false,
             epoch -> Request.newBuilder().setUpgradeJob(upgrade.setEpoch(epoch)),
             reply -> reply.getUpgradeJob().getDone()));
   }
@@ -154,26 +156,36 @@ public final class JobClient {
     var pause = PauseJobRequest.newBuilder().setJob(job).setPaused(paused).setReason(reason);
     return change(
         at -> at.getPaused() == paused,
+        /* canBeUndone= */ true,
         epoch -> Request.newBuilder().setPauseJob(pause.setEpoch(epoch)),
         reply -> reply.getPauseJob().getDone());
   }
 
-  /** Asks the holder for a Reassign, unless the job is as wanted. Says whether it had to. */
+  /**
+   * Asks the holder for a Reassign until the job is as wanted. Says whether it was otherwise.
+   *
+   * @param canBeUndone by an earlier call that timed out, and is still on its way. That names the
+   *     present epoch or an older one, so this epoch must end even if the job is as wanted.
+   */
   private boolean change(
       Predicate<SinkJob> isAsWanted,
+      boolean canBeUndone,
       LongFunction<Request.Builder> request,
       Predicate<Reply> isDone) {
-    var hasAsked = new AtomicBoolean();
+    var wasOtherwise = new AtomicBoolean();
+    var firstEpoch = new AtomicLong();
     return atHolder(at -> {
-      if (isAsWanted.test(at)) {
+      long epoch = at.getHead().getEpoch();
+      firstEpoch.compareAndSet(0, epoch);
+      if (!isAsWanted.test(at)) {
+        wasOtherwise.set(true);
+      } else if (!canBeUndone || epoch > firstEpoch.get()) {
         ShardClient shard = client.sink().shard(client.directory().shards().siteOf(job));
-        return Optional.of(hasAsked.get())
+        return Optional.of(wasOtherwise.get())
             .filter(_ -> isAsWanted.test(await(shard.shippedHead(job))));
       }
-      hasAsked.set(true);
-      Reply reply =
-          await(client.call(holderOf(at), request.apply(at.getHead().getEpoch()).build()));
-      return isDone.test(reply) ? Optional.of(true) : Optional.empty();
+      Reply reply = await(client.call(holderOf(at), request.apply(epoch).build()));
+      return isDone.test(reply) ? Optional.of(wasOtherwise.get()) : Optional.empty();
     });
   }
 

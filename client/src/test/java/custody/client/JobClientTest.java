@@ -8,6 +8,8 @@ import com.google.protobuf.ByteString;
 import custody.api.AcceptedInstruction;
 import custody.api.Head;
 import custody.api.HeadsReply;
+import custody.api.PauseJobReply;
+import custody.api.PauseJobRequest;
 import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.SendToJobReply;
@@ -16,10 +18,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** z01 never answers, and z02 takes every instruction. */
 class JobClientTest {
@@ -65,6 +70,27 @@ class JobClientTest {
     assertThatThrownBy(() -> send(Duration.ofSeconds(4))).isInstanceOf(CustodyException.class);
 
     assertThat(callsToZ01).hasSizeLessThan(2);
+  }
+
+  /** An earlier call that timed out names this epoch, and may still be on its way. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPauseOrResumeEndsTheEpochEvenIfTheJobIsAsWanted(boolean paused) {
+    Reply.Builder heads = heldBy("z02");
+    heads.getGetHeadsBuilder().getJobsBuilder(0).setPaused(paused).getHeadBuilder().setEpoch(5);
+    sites.serve("sink", _ -> heads.clone());
+    var asked = new CopyOnWriteArrayList<PauseJobRequest>();
+    sites.serve(
+        "z02",
+        request -> {
+          asked.add(request.getPauseJob());
+          return Reply.newBuilder().setPauseJob(PauseJobReply.newBuilder().setDone(true));
+        });
+    JobClient job = sites.client(Duration.ofDays(1), "z02/operator").job("j");
+
+    assertThat(await(paused ? job.pause("") : job.resume(""))).as("it has changed").isFalse();
+
+    assertThat(asked).isNotEmpty().allMatch(it -> it.getEpoch() == 5 && it.getPaused() == paused);
   }
 
   @Test
