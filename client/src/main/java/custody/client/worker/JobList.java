@@ -5,7 +5,6 @@ import custody.api.HeldJob;
 import custody.api.WorkerReport;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -21,12 +20,6 @@ final class JobList {
 
   JobList(Collection<Run> runs) {
     this.runs = new ArrayList<>(runs);
-  }
-
-  /** For a list that may be cut short: starting a job again does not show that it has failed. */
-  JobList withFailedFirst() {
-    runs.sort(Comparator.comparing(run -> run.phase != Run.Phase.FAILED));
-    return this;
   }
 
   boolean isDone() {

@@ -145,7 +145,7 @@ public final class WorkerCore {
       }
     }
     if (orders.getSendInventory()) {
-      zone.sendCompleteInventory(orders.getSendPages());
+      zone.sendCompleteInventory();
     }
     isCodeRefused = orders.getRefusedKindsCount() > 0;
     dismissed |= orders.getDismissed();

@@ -5,7 +5,6 @@ import com.google.protobuf.MessageLite;
 import custody.api.HeldJob;
 import custody.api.Inventory;
 import custody.api.JobReport;
-import custody.api.Limits;
 import custody.api.Mark;
 import custody.api.QueryAnswer;
 import custody.api.WorkerReport;
@@ -22,11 +21,7 @@ final class ZoneReports {
   /** A bigger report goes alone, so that those before it need not wait for it. */
   private static final int MESSAGE_BYTES = 256 << 10;
 
-  /**
-   * For a leader that takes no pages. It starts the jobs that are left out again, which is safe.
-   */
-  private static final int UNPAGED_BYTES = Limits.MESSAGE_BYTES - (1 << 20);
-
+  /** A stream opens with an inventory, so this many are listed in one message. */
   private static final int MOST_UNASKED_JOBS = 2000;
 
   /** The zone sends only so much that no inventory has acknowledged, so one follows this much. */
@@ -37,7 +32,6 @@ final class ZoneReports {
   private boolean connected;
   private boolean introduced;
   private boolean completeWanted;
-  private boolean pagesWanted;
   private long inventoryAtMs;
   private long obeyedBytes;
 
@@ -57,8 +51,7 @@ final class ZoneReports {
     waiting.clear();
   }
 
-  void sendCompleteInventory(boolean inPages) {
-    pagesWanted = inPages;
+  void sendCompleteInventory() {
     completeWanted = true;
   }
 
@@ -111,11 +104,10 @@ final class ZoneReports {
       out.add(WorkerReport.newBuilder().addAllAnswers(some).build());
     }
     answers.clear();
-    if (completeWanted || (!introduced && runs.size() <= MOST_UNASKED_JOBS)) {
+    if (introduced ? completeWanted : runs.size() <= MOST_UNASKED_JOBS) {
       // A stream's first inventory lists the jobs unasked, if they are few.
-      pagesWanted &= completeWanted;
       completeWanted = false;
-      list = pagesWanted ? new JobList(runs) : new JobList(runs).withFailedFirst();
+      list = new JobList(runs);
     }
     if (list != null || !introduced || nowMs >= inventoryAtMs) {
       // A stream opens with an inventory. Later ones follow the reports that explain their count.
@@ -128,8 +120,8 @@ final class ZoneReports {
 
   private WorkerReport pageOrInventory(Supplier<Inventory.Builder> heading, int count) {
     List<HeldJob> page =
-        list == null ? List.of() : list.nextPage(pagesWanted ? MESSAGE_BYTES : UNPAGED_BYTES);
-    if (list != null && pagesWanted && !list.isDone()) {
+        list == null ? List.of() : list.nextPage(introduced ? MESSAGE_BYTES : Integer.MAX_VALUE);
+    if (list != null && !list.isDone()) {
       return WorkerReport.newBuilder().addAllPage(page).build();
     }
     var inventory = heading.get().setCount(count).setComplete(list != null).addAllJobs(page);

@@ -11,6 +11,7 @@ import custody.api.Effect;
 import custody.api.JobReport;
 import custody.api.Request;
 import custody.api.Requests;
+import custody.api.StepInput;
 import custody.api.Write;
 import custody.api.WriteRequest;
 import java.time.Duration;
@@ -64,6 +65,35 @@ class ReplayTest {
     changeStep(400, step -> new Step.Continue(List.of(cut), step.state(), step.delay()));
     bench.restart("j", 0);
     assertPaysNextInOneSecond();
+  }
+
+  /** One task of a live job may compute both paid steps and a new one. */
+  @Test
+  void norOneThatGoesOnToANewStep() {
+    var cut = Counter.pay(1).getFirst().toBuilder().setPayee("😀".substring(0, 1)).build();
+    var live =
+        new LiveJob() {
+          @Override
+          public String kind() {
+            return Counter.KIND;
+          }
+
+          @Override
+          public Step step(ByteString state, StepContext context) {
+            return new Step.Continue(List.of(cut), state, Duration.ZERO);
+          }
+        };
+    var code = new KindVersions();
+    code.add(live);
+    var run = new Run(Orders.start("live", 1, 0, 1).getStart(), Counter.KIND, code, 0);
+    run.inputs = new Inputs();
+    run.inputs.onAnswer(
+        List.of(
+            StepInput.newBuilder().setStep(1).build(), StepInput.newBuilder().setStep(2).build()));
+
+    assertThat(new Task(run, new Room(Bench.ROOM_BYTES)).compute(live))
+        .isInstanceOfSatisfying(
+            Computed.Failed.class, it -> assertThat(it.problem()).startsWith("step 2 made"));
   }
 
   @Test

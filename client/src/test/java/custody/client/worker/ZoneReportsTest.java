@@ -104,28 +104,4 @@ class ZoneReportsTest {
     }
     assertThat(bench.toZone).extracting(it -> it.getInventory().getSequence()).containsExactly(2L);
   }
-
-  @Test
-  void aLeaderThatTakesNoPagesGetsWhatFitsInAMessage() {
-    String prefix = "x".repeat(Limits.NAME_CHARS - 6);
-    bench.order(
-        IntStream.range(0, 200_000)
-            .mapToObj(i -> Orders.start(prefix + i, 1, 0, 0))
-            .toArray(Order[]::new));
-    bench
-        .tasks
-        .subList(0, 20)
-        .forEach(task -> bench.core.onComputed(new Computed.Failed(task, "broken"), 0));
-    bench.core.onZoneConnected();
-    bench.poll();
-    bench.core.onOrders(Orders.of(1, 2).toBuilder().setSendInventory(true).build(), 0);
-    bench.poll();
-    assertThat(bench.toZone.getLast().getInventory().getCount()).isEqualTo(200_000);
-    assertThat(
-            bench.toZone.getLast().getInventory().getJobsList().stream()
-                .filter(job -> !job.getProblem().isEmpty())
-                .count())
-        .isEqualTo(20);
-    assertThat(bench.toZone.getLast().getSerializedSize()).isLessThan(Limits.MESSAGE_BYTES);
-  }
 }
