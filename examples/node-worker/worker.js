@@ -318,7 +318,10 @@ function newestSinkAuthorities() {
       // Lines of other text come before the first certificate.
       const pems = tlsAuthority.match(/-----BEGIN.+?END CERTIFICATE-----/gs) ?? [];
       const names = pems.map((pem) => new X509Certificate(pem).subject);
-      return Math.max(0, ...names.map((name) => Number(name.match(/CN=authority (\d+)/)?.[1] ?? 0)));
+      return Math.max(
+        0,
+        ...names.map((name) => Number(name.match(/CN=authority (\d+)/)?.[1] ?? 0)),
+      );
     });
   } catch {
     return []; // The file is being replaced.
