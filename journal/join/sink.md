@@ -10,7 +10,7 @@
 | Two classes judged an advance's records | Keep both, or one rule | `OfferedRecords` gives each bundle a weight, and asks `OfferedRosters` about keys. Up to format 6 it decides as 0.4.1 does | `RetiredKeysTest`, `RotationTest` |
 | A stream's flood in the loop's queue | Main's `OneAtATime`, or the branch's slices of 1 ms for clients | Main's, which covers every caller. Its cost to a client's flood is not measured | `OneAtATimeTest` |
 | Both lines used the letters B and K | | The branch's moved to P and J. `Tables` has every letter | `TablesTest` |
-| The branch changed what old formats store | | Versions and inputs in a logged write, Takeovers in a bundle and the outbox's count of records wait for format 7. A halted shard's stored reason keeps its words | `Format6Test`, `OldFormatSimulationTest`. Nothing tests the Takeover |
+| The branch changed what old formats store | | Versions and inputs in a logged write, Takeovers in a bundle and the outbox's count of records wait for format 7. A halted shard's stored reason keeps its words | `Format6Test`, `FinalizeTest`, `OldFormatSimulationTest` |
 
 The guard against a restored leader of 0.3.1 (`UnbegunLog`) stays, since replicas of that release can still connect to their siblings.
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.Caller;
 import custody.api.FinalizeRequest;
+import custody.api.RecordType;
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
@@ -27,6 +28,17 @@ class FinalizeTest extends Script {
   private int formatOf(SimulatedSite<?> site) {
     var dryRun = FinalizeRequest.newBuilder().setDryRun(true);
     return call(site, site.name, dryRun).await().getFinalize().getFormatBefore();
+  }
+
+  @Test
+  @StartsWithFormat(number = 6, sites = SINK)
+  void untilThenTheSinkIgnoresABundleWithATakeoverAs041Does() {
+    world.lineages.expectForks();
+    var forger = new Forger("z3", z3.keys);
+    var takeover =
+        forger.after(z1.view().head(JOB), RecordType.TAKEOVER).setPeer("z1").setAbsence(1);
+
+    assertThat(advance(z3, forger.certify(takeover)).getJobsList()).isEmpty();
   }
 
   @Test
