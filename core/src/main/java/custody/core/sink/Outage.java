@@ -43,8 +43,9 @@ record Outage(long notedMs, long ownMs, long zonesMs, boolean hasOnlySlept) {
     };
   }
 
+  /** Zones that give a time from before the outage say no more of its length than silent ones. */
   private boolean needsChoice() {
-    return zonesMs == 0 && ownMs > notedMs;
+    return zonesMs < notedMs - Clocks.TOLERANCE_MS && ownMs > notedMs;
   }
 
   /** Worded to follow "the shard". {@code accept} is the command that accepts its clocks. */

@@ -4,9 +4,15 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.AcceptClocksRequest;
+import custody.api.AcceptClocksRequest.OverdueSteps;
+import custody.api.Caller;
 import custody.api.MoveReply;
 import custody.api.PeerAnswer;
+import custody.api.Reply;
+import custody.api.Request;
 import custody.core.sink.Clocks;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,6 +105,38 @@ final class ScheduleTest extends Script {
     seconds(11);
     assertThat(world.books.steps(job)).isOne();
     within(2000, () -> world.books.steps(job) == 2);
+  }
+
+  /** The third machine has counted the outage, but no other clock bears it out. */
+  @Test
+  void acceptingTheClocksPostponesNothingUnaskedIfTheZonesGiveATimeBeforeTheOutage() {
+    SimulatedSink sink = world.sinks.getFirst();
+    seconds(3);
+    sink.depose().loop().kill();
+    for (Machine machine : sink.machines.subList(0, 2)) {
+      machine.reboot();
+      machine.setWallAhead(-30 * 86_400_000L);
+    }
+    for (SimulatedZone zone : List.of(z2, z3)) {
+      zone.replaceLeader();
+      requireNonNull(zone.leader()).jumpClocks(0, -20 * 3_600_000);
+    }
+    seconds(20);
+    sink.elect();
+    assertPaysNothingFor(15);
+
+    assertThat(acceptClocks(OverdueSteps.OVERDUE_STEPS_UNSPECIFIED).getRefusal().getMessage())
+        .contains("--overdue pay|postpone");
+    assertThat(acceptClocks(OverdueSteps.PAY).hasAcceptClocks()).isTrue();
+
+    until(() -> world.timetable.behindMs(JOB) == 0);
+  }
+
+  private Reply acceptClocks(OverdueSteps overdue) {
+    var accept = AcceptClocksRequest.newBuilder().setOverdue(overdue);
+    Request request = Request.newBuilder().setAcceptClocks(accept).build();
+    var operator = new Caller(SINK, Caller.Role.OPERATOR, "ada");
+    return new Call(world, world.sinks.getFirst(), operator, request).await();
   }
 
   /** Such a clock agrees with the others in some rounds, by the order in which they are read. */
