@@ -159,6 +159,65 @@ final class RotationTest extends Script {
     until(() -> !z2.view().recovery().getSearching());
   }
 
+  /** Z7 signs nothing again while the zone has an open move of the job. */
+  @Test
+  void soDoesOneThatLeftForGoodThoughTheSnapshotHasItsFirstMoveOpen() {
+    world.lineages.expectForks();
+    seconds(2);
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    SimulatedSite.Backup backup = z1.backUp();
+    verdicts.deliver();
+    z2.operator.move(JOB, "z1");
+    until(() -> holds(z1));
+    z1.operator.move(JOB, "z3");
+    until(() -> holds(z3));
+    Call onward = z3.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    Network.Tap again = network.hold(it -> it.isVerdict() && it.to().equals("z1"));
+    z1.restoreUnnoticed(backup);
+    Network.Tap peers = network.hold(it -> it.isAdvance() && !it.from().equals("z1"));
+    advances.remove();
+    z1.operator.rotateKeys().await();
+    seconds(3);
+    peers.remove();
+    assertPaysNothingFor(20);
+
+    again.remove();
+    z1.operator.recover();
+
+    assertThat(onward.outcome()).isEqualTo(MoveReply.Outcome.DONE);
+    assertPaysIn(z2);
+  }
+
+  /** The sink cannot check the records between its head and z2's, so it cannot refuse z2's. */
+  @Test
+  void aSoundZonesMoveOfAFalseCopyEndsOnceTheSnapshotIsRecovered() {
+    seconds(2);
+    SimulatedSite.Backup backup = z1.backUp();
+    assertThat(z1.operator.retire(JOB).await().getRetireJob().getRetired()).isTrue();
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z1.restoreUnnoticed(backup);
+    until(() -> count(RecordType.REASSIGN) > 0);
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    Call onward = z2.operator.move(JOB, "z3");
+    until(() -> holds(z3));
+    Network.Tap peers = network.hold(it -> it.isAdvance() && !it.from().equals("z1"));
+    advances.remove();
+    z1.operator.rotateKeys().await();
+    seconds(5);
+    peers.remove();
+    seconds(20);
+    assertThat(onward.isAnswered()).isFalse();
+
+    z1.operator.recover();
+
+    assertThat(onward.outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
+  }
+
   /** A thief of those keys could have made it, with the sink's help. */
   @Test
   void aRecoveryEndsWithoutSigningAgainASealUnderRevokedKeys() {
