@@ -1,7 +1,11 @@
-# Unreported slew
+# finalized-slew-is-not-reported
 
-NTP slews a finalized shard's clocks back. Steps are later for good, and `status` does not report it, though the manual says so.
+**Found by** the tester of the fixes to the sink (a model).
 
-The tester of the fixes to the sink (a model) saw it in two runs of two. The cause is unknown.
+**How it showed.** NTP slews a shard's clocks back, and `status` reports that in `uncounted_ms`. The figure vanished once both followers had restarted, though the leader stayed.
 
-It is open. No fix has landed, and it has no test.
+**Cause.** The leader kept each slew under a process's id, and added up only those of the running processes.
+
+**Fix.** The leader keeps one total, which never falls. It is not logged, since `status` would then report every slew of the shard's life for ever.
+
+**Test.** `LostCountTest.itSaysSoStillOnceItsFollowersHaveRestarted`.

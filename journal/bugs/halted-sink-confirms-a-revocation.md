@@ -8,6 +8,10 @@
 
 **Fix.** A halted or waiting shard still logs a description and uses it, but answers with the gate's refusal. The command then exits with 3, and succeeds when it is run again at a shard that serves.
 
-**Cost.** No change of keys or replicas finishes while a shard waits. If the shard waits for the zone that needs the change, excuse that zone first.
+A recovery of the sink could lose a confirmed description in the same way. So from format 7 a shard confirms one only once it is in the off-site log.
 
-**Tests.** `MistakenRestoreTest.aRevocationThatTheSinkConfirmsOnABackupOutlastsIt` and `norDoesItConfirmOne…`.
+**What remains.** A backup that lost no decision passes the gate, and is then the sink. Putting the other data back is a restore, which loses any description since.
+
+**Cost.** No change of keys or replicas finishes while a shard waits, or cannot reach its log. If the shard waits for the zone that needs the change, excuse that zone first.
+
+**Tests.** `MistakenRestoreTest.aRevocationThatTheSinkConfirmsOnABackupOutlastsIt` and `norDoesItConfirmOne…`, and `RecoveredSinkTest.aRevocationIsConfirmedOnlyOnce…`.

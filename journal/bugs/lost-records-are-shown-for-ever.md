@@ -4,8 +4,15 @@
 
 **How it shows.** A zone is restored just after it wrote some of a job's records, and then changes its keys. The lost records are shown hundreds of times, but the job does not pay, or its moves get no answer.
 
-**Cause.** Not proved. In three seeds the job had come back to the restored zone before that noticed its restore. [Rule Z7](forgotten-hop-under-old-keys.md) signs nothing again for a job that the zone holds.
+**Cause.** The traces of eight seeds show one cause. A zone runs on a backup, and the shard retires its roster while other zones have the only copies of records under it. The shard ignores those copies, so it can neither take nor refuse what follows them. [Rule Z7](forgotten-hop-under-old-keys.md) does not sign them again, since that would let a thief of retired keys take a job.
+
+| Seeds | What the trace shows |
+| --- | --- |
+| 8384091, 8437236, 8488298 | The job came back to the restored zone |
+| 8378425 | The zone sealed it twice |
+| 8344467 | The job went on to sound zones, and stops there |
+| 8544452, 8570479, 8598322 | A sound zone has a false copy, whose moves get no answer |
 
 **Fix.** `zone recover`. While it searches, the sink takes the zone's records under retired keys from the zones that rely on them (Z5). Until then the job stops, and the manual says so.
 
-**Tests.** `RotationTest.aJobThatCameBackToTheSnapshotPaysOnceThatIsRecovered` and `soDoesOneThatTheSnapshotSealedTwice`. They were written from the account above, since those seeds now play other runs.
+**Tests.** `RotationTest.aJobThatCameBackToTheSnapshotPaysOnceThatIsRecovered`, `soDoesOneThatTheSnapshotSealedTwice`, `soDoesOneThatLeftForGood…` and `aSoundZonesMoveOfAFalseCopyEnds…`, one for each row. Those seeds now play other runs.

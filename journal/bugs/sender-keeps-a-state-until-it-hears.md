@@ -10,6 +10,6 @@
 
 **What no fix can cover.** If the sink lacks the Admit too, or the sender cannot reach the sink, the sender sees just what it would if the receiver had died before the Admit. In that case it has the only copy of the state.
 
-**Cost.** The sender then has no copy of the Admit, so auditors get it from the receiver.
+**Cost.** Before format 7, the sender then has no copy of the Admit, so auditors get it from the receiver.
 
 **Test.** `CutLinksTest.aSenderErasesTheState…`.

@@ -38,7 +38,7 @@ public enum Feature {
   /** A shard serves only once it has an off-site log, or its operator has chosen to go without. */
   REQUIRED_LOG(6),
 
-  /** A shard logs its measures of its kernels' and its zones' clocks. */
+  /** A shard logs its measures of its zones' clocks, and which replica each process is. */
   CLOCK_NOTES(6),
 
   /** A shard logs how long each zone has been silent, so that an election does not renew that. */
