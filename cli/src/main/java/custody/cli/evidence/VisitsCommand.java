@@ -112,7 +112,7 @@ final class VisitsCommand implements Runnable {
     if (!unread.isEmpty()) {
       throw new Failure(
           Exit.NO_ANSWER,
-          "the list may lack standbys of %s, which did not answer or was restored from a backup"
+          "the list may lack standbys of %s, which did not answer"
               .formatted(String.join(", ", unread)));
     }
   }

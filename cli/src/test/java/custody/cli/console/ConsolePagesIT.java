@@ -62,7 +62,7 @@ class ConsolePagesIT {
     sites.editZone("z01", zone -> zone.getWorkersBuilder(0).setOverdueMs(42_000));
     open("");
     BROWSER.awaitText(".attention .bad", "it has halted: it has lost payments");
-    BROWSER.awaitText(".attention", "its steps are overdue, and nothing is paid at sink");
+    BROWSER.awaitText(".attention", "its steps are overdue because of sink");
     BROWSER.awaitText(".sites [data-key=sink] .bad", "sink halted");
     BROWSER.awaitText(".figures", "but sink pays nothing", "42.0 s", "still unpaid in z01");
     assertThat(text("main")).doesNotContain("running", "worker");

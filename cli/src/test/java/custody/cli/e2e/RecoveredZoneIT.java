@@ -86,15 +86,17 @@ class RecoveredZoneIT {
         .satisfies(row -> assertThat(row.get("paused")).hasToString("true"));
   }
 
-  /** z01 has forgotten both of its Seals, and its Admit of job-1. */
+  /** z01 has forgotten both of its Seals, and its Admit of job-1. It may have signed more. */
   private void checkDepartures() {
     assertAll(
-        () -> assertThat(departuresFrom("z01")).containsExactly("job-0 ADMITTED", "job-1 ADMITTED"),
-        () -> assertThat(departuresFrom("z02")).containsExactly("job-1 ADMITTED"));
+        () ->
+            assertThat(departuresFrom("z01", 3))
+                .containsExactly("job-0 ADMITTED", "job-1 ADMITTED"),
+        () -> assertThat(departuresFrom("z02", 0)).containsExactly("job-1 ADMITTED"));
   }
 
-  private Stream<String> departuresFrom(String zone) {
-    return cluster.ok("lineage", "departures", zone, "--json").jsonLines().stream()
+  private Stream<String> departuresFrom(String zone, int exitCode) {
+    return cluster.run("lineage", "departures", zone, "--json").exits(exitCode).jsonLines().stream()
         .map(row -> row.get("job").getAsString() + " " + row.get("outcome").getAsString())
         .sorted();
   }
@@ -103,7 +105,7 @@ class RecoveredZoneIT {
     Result visits = cluster.run("lineage", "visits", "job-2", "--zone=z02");
     cluster.ok("standby", "clear", "z01", "--timeout=2m");
     assertAll(
-        () -> visits.exits(3).says("may lack standbys of z01"),
+        () -> visits.exits(3).says("z01 was restored"),
         () ->
             assertThat(await(client.sink().shard("sink").info()).getStandbyNotesList())
                 .containsExactly(await(client.zone("z01").info()).getProtection().getNote()));

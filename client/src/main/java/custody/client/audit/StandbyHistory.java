@@ -7,8 +7,6 @@ import custody.api.GetZoneRequest;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkInfo;
-import custody.api.ZoneInfo;
-import custody.client.Restores;
 import custody.lineage.StandbyNote;
 import java.time.Duration;
 import java.time.Instant;
@@ -49,7 +47,6 @@ public final class StandbyHistory {
 
   private final Inquiry inquiry;
   private final Map<String, List<Period>> periodsByHolder = new HashMap<>();
-  private final Map<String, ZoneInfo> lackingNotes = new HashMap<>();
   private final Set<String> incomplete = new TreeSet<>();
 
   StandbyHistory(Inquiry inquiry) {
@@ -80,16 +77,13 @@ public final class StandbyHistory {
                 period.ofCopyDuring(held.dates())));
       }
     }
-    ZoneInfo lacking = lackingNotes.get(held.zone());
-    if (lacking != null && Restores.mayHaveForgotten(lacking, held.dates().earliest())) {
-      incomplete.add(held.zone());
-    }
     return visits;
   }
 
   /**
    * The zones, of those asked about so far, that have had notes which could not be read. Each is
-   * silent, or was restored from a backup.
+   * silent. A zone that may have forgotten some is no witness to the visit itself, as {@link
+   * Lineage#visits} says.
    */
   public Set<String> incompleteZones() {
     return Collections.unmodifiableSet(incomplete);
@@ -120,11 +114,7 @@ public final class StandbyHistory {
       inquiry.requireReachable(shard);
       return newestAt(sink, zone);
     }
-    ZoneInfo info = reply.getGetZone();
-    if (info.getStandbyNotesCount() < info.getProtection().getHighestVersion()) {
-      lackingNotes.put(zone, info);
-    }
-    return info.getStandbyNotesList();
+    return reply.getGetZone().getStandbyNotesList();
   }
 
   /** It counts as having always been in force. */
