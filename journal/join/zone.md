@@ -25,6 +25,7 @@ A recovery needs new keys, and 0.4.1 gives a restored zone those only by force. 
 - The zone believes no keys from before its recovery.
 - **Options:** begin only once every peer has caught up, or let the shards retire the keys at once. The first makes one silent zone block every recovery. We chose the second, since Z5 covers the peers' copies during the search. Each shard now says which roster it has adopted, and the search waits for that (`aSilentPeerNeitherHoldsItUp…`).
 - A restore that was logged before format 7 needs new keys too (`aRestoreFromBeforeThat…`). One that was noted at format 4 came back with each new leader (`aRestoreThatWasNotedAtFormat4…`).
+- A forgotten advert's version can be ahead of the clock, since two changes in one millisecond make it jump. Peers then ignored the recovered zone's advert, and raised an alarm. A later recovery now outranks any version. `RecoveredZoneIT` found that, after I had judged it too rare to fix (`andLearnOfTheRecovery…`).
 - The branch has the operator correct the policy before the recovery, and 0.4.1 refuses a policy on a backup. The zone takes one once it has new keys, since its original disks are then given up.
 
 **Wrong guess.** The adopted roster first went in `LastSeen`. Scripts hide that message from a zone to keep a restore unnoticed, and so the recovery never began.
@@ -36,6 +37,8 @@ So a zone asks for that rule only while its operator's recovery is searching.
 
 The branch also took any peer's reclaim under any roster. Now only a Seal that the leader read at the sink, for an absent sender, may have an older one (`TakeoverTest.aPeerCannotReclaim…`, `evenIfTheSenderHasChangedItsKeys…`).
 Revoked keys count in neither case. The cost is that a recovery cannot reclaim a Seal under such keys. It no longer waits for that for ever (`aRecoveryEndsWithoutSigningAgain…`).
+
+A model that did not write the sink's half, `OfferedRecords` and `SinkLeader.noteRestored`, read it and found no fault. The record that cites a retired one need not be valid itself. So in those two cases a lying zone and a thief can forge any record, and the manual says so.
 
 ## A recovered shard has lost its log's tail (S9)
 
