@@ -28,12 +28,16 @@ The labels are those of a review that came before the join.
 | | Autovacuum kept the column `lines` out | One try in thirty waits 1.5 s | `PostgresFaultTest.aLongAutovacuum…` |
 | | `payments` exited with 1 while the archive was away | The shard answers `UNAVAILABLE`, unless the file is given up | `ArchiveIT` |
 
+The tests were written with the fixes, and then seen to fail with each fix taken out. That was not done for the stalled upload, which a script showed on the branch, nor for the exit code, `sts`, `init-archive`, the rebuild of a released log, or the test with a backup each second.
+
 Five more have files in `journal/bugs/`: expired-header-blocks-recovery, stalled-upload-stops-backups, archive-dir-not-mounted, read-only-log-uses-up-handovers and reading-slows-as-the-database-grows.
 
 ## Wrong guesses
 
 - The SDK's three attempts seemed enough. MinIO closes a connection after each refused write, so racing writers drew three dead ones from the pool. It now makes ten.
 - A limit for each attempt would have failed every call to a slow store. So only the first try is short.
+- The first test of S5 passed without the fix, since `Mender` fills a gap in a small table within a second. It now looks for a gap at each commit.
+- The branch's trial of a conditional write also ran in directories, so `init-offsite` failed where there was room only for a header. It now runs only in buckets.
 
 ## Open
 

@@ -86,14 +86,15 @@ public final class OffsiteLocation {
 
   /** Makes an empty log, which the shard then begins. Returns false if there is a log already. */
   public boolean initialize(String shard) throws IOException {
-    if (directory != null && !Files.isDirectory(directory)) {
-      throw new IOException(directory + " is not a directory");
-    } else if (directory != null) {
+    if (directory == null) {
+      requireCreatesOnce(storage(shard));
+    } else if (Files.isDirectory(directory)) {
       Durable.createDirectory(directory.resolve(shard, "log"));
+    } else {
+      throw new IOException(directory + " is not a directory");
     }
     var id = new byte[ID_BYTES];
     new SecureRandom().nextBytes(id);
-    requireCreatesOnce(storage(shard));
     return new LogFiles(storage(shard)).initialize(shard, ByteString.copyFrom(id));
   }
 

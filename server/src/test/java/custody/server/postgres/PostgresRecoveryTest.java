@@ -78,6 +78,18 @@ final class PostgresRecoveryTest {
 
   @Test
   void theManualsReaderGoesOnPastAStepInDoubt() throws IOException, SQLException {
+    // The sink soon mends a gap in so small a table, so this looks for one at each commit.
+    Databases.run(
+        url,
+        """
+        CREATE TABLE gaps (sequence bigint);
+        CREATE FUNCTION note_gap() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO gaps SELECT NEW.sequence WHERE NEW.sequence > (SELECT count(*) FROM custody.steps);
+          RETURN NULL;
+        END $$;
+        CREATE CONSTRAINT TRIGGER gap AFTER UPDATE ON custody.feed INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION note_gap()
+        """);
     recoverFrom(log, /* importsDatabase= */ false);
     endTheRecoveryKnowing(3);
     pay(4);
@@ -88,6 +100,7 @@ final class PostgresRecoveryTest {
       readOn(reader, seen);
     }
     assertThat(seen).containsExactly(1L, 2L, 4L);
+    assertThat(Databases.run(url, "TABLE gaps")).isEmpty();
   }
 
   @Test
