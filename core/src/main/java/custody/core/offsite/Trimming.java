@@ -106,7 +106,9 @@ public final class Trimming {
 
   /** The newest file counts only while the one before it is there. */
   private static long firstNeeded(List<Backup> kept, long lastFile) {
-    return kept.stream().mapToLong(it -> it.manifest().getNextFile()).reduce(lastFile - 1, Math::min);
+    return kept.stream()
+        .mapToLong(it -> it.manifest().getNextFile())
+        .reduce(lastFile - 1, Math::min);
   }
 
   /** Another log has files of the same names. */

@@ -1,11 +1,11 @@
 package custody.core.sink;
 
 import com.google.protobuf.ByteString;
-import java.util.Map;
 import custody.core.Key;
 import custody.core.Store;
 import custody.core.log.ArchiveFile;
 import java.util.ArrayList;
+import java.util.Map;
 
 /** A list, numbered from 1, whose oldest items are in the archive's files. */
 interface ArchivedList {

@@ -1,6 +1,5 @@
 package custody.core.sink;
 
-import custody.core.Feature;
 import com.google.common.collect.RangeSet;
 import com.google.protobuf.ByteString;
 import custody.api.ArchivePaymentsReply;
@@ -10,6 +9,7 @@ import custody.api.ListPaymentsRequest;
 import custody.api.Payment;
 import custody.api.Reply;
 import custody.core.Answer;
+import custody.core.Feature;
 import custody.core.Host;
 import custody.core.Proposals;
 import custody.core.Refused;
@@ -128,8 +128,8 @@ final class Archiver {
     identity.relabel(
         () ->
             lost.survey(payments ->
-                lostBundles.survey(records ->
-                    requireArchive(current, () -> accept(current, payments, records)))),
+                lostBundles.survey(
+                    records -> requireArchive(current, () -> accept(current, payments, records)))),
         refused -> end(current, refused.reply()));
   }
 

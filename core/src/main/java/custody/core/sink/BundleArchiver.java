@@ -1,19 +1,19 @@
 package custody.core.sink;
 
-import java.util.function.Consumer;
-import custody.core.Refused;
 import com.google.protobuf.ByteString;
 import custody.api.Bundle;
 import custody.api.RecordsReply;
 import custody.api.Reply;
 import custody.core.Host;
 import custody.core.Proposals;
+import custody.core.Refused;
 import custody.core.log.ArchiveFile;
 import custody.core.log.Command;
 import custody.lineage.Hashes;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

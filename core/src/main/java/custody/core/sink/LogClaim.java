@@ -1,12 +1,10 @@
 package custody.core.sink;
 
-import java.util.ArrayList;
-import custody.core.offsite.LogCheck;
-import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import custody.api.Marks;
 import custody.api.RecoveryInfo;
 import custody.core.Committed;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.log.Command;
 import custody.core.log.OffsiteEnd;
@@ -14,9 +12,11 @@ import custody.core.log.OffsiteFile;
 import custody.core.log.RecoveryChange;
 import custody.core.offsite.BackupFiles;
 import custody.core.offsite.BackupFiles.Backup;
+import custody.core.offsite.LogCheck;
 import custody.core.offsite.LogFiles;
 import custody.core.offsite.Storage;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,12 @@
 package custody.core.sink;
 
-import custody.core.log.PaymentRange;
-import com.google.protobuf.Empty;
-import java.util.List;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import com.google.protobuf.Empty;
 import custody.core.log.ArchiveFile;
+import custody.core.log.PaymentRange;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -104,7 +104,12 @@ final class LostFiles {
     if (blocks == 0) {
       done.run();
     } else {
-      files.read(file, blocks - 1, Empty.parser(), _ -> read(file, blocks - 1, done, failed), _ -> failed.run());
+      files.read(
+          file,
+          blocks - 1,
+          Empty.parser(),
+          _ -> read(file, blocks - 1, done, failed),
+          _ -> failed.run());
     }
   }
 

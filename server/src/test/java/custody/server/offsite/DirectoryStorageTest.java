@@ -83,7 +83,9 @@ final class DirectoryStorageTest {
     assertThatIOException().isThrownBy(() -> log.append(file(4))).withMessageContaining("missing");
 
     Files.delete(root.resolve("sink/log/header.pb.gz"));
-    assertThatIOException().as("no new header for old files").isThrownBy(() -> directory.initialize("sink"));
+    assertThatIOException()
+        .as("no new header for old files")
+        .isThrownBy(() -> directory.initialize("sink"));
     assertThat(root.resolve("sink/log/header.pb.gz")).doesNotExist();
   }
 
