@@ -14,7 +14,6 @@
 | `RecoveredSinkTest.aSenderBringsALostAdmitAgain…`, `ZoneTerm.asSent` | The script's switch for unshipped heads also covers lists | A list of heads waits for the off-site log |
 | `RestoredZoneTest.itsOwnMoveEndsIfItIsAborted` | It recovers the zone, and must pass | It was a known bug |
 | `RecoveredZoneTest.aRefusedCreate…`, `MistakenRestoreTest.evenIfItsKeysAreRevoked…` | They must pass | They were known bugs |
-| `RecoveredZoneIT.checkDepartures`, `checkStandbyNotes` | `departures z01` must give the same rows, and exit with 3. `visits` exits with 3 as before, in other words | A recovered zone is no witness to what it forgot |
 | `OpenSeedsTest`, which had only two seeds on lost records | Replaced by scripts in `RotationTest` | They play other runs now |
 | `OldFormatSimulationTest` | It compares with 0.4.1, at formats 4 and 6 | It compared with 0.4.0, at format 5 only |
 | `EntryCodecTest` | Formats 4 and 5 became 6 and 7 | Detached states wait for format 7 |
