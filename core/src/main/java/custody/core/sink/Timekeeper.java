@@ -319,12 +319,6 @@ final class Timekeeper {
     noteOrigin(reading, countedMs(reading));
   }
 
-  /** Whether neither of the replica's clocks gives the date. */
-  private boolean isOut(Reading reading, long nowMs, long tookMs) {
-    return Math.abs(reading.wallMs() - nowMs) > TOLERANCE_MS
-        && Math.abs(countedMs(reading) - nowMs) > TOLERANCE_MS + tookMs;
-  }
-
   private void noteOrigin(Reading reading, long dateMs) {
     for (ShardNote.Process.Builder process : metadata.edit().getProcessesBuilderList()) {
       if (process.getId() == reading.process()) {

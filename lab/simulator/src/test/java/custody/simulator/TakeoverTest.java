@@ -279,7 +279,7 @@ class TakeoverTest extends Script {
     z2.operator.setStandbys(0, "z1").await();
     seconds(5);
     network.hold(
-        packet -> packet.isVerdict() || packet.body() instanceof PeerCall it && it.hasCopies());
+        packet -> packet.isVerdict() || (packet.body() instanceof PeerCall it && it.hasCopies()));
     z1.operator.drain(DrainPlan.newBuilder().setId("out").putLabels("region", "eu").addTo("z2"));
     until(() -> requireNonNull(world.books.head(JOB)).getType() == RecordType.ADMIT);
     takeOver(z2);
