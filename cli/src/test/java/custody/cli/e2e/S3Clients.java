@@ -26,9 +26,10 @@ final class S3Clients {
     Path file = directory.resolve("s3.p12");
     String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
     String options =
-        "-genkeypair -keyalg EC -dname CN=s3 -ext san=ip:127.0.0.1 -alias %s -storepass %s";
+        "-genkeypair -keyalg EC -dname CN=s3 -ext san=ip:127.0.0.1 -alias %s -storepass %s"
+            .formatted(ALIAS, PASSWORD);
     var command = new ArrayList<>(List.of(keytool, "-keystore", file.toString()));
-    command.addAll(Splitter.on(' ').splitToList(options.formatted(ALIAS, PASSWORD)));
+    command.addAll(Splitter.on(' ').splitToList(options));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String said = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.onExit().join().exitValue()).as(said).isZero();

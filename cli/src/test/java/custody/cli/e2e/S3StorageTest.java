@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpsServer;
 import custody.core.offsite.Storage;
 import custody.server.offsite.OffsiteLocation;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -50,7 +51,8 @@ final class S3StorageTest {
   private final Map<String, Headers> objects = new ConcurrentHashMap<>();
   private final Queue<Fault> faults = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
-  private final HttpsServer server = HttpsServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+  private final HttpsServer server =
+      HttpsServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
   private final Storage storage;
 
   S3StorageTest() throws IOException {
