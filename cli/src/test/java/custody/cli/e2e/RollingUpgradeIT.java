@@ -175,6 +175,7 @@ class RollingUpgradeIT {
       stop(node);
       // A JVM that starts would slow the fair clock just while this process hands over.
       awaitPaidThrough(client, System.currentTimeMillis());
+      story.put(System.currentTimeMillis(), why + " " + node + ", whose JVM starts");
       build.start(node);
       awaitWell(build, node.site());
     }
