@@ -31,7 +31,7 @@ The streams' protocol number cannot do this, since 0.4.0 and 0.4.1 state the sam
 
 We made three runs on two busy cores. The worst payments were 1,571, 1,009 and 927 ms late by the fair clock, against a limit of 2,000. Its limit and its clock are unchanged.
 
-- Nearly every payment that was over a second late belonged to the shard that was being restarted. None came while a zone was. We first suspected a timeout after the handover, but workers found the new leader within 0.3 s. Nine restarts of a smaller cluster's sink made no payment 0.6 s late.
+- Nearly every payment that was over a second late belonged to the shard that was being restarted. In the two runs that listed them, none came while a zone was. We first suspected a timeout after the handover, but workers found the new leader within 0.3 s. Nine restarts of a smaller cluster's sink made no payment 0.6 s late.
 - We then read `schedstat` for a shard's threads, during the same restarts on cores that other tests shared. The leader's loop needs 8 to 9% of a core for this traffic. With about eleven runnable threads on each core, it got just that, and was never idle. After a handover to a replica that had never led, its queue grew for ten seconds.
 - So **the test judges speed once a leader's loop is saturated.** A queue then grows without bound, while `FairClock` slows only in proportion. That fits the branch's two failures, one of which came with that clock at a fifth of its speed. The failure at 8030cc60 kept no logs. It may instead have been [the stall](../bugs/dial-answered-by-a-stopping-replica.md) that 0.4.0 has and 0.4.1 lacks.
 
