@@ -33,7 +33,7 @@ public record Finalization(Supplier<Format> logged, Proposals<?> proposals, Barr
                 FinalizeReply.newBuilder()
                     .setFormatBefore(before.number())
                     .setFormat(Math.max(before.number(), wanted.number())));
-    if (dryRun || before.has(wanted.number())) {
+    if (dryRun || before.isAtLeast(wanted.number())) {
       answer.send(reply);
     } else {
       proposals.submit(wanted.command(), _ -> answer.send(reply));

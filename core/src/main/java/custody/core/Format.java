@@ -27,8 +27,8 @@ public record Format(int number) {
     return number >= feature.format();
   }
 
-  /** Whether the site may write what this format added. */
-  public boolean has(int format) {
+  /** Whether this format is that one, or a later one. */
+  public boolean isAtLeast(int format) {
     return number >= format;
   }
 

@@ -93,7 +93,7 @@ public final class SinkState {
   /** Returns each command's reply. The commands must have passed {@link SinkRequests#check}. */
   public List<Reply.Builder> apply(Committed entry) {
     isNew = false;
-    if (!format().has(entry.format())) {
+    if (!format().isAtLeast(entry.format())) {
       ledger.setBack().onFormat(format(), new Format(entry.format()), ledger.note());
       ledger.putTotals(totals.setFormat(entry.format()).build());
     }

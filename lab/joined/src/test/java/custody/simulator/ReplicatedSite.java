@@ -163,7 +163,7 @@ abstract class ReplicatedSite<T extends Term, R extends Replica<T>> {
     }
     Committed entry = Committed.parse(bytes);
     Promise.REPLICAS_AGREE.require(
-        allowed.has(entry.format()), "%s wrote a format that it was not finalized to", name);
+        allowed.isAtLeast(entry.format()), "%s wrote a format that it was not finalized to", name);
     if (!isOnBackup && record.getIndex() > observedIndex) {
       observedIndex = record.getIndex();
       front.commit(Store.parse(bytes, Entry.parser()), observer);

@@ -8,6 +8,7 @@ import custody.api.ExcuseZonesRequest;
 import custody.api.Marks;
 import custody.api.Request;
 import custody.api.WriteOffRequest;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Key;
 import custody.core.MemoryStore;
@@ -104,7 +105,7 @@ final class SinkRestores {
     SimulatedDatabase database = sink.database();
     SimulatedOffsite log = sink.offsite;
     // With no setting it must serve nothing, so it is safe even if every zone is excused.
-    boolean lacksSetting = log == null && formatOf(backup).has(6) && dice.percent(25);
+    boolean lacksSetting = log == null && formatOf(backup).has(Feature.REQUIRED_LOG) && dice.percent(25);
     ByteString ownLog = logOf(backup);
     boolean hasOtherLog = log != null && !ownLog.isEmpty() && !ownLog.equals(log.logId());
     boolean isExposed =
