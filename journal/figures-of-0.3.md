@@ -36,7 +36,7 @@ Full size is 40 zones and 2 million jobs. A target is missed unless the row says
 | The same when all 40 die at once | 10 s | 3 s | The drill broke down | At most 3.8 s. In the hundred faults that followed, up to 5.1 s for one leader |
 | Moves back under 500 ms once a leader turns slow or loses its links | 5 s | 2 s | Never | 1.3 to 3.0 s in eleven trials. **Floor missed once,** at 5.5 s (the same journal) |
 | p99 at 1,000 and 5,000 hops, against a new job's | Within 10% | | Equal | 417 and 429 ms against 421, on 8 cores |
-| Memory of a replica with 50,000 jobs, drains included | 512 MiB | 256 MiB | 342 to 594 MiB | 465 and 468 MiB with the launcher's flags ([journal](off-the-loop.md#memory)). With [a local cluster's](../docs/deploying.md#sharing-a-machine), 918 |
+| Memory of a replica with 50,000 jobs, drains included | 512 MiB | 256 MiB | 342 to 594 MiB | 465 and 468 MiB with the launcher's flags ([journal](off-the-loop.md#memory)). With [a local cluster's](../docs/servers.md#sharing-a-machine), 918 |
 | Disk for a move on each replica | 1 KiB | | 230 to 695 B | 370 to 530 B in drains |
 | Payments doubled, lost, early or wrong; forks; done moves lost | 0 in a million moves under faults | 0 in ten million | Early and wrong ones existed | 0 in 1.97 million moves of `chaos` ([journal](simulator.md#the-last-rounds-before-030)) |
 
@@ -51,7 +51,7 @@ These are missed too:
 ## One machine
 
 Three rounds alternated 0.2.0 (4e60af7) and fe92c397 on one machine, whose host was sometimes short of CPU, most of all in the second. No run had a violation.
-[lab/benchmarks/README.md](../lab/benchmarks/README.md) describes the baseline, which is etcd 3.5 with batches and no signatures, TLS, workers or payments. A local drill gives its processes [other JVM flags](../docs/deploying.md#sharing-a-machine) than the launcher does.
+[lab/benchmarks/README.md](../lab/benchmarks/README.md) describes the baseline, which is etcd 3.5 with batches and no signatures, TLS, workers or payments. A local drill gives its processes [other JVM flags](../docs/servers.md#sharing-a-machine) than the launcher does.
 
 | Scenario | Measure | 0.2.0 | 0.3.0 |
 | --- | --- | --- | --- |
@@ -85,7 +85,7 @@ With three zones, each process had a machine of 4 cores and the launcher's flags
 | 3%, CUBIC | 265 / 393 / 434 | Not recorded | 25.7 |
 | 0.2.0: none, CUBIC | 269 / 414 / 904 | | |
 
-Full size had 19 machines of 8 cores, with [flags for sharing](../docs/deploying.md#sharing-a-machine), the state sizes of `full-size`, uneven zones and threefold bursts. Each run began cold, and went through these rates in turn.
+Full size had 19 machines of 8 cores, with [flags for sharing](../docs/servers.md#sharing-a-machine), the state sizes of `full-size`, uneven zones and threefold bursts. Each run began cold, and went through these rates in turn.
 
 | p99 at moves a minute | 30,000 | 120,000 | 200,000 | 300,000 | 400,000 |
 | --- | --- | --- | --- | --- | --- |

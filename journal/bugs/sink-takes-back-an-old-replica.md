@@ -4,7 +4,7 @@
 
 **How it showed.** After the sink's upgrade, one follower was started once more with 0.3.0, and later with this release again. `status` was well and the audit passed. When that replica next led, 420 of 1,617 listed payments were gone, and 763 sequence numbers named others.
 
-**Cause.** The sink's [format gate](../../core/src/main/java/custody/core/sink/Notebook.java) only held the leader back until every replica was new. Nothing kept an old one out afterwards: the data directory and the entries both still said format 3.
+**Cause.** The sink's [format gate](../../core/src/main/java/custody/core/sink/ShardMetadata.java) only held the leader back until every replica was new. Nothing kept an old one out afterwards: the data directory and the entries both still said format 3.
 So 0.3.0 joined, ignored the time at which a job's schedule began, and paid nothing where the others paid. It crashed at the next command that it did not know, up to a minute later, and by then it might have flushed its rows.
 
 **Fix.** A replica's directory takes format 4 when this release first opens it, so 0.3.0 refuses to start on it. That also protects what a zone's replica now keeps in its hard state, which 0.3.0 would have ignored.

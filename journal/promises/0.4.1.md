@@ -20,7 +20,7 @@ The changelog's entries for earlier releases are history, and were left as they 
 | W8 | Steps can be early after a reboot, a suspension or creeping clocks | Restored for all three. It stays where [every clock gains alike](../lost-count.md) or [as slowly as drift](../bugs/ntp-slews-the-count.md), and for [the one second](../calendar.md#what-the-checks-found) |
 | W9 | A long outage needs an operator, and steps can be late for good | [Restored](../lost-count.md) where the clocks are right and the zones confirm them. Otherwise the other choice is to pay early |
 | W10 | Setting an unfinalized shard's clocks back delays steps | [Restored](../bugs/unfinalized-shard-clocks-back.md). Accepting that date still needs format 5 |
-| W11 | A restored zone cannot be drained | Stays, and is among the README's limits. It needs [a command that recovers a zone](../restored-zones.md#left-for-later) |
+| W11 | A restored zone cannot be drained | Stays, and is among the README's limits. It needs [a command that recovers a zone](../restored-zones.md#ending-it) |
 | W12 | Its jobs stop if they changed worker since the backup | Stays, and needs the same command. The others now [outlive their worker](../bugs/restored-zones-jobs-stop-with-their-worker.md) |
 | W13 | The true disks help only if the zone signed nothing | [Restored](../bugs/true-disks-count-as-restored.md) |
 | W14 | An Abort is final only with its Return | Restored in words. Z1 acts only after a receiver has forgotten its Abort or lied, and now says so |

@@ -21,7 +21,7 @@ The records of 0.4.0 held these suspicions of a lost payment or a wrong answer a
 
 ## What a restore can still repeat
 
-Each case in [the manual's list](../../docs/sink.md#what-a-restore-can-still-repeat) has a twin in which nothing was lost, and the shard must pay.
+Each case in [the manual's list](../../docs/restored-sink.md#what-a-restore-can-still-repeat) has a twin in which nothing was lost, and the shard must pay.
 
 | Case | Its twin |
 | --- | --- |
