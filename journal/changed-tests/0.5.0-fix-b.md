@@ -11,3 +11,8 @@
 | Its `setPolicy` | It repeats a call that a cold zone puts off | [The product gave the wrong code](../bugs/cold-zone-confirms-a-policy.md#the-code-of-the-refusal). No refusal is newly allowed, and the call must succeed within the same time limits |
 
 The logs of the outside check's two failed runs were not kept, so its causes come from reading.
+
+The join gave the check's sink an off-site log from the start, so its exports now have confirmations. Two of its forged exports changed:
+
+- The export that is cut short lacks the confirmation, and must verify offline as before. A new copy keeps it, and must be rejected.
+- The wrong index is put in a record's line, as before, and not in the confirmation that now comes first.

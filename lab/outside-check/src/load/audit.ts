@@ -21,13 +21,14 @@ function verify(stage: Stage, name: string, expected: number, text?: string, ...
   return stage.client.expectExit(CHECK, expected, 'verify', fileOf(stage, name), ...options);
 }
 
-/** The first lineage, as if its Create were all that there is. */
-function cutShort(exported: string): string {
+/** The first lineage, as if its Create were all that there is. A confirmation gives that away. */
+function cutShort(exported: string, keepsConfirmation = false): string {
   const [header, ...lines] = jsonLines<Record<string, string>>(exported);
   const create = lines.findIndex(({ record }) => record);
   const hash = leafHash(bytes(lines[create]?.record ?? '')).toString('base64');
   const mended = { ...header, head_position: 0, head_hash: hash };
   return [mended, ...lines.slice(0, create + 1)]
+    .filter((line) => keepsConfirmation || !('sink_signature' in line))
     .map((line) => `${JSON.stringify(line)}\n`)
     .join('');
 }
@@ -52,16 +53,18 @@ export async function audit(stage: Stage) {
     ask('visits', ...jobs),
     client.expectExit(CHECK, 0, 'audit'),
   ]);
+  const confirmedCut = cutShort(exported, true);
   const [askedSink] = await Promise.all([
     stage.cluster.command('verify', fileOf(stage, 'whole'), '--ask-sink'),
     existsSync(fileOf(stage, 'early')) && verify(stage, 'early', 0),
     verify(stage, 'cut', 0, cutShort(exported)),
+    confirmedCut.includes('"sink_signature"') && verify(stage, 'cut-confirmed', 1, confirmedCut),
     verify(stage, 'cut-and-asked', 1, cutShort(exported), '--ask-sink'),
     verify(
       stage,
       'misplaced',
       1,
-      exported.replace(/"index":(\d+)/, (_, index) => `"index":${+index + 1}`),
+      exported.replace(/^(\{"record".*"index":)(\d+)/m, (_, start, index) => start + (+index + 1)),
     ),
     verify(stage, 'beheaded', 1, exported.replace(/^\{"record".*\n/m, '')),
     verify(
