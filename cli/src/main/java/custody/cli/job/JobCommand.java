@@ -139,6 +139,11 @@ public final class JobCommand {
   }
 
   private static String unconsumed(LiveState live) {
+    if (live.getInboxInDoubt()) {
+      return (" A recovery of the sink has lost which of its instructions from %d on it carried out."
+              + " Send none again until `custody payments` shows that it was not paid.")
+          .formatted(live.getConsumed() + 1);
+    }
     return live.getAccepted() == live.getConsumed()
         ? ""
         : " It never consumed its instructions %d to %d."
@@ -180,10 +185,12 @@ public final class JobCommand {
       LiveState live = job.getLive();
       table.add(
           "Instructions",
-          "%s consumed, %s in its inbox"
+          "%s consumed, %s"
               .formatted(
                   Text.number(live.getConsumed()),
-                  Text.number(live.getAccepted() - live.getConsumed())));
+                  live.getInboxInDoubt()
+                      ? "and any others in doubt since a recovery of the sink"
+                      : Text.number(live.getAccepted() - live.getConsumed()) + " in its inbox"));
     }
     table.addIfSet("Standby", job.getStandby());
     table.addIfSet("Unprotected", job.getUnprotected());

@@ -239,6 +239,10 @@ public class Ledger {
   }
 
   void pay(Job job, Payment payment, Offset offset) {
+    if (job.isLive() && !payment.hasInput()) {
+      // Only a recovery enters such a step, and its caller saves the job.
+      job.setLive(job.live().toBuilder().setInboxInDoubt(true).build());
+    }
     jobs.savePayment(job, payment, offset);
     changes++;
     job.lastFingerprint = addPayment(payment);

@@ -130,6 +130,22 @@ final class ImportedPaymentsTest extends Script {
   }
 
   @Test
+  void nobodyKnowsWhatIsLeftInTheInboxOfALiveJobWithAnImportedStep() {
+    z1.operator.createLive("live", "eu", 1000).await();
+    seconds(3);
+    putBackTheLog = offsite.snapshot();
+    seconds(3);
+    assertThat(requireNonNull(sink.ledger().job("live")).getLive().getInboxInDoubt()).isFalse();
+
+    recover();
+    z1.operator.retire("live").await();
+    sink.replaceLeader();
+    seconds(3);
+
+    assertThat(requireNonNull(sink.ledger().job("live")).getLive().getInboxInDoubt()).isTrue();
+  }
+
+  @Test
   void aZoneSignsAgainTheForgottenRecordsThatItsRecoveryBuildsOn() {
     SimulatedSite.Backup backup = z1.backUp();
     reassignInZ1();
