@@ -30,6 +30,7 @@ public final class Limits {
 
   /** Two sites' dates for one event that differ by more than this are both taken into account. */
   public static final long DATES_AGREE_MS = 60_000;
+
   /** An instruction's body, a query's question, or its answer. */
   public static final int JOB_MESSAGE_BYTES = 64 << 10;
 

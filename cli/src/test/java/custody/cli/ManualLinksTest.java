@@ -26,7 +26,8 @@ class ManualLinksTest {
     }
     var broken = new ArrayList<String>();
     for (Path page : pages) {
-      for (MatchResult link : LINK.matcher(Files.readString(page)).results().toList()) {
+      String prose = Files.readString(page).replaceAll("`[^`\n]*`", "code");
+      for (MatchResult link : LINK.matcher(prose).results().toList()) {
         Path target = link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1));
         if (!Files.exists(target)
             || !(link.group(2).isEmpty() || hasHeading(target, link.group(2)))) {

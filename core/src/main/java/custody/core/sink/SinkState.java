@@ -8,7 +8,6 @@ import custody.api.SetSiteReply;
 import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.core.Committed;
-import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Refused;
 import custody.core.Trust;

@@ -105,7 +105,8 @@ final class SinkRestores {
     SimulatedDatabase database = sink.database();
     SimulatedOffsite log = sink.offsite;
     // With no setting it must serve nothing, so it is safe even if every zone is excused.
-    boolean lacksSetting = log == null && formatOf(backup).has(Feature.REQUIRED_LOG) && dice.percent(25);
+    boolean lacksSetting =
+        log == null && formatOf(backup).has(Feature.REQUIRED_LOG) && dice.percent(25);
     ByteString ownLog = logOf(backup);
     boolean hasOtherLog = log != null && !ownLog.isEmpty() && !ownLog.equals(log.logId());
     boolean isExposed =

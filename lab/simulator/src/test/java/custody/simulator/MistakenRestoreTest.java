@@ -24,7 +24,6 @@ import custody.api.Site;
 import custody.core.Leader;
 import custody.core.rows.CopyRow;
 import custody.core.zone.ZoneState;
-import custody.knownbug.KnownBug;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
 import java.util.List;
