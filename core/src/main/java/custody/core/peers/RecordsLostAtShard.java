@@ -106,7 +106,8 @@ final class RecordsLostAtShard {
     var places = new ArrayList<Place>();
     while (!thisRound.isEmpty() && records.size() < REPEATS_IN_CALL) {
       records.add(thisRound.remove());
-      addCopiesBeside(records.getLast(), places);
+      places.addAll(archive.carriedBefore(records.getLast().leaf()));
+      places.addAll(copiesBeside(records.getLast()));
     }
     for (long end = Math.min(endLeaf, leaf + RECORDS_IN_CALL);
         leaf < end && thisRound.isEmpty();
@@ -114,6 +115,12 @@ final class RecordsLostAtShard {
       CustodyRecord record = archive.leaf(leaf) == null ? null : archive.record(leaf);
       if (record != null && mayBeLost(record, leaf)) {
         records.add(new Own(leaf, record.getJob(), record.getEpoch()));
+        if (record.getType() == RecordType.SEAL) {
+          // The receiver may be lost with the shard, and the job may have gone on from there.
+          copiesBeside(records.getLast()).stream()
+              .filter(it -> archive.record(it).getType() == RecordType.ADMIT)
+              .forEach(places::add);
+        }
       }
     }
     if (records.isEmpty()) {
@@ -143,8 +150,9 @@ final class RecordsLostAtShard {
         && !archive.isOverruled(itsLeaf);
   }
 
-  private void addCopiesBeside(Own own, List<Place> places) {
-    places.addAll(archive.carriedBefore(own.leaf()));
+  /** The peer's records of the same move. */
+  private List<Place> copiesBeside(Own own) {
+    var places = new ArrayList<Place>();
     var _ =
         term.state()
             .history()
@@ -160,6 +168,7 @@ final class RecordsLostAtShard {
                         .forEach(places::add);
                   }
                 });
+    return places;
   }
 
   private static Place placeOf(Own own) {

@@ -94,10 +94,7 @@ final class RecoveryReport {
       askAtMs =
           term.nowMs()
               + (records == null || told.getUnderWay() ? ASK_EVERY_MS : ASK_LATER_EVERY_MS);
-      sink.ask(
-          Request.newBuilder().setReportSteps(report).build(),
-          this::onReply,
-          () -> isAsking = false);
+      sink.ask(Request.newBuilder().setReportSteps(report).build(), this::onReply, this::onLost);
     }
   }
 
@@ -124,6 +121,12 @@ final class RecoveryReport {
   private long fromLeaf(RecoveringZone own) {
     return Math.min(
         own.getFromLeaf(), term.state().restoration().firstReusedLeafSince(own.getRosterVersion()));
+  }
+
+  /** It tries in each tick, since other calls' refusals could close the link at a slower rhythm. */
+  private void onLost() {
+    isAsking = false;
+    askAtMs = Long.MIN_VALUE;
   }
 
   private void onReply(Reply reply) {

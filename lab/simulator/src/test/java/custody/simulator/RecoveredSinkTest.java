@@ -9,6 +9,7 @@ import custody.api.KnownStep;
 import custody.api.MoveReply;
 import custody.api.OrderTakeoverRequest;
 import custody.api.Payment;
+import custody.api.Policy;
 import custody.api.RecordType;
 import custody.api.RecoveringZone;
 import custody.api.RecoveringZone.Stage;
@@ -477,6 +478,11 @@ final class RecoveredSinkTest extends Script {
     String own = createJobs(z3, "eu", 1, 500).getFirst();
     moveAndWait(z1, z3);
     assertPaysIn(z3);
+    worker(z3).leave();
+    z3.addWorker();
+    until(() -> row(JOB).getHead().getType() == RecordType.REASSIGN);
+    assertPaysIn(z3);
+    seconds(1);
     moveAndWait(z3, z2);
     String other = createJobs(z1, "eu", 1, 500).getFirst();
     List.of(SINK, "z1", "z2").forEach(site -> network.cut("z3", site));
@@ -494,13 +500,54 @@ final class RecoveredSinkTest extends Script {
     sink.replaceLeader();
     z2.replaceLeader();
     assertPaysNothingFor(10);
-    assertThat(part("z2").getStage()).as("it lacks z3's Admit").isEqualTo(Stage.SENDING_RECORDS);
+    assertThat(part("z2").getStage()).as("it lacks z3's Reassign").isEqualTo(Stage.SENDING_RECORDS);
 
     network.heal();
     assertPaysIn(z2);
     awaitPayment(own);
     assertThat(stepsInDoubt(own)).hasSize((int) ownSteps);
     assertEveryLostStepIsInDoubt();
+  }
+
+  @Test
+  void aJobThatOnlyPassedThroughAnExcusedZonePaysAtOnce() {
+    moveAndWait(z1, z2);
+    assertPaysIn(z2);
+    moveAndWait(z2, z3);
+    assertPaysIn(z3);
+    List.of(SINK, "z1", "z3").forEach(site -> network.cut("z2", site));
+
+    replaceTheSink();
+    seconds(2);
+    recovery.excuse("z2");
+
+    assertPaysIn(z3);
+  }
+
+  /**
+   * The shard refuses its other calls until then, and each refusal closes the link for a moment.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void anExcusedZoneReportsThoughItsOtherCallsAreRefusedAllTheTime(int laterMs) {
+    createJobs(z3, "eu", 1, 500);
+    SimulatedSite.Backup backup = z3.backUp();
+    z3.operator.setPolicy(Policy.newBuilder().setEnter("true")).await();
+    seconds(2);
+    z3.restore(backup);
+    network.cut("z3", SINK);
+    until(() -> z3.view().isRestored());
+    replaceTheSink();
+    seconds(2);
+    recovery.excuse("z3");
+    awaitTheEnd();
+    network.setRoundTrip("z3", SINK, 4);
+    z3.setQuorumDelay(100 + laterMs);
+    z3.replaceLeader();
+
+    network.heal();
+
+    until(() -> part("z3").getStage() == Stage.DONE);
   }
 
   @Test
