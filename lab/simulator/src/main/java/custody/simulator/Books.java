@@ -10,6 +10,7 @@ import custody.api.Payment;
 import custody.api.RecordType;
 import custody.api.SinkJob;
 import custody.client.worker.Step;
+import custody.lineage.HashedRecord;
 import custody.lineage.Hashes;
 import custody.lineage.Succession;
 import custody.promises.Promise;
@@ -33,6 +34,10 @@ final class Books {
     @Nullable CustodyRecord head;
     ByteString headHash = ByteString.EMPTY;
     ByteString beforeTakeover = ByteString.EMPTY;
+
+    /** The sink has no copy of a record that it took before it was finalized. */
+    long firstKeptPosition;
+
     ByteString state = ByteString.EMPTY;
     ByteString previousState = ByteString.EMPTY;
     long steps;
@@ -95,6 +100,19 @@ final class Books {
 
   boolean isBackupServing() {
     return isBackupServing;
+  }
+
+  /** Every shard has been finalized, and keeps the records that it takes from now on. */
+  void onUpgraded() {
+    accounts.values().stream()
+        .filter(it -> it.head != null)
+        .forEach(it -> it.firstKeptPosition = requireNonNull(it.head).getPosition() + 1);
+  }
+
+  boolean mustKeep(HashedRecord hashed) {
+    String job = hashed.record().getJob();
+    return hasTaken(job, hashed.hash())
+        && hashed.record().getPosition() >= account(job).firstKeptPosition;
   }
 
   void expectCreate(ByteString state) {

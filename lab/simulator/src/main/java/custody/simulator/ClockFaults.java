@@ -12,8 +12,10 @@ import custody.core.log.ShardNote;
 import custody.core.log.ZoneClock;
 import custody.core.sink.Clocks;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -38,6 +40,12 @@ final class ClockFaults {
   /** The shards whose clocks all moved in their last reboot, so that they misjudge the outage. */
   private final Set<SimulatedSink> misled = new HashSet<>();
 
+  private final Set<SimulatedSink> disturbed = new HashSet<>();
+  private final Set<SimulatedSink> recovered = new HashSet<>();
+
+  /** By shard, the sum of the jumps that have not yet excused any lateness. */
+  private final Map<SimulatedSink, Long> setByMs = new HashMap<>();
+
   private boolean healed;
 
   ClockFaults(World world) {
@@ -59,6 +67,7 @@ final class ClockFaults {
   private void withShard(Consumer<SimulatedSink> fault) {
     SimulatedSink shard = dice.pick(world.sinks);
     if (!healed && !shard.isRebooting) {
+      disturbed.add(shard);
       fault.accept(shard);
     }
   }
@@ -127,8 +136,10 @@ final class ClockFaults {
     world.trace.note("clock %d of %s is %d ms ahead", machine.number, shard.name, aheadMs);
     long stepMs = Math.abs(aheadMs - machine.wallAheadMs());
     world.timetable.onClockSet(stepMs);
-    if (stepMs <= UNNOTICED_MS) {
+    if (stepMs <= UNNOTICED_MS || recovered.contains(shard)) {
       world.timetable.excuseLate(stepMs);
+    } else {
+      setByMs.merge(shard, stepMs, Long::sum);
     }
     machine.setWallAhead(aheadMs);
   }
@@ -167,7 +178,7 @@ final class ClockFaults {
       world.timetable.excuseLate(byMs == 0 ? 0 : NOTE_MS + 70_000);
     }
     if (rebooted.size() > 1) {
-      world.timetable.excuseLate(Math.min(untoldMs(shard), NOTE_MS + 70_000));
+      excuseUntoldTime(world, shard);
     }
     if (byMs != 0 && rebooted.size() == shard.machines.size()) {
       misled.add(shard);
@@ -185,12 +196,32 @@ final class ClockFaults {
     }
   }
 
-  /** How far most wall clocks have leapt since some zone was last told the time. */
-  private static long untoldMs(SimulatedSink shard) {
-    return noteOf(shard).getZoneClocksList().stream()
-        .mapToLong(ZoneClock::getUntoldMs)
-        .max()
-        .orElse(0);
+  /**
+   * A recovery reboots every machine. It also loses the shard's last notes of its clocks, so any
+   * clock that was ever set may mislead it. The step after one in doubt may be later by as much as
+   * the date is set from the log's end on.
+   */
+  void onRecovered(SimulatedSink shard) {
+    shard.isRebooting = true;
+    recovered.add(shard);
+    world.timetable.excuseLate(setByMs.getOrDefault(shard, 0L));
+    if (disturbed.contains(shard)) {
+      misled.add(shard);
+      world.timetable.excuseLate(NOTE_MS + 70_000);
+    }
+    awaitEveryClock(shard);
+  }
+
+  /**
+   * An outage may be short by as much as a clock has leapt since some zone was last told the time.
+   */
+  static void excuseUntoldTime(World world, SimulatedSink shard) {
+    long untoldMs =
+        noteOf(shard).getZoneClocksList().stream()
+            .mapToLong(ZoneClock::getUntoldMs)
+            .max()
+            .orElse(0);
+    world.timetable.excuseLate(Math.min(untoldMs, NOTE_MS + 70_000));
   }
 
   /** Not during a later reboot, after which the shard could not tell the two apart. */

@@ -4,6 +4,7 @@ import custody.api.Head;
 import custody.api.Policy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,10 @@ final class Faults {
     clocks = new ClockFaults(world);
     atHeal.add(clocks::stop);
     return clocks.kinds();
+  }
+
+  Optional<ClockFaults> clocks() {
+    return Optional.ofNullable(clocks);
   }
 
   void stop() {

@@ -25,6 +25,8 @@ import custody.api.UpdateDrainRequest;
 import custody.api.WatchDrainRequest;
 import custody.promises.Promise;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What one zone's operator can ask of it. Each method starts a call, and lets no time pass. */
 final class Operator {
@@ -187,9 +189,19 @@ final class Operator {
           .await();
     }
     forceNewKeys().await();
+    acceptLaterVersions().forEach(Call::await);
     Reply reply = beginRecovery().await();
     Promise.SETTLES.require(
         reply.hasRecoverZone(), "%s refused its recovery: %s", zone.name, reply);
+  }
+
+  /** Accepts every version after the first that the zone's workers have. */
+  @CanIgnoreReturnValue
+  List<Call> acceptLaterVersions() {
+    return Stream.of(PayingJob.KIND, ListeningJob.KIND)
+        .flatMap(kind ->
+            IntStream.rangeClosed(2, zone.newestVersion).mapToObj(it -> live().accept(kind, it)))
+        .toList();
   }
 
   @CanIgnoreReturnValue

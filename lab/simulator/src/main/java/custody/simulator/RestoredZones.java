@@ -197,6 +197,7 @@ final class RestoredZones {
     zones.stream().filter(it -> isSuspect(it.name)).forEach(it -> it.operator.recover());
     boolean isAtRest = world.time.runUntil(() -> unrecovered().isEmpty(), STEP_MS, REST_MS);
     Promise.SETTLES.require(isAtRest, "after a recovery: %s", unrecovered());
+    new Settling(world).checkWorkEnds(_ -> false);
     done.forEach(this::checkKept);
     for (SimulatedZone zone : zones) {
       world.trace.reachIf(zone.view().recovery().getResumedJobs() > 0, Rarity.JOB_RECOVERED);
@@ -286,11 +287,13 @@ final class RestoredZones {
   }
 
   /**
-   * A restored zone that is finalized keeps paying the jobs that it rightly holds. It retires none.
+   * A restored zone that is finalized keeps paying the jobs that it rightly holds. It retires and
+   * resumes none.
    */
   private boolean mustGoOn(CustodyRecord head) {
     return isHeld(head)
         && !world.books.hasFinished(head.getJob())
+        && !world.books.pausedJobs().contains(head.getJob())
         && !world.startingFormats.containsKey(head.getZone());
   }
 
@@ -315,6 +318,7 @@ final class RestoredZones {
 
   /**
    * A restored zone's own move has no outcome if it is aborted, since that zone writes no Return.
+   * Nor has any move that follows a record which the sink cannot take until that zone is recovered.
    */
   private boolean mayStayOpen(Call call) {
     Request request = call.request();
@@ -323,7 +327,17 @@ final class RestoredZones {
     }
     String job = request.getMove().getJob();
     ZoneView asked = world.zone(call.siteName()).view();
-    return asked.isRestored() && asked.isUnsettled(job);
+    return (asked.isRestored() && asked.isUnsettled(job))
+        || (asked.unconfirmedRecords(job) > 0 && awaitsRecovery(job));
+  }
+
+  private boolean awaitsRecovery(String job) {
+    CustodyRecord head = world.books.head(job);
+    return head != null
+        && head.getType() != RecordType.RETIRE
+        && !world.writeOffs.isGone(job)
+        && !pays(job)
+        && mayStayStopped(job);
   }
 
   private boolean mayStayUnsettled(String job, String from, String to) {

@@ -66,7 +66,7 @@ final class Settling {
     await(
         Promise.SETTLES,
         PROMISED_MS,
-        () -> Stream.concat(sealedBefore(healedMs), notPayingSince(steps)));
+        () -> Stream.concat(sealedBefore(healedMs), notPayingSince(healedMs, steps)));
     await(Promise.ON_TIME_AGAIN, REST_MS, this::behindSchedule);
     await(Promise.DRAINS_END, REST_MS, this::runningDrains);
     await(
@@ -115,19 +115,20 @@ final class Settling {
         .map(seal -> seal.getJob() + " is unsettled at " + seal.getZone());
   }
 
-  private Stream<String> notPayingSince(Map<String, Long> steps) {
+  private Stream<String> notPayingSince(long healedMs, Map<String, Long> steps) {
     return steps.keySet().stream()
-        .filter(job -> world.books.steps(job) == requireNonNull(steps.get(job)) && owesAStep(job))
+        .filter(job -> world.books.steps(job) == requireNonNull(steps.get(job)))
+        .filter(job -> owesAStep(job, healedMs + PROMISED_MS))
         .map(job -> job + " has not paid");
   }
 
   /** A job that is not due yet must still be ready to step, on a worker of its present epoch. */
-  private boolean owesAStep(String job) {
+  private boolean owesAStep(String job, long byMs) {
     CustodyRecord head = world.lineages.of(job).getLast();
     boolean resting =
         Succession.opensEpoch(head.getType())
             && world.runners.wasReady(job, head.getEpoch())
-            && world.timetable.promisedMs(job) > world.time.nowMs() + PROMISED_MS;
+            && world.timetable.promisedMs(job) > byMs;
     return head.getType() != RecordType.RETIRE && !resting;
   }
 
@@ -270,7 +271,7 @@ final class Settling {
     chains().stream()
         .filter(chain -> world.shards.siteOf(chain.job()).equals(shard.name))
         .flatMap(chain -> chain.records().stream())
-        .filter(it -> world.books.hasTaken(it.record().getJob(), it.hash()))
+        .filter(world.books::mustKeep)
         .limit(Limits.PAGE_ITEMS)
         .forEach(it -> {
           request

@@ -9,6 +9,7 @@ import custody.core.log.Command;
 import custody.core.log.Entry;
 import custody.core.log.OffsiteFile;
 import custody.core.offsite.BackupFiles;
+import custody.core.offsite.BackupFiles.Backup;
 import custody.core.offsite.LogFiles;
 import custody.core.offsite.MemoryStorage;
 import custody.core.offsite.Offsite;
@@ -186,6 +187,16 @@ final class SimulatedOffsite {
   /** Only a file that was spoilt here excuses a gap. One that the shard made must show. */
   boolean hasWholeBackup() {
     return wasSpoilt ? rebuilds() : hasBackup();
+  }
+
+  /** A log has no such backup for a while after its shard is finalized. */
+  boolean allowsRecovery() {
+    try {
+      Backup newest = new BackupFiles(storage).newest();
+      return newest != null && newest.allowsRecovery() && hasWholeBackup();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private boolean rebuilds() {

@@ -2,6 +2,7 @@ package custody.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import custody.api.Advanced;
 import custody.api.Caller;
 import custody.api.ExcuseZonesRequest;
@@ -22,8 +23,10 @@ import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
 import custody.core.sink.SinkState;
 import custody.promises.Promise;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +51,10 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
   @Nullable Machine survivor;
 
   private final Shard shard;
+
+  /** By id, the last zone that has reserved it. A recovery takes nothing from this. */
+  private final Map<String, String> reservations = new HashMap<>();
+
   private @Nullable SinkState state;
   private long payments;
   private boolean restored;
@@ -83,6 +90,9 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
                     name);
                 if (!hasLostData && !isRecovering(job)) {
                   world.books.onJob(job);
+                }
+                if (!hasLostData) {
+                  reservations.put(job.getJob(), job.getReservedBy());
                 }
                 super.save(changed);
               }
@@ -177,6 +187,12 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
 
   List<RecoveringZone> recoveringZones() {
     return requireNonNull(state).recoveringZones();
+  }
+
+  boolean hasLostAReservationOf(String zone) {
+    return Maps.filterValues(reservations, zone::equals).keySet().stream()
+        .map(ledger()::job)
+        .anyMatch(row -> row == null || !row.getReservedBy().equals(zone));
   }
 
   boolean hasHalted() {
@@ -340,7 +356,10 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
 
   @Override
   void onReply(Reply reply) {
-    reply.getListPayments().getPaymentsList().forEach(it -> onReleased(it.getSequence()));
+    reply.getListPayments().getPaymentsList().stream()
+        .mapToLong(Payment::getSequence)
+        .max()
+        .ifPresent(this::onReleased);
     Promise.LEDGER_ONLY_GROWS.require(
         !hasLostData
             || !reply.hasListPayments()

@@ -31,8 +31,13 @@ public final class Simulation {
       Set<Rarity> reached,
       @Nullable Violation violation) {}
 
+  static final Format LAST_RELEASE = new Format(6);
+
   /** From the backup of a zone until it is put back. */
   private static final int LONGEST_RESTORE_MS = 11_000;
+
+  /** Longer than any one fault lasts. */
+  private static final int FINALIZED_WITHIN_MS = 120_000;
 
   private final World world;
   private final Dice dice;
@@ -51,6 +56,11 @@ public final class Simulation {
 
   private final boolean losesSink;
 
+  /** Whether the sites work at the last release's format first, and are all finalized then. */
+  private final boolean upgrades;
+
+  private boolean isOver;
+
   private Simulation(long seed, Format format, @Nullable Consumer<String> printer) {
     var shape = new Dice(~seed);
     int zones = shape.between(2, 4);
@@ -59,8 +69,8 @@ public final class Simulation {
     losesSink = hasDisasters && shape.percent(60);
     var shards =
         shape.percent(hasDisasters ? 50 : 30) ? new Shards(shape.between(2, 3)) : Shards.ONE;
-    forks = shape.percent(10);
-    restoresZones = shape.percent(20);
+    forks = shape.percent(hasDisasters ? 15 : 10);
+    restoresZones = shape.percent(hasDisasters ? 35 : 20);
     restoresSink = shape.percent(30);
     world = new World(seed, zones, shards, tickMs, printer);
     if (shape.percent(30)) {
@@ -69,11 +79,13 @@ public final class Simulation {
     dice = world.dice;
     losesZones = shape.percent(20) && format.has(Feature.STAGED_WRITE_OFFS);
     world.settings.put(Setting.WRITE_OFF_SILENCE_MS, shape.spread(2000, 10_000));
-    if (!format.equals(Format.NEWEST)) {
-      world.sites().forEach(site -> world.startingFormats.put(site.name, format));
-    }
     hasLiveJobs = shape.percent(hasDisasters ? 50 : 25) && format.has(Feature.LIVE_JOBS);
     namesStandbys = hasDisasters || (shape.percent(25) && format.has(Feature.STANDBYS));
+    upgrades = hasDisasters && shape.percent(30);
+    Format first = upgrades ? LAST_RELEASE : format;
+    if (!first.equals(Format.NEWEST)) {
+      world.sites().forEach(site -> world.startingFormats.put(site.name, first));
+    }
   }
 
   /** Runs a seed, and tells the printer each thing that happens, if there is one. */
@@ -139,10 +151,11 @@ public final class Simulation {
     for (int jobs = crowding * dice.spread(1, 12); jobs > 0; jobs--) {
       workload.create();
     }
+    if (upgrades) {
+      upgrade(workload, faults);
+    }
     int durationMs = dice.spread(hasDisasters ? 25_000 : 3000, 70_000);
-    scatter(crowding * dice.spread(5, 60), durationMs, List.of(workload::move));
-    scatter(crowding * dice.spread(3, 40), durationMs, someOf(workload.kinds()));
-    scatter(crowding * dice.spread(2, 30), durationMs, someOf(faults.kinds()));
+    scatterWorkAndFaults(crowding, durationMs, workload, faults);
     if (hasLiveJobs) {
       for (int jobs = dice.between(1, 4); jobs > 0; jobs--) {
         workload.createLive();
@@ -161,7 +174,7 @@ public final class Simulation {
       world.time.after(dice.between(1000, durationMs / 3), world.writeOffs::takeOverAZone);
     }
     Optional<SinkLosses> sinkLosses =
-        losesSink ? Optional.of(new SinkLosses(world)) : Optional.empty();
+        losesSink ? Optional.of(new SinkLosses(world, faults)) : Optional.empty();
     sinkLosses.ifPresent(it -> scatter(dice.between(1, 2), durationMs / 2, List.of(it::begin)));
     if (restoresZones) {
       scatter(
@@ -172,20 +185,19 @@ public final class Simulation {
               apartFromRecoveries(faults::restoreAfterAborts),
               apartFromRecoveries(faults::restoreByMistake)));
     }
-    // A recovery is a reboot of every machine, which ClockFaults would have to allow for.
-    if (!losesSink && dice.percent(40)) {
+    if (dice.percent(40)) {
       scatter(dice.spread(1, 12), durationMs, someOf(faults.ofManyClocks()));
     }
-    if (forks && !losesSink) {
+    if (forks) {
       world.time.after(
           dice.between(1000, durationMs / 2),
-          () -> {
+          apartFromRecoveries(() -> {
             faults.restoreWhileTheSinkIsSilent(workload.holderOfFirstJob());
             workload.tourEveryBranch(dice.spread(10, 60));
-          });
+          }));
     }
-    if (!losesSink && dice.percent(6)) {
-      scatter(dice.spread(1, 30), durationMs, List.of(new Liar(world)::lie));
+    if (dice.percent(6)) {
+      scatter(dice.spread(1, 30), durationMs, List.of(apartFromRecoveries(new Liar(world)::lie)));
     }
     if (losesZones) {
       scatter(dice.percent(25) ? 2 : 1, durationMs, List.of(world.writeOffs::loseAZone));
@@ -197,10 +209,11 @@ public final class Simulation {
     }
     for (SimulatedSite<?> site : world.sites()) {
       if (world.startingFormats.containsKey(site.name) && dice.percent(50)) {
-        world.time.after(dice.between(0, durationMs), () -> askToFinalize(site));
+        world.time.after(dice.between(0, durationMs), () -> world.calls.add(askToFinalize(site)));
       }
     }
     world.time.runFor(durationMs);
+    isOver = true;
     sinkRestores.stop();
     sinkLosses.ifPresent(SinkLosses::stop);
     workload.stop();
@@ -213,18 +226,56 @@ public final class Simulation {
     }
   }
 
-  private void askToFinalize(SimulatedSite<?> site) {
-    var operator = new Caller(site.name, Caller.Role.OPERATOR, "admin");
-    var request = Request.newBuilder().setFinalize(FinalizeRequest.getDefaultInstance());
-    world.calls.add(new Call(world, site, operator, request.build()));
+  private void scatterWorkAndFaults(
+      int crowding, int durationMs, Workload workload, Faults faults) {
+    scatter(crowding * dice.spread(5, 60), durationMs, List.of(workload::move));
+    scatter(crowding * dice.spread(3, 40), durationMs, someOf(workload.kinds()));
+    scatter(crowding * dice.spread(2, 30), durationMs, someOf(faults.kinds()));
   }
 
-  /** The restore of a zone, which is left out if a shard is being recovered. */
+  /** Finalizes the sites in any order, amid work and faults that reach into the rest of the run. */
+  private void upgrade(Workload workload, Faults faults) {
+    int durationMs = dice.spread(2000, 20_000);
+    scatterWorkAndFaults(1, durationMs, workload, faults);
+    for (SimulatedSite<?> site : world.sites()) {
+      world.time.after(dice.between(0, durationMs), () -> finalize(site));
+    }
+    world.time.runFor(durationMs);
+    Promise.SETTLES.require(
+        world.time.runUntil(world.startingFormats::isEmpty, 100, FINALIZED_WITHIN_MS),
+        "%s cannot be finalized",
+        world.startingFormats.keySet());
+    world.trace.note("every site is finalized");
+    world.books.onUpgraded();
+  }
+
+  private void finalize(SimulatedSite<?> site) {
+    askToFinalize(site)
+        .then(reply -> {
+          if (reply.hasRefusal()) {
+            world.time.after(500, () -> finalize(site));
+          } else {
+            world.startingFormats.remove(site.name);
+          }
+        });
+  }
+
+  private Call askToFinalize(SimulatedSite<?> site) {
+    var operator = new Caller(site.name, Caller.Role.OPERATOR, "admin");
+    var request = Request.newBuilder().setFinalize(FinalizeRequest.getDefaultInstance());
+    return new Call(world, site, operator, request.build());
+  }
+
+  /** A zone's restore or lie, which waits while a shard is being recovered. */
   private Runnable apartFromRecoveries(Runnable restore) {
     return () -> {
-      if (world.dataLosses.beginRestore()) {
+      if (isOver) {
+        return;
+      } else if (world.dataLosses.beginRestore()) {
         restore.run();
         world.time.after(LONGEST_RESTORE_MS, world.dataLosses::endRestore);
+      } else {
+        world.time.after(dice.spread(100, 3000), apartFromRecoveries(restore));
       }
     };
   }

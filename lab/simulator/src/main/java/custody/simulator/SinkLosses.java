@@ -20,13 +20,15 @@ final class SinkLosses {
 
   private final World world;
   private final Dice dice;
+  private final Faults faults;
   private final SimulatedSink sink;
   private final SimulatedOffsite log;
   private final SinkRecovery recovery;
   private boolean isClaimed;
   private boolean stopped;
 
-  SinkLosses(World world) {
+  SinkLosses(World world, Faults faults) {
+    this.faults = faults;
     this.world = world;
     this.dice = world.dice;
     this.sink = dice.pick(world.sinks);
@@ -43,7 +45,7 @@ final class SinkLosses {
     when(
         () ->
             world.dataLosses.areOver()
-                && log.hasWholeBackup()
+                && log.allowsRecovery()
                 && hasShippedEveryRecord()
                 && (world.time.nowMs() >= latestMs || sink.hasShippedAnAbsence()),
         () -> {
@@ -68,6 +70,8 @@ final class SinkLosses {
   private void replaceReplicas() {
     isClaimed = false;
     recovery.replaceReplicas();
+    ClockFaults.excuseUntoldTime(world, sink);
+    faults.clocks().ifPresent(it -> it.onRecovered(sink));
     log.heal();
     world.trace.reach(Rarity.SINK_RECOVERED);
     if (dice.percent(70)) {
@@ -85,14 +89,20 @@ final class SinkLosses {
     if (hasEveryRecord()) {
       zones().stream()
           .filter(it -> it.getStage() == RecoveringZone.Stage.SENDING_STEPS)
-          .forEach(it ->
-              recovery
-                  .startExcusing(it.getZone())
-                  .then(reply ->
-                      world.trace.reachIf(
-                          reply.getExcuseZones().getExcusedCount() > 0,
-                          Rarity.EXCUSED_FROM_RECOVERY)));
+          .forEach(it -> excuse(it.getZone()));
     }
+  }
+
+  private void excuse(String zone) {
+    if (sink.hasLostAReservationOf(zone)) {
+      // Another zone may now create that id too, as the manual warns.
+      world.expectForks();
+    }
+    recovery
+        .startExcusing(zone)
+        .then(reply ->
+            world.trace.reachIf(
+                reply.getExcuseZones().getExcusedCount() > 0, Rarity.EXCUSED_FROM_RECOVERY));
   }
 
   private boolean hasEveryRecord() {
@@ -120,7 +130,9 @@ final class SinkLosses {
       replaceReplicas();
     }
     stopped = true;
-    world.time.after(CLOCKS_ACCEPTED_AFTER_MS, this::acceptClocks);
+    if (faults.clocks().isEmpty()) {
+      world.time.after(CLOCKS_ACCEPTED_AFTER_MS, this::acceptClocks);
+    }
   }
 
   /** As the runbook says, if the zones' clocks have jumped and cannot confirm the new machines'. */

@@ -110,10 +110,7 @@ final class Workload {
   private void acceptVersions(SimulatedZone zone) {
     Operator operator = zone.operator;
     operator.versionOfNewJobs = dice.between(0, 2);
-    for (String kind : List.of(PayingJob.KIND, ListeningJob.KIND)) {
-      operator.live().accept(kind, 2);
-      operator.live().accept(kind, 3);
-    }
+    operator.acceptLaterVersions();
   }
 
   private void upgrade() {

@@ -1,5 +1,6 @@
 package custody.simulator;
 
+import static custody.simulator.Simulation.LAST_RELEASE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,8 +30,6 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 @Tag("downloads")
 class OldFormatSimulationTest {
-  private static final Format LAST_RELEASE = new Format(6);
-
   /** The last release's replicas run beside this build's until the site is finalized. */
   @ParameterizedTest
   @CsvSource({"4, 2001, 60", "6, 1001, 120"})

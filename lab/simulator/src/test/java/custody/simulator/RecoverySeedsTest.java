@@ -65,6 +65,8 @@ final class RecoverySeedsTest {
     SimulatedSink sink = dice.pick(world.sinks);
     var reader = new LedgerReader(world, sink);
     var recovery = new SinkRecovery(world, sink);
+    // The losses wait for nothing, and a shard that is lost with its log cannot be recovered.
+    world.dataLosses.beginRecovery();
     var workload = new Workload(world);
     var faults = new Faults(world);
     for (int jobs = dice.between(2, 12); jobs > 0; jobs--) {
