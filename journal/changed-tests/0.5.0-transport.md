@@ -1,4 +1,4 @@
-# Tests of replication and the transport that the join changed
+# Tests of replication, the transport and containment that the join changed
 
 | Test | Change | Why it is as strict |
 | --- | --- | --- |
@@ -7,3 +7,4 @@
 | `RestartedMajorityTest.aLeaderOfTermsThatTheVouchedReplicasHaveForgotten…`, of the branch | Deleted | It tested `FORGOTTEN_TERMS`, which is gone. The class is 0.4.1's |
 | `SharedConnectionTest` | 0.4.1's, except that it does not count QUIC's one trial of a large packet as a lost message | That packet is new, and leaves with the handshake |
 | `CodedLinkTest.norOnAVeryShortQueue…` and `RecoveryTest.aNarrowLinkIsNotOverfilled…` | They lost their marks as known bugs | They pass |
+| `ContainmentTest.anEpochThatALiarHasTheZoneSealTwiceIsSettledTwice` | Its first move has a patience of 2 s | The script needs that Seal at once. A more patient move now waits a second for an overdue job to pay, and is then refused. Its assertions are the same |

@@ -565,7 +565,8 @@ class ContainmentTest extends Script {
     Network.Tap envelopes = network.hold(packet -> packet.isEnvelope() && packet.goes("z2", "z3"));
     z2.hearCall("z3", liar.envelope(liar.seal(invented, "z2", LOOT), LOOT));
     until(() -> holds(z2));
-    z2.operator.move(JOB, "z3");
+    // With more patience it would wait for the job to pay, and z3 would close meanwhile.
+    z2.operator.move(JOB, z2.view().head(JOB).getEpoch(), "z3", /* patienceMs= */ 2000);
     awaitPacket(envelopes);
     Head falseSeal = z2.view().head(JOB);
     advances.deliver();
