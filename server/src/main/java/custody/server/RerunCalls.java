@@ -48,6 +48,7 @@ final class RerunCalls {
       case MOVE -> same.getMoveBuilder().clearRequestId().clearPatienceMs();
       case START_DRAIN -> same.getStartDrainBuilder().getPlanBuilder().clearId();
       case UNDO_DRAIN -> same.getUndoDrainBuilder().clearId();
+      case SEND_TO_JOB -> same.getSendToJobBuilder().clearCallId();
       default -> {}
     }
     return same.build();

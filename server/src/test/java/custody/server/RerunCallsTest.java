@@ -28,6 +28,8 @@ class RerunCallsTest {
     "move { job: 'job-#' }, move { outcome: GAVE_UP }, false",
     "start_drain { plan { id: 'drain-#' } }, start_drain {}, true",
     "undo_drain { id: 'undo-#' drain { id: 'night' } }, undo_drain {}, true",
+    "send_to_job { job: 'a' call_id: # }, refusal { code: FAILED_PRECONDITION }, true",
+    "send_to_job { job: 'a' call_id: # }, send_to_job { accepted { number: 1 } }, false",
   })
   void aFirstRunsCopyIsDoubtedIfItCouldUndoTheSecondRunsAnswer(
       String call, String answer, boolean isDoubted) throws ParseException {
