@@ -80,6 +80,10 @@ final class RecoveryWatch {
               .formatted(shard));
       return false;
     }
+    return reportIfEnded(info);
+  }
+
+  boolean reportIfEnded(SinkInfo info) {
     if (!info.getHalted().isEmpty()) {
       throw Failure.failed("%s has halted: %s", shard, info.getHalted());
     } else if (!info.hasRecovery()) {
