@@ -41,7 +41,5 @@ Five more have files in `journal/bugs/`: expired-header-blocks-recovery, stalled
 
 ## Open
 
-- The claim lists a backup's files, but reads them all only if a leader has marked it useless. So damage that no leader has found shows after the claim. Reading all would add hours to a recovery.
-- Trimming frees names. A writer that was frozen through two backups can create an old number again, and sees that the file before is gone. If a second replica of that replaced shard was frozen in a call for just the next number, it could take that file for the log's end. Nobody has shown this.
 - Shipping one file makes five calls to the storage, and a live job waits for them. That has not been timed on S3.
 - No test takes a role through `sts`, and Amazon's S3 is untested.

@@ -100,10 +100,12 @@ final class RecoverCommand implements Runnable {
     int firstNumber = SiteKeys.withNewReplicas(keys, addresses).getReplicas(0).getNumber();
     RecoveryInfo recovery;
     try {
-      var claim = new LogClaim(storage, shard);
+      var claim = new LogClaim(storage, shard, Thread::startVirtualThread);
       recovery = claim.pending();
       if (recovery == null || !wasMadeFor(recovery, site)) {
         requireConsent();
+        System.err.println(
+            "Reading every file that the recovery needs. Nothing is claimed until they prove whole.");
         recovery = claim.take(firstNumber, System.currentTimeMillis(), importsDatabase);
         site = SiteKeys.replaceReplicas(keys, addresses, recovery.getNumber());
         addToFederationFile(site);

@@ -52,6 +52,13 @@ public final class InOrder<T> {
     }
   }
 
+  /** Shows that the files can be read, and keeps none. */
+  void readRest() throws IOException {
+    while (next <= last || !reading.isEmpty()) {
+      var _ = next();
+    }
+  }
+
   private T read(long number) {
     try {
       return reader.read(number);

@@ -73,8 +73,8 @@ public final class LogCheck {
         });
   }
 
-  /** The same for reading every part, and the log's files through this one. 0 reads no file. */
-  public String readAll(long lastFile, long readThrough, Trimming.Guard guard) throws IOException {
+  /** The same for reading every part of the backup. */
+  String readParts(long lastFile, Trimming.Guard guard) throws IOException {
     return flawIn(
         lastFile,
         () -> {
@@ -82,9 +82,16 @@ public final class LogCheck {
             guard.check();
             var _ = backups.read(backup, part);
           }
-          for (long file = firstFile; file <= readThrough; file++) {
-            var _ = readFile(file);
-          }
+        });
+  }
+
+  /** The same for reading all that a rebuild would. */
+  public String readAll(long lastFile, InOrder.Threads readers) throws IOException {
+    return flawIn(
+        lastFile,
+        () -> {
+          backups.parts(backup, readers).readRest();
+          new InOrder<>(firstFile, lastFile, readers, this::readFile).readRest();
         });
   }
 

@@ -16,6 +16,9 @@ public final class LogFiles {
   private static final String HEADER = "header" + SUFFIX;
   private static final String ENTRIES = "entries";
 
+  /** Each deletion of entries first adds an empty file here. They count from 1, and stay. */
+  private static final String TRIMS = "trims";
+
   /** Half an hour of a busy shard, so that finding the last file lists few names. */
   static final long FILES_IN_FOLDER = 10_000;
 
@@ -24,6 +27,9 @@ public final class LogFiles {
 
   private final Storage storage;
   private final NumberedFiles files;
+
+  /** So many trims are known to have freed no number beyond the last file that this appended. */
+  private long harmlessTrims;
 
   public LogFiles(Storage storage) {
     this.storage = storage;
@@ -133,19 +139,41 @@ public final class LogFiles {
     return files.numbersIn(folderOf(number));
   }
 
-  /** Returns false if the file's number is taken, or once was. */
+  /**
+   * Returns false if the file's number is taken, or may once have been. A writer should keep one
+   * instance while it appends file after file, which saves listing the log.
+   */
   public boolean append(OffsiteFile file) throws IOException {
     long number = file.getEnd().getFile();
     // The storage may have been emptied or put back since the last file, which would leave a gap.
     requireReaches(number - 1);
-    // Trimming frees names, and a writer that was frozen just now must not take one for the end.
-    return files.create(nameOf(number), file)
-        && (number == 1 ? !endsAfter(number) : storage.exists(nameOf(number - 1)));
+    return files.create(nameOf(number), file) && !mayHaveBeenFreed(number);
   }
 
-  private boolean endsAfter(long number) throws IOException {
+  /**
+   * Trimming frees names, and a writer that was frozen just now must not take one for the end. The
+   * file before proves nothing, since another frozen call may have created that again.
+   */
+  private boolean mayHaveBeenFreed(long number) throws IOException {
+    if (!storage.exists(trimOf(harmlessTrims + 1))) {
+      return false;
+    }
+    long trims = countTrims();
     OffsiteFile last = last();
-    return last != null && last.getEnd().getFile() > number;
+    if (last == null || last.getEnd().getFile() > number) {
+      return true;
+    }
+    harmlessTrims = trims;
+    return false;
+  }
+
+  private long countTrims() throws IOException {
+    List<Long> listed = files.numbersIn(TRIMS);
+    return listed.isEmpty() ? 0 : listed.getLast();
+  }
+
+  private static String trimOf(long number) {
+    return TRIMS + "/" + digits(number);
   }
 
   /** The first file that the storage lists, or 0. */
@@ -161,6 +189,10 @@ public final class LogFiles {
 
   /** Deletes the files before this one, oldest first. */
   void deleteBefore(long kept, Trimming.Guard guard) throws IOException {
+    long trim = countTrims();
+    do {
+      guard.check();
+    } while (!storage.create(trimOf(++trim), ByteString.EMPTY));
     for (long folder : files.numbersIn(ENTRIES)) {
       for (long number : listedBeside(folder)) {
         if (number >= kept) {

@@ -81,7 +81,7 @@ public final class Trimming {
 
   private String flawIn(Backup backup, long lastFile) throws IOException {
     var check = new LogCheck(storage, shard, logId, backup, 0);
-    String flaw = readBack.contains(backup) ? "" : check.readAll(lastFile, 0, this::requireWanted);
+    String flaw = readBack.contains(backup) ? "" : check.readParts(lastFile, this::requireWanted);
     if (!flaw.isEmpty()) {
       return flaw;
     }
@@ -104,7 +104,7 @@ public final class Trimming {
     log.deleteBefore(firstNeeded(kept, lastFile), this::requireSameLog);
   }
 
-  /** The newest file counts only while the one before it is there. */
+  /** A writer that is a file behind must still find its own last one. */
   private static long firstNeeded(List<Backup> kept, long lastFile) {
     return kept.stream()
         .mapToLong(it -> it.manifest().getNextFile())

@@ -12,6 +12,7 @@ import custody.core.log.OffsiteFile;
 import custody.core.log.RecoveryChange;
 import custody.core.offsite.BackupFiles;
 import custody.core.offsite.BackupFiles.Backup;
+import custody.core.offsite.InOrder;
 import custody.core.offsite.LogCheck;
 import custody.core.offsite.LogFiles;
 import custody.core.offsite.Storage;
@@ -39,12 +40,18 @@ public final class LogClaim {
 
   private final Storage storage;
   private final String shard;
+  private final InOrder.Threads readers;
   private final LogFiles log;
   private final BackupFiles backups;
   private final ByteString logId;
 
-  /** Fails unless the storage has this shard's log. */
   public LogClaim(Storage storage, String shard) throws IOException {
+    this(storage, shard, Runnable::run);
+  }
+
+  /** Fails unless the storage has this shard's log. */
+  public LogClaim(Storage storage, String shard, InOrder.Threads readers) throws IOException {
+    this.readers = readers;
     this.storage = storage;
     this.shard = shard;
     log = new LogFiles(storage);
@@ -80,7 +87,7 @@ public final class LogClaim {
         .orElse(null);
   }
 
-  /** Begins a recovery. It claims nothing if files are missing that a rebuild would need. */
+  /** Begins a recovery. It claims nothing if a rebuild would need a missing or damaged file. */
   public RecoveryInfo take(int firstReplica, long nowMs, boolean importsDatabase)
       throws IOException {
     if (!log.hasHeader()) {
@@ -104,7 +111,7 @@ public final class LogClaim {
     throw new IOException("the shard keeps adding files to it. Stop its replicas first");
   }
 
-  /** The newest that will do. Reading all takes hours, so that is only for one known to be bad. */
+  /** The newest that will do. Reading all may take long, but a claim cannot be undone. */
   private Backup usableBackup() throws IOException {
     long lastFile = last().getEnd().getFile();
     List<Backup> all = backups.all();
@@ -112,8 +119,8 @@ public final class LogClaim {
     for (Backup backup : all.stream().filter(Backup::allowsRecovery).toList()) {
       var check = new LogCheck(storage, shard, logId, backup, 0);
       String flaw = check.listAll(lastFile);
-      if (flaw.isEmpty() && backups.isUseless(backup)) {
-        flaw = check.readAll(lastFile, lastFile, () -> {});
+      if (flaw.isEmpty()) {
+        flaw = check.readAll(lastFile, readers);
       }
       if (flaw.isEmpty()) {
         return backup;

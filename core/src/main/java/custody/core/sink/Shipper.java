@@ -77,6 +77,9 @@ final class Shipper implements OutsideCopy {
   private @Nullable Offsite offsite;
   private @Nullable Backups backups;
 
+  /** Kept from one reading of the log's end to the next: see {@link LogFiles#append}. */
+  private @Nullable LogFiles writer;
+
   /** The storage has an empty log with this id, which the shard has yet to begin. */
   private @Nullable ByteString unusedLog;
 
@@ -453,11 +456,12 @@ final class Shipper implements OutsideCopy {
   }
 
   private void work(Offsite to) {
-    var files = new LogFiles(to.storage());
+    LogFiles files = end == null || writer == null ? new LogFiles(to.storage()) : writer;
+    writer = files;
     if (end == null) {
       run(to, () -> find(files), this::onFound);
     } else if (!compared || (isBehind(end) && hasPassed.getAsBoolean())) {
-      ship(to, end);
+      ship(to, files, end);
     } else if (host.monotonicMs() >= nextCheckMs) {
       checkEnd(to, files, end.getFile());
     }
@@ -490,9 +494,9 @@ final class Shipper implements OutsideCopy {
    * @param makesRoom whether a failure ends any unfinished backup, which may have filled the
    *     storage
    */
-  private boolean append(Storage storage, OffsiteFile file, ByteString logId, boolean makesRoom)
+  private boolean append(
+      Storage storage, LogFiles files, OffsiteFile file, ByteString logId, boolean makesRoom)
       throws IOException {
-    var files = new LogFiles(storage);
     files.requireId(shard.shard().site(), logId);
     boolean created;
     try {
@@ -559,7 +563,7 @@ final class Shipper implements OutsideCopy {
     return file.hasLastDecision() ? file.getLastDecision() : file.getMark();
   }
 
-  private void ship(Offsite to, OffsiteEnd after) {
+  private void ship(Offsite to, LogFiles files, OffsiteEnd after) {
     long through = hasPassed.getAsBoolean() ? dueAfter(after) : after.getPosition();
     OffsiteFile file = gather(after, through);
     boolean hasAll = !isBehind(file.getEnd());
@@ -568,7 +572,7 @@ final class Shipper implements OutsideCopy {
     boolean makesRoom = gatheredMs - workedMs >= SILENT_MS;
     run(
         to,
-        () -> append(to.storage(), file, logId, makesRoom),
+        () -> append(to.storage(), files, file, logId, makesRoom),
         created -> {
           if (!created) {
             startOver(failure, RETRY_MS / 10);

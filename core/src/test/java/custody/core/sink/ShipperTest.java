@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import custody.api.ArchivePaymentsReply;
 import custody.api.ArchivePaymentsRequest;
@@ -36,6 +37,7 @@ import custody.core.offsite.MemoryStorage;
 import custody.core.offsite.Offsite;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -47,6 +49,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test starts with a shard that made ten payments, and then began a log. */
 final class ShipperTest {
@@ -1056,6 +1060,46 @@ final class ShipperTest {
 
     assertThat(shard.log().getBackup()).isEqualTo(4);
     assertThat(frozen.log().getSequence()).isEqualTo(10);
+  }
+
+  @Test
+  void norDoesItIfAnotherFrozenCallBringsBackTheFileBefore() {
+    Copy frozen = shard.next();
+    frozen.pass(1000);
+    var before = new HashMap<>(storage.files());
+    payInFiles(1);
+    frozen.pay(3, "false");
+    var calls = new AtomicInteger();
+    storage.failWhen(() -> {
+      if (calls.incrementAndGet() == 3) {
+        for (int i = 0; i < 3; i++) {
+          payInFiles(3);
+          backUp();
+        }
+        String last = Collections.max(Sets.filter(before.keySet(), it -> it.startsWith("entries")));
+        assertThat(storage.files().put(last, before.get(last))).as("was trimmed").isNull();
+      }
+      return false;
+    });
+
+    frozen.calls.remove().get().run();
+
+    assertThat(shard.log().getBackup()).isEqualTo(4);
+    assertThat(frozen.log().getSequence()).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLogWithDamageThatNoLeaderHasFoundIsNotClaimed(boolean isInTheBackup) throws IOException {
+    payInFiles(3);
+    long last = requireNonNull(new LogFiles(storage).last()).getEnd().getFile();
+    String damaged =
+        isInTheBackup ? firstPartOf(1) : "entries/%016d/%016d.pb.gz".formatted(0, last - 1);
+    assertThat(storage.files().replace(damaged, ByteString.EMPTY)).isNotNull();
+
+    assertThatIOException().isThrownBy(this::claim).withMessageContaining(damaged);
+
+    assertThat(new LogClaim(storage, Shard.WHOLE.site()).pending()).isNull();
   }
 
   @Test
