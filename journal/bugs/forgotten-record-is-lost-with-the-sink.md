@@ -17,7 +17,7 @@ Waiting for the log is not enough if the sink is later recovered from an older c
 
 ## What is left
 
-A zone fetches at most a job's last 256 records, and none that is archived or that a roster signed which it has forgotten. A log that lacks such a record still stops that job for good.
+A zone fetches at most a job's last 256 records, and none that is archived or that a roster signed which it has forgotten. A log that lacks such a record still stops that job for good. `ImportedPaymentsTest.evenOneThatHundredsOfTheJobsRecordsFollow` shows the first case.
 
 One case needs an operator. A zone has forgotten an Admit, and the old sink has refused the sender's Return. The new sink takes that Return, but the job stays disputed in the sender. Declare the **sender** restored, and recover it. `RecoveredSinkTest.aSenderWhoseRefusedReturnTheNewSinkTakesPaysOnceItIsRecovered` shows that.
 

@@ -6,8 +6,12 @@
 
 **Cause.** A step in doubt has no due time in the ledger, so the shard counted from a date. It stored that date as it does for payments of 0.2.0, which are older than any setting of the clocks. So it added the shard's whole offset to a date that had it already.
 
-**Fix.** A recovery logs the lowest offset that the shard has had since the log's end. Each date that comes with a step in doubt, or an imported one, is stored by that offset, and so errs late.
+**A second cause.** The first fix read each date by the lowest offset that the shard had had since the log's end. But a setting back that is lost with the log's end leaves no trace if the new machines' clocks are right. A step whose delay was 100 s then came 94 s early, once its job had a new worker.
 
-**Limit.** A setting back that was lost with the log's end leaves no trace if the new machines' clocks are right. The manual says so under "Wrong clocks".
+**Fix.** A recovery believes no date whose offset it cannot bound.
 
-**Test.** `RecoveredSinkTest.settingTheDateMakesNoStepEarlyAfterOneInDoubt`.
+- The shard gives workers each due time by the highest offset that it has had, as it already gave them the time. That offset never falls, so a recovery reads a reported due time by the highest offset at the log's end, and errs late.
+- The database's dates have no such bound. So the delay after an imported step counts from the recovery, unless the job's holder reports the due time.
+- A date that the recovery itself gives is read by the lowest offset since the log's end.
+
+**Tests.** In `RecoveredSinkTest`: `settingTheDateMakesNoStepEarlyAfterOneInDoubt`, `aDueTimeThatIsReportedHoldsThoughTheDateWasSetBack` and `soDoesOneThatComesWithTheNextWrite`. For imports: `ImportedPaymentsTest.theStepAfterAnImportedOneIsOnTime…`.

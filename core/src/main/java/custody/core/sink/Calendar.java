@@ -119,7 +119,12 @@ final class Calendar {
 
   /** The same for zones, which may have stored due times before the date was set back. */
   long estimateForZonesMs() {
-    return estimateMs() + timekeeper.setBackMs();
+    return forZonesMs(estimateMs());
+  }
+
+  /** A date as it would be by the shard's highest offset, which no setting of the clocks lowers. */
+  long forZonesMs(long dateMs) {
+    return dateMs == 0 ? 0 : dateMs + timekeeper.setBackMs();
   }
 
   /** The date by the monotonic clocks alone, less the offset, or 0 unless most of them agree. */

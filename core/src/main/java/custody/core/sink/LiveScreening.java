@@ -42,7 +42,7 @@ final class LiveScreening {
     var written = Written.newBuilder().setLastStep(job.lastStep());
     if (!steps.takesLiveJobs()) {
       return written.setResult(Result.INVALID).setProblem(NOT_FINALIZED);
-    } else if (steps.endsInDoubt(job)) {
+    } else if (steps.mayHaveLostInput(job, question)) {
       return written.setResult(Result.INVALID).setProblem(INPUT_LOST);
     } else if (question.getStep() < 1 || question.getStep() > job.lastStep() + 1) {
       return written.setResult(Result.OUT_OF_ORDER);
@@ -70,7 +70,7 @@ final class LiveScreening {
           : null;
     } else if (!steps.takesLiveJobs()) {
       return NOT_FINALIZED;
-    } else if (steps.endsInDoubt(job)) {
+    } else if (steps.mayHaveLostInput(job, write)) {
       return INPUT_LOST;
     } else if (write.getStep() == job.lastStep() + 1 && next(job).abandonsInstructions(write)) {
       return "ends the job, but more instructions wait than one step can take";

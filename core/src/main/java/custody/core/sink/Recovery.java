@@ -2,6 +2,7 @@ package custody.core.sink;
 
 import custody.api.AdvanceRequest;
 import custody.api.ImportedPayments;
+import custody.api.Payment;
 import custody.api.RecoveringZone;
 import custody.api.RecoveringZone.Stage;
 import custody.api.RecoveryInfo;
@@ -14,6 +15,7 @@ import custody.core.Trust;
 import custody.core.log.LowestOffset;
 import custody.core.log.RecoveryChange;
 import custody.core.log.RecoveryRow;
+import custody.core.log.ShardNote;
 import custody.lineage.Roster;
 import java.util.ArrayList;
 import java.util.List;
@@ -142,11 +144,14 @@ final class Recovery {
       }
     }
     // A zone that has yet to report may know of dates from before an earlier recovery.
-    if (latest.getZonesList().stream().allMatch(it -> it.getStage() != Stage.SENDING_STEPS)) {
+    if (!hasUnprovenSteps()
+        && latest.getZonesList().stream().allMatch(it -> it.getStage() != Stage.SENDING_STEPS)) {
+      ShardNote note = ledger.note();
       lowestOffsets.add(
           LowestOffset.newBuilder()
               .setAfterPayment(ledger.payments().last())
               .setOffsetMs(ledger.offset().ms())
+              .setHighestBeforeMs(note == null ? 0 : note.getOffsetMs() + SetBack.ms(note))
               .build());
     }
     RecoveryInfo.Builder next = begun.toBuilder().addAllImported(latest.getImportedList());
@@ -162,15 +167,27 @@ final class Recovery {
   }
 
   /**
-   * R12: the offset by which to store a date that comes with a step in doubt, or an imported one.
-   * Nobody knows the offset that the shard had when it gave that date, and the lowest errs late.
+   * R12: the offset by which to read the date that a recovery gave a step in doubt, or an imported
+   * one. The shard may not have known its offset then, and the lowest errs late.
    */
   long offsetMsFor(long sequence) {
+    return offsetsFor(sequence).getOffsetMs();
+  }
+
+  /**
+   * R12: the date, by this offset, of the due time that a worker was given with such a step. It was
+   * given by the highest offset so far, which never falls. So the one at the log's end errs late.
+   */
+  long dateOfGiven(long dueMs, long sequence, long offsetMs) {
+    long byMs = offsetMs - offsetsFor(sequence).getHighestBeforeMs();
+    return dueMs == 0 ? 0 : Math.max(1, Steps.bounded(dueMs) + byMs);
+  }
+
+  private LowestOffset offsetsFor(long sequence) {
     return lowestOffsets.reversed().stream()
         .filter(it -> it.getAfterPayment() < sequence)
         .findFirst()
-        .orElseThrow()
-        .getOffsetMs();
+        .orElseThrow();
   }
 
   /** The shard's offset is now this, or lower. */
@@ -194,12 +211,40 @@ final class Recovery {
 
   /** Whether a recovery took this payment from the database. */
   boolean wasImported(long sequence) {
+    return importOf(sequence) != null;
+  }
+
+  /**
+   * R12: the date from which the delay after a payment with no due time counts. The database's date
+   * may be by clocks that were set back in the lost end of the log, so the import's own is used.
+   */
+  long delayBeginsMs(Payment payment) {
+    ImportedPayments imported = importOf(payment.getSequence());
+    return imported == null ? payment.getTimeMs() : imported.getTimeMs();
+  }
+
+  private @Nullable ImportedPayments importOf(long sequence) {
     for (ImportedPayments imported : latest.getImportedList()) {
       if (imported.getAfter() < sequence && sequence <= imported.getThrough()) {
-        return true;
+        return imported;
       }
     }
-    return false;
+    return null;
+  }
+
+  /** The first report after an import dates it. No zone pays before it has reported. */
+  boolean hasUndatedImport() {
+    return hasImported() && latest.getImportedList().getLast().getTimeMs() == 0;
+  }
+
+  void dateImports(long timeMs) {
+    if (hasUndatedImport()) {
+      RecoveryInfo.Builder next = latest.toBuilder();
+      next.getImportedBuilderList().stream()
+          .filter(it -> it.getTimeMs() == 0)
+          .forEach(it -> it.setTimeMs(timeMs));
+      set(next);
+    }
   }
 
   private void onImported() {

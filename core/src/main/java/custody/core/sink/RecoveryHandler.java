@@ -91,6 +91,8 @@ final class RecoveryHandler {
       if (state.inDoubt().isLost(known)) {
         news.addSteps(known);
         reply.addToReplay(known.getJob());
+      } else if (state.inDoubt().givesDueTimeOfImported(caller.site(), known)) {
+        news.addSteps(known);
       } else if (state.ledger().find(known.getJob()).lastSequence() > recovered
           && state.inDoubt().lacksEffects(known.getJob(), known.getStep())) {
         reply.addToReplay(known.getJob());
@@ -118,7 +120,7 @@ final class RecoveryHandler {
    */
   private Command.Builder dated(Caller caller, ReportStepsRequest.Builder report) {
     long nowMs = calendar.notBehindMs();
-    if (nowMs == 0 && report.getStepsCount() > 0) {
+    if (nowMs == 0 && (report.getStepsCount() > 0 || recovery.hasUndatedImport())) {
       throw Refused.unavailable(Calendar.UNKNOWN);
     }
     Command.Builder command =

@@ -270,14 +270,11 @@ final class Screening {
   private void complete(Item item, Written.Builder written) {
     Write write = item.write;
     if (written.getResult() == Result.EARLY) {
-      Job job = steps.job(write.getJob());
-      written.setDueMs(dueMs(item, job));
-      long waitMs = calendar.waitMs(written.getDueMs());
+      long dueMs = dueMs(item, steps.job(write.getJob()));
+      long waitMs = calendar.waitMs(dueMs);
+      giveDueTime(dueMs, written.setDueMs(dueMs));
       written.setWaitMs(calendar.isAgreed() ? Math.max(1, waitMs) : RETRY_IN_DOUBT_MS);
     } else if (written.getDueMs() > 0) {
-      if (written.getResult() == Result.PAID) {
-        written.setReceipt(Steps.receipt(write, written.getDueMs()));
-      }
       Job job = steps.job(write.getJob());
       if (write.getStep() == job.lastStep()) {
         Offset offset = steps.offset(calendar.offsetMs());
@@ -286,8 +283,21 @@ final class Screening {
             job.hasSchedule()
                 ? job.dueMs(offset)
                 : steps.dateAfterUnhashed(job, written.getDueMs(), offset);
-        written.setWaitMs(calendar.waitMs(dueMs));
+        giveDueTime(dueMs, written.setWaitMs(calendar.waitMs(dueMs)));
       }
+      if (written.getResult() == Result.PAID || !written.getReceipt().isEmpty()) {
+        written.setReceipt(Steps.receipt(write, written.getDueMs()));
+      }
+    }
+  }
+
+  /**
+   * R12: a recovery may get this time back, and have lost the log's note that the date was set
+   * back. So the time leaves out every setting back. See {@link Recovery#dateOfGiven}.
+   */
+  private void giveDueTime(long dueMs, Written.Builder written) {
+    if (steps.canBeRecovered()) {
+      written.setDueMs(calendar.forZonesMs(dueMs));
     }
   }
 }

@@ -83,6 +83,10 @@ final class Steps {
     return ledger.has(Feature.LIVE_JOBS);
   }
 
+  boolean canBeRecovered() {
+    return ledger.has(Feature.SINK_RECOVERY);
+  }
+
   LiveStep liveStep(Job job, long offsetMs) {
     return new LiveStep(ledger.inboxes(), job, offset(offsetMs));
   }
@@ -227,7 +231,11 @@ final class Steps {
     return job.awaitsVersion() && inDoubt.mayLackShippedSteps(job, question.getStep());
   }
 
-  boolean endsInDoubt(Job job) {
+  boolean mayHaveLostInput(Job job, Write ofLiveJob) {
+    return inDoubt.mayHaveLostInput(job, ofLiveJob.getStep());
+  }
+
+  private boolean endsInDoubt(Job job) {
     return inDoubt.endsInDoubtOrImported(job);
   }
 
@@ -243,9 +251,10 @@ final class Steps {
    */
   long dueAfterUnhashedMs(Job job, Write write) {
     if (write.hasPreviousDelayMs()) {
-      return payment(job, job.lastStep()).getTimeMs() + bounded(write.getPreviousDelayMs());
+      return inDoubt.delayBeginsMs(payment(job, job.lastStep()))
+          + bounded(write.getPreviousDelayMs());
     } else if (endsInDoubt(job)) {
-      return bounded(write.getDueMs());
+      return inDoubt.dueMsGivenBy(job, write);
     }
     List<Long> paidMs =
         ledger.payments().timesOf(job.row(), Math.max(0, job.lastStep() - CHECKPOINT_STEPS));
@@ -299,7 +308,7 @@ final class Steps {
   }
 
   /** R13. */
-  private static Written.Builder compare(Payment paid, Write write, Written.Builder written) {
+  private Written.Builder compare(Payment paid, Write write, Written.Builder written) {
     if (paid.hasInput() && write.hasInput() && !isSame(paid.getInput(), write.getInput())) {
       return written.setResult(Result.OTHER_INPUT);
     }
@@ -312,7 +321,9 @@ final class Steps {
       return written.setResult(own ? Result.REPEATED : Result.OUT_OF_ORDER);
     }
     if (paid.getStateHash().isEmpty()) {
-      return written.setResult(Result.REPEATED).setDueMs(paid.getTimeMs() + delayMs(write));
+      return written
+          .setResult(Result.REPEATED)
+          .setDueMs(inDoubt.delayBeginsMs(paid) + delayMs(write));
     }
     if (paid.getFinishes() != write.getFinishes()) {
       String problem = paid.getFinishes() ? "ended the job" : "did not end the job";

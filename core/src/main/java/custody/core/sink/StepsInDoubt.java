@@ -11,6 +11,7 @@ import custody.api.RecoveryInfo;
 import custody.api.ReportStepsReply;
 import custody.api.ReportStepsRequest;
 import custody.api.SinkInfo;
+import custody.api.Versions;
 import custody.api.Write;
 import custody.core.Key;
 import custody.core.Store;
@@ -58,6 +59,21 @@ final class StepsInDoubt {
     return known.getStep() > job.lastStep() && mayHaveLostSteps(job);
   }
 
+  /** Whether the job's holder knows when the step after an imported one falls due. */
+  boolean givesDueTimeOfImported(String zone, KnownStep known) {
+    Job job = ledger.find(known.getJob());
+    return known.getDueMs() != 0
+        && known.getStep() == job.lastStep()
+        && !job.hasSchedule()
+        && recovery.wasImported(job.lastSequence())
+        && !has(job.id(), job.lastStep())
+        && zone.equals(job.hasHead() ? holderOf(job) : job.reservedBy());
+  }
+
+  private long dateOfGiven(KnownStep known, long sequence) {
+    return recovery.dateOfGiven(known.getDueMs(), sequence, ledger.offset().ms());
+  }
+
   /** A job that has paid since the recovery has not, nor has one that was created since. */
   private boolean mayHaveLostSteps(Job job) {
     if (recovery.number() == 0 || job.isFinished() || job.isRetired() || job.isStranded(trust)) {
@@ -79,8 +95,14 @@ final class StepsInDoubt {
       // The report may be dated by wall clocks that the shard has yet to follow back.
       recovery.onOffset(timeMs - note.getElapsedMs());
     }
+    recovery.dateImports(timeMs);
     long room = MOST_IN_REPORT;
     for (KnownStep known : report.getStepsList()) {
+      if (givesDueTimeOfImported(zone, known)) {
+        Job job = ledger.find(known.getJob());
+        job.beginSchedule(dateOfGiven(known, job.lastSequence()), ledger.offset());
+        ledger.save(job);
+      }
       room -= room > 0 && isLost(known) ? take(zone, known, room, timeMs) : 0;
     }
     recovery.onReport(zone, report);
@@ -150,9 +172,9 @@ final class StepsInDoubt {
               .setSequence(totals.getPayments())
               .setPreviousSequence(job.lastSequence())
               .setTimeMs(timeMs)
-              .setNextDueMs(step == last.getStep() ? Steps.bounded(last.getDueMs()) : 0);
+              .setNextDueMs(step == last.getStep() ? dateOfGiven(last, totals.getPayments()) : 0);
       store.put(Key.of(TABLE, job.id(), step), line.build());
-      ledger.pay(job, line.build(), ledger.offset(recovery.offsetMsFor(line.getSequence())));
+      ledger.pay(job, line.build(), ledger.offset());
     }
     ledger.save(job);
   }
@@ -166,6 +188,29 @@ final class StepsInDoubt {
   /** Whether a recovery has lost the hash and the input of the job's last step. */
   boolean endsInDoubtOrImported(Job job) {
     return has(job.id(), job.lastStep()) || recovery.wasImported(job.lastSequence());
+  }
+
+  /**
+   * Whether a recovery may have lost what a step of this live job saw. A job that has become live
+   * with a version that follows its steps in doubt has lost nothing.
+   */
+  boolean mayHaveLostInput(Job job, long liveStep) {
+    long last = job.lastStep();
+    return recovery.wasImported(job.lastSequence())
+        || (has(job.id(), last)
+            && (job.isLive()
+                || Versions.at(job.versions(), liveStep) <= Versions.at(job.versions(), last)));
+  }
+
+  /** See {@link Recovery#delayBeginsMs}. */
+  long delayBeginsMs(Payment payment) {
+    return recovery.delayBeginsMs(payment);
+  }
+
+  /** The due time that a write gives for the step after such a one, for {@link #dateAfter}. */
+  long dueMsGivenBy(Job job, Write write) {
+    long sequence = job.lastSequence();
+    return recovery.dateOfGiven(write.getDueMs(), sequence, recovery.offsetMsFor(sequence));
   }
 
   /** Where a date that counts from such a step falls under this offset. */

@@ -7,6 +7,8 @@ import custody.api.Head;
 import custody.api.JobInfo;
 import custody.api.JobVersions;
 import custody.api.Payment;
+import custody.knownbug.KnownBug;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +21,7 @@ final class ImportedPaymentsTest extends Script {
   private SimulatedOffsite offsite;
   private SimulatedDatabase database;
   private Runnable putBackTheLog;
+  private boolean isStoppedForGood;
 
   @BeforeEach
   void copyTheLog() {
@@ -28,6 +31,14 @@ final class ImportedPaymentsTest extends Script {
     sink.replaceLeader();
     seconds(3);
     putBackTheLog = offsite.snapshot();
+  }
+
+  @AfterEach
+  @Override
+  void settle() {
+    if (!isStoppedForGood) {
+      super.settle();
+    }
   }
 
   private void recover() {
@@ -63,6 +74,31 @@ final class ImportedPaymentsTest extends Script {
     assertThat(requireNonNull(sink.ledger().job("slow")).getLastStep()).isOne();
     within(70_000, () -> world.books.steps("slow") == 2);
     assertThat(recovery.info().getJobs()).isEqualTo(3);
+  }
+
+  /** The database's dates are by a setting of the clocks that the log has lost. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theStepAfterAnImportedOneIsOnTimeIfItsDueTimeIsReportedAndOtherwiseLate(boolean isReported) {
+    sink.machines.forEach(it -> it.setWallAhead(-600_000));
+    seconds(3);
+    z3.operator.create("loan", "eu", 100_000, 2).await();
+    until(() -> world.books.steps("loan") == 1);
+    long paidMs = world.time.nowMs();
+    seconds(20);
+    if (!isReported) {
+      worker(z3).kill();
+    }
+    sink.machines.forEach(it -> it.setWallAhead(0));
+
+    recover();
+    long recoveredMs = world.time.nowMs();
+    z3.workers().forEach(SimulatedWorker::kill);
+    z3.addWorker();
+
+    within(130_000, () -> world.books.steps("loan") == 2);
+    assertThat(world.time.nowMs())
+        .isBetween(paidMs + 99_000, (isReported ? paidMs : recoveredMs) + 105_000);
   }
 
   @ParameterizedTest
@@ -153,6 +189,21 @@ final class ImportedPaymentsTest extends Script {
     moveAndWait(z2, z1);
     reassignInZ1();
     restoreAndRecoverZ1(backup);
+
+    recoverAndAssertThatTheChainIsWhole();
+  }
+
+  @Test
+  @KnownBug(value = "forgotten-record-is-lost-with-the-sink", failsWith = "the recovered head")
+  void evenOneThatHundredsOfTheJobsRecordsFollow() {
+    SimulatedSite.Backup backup = z1.backUp();
+    reassignInZ1();
+    for (int i = 0; i < 65; i++) {
+      moveAndWait(z1, z2);
+      moveAndWait(z2, z1);
+    }
+    restoreAndRecoverZ1(backup);
+    isStoppedForGood = true;
 
     recoverAndAssertThatTheChainIsWhole();
   }

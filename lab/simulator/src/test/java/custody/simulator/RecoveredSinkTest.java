@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.AcceptClocksRequest;
 import custody.api.Caller;
+import custody.api.Head;
 import custody.api.KnownStep;
 import custody.api.MoveReply;
 import custody.api.OrderTakeoverRequest;
@@ -19,9 +20,11 @@ import custody.api.Request;
 import custody.api.SetSiteRequest;
 import custody.api.SinkJob;
 import custody.api.Site;
+import custody.api.StepInput;
 import custody.api.Write;
 import custody.api.WriteOffRequest;
 import custody.api.WriteRequest;
+import custody.api.Written;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -848,7 +851,7 @@ final class RecoveredSinkTest extends Script {
 
   @Test
   void theStepAfterOneInDoubtWaitsForTheDueTimeThatWasStoredWithItsState() {
-    loseTheFirstOfTwoSteps();
+    loseTheFirstOfTwoSteps(0);
 
     worker(z2).jumpClock(100_000);
 
@@ -859,7 +862,7 @@ final class RecoveredSinkTest extends Script {
 
   @Test
   void itIsRefusedIfItsWriteDoesNotSayWhenItIsDue() {
-    loseTheFirstOfTwoSteps();
+    loseTheFirstOfTwoSteps(0);
     Network.Tap writes = network.hold(it -> it.from().equals("z2") && !writesIn(it).isEmpty());
     worker(z2).jumpClock(100_000);
     awaitPacket(writes);
@@ -889,7 +892,7 @@ final class RecoveredSinkTest extends Script {
   }
 
   /** z2 takes the job over from a copy that is past that step, and so cannot replay it. */
-  private void loseTheFirstOfTwoSteps() {
+  private void loseTheFirstOfTwoSteps(int clocksAheadMs) {
     offsite.heal();
     z1.operator.setStandbys(0, "z2").await();
     seconds(5);
@@ -897,12 +900,16 @@ final class RecoveredSinkTest extends Script {
     z1.operator.create("loan", "eu", 100_000, 2).await();
     seconds(1);
     offsite.fail(100);
+    if (clocksAheadMs != 0) {
+      setTheSinksClocksAhead(clocksAheadMs);
+    }
     writes.deliver();
     until(() -> world.books.steps("loan") == 1);
     seconds(1);
     worker(z1).leave();
     until(() -> requireNonNull(z2.view().copy("loan")).getStep() == 1);
     loseZ1();
+    sink.machines.forEach(it -> it.setWallAhead(0));
     replaceTheSink();
     seconds(2);
     recovery.excuse("z1");
@@ -964,6 +971,99 @@ final class RecoveredSinkTest extends Script {
     int setBackMs = Math.max(0, aheadBeforeMs - aheadAfterMs);
     within(130_000 + setBackMs, () -> world.books.steps("loan") == 2);
     assertThat(world.time.nowMs() - paidMs).isGreaterThanOrEqualTo(100_000);
+  }
+
+  /** The date is set back with or before the log's end, and the new machines' clocks are right. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aDueTimeThatIsReportedHoldsThoughTheDateWasSetBack(boolean isShipped, boolean byTheZone) {
+    if (isShipped) {
+      offsite.heal();
+    }
+    setTheSinksClocksAhead(-600_000);
+    z1.operator.create("other", "eu", 1000, 2).await();
+    seconds(5);
+    offsite.fail(100);
+    z1.operator.create("loan", "eu", 100_000, 2).await();
+    until(() -> world.books.steps("loan") == 1);
+    long paidMs = world.time.nowMs();
+    seconds(1);
+    if (byTheZone) {
+      worker(z1).leave();
+      seconds(5);
+    }
+    replaceTheSinkWithRightClocks();
+    assertThat(stepsInDoubt("loan")).containsExactly(1L);
+
+    z1.workers().forEach(SimulatedWorker::kill);
+    z1.addWorker();
+
+    within(130_000, () -> world.books.steps("loan") == 2);
+    assertThat(world.time.nowMs() - paidMs).isBetween(99_000L, 105_000L);
+  }
+
+  @Test
+  void soDoesOneThatComesWithTheNextWrite() {
+    loseTheFirstOfTwoSteps(-600_000);
+
+    worker(z2).jumpClock(100_000);
+
+    seconds(40);
+    assertThat(world.books.steps("loan")).isOne();
+    within(60_000, () -> world.books.steps("loan") == 2);
+  }
+
+  private void setTheSinksClocksAhead(int ms) {
+    sink.machines.forEach(it -> it.setWallAhead(ms));
+    seconds(3);
+  }
+
+  private void replaceTheSinkWithRightClocks() {
+    sink.machines.forEach(it -> it.setWallAhead(0));
+    replaceTheSink();
+    awaitTheEnd();
+  }
+
+  @Test
+  void aJobWhoseLastStepIsInDoubtMayBecomeLiveWithANewVersion() {
+    offsite.heal();
+    z1.deployNextVersion();
+    seconds(1);
+    z1.operator.live().accept(PayingJob.KIND, 2).await();
+    seconds(2);
+    offsite.fail(100);
+    z1.operator.create("loan", "eu", 100_000, 2).await();
+    until(() -> world.books.steps("loan") == 1);
+    replaceTheSink();
+    awaitTheEnd();
+    seconds(5);
+    assertThat(askForTheInputOfStep2().getProblem())
+        .as("the version of the step in doubt is live")
+        .contains("nobody knows what that step saw");
+
+    z1.operator.live().upgrade("loan", 2).await();
+    until(() -> row("loan").getVersions().getStartsCount() == 1);
+
+    assertThat(askForTheInputOfStep2().getProblem()).isEmpty();
+    assertThat(askForTheInputOfStep2().getInputsList())
+        .extracting(StepInput::getStep)
+        .containsExactly(2L);
+  }
+
+  private Written askForTheInputOfStep2() {
+    Head head = row("loan").getHead();
+    var question =
+        Write.newBuilder()
+            .setJob("loan")
+            .setEpoch(head.getEpoch())
+            .setOpening(head.getHash())
+            .setStep(2)
+            .setInput(StepInput.getDefaultInstance());
+    var request =
+        Request.newBuilder()
+            .setWrite(WriteRequest.newBuilder().addWrites(question).setWorker("live"));
+    var worker = new Caller("z1", Caller.Role.WORKER, "live");
+    return new Call(world, sink, worker, request.build()).await().getWrite().getResults(0);
   }
 
   @Test
