@@ -33,7 +33,10 @@ public final class Recoveries {
     this.restoration = term.state().restoration();
     this.searches =
         sink.all().stream()
-            .map(link -> new Search(new AtShard(term, sink.shards(), link, standbys), neighbours))
+            .map(link ->
+                new Search(
+                    new AtShard(term, sink.shards(), link, standbys, new MissingStates(standbys)),
+                    neighbours))
             .toList();
   }
 

@@ -291,11 +291,15 @@ final class Repairs {
       return;
     }
     CopyRow copy = zone.copies().find(job.id());
-    if (copy == null) {
-      withoutState.add(job.id());
-    } else {
+    if (copy != null) {
       long bytes = Footprints.toStart(copy.getState().getBytes(), copy.getFootprintBytes());
       repair(job).setResumeOn(shard.term().pool().choose(job.id(), job.kind(), bytes));
+    } else if (!zone.restoration().recovery().getSearching()) {
+      withoutState.add(job.id());
+    } else if (!shard.missing().isNowhere(job.id())) {
+      withoutState.add(job.id());
+      findings.unsettled.add(job.id());
+      findings.awaitedZones.addAll(shard.missing().unsureZones());
     }
   }
 
@@ -306,7 +310,7 @@ final class Repairs {
   }
 
   private void act(Runnable done) {
-    shard.standbys().fetch(withoutState);
+    shard.missing().fetch(withoutState);
     reminders.forEach((sender, moves) -> {
       var _ =
           shard

@@ -46,6 +46,7 @@ final class Search {
 
   void restart() {
     round = null;
+    shard.missing().forget();
     last = new Findings();
     hasCaughtUp = false;
     pauseMs = 0;

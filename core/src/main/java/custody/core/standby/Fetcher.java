@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -39,7 +40,8 @@ final class Fetcher {
   private static final int CALLS_AT_ONCE = 32;
   private static final int MAX_WANTED = 50_000;
 
-  private record Call(String zone, List<String> jobs, Runnable then) {}
+  /** {@code unsure} gathers the zones that may have a state which did not come. */
+  private record Call(String zone, List<String> jobs, Set<String> unsure, Runnable then) {}
 
   /** A state that a job has had. */
   private record Version(String job, long step, ByteString stateHash) {}
@@ -59,13 +61,15 @@ final class Fetcher {
     this.log = log;
   }
 
-  void fetch(List<String> jobs) {
-    List<String> zones =
-        term.state().otherZones().stream()
-            .filter(zone ->
-                !neighbours.get(zone).isSilent()
-                    && term.state().peers().format(zone).has(Feature.STANDBYS))
-            .toList();
+  void fetch(List<String> jobs, Standbys.FetchListener listener) {
+    var zones = new ArrayList<String>();
+    var silent = new ArrayList<String>();
+    for (String zone : term.state().otherZones()) {
+      if (!term.state().trust().isWrittenOff(zone)
+          && term.state().peers().format(zone).has(Feature.STANDBYS)) {
+        (neighbours.get(zone).isSilent() ? silent : zones).add(zone);
+      }
+    }
     var added = new ArrayList<String>();
     for (String job : jobs) {
       if (wanted.size() < MAX_WANTED && wanted.add(job)) {
@@ -73,8 +77,15 @@ final class Fetcher {
       }
     }
     for (List<String> some : Lists.partition(added, JOBS_PER_CALL)) {
-      var unanswered = new Countdown(zones.size(), () -> some.forEach(wanted::remove));
-      zones.forEach(zone -> waiting.add(new Call(zone, some, unanswered)));
+      var unsure = new TreeSet<>(silent);
+      var unanswered =
+          new Countdown(
+              zones.size(),
+              () -> {
+                some.forEach(wanted::remove);
+                listener.onEnded(some, unsure);
+              });
+      zones.forEach(zone -> waiting.add(new Call(zone, some, unsure, unanswered)));
     }
   }
 
@@ -99,15 +110,19 @@ final class Fetcher {
           var offered = new LinkedHashMap<String, JobCopy>();
           answer.getFetchedList().forEach(copy -> offered.put(copy.getJob(), copy));
           offered.keySet().retainAll(jobs);
-          new Check(offered, () -> goOn(call, jobs, answer.getLeft())).askLedger();
+          Runnable doubt = () -> call.unsure().add(call.zone());
+          if (!answer.getHasNoOther() || answer.getLeft() >= jobs.size()) {
+            doubt.run();
+          }
+          new Check(offered, doubt, () -> goOn(call, jobs, answer.getLeft())).askLedger();
         });
   }
 
   private void goOn(Call call, List<String> asked, int left) {
     open--;
     if (left > 0 && left < asked.size()) {
-      waiting.add(
-          new Call(call.zone(), asked.subList(asked.size() - left, asked.size()), call.then()));
+      List<String> rest = asked.subList(asked.size() - left, asked.size());
+      waiting.add(new Call(call.zone(), rest, call.unsure(), call.then()));
     } else {
       call.then().run();
     }
@@ -116,12 +131,14 @@ final class Fetcher {
   /** Compares one zone's states with the ledger, and else with the job's records. */
   private final class Check {
     final Map<String, JobCopy> offered;
+    final Runnable onUnanswered;
     final Runnable then;
     final Map<String, SinkJob> heads = new HashMap<>();
     final Set<Version> known = new HashSet<>();
 
-    Check(Map<String, JobCopy> offered, Runnable then) {
+    Check(Map<String, JobCopy> offered, Runnable onUnanswered, Runnable then) {
       this.offered = offered;
+      this.onUnanswered = onUnanswered;
       this.then = then;
     }
 
@@ -142,6 +159,9 @@ final class Fetcher {
     }
 
     private void onLedger(Reply reply) {
+      if (!reply.hasGetHeads()) {
+        onUnanswered.run();
+      }
       reply.getGetHeads().getJobsList().forEach(job -> heads.put(job.getJob(), job));
       reply
           .getGetHeads()
@@ -172,6 +192,9 @@ final class Fetcher {
     }
 
     private void onRecords(Reply reply) {
+      if (!reply.hasGetTakenRecords()) {
+        onUnanswered.run();
+      }
       reply.getGetTakenRecords().getBundlesList().stream()
           .flatMap(bundle -> Stream.ofNullable(Committed.tryOpen(bundle)))
           .flatMap(bundle -> bundle.records().stream())

@@ -40,16 +40,19 @@ final class Giver {
       return;
     }
     waiting++;
-    questions.askSink(
+    List<String> here =
         jobs.stream()
             .filter(id -> withState(id) != null || term.state().copies().find(id) != null)
-            .toList(),
+            .toList();
+    questions.askSink(
+        here,
         // A deposed leader may not know the newest notes and rules.
         heads ->
             term.barriers()
                 .after(() -> {
                   waiting--;
-                  reply.accept(answer(asker, jobs, heads));
+                  reply.accept(
+                      answer(asker, jobs, heads).setHasNoOther(heads.keySet().containsAll(here)));
                 }));
   }
 

@@ -14,6 +14,7 @@ import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
 import custody.core.zone.Job;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** All of one leader's work on standby copies. This class only routes. */
@@ -61,7 +62,18 @@ public final class Standbys {
    * that come appear among the zone's copies. Call it again for any that are still needed.
    */
   public void fetch(List<String> jobs) {
-    fetcher.fetch(jobs);
+    fetch(jobs, (_, _) -> {});
+  }
+
+  /** The same. The listener hears nothing of a job that is being fetched already, or must wait. */
+  public void fetch(List<String> jobs, FetchListener listener) {
+    fetcher.fetch(jobs, listener);
+  }
+
+  /** Hears that every zone has been asked for the states of some jobs. */
+  public interface FetchListener {
+    /** Any of the {@code unsure} zones may have a state that did not come. */
+    void onEnded(List<String> jobs, Set<String> unsure);
   }
 
   public Questions questions() {

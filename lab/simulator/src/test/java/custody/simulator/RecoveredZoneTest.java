@@ -267,14 +267,15 @@ class RecoveredZoneTest extends Script {
     assertThat(info(z2).getLost()).isZero();
   }
 
-  @Test
-  void aForgottenJobStartsFromItsStandbysCopyOnceThatZoneIsBack() {
+  @ParameterizedTest
+  @ValueSource(strings = {"z1", "sink"})
+  void aForgottenJobStartsFromItsStandbysCopyOnceThatZoneIsBack(String cutFrom) {
     z1.operator.setStandbys(0, "z3").await();
     z1.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
     SimulatedSite.Backup backup = z1.backUp();
     z1.operator.createLive("later", "eu", 1000).await();
     until(() -> z3.view().hasStateOf("later"));
-    network.cut("z1", "z3");
+    network.cut(cutFrom, "z3");
     restore(z1, backup);
 
     z1.operator.recover();
