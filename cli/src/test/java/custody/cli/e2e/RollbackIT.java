@@ -103,9 +103,8 @@ class RollbackIT {
       cluster.run("job", "create", "forgotten", "--zone", ZONE).exits(1).says("restored");
       cluster.run("move", "kept", "--to=z02").exits(1).says("restored");
       cluster.run("move", "outside", "--to", ZONE).exits(1).says(ZONE);
-      // Giving it to the new worker would take a record, which could fork its lineage.
-      eventually(
-          () -> assertThat(await(client.zone(ZONE).job("kept")).getProblem()).contains("restored"));
+      long paid = client.sink().payments("kept").count();
+      eventually(() -> assertThat(client.sink().payments("kept").count()).isGreaterThan(paid));
 
       processes.nodes(ZONE).forEach(processes::kill);
       Result listed =
