@@ -3,7 +3,6 @@ import { credentials } from '@grpc/grpc-js';
 import type { ReplicaInfo__Output as ReplicaInfo } from '../../generated/custody/v1/ReplicaInfo.js';
 import { api } from '../api.js';
 import type { Cluster } from '../cluster/cluster.js';
-import type { Stage } from '../load/stage.js';
 import { range, say, until } from '../util.js';
 import type { Scene } from './scenes.js';
 
@@ -71,7 +70,7 @@ export const lossyLink: Scene = {
     await faults.loseBursts(['z01', 'z03'], async () => {
       for (const hop of range(4)) {
         const [from, to] = hop % 2 ? ['z03', 'z01'] : ['z01', 'z03'];
-        const outcomes = await Promise.all(jobs.map((job) => deliver(stage, from, job, to)));
+        const outcomes = await Promise.all(jobs.map((job) => stage.move(from, job, to)));
         expect(
           `the moves of hop ${hop}`,
           jobs.map(() => 'DONE'),
@@ -89,14 +88,6 @@ export const lossyLink: Scene = {
     await Promise.all(jobs.map((job) => stage.client.call('z01', 'retireJob', { job })));
   },
 };
-
-/** These zones reclaim a job after 4 s, and a few unlucky bursts can hold a big state up that long. */
-async function deliver(stage: Stage, from: string, job: string, to: string) {
-  for (let tries = 1; ; tries++) {
-    const outcome = await stage.move(from, job, to);
-    if (outcome !== 'RETURNED' || tries === 3) return outcome;
-  }
-}
 
 async function linkOf(cluster: Cluster, zone: string, peer: string) {
   const { ca, key, cert, checkServerIdentity } = cluster.tls(zone, `${zone}/operator`);

@@ -160,12 +160,8 @@ final class Fixture implements AutoCloseable {
     return resource;
   }
 
-  /**
-   * On a busy machine a dial or a trial of gRPC may fail, and the next comes 10 to 40 s later. This
-   * allows for that, but not for QUIC's idle timeout.
-   */
   static <T> T next(BlockingQueue<T> queue) throws InterruptedException {
-    T item = queue.poll(90, SECONDS);
+    T item = queue.poll(30, SECONDS);
     assertThat(item).as("the next event").isNotNull();
     return item;
   }
