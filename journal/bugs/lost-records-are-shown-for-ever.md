@@ -13,6 +13,6 @@
 | 8344467 | The job went on to sound zones, and stops there |
 | 8544452, 8570479, 8598322 | A sound zone has a false copy, whose moves get no answer |
 
-**Fix.** `zone recover`. While it searches, the sink takes the zone's records under retired keys from the zones that rely on them (Z5). Until then the job stops, and the manual says so.
+**Still open, with a way out:** `zone recover`. While it searches, the sink takes the zone's records under retired keys from the zones that rely on them (Z5). Until then the job stops, though the other zones' jobs are promised to go on.
 
 **Tests.** `RotationTest.aJobThatCameBackToTheSnapshotPaysOnceThatIsRecovered`, `soDoesOneThatTheSnapshotSealedTwice`, `soDoesOneThatLeftForGood…` and `aSoundZonesMoveOfAFalseCopyEnds…`, one for each row. Those seeds now play other runs.

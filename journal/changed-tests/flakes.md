@@ -25,4 +25,4 @@ The first three rows are failures that we saw on starved cores. We found the res
 The outside check now also runs its servers and commands under `nice -n5`, much as drills do. No limit or fault has changed. Its one process carries every link, and on two cores that process lagged so much that copying a backup of 16 files took over 10 s.
 
 A second reader (a model) checked these nine rows against the diff, by reading. Each is true, and no changed assertion of 8815ad86 is missing.
-Two things are now tested less. A `status` that is wrong for under two minutes passes. So does a lossy link that returns each move twice.
+One thing is now tested less: a `status` that is wrong for under two minutes passes. The lossy link's old claim [is back](0.5.0-second-reading.md).

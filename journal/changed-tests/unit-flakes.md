@@ -33,4 +33,4 @@ Twenty runs failed, and the table covers twelve of them. The other eight had onl
 By reading, three more tests need the machine not to stall. Two of `MessageLevelTest` give the relay 1 s to drop a message. One of `CustodyClientTest` gives a call 4 s to be sent again.
 
 A second reader (a model) checked every row against b3720304, 0d352acc and 18f13767, by reading. Each is true. `HearingTest` also changed, but only in how it waits for QUIC.
-Two things are now tested less. A wait of 90 s misses a stall of 30 to 90 s. `WorkerTest` no longer runs a worker with its default timeouts.
+One thing is now tested less: `WorkerTest` no longer runs a worker with its default timeouts. The transport's wait [is 30 s again](0.5.0-second-reading.md).

@@ -62,4 +62,4 @@ All are in `RecoveredSinkTest`.
 - Zones name a recovering shard as not paying, so that `status` blames no worker (`zonesSayThatARecoveringShard…`).
 - A restored zone's advert has no standby note, since a peer that lacked one would log the backup's policy with it. This has no test.
 
-Three known issues are closed: [restored sender](../bugs/restored-senders-aborted-move-hangs.md), [lost records](../bugs/lost-records-are-shown-for-ever.md) and [revoked Abort](../bugs/abort-revoked-before-its-return.md). [Revoked hop](../bugs/forgotten-hop-under-old-keys.md) stays open.
+Two known issues are closed: [restored sender](../bugs/restored-senders-aborted-move-hangs.md) and [revoked Abort](../bugs/abort-revoked-before-its-return.md). [Lost records](../bugs/lost-records-are-shown-for-ever.md) now ends with `zone recover`. [Revoked hop](../bugs/forgotten-hop-under-old-keys.md) stays open.
