@@ -1,0 +1,44 @@
+# A second reading of the tests that 0.5.0 changed
+
+A reader (a model, who wrote none of them) read each hunk that removes a line from a test or a checker, against 0.4.1 (2a10812d) and against the branch (d0b71365).
+The rows of the other `0.5.0-*.md` lists match the diffs. This page has what they leave out, and what was undone.
+
+## Made strict again
+
+All three came from the branch, and merged with no conflict.
+
+| Test | It had become | 0.4.1's claim, which is back | Runs |
+| --- | --- | --- | --- |
+| `RollbackIT.aZoneThatIsRestoredWhole…` | The job reports a problem that says "restored" | The job goes on paying, as rule Z2 promises | One, which passed |
+| Each wait in the transport's tests | 90 s | 30 s | Eight classes passed twice on two cores. In an earlier run the longest wait was 12.7 s |
+| The outside check's `LOSSY_LINK_CARRIES_ON` | A returned move is tried twice more | Each move is done at its first try | The scene passed 12 times. Its slowest hop took 2.1 s, of the 4 s allowed |
+
+## Changed, and on no list of 0.5.0
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `PaceTest.aBurstOfSmallRequests…` (branch) | 450 jobs in place of 600, with which it fails | Accepted. 0.4.1 limits such a burst to 2 MiB, and its rule wins. The test still fails if bursts get no exception |
+| `ConsoleIT`, `ManualIT`, `OffsiteLogIT`, `ShardsIT`, `UpgradeIT`, `RollingUpgradeIT` | They [wait for `status` or the page](flakes.md), where 0.4.1 asked once | Looser, and kept. One call would judge whether a replica lags on a busy machine |
+| `StepRunnerTest` | 300 s in place of 60 | Kept. It only catches a hang |
+| Every process test | Replicas skip their practice at start-up | Looser, and kept. `PracticeTest` and the start-up cache still run that code |
+| `AuditIT`, `WriteOffIT`, `ExportIT`, `RolesIT`, `RaftTest`, `RunsTest`, `WindowTest` | The branch's new rules, in [its](takeovers.md) [own](move-cost.md) [lists](pacing.md) | Accepted |
+| The drill's `Sorter` | In a run that may have takeovers, it reads records only from the sink | Accepted. Such a run cannot see a fork that only a zone has. Other runs read the zones, as before |
+| The planted bug `unshipped-head-confirmed` | It passes two guards, where it removed one | Accepted. No planted bug shows that either guard is needed by itself |
+
+## Listed, and worth knowing
+
+- `ContainmentTest.anEpochThatALiar…` is as strict. Only its set-up changed, and it still asserts that both Seals have one epoch.
+- `RollingUpgradeIT` no longer upgrades one process at a time after it has gone back. It does that with a stop.
+- The seeds' new excuses cover late steps, moves that wait for a zone's recovery, and an id that is created again after its zone was excused. None covers an early step.
+
+## Promises
+
+| Promise | Verdict |
+| --- | --- |
+| After a restore, "the other zones' jobs go on" | **Still broken,** by [lost records](../bugs/lost-records-are-shown-for-ever.md). The manual and the seeds had come to allow that stop, and the README had dropped it. Its row is back. Its four scripts assert the stop and then the cure, so none is an expected failure |
+| A sender erases a state within five minutes of the Admit | Weaker: now only "if the receiver or the sink can show it that Admit". Accepted, since [no rule can do better](../bugs/sender-keeps-a-state-until-it-hears.md) |
+| A site upgrades under traffic from 0.3.1 or later | Weaker, by choice: only from the release before |
+| Retired keys can forge little | [Weaker](../../docs/security.md#stolen-signing-keys) while a zone is being recovered or is declared lost. The manual says so |
+| Zones notice a history that does not only grow | [Weaker](../../docs/security.md#a-zone-that-lies): a lying zone can claim a recovery, which every audit then names |
+| No step is early | The exception for a recovery that loses a date is gone again |
+| The rest | As strong. Promise 4 has a third outcome only for a zone that names a standby |
