@@ -297,7 +297,8 @@ public final class SinkLeader implements Leader {
     } else if (request.hasGetTakenRecords()) {
       RecordPage.serve(caller, request, slowLookUp(request, answer), state, turns, files);
     } else if (request.hasListInDoubt()) {
-      onceCurrent(caller, request, answer, it -> read(caller, request, it));
+      long owed = state.ledger().payments().last();
+      onceCurrent(caller, request, owed, answer, it -> listInDoubt(caller, request, it));
     } else if (request.hasExcuseZones()) {
       answer.send(Reply.newBuilder().setExcuseZones(gate.excuse(request.getExcuseZones())));
     } else if (request.hasReportSteps()) {
@@ -384,19 +385,40 @@ public final class SinkLeader implements Leader {
     if (request.getListHeads().getAllowIncomplete()) {
       readHeads(caller, request, answer);
     } else {
-      onceCurrent(caller, request, answer, it -> readHeads(caller, request, it));
+      onceCurrent(caller, request, 0, answer, it -> readHeads(caller, request, it));
     }
   }
 
-  /** Lists once the off-site log, if there is one, has shown that no other copy has gone on. */
-  private void onceCurrent(Caller caller, Request request, Answer answer, Consumer<Answer> list) {
+  /** A listed step is settled by hand, so no later recovery may lose its line and pay it as new. */
+  private void listInDoubt(Caller caller, Request request, Answer answer) {
+    requireAWitness(request);
+    turns.read(
+        caller,
+        request,
+        answer,
+        () -> {
+          Reply.Builder reply = state.read(request);
+          if (reply.getListInDoubt().getStepsList().stream()
+              .anyMatch(it -> it.getSequence() > shipper.lastPayment())) {
+            throw waitingLists.notShipped();
+          }
+          return reply;
+        });
+  }
+
+  /**
+   * Lists once the off-site log, if there is one, has shown that no other copy has gone on. It also
+   * waits a while for the log to get the payment that is owed.
+   */
+  private void onceCurrent(
+      Caller caller, Request request, long owed, Answer answer, Consumer<Answer> list) {
     if (!state.ledger().outbox().hasLog()) {
       list.accept(answer);
       return;
     }
     Answer counted = deferredBytes.take(caller.toString(), request.getSerializedSize(), answer);
     waitingLists.add(
-        0,
+        owed,
         isCurrent ->
             counted.attempt(() -> {
               gate.requireOpenFor(request);

@@ -142,6 +142,11 @@ final class SimulatedOffsite {
     failurePercent = percent;
   }
 
+  /** While it is so, the log can be read but takes no entries. */
+  void setFull(boolean isFull) {
+    storage.refuseNew(isFull ? "entries" : null);
+  }
+
   void slowDown(int toMs) {
     world.trace.note("the off-site log of %s takes up to %d ms", shard.site(), toMs);
     delayMs = toMs;

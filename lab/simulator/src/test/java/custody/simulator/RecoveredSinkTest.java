@@ -7,6 +7,7 @@ import custody.api.AcceptClocksRequest;
 import custody.api.Caller;
 import custody.api.Head;
 import custody.api.KnownStep;
+import custody.api.ListInDoubtRequest;
 import custody.api.MoveReply;
 import custody.api.OrderTakeoverRequest;
 import custody.api.Payment;
@@ -551,6 +552,30 @@ final class RecoveredSinkTest extends Script {
     network.heal();
 
     until(() -> part("z3").getStage() == Stage.DONE);
+  }
+
+  /** The operator settles a listed step by hand, so a second recovery must not pay it as new. */
+  @Test
+  void aStepIsListedInDoubtOnlyOnceItsLineIsShipped() {
+    seconds(3);
+    network.cut("z1", SINK);
+    replaceTheSink();
+    seconds(2);
+    recovery.excuse("z1");
+    awaitTheEnd();
+    seconds(2);
+    offsite.setFull(true);
+    network.heal();
+    until(() -> row(JOB).getLastStep() > shippedSteps);
+
+    var request = Request.newBuilder().setListInDoubt(ListInDoubtRequest.getDefaultInstance());
+    Call list = new Call(world, sink, OPERATOR, request.build());
+    seconds(5);
+    boolean wasListed = list.isAnswered() && list.await().hasListInDoubt();
+    offsite.setFull(false);
+
+    assertThat(wasListed).as("listed before it was shipped").isFalse();
+    assertThat(stepsInDoubt(JOB)).startsWith(shippedSteps + 1);
   }
 
   @Test

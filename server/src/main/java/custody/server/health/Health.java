@@ -287,9 +287,13 @@ public final class Health {
   private static String waysOutOfWaiting(SinkInfo sink) {
     return sink.getAwaitedZonesCount() == 0
         ? "See \"The sink is waiting\" in the manual"
-        : ("Start these zones, or read \"The sink is waiting\" in the manual and run `custody"
+        : ("Start these zones%s, or read \"The sink is waiting\" in the manual and run `custody"
                 + " federation excuse %s`")
-            .formatted(String.join(" ", sink.getAwaitedZonesList()));
+            .formatted(
+                sink.getRecovery().getUnderWay()
+                    ? " and upgrade any that run a release before 0.5.0"
+                    : "",
+                String.join(" ", sink.getAwaitedZonesList()));
   }
 
   private static void checkSink(SinkInfo sink, List<Problem> problems) {

@@ -292,6 +292,18 @@ class HealthTest {
   }
 
   @Test
+  void aRecoveryThatWaitsForAZoneSaysThatItMayNeedAnUpgrade() {
+    SinkInfo.Builder sink = SinkInfo.newBuilder().setAwaiting("waits").addAwaitedZones("z01");
+    sink.getRecoveryBuilder().setUnderWay(true);
+
+    assertThat(judge(new SiteReport(site, replicas(), null, sink.build(), "")))
+        .filteredOn(it -> it.kind() == Kind.SINK_WAITING)
+        .singleElement()
+        .asString()
+        .contains("upgrade any that run a release before 0.5.0");
+  }
+
+  @Test
   void aSinkThatPaysNothingIsNotSaidToPay() {
     for (String problem : List.of("", "disk full")) {
       for (SinkInfo.Builder sink :
