@@ -14,3 +14,22 @@ Dropping timed copies altogether would have been simpler. But the worker's proto
 **Cost.** Where a last message really is lost, its copy goes a round trip later than before.
 
 **The tester of the fix** (a model) found nothing. Over gRPC at 2 Mbit/s, payments caught up within 15 s of a cut of 30 s.
+
+## Again with the pace of 0.5.0
+
+The script failed once more: 90 s after the heal the latest step was 95 s overdue, and the link dropped 60% of what it was offered.
+
+**Cause.** The writes of the cut were late, and so waited for the pace, which now yields to a queue. New writes are small and skip the pace. Beside a backlog they also got extra parity, which tripled them and filled the link. So the backlog never ended.
+
+**Fix.** Small messages get no extra parity on a link whose pace has lately been under 5 Mbit/s. And while a worker's batch has been unanswered for 3 s, later writes gather for 500 ms.
+
+| Tried | The script, in single runs on a busy machine |
+| --- | --- |
+| 0.4.1 | Caught up in 45 to 60 s |
+| No extra parity, alone | 75 to 90 s |
+| Gathering, alone | Still 29 s overdue after 60 s, and gaining |
+| **Both** | 30 to 45 s, in two runs |
+| Gathering for 1 s, alone | Failed twice. Such batches are big enough to be paced, and other workers' small ones starved them |
+| Pacing small messages during an overflow, alone | Failed. Losses fell, but the workers that caught up first starved the rest |
+
+**Tests.** `RecoveryTest.theParityOfSmallMessages…`, whose backlogs take 26 s with the fix and 51 s without, and `SinkWritesTest.writesGather…`.

@@ -28,6 +28,7 @@ In the run of 56.3 s the machine waited 850 core-seconds for its host, against u
 | A late copy could restart an undo | The server doubts it, as it does a drain's | `RerunCallsTest` |
 | Each election began the silence before a takeover again | It uses the logged silence of write-offs, and its own timer is gone | `TakeoverTest.electionsAtTheSink…` |
 | `standby set` silently withdrew a consent | It keeps it, and says so. `never` withdraws it | `StandbyCopiesIT` |
+| [Payments never recovered from a cut](../bugs/payments-never-recover-from-a-cut.md) | Less parity and fewer small batches on a narrow link | `RecoveryTest.theParity…`, `SinkWritesTest.writesGather…` |
 | A restored zone disputed a job that was taken over | It notes the Takeover | `TakeoverTest.aZoneThatComesBackFromAnOldDisk…` |
 
 An undo could instead follow a job through later round trips, or go on to the drain before. The first needs a walk through other zones' epochs. The second would undo an old, deliberate drain whenever the command is run again.

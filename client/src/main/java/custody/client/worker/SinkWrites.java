@@ -16,6 +16,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 
@@ -45,6 +47,14 @@ final class SinkWrites {
   static final long PROBE_EVERY_MS = 2000;
 
   static final long UNREACHABLE_AFTER_MS = 3000;
+
+  /**
+   * While a batch has been unanswered for this long, later writes gather before they go. A small
+   * batch costs several times its size in headers and parity, which keeps a narrow link full.
+   */
+  static final long BEHIND_AFTER_MS = 3000;
+
+  static final long GATHER_MS = 500;
 
   /** Computed steps of one job, which the sink has yet to confirm. */
   private record Unconfirmed(Run run, Computed.Stepped stepped) {
@@ -91,7 +101,18 @@ final class SinkWrites {
     final SequencedMap<Run, Unconfirmed> queued = new LinkedHashMap<>();
     final SequencedSet<Batch> late = new TreeSet<>(BY_DUE);
     final WriteWindow window = new WriteWindow();
+    final SortedMap<Long, Batch> unanswered = new TreeMap<>();
     int copiesBytes;
+    long gatherUntilMs;
+
+    boolean isGathering(long nowMs) {
+      return nowMs < gatherUntilMs && queued.size() < BATCH_WRITES && isBehind(nowMs);
+    }
+
+    boolean isBehind(long nowMs) {
+      return !unanswered.isEmpty()
+          && nowMs - unanswered.firstEntry().getValue().sentMs() >= BEHIND_AFTER_MS;
+    }
   }
 
   private final String worker;
@@ -225,6 +246,11 @@ final class SinkWrites {
       return Long.MAX_VALUE;
     }
     long dueMs = awaited.isEmpty() ? Long.MAX_VALUE : awaited.first().resendAtMs();
+    for (Line line : lines) {
+      if (!line.queued.isEmpty() && line.window.hasRoom()) {
+        dueMs = Math.min(dueMs, line.gatherUntilMs);
+      }
+    }
     return hasDoubt() ? Math.min(dueMs, askAtMs) : dueMs;
   }
 
@@ -252,7 +278,8 @@ final class SinkWrites {
   }
 
   private void sendQueued(Line line, long nowMs, List<Requests> out) {
-    while (!line.queued.isEmpty() && line.window.hasRoom()) {
+    while (!line.queued.isEmpty() && line.window.hasRoom() && !line.isGathering(nowMs)) {
+      line.gatherUntilMs = nowMs + GATHER_MS;
       var steps = new ArrayList<Unconfirmed>();
       int bytes = 0;
       int writes = 0;
@@ -311,6 +338,7 @@ final class SinkWrites {
 
   private void await(Batch batch) {
     unanswered.put(batch.id(), batch);
+    batch.line().unanswered.put(batch.id(), batch);
     awaited.add(batch);
     batch.line().copiesBytes += batch.copyBytes();
     batch.line().window.take(batch.bytes());
@@ -323,6 +351,7 @@ final class SinkWrites {
 
   private void forget(Batch batch) {
     unanswered.remove(batch.id());
+    batch.line().unanswered.remove(batch.id());
     batch.line().late.remove(batch);
     if (awaited.remove(batch)) {
       batch.line().copiesBytes -= batch.copyBytes();

@@ -182,6 +182,32 @@ class SinkWritesTest {
     assertThat(jobs).allMatch(job -> bench.sink.lastStep(job) >= 2);
   }
 
+  @Test
+  void writesGatherWhileAnOldBatchIsUnansweredAndGoOnceItIsAnswered() {
+    bench.create("old");
+    bench.computeAll();
+    List<Requests> old = Bench.take(bench.toSink);
+    bench.skip(SinkWrites.BEHIND_AFTER_MS);
+    bench.toSink.clear();
+
+    for (int i = 0; i < 25; i++) {
+      bench.create("j" + i);
+      bench.computeAll();
+      bench.skip(SinkWrites.GATHER_MS / 10);
+    }
+
+    assertThat(bench.toSink)
+        .map(sent -> sent.getRequests(0).getWrite())
+        .filteredOn(it -> it.getWritesCount() > 0 && !it.getWrites(0).getJob().equals("old"))
+        .map(it -> it.getWrites(0).getJob())
+        .as("the first job of each batch, or of its copy")
+        .containsOnly("j0", "j1", "j10");
+    bench.toSink.clear();
+    bench.core.onReplies(0, bench.sink.answer(old.getFirst()), bench.nowMs);
+    bench.poll();
+    assertThat(bench.writes()).extracting(Write::getJob).contains("j24");
+  }
+
   /** Their epochs have not reached the sink, which holds each request and then says NOT_YET. */
   @Test
   void arrivalsThatTheSinkHoldsBackStopNoOtherJob() {

@@ -43,6 +43,12 @@ final class Path {
 
   private static final long NARROW_REMEMBERED_US = 30_000_000;
 
+  /**
+   * Below this rate, small messages get no extra parity beside a backlog. It would take most of the
+   * link, and so keep alive the backlog that it guards against.
+   */
+  private static final double SPARING_RATE = 5 * Pace.MBIT;
+
   final LossModel losses;
 
   /** Whether a datagram waits for the pace. */
@@ -62,6 +68,7 @@ final class Path {
   private Progress reported = Progress.NONE;
   private long calmUs;
   private long narrowUntil;
+  private long sparingUntil;
   private boolean wasDelayed = true;
   private long pacedReportedAt = -BLIND_US;
   private double sendersHere = 1;
@@ -80,7 +87,8 @@ final class Path {
   /** The odds for a piece of which the receiver needs so many shards. */
   Odds odds(int needed, boolean isUrgent, long now) {
     if (isUrgent) {
-      return losses.odds(needed, crowd.leaving() > 0 || backlogsThere > 0);
+      boolean isBesideBacklog = crowd.leaving() > 0 || backlogsThere > 0;
+      return losses.odds(needed, isBesideBacklog && now >= sparingUntil);
     }
     return losses.oddsOfPaced(needed, sharers() > 1);
   }
@@ -211,6 +219,9 @@ final class Path {
           && backlogsThere > 2 * news.sharers()) {
         pace.onJoining(report.getPeakIntake() / 1000.0, now);
       }
+    }
+    if (pace.rate(now) < SPARING_RATE) {
+      sparingUntil = now + NARROW_REMEMBERED_US;
     }
     if (overflows) {
       queue.onOverflow(now);

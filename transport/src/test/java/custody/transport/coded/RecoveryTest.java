@@ -98,6 +98,24 @@ class RecoveryTest {
     }
   }
 
+  /** Five workers use over half of a narrow link, and each has a backlog from a cut. */
+  @Test
+  void theParityOfSmallMessagesLeavesANarrowLinksBacklogsRoom() {
+    out.mbit = 2;
+    out.queueUs = 300 * MS;
+    var shard = new Crowd();
+    var backlogs = new Flow();
+    for (int worker = 0; worker < 5; worker++) {
+      End end = wan.connect(new Crowd(), out, shard, wan.new Wire(), 2 * MS);
+      end.sendFor(90 * SECOND, 22, () -> 550);
+      end.sendBacklog(backlogs, 512 << 10);
+    }
+    // What the small messages leave of the link carries the backlogs in 26 s.
+    wan.run(35 * SECOND);
+
+    assertThat(backlogs.tookUs).hasSize(backlogs.sent);
+  }
+
   @Test
   void whatWaitsForDeliveryRunsOnlyOnceEveryEarlierMessageHasArrived() {
     out.mbit = 2;
