@@ -19,6 +19,7 @@ import custody.api.RecordType;
 import custody.api.Request;
 import custody.api.WriteOffRequest;
 import custody.core.rows.CopyRow;
+import custody.knownbug.KnownBug;
 import custody.lineage.Hashes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -344,6 +345,39 @@ final class StandbyCopiesTest extends Script {
     assertThat(z1.operator.getJob(JOB).await().getGetJob().getUnprotected())
         .isEqualTo("z1 was restored from a backup");
     putTrueDisksBack.run();
+  }
+
+  @Test
+  @KnownBug(value = "unnoticed-restore-erases-standby-copies", failsWith = "copies of the job")
+  void aHolderThatNeverNoticesItsRestoreKeepsACopyOfEachJob() {
+    String job = protectASleeperInZ2();
+    z1.restore(backUpAndMoveTheCopyToZ3(job));
+
+    for (int second = 0; second < 100; second++) {
+      seconds(1);
+      assertThat(zonesWithACopyOf(job)).as("copies of the job").isNotEmpty();
+    }
+    assertThat(z1.view().isRestored()).as("it has signed nothing since").isFalse();
+    assertThat(zonesWithACopyOf(job)).containsExactly(z1.view().standbyOf(job));
+    assertThat(protection().getProtectedJobs()).isEqualTo(2);
+  }
+
+  /** Returns a backup of z1 in which the copy is still in z2. */
+  private SimulatedSite.Backup backUpAndMoveTheCopyToZ3(String job) {
+    seconds(10);
+    SimulatedSite.Backup backup = z1.backUp();
+    z2.operator.setPolicy(Policy.newBuilder().setEnter(ONLY_US)).await();
+    until(() -> zonesWithACopyOf(job).equals(List.of("z3")));
+    z2.operator.setPolicy(Policy.newBuilder()).await();
+    seconds(5);
+    return backup;
+  }
+
+  private List<String> zonesWithACopyOf(String job) {
+    return world.zones().stream()
+        .filter(zone -> zone.view().copy(job) != null)
+        .map(zone -> zone.name)
+        .toList();
   }
 
   @Test
