@@ -10,7 +10,7 @@
 
 **Fix.** A recovery believes no date whose offset it cannot bound.
 
-- The shard gives workers each due time by the highest offset that it has had, as it already gave them the time. That offset never falls, so a recovery reads a reported due time by the highest offset at the log's end, and errs late.
+- The shard gives workers the due time that they store by the highest offset that it has had, as it already gave them the time. That offset never falls, so a recovery reads a reported due time by the highest offset at the log's end, and errs late.
 - The database's dates have no such bound. So the delay after an imported step counts from the recovery, unless the job's holder reports the due time.
 - A date that the recovery itself gives is read by the lowest offset since the log's end.
 

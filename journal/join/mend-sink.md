@@ -15,3 +15,7 @@
 Each of these tests failed before its fix. `RecoveryWatchTest` covers the wait for the clocks, and failed with that wait taken out.
 
 One change has no test. While a reported step waits for proof that its zone held the job, a second recovery keeps the first one's offsets.
+
+## Wrong guess
+
+The due time of an `EARLY` answer was first given by the highest offset too. Two tests of 0.4.1 showed that it must be the true date, and no worker stores it. So a worker now reads the sink's clock from the reply's `time_ms`, and not from a due time.

@@ -1,12 +1,13 @@
 package custody.client.worker;
 
+import custody.api.WriteReply;
 import custody.api.Written;
 import java.util.List;
 
 /**
  * Takes from each of the sink's waits the time for which its reply was held up, as by a cut. A
- * result's due time less its wait is the sink's clock, so prompt replies show how far that is ahead
- * of this one. A wrong guess costs a write that is early, which the sink refuses.
+ * reply has the sink's clock, so prompt replies show how far that is ahead of this one. A wrong
+ * guess costs a write that is early, which the sink refuses.
  */
 final class ReplyAges {
   private static final long PROMPT_MS = 1000;
@@ -19,18 +20,26 @@ final class ReplyAges {
   private long heardMs;
 
   /** For a reply that is read now, to a request that was first sent then. */
-  List<Written> corrected(List<Written> results, long sentMs, long nowMs) {
+  List<Written> corrected(WriteReply reply, long sentMs, long nowMs) {
+    List<Written> results = reply.getResultsList();
     long ageMs =
         results.stream()
             .filter(it -> it.getWaitMs() > 1 && it.getDueMs() > 0)
             .findFirst()
-            .map(it -> ageMs(it.getDueMs() - it.getWaitMs() - nowMs, nowMs - sentMs, nowMs))
+            .map(it -> ageMs(sinkMs(reply, it) - nowMs, nowMs - sentMs, nowMs))
             .orElse(0L);
     return ageMs < Alarms.SLOT_MS
         ? results
         : results.stream()
             .map(it -> it.toBuilder().setWaitMs(Math.max(0, it.getWaitMs() - ageMs)).build())
             .toList();
+  }
+
+  /**
+   * The reply's own time is better, since not every due time allows for a date that was set back.
+   */
+  private static long sinkMs(WriteReply reply, Written result) {
+    return reply.getTimeMs() > 0 ? reply.getTimeMs() : result.getDueMs() - result.getWaitMs();
   }
 
   private long ageMs(long seemsAheadMs, long tookMs, long nowMs) {

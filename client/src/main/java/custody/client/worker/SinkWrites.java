@@ -195,8 +195,7 @@ final class SinkWrites {
         .line()
         .window
         .onAnswered(batch.bytes(), nowMs - batch.sentMs(), !batch.line().queued.isEmpty(), nowMs);
-    List<Written> results =
-        ages.corrected(reply.getWrite().getResultsList(), batch.sentMs(), nowMs);
+    List<Written> results = ages.corrected(reply.getWrite(), batch.sentMs(), nowMs);
     int from = 0;
     for (Unconfirmed step : batch.steps()) {
       int to = from + step.writes().size();

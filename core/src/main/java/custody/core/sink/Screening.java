@@ -270,9 +270,8 @@ final class Screening {
   private void complete(Item item, Written.Builder written) {
     Write write = item.write;
     if (written.getResult() == Result.EARLY) {
-      long dueMs = dueMs(item, steps.job(write.getJob()));
-      long waitMs = calendar.waitMs(dueMs);
-      giveDueTime(dueMs, written.setDueMs(dueMs));
+      written.setDueMs(dueMs(item, steps.job(write.getJob())));
+      long waitMs = calendar.waitMs(written.getDueMs());
       written.setWaitMs(calendar.isAgreed() ? Math.max(1, waitMs) : RETRY_IN_DOUBT_MS);
     } else if (written.getDueMs() > 0) {
       Job job = steps.job(write.getJob());
