@@ -66,6 +66,7 @@ final class RecordsLostAtShard {
    */
   private long recordsBeforeRound = -1;
 
+  private boolean hasOfferedAll;
   private long workedMs;
 
   RecordsLostAtShard(
@@ -79,9 +80,15 @@ final class RecordsLostAtShard {
     this.endLeaf = archive.tree().size();
   }
 
+  /** Whether it has finished a round that had its copies too. */
+  boolean hasOfferedAll() {
+    return hasOfferedAll;
+  }
+
   /** Sends the next call, given how many records the shard has, and reports how far it has got. */
   void send(long recordsAtShard, ReportStepsRequest.Builder report) {
     if (inFlight == 0 && thisRound.isEmpty() && leaf >= endLeaf) {
+      hasOfferedAll = recordsBeforeRound >= 0;
       if (nextRound.isEmpty()) {
         report.setStage(Stage.DONE);
         return;

@@ -56,9 +56,12 @@ final class RecoveryReport {
     return number;
   }
 
-  /** Whether the shard needs no more of the zone's records. */
-  boolean isDone() {
-    return isDone;
+  /**
+   * Whether the shard has all of the zone's records that it can take. The rest may wait for ever:
+   * for an excused zone, or on a branch that the shard has refused.
+   */
+  boolean hasBroughtRecords() {
+    return isDone || (records != null && records.hasOfferedAll() && !told.getUnderWay());
   }
 
   void onInventory(Inventory inventory) {

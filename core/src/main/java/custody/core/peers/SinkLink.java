@@ -336,7 +336,7 @@ public final class SinkLink {
   /** A recovered shard may have lost records that only peers have under the old keys. */
   private boolean owesEarlierRecords() {
     return term.state().roster().version() > adoptableRoster
-        || (recovery != null && !recovery.isDone());
+        || (recovery != null && !recovery.hasBroughtRecords());
   }
 
   /** Whether it has been heard, and did not list the zone among those that can pay. */

@@ -347,6 +347,10 @@ final class Books {
     return account(job).misused;
   }
 
+  int version(String job) {
+    return account(job).version;
+  }
+
   long steps(String job) {
     return account(job).steps;
   }

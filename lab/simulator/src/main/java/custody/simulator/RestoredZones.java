@@ -288,11 +288,14 @@ final class RestoredZones {
 
   /**
    * A restored zone that is finalized keeps paying the jobs that it rightly holds. It retires and
-   * resumes none.
+   * resumes none, and its accepted builds are as old as its backup.
    */
   private boolean mustGoOn(CustodyRecord head) {
+    ZoneView holder = world.zone(head.getZone()).view();
+    int version = world.books.version(head.getJob());
     return isHeld(head)
         && !world.books.hasFinished(head.getJob())
+        && (version == 1 || holder.accepts(holder.head(head.getJob()).getKind(), version))
         && !world.books.pausedJobs().contains(head.getJob())
         && !world.startingFormats.containsKey(head.getZone());
   }
@@ -318,23 +321,30 @@ final class RestoredZones {
 
   /**
    * A restored zone's own move has no outcome if it is aborted, since that zone writes no Return.
-   * Nor has any move that follows a record which the sink cannot take until that zone is recovered.
+   * Nor has any call that follows a record which the sink cannot take until that zone is recovered.
    */
   private boolean mayStayOpen(Call call) {
     Request request = call.request();
-    if (!request.hasMove()) {
+    String job =
+        switch (request.getCallCase()) {
+          case MOVE -> request.getMove().getJob();
+          case CREATE_JOB -> request.getCreateJob().getJob();
+          case RETIRE_JOB -> request.getRetireJob().getJob();
+          case PAUSE_JOB -> request.getPauseJob().getJob();
+          case UPGRADE_JOB -> request.getUpgradeJob().getJob();
+          default -> null;
+        };
+    if (job == null) {
       return false;
     }
-    String job = request.getMove().getJob();
     ZoneView asked = world.zone(call.siteName()).view();
-    return (asked.isRestored() && asked.isUnsettled(job))
+    return (request.hasMove() && asked.isRestored() && asked.isUnsettled(job))
         || (asked.unconfirmedRecords(job) > 0 && awaitsRecovery(job));
   }
 
   private boolean awaitsRecovery(String job) {
     CustodyRecord head = world.books.head(job);
-    return head != null
-        && head.getType() != RecordType.RETIRE
+    return (head == null || head.getType() != RecordType.RETIRE)
         && !world.writeOffs.isGone(job)
         && !pays(job)
         && mayStayStopped(job);

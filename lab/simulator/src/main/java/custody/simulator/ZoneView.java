@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import custody.api.Advert;
 import custody.api.Alarm;
 import custody.api.Certificate;
+import custody.api.Code;
 import custody.api.CustodyRecord;
 import custody.api.DrainInfo;
 import custody.api.Head;
@@ -52,6 +53,11 @@ final class ZoneView {
   }
 
   /** The last step of the job that the zone knows the sink to have confirmed. */
+  boolean accepts(String kind, int version) {
+    var code = Code.newBuilder().setKind(kind).setVersion(version).build();
+    return state.workers().code().unaccepted(kind, List.of(code)).isEmpty();
+  }
+
   long lastKnownStep(String job) {
     Job known = find(job);
     return known.hasHead() ? Math.max(known.lastStep(), known.stay().getStep()) : 0;

@@ -513,6 +513,29 @@ final class RecoveredSinkTest extends Script {
     assertEveryLostStepIsInDoubt();
   }
 
+  /** So may one on a branch that the sink has refused, which it can never judge. */
+  @Test
+  void aRecordThatWaitsForAnExcusedZoneHoldsUpNoOtherZonesRecovery() {
+    moveAndWait(z1, z3);
+    assertPaysIn(z3);
+    worker(z3).leave();
+    z3.addWorker();
+    until(() -> row(JOB).getHead().getType() == RecordType.REASSIGN);
+    seconds(2);
+    moveAndWait(z3, z2);
+    assertPaysIn(z2);
+    moveAndWait(z2, z1);
+    List.of(SINK, "z1", "z2").forEach(site -> network.cut("z3", site));
+    replaceTheSink();
+    seconds(2);
+    recovery.excuse("z3");
+    awaitTheEnd();
+
+    z2.operator.recover();
+
+    until(() -> !z2.view().isRestored());
+  }
+
   @Test
   void aJobThatOnlyPassedThroughAnExcusedZonePaysAtOnce() {
     moveAndWait(z1, z2);
