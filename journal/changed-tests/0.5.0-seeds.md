@@ -2,8 +2,8 @@
 
 | Check or test | Change | Why |
 | --- | --- | --- |
-| `RestoredZones.mustGoOn` | A paused job need not pay in a restored zone. It must once that zone is recovered | A paused job pays nothing, and a restored zone resumes none |
-| `RestoredZones.mayStayOpen` | A move may wait, even in a sound zone, if its job may stay stopped and the sink lacks its records. New: every call must have its answer after the recovery | `disasters.md` says that a job may stop "even in another zone" if a restored zone changed its keys before it noticed |
+| `RestoredZones.mustGoOn` | In a restored zone, a job need not pay if it is paused, or the zone does not accept its version. It must once that zone is recovered | A restored zone resumes no job, and its accepted builds are as old as its backup |
+| `RestoredZones.mayStayOpen` | A call that changes a job may wait, even in a sound zone, if its job may stay stopped and the sink lacks its records. New: every call must have its answer after the recovery | `disasters.md` says that a job may stop "even in another zone" if a restored zone changed its keys before it noticed |
 | `Operator.recover` | It accepts the zone's builds again | That is step 4 of the zone's recovery in `disasters.md` |
 | `SinkLosses.excuse` | If the shard has lost a reservation of the excused zone, only containment is checked from then on | `off-site-log.md` says that such an id can be created again |
 | `SinkLosses` | Steps may be late by the time that the rebuilt shard holds against its zones | A recovery is a reboot, and `ClockFaults.reboot` allows the same (`sink.md`, "Wrong clocks") |
