@@ -3,6 +3,7 @@ package custody.core.leader;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
+import custody.api.CustodyRecord;
 import custody.api.RecordType;
 import custody.api.Site;
 import custody.core.log.Command;
@@ -68,9 +69,11 @@ final class WriteOffs {
     if (!job.forkedBy().isEmpty() || !job.hasStay()) {
       return job.forkedBy();
     }
-    return job.type() == RecordType.ADMIT
-        ? job.head().getPeer()
-        : term.state().archive().record(job.arrival()).getPeer();
+    if (job.type() == RecordType.ADMIT) {
+      return job.head().getPeer();
+    }
+    CustodyRecord arrival = term.state().archive().arrivalOf(job);
+    return arrival == null ? term.state().name() : arrival.getPeer();
   }
 
   void tick() {

@@ -163,6 +163,15 @@ public final class Archive {
     return bytes.isEmpty() ? null : bytes;
   }
 
+  /**
+   * The record that began the job's stay. It has none if a recovery resumed it, or found it lost.
+   */
+  public @Nullable CustodyRecord arrivalOf(Job job) {
+    ByteString bytes = leaf(job.arrival);
+    CustodyRecord record = bytes == null ? null : HashedRecord.parse(bytes).record();
+    return record != null && record.getJob().equals(job.id) ? record : null;
+  }
+
   public CustodyRecord record(Place place) {
     return place.getCopy() == 0
         ? record(place.getIndex())

@@ -2,6 +2,7 @@ package custody.core.zone;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import custody.api.CustodyRecord;
 import custody.core.Fields;
 import custody.core.Key;
 import custody.core.Store;
@@ -105,11 +106,12 @@ public final class History {
         return hop.episode();
       }
     }
-    if (job.judgedEpoch == 0) {
+    CustodyRecord first = job.judgedEpoch == 0 ? null : archive.arrivalOf(job);
+    if (first == null) {
       return null;
     }
     // Reassigns push it onto a page, and releases up to 0.2.0 gave every verdict a row of its own.
-    return openings(job, archive.record(job.arrival).getEpoch() - 1).stream()
+    return openings(job, first.getEpoch() - 1).stream()
         .filter(it -> it.getRecordsCount() > 1 && it.getRecords(0).getIndex() == job.arrival)
         .findFirst()
         .orElse(null);

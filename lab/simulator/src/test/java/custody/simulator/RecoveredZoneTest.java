@@ -12,6 +12,7 @@ import custody.api.RecordType;
 import custody.api.RecoverZoneRequest;
 import custody.api.Request;
 import custody.api.RetireJobRequest;
+import custody.api.UndoDrainRequest;
 import custody.api.ZoneInfo;
 import custody.lineage.HashedRecord;
 import custody.lineage.Succession;
@@ -80,6 +81,29 @@ class RecoveredZoneTest extends Script {
     assertThat(z2.view().alarms()).isEmpty();
     assertThat(z2.view().witnessedSize("z1")).isEqualTo(z1.view().treeSize());
     assertThat(info(z1).getRestored()).isEmpty();
+  }
+
+  /** No record began the stay of a job that the recovery resumed. */
+  @Test
+  void aDrainIntoItCanBeUndone() {
+    moveAndWait(z1, z2);
+    SimulatedSite.Backup backup = z2.backUp();
+    restartWorker(z2);
+    seconds(40);
+    restore(z2, backup);
+    recover(z2);
+    z1.operator.create("drained", "eu").await();
+    z1.operator.drain(DrainPlan.newBuilder().setId("out").addTo("z2"));
+    assertThat(awaitEnd(z1, "out").getDrain().getMoved()).isOne();
+    z1.operator.reopen().await();
+    seconds(3);
+
+    var undo = UndoDrainRequest.newBuilder().setId("back");
+    undo.getDrainBuilder().setZone("z1").setId("out");
+    z2.operator.call(Request.newBuilder().setUndoDrain(undo)).await();
+
+    assertThat(awaitEnd(z2, "back").getDrain().getMoved()).isOne();
+    assertPaysIn(z2);
   }
 
   @Test
