@@ -19,7 +19,7 @@ import java.util.TreeMap;
 record JobsAway(String zone, String drain) {
   private static final int JOBS_SHOWN = 20;
 
-  /** By job, the zone that has it or that it is going to, as the sink knows. */
+  /** By job, the other zone that has it, that it is going to, or that is sending it back. */
   SortedMap<String, String> find(CustodyClient client) {
     var away = new TreeMap<String, String>();
     var moved = client.zone(zone).movedJobs(drain).map(DrainedJob::getJob).iterator();
@@ -27,14 +27,22 @@ record JobsAway(String zone, String drain) {
         .forEachRemaining(page -> {
           for (SinkJob job : await(client.sink().heads(page))) {
             Head head = job.getHead();
-            String at =
-                head.getType() == RecordType.SEAL ? head.getPeer() : Succession.holder(head);
+            String at = whereIs(head, client);
             if (head.getType() != RecordType.RETIRE && !at.equals(zone)) {
               away.put(job.getJob(), at);
             }
           }
         });
     return away;
+  }
+
+  /** The sink may have yet to hear of an Admit, so this zone is asked about a Seal to it. */
+  private String whereIs(Head head, CustodyClient client) {
+    boolean isComing = head.getType() == RecordType.SEAL && head.getPeer().equals(zone);
+    if (isComing && await(client.zone(zone).job(head.getJob())).getEpoch() <= head.getEpoch()) {
+      return head.getZone();
+    }
+    return head.getType() == RecordType.SEAL ? head.getPeer() : Succession.holder(head);
   }
 
   void print(SortedMap<String, String> away) {

@@ -141,11 +141,14 @@ final class UndoDrainCommand implements Callable<Integer> {
         .build();
   }
 
-  /** What each zone would send back, if that is anything. */
+  /** What each zone would send back, if that is anything or the zone is still sending. */
   private Map<String, DrainInfo> count(CustodyClient client, DrainInfo undone) {
     UndoDrainRequest dry = requestFor(undone).toBuilder().setDryRun(true).build();
     var counts = ask(peers(client.zone(zone), undone), it -> client.zone(it).undoDrain(dry));
-    counts.values().removeIf(drain -> drain.getTotal() == 0);
+    counts
+        .values()
+        .removeIf(drain ->
+            drain.getTotal() == 0 && drain.getState() == DrainInfo.State.STATE_UNSPECIFIED);
     return counts;
   }
 
@@ -224,7 +227,7 @@ final class UndoDrainCommand implements Callable<Integer> {
 
   /** Each zone gets the share of the pace that it has of the jobs, so all end together. */
   private UndoDrainRequest paced(UndoDrainRequest request, long jobs, long total) {
-    return perMinute == null
+    return perMinute == null || jobs == 0
         ? request
         : request.toBuilder().setPerMinute((int) Math.ceilDiv(perMinute * jobs, total)).build();
   }

@@ -38,6 +38,9 @@ public record Undoing(Term term, Queries queries, DrainHandler drains) {
     DrainInfo underWay = findUnderWay(request.getDrain());
     if (request.getDryRun()) {
       var drain = DrainInfo.newBuilder().setPlan(plan);
+      if (underWay != null) {
+        drain.setState(underWay.getState());
+      }
       queries.count(
           caller, plan, answer, (totals, to) -> to.send(reply(drain.mergeFrom(totals).build())));
     } else if (underWay != null) {

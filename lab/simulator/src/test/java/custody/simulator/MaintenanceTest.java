@@ -147,6 +147,21 @@ class MaintenanceTest extends Script {
         .isEqualTo(DrainInfo.State.CANCELLED);
   }
 
+  /** The command leaves out a zone that has nothing to send, unless it hears of this. */
+  @Test
+  void aDryRunShowsAnUndoWhoseJobsAreAllOnTheirWay() {
+    drainZ1IntoZ2();
+    z1.operator.reopen().await();
+    seconds(3);
+    var _ = network.hold(Packet::isEnvelope);
+    var _ = askZ2("z1", undo());
+    until(() -> z2.view().isUnsettled(JOB));
+
+    DrainInfo found = askZ2("z1", undo().setId("again").setDryRun(true)).getUndoDrain();
+
+    assertThat(found.getState()).isEqualTo(DrainInfo.State.RUNNING);
+  }
+
   /** A replica of 0.3.1 would take the plan for one that drains the whole zone. */
   @Test
   @StartsWithFormat(number = 4, sites = "z2")
