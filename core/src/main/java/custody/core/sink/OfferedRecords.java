@@ -198,23 +198,27 @@ final class OfferedRecords {
     var cited = new HashSet<ByteString>();
     for (Iterator<Offered> newestFirst = records.reversed().iterator(); newestFirst.hasNext(); ) {
       Offered offered = newestFirst.next();
-      if (isBelievedAlone(offered.source())
-          || cited.contains(offered.record().hash())
-          || isBroughtBySender(offered)) {
-        cited.add(offered.record().record().getPrevious());
-      } else {
+      boolean isCited = cited.contains(offered.record().hash());
+      if (!isCited && !isBelievedAlone(offered.source()) && !isBroughtBySender(offered)) {
         newestFirst.remove();
+      } else if (isCited || vouchesForAncestors(offered.source())) {
+        cited.add(offered.record().record().getPrevious());
       }
     }
+  }
+
+  /** A verdict under retired keys does not, since its sender signs the Seal with present ones. */
+  private boolean vouchesForAncestors(Source source) {
+    return source.weight() == Weight.FULL || !ledger.has(Feature.ZONE_RECOVERY);
   }
 
   /** A relay may bring a verdict for its sender, but not one under retired keys. */
   private boolean isBroughtBySender(Offered offered) {
     CustodyRecord record = offered.record().record();
-    String bringer =
-        offered.source().weight() == Weight.LAST_COPY
-            ? call.getSite()
-            : call.getRequest().getAdvance().getZone();
-    return Succession.isVerdict(record.getType()) && record.getPeer().equals(bringer);
+    boolean isLastCopy = offered.source().weight() == Weight.LAST_COPY;
+    String bringer = isLastCopy ? call.getSite() : call.getRequest().getAdvance().getZone();
+    return Succession.isVerdict(record.getType())
+        && record.getPeer().equals(bringer)
+        && !(isLastCopy && record.getZone().equals(bringer));
   }
 }

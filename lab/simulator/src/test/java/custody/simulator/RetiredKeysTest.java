@@ -4,12 +4,17 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import custody.api.AdvanceRequest;
 import custody.api.Bundle;
+import custody.api.Caller;
 import custody.api.CustodyRecord;
 import custody.api.Head;
 import custody.api.MoveReply.Outcome;
+import custody.api.PeerAnswer;
 import custody.api.PeerCall;
 import custody.api.RecordType;
+import custody.api.Request;
+import custody.knownbug.KnownBug;
 import custody.lineage.HashedRecord;
 import custody.lineage.Succession;
 import org.junit.jupiter.api.BeforeEach;
@@ -78,6 +83,57 @@ final class RetiredKeysTest extends Script {
     Head aborted = Succession.headAfter(z2.view().head(JOB), HashedRecord.of(abort));
 
     assertIsNotSigned(thief.after(aborted, RecordType.RETURN).setPeer("z1"));
+  }
+
+  @Test
+  void aReplicasTlsKeyIsNoSecondZone() {
+    moveAndWait(z1, z2);
+    assertPaysIn(z2);
+    Head held = z2.view().head(JOB);
+    CustodyRecord.Builder seal = sealToZ3(held);
+    Head sealed = Succession.headAfter(held, HashedRecord.of(seal.build()));
+    claimThatZ2IsBeingRecovered();
+
+    bring(z2, thief.certify(seal, thief.after(sealed, RecordType.ADMIT).setPeer("z2")));
+
+    assertThat(requireNonNull(world.books.head(JOB)).getType()).isEqualTo(RecordType.ADMIT);
+    network.heal();
+    assertPaysIn(z2);
+  }
+
+  @Test
+  @KnownBug(value = "tls-key-claims-a-recovery", failsWith = "the sink's head")
+  void norDoesItPutTheZoneInRecovery() {
+    var _ = network.hold(packet -> packet.isAdvance() && packet.from().equals("z2"));
+    Network.Tap verdicts = network.record(Packet::isVerdict);
+    moveAndWait(z1, z2);
+    claimThatZ2IsBeingRecovered();
+
+    // The record is a true one, so that the run can settle. Only retired keys certify it.
+    Bundle admit = ((PeerAnswer) verdicts.packets().getFirst().body()).getVerdicts();
+    bring(z1, thief.certify(HashedRecord.parse(admit.getRecords(0)).record().toBuilder()));
+
+    RecordType head = requireNonNull(world.books.head(JOB)).getType();
+    assertThat(head).as("the sink's head").isEqualTo(RecordType.SEAL);
+  }
+
+  /** The true leader would take the claim back, so it is cut off. */
+  private void claimThatZ2IsBeingRecovered() {
+    network.cut("z2", SINK);
+    seconds(1);
+    callAs(z2, AdvanceRequest.newBuilder().setRestored(true));
+  }
+
+  private void bring(SimulatedZone zone, Bundle forged) {
+    callAs(zone, AdvanceRequest.newBuilder().addBundles(forged).addOtherRosters(z2.foundingRoster));
+  }
+
+  private void callAs(SimulatedZone zone, AdvanceRequest.Builder advance) {
+    advance.setZone(zone.name).setRoster(zone.view().roster().note());
+    var replica = new Caller(zone.name, Caller.Role.PEER, "1");
+    Request request = Request.newBuilder().setAdvance(advance).build();
+    var reply = new Call(world, world.sinks.getFirst(), replica, request).await();
+    assertThat(reply.hasAdvance()).isTrue();
   }
 
   private CustodyRecord.Builder sealToZ3(Head head) {
