@@ -131,7 +131,7 @@ public final class ZoneLeader implements Leader {
     evictor = new Evictor(term, destinations);
     var arrivals = new Arrivals(term, sink);
     standbys = new Standbys(term, neighbours, sink, arrivals, restores);
-    takeovers = new Takeovers(term, sink, moves, arrivals, standbys::fetch);
+    takeovers = new Takeovers(term, sink, neighbours, moves, arrivals, standbys::fetch);
     moves.ignoreVerdictsWhile(takeovers::isUnderWay);
     recoveries = new Recoveries(term, sink, neighbours, standbys);
     writeOffs = new WriteOffs(term, sink, takeovers);

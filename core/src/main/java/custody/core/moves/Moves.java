@@ -16,6 +16,7 @@ import custody.core.Rota;
 import custody.core.Trust;
 import custody.core.log.Command;
 import custody.core.peers.Neighbours;
+import custody.core.peers.SinkLink;
 import custody.core.rows.DrainRow;
 import custody.core.term.Term;
 import custody.core.workers.Workers;
@@ -211,6 +212,11 @@ public final class Moves {
   public boolean isAdmitted(Head seal) {
     Move move = carrying(seal);
     return move != null && move.verdict == RecordType.ADMIT;
+  }
+
+  /** Closes each transfer by what the shard took after its Seal. Later sweeps ask again. */
+  public void closeEnded(SinkLink shard, List<Transfer> transfers) {
+    new TakenVerdicts(term, shard).closeEnded(transfers);
   }
 
   /** Of an unsettled transfer. Within a term, no setting of a clock changes it. */

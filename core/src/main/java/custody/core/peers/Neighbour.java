@@ -145,7 +145,16 @@ public final class Neighbour {
 
   /** Whether it has just been heard, and said that it reaches this shard of the sink. */
   boolean canRelay(int shard) {
-    return (shardsReached & (1L << shard)) != 0 && !liveness.isUnheardFor(2L * IDLE_PING_MS);
+    return hasSaidItReaches(shard) && !liveness.isUnheardFor(2L * IDLE_PING_MS);
+  }
+
+  /** The same, for as long as it does not count as silent. */
+  public boolean reaches(int shard) {
+    return hasSaidItReaches(shard) && !isSilent();
+  }
+
+  private boolean hasSaidItReaches(int shard) {
+    return (shardsReached & (1L << shard)) != 0;
   }
 
   /** Runs the action once a ping sent from now on has brought the advert up to date, or is late. */

@@ -22,6 +22,7 @@ import custody.core.log.TakeoverStep;
 import custody.core.log.WriteTakeovers;
 import custody.core.moves.Arrivals;
 import custody.core.moves.Moves;
+import custody.core.peers.Neighbours;
 import custody.core.peers.SinkLink;
 import custody.core.rows.CopyRow;
 import custody.core.rows.Episode;
@@ -30,6 +31,7 @@ import custody.core.rows.Place;
 import custody.core.term.Term;
 import custody.core.workers.Footprints;
 import custody.core.zone.Job;
+import custody.core.zone.Transfer;
 import custody.core.zone.ZoneState;
 import custody.lineage.ChainEnd;
 import custody.lineage.HashedRecord;
@@ -57,6 +59,7 @@ final class Review {
   record Context(
       Term term,
       SinkLink shard,
+      Neighbours neighbours,
       ShardCalls calls,
       TakeoverLog log,
       Moves moves,
@@ -77,6 +80,7 @@ final class Review {
   private final TakeoverRule rule;
   private final WriteTakeovers.Builder takeovers = WriteTakeovers.newBuilder();
   private final TakenOverJobs.Builder takenOver = TakenOverJobs.newBuilder();
+  private final List<Transfer> passed = new ArrayList<>();
   private final List<Place> verdicts = new ArrayList<>();
   private final Set<ByteString> toReclaim = new HashSet<>();
   private final Map<String, HashedRecord> seals = new HashMap<>();
@@ -126,6 +130,7 @@ final class Review {
     heads.forEach(this::decide);
     bundles.forEach(bundle -> reclaim(bundle, fetched.getRostersList()));
     bringVerdicts();
+    context.moves().closeEnded(context.shard(), passed);
     hasActed |= takeovers.getJobsCount() + verdicts.size() > 0;
     if (takenOver.getJobsCount() > 0) {
       context.log().add(TakeoverStep.newBuilder().setTakenOver(takenOver), () -> {});
@@ -156,7 +161,12 @@ final class Review {
     Job job = zone.jobs().findActive(id);
     long lastTakeover = Succession.lastTakeoverEpoch(head.getEpoch());
     if (!isPending && job != null && hasWorkBefore(lastTakeover, job)) {
-      takenOver.addJobs(id).addEpochs(lastTakeover);
+      if (job.standing() == JobRow.Standing.SEALED && !zone.restoration().isRestored()) {
+        // The receiver may have admitted the job before the Takeover, and then the move counts.
+        passed.addAll(job.transfers());
+      } else {
+        takenOver.addJobs(id).addEpochs(lastTakeover);
+      }
       return;
     }
     Absence absence = rule.permitting(zone.name(), new ChainEnd.Of(head));

@@ -7,6 +7,7 @@ import custody.api.Limits;
 import custody.api.ListHeadsRequest;
 import custody.api.PeerCall;
 import custody.api.Request;
+import custody.core.peers.Neighbour;
 import custody.core.term.Lane;
 import custody.core.zone.Transfer;
 import custody.core.zone.ZoneState;
@@ -153,18 +154,34 @@ final class Round {
     hasActed |= review.hasActed;
     if (!review.lacking.isEmpty()) {
       // Work that is put off to the next round counts too.
-      hasActed |= fetchesLeft <= 0;
+      hasActed |= fetchesLeft <= 0 || writeOffAwaitsAFetch();
       if (fetchesLeft > 0) {
         fetchesLeft -= review.lacking.size();
         fetch.accept(review.lacking);
       }
     }
     review.ofOthers.forEach((zone, moves) -> {
+      // T10: a write-off that became final before that zone has answered would strand these jobs.
+      hasActed |= !context.shard().declaredLost().isEmpty() && cannotAnswer(zone);
       var _ =
           context
               .term()
               .host()
               .toPeer(zone, Lane.BULK, PeerCall.newBuilder().setReviewMoves(moves).build());
     });
+  }
+
+  /** T10: any zone may have the only state of a job, and gives none without asking the shard. */
+  private boolean writeOffAwaitsAFetch() {
+    ZoneState state = context.term().state();
+    return !context.shard().declaredLost().isEmpty()
+        && state.otherZones().stream()
+            .filter(it -> context.shard().absenceOf(it) == null && !state.trust().isWrittenOff(it))
+            .anyMatch(it -> !context.neighbours().get(it).reaches(context.shard().shard()));
+  }
+
+  private boolean cannotAnswer(String zone) {
+    Neighbour neighbour = context.neighbours().get(zone);
+    return !neighbour.reaches(context.shard().shard()) || neighbour.room().isRestored();
   }
 }

@@ -6,6 +6,7 @@ import custody.api.ReviewMoves;
 import custody.core.Feature;
 import custody.core.moves.Arrivals;
 import custody.core.moves.Moves;
+import custody.core.peers.Neighbours;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
 import custody.core.term.Term;
@@ -36,14 +37,20 @@ public final class Takeovers {
 
   /** {@code fetch} asks the other zones for the states of some jobs, and logs them as copies. */
   public Takeovers(
-      Term term, SinkLinks sink, Moves moves, Arrivals arrivals, Consumer<List<String>> fetch) {
+      Term term,
+      SinkLinks sink,
+      Neighbours neighbours,
+      Moves moves,
+      Arrivals arrivals,
+      Consumer<List<String>> fetch) {
     this.term = term;
     this.sink = sink;
     var log = new TakeoverLog(term);
     for (SinkLink link : sink.all()) {
       Predicate<String> isOfShard = job -> sink.shards().indexOf(job) == link.shard();
       var calls = new ShardCalls(term, link);
-      var context = new Review.Context(term, link, calls, log, moves, arrivals, proposed);
+      var context =
+          new Review.Context(term, link, neighbours, calls, log, moves, arrivals, proposed);
       var deliveries = new Deliveries(term, link, calls, log, isOfShard);
       var reviews = new Reviews(context, deliveries);
       shards.add(

@@ -27,6 +27,7 @@ import custody.api.Shards;
 import custody.api.WriteOffReply;
 import custody.api.WriteOffRequest;
 import custody.core.Setting;
+import custody.knownbug.KnownBug;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -632,11 +633,11 @@ class TakeoverTest extends Script {
 
   @Test
   void electionsInAStandbyDoNotPutOffAWriteOff() {
-    declareZ1Lost();
+    declareLost(z1);
 
     electEvery16Seconds(List.of(z2, z3), 2);
 
-    assertThat(isZ1WrittenOff()).isTrue();
+    assertThat(isWrittenOff(z1)).isTrue();
     assertPaysIn(z3);
   }
 
@@ -651,10 +652,10 @@ class TakeoverTest extends Script {
     world.sinks.forEach(SimulatedSink::finalizeFormat);
     seconds(3);
 
-    declareZ1Lost();
+    declareLost(z1);
     seconds(30);
 
-    assertThat(isZ1WrittenOff()).isTrue();
+    assertThat(isWrittenOff(z1)).isTrue();
     // The job is stranded, so it never settles.
     world.expectForks();
   }
@@ -668,27 +669,27 @@ class TakeoverTest extends Script {
                 && request.hasGetTakenRecords());
     sealUndelivered();
 
-    declareZ1Lost();
+    declareLost(z1);
     seconds(120);
-    assertThat(isZ1WrittenOff()).isFalse();
+    assertThat(isWrittenOff(z1)).isFalse();
     reads.remove();
 
     awaitTakeoverBy(z3);
   }
 
-  private void declareZ1Lost() {
-    isolate(z1);
-    world.sinks.forEach(shard -> call(shard, Request.newBuilder().setWriteOff(writeOffOfZ1())));
+  private void declareLost(SimulatedZone zone) {
+    isolate(zone);
+    world.sinks.forEach(shard -> call(shard, Request.newBuilder().setWriteOff(writeOffOf(zone))));
   }
 
-  private boolean isZ1WrittenOff() {
-    var dryRun = Request.newBuilder().setWriteOff(writeOffOfZ1().setDryRun(true));
+  private boolean isWrittenOff(SimulatedZone zone) {
+    var dryRun = Request.newBuilder().setWriteOff(writeOffOf(zone).setDryRun(true));
     return world.sinks.stream()
         .allMatch(it -> call(it, dryRun).getWriteOff().getStage() == WriteOffReply.Stage.FINAL);
   }
 
-  private static WriteOffRequest.Builder writeOffOfZ1() {
-    return WriteOffRequest.newBuilder().setZone("z1").setForce(true).setNoWait(true);
+  private static WriteOffRequest.Builder writeOffOf(SimulatedZone zone) {
+    return WriteOffRequest.newBuilder().setZone(zone.name).setForce(true).setNoWait(true);
   }
 
   @Test
@@ -711,6 +712,94 @@ class TakeoverTest extends Script {
     seconds(60);
 
     assertThat(z3.view().copy(job)).isNotNull();
+  }
+
+  @Test
+  void aWriteOffWaitsUntilTheStandbyCanTellAReceiverOfItsSeal() {
+    sealUndelivered();
+
+    assertWriteOffWaitsForACut(z1, z2);
+  }
+
+  @Test
+  void orASenderOfAnAdmitThatTheSinkLacks() {
+    var _ = network.hold(packet -> packet.isAdvance() && packet.from().equals("z2"));
+    moveAndWait(z1, z2);
+    until(() -> world.books.endedEpoch(JOB) == 1);
+    assertThat(requireNonNull(world.books.head(JOB)).getType()).isEqualTo(RecordType.SEAL);
+
+    assertWriteOffWaitsForACut(z2, z1);
+  }
+
+  @Test
+  void orFetchTheOnlyStateOfAJob() {
+    var _ =
+        network.hold(it -> it.goes("z2", "z3") && it.body() instanceof PeerCall c && c.hasCopies());
+    z1.operator.setStandbys(0, "z2").await();
+    within(300_000, () -> !z3.view().hasStateOf(JOB));
+    moveAndWait(z1, z2);
+    assertPaysIn(z2);
+
+    assertWriteOffWaitsForACut(z2, z1);
+  }
+
+  /** The standby's rounds are 16 s apart by then, so the heal comes at several points of one. */
+  @ParameterizedTest
+  @ValueSource(ints = {36, 41, 46})
+  void orUntilTheReceiverReachesTheShard(int cutSeconds) {
+    sealUndelivered();
+    network.cut("z2", shardOfJob().name);
+    declareLost(z1);
+    seconds(cutSeconds);
+    network.heal("z2", shardOfJob().name);
+
+    awaitTakeoverBy(z3);
+  }
+
+  @Test
+  @StartsWithFormat(number = 6, sites = "z2")
+  @KnownBug(value = "unfinalized-receiver-blocks-a-takeover", failsWith = "the standby has it")
+  void aJobOnItsWayToAnUnfinalizedZoneIsTakenOver() {
+    sealUndelivered();
+    takeOver(z1);
+    seconds(30);
+
+    assertThat(holds(z3)).as("the standby has it").isTrue();
+  }
+
+  private SimulatedSink shardOfJob() {
+    return world.sinks.get(world.shards.indexOf(JOB));
+  }
+
+  private void assertWriteOffWaitsForACut(SimulatedZone lost, SimulatedZone otherEnd) {
+    network.cut(otherEnd.name, "z3");
+    declareLost(lost);
+    seconds(40);
+    network.heal(otherEnd.name, "z3");
+
+    awaitTakeoverBy(z3);
+    seconds(30);
+    assertThat(isWrittenOff(lost)).isTrue();
+    assertPaysIn(z3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDrainCountsAMoveThatWasAdmittedBeforeTheTakeover(boolean sealIsConfirmed) {
+    var _ = network.hold(packet -> packet.goes("z2", "z1") && packet.isVerdict());
+    Network.Tap news = sealIsConfirmed ? network.hold(_ -> false) : keepTheSinksNewsFromZ1();
+    z1.operator.drain(DrainPlan.newBuilder().setId("out").addTo("z2"));
+    until(() -> holds(z2));
+    seconds(1);
+    isolate(z1);
+    news.remove();
+    until(() -> z2.view().standbyOf(JOB).equals("z3"));
+    takeOver(z2);
+    awaitTakeoverBy(z3);
+
+    world.sinks.forEach(shard -> network.heal("z1", shard.name));
+
+    assertThat(awaitEnd(z1, "out").getDrain().getMoved()).as("moves that it counts").isOne();
   }
 
   private void electEvery16Seconds(List<? extends SimulatedSite<?>> sites, int times) {
