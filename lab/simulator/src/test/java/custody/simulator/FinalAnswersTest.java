@@ -26,6 +26,7 @@ import custody.api.Request;
 import custody.api.RetireJobRequest;
 import custody.api.RetryJobRequest;
 import custody.core.log.Entry;
+import custody.knownbug.KnownBug;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -222,6 +223,19 @@ class FinalAnswersTest extends Script {
 
     assertThat(late.getRetireJob().getRetired()).isFalse();
     assertThat(timely.getRetireJob().getRetired()).isTrue();
+  }
+
+  @Test
+  @KnownBug(value = "late-retire-outlives-its-caller", failsWith = "the job is still held")
+  void norDoesOneThatArrivesLongAfterItsCallerGaveUp() {
+    Network.Tap late = network.hold(it -> it.body() instanceof Request r && r.hasRetireJob());
+    z1.operator.retire(JOB);
+    seconds(120);
+
+    late.packets().getFirst().arrival().run();
+    seconds(2);
+
+    assertThat(holds(z1)).as("the job is still held").isTrue();
   }
 
   private boolean isArrivingIn(SimulatedZone zone) {
