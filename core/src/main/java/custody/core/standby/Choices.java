@@ -15,7 +15,8 @@ import java.util.Collections;
 import java.util.List;
 
 /** Which of the zone's standbys may have a job's copy, and which can take one now. */
-record Choices(Term term, Neighbours neighbours, SinkLinks sink, RestoreCheck restores) {
+record Choices(
+    Term term, Neighbours neighbours, SinkLinks sink, RestoreCheck restores, RollCall rollCall) {
   /** Longer than an election at either end. */
   private static final int STOPS_COUNTING_MS = 10_000;
 
@@ -43,7 +44,7 @@ record Choices(Term term, Neighbours neighbours, SinkLinks sink, RestoreCheck re
 
   /** Whether the job has an acknowledged copy that still counts. */
   boolean isProtected(Job job) {
-    return hasCopy(job) && answers(job.standby()) && !isRestored();
+    return hasCopy(job) && answers(job.standby()) && !isRestored() && !rollCall.doubts(job);
   }
 
   /** Z2: such a zone may count on copies that were erased since its backup. */
@@ -138,7 +139,10 @@ record Choices(Term term, Neighbours neighbours, SinkLinks sink, RestoreCheck re
   }
 
   long countProtected() {
-    return named().stream().filter(this::answers).mapToLong(this::countCopiesIn).sum();
+    return named().stream()
+        .filter(this::answers)
+        .mapToLong(it -> Math.max(0, countCopiesIn(it) - rollCall.countDoubtedIn(it)))
+        .sum();
   }
 
   long countForbidden() {

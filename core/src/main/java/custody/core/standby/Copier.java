@@ -66,6 +66,7 @@ final class Copier implements CopyStream.Listener {
   /** The held job may be new here. */
   void onChanged(Job job) {
     gathering.add(job.slot());
+    choices.rollCall().onChanged(job);
   }
 
   void onCheckpointed(Job job) {
@@ -82,6 +83,8 @@ final class Copier implements CopyStream.Listener {
       return CopyReport.NOT_REPLACED_YET;
     } else if (job.standby().equals(asker)) {
       return CopyReport.IN_USE;
+    } else if (choices.rollCall().doubts(job)) {
+      return CopyReport.NOT_REPLACED_YET;
     }
     return choices.mayChangeCopy(id, asker) && (choices.isProtected(job) || !expectsCopy(job))
         ? CopyReport.NOT_NEEDED
@@ -102,7 +105,9 @@ final class Copier implements CopyStream.Listener {
 
   /** For how long jobs have been waiting, and no copy has been acknowledged. */
   long stalledMs() {
-    return choices.countWaiting() == 0 ? 0 : term.nowMs() - progressedMs;
+    return choices.countWaiting() == 0
+        ? 0
+        : term.nowMs() - Math.max(progressedMs, choices.rollCall().progressedMs());
   }
 
   private boolean isConfirmed(Job job) {
@@ -124,6 +129,7 @@ final class Copier implements CopyStream.Listener {
     // Jobs are looked at only under choices that were noted, or a quick change back goes unseen.
     followChoices();
     if (!choices.isRestored()) {
+      choices.rollCall().tick(ready, this::onMissing);
       lookAtSome(arrived, CopyStream::hasRoom);
       lookAtSome(backlog, CopyStream::hasRoomForBacklog);
     }
@@ -182,7 +188,7 @@ final class Copier implements CopyStream.Listener {
     List<String> allowed = keepsCopy ? List.of(job.standby()) : choices.allowedFor(job.head());
     String without = allowed.isEmpty() && !choices.named().isEmpty() ? Copies.FORBIDDEN : "";
     if (!keepsCopy && !job.standby().equals(without)) {
-      withdrawals.computeIfAbsent(without, _ -> new ArrayList<>()).add(begin(job, without));
+      withdraw(job, without);
       return;
     }
     for (String standby : allowed) {
@@ -195,6 +201,20 @@ final class Copier implements CopyStream.Listener {
     if (!Collections.disjoint(allowed, ready)) {
       resting.add(job.slot());
     }
+  }
+
+  private void onMissing(Job job) {
+    if (!placing.containsKey(job.id())) {
+      withdraw(job, "");
+    }
+  }
+
+  private void withdraw(Job job, String without) {
+    if (choices.rollCall().doubts(job)) {
+      // Another zone may have the last copy, and must keep it while a new one is made.
+      deadline.restart();
+    }
+    withdrawals.computeIfAbsent(without, _ -> new ArrayList<>()).add(begin(job, without));
   }
 
   private Placement begin(Job job, String standby) {

@@ -2,12 +2,16 @@ package custody.core.standby;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import custody.api.CopyAnswer;
 import custody.api.CopyReport;
 import custody.api.RecordType;
 import custody.api.SinkJob;
 import custody.core.Trust;
 import custody.core.log.Command;
 import custody.core.log.EraseCopies;
+import custody.core.peers.Outbox;
 import custody.core.peers.SinkLinks;
 import custody.core.rows.CopyRow;
 import custody.core.term.Term;
@@ -47,6 +51,7 @@ final class Eraser {
   private final SinkLinks sink;
   private final Questions questions;
   private final Reports reports;
+  private final Multiset<String> underReview = HashMultiset.create();
   private SequencedSet<String> gathered = new LinkedHashSet<>();
   private SequencedSet<String> round = new LinkedHashSet<>();
   private long nextRoundMs = Long.MIN_VALUE;
@@ -66,6 +71,25 @@ final class Eraser {
     }
   }
 
+  /**
+   * Answers a {@link RollCall}. It says nothing of a copy that is under review, which may be about
+   * to go on the word of the holder's earlier leader. Only a leader that is current may answer.
+   */
+  CopyAnswer.Builder answerRollCall(String holder, List<String> jobs) {
+    var answer = CopyAnswer.newBuilder();
+    int count = Standbys.areIds(jobs) ? jobs.size() : 0;
+    long turnEndsMs = term.nowMs() + Outbox.TURN_MS;
+    for (int i = 0; i < count && term.nowMs() < turnEndsMs; i++) {
+      CopyRow copy = term.state().copies().find(jobs.get(i));
+      if (copy == null || !copy.getHolder().equals(holder)) {
+        answer.addMissing(i);
+      } else if (!underReview.contains(copy.getJob())) {
+        answer.addStored(i);
+      }
+    }
+    return answer;
+  }
+
   void tick() {
     if (round.isEmpty() && !gathered.isEmpty() && term.nowMs() >= nextRoundMs) {
       nextRoundMs = term.nowMs() + ROUND_MS;
@@ -81,6 +105,7 @@ final class Eraser {
         }
       }
       reviews++;
+      underReview.addAll(copies.keySet());
       questions.askSink(copies.keySet(), heads -> new Review(copies, heads).askHolders());
     }
   }
@@ -137,10 +162,15 @@ final class Eraser {
 
     private void log() {
       if (erasures.getJobsCount() == 0) {
-        reviews--;
+        end();
       } else {
-        term.proposals().submitBulk(Command.newBuilder().setEraseCopies(erasures), _ -> reviews--);
+        term.proposals().submitBulk(Command.newBuilder().setEraseCopies(erasures), _ -> end());
       }
+    }
+
+    private void end() {
+      reviews--;
+      copies.keySet().forEach(underReview::remove);
     }
   }
 

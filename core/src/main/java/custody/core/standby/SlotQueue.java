@@ -20,6 +20,10 @@ final class SlotQueue {
     slots.clear();
   }
 
+  int size() {
+    return slots.cardinality();
+  }
+
   boolean isEmpty() {
     return slots.isEmpty();
   }

@@ -38,8 +38,8 @@ public final class Standbys {
       Term term, Neighbours neighbours, SinkLinks sink, Arrivals arrivals, RestoreCheck restores) {
     this.term = term;
     this.restores = restores;
-    var choices = new Choices(term, neighbours, sink, restores);
     questions = new Questions(term, sink);
+    var choices = new Choices(term, neighbours, sink, restores, new RollCall(term, questions));
     reminders = new Reminders(term);
     copier = new Copier(term, neighbours, choices, reminders);
     log = new CopyLog(term, arrivals);
@@ -97,6 +97,9 @@ public final class Standbys {
       case STORE -> intake.receive(zone, call.getStore(), reply);
       case REPORT -> reports.answer(zone, call.getReport().getJobsList(), reply);
       case CHECK -> reports.answerOnceCurrent(() -> losses.answer(call.getCheck()), reply);
+      case ROLL_CALL ->
+          reports.answerOnceCurrent(
+              () -> eraser.answerRollCall(zone, call.getRollCall().getJobsList()), reply);
       case FETCH -> giver.give(zone, call.getFetch().getJobsList(), reply);
       case REVIEW -> {
         if (areIds(call.getReview().getJobsList())) {

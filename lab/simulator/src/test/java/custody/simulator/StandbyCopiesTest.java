@@ -19,7 +19,6 @@ import custody.api.RecordType;
 import custody.api.Request;
 import custody.api.WriteOffRequest;
 import custody.core.rows.CopyRow;
-import custody.knownbug.KnownBug;
 import custody.lineage.Hashes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -348,7 +347,6 @@ final class StandbyCopiesTest extends Script {
   }
 
   @Test
-  @KnownBug(value = "unnoticed-restore-erases-standby-copies", failsWith = "copies of the job")
   void aHolderThatNeverNoticesItsRestoreKeepsACopyOfEachJob() {
     String job = protectASleeperInZ2();
     z1.restore(backUpAndMoveTheCopyToZ3(job));
@@ -360,6 +358,45 @@ final class StandbyCopiesTest extends Script {
     assertThat(z1.view().isRestored()).as("it has signed nothing since").isFalse();
     assertThat(zonesWithACopyOf(job)).containsExactly(z1.view().standbyOf(job));
     assertThat(protection().getProtectedJobs()).isEqualTo(2);
+  }
+
+  @Test
+  void itCountsNoCopyAndReleasesNoneUntilTheStandbyHasSaidWhatItHas() {
+    String job = protectASleeperInZ2();
+    SimulatedSite.Backup backup = backUpAndMoveTheCopyToZ3(job);
+    Network.Tap questions = network.hold(packet -> copyCall(packet).hasRollCall());
+    z1.restore(backup);
+    seconds(200);
+    assertThat(zonesWithACopyOf(job)).containsExactly("z3");
+    assertThat(protection().getProtectedJobs()).isZero();
+    assertThat(z1.operator.getJob(job).await().getGetJob().getStandby()).isEmpty();
+
+    Network.Tap copies = network.hold(packet -> copyCall(packet).hasStore());
+    questions.remove();
+    seconds(60);
+    assertThat(zonesWithACopyOf(job)).as("while a new copy is made").containsExactly("z3");
+
+    copies.deliver();
+    until(() -> protection().getProtectedJobs() == 2);
+    assertThat(zonesWithACopyOf(job)).contains(z1.view().standbyOf(job));
+  }
+
+  @Test
+  void aColdStartSendsNoStateAgain() {
+    String job = protectASleeperInZ2();
+    Network.Tap copies = recordCopiesOf(job);
+
+    z1.restore(z1.backUp());
+    seconds(30);
+
+    assertThat(protection().getProtectedJobs()).isEqualTo(2);
+    assertThat(copies.packets()).isEmpty();
+  }
+
+  private Network.Tap recordCopiesOf(String job) {
+    return network.record(packet ->
+        copyCall(packet).getStore().getCopiesList().stream()
+            .anyMatch(it -> it.getJob().equals(job)));
   }
 
   /** Returns a backup of z1 in which the copy is still in z2. */
@@ -383,10 +420,7 @@ final class StandbyCopiesTest extends Script {
   @Test
   void aCopyDoesNotCountWhileItsStandbyIsSilentAndAShortCutSendsNoStateAgain() {
     String job = protectASleeperInZ2();
-    Network.Tap copies =
-        network.record(packet ->
-            copyCall(packet).getStore().getCopiesList().stream()
-                .anyMatch(it -> it.getJob().equals(job)));
+    Network.Tap copies = recordCopiesOf(job);
     network.cut("z1", "z2");
     seconds(15);
 
