@@ -1,7 +1,7 @@
 # A second reading of the tests that 0.5.0 changed
 
 A reader (a model, who wrote none of them) read each hunk that removes a line from a test or a checker, against 0.4.1 (2a10812d) and against the branch (d0b71365).
-The rows of the other `0.5.0-*.md` lists match the diffs. This page has what they leave out, and what was undone.
+The last commit that it read is 9a27e642. The rows of the other `0.5.0-*.md` lists match the diffs. This page has what they leave out, and what was undone.
 
 ## Made strict again
 
@@ -17,7 +17,6 @@ All three came from the branch, and merged with no conflict.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `PaceTest.aBurstOfSmallRequests…` (branch) | 450 jobs in place of 600, with which it fails | Accepted. 0.4.1 limits such a burst to 2 MiB, and its rule wins. The test still fails if bursts get no exception |
 | `ConsoleIT`, `ManualIT`, `OffsiteLogIT`, `ShardsIT`, `UpgradeIT`, `RollingUpgradeIT` | They [wait for `status` or the page](flakes.md), where 0.4.1 asked once | Looser, and kept. One call would judge whether a replica lags on a busy machine |
 | `StepRunnerTest` | 300 s in place of 60 | Kept. It only catches a hang |
 | Every process test | Replicas skip their practice at start-up | Looser, and kept. `PracticeTest` and the start-up cache still run that code |
@@ -29,7 +28,10 @@ All three came from the branch, and merged with no conflict.
 
 - `ContainmentTest.anEpochThatALiar…` is as strict. Only its set-up changed, and it still asserts that both Seals have one epoch.
 - `RollingUpgradeIT` no longer upgrades one process at a time after it has gone back. It does that with a stop.
-- The seeds' new excuses cover late steps, moves that wait for a zone's recovery, and an id that is created again after its zone was excused. None covers an early step.
+- `PaceTest.aBurstOfSmallRequests…` fails with its old 600 jobs, by 0.4.1's rule. With 450 it still fails if bursts get no exception, so it keeps its purpose.
+- `RestoredZones.mayStayOpen` is looser than 0.4.1's. Until a restored zone is recovered, any change to a job that has stopped may go unanswered, even in a sound zone. That excuses the open bug of lost records, so the seeds no longer find it. Every call must be answered after the recovery.
+- `RestoredZones.mustGoOn` lets a job stop in a restored zone that does not accept its version. [The promise](../../docs/promises.md#after-a-zone-is-restored) does not list that case.
+- The seeds' other new excuses cover late steps, paused jobs, and an id that is created again after its zone was excused. None covers an early step.
 
 ## Promises
 
