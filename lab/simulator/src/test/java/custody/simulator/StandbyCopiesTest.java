@@ -382,6 +382,27 @@ final class StandbyCopiesTest extends Script {
   }
 
   @Test
+  void aStandbyConfirmsNoCopyThatAnEarlierLeaderMayJustHaveReleased() {
+    String job = protectASleeperInZ2();
+    seconds(10);
+    SimulatedSite.Backup backup = z1.backUp();
+    Network.Tap reports =
+        network.hold(packet ->
+            packet.body() instanceof PeerAnswer answer
+                && answer.getCopies().getReportsList().contains(CopyReport.NOT_NEEDED));
+    z2.operator.setPolicy(Policy.newBuilder().setEnter(ONLY_US)).await();
+    awaitPacket(reports);
+    z2.operator.setPolicy(Policy.newBuilder()).await();
+    z1.restore(backup);
+    seconds(3);
+
+    reports.deliver();
+    seconds(100);
+
+    assertThat(zonesWithACopyOf(job)).containsExactly(z1.view().standbyOf(job));
+  }
+
+  @Test
   void aColdStartSendsNoStateAgain() {
     String job = protectASleeperInZ2();
     Network.Tap copies = recordCopiesOf(job);
