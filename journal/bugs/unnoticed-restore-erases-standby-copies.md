@@ -10,4 +10,4 @@
 
 Every leader asks, and not only the first after a cold start, so nothing has to be stored or handed on. It sends ids and no states, 500 to a call, which is about the work of one sweep. In a big zone the count of protected jobs therefore takes a while to climb back after an election. That time has not been measured.
 
-**Tests.** `StandbyCopiesTest.aHolderThatNeverNoticesItsRestoreKeepsACopyOfEachJob`, which failed before the fix, and the two after it.
+**Tests.** `StandbyCopiesTest.aHolderThatNeverNoticesItsRestoreKeepsACopyOfEachJob`, which failed before the fix, and the three after it.

@@ -49,7 +49,9 @@ final class Departures {
 
   void scan(Consumer<Departure> each) {
     ZoneInfo info = inquiry.infoOfZone(zone);
-    boolean usesSink = info.getFormat() >= SinkRecords.FORMAT;
+    boolean usesSink =
+        info.getFormat() >= SinkRecords.FORMAT
+            || inquiry.shards().sites().stream().anyMatch(it -> SinkRecords.areKeptBy(inquiry, it));
     boolean mayLackSeals = inquiry.mayHaveForgotten(zone, period.from());
     period.read(records -> {
       List<HashedRecord> seals =

@@ -72,6 +72,7 @@ class NoWithoutProofTest {
       Federation.newBuilder().setSink(Site.newBuilder().setName("sink"));
   private final Auditor auditor;
   private volatile String halted = "";
+  private int zoneFormat = 7;
   private @Nullable Head end;
 
   NoWithoutProofTest() {
@@ -671,6 +672,14 @@ class NoWithoutProofTest {
     assertThat(departures(time(DAY), time(2 * DAY))).isEmpty();
   }
 
+  @Test
+  void norIsItInAZoneThatIsNotFinalized() {
+    voidAMoveToZ3(0);
+    zoneFormat = 6;
+
+    assertThat(departures()).containsExactly(Departure.Outcome.TAKEN_OVER);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aSealThatItsSenderTookBackIsSettled(boolean isReceiverDown) {
@@ -878,7 +887,7 @@ class NoWithoutProofTest {
   }
 
   private void describe(String zone, ZoneInfo.Builder info) {
-    info.setFormat(7).setRestored(restored.contains(zone) ? "yes" : "");
+    info.setFormat(zoneFormat).setRestored(restored.contains(zone) ? "yes" : "");
     info.addAllStandbyNotes(notes.get(zone));
     info.getProtectionBuilder().setHighestVersion(notes.get(zone).size());
     if (recoveredMs.containsKey(zone)) {
