@@ -56,10 +56,16 @@ public final class MemoryStore implements Store {
     rows.put(key, ByteString.copyFrom(encoded));
   }
 
-  /** For hosts that have only one thread. */
+  /** For hosts that have only one thread. A query sees the rows as they are when it runs. */
   @Override
   public Shared share() {
-    writeHeldBack();
+    return query -> {
+      writeHeldBack();
+      return query.apply(readOnly());
+    };
+  }
+
+  private Store readOnly() {
     return new ReadOnlyStore() {
       @Override
       public <V extends MessageLite> @Nullable V get(ByteString key, Parser<V> parser) {
@@ -74,7 +80,7 @@ public final class MemoryStore implements Store {
           BiPredicate<ByteString, V> visitor) {
         MemoryStore.this.scan(prefix, from, parser, visitor);
       }
-    }.share();
+    };
   }
 
   @Override

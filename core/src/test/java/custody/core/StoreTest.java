@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
+import custody.api.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,21 @@ class StoreTest {
 
     assertThat(seen).containsExactly("255", "256");
     assertThat(Key.name(Key.of('t', "zürich", 7))).isEqualTo("zürich");
+  }
+
+  @Test
+  void aSharedViewThatIsReadLaterHasTheRowsThatWereHeldBackSince() {
+    var held = new StringBuilder("first");
+    store.holdBack(() -> put(Key.of('t'), held.toString()));
+    Store.Shared shared = store.share();
+    held.append(" and second");
+
+    var _ =
+        shared.read(rows -> {
+          assertThat(rows.get(Key.of('t'), StringValue.parser()))
+              .isEqualTo(StringValue.of("first and second"));
+          return Reply.newBuilder();
+        });
   }
 
   @ParameterizedTest
