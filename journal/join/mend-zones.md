@@ -8,6 +8,7 @@
 | A second `drain undo` exits with 0 while its jobs are sealed | A dry run shows the undo that is under way, and the command follows it. A job that is sealed towards home counts as away until that zone has it | `MaintenanceTest.aDryRunShows…`, for the zone's half |
 | [Retired keys and a TLS key forge records](../bugs/tls-key-claims-a-recovery.md) | They now need a second zone. The claim of a recovery is still unsigned | `RetiredKeysTest` |
 | "Revoked keys never count" | The manual now excepts the adopted roster, which `Trust.certifies` takes as in 0.4.1 | None |
+| Seed 9100231 ended a shard in `GetTakenRecords` | The simulator's store let a late query see new rows beside held-back old ones. A replica's store reads a snapshot | `StoreTest.aSharedView…` |
 | [A late retirement](../bugs/late-retire-outlives-its-caller.md) | Open | `FinalAnswersTest` |
 
 ## Two leads
