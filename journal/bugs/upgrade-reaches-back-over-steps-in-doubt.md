@@ -6,4 +6,8 @@
 
 **Likely cause.** The shard takes the upgrade's Reassign while its last step is still 8, so the new version begins at step 9. It learns of the steps in doubt only later.
 
+The zone had been excused, and had said that its report was whole while the job's worker was unheard. That worker had stopped the job for the upgrade at step 11, and reported so 2.4 s later. No reader had steps 9 to 11, so none is paid twice, but `ledger in-doubt` shows them with the new version's effects.
+
+**What is left to try.** When a late report adds steps in doubt, fix again any version's first step that was fixed since the recovery and has not been paid.
+
 **What to do.** Upgrade no job from the loss of a shard until its recovery has ended.

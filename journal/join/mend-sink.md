@@ -19,3 +19,8 @@ One change has no test. While a reported step waits for proof that its zone held
 ## Wrong guess
 
 The due time of an `EARLY` answer was first given by the highest offset too. Two tests of 0.4.1 showed that it must be the true date, and no worker stores it. So a worker now reads the sink's clock from the reply's `time_ms`, and not from a due time.
+
+## A repeat of an earlier step
+
+A second reader found that only the last step's due time was given by the highest offset. A zone can store an earlier step's with a state from the middle of a replay, and a recovery would then have been early by the setting back.
+Both now go through `giveDueTime` (`RecoveredSinkTest.aRepeatGetsTheSameDueTimeOnceLaterStepsArePaid`). By reading, a date that is set back and then forward between a payment and its repeat is still missed. The README lists that.

@@ -283,6 +283,8 @@ final class Screening {
                 ? job.dueMs(offset)
                 : steps.dateAfterUnhashed(job, written.getDueMs(), offset);
         giveDueTime(dueMs, written.setWaitMs(calendar.waitMs(dueMs)));
+      } else {
+        giveDueTime(written.getDueMs(), written);
       }
       if (written.getResult() == Result.PAID || !written.getReceipt().isEmpty()) {
         written.setReceipt(Steps.receipt(write, written.getDueMs()));

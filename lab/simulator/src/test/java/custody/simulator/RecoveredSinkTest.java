@@ -1021,6 +1021,30 @@ final class RecoveredSinkTest extends Script {
     assertThat(world.time.nowMs() - paidMs).isGreaterThanOrEqualTo(100_000);
   }
 
+  /** A zone may store that time with a state from the middle of a replay, and report it later. */
+  @Test
+  void aRepeatGetsTheSameDueTimeOnceLaterStepsArePaid() {
+    offsite.heal();
+    setTheSinksClocksAhead(-600_000);
+    Network.Tap writes =
+        network.hold(it -> writesIn(it).stream().anyMatch(write -> write.getJob().equals("loan")));
+    z1.operator.create("loan", "eu", 20_000, 3).await();
+    awaitPacket(writes);
+    Write first =
+        writesIn(writes.packets().getFirst()).stream()
+            .filter(it -> it.getJob().equals("loan"))
+            .findFirst()
+            .orElseThrow();
+    writes.deliver();
+    until(() -> world.books.steps("loan") == 1);
+    Written asTheLast = send(first);
+
+    until(() -> world.books.steps("loan") == 2);
+
+    assertThat(asTheLast.getResult()).isEqualTo(Written.Result.REPEATED);
+    assertThat(send(first).getDueMs()).isPositive().isEqualTo(asTheLast.getDueMs());
+  }
+
   /** The date is set back with or before the log's end, and the new machines' clocks are right. */
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
@@ -1107,9 +1131,13 @@ final class RecoveredSinkTest extends Script {
             .setOpening(head.getHash())
             .setStep(2)
             .setInput(StepInput.getDefaultInstance());
+    return send(question.build());
+  }
+
+  private Written send(Write write) {
     var request =
         Request.newBuilder()
-            .setWrite(WriteRequest.newBuilder().addWrites(question).setWorker("live"));
+            .setWrite(WriteRequest.newBuilder().addWrites(write).setWorker("live"));
     var worker = new Caller("z1", Caller.Role.WORKER, "live");
     return new Call(world, sink, worker, request.build()).await().getWrite().getResults(0);
   }
