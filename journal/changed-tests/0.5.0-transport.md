@@ -8,3 +8,4 @@
 | `SharedConnectionTest` | 0.4.1's, except that it does not count QUIC's one trial of a large packet as a lost message | That packet is new, and leaves with the handshake |
 | `CodedLinkTest.norOnAVeryShortQueue…` and `RecoveryTest.aNarrowLinkIsNotOverfilled…` | They lost their marks as known bugs | They pass |
 | `ContainmentTest.anEpochThatALiarHasTheZoneSealTwiceIsSettledTwice` | Its first move has a patience of 2 s | The script needs that Seal at once. A more patient move now waits a second for an overdue job to pay, and is then refused. Its assertions are the same |
+| `StorageTest.anExpiredLogIsErasedWithoutWaitingForACompaction` | Its value is big enough to start a compaction, and it waits for that before it counts two more | It failed once on starved cores. By reading, the value could share a segment with the next write: its own compaction came late, or never, since one replica in twelve starts with a threshold of 64 KiB. The first counted flush could then end before that segment did, and this test allows no third. Its limits and its assertion are the same |

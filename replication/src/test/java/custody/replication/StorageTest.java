@@ -224,8 +224,11 @@ class StorageTest {
       group.awaitAgreement();
       group.stop(group.followers().getFirst().number());
       String secret = "Zq8-xK3_vT7";
-      group.write(secret, 20_000);
+      List<Path> first = newestSegments(group);
+      group.write(secret, 100_000);
       await("it is on disk", () -> contains(root, secret));
+      // The value starts a compaction of its own, which must not pass for one of those below.
+      await("each log has a new segment", () -> disjoint(first, newestSegments(group)));
       group.strike(1);
       group.awaitAgreement();
 
