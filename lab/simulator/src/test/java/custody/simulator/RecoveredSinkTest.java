@@ -1136,8 +1136,7 @@ final class RecoveredSinkTest extends Script {
 
   private Written send(Write write) {
     var request =
-        Request.newBuilder()
-            .setWrite(WriteRequest.newBuilder().addWrites(write).setWorker("live"));
+        Request.newBuilder().setWrite(WriteRequest.newBuilder().addWrites(write).setWorker("live"));
     var worker = new Caller("z1", Caller.Role.WORKER, "live");
     return new Call(world, sink, worker, request.build()).await().getWrite().getResults(0);
   }
