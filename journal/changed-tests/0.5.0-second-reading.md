@@ -44,3 +44,24 @@ All three came from the branch, and merged with no conflict.
 | Zones notice a history that does not only grow | [Weaker](../../docs/security.md#a-zone-that-lies): a lying zone can claim a recovery, which every audit then names |
 | No step is early | The exception for a recovery that loses a date is gone again |
 | The rest | As strong. Promise 4 has a third outcome only for a zone that names a standby |
+
+## A further reading
+
+Another reader (a model, who wrote none of it) read the seeds' changes, the changes to tests from 9a27e642 to 67d378c2, and the last fixes to the product. It ran nothing, so each finding rests on reading.
+
+| Change to a check | Verdict |
+| --- | --- |
+| `ClockFaults.onRecovered`, and `set` after it | **Looser than the manual.** Every job may be late by the sum of all jumps, even those of one machine or from before the log's end. [The manual](../../docs/sink.md#wrong-clocks) allows that only after a step in doubt, and for jumps since the log's end. A jump can be months, so such a seed hardly checks lateness. It excuses no early step |
+| `SinkLosses.excuse` | **Looser than the manual,** which allows one id to be disputed. The run stops checking that any job settles, even if nobody creates that id again. Payments are still checked |
+| `RestoredZones.mayStayOpen` | `disasters.md` allows it, but `promises.md` does not. It hides the known issue of lost records |
+| `RestoredZones.mustGoOn` | Right for a paused job. No promise allows the stop for a version that is not accepted, and `disasters.md` says that such a job goes on paying |
+| `excuseUntoldTime`, `owesAStep`, `checkSinkHasWholeChains`, `Operator.recover` | The manual allows each |
+| `RecoverySeedsTest`, `RecoveredSinkTest.nothingPaysUntil…` | Accepted. Their set-up changed, and they claim the same |
+| `StorageTest.anExpiredLog…` | Accepted, with a doubt. Its workload changed after a failure whose cause was only read, and not reproduced. Its limits and assertion are the same |
+| `MemoryStore.share` | Accepted. The simulator's queries now see rows between two entries, as a replica's do |
+
+| Change to the product | Verdict |
+| --- | --- |
+| Due times after a recovery (cd370054) | A repeat of an earlier step got its due time without `set_back_ms`. A zone could store that in a replay, and a recovery then made the schedule early. 44e73a2f fixes it. **One case is left:** the date is set back, the step is paid, and the date is set forward again before the repeat |
+| Marks of trimming (52f67479) | **Weaker during an upgrade.** A writer no longer checks for the file before its own, and a leader of 0.4.1 trims with no mark. A frozen writer of this release could then take a freed number for the log's end |
+| Retired keys, takeovers, undo, narrow links | No fault found. None was seen to change a row at format 6 |
