@@ -65,3 +65,10 @@ Another reader (a model, who wrote none of it) read the seeds' changes, the chan
 | Due times after a recovery (cd370054) | A repeat of an earlier step got its due time without `set_back_ms`. A zone could store that in a replay, and a recovery then made the schedule early. 44e73a2f fixes it. **One case is left:** the date is set back, the step is paid, and the date is set forward again before the repeat |
 | Marks of trimming (52f67479) | **Weaker during an upgrade.** A writer no longer checks for the file before its own, and a leader of 0.4.1 trims with no mark. A frozen writer of this release could then take a freed number for the log's end |
 | Retired keys, takeovers, undo, narrow links | No fault found. None was seen to change a row at format 6 |
+
+## Answers
+
+- **Marks of trimming.** 0.4.1 deletes no file of the log, only the parts of an unfinished backup, and trimming needs format 7. So no number is freed without a mark.
+- **`mustGoOn`.** The promise now lists a job that is paused, or needs a build that the zone accepted after its backup. Both come with features that 0.4.1 lacks.
+- **The date that is set back and then forward** is in the README, as [repeat-gives-an-early-due-time](../bugs/repeat-gives-an-early-due-time.md).
+- **The seeds' three wide excuses** stay, and the status names them.
