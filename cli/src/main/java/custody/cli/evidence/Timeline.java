@@ -56,10 +56,10 @@ public final class Timeline {
     }
     lineage.overruled().stream()
         .map(OverruledBranch::doubt)
-        .filter(doubt -> !doubt.isEmpty())
+        .filter(doubt -> !doubt.isEmpty() && !doubt.equals(lineage.sequel().doubt()))
         .findFirst()
-        .ifPresent(doubt ->
-            caveats.add("Records of an overruled copy may be missing, since " + doubt + "."));
+        .ifPresent(
+            doubt -> caveats.add("A copy may have gone to other zones, since " + doubt + "."));
     return caveats;
   }
 

@@ -33,6 +33,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -180,6 +181,16 @@ final class Inquiry {
     return isRestored(zone)
         ? zone + " was restored from a backup, and has forgotten records"
         : unreachable.getOrDefault(zone, "");
+  }
+
+  /** The same for the first of these zones that is no witness. Empty names are passed over. */
+  String whyNoWitnesses(Stream<String> zones) {
+    return zones
+        .filter(not(String::isEmpty))
+        .map(this::whyNoWitness)
+        .filter(not(String::isEmpty))
+        .findFirst()
+        .orElse("");
   }
 
   /** Whether the zone says that it has lost records. It is asked once. */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     were found
  * @param strandedBy the written-off zone that has a part in the job, or "". No record shows that
  * @param declaredLost the same for a zone whose write-off is not final yet
- * @param overruled if it is verified, one for each move that a zone aborted on a backup
+ * @param overruled if it is verified, the other branches that it has or may have
  */
 public record Lineage(
     String job,
@@ -142,12 +142,15 @@ public record Lineage(
   public List<Whereabouts> during(Instant start, Instant end) {
     requireNoSequelUntil(end);
     for (OverruledBranch branch : overruled) {
-      if (branch.dates().overlap(start, end)
-          && !(branch.doubt().isEmpty() && Visit.along(branch).isEmpty())) {
+      if (!branch.dates().overlap(start, end)) {
+        continue;
+      }
+      if (!Visit.along(branch).isEmpty()) {
         throw new IncompleteException(
             "a copy of %s that the sink has overruled may have been elsewhere at that time: see `custody lineage visits`"
                 .formatted(job));
       }
+      requireWhole(branch);
     }
     return knownDuring(start, end);
   }
@@ -194,18 +197,22 @@ public record Lineage(
   /** Throws {@link IncompleteException} unless the records show all that happened before then. */
   public void requireKnownUntil(Instant end) {
     requireNoSequelUntil(end);
-    for (OverruledBranch branch : overruled) {
-      if (!branch.doubt().isEmpty() && branch.dates().earliest().isBefore(end)) {
-        throw new IncompleteException(
-            "a copy of %s that the sink has overruled may have been in other zones, and %s"
-                .formatted(job, branch.doubt()));
-      }
+    overruled.stream()
+        .filter(branch -> branch.dates().earliest().isBefore(end))
+        .forEach(this::requireWhole);
+  }
+
+  private void requireWhole(OverruledBranch branch) {
+    if (!branch.doubt().isEmpty()) {
+      throw new IncompleteException(
+          "a copy of %s may have been in other zones, unknown to the sink, and %s"
+              .formatted(job, branch.doubt()));
     }
   }
 
   private void requireNoSequelUntil(Instant end) {
     if (!sequel.doubt().isEmpty()
-        && Visit.along(chain(), lifetime).stream()
+        && Visit.along(chain().subList(0, records.size()), lifetime).stream()
             .anyMatch(it -> it.until() == null && it.overlaps(Instant.MIN, end))) {
       throw new IncompleteException(
           "%s may have moved on, unknown to the sink, and %s".formatted(job, sequel.doubt()));

@@ -90,6 +90,7 @@ final class LineageFetcher {
   /** One lineage for each job, in order. */
   List<Lineage> fetch(List<SinkJob> jobs) {
     Map<String, Trail> trails = trace(jobs);
+    ask(trails, Scope.OWN, trail -> trail.takeUnnamedZones(inquiry));
     return jobs.stream()
         .map(job ->
             job.hasHead()

@@ -4,12 +4,12 @@ import custody.lineage.CertifiedRecord;
 import java.util.List;
 
 /**
- * What the sink refused, after a zone aborted a move on a backup. The zone's true disks may have
- * admitted the same move. That branch pays nothing, but it takes the job's state with it.
+ * A branch of a job's history that the sink did not take. It pays nothing, but it takes the job's
+ * state with it. A zone that aborted a move on a backup may have admitted it on its true disks. And
+ * any zone that had the job may have passed it on and been restored, unless it says otherwise.
  *
- * @param records the verdict that the sink refused and all that follows it, or none if none is
- *     known
- * @param dates those of these records, the Seal and the Abort
+ * @param records those that are known, in order, from a verdict on. There may be none
+ * @param dates when it was written, or may have been
  * @param doubt why there may be more records, or "" if there are none
  */
 public record OverruledBranch(List<CertifiedRecord> records, Dates dates, String doubt) {}

@@ -1,6 +1,9 @@
 package custody.client.audit;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Streams;
 import com.google.common.collect.Table;
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
@@ -18,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -54,6 +58,9 @@ final class Trail {
   private final List<CertifiedRecord> sequel = new ArrayList<>();
 
   private Head end;
+
+  /** What the zones that its records do not name have written. It is null until they are asked. */
+  private @Nullable List<CertifiedRecord> strays;
 
   private final Set<String> namedZones = new HashSet<>();
   private final List<String> leads = new ArrayList<>();
@@ -97,7 +104,22 @@ final class Trail {
     return taken;
   }
 
+  /**
+   * Ends the tracing, and gives the other zones that may have a copy. A restored zone may have
+   * forgotten the only record that names one.
+   */
+  List<String> takeUnnamedZones(Inquiry inquiry) {
+    strays = new ArrayList<>();
+    return wanted == null && namedZones.stream().anyMatch(inquiry::isRestored)
+        ? inquiry.zones().stream().filter(zone -> !namedZones.contains(zone)).toList()
+        : List.of();
+  }
+
   void add(CertifiedRecord certified, String sentBy) {
+    if (strays != null) {
+      strays.add(certified);
+      return;
+    }
     CustodyRecord record = certified.record();
     name(record.getPeer());
     if (record.getPosition() > head.getPosition()) {
@@ -138,20 +160,17 @@ final class Trail {
         .toList();
   }
 
-  /** Only the zone that would write the next record can show that there is none. */
+  /** Only the zones that follow the head can show that it has no other successors. */
   private String doubt(Inquiry inquiry) {
     for (CertifiedRecord record : sequel) {
       if (later.row(record.record().getPrevious()).size() > 1) {
         return record.record().getZone() + " has given it two branches";
       }
     }
-    if (end.getType() == RecordType.ABORT && inquiry.isRestored(end.getZone())) {
-      // It may have admitted the job and passed it on, and forgotten both.
-      return inquiry.whyNoWitness(end.getZone());
-    }
-    return end.getType() == RecordType.RETIRE
-        ? ""
-        : inquiry.whyNoWitness(Succession.nextWriter(end));
+    Stream<String> next =
+        end.getType() == RecordType.RETIRE ? Stream.of() : Stream.of(Succession.nextWriter(end));
+    return inquiry.whyNoWitnesses(
+        Stream.concat(sequel.stream().map(it -> it.record().getZone()), next));
   }
 
   void reject(String problem) {
@@ -231,11 +250,7 @@ final class Trail {
             "",
             records,
             new Sequel(List.copyOf(sequel), doubt(inquiry)),
-            found.values().stream()
-                .filter(this::isMarked)
-                .sorted(BY_POSITION)
-                .map(it -> overruledBranch(it, inquiry))
-                .toList())
+            otherBranches(records, inquiry))
         : lineage(Status.BROKEN, fault, records);
   }
 
@@ -320,12 +335,16 @@ final class Trail {
    * follows it.
    */
   private List<CertifiedRecord> overruledAt(CertifiedRecord abort) {
-    var cited = new HashSet<>(Set.of(abort.record().getPrevious()));
+    return branchAfter(
+        abort.record().getPrevious(),
+        Stream.concat(found.values().stream(), later.values().stream()));
+  }
+
+  /** Those of the records that follow that hash, and do not lead to the head. */
+  private List<CertifiedRecord> branchAfter(ByteString start, Stream<CertifiedRecord> among) {
+    var cited = new HashSet<>(Set.of(start));
     var branch = new ArrayList<CertifiedRecord>();
-    for (CertifiedRecord next :
-        Stream.concat(found.values().stream(), later.values().stream())
-            .sorted(BY_POSITION)
-            .toList()) {
+    for (CertifiedRecord next : among.sorted(BY_POSITION).toList()) {
       ByteString hash = next.hashed().hash();
       if (cited.contains(next.record().getPrevious()) && !traced.contains(hash)) {
         cited.add(hash);
@@ -335,18 +354,51 @@ final class Trail {
     return List.copyOf(branch);
   }
 
+  /** Every branch beside the verified chain that is known, or that no witness rules out. */
+  private List<OverruledBranch> otherBranches(List<CertifiedRecord> chain, Inquiry inquiry) {
+    return Streams.concat(
+            found.values().stream()
+                .filter(this::isMarked)
+                .sorted(BY_POSITION)
+                .map(it -> overruledBranch(it, inquiry)),
+            strayBranches(),
+            possibleBranches(chain, inquiry))
+        .toList();
+  }
+
+  /** Those that begin above the head are left out, since the sink may yet take them. */
+  private Stream<OverruledBranch> strayBranches() {
+    List<CertifiedRecord> all = Objects.requireNonNullElse(strays, List.of());
+    Set<ByteString> hashes = all.stream().map(it -> it.hashed().hash()).collect(toSet());
+    return all.stream()
+        .map(CertifiedRecord::record)
+        .filter(it -> it.getPosition() <= head.getPosition() && !hashes.contains(it.getPrevious()))
+        .map(first -> branchAfter(first.getPrevious(), all.stream()))
+        .filter(branch -> !branch.isEmpty())
+        .map(branch ->
+            new OverruledBranch(branch, Dates.of(plain(branch), /* goesOn= */ false), ""));
+  }
+
+  /** During each visit, its zone may have passed the job on and then forgotten that. */
+  private Stream<OverruledBranch> possibleBranches(List<CertifiedRecord> chain, Inquiry inquiry) {
+    List<CustodyRecord> records = plain(Stream.concat(chain.stream(), sequel.stream()).toList());
+    return Visit.along(records, lifetime).stream()
+        .map(it -> new OverruledBranch(List.of(), it.dates(), inquiry.whyNoWitness(it.zone())))
+        .filter(branch -> !branch.doubt().isEmpty());
+  }
+
+  private static List<CustodyRecord> plain(List<CertifiedRecord> records) {
+    return records.stream().map(CertifiedRecord::record).toList();
+  }
+
   /** Only the Abort's zone and those on the branch can show that there is no more of it. */
   private OverruledBranch overruledBranch(CertifiedRecord abort, Inquiry inquiry) {
     List<CertifiedRecord> branch = overruledAt(abort);
-    List<CustodyRecord> records = branch.stream().map(CertifiedRecord::record).toList();
+    List<CustodyRecord> records = plain(branch);
     String doubt =
-        Stream.concat(
-                Stream.of(abort.record().getZone()), records.stream().map(CustodyRecord::getPeer))
-            .filter(zone -> !zone.isEmpty())
-            .map(inquiry::whyNoWitness)
-            .filter(why -> !why.isEmpty())
-            .findFirst()
-            .orElse("");
+        inquiry.whyNoWitnesses(
+            Stream.concat(
+                Stream.of(abort.record().getZone()), records.stream().map(CustodyRecord::getPeer)));
     var dated = new ArrayList<>(records);
     dated.add(abort.record());
     Stream.ofNullable(found.get(abort.record().getPrevious()))

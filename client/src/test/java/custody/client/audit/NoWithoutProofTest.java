@@ -372,6 +372,83 @@ class NoWithoutProofTest {
     assertThatThrownBy(auditor.lineage("a")::visits).hasMessageContaining("z2 was restored");
   }
 
+  /** Zone z1 passes the job to z2, and is put on a backup from before that. */
+  private void forgetAMoveToZ2() {
+    write(10, "z1", CREATE, "");
+    confirm();
+    Head create = end;
+    move(20, "z1", 21, "z2");
+    kept.get("z1").subList(1, 3).clear();
+    end = create;
+    restored.add("z1");
+  }
+
+  @Test
+  void aFormerHolderThatWasRestoredMayHaveSentACopyAnywhere() {
+    forgetAMoveToZ2();
+    move(30, "z1", 31, "z3");
+    confirm();
+
+    Lineage lineage = auditor.lineage("a");
+
+    assertThatThrownBy(lineage::visits).hasMessageContaining("z1 was restored");
+    assertThat(lineage.knownVisits())
+        .map(it -> it.zone() + " " + it.outcome())
+        .containsExactly("z1 MOVED", "z3 STILL_THERE", "z2 OVERRULED");
+    assertThat(lineage.falseRecords()).map(it -> it.record().getZone()).containsExactly("z2");
+    assertThatThrownBy(() -> lineage.at(time(25))).isInstanceOf(IncompleteException.class);
+    assertThat(lineage.at(Instant.MAX).zone()).isEqualTo("z3");
+    assertThat(lineage.records()).as("what an export has").hasSize(3);
+  }
+
+  @Test
+  void soMayOneThatRetiredTheJob() {
+    forgetAMoveToZ2();
+    write(30, "z1", RecordType.RETIRE, "");
+    confirm();
+
+    assertThatThrownBy(auditor.lineage("a")::visits).hasMessageContaining("z1 was restored");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andTheSinkMayYetTakeThatCopyForTheJob(boolean isRetired) {
+    forgetAMoveToZ2();
+    move(30, "z1", 31, "z3");
+    if (isRetired) {
+      write(40, "z3", RecordType.RETIRE, "");
+    }
+
+    assertThatThrownBy(() -> auditor.lineage("a").at(Instant.MAX))
+        .hasMessageContaining("z1 was restored");
+  }
+
+  @Test
+  void aRestoredZoneThatRefusedTheJobMayFirstHaveAdmittedIt() {
+    write(10, "z1", CREATE, "");
+    write(20, "z1", SEAL, "z2");
+    write(30, "z2", ABORT, "z1");
+    write(40, "z1", RecordType.RETURN, "z2");
+    confirm();
+    restored.add("z2");
+
+    assertThatThrownBy(auditor.lineage("a")::visits).hasMessageContaining("z2 was restored");
+  }
+
+  @Test
+  void aSilentFormerHolderCannotSayThatItWasNotRestored() {
+    movedToZ2();
+    move(30, "z2", 31, "z3");
+    confirm();
+    down.add("z2");
+
+    Lineage lineage = auditor.lineage("a");
+
+    assertThatThrownBy(lineage::visits).hasMessageContaining("z2 cannot be reached");
+    lineage.requireKnownUntil(time(15));
+    assertThat(lineage.at(Instant.MAX).zone()).isEqualTo("z3");
+  }
+
   private void abortOnABackupAndRevokeItsKeys() {
     write(10, "z1", CREATE, "");
     write(20, "z1", SEAL, "z2");
