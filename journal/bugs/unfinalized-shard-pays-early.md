@@ -6,14 +6,9 @@
 
 **Fix.** A leader follows those rules in every format, and leaves the new fields out of what it logs. It puts each 100 ms of slewing into the clock's origin, which every format has. Clones whose origins it cannot tell apart get the lowest. A zone's wall clock that it has not measured [confirms nothing](unconfirmed-time-pays-early.md).
 
-**What remains.** A new leader lacks what the last one had only in memory.
+**Slewing with no leader.** That fix left a new leader with no baseline, so it counted what NTP had added while no leader read the clocks. Steps were 4 s early after a stop of 48 s. A leader now logs the kernels' adjustments in every format. Releases back to 0.3.1 store the field without reading it. If one of them leads, the field goes stale, which can only take slewing out of the count or start a recount. A file beside each replica's data would also do, but needs a second store and a new field in each reading.
 
-- It counts what NTP added while no leader read the clocks. That is at most a twelfth of that time under chrony, so a second takes 12 s without a leader. Take two runs in which every process of the sink and its zones restarts. In one, NTP added 3 s before the origins were logged, and the stop lasts 39 s. In the other it adds them during a stop of 36 s. The logs and every clock then read the same, and a step is due in the first only.
-- It does not know which zones have yet to hear that the count fell behind. If it also loses count before most have heard, they confirm the lost time. Their clocks then read as after a longer outage.
-
-Format 5 has no place for either fact. Assuming the worst would delay every schedule by a twelfth of the time since the last note at each election, which is up to 5 s, and by the whole outage at each reboot. We turned that down, since every upgrade has elections.
-
-**Tests.** `WrongClocksTest.noFormatLetsSlewingAddUp…` and `beforeFormat6TheyShare…`. `norBeforeThat` is the expected failure for the first remainder. `LostCountTest.norBeforeFormat6` is that for the second, where a slew of 8 s back and a reboot make a step 8 s early. `OldFormatSimulationTest` now has the faults of many clocks, and excuses an early step only by what NTP adds while no leader reads them.
+**Tests.** `WrongClocksTest.noFormatLetsSlewingAddUp…`, `beforeFormat6TheyShare…` and `norBeforeThat`, `LostCountTest.norBeforeFormat6`, and `ScheduleTest.slewingWhileAnUnfinalizedShardIsDown…`. `OldFormatSimulationTest` has the faults of many clocks, and excuses no slewing.
 
 **Cost.** While NTP slews at its fastest, each replica costs a small entry a second. Before format 6, a restart of most clones can delay schedules by as much as their clocks differ.
 

@@ -123,6 +123,7 @@ final class Calendar {
   void hear(Caller caller, AdvanceRequest advance) {
     if (advance.hasTestimony() && caller.site().equals(advance.getZone())) {
       zones.onProbe(advance, countMs());
+      notebook.flush(); // Whatever is decided next must follow what this probe has shown.
       wanted |= reachedMs == 0;
     }
   }

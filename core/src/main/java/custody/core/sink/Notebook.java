@@ -52,12 +52,14 @@ final class Notebook {
     }
   }
 
-  /** Until format 6, only this leader knows its label, and its measures of kernels and zones. */
+  /**
+   * Until format 6, only this leader knows its label and its measures of zones, which a leader of
+   * 0.4.0 would let go stale. Stale adjustments of a kernel make no step early, so those are kept.
+   */
   ShardNote loggable() {
     ShardNote.Builder copy = note.clone();
     if (!format.get().has(6)) {
-      copy.clearArchiveLabel();
-      copy.clearZoneClocks().getProcessesBuilderList().forEach(it -> it.clearAdjustments());
+      copy.clearArchiveLabel().clearZoneClocks();
     }
     return copy.build();
   }

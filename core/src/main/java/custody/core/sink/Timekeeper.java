@@ -295,7 +295,7 @@ final class Timekeeper {
 
   /**
    * They are noted each minute, so that a clock cannot save up its allowance for drift. Slewing is
-   * put into the origin sooner, since before format 6 a new leader learns of it only from that.
+   * noted sooner, since the count may have fallen behind the zones'.
    */
   private void noteAdjustments(Reading reading) {
     ShardNote.Process.Builder process = notebook.process(reading.process());

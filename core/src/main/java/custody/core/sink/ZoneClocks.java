@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * time whenever its count may have fallen behind, and only a count from the newest note confirms a
  * time.
  *
+ * <p>A zone that is ahead of the shard is a sign that the count fell behind, as when a hypervisor
+ * stops the shard's machines. That much is taken off every zone's time, until the zone shows that
+ * it has the present count. So one zone's word counts only against zones that are out of touch.
+ *
  * <p>Every time here is a count, which is a date less the {@link Offset}.
  */
 final class ZoneClocks {
@@ -49,14 +53,22 @@ final class ZoneClocks {
 
   private record Heard(String zone, long wallMs, long countMs, long notedMs, long atMs) {}
 
+  /** A zone's count, or else its wall clock. */
+  private record Clock(String zone, boolean isCount) {}
+
   private final SinkState state;
   private final Notebook notebook;
   private final Host host;
   private final Map<String, Heard> heard = new HashMap<>();
   private final Map<String, Long> higherSinceMs = new HashMap<>();
 
-  /** By the leader's monotonic clock, from when probes are newer than any loss of time. */
-  private long freshFromMs;
+  /** By the leader's monotonic clock, from when a zone's probes are newer than any loss of time. */
+  private final Map<String, Long> freshFromMs = new HashMap<>();
+
+  /** When each clock was first seen ahead of the shard, if no other zone's has been since. */
+  private final Map<Clock, Long> aloneAheadSinceMs = new HashMap<>();
+
+  private final long ledSinceMs;
 
   /** Whether time may have been lost since it was last noted, as before this leader began. */
   private boolean owesNote = true;
@@ -65,7 +77,7 @@ final class ZoneClocks {
     this.state = state;
     this.notebook = notebook;
     this.host = host;
-    this.freshFromMs = host.monotonicMs();
+    this.ledSinceMs = host.monotonicMs();
   }
 
   /** Takes a probe that a zone sent itself. {@code nowMs} is 0 unless the shard knows the time. */
@@ -74,13 +86,44 @@ final class ZoneClocks {
     long countMs = Math.clamp(probe.getCountMs(), 0, LATEST_MS);
     var zone = new Heard(probe.getZone(), wallMs, countMs, probe.getNotedMs(), host.monotonicMs());
     heard.put(zone.zone(), zone);
+    if (nowMs > 0 && hasTime(zone)) {
+      noteIfAhead(zone, nowMs);
+    }
     boolean isTold = countMs <= nowMs + PRECISION_MS;
     if (nowMs > 0 && wallMs > 0 && (isTold || noted(zone) != null)) {
       noteOrigin(zone, nowMs - wallMs);
-      if (untoldMs(zone) > 0 && zone.atMs() >= freshFromMs && isTold) {
+      boolean isFresh = zone.atMs() >= freshFromMs.getOrDefault(zone.zone(), ledSinceMs);
+      if (untoldMs(zone) > 0 && isFresh && isTold) {
         notebook.edit();
         requireNonNull(noted(zone)).clearUntoldMs();
       }
+    }
+  }
+
+  /** A clock that alone has been ahead may lie, so it holds nothing more against zones in touch. */
+  private void noteIfAhead(Heard witness, long nowMs) {
+    long aheadMs = timeMs(witness) - nowMs;
+    if (aheadMs + untoldMs(witness) <= PRECISION_MS) {
+      return;
+    }
+    aloneAheadSinceMs.keySet().removeIf(it -> !it.zone().equals(witness.zone()));
+    if (aheadMs <= PRECISION_MS) {
+      return; // It is noted already.
+    }
+    var clock = new Clock(witness.zone(), witness.countMs() > 0);
+    long sinceMs = aloneAheadSinceMs.computeIfAbsent(clock, _ -> witness.atMs());
+    for (ZoneClock.Builder noted : notebook.note.getZoneClocksBuilderList()) {
+      Heard zone = heard.get(noted.getZone());
+      boolean isInTouch =
+          zone != null && zone.atMs() >= sinceMs + TOLERANCE_MS && ageMs(zone) <= KEEP_MS;
+      // The witness's own wall clock gets a new origin instead.
+      if (witness.equals(zone) ? clock.isCount() : !isInTouch) {
+        addUntold(noted, aheadMs);
+      }
+    }
+    if (sinceMs == witness.atMs()) {
+      owesNote = true;
+      onCounted(nowMs);
     }
   }
 
@@ -109,7 +152,7 @@ final class ZoneClocks {
 
   private void addUntold(ZoneClock.@Nullable Builder zone, long ms) {
     if (zone != null && ms > 0) {
-      freshFromMs = host.monotonicMs() + TOLERANCE_MS;
+      freshFromMs.put(zone.getZone(), host.monotonicMs() + TOLERANCE_MS);
       notebook.edit();
       zone.setUntoldMs(Math.min(zone.getUntoldMs() + ms, LATEST_MS));
     }

@@ -325,6 +325,66 @@ final class LostCountTest {
     sink = sink.restartedAs(4, 5, 3);
   }
 
+  @ParameterizedTest(name = "its leader counts: {0}")
+  @ValueSource(booleans = {true, false})
+  void oneZoneCanShowThatTheCountFellBehindWhileTheOthersAreCutOff(boolean counts) {
+    begin(Format.NEWEST);
+    stopAllUnnoticed(12_000);
+    zones.getFirst().isTold = counts;
+    zones.getFirst().probe();
+    assertARebootMakesNoNewJobEarly();
+  }
+
+  /** The new leader does not know how far the others are ahead, so no clock bears that zone out. */
+  @Test
+  void beforeFormat6TheShardThenAsksItsOperator() {
+    begin(new Format(5));
+    stopAllUnnoticed(12_000);
+    zones.getFirst().probe();
+    beginJob("new");
+    rebootAll(20_000, 0);
+    run(15_000);
+    assertPaysNothing("accept --overdue pay|postpone");
+  }
+
+  @Test
+  void itCanShowThatAgainThoughItWasOnceWrong() {
+    begin(Format.NEWEST);
+    zones.getFirst().gapMs += 5000;
+    run(5000);
+    for (int stop = 0; stop < 2; stop++) {
+      runBeside(zones.subList(0, 1), 3000);
+      stopAllUnnoticed(12_000);
+      zones.getFirst().probe();
+    }
+    assertARebootMakesNoNewJobEarly();
+  }
+
+  @ParameterizedTest(name = "the third zone is cut off: {0}")
+  @ValueSource(booleans = {false, true})
+  void aZoneThatKeepsClaimingThatDelaysNoStep(boolean isThirdCutOff) {
+    begin(Format.NEWEST);
+    for (int lie = 0; lie < 20; lie++) {
+      zones.getFirst().countAheadMs += 10 * MINUTE_MS;
+      runBeside(zones.subList(0, isThirdCutOff ? 2 : 3), PROBE_MS);
+    }
+    zones.getFirst().countAheadMs = 0;
+    if (isThirdCutOff) {
+      run(2500);
+    }
+    rebootAll(20_000, 0);
+    run(15_000);
+    assertThat(problem()).isEmpty();
+    assertOnTime();
+  }
+
+  /** Their wall clocks go on from where they stood, so none of them shows the stop. */
+  private void stopAllUnnoticed(long stoppedMs) {
+    sink.pass(stoppedMs);
+    Arrays.setAll(sink.skewMs, machine -> sink.skewMs[machine] - stoppedMs);
+    Arrays.setAll(sink.monotonicSkewMs, machine -> sink.monotonicSkewMs[machine] - stoppedMs);
+  }
+
   @Test
   void zonesThatWereCutOffWhileNtpSlowedTheCountConfirmNoneOfThatTime() {
     begin(Format.NEWEST);
@@ -897,10 +957,14 @@ final class LostCountTest {
   }
 
   private void run(long ms) {
+    runBeside(zones, ms);
+  }
+
+  private void runBeside(List<Zone> inTouch, long ms) {
     for (long passed = 0; passed < ms; passed += PROBE_MS) {
       sink.pass(PROBE_MS);
       sink.settle();
-      zones.forEach(Zone::probe);
+      inTouch.forEach(Zone::probe);
     }
   }
 

@@ -16,7 +16,6 @@ import custody.api.Written;
 import custody.core.Committed;
 import custody.core.Format;
 import custody.core.MemoryStore;
-import custody.knownbug.KnownBug;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -324,7 +323,6 @@ final class WrongClocksTest {
   }
 
   @Test
-  @KnownBug(value = "unfinalized-shard-pays-early", failsWith = "the wait after slewing")
   void norBeforeThat() {
     startWith(new Format(5));
     assertOnTimeAfterSlewingWithNoLeader();

@@ -93,14 +93,8 @@ final class ClockFaults {
     }
   }
 
-  /** Before format 6 that takes a leader: see journal/bugs/unfinalized-shard-pays-early.md. */
-  private boolean seesSlewing(SimulatedSink shard) {
-    return isFinalized(shard) || (shard.leader() != null && hasEveryOrigin(shard));
-  }
-
-  private boolean isFinalized(SimulatedSink shard) {
-    return !world.startingFormats.containsKey(shard.name)
-        || noteOf(shard).getProcessesList().stream().anyMatch(ShardNote.Process::hasAdjustments);
+  private static boolean isFinalized(SimulatedSink shard) {
+    return shard.ledger().totals().getFormat() >= 6;
   }
 
   private static boolean hasEveryOrigin(SimulatedSink shard) {
@@ -115,9 +109,6 @@ final class ClockFaults {
   /** By a twelfth, which is as fast as chrony goes. */
   private void slew(SimulatedSink shard, int leftMs, int stepMs) {
     if (leftMs > 0 && !shard.isRebooting) {
-      if (stepMs > 0 && !seesSlewing(shard)) {
-        world.timetable.excuseEarly(stepMs);
-      }
       for (Machine machine : shard.machines) {
         set(shard, machine, machine.wallAheadMs() + stepMs);
         machine.slewMonotonic(stepMs);

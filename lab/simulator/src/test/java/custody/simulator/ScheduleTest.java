@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.MoveReply;
+import custody.core.sink.Clocks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +40,50 @@ final class ScheduleTest extends Script {
     seconds(15);
 
     assertThat(world.books.steps("rent")).isEqualTo(4);
+  }
+
+  @Test
+  void aJobThatIsCreatedAfterTheSinkStoodStillIsNotEarlyOnceTheSinkReboots() {
+    world.timetable.excuseEarly(Clocks.TOLERANCE_MS);
+    world.timetable.excuseLate(12_000);
+    SimulatedSink sink = world.sinks.getFirst();
+    seconds(3);
+    network.cut("z2", SINK);
+    network.cut("z3", SINK);
+    sink.machines.forEach(Machine::suspend);
+    seconds(12);
+    sink.machines.forEach(it -> it.setWallAhead(-12_000));
+    sink.machines.forEach(Machine::resume);
+    String job = createJobs(z1, "us", 1, 30_000).getFirst();
+
+    sink.depose().loop().kill();
+    sink.machines.forEach(Machine::reboot);
+    sink.machines.forEach(it -> it.setWallAhead(0));
+    network.heal();
+    sink.elect();
+
+    seconds(28);
+    assertThat(world.books.steps(job)).isOne();
+    within(4000, () -> world.books.steps(job) == 2);
+  }
+
+  @Test
+  @StartsWithFormat(sites = SINK, number = 5)
+  void slewingWhileAnUnfinalizedShardIsDownMakesNoStepEarly() {
+    world.timetable.excuseEarly(Clocks.TOLERANCE_MS);
+    SimulatedSink sink = world.sinks.getFirst();
+    String job = createJobs(z1, "us", 1, 60_000).getFirst();
+
+    sink.depose().loop().kill();
+    seconds(48);
+    sink.machines.forEach(it -> it.slewMonotonic(4000));
+    sink.machines.forEach(it -> it.setWallAhead(4000));
+    sink.restartProcesses();
+    sink.elect();
+
+    seconds(11);
+    assertThat(world.books.steps(job)).isOne();
+    within(2000, () -> world.books.steps(job) == 2);
   }
 
   /** Such a clock agrees with the others in some rounds, by the order in which they are read. */
