@@ -2,11 +2,14 @@
 
 **Found by** the tester of clients (a model), by reading. It was shown in the simulator, and not on real processes.
 
-**How it shows.** A receiver admits a job, and dies or is cut off before its verdict reaches the sender. The sender keeps the job's state for as long as that lasts, though the manual promises erasure within five minutes of the Admit. It erases the state once it hears.
+**How it showed.** A receiver admits a job, and dies or is cut off before its verdict reaches the sender. The sender keeps the job's state for as long as that lasts, though the manual promises erasure within five minutes of the Admit. It erases the state once it hears.
 
 **Cause.** By rule R2 only the receiver's verdict settles a move.
 
-**Still open.** If the sink lacks the Admit too, no fix exists. The sender then sees just what it would if the receiver had died before the Admit, and in that case it has the only copy of the state.
-If the sink has the Admit, the sender could go by the sink's head, as it does after a write-off. That changes a rule of the protocol, and would leave the sender with no copy of the verdict for auditors. No payment or data is at risk, so we did not try it.
+**Fix.** A sender that has had no verdict for 70 s [asks the sink](restored-sender-calls-a-returned-move-done.md), and closes the move as done if the sink took an Admit.
 
-**Test.** `CutLinksTest.aSenderErasesTheState…` is expected to fail.
+**What no fix can cover.** If the sink lacks the Admit too, or the sender cannot reach the sink, the sender sees just what it would if the receiver had died before the Admit. In that case it has the only copy of the state.
+
+**Cost.** The sender then has no copy of the Admit, so auditors get it from the receiver.
+
+**Test.** `CutLinksTest.aSenderErasesTheState…`.

@@ -118,6 +118,18 @@ public final class Succession {
     return opensEpoch(type) ? epoch - 1 : epoch;
   }
 
+  /** The zone that held this epoch, or null if the head does not name it. */
+  public static @Nullable String holderOf(long epoch, Head head) {
+    if (head.getEpoch() == epoch) {
+      return head.getType() == ABORT ? head.getPeer() : head.getZone();
+    } else if (head.getEpoch() != epoch + 1) {
+      return null;
+    } else if (head.getType() == ADMIT) {
+      return head.getPeer();
+    }
+    return head.getType() == RETURN || head.getType() == REASSIGN ? head.getZone() : null;
+  }
+
   /** The only zone that may write the record after this head. */
   public static String nextWriter(Head head) {
     return nextWriter(new ChainEnd.Of(head));

@@ -40,6 +40,15 @@ public final class Advancer {
   private static final int STRANDED_SWEEP_MS = 1000;
 
   /**
+   * A move with no verdict for this long is looked up at the sink. An admitted job's state is then
+   * still erased within five minutes. A shorter wait would more often leave auditors no copy of the
+   * Admit here.
+   */
+  private static final int OVERDUE_MS = 70_000;
+
+  private static final int OVERDUE_SWEEP_MS = 5000;
+
+  /**
    * A command of this many jobs is part of a backlog, whose advances go apart from the rest and
    * after them. Its first try leaves out the Seals that its verdicts cite. Their sender took them
    * to the sink at the same time as to this zone, and if they are late, the retry has them.
@@ -81,6 +90,7 @@ public final class Advancer {
   private final Shards shards;
   private final SinkLink sink;
   private final Listener listener;
+  private final TakenVerdicts verdicts;
   private final Outbox<Due, Request, SinkLink.Said> outbox;
   private final Outbox<Due, Request, SinkLink.Said> backlog;
 
@@ -88,6 +98,7 @@ public final class Advancer {
   private final Set<Job> asking = new HashSet<>();
 
   private long sweepAtMs = Long.MIN_VALUE;
+  private long overdueSweepAtMs = Long.MIN_VALUE;
 
   /** R4: resumes every unconfirmed job. */
   public Advancer(Term term, Shards shards, SinkLink sink, Listener listener) {
@@ -95,6 +106,7 @@ public final class Advancer {
     this.shards = shards;
     this.sink = sink;
     this.listener = listener;
+    this.verdicts = new TakenVerdicts(term, sink);
     this.outbox =
         new Outbox<>(term.host(), sink::forAdvances, line -> pack(line, Integer.MAX_VALUE));
     this.backlog =
@@ -139,6 +151,21 @@ public final class Advancer {
       sweepAtMs = term.nowMs() + STRANDED_SWEEP_MS;
       askAboutLostTransfers();
     }
+    if (term.nowMs() >= overdueSweepAtMs && sink.isReachable()) {
+      overdueSweepAtMs = term.nowMs() + OVERDUE_SWEEP_MS;
+      verdicts.closeAdmitted(overdueTransfers());
+    }
+  }
+
+  /** A wall clock that was set either way only makes it ask sooner. */
+  private List<Transfer> overdueTransfers() {
+    long wallMs = term.host().wallMs();
+    return term.state()
+        .transfers()
+        .all()
+        .filter(it -> Math.abs(wallMs - it.sealedMs()) >= OVERDUE_MS)
+        .filter(it -> !sink.hasGivenUp(it.peer()) && shards.indexOf(it.job()) == sink.shard())
+        .toList();
   }
 
   /** A written-off zone gives no verdict, so only the sink can say what became of these jobs. */
@@ -299,6 +326,7 @@ public final class Advancer {
     var believed = AdvanceReply.newBuilder();
     var taken = new ArrayList<JobView.Taken>();
     var refused = new ArrayList<Job>();
+    var movedOn = new ArrayList<Transfer>();
     for (Advanced heard : reply.getJobsList()) {
       Job job = term.state().jobs().findActive(heard.getJob());
       if (job == null) {
@@ -307,7 +335,7 @@ public final class Advancer {
       Advanced answer = ofOwnBranch(said.relayed() ? asHearsay(heard, job) : heard, job);
       if (answer.getResult() != Advanced.Result.STRANDED && !isDue(answer.getHash(), job)) {
         if (answer.getResult() == Advanced.Result.TAKEN) {
-          closeIfMovedOn(job, answer);
+          movedOn.addAll(lostBefore(answer, job));
         }
       } else if (answer.getResult() == Advanced.Result.TAKEN) {
         // Earlier releases put a held job in dispute by the head's position, and still would.
@@ -315,7 +343,7 @@ public final class Advancer {
         taken.add(
             new JobView.Taken(job, answer.getHash(), answer.getEndedEpoch(), answer.getLastStep()));
         onTaken(taken.getLast(), term.nowMs());
-        closeIfMovedOn(job, answer);
+        movedOn.addAll(lostBefore(answer, job));
       } else if (isFinal(answer) && !said.relayed() && sawAll) {
         // Only the sink itself, having seen every record, may put a job in dispute or strand it.
         believed.addJobs(answer);
@@ -328,6 +356,7 @@ public final class Advancer {
     if (believed.getJobsCount() > 0) {
       log(Command.newBuilder().setConfirm(believed), taken, refused);
     }
+    verdicts.closeAdmitted(movedOn);
   }
 
   /** Whether the log has the record as unconfirmed, and no other branch must be judged first. */
@@ -385,13 +414,11 @@ public final class Advancer {
         || answer.getResult() == Advanced.Result.STRANDED;
   }
 
-  /** Only this zone could follow an Abort, so a chain that has passed the verdict has an Admit. */
-  private void closeIfMovedOn(Job job, Advanced answer) {
-    for (Transfer lost : lostTransfersOf(job)) {
-      if (answer.getHeadPosition() > lost.position() + 1) {
-        term.proposals().submit(Command.newBuilder().setCloseAsAdmitted(lost.seal()));
-      }
-    }
+  /** The transfers to written-off zones whose verdicts the sink's chain has passed. */
+  private List<Transfer> lostBefore(Advanced answer, Job job) {
+    return lostTransfersOf(job).stream()
+        .filter(lost -> answer.getHeadPosition() > lost.position() + 1)
+        .toList();
   }
 
   /**

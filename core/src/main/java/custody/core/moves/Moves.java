@@ -2,6 +2,7 @@ package custody.core.moves;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.Bundle;
@@ -325,8 +326,12 @@ public final class Moves {
       }
     }
     if (isRestored) {
-      new ForgottenAdmits(term, destinations.sink())
-          .check(putOff, jobs -> take(heard, jobs::contains));
+      // Z6: a restored zone aborts every move to it, even one that it has admitted and forgotten.
+      Multimaps.index(putOff, it -> destinations.sink().of(it.job()))
+          .asMap()
+          .forEach((shard, aborted) ->
+              new TakenVerdicts(term, shard)
+                  .closeAdmitted(List.copyOf(aborted), jobs -> take(heard, jobs::contains)));
     }
   }
 

@@ -356,6 +356,18 @@ public final class SinkLink {
         onLost);
   }
 
+  /** Z2: runs the action if the shard now shows that it has no record which this zone has lost. */
+  public void ifZoneLacksNothing(Runnable action) {
+    ask(
+        Request.newBuilder().setAdvance(emptyAdvance()).build(),
+        reply -> {
+          if (compare(reply) && maySign()) {
+            action.run();
+          }
+        },
+        () -> {});
+  }
+
   /** Sends a read that nothing waits for, so that a slow answer does not hold up moves. */
   public void askAside(Request.Builder request) {
     if (isReachable()) {

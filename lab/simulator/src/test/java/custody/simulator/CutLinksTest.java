@@ -16,7 +16,6 @@ import custody.api.PeerCall;
 import custody.api.Policy;
 import custody.api.Reply;
 import custody.api.Request;
-import custody.knownbug.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +27,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Links that go dark, one way or both, between zones and towards the sink. */
 class CutLinksTest extends Script {
   @Test
-  @KnownBug(value = "sender-keeps-a-state-until-it-hears", failsWith = "states at the sender")
   void aSenderErasesTheStateThoughItsReceiverFallsSilentAfterTheAdmit() {
     Network.Tap verdicts = network.hold(Packet::isVerdict);
     z1.operator.move(JOB, "z2");

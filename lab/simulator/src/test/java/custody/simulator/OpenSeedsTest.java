@@ -8,12 +8,6 @@ import org.junit.jupiter.api.Test;
 /** Seeds that break a promise. A change to the order of messages may hide their bugs. */
 final class OpenSeedsTest {
   @Test
-  @KnownBug(value = "restored-sender-calls-a-returned-move-done", failsWith = "was called done")
-  void aRestoredSenderCallsNoReturnedMoveDone() {
-    assertThat(Simulation.run(8390039, null).violation()).isNull();
-  }
-
-  @Test
   @KnownBug(value = "lost-records-are-shown-for-ever", failsWith = "has no answer")
   void aSoundZonesMoveEndsThoughARestoredZoneForgotEarlierHopsAndChangedKeys() {
     assertThat(Simulation.run(8344467, null).violation()).isNull();

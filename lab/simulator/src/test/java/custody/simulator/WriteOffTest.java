@@ -4,6 +4,7 @@ import static custody.api.MoveReply.Outcome.DESTINATION_CLOSED;
 import static custody.api.MoveReply.Outcome.DONE;
 import static custody.api.MoveReply.Outcome.EPOCH_NOT_HELD;
 import static custody.api.MoveReply.Outcome.GAVE_UP;
+import static custody.api.MoveReply.Outcome.RETURNED;
 import static custody.api.MoveReply.Outcome.STRANDED;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -45,6 +46,57 @@ class WriteOffTest extends Script {
     seconds(91);
     assertThat(writeOff("z2", false).hasWriteOff()).isTrue();
     seconds(3);
+  }
+
+  /** After a few more moves, the sink's head no longer shows who held the second epoch. */
+  @ParameterizedTest(name = "later moves: {0}")
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aRestoredSenderCallsNoReturnedMoveDone(int laterMoves) {
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    Call move = z1.operator.move(JOB, "z2");
+    awaitPacket(envelopes);
+    seconds(1);
+    SimulatedSite.Backup backup = z1.backUp();
+    envelopes.remove();
+    z1.operator.abort(JOB);
+    assertThat(move.outcome()).isEqualTo(RETURNED);
+    moveBetweenZ1AndZ3(laterMoves);
+
+    isolate("z2");
+    z1.restore(backup);
+    loseZ2();
+    Call repeat = move.again();
+    seconds(30);
+
+    assertThat(repeat.isAnswered()).as("the repeat has an outcome").isFalse();
+    assertThat(z1.operator.getJob(JOB).await().getGetJob().getStatus())
+        .isEqualTo(JobInfo.Status.SEALED);
+  }
+
+  @ParameterizedTest(name = "later moves: {0}")
+  @ValueSource(ints = {0, 1, 2})
+  void aSoundSenderHearsFromTheSinkThatTheLostZoneHadAdmittedTheJob(int laterMoves) {
+    network.hold(it -> it.isVerdict() && it.goes("z2", "z1"));
+    Call move = z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    moveAndWait(z2, z3);
+    for (int i = 0; i < laterMoves; i++) {
+      moveAndWait(z3, z2);
+      moveAndWait(z2, z3);
+    }
+
+    isolate("z2");
+    seconds(6);
+    assertThat(writeOff("z2", true).hasWriteOff()).isTrue();
+
+    within(5000, move::isAnswered);
+    assertThat(move.outcome()).isEqualTo(DONE);
+  }
+
+  private void moveBetweenZ1AndZ3(int moves) {
+    for (int i = 0; i < moves; i++) {
+      moveAndWait(i % 2 == 0 ? z1 : z3, i % 2 == 0 ? z3 : z1);
+    }
   }
 
   private void loseZ2InOneStage() {
