@@ -2,10 +2,12 @@
 
 **Found by** reading (a model), and shown in the simulator by the fixer of restored zones (a model).
 
-**How it shows.** A sink that runs on a backup confirms a site's new description, such as one that revokes a key. Once its true data is back it lacks that description, until it is announced again or is in the replicas' federation file.
+**How it showed.** A sink that runs on a backup confirms a site's new description, such as one that revokes a key. Once its true data is back it lacks that description, until it is announced again or is in the replicas' federation file.
 
 **Cause.** A halted shard takes descriptions, since it may need them in order to hear its zones.
 
-**Still open.** No fix was tried.
+**Fix.** A halted or waiting shard still logs a description and uses it, but answers with the gate's refusal. The command then exits with 3, and succeeds when it is run again at a shard that serves.
 
-**Test.** `MistakenRestoreTest.aRevocationThatTheSinkConfirmsOnABackupOutlastsIt` is expected to fail.
+**Cost.** No change of keys or replicas finishes while a shard waits. If the shard waits for the zone that needs the change, excuse that zone first.
+
+**Tests.** `MistakenRestoreTest.aRevocationThatTheSinkConfirmsOnABackupOutlastsIt` and `norDoesItConfirmOne…`.

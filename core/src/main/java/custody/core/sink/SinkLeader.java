@@ -370,7 +370,9 @@ public final class SinkLeader implements Leader {
             reservationNews.onApplied(caller.site(), request.getReserve(), applied.getReserve());
           }
           early.onAdvanced();
-          answer.send(dated(applied));
+          // A shut shard may need a description to hear its zones, but may be running on a backup.
+          answer.send(
+              applied.hasSetSite() && !gate.isOpen() ? gate.refusal().reply() : dated(applied));
         });
   }
 

@@ -456,7 +456,6 @@ final class MistakenRestoreTest extends Script {
   }
 
   @Test
-  @KnownBug(value = "halted-sink-confirms-a-revocation", failsWith = "the sink has version 2")
   void aRevocationThatTheSinkConfirmsOnABackupOutlastsIt() {
     SimulatedSink sink = world.sinks.getFirst();
     SimulatedSite.Backup backup = sink.backUp();
@@ -474,10 +473,31 @@ final class MistakenRestoreTest extends Script {
         .isEqualTo(isConfirmed);
   }
 
+  @Test
+  void norDoesItConfirmOneWhileItWaitsAfterAColdStart() {
+    SimulatedSink sink = world.sinks.getFirst();
+    network.cut("z2", SINK);
+    sink.restartProcesses();
+    sink.replaceLeader();
+    seconds(2);
+
+    Call revoke = callTheSink(z3.keys.revoking(2));
+    seconds(5);
+    assertThat(revoke.isAnswered() && revoke.await().hasSetSite()).as("confirmed").isFalse();
+
+    network.heal();
+    awaitPayment(JOB);
+    assertThat(revoke.again().await().hasSetSite()).isTrue();
+  }
+
   private Reply tellTheSink(Site site) {
+    return callTheSink(site).await();
+  }
+
+  private Call callTheSink(Site site) {
     var operator = new Caller(site.getName(), Caller.Role.OPERATOR, "ada");
     var request = Request.newBuilder().setSetSite(SetSiteRequest.newBuilder().setSite(site));
-    return new Call(world, world.sinks.getFirst(), operator, request.build()).await();
+    return new Call(world, world.sinks.getFirst(), operator, request.build());
   }
 
   /** Returns how to put z2's true disks back, once z1 has written its Return. */
