@@ -56,6 +56,8 @@ We repeated that for 0.4.1, with 159 forms of a list of jobs in CSV, one in JSON
 
 ## Good files that are refused
 
+This was 0.4.1. [A stated count](stated-counts.md) has replaced these rules.
+
 Of the 5,760 good files in `MadeUpFilesTest`, 0.4.0 refused 11, and [the rules against totals and counts](bugs/import-pays-joined-files.md) refused 86. One more rule brings that to 60.
 
 A last id that equals the count of rows is a job's if two things hold. All ids are small, at most ten times that count, so the match is likely by chance. And the row has amounts of its own: each is above zero, below its column's sum, and is no mean, count or copy of another row's. A trailer's amounts sum up the others, so it fails that, even if a row was deleted after the total was taken.

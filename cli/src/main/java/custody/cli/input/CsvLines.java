@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
@@ -61,9 +62,10 @@ final class CsvLines extends AbstractIterator<CsvLines.Line> {
   }
 
   /** Whether it may come from a database's text dump, in which a backslash is an escape. */
-  boolean mayHaveEscapes(Line line) {
+  boolean mayHaveEscapes(Line line, IntPredicate isRead) {
     return separator == '\t'
         && IntStream.range(0, line.cells().size())
+            .filter(isRead)
             .anyMatch(i -> line.cells().get(i).contains("\\") && !bare(line, i).isEmpty());
   }
 

@@ -10,10 +10,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -25,7 +25,15 @@ final class CsvRows {
   static final CharMatcher SEPARATOR = CharMatcher.forPredicate(SEPARATORS::contains);
   private static final int LINES_BEFORE_HEADER = 30;
   private static final Pattern PSQL_FOOTER = Pattern.compile("\\(([0-9]+) rows?\\)");
-  private static final Pattern WHOLE_WITH_POINT = Pattern.compile("-?[0-9]+[.,]0+");
+
+  /**
+   * A whole number as a spreadsheet may spell it: with decimals, in groups, marked as text, or in
+   * another script's digits.
+   */
+  private static final Pattern RESPELT_NUMBER =
+      Pattern.compile(
+          "[-\\p{Sc}\\h]*(\\d+[.,]0+|\\d{1,3}([.,'’\\h]\\d{2,3}){0,20}[.,'’\\h]\\d{3}([.,]0+)?)[\\p{Sc}\\h]*"
+              + "|['’]\\d+|(?!\\d+$)\\p{Nd}+");
 
   /** Such as ="00123", #REF! in any language, #N/A, and the ##### of a narrow column. */
   private static final Pattern NO_VALUE =
@@ -38,7 +46,8 @@ final class CsvRows {
   private final List<@Nullable String> names;
   private final int width;
   private final Notes notes;
-  private final @Nullable Totals totals;
+  private final List<Integer> amountColumns;
+  private final Totals totals = new Totals();
   private final Oddities oddities;
   private final RowSink sink;
   private final Columns columns;
@@ -54,8 +63,11 @@ final class CsvRows {
     this.width = names.size() - (int) names.reversed().stream().takeWhile(""::equals).count();
     int keyColumn = names.indexOf(columns.key());
     this.notes = new Notes(keyColumn, width, Streams.stream(rows));
-    this.totals =
-        columns.idsAreNew() ? new Totals(notes, keyColumn, Streams.stream(rows), sink) : null;
+    // Beside a state, labels hold days, terms and ranks, which often add up by chance.
+    this.amountColumns =
+        names.contains(STATE)
+            ? List.of(names.indexOf(STATE))
+            : IntStream.range(0, width).filter(i -> i != keyColumn && isRead(i)).boxed().toList();
     this.oddities = new Oddities(columns.key());
     this.columns = columns;
     this.sink = sink;
@@ -80,7 +92,6 @@ final class CsvRows {
                 .filter(cells -> !cells.equals(headings) && !Notes.isRule(cells))
                 .iterator();
     var rows = new CsvRows(names, columns, all, sink);
-    rows.requireTitles(text, header);
     if (lines.hasNext() && Notes.isRule(lines.peek().cells())) {
       rows.fewestCells = lines.next().cells().size();
     }
@@ -94,8 +105,10 @@ final class CsvRows {
             "it repeats the header, so another file's title may be joined to the line above. Check that line and remove this one, or import each file by itself");
       }
     }
+    rows.requireTitles(text, header);
     if (columns.idsAreNew()) {
       rows.oddities.report(sink);
+      rows.totals.report(sink);
     }
   }
 
@@ -107,13 +120,17 @@ final class CsvRows {
   private void requireTitles(String text, Header header) {
     CSVFormat lenient = header.format().builder().setLenientEof(true).setTrailingData(true).get();
     var above = new CsvLines(text.substring(0, header.offset()), lenient, 0, badQuotes(sink));
-    while (above.hasNext()) {
-      Line line = above.next();
-      long next = above.hasNext() ? above.peek().number() : header.linesBefore() + 1;
-      if (!notes.isTitle(line.cells(), next > line.number() + 1)) {
-        sink.problem(
-            line.number(), "it is above the header, and may be a row. Move it below, or remove it");
+    long next = header.linesBefore() + 1;
+    boolean isSetApart = false;
+    for (Line line : Streams.stream(above).toList().reversed()) {
+      boolean emptyRowFollows = next > line.number() + 1;
+      isSetApart |= emptyRowFollows;
+      if (!notes.isTitle(line.cells(), emptyRowFollows)
+          && (!isSetApart || totals.couldHave(notes.idOf(line.cells())))) {
+        sink.doubt(
+            line.number(), "it is above the header, and may be a row. If it is, move it below");
       }
+      next = line.number();
     }
   }
 
@@ -135,8 +152,7 @@ final class CsvRows {
     // Where every row ends with a separator, as in Markdown, a last one without it was cut.
     int leastCells = lines.hasNext() ? width : Math.clamp(fewestCells, width, names.size());
     fewestCells = fewestCells == 0 ? cells.size() : Math.min(fewestCells, cells.size());
-    Optional<String> doubt =
-        totals == null ? Optional.empty() : totals.doubt(row, !lines.hasNext());
+    String id = notes.idOf(cells);
     if (isCounted) {
       sink.problem(line, "it follows the count of rows, so it may be a note. Remove one of them");
     } else if (cells.size() == 1 && width > 1) {
@@ -156,23 +172,27 @@ final class CsvRows {
       sink.problem(
           line,
           "a cell in quotes may be several rows. Export it as CSV with quoting, or use JSON Lines");
-    } else if (columns.idsAreNew() && columns.mayBeHeader(notes.idOf(cells), cells)) {
+    } else if (columns.idsAreNew() && columns.mayBeHeader(id, cells)) {
       sink.problem(
           line, "it may be another file's header. Import each file by itself, or use JSON Lines");
     } else if (columns.idsAreNew() && columns.endsWithHeader(cells.getLast())) {
-      sink.doubt(line, "another file's header may be joined to it");
+      sink.problem(line, Oddities.JOINED);
     } else if (columns.idsAreNew()
         && names.size() == 1
         && SEPARATOR.matchesAnyOf(lines.bare(row, 0).strip())) {
       sink.problem(
           line,
           "it may have several cells under one heading. Name each column or, if it is one id, quote it");
-    } else if (columns.idsAreNew() && WHOLE_WITH_POINT.matcher(notes.idOf(cells)).matches()) {
-      sink.problem(line, notes.idOf(cells) + RowFile.ROUNDED + ", or use JSON Lines");
-    } else if ((columns.idsAreNew() || Notes.isLone(cells))
-        && notes.isDoubtful(cells, row.followsEmptyRow())) {
-      sink.doubt(line, "it may be a total or a note");
-    } else if (lines.mayHaveEscapes(row)) {
+    } else if (columns.idsAreNew() && RESPELT_NUMBER.matcher(id).matches()) {
+      sink.problem(
+          line,
+          id
+              + " is a number that a tool rounded or reformatted. Format its column as text, or use JSON Lines");
+    } else if (columns.idsAreNew() && Notes.isMarkedUp(id)) {
+      sink.problem(
+          line,
+          "it has Markdown's markup. Remove that or, if it is part of the id, use JSON Lines");
+    } else if (lines.mayHaveEscapes(row, this::isRead)) {
       sink.problem(
           line,
           "it has a backslash, which may be an escape. Export it as CSV or, if it is text, quote the cell");
@@ -180,12 +200,19 @@ final class CsvRows {
       sink.problem(
           line,
           "its state has spaces around it. Remove them or, if they are part of it, quote the cell or use JSON Lines");
-    } else if (doubt.isPresent()) {
-      sink.doubt(line, doubt.get());
     } else {
-      oddities.add(row, notes.idOf(cells));
+      if ((columns.idsAreNew() || Notes.isLone(cells))
+          && notes.isDoubtful(cells, row.followsEmptyRow())) {
+        sink.doubt(line, "it may be a total or a note");
+      }
+      totals.add(line, id, amountColumns.stream().map(cells::get).toList());
+      oddities.add(row, id, IntStream.range(0, width).filter(this::isRead).mapToObj(cells::get));
       readCells(line, cells);
     }
+  }
+
+  private boolean isRead(int column) {
+    return names.get(column) != null;
   }
 
   private static boolean lostSpaces(Line row, int column, CsvLines lines) {

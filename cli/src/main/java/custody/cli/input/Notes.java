@@ -13,6 +13,7 @@ final class Notes {
       Pattern.compile("[^\\p{L}\\p{N}\\p{So}]+|[\\h\\u2500-\\u257f]+");
   private static final String TOTAL = "((grand|sub)[ -]?)?(totals?|sum)";
   private static final String MARKUP = "[*`].*|_.+_|~.+~|<\\w+>.*</\\w+>|\\[.*\\]\\(.*\\)|.*\\\\.*";
+  private static final Pattern MARKED_UP = Pattern.compile(MARKUP);
 
   /** Never an id, whatever the others are like. */
   private static final Pattern NOTE =
@@ -38,10 +39,15 @@ final class Notes {
     return RULE.matcher(String.join("", cells)).matches();
   }
 
+  /** Whether the id is in Markdown's markup, which would make a second job of it. */
+  static boolean isMarkedUp(String id) {
+    return MARKED_UP.matcher(id).matches();
+  }
+
   /** Whether a line above the header cannot be a row. */
   boolean isTitle(List<String> cells, boolean emptyRowFollows) {
     String id = idOf(cells);
-    boolean mayBeMarkedRow = id.matches(MARKUP) && !PROSE.matcher(id).matches() && !isLone(cells);
+    boolean mayBeMarkedRow = isMarkedUp(id) && !PROSE.matcher(id).matches() && !isLone(cells);
     return id.isEmpty()
         || (cells.size() == 1 && width > 1)
         || (isLone(cells) && emptyRowFollows)

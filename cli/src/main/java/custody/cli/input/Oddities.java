@@ -3,9 +3,14 @@ package custody.cli.input;
 import com.google.common.base.CharMatcher;
 import custody.cli.input.CsvLines.Line;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Finds what is harmless in a row, and shows as a flaw only beside all the others. */
 final class Oddities {
+  /** No count shows this, since it adds no row. */
+  static final String JOINED =
+      "another file's header may be joined to it. Remove that or, if the row is right, use JSON Lines";
+
   /** A spreadsheet keeps so many digits of a number, and writes zeros for the rest. */
   private static final int KEPT_DIGITS = 15;
 
@@ -27,13 +32,14 @@ final class Oddities {
     this.joined = Pattern.compile("(?is).*[^-_./:\\h]" + Pattern.quote(key) + "\"?");
   }
 
-  void add(Line row, String id) {
+  /** Takes the next row, and those of its cells that are not ignored. */
+  void add(Line row, String id, Stream<String> cells) {
     // With more columns, the joined row has too many cells.
     isLastJoined = row.cells().size() == 1 && joined.matcher(id).matches();
     if (isLastJoined && firstJoinedLine == 0) {
       firstJoinedLine = row.number();
     }
-    if (row.cells().stream().anyMatch(cell -> Columns.trim(cell).equalsIgnoreCase(key))) {
+    if (cells.anyMatch(cell -> Columns.trim(cell).equalsIgnoreCase(key))) {
       rowsWithKey++;
       lineWithKey = row.number();
     }
@@ -52,9 +58,7 @@ final class Oddities {
     }
     // No heading follows the last id, so if that ends in the same way, the ids are just named so.
     if (firstJoinedLine != 0 && !isLastJoined) {
-      sink.doubt(
-          firstJoinedLine,
-          "it ends with \"%s\", so another file's header may be joined to it".formatted(key));
+      sink.problem(firstJoinedLine, "it ends with \"%s\", so %s".formatted(key, JOINED));
     }
     // One id in ten ends with a zero.
     if (zerosPastKept > 1 && !hasDigitPastKept) {

@@ -14,9 +14,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Reads a list of jobs or moves from CSV or JSON Lines: all of it, or none if any row is bad. */
@@ -27,7 +29,6 @@ public final class RowFile {
   static final String ROUNDED = " is a number that a tool rounded. Format its column as text";
 
   private static final int MAX_BYTES = 512 << 20;
-  private static final int PROBLEMS_SHOWN = 100;
 
   /** A whole number that has been through floating point. "12e45" may be hexadecimal. */
   static final Pattern ROUNDED_NUMBER = Pattern.compile("(?i)-?\\d([.,]\\d+e\\+?|e\\+)\\d+");
@@ -43,6 +44,8 @@ public final class RowFile {
       paramLabel = "NAME",
       description = "A column to pass over. May be repeated.")
   List<String> ignored = new ArrayList<>();
+
+  @Mixin Controls controls = new Controls();
 
   /**
    * Reads the file, or standard input if it is "-".
@@ -92,13 +95,22 @@ public final class RowFile {
     } catch (IllegalArgumentException e) {
       throw Failure.badInput("%s: %s", file, Errors.messageOf(e));
     }
-    if (found.bad > 0) {
+    if (found.bad.count() > 0) {
       throw Failure.badInput(
-          "%s has %s, so nothing was done:%n%s%s",
+          "%s has %s, so nothing was done:%s%s",
           file,
-          Text.count(found.bad, "bad line"),
-          String.join("\n", found.problems),
-          found.bad > PROBLEMS_SHOWN ? "\n  and " + (found.bad - PROBLEMS_SHOWN) + " more" : "");
+          Text.count(found.bad.count(), "bad line"),
+          found.bad,
+          controls.count == null && found.doubted.count() > 0 ? "\n" + Controls.ADVICE : "");
+    }
+    Optional<String> mismatch = found.tally.mismatch();
+    if (mismatch.isPresent()) {
+      throw Failure.badInput(
+          "%s %s, so nothing was done. Compare it with its source%s%s",
+          file,
+          mismatch.get(),
+          found.doubted.count() > 0 ? ", these lines first:" : "",
+          found.doubted);
     }
     return found.values;
   }
@@ -115,14 +127,15 @@ public final class RowFile {
     }
   }
 
-  private static final class Found<T> implements RowSink {
+  private final class Found<T> implements RowSink {
     private final String key;
     private final Predicate<String> exists;
     private final Function<Row, T> parser;
     private final Map<String, Long> lines = new HashMap<>();
     private final List<T> values = new ArrayList<>();
-    private final List<String> problems = new ArrayList<>();
-    private long bad;
+    private final Controls.Tally tally = controls.new Tally();
+    private final BadLines bad = new BadLines();
+    private final BadLines doubted = new BadLines();
 
     Found(String key, Predicate<String> exists, Function<Row, T> parser) {
       this.key = key;
@@ -137,12 +150,13 @@ public final class RowFile {
       if (id.isEmpty()) {
         problem(row.line(), "the " + key + " is missing");
       } else if (ROUNDED_NUMBER.matcher(id).matches()
-          && (bad >= PROBLEMS_SHOWN || !exists.test(id))) {
+          && (bad.count() >= BadLines.SHOWN || !exists.test(id))) {
         problem(row.line(), id + ROUNDED);
       } else if (earlier != null) {
         problem(row.line(), id + " is also on line " + earlier + ". Remove one");
       } else {
         try {
+          tally.add(row);
           values.add(parser.apply(row.with(key, id)));
         } catch (IllegalArgumentException | Refused e) {
           problem(row.line(), Errors.messageOf(e));
@@ -159,8 +173,14 @@ public final class RowFile {
 
     @Override
     public void problem(long line, String problem) {
-      if (++bad <= PROBLEMS_SHOWN) {
-        problems.add("  line " + line + ": " + Text.printable(problem));
+      bad.add(line, problem);
+    }
+
+    @Override
+    public void doubt(long line, String why) {
+      doubted.add(line, why);
+      if (controls.count == null) {
+        bad.add(line, why);
       }
     }
   }

@@ -6,8 +6,6 @@ interface RowSink {
 
   void problem(long line, String problem);
 
-  /** For a line that may well be a row, and so needs a way in. */
-  default void doubt(long line, String why) {
-    problem(line, why + ". Remove it or, if it is a row, use JSON Lines");
-  }
+  /** For a line that may have been taken wrongly for a row, or for none. A count settles that. */
+  void doubt(long line, String why);
 }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import picocli.CommandLine;
 
 /** The rules for totals and notes, on many files with each usual kind of id and of column. */
 class MadeUpFilesTest {
@@ -57,14 +58,18 @@ class MadeUpFilesTest {
         List<String> jobs = jobs(ids, SIZES.get(i % SIZES.size()));
         boolean mayEndWithACount =
             ids == Ids.SPARSE && Math.abs(Integer.parseInt(jobs.getLast()) - jobs.size()) <= 1;
-        if (!mayEndWithACount
-            && isRefused(jobs.stream().map(job -> job + ";" + cell(column)).toList())) {
-          refused.add(column);
+        List<String> rows = jobs.stream().map(job -> job + ";" + cell(column)).toList();
+        if (isRefused(rows)) {
+          assertThat(isRefused(rows, "--count=" + rows.size())).isFalse();
+          if (!mayEndWithACount) {
+            refused.add(column);
+          }
         }
       }
     }
 
-    assertThat(refused).allMatch(column -> ids == Ids.NAMES && column == Column.SMALL_NUMBERS);
+    // A last small number may be the sum or the count of the rows, whatever its id.
+    assertThat(refused).allMatch(column -> column == Column.SMALL_NUMBERS);
   }
 
   @ParameterizedTest
@@ -136,11 +141,15 @@ class MadeUpFilesTest {
     };
   }
 
-  private boolean isRefused(List<String> rows) throws IOException {
+  private boolean isRefused(List<String> rows, String... options) throws IOException {
     Path file = directory.resolve("jobs.csv");
     Files.writeString(file, "job;state\n" + String.join("\n", rows));
+    var reader = new RowFile();
+    if (options.length > 0) {
+      new CommandLine(reader).parseArgs(options);
+    }
     try {
-      assertThat(new RowFile().read(file, List.of("job", "state"), row -> row)).hasSameSizeAs(rows);
+      assertThat(reader.read(file, List.of("job", "state"), row -> row)).hasSameSizeAs(rows);
       return false;
     } catch (Failure _) {
       return true;

@@ -3,6 +3,7 @@ package custody.cli.input;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 
 class RowFileTest {
   private static final List<String> COLUMNS =
@@ -30,7 +32,7 @@ class RowFileTest {
   private static final List<String> CLEAN = List.of("a in z01", "é in z02");
 
   @TempDir Path directory;
-  private final RowFile reader = new RowFile();
+  private RowFile reader = new RowFile();
 
   @ParameterizedTest
   @ValueSource(
@@ -106,7 +108,7 @@ class RowFileTest {
         "'job;state\nTotaal;7\nloan-1;3\nloan-2;4' | line 2: its 7 is the sum",
         "'job;state\na-1;3\na-2;4\nNord;7\nb-1;5\nb-2;6\nSüd;11\nc-1;1' | line 7: its 11 is the sum",
         "'job;state\na-1;3\nNord;3\nb-1;5' | line 3: its 3 is the sum",
-        "'job;state\nloan-1;x\nloan-2;y\nAnzahl;2' | line 4: it ends the file",
+        "'job;state\nloan-1;x\nloan-2;y\nAnzahl;2' | line 4: its 2 is the count",
         "'job;state\nloan-1;3\nloan-2;5\nMittelwert;4\nAnzahl;2' | line 5: it ends the file",
         "'job;state\n1001;300\n1002;400\n2;700' | line 4: it ends the file",
         "'job;state\n1001;300\n1002;400\n2;' | line 4: it ends the file",
@@ -137,7 +139,7 @@ class RowFileTest {
         "'job;state\nann;R$ 10\nbo;R$ 32\nSoma;R$ 42' | line 4: its R$ 42 is the sum",
         "'job;state\nann;Rs1,00,000\nbo;Rs500\nKul;Rs1,00,500' | line 4: its Rs1,00,500 is the sum",
         "'job;state\nann;300\nbo;-300\nSaldo;0' | line 4: its 0 is the sum",
-        "'job;state\n1;300\n50;400\n70;5\n3;705' | line 5: it ends the file",
+        "'job;state\n1;300\n50;400\n70;5\n3;705' | line 5: its 705 is the sum",
         "'job\n1\n50\n70\n3' | line 5: it ends the file",
         "'job;state\nann;R70\nbo;R350\nTotaal;R420' | line 4: its R420 is the sum",
         "'job;state\nann;Rs. 1,250\nbo;Rs. 70\nKul;Rs. 1,320' | line 4: its Rs. 1,320 is the sum",
@@ -163,6 +165,15 @@ class RowFileTest {
         "'job\n1e+05' | a number that a tool rounded",
         "'job\n1.2345678901234568E17' | a number that a tool rounded",
         "'job\n12345.0' | a number that a tool rounded",
+        "'job,state\nLN20411,500\nLN20412,720\nLN20413,180\nTOTAL2027,1400' | line 5: its 1400 is the sum",
+        "'job,state\nD100001,500\nD100002,720\nT000002,1220' | line 4: its 1220 is the sum",
+        "'job,state\nSO700101,500\nSO700102,720\nTRL000002,1300' | line 4: it ends the file",
+        "'job,label:c,state\n1,Al,500\n2,Bo,720\n3,Cy,180\n4,Total,1400' | line 5: its 1400 is the sum",
+        "'job,state\nloan-1,1\nloan-2,2\nloan-3,1\nCount_2027,3' | line 5: its 3 is the count",
+        "'job,state\n701,500\n702,720\n20270331,' | line 4: it ends the file",
+        "'job,state\nLN-1,500\nLN-2,720\n999999,81234' | line 4: it ends the file",
+        "'job,label:amount\nann,300\nbo,400\nSumma,700' | line 4: its 700 is the sum",
+        "'loan-1,5\n\njob,state\nloan-2,6\nloan-3,7' | line 1: it is above the header",
         "'{\"job\":1.2345678901234568e+17}' | may have been rounded",
         "'{\"job\":123456789012345680}' | may have been rounded",
         "'{\"job\":\"a\",\"state\":1250.0}' | may have been rounded",
@@ -170,14 +181,14 @@ class RowFileTest {
         "'job,state,zone\na,12 ,z01' | line 2: its state has spaces around it",
         "'job,state\na,  ' | line 2: its state has spaces around it",
         "'job, state\na, 12' | line 2: its state has spaces around it",
-        "'job\na\n**Total**' | line 3: it may be a total or a note",
-        "'job\n`a`\n`b`' | line 2: it may be a total or a note",
-        "'job\na\n~~b~~' | line 3: it may be a total or a note",
-        "'job\na\n_b_' | line 3: it may be a total or a note",
-        "'job\na\n<s>b</s>' | line 3: it may be a total or a note",
-        "'job\n[a](x)\n[b](y)' | line 2: it may be a total or a note",
-        "'job\nb\\_1' | line 2: it may be a total or a note",
-        "'job\na\n~~~' | line 3: it may be a total or a note",
+        "'job\na\n**Total**' | line 3: it has Markdown",
+        "'job\n`a`\n`b`' | line 2: it has Markdown",
+        "'job\na\n~~b~~' | line 3: it has Markdown",
+        "'job\na\n_b_' | line 3: it has Markdown",
+        "'job\na\n<s>b</s>' | line 3: it has Markdown",
+        "'job\n[a](x)\n[b](y)' | line 2: it has Markdown",
+        "'job\nb\\_1' | line 2: it has Markdown",
+        "'job\na\n~~~' | line 3: it has Markdown",
         "'job\nLoan 1\nEUR Total' | line 3: it may be a total or a note",
         "'job\n---\na\n(1 row)\n\nRESET' | line 6: it follows the count of rows",
         "'job\n-1.2345678901234568e+17' | a number that a tool rounded",
@@ -209,10 +220,96 @@ class RowFileTest {
   }
 
   @Test
-  void aTotalIsFoundInAnIgnoredColumn() {
-    reader.ignored = List.of("amount");
-    assertThatThrownBy(() -> read("job,amount\nann,300\nbo,400\nSumma,700\n"))
-        .hasMessageContaining("line 4: its 700 is the sum");
+  void anIgnoredColumnCountsForNothing() throws IOException {
+    reader.ignored = List.of("rank");
+    assertThat(read("job,rank\nnorth,1\nsouth,2\neast,3\nwest,job\n")).hasSize(4);
+    assertThat(read("job\trank\nnorth\t\\N\n")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "job,label:day,state\nrent,1,95000\ngym,1,3500\ninsurance,2,12000",
+        "job,state\nLN-20411,50000\nLN-20412,72000\n8841207,26000",
+        "job,state\npayroll-2027-weekly,420\npayroll-2027-monthly,9100\npayroll-directors,800",
+        "EXTRACT\nEntity;Example Bank\nDate;31.03.2027\n\njob;state\n701;100\n702;170\n703;90",
+      })
+  void aBanksOrdinaryFileNeedsNoCount(String text) throws IOException {
+    assertThat(read(text)).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "job,state\nann,5000\nbo,5000\ncy,10000",
+        "job,state\nLN-1,5\nLN-2,7\nSO-1,9",
+        "job,state\nalder,5\nTotal Energies,7\nPension lump sum,9",
+        "job\n70\n50\n3",
+        "Entity,Bank\njob,state\nann,1\nbo,5\ncy,9",
+        "job\nloan-1\nloan-2\nrent\n(3 rows)",
+      })
+  void aRightCountEndsEveryDoubtAndAWrongOneRefusesTheFile(String text) throws IOException {
+    assertThatThrownBy(() -> read(text)).hasMessageContaining("add --count N.");
+
+    give("--count", "2");
+    assertThatThrownBy(() -> read(text)).hasMessageContainingAll("more rows than", "\n  line ");
+    give("--count", "4");
+    assertThatThrownBy(() -> read(text)).hasMessageContaining("fewer rows than --count 4");
+    give("--count", "3");
+    assertThat(read(text)).hasSize(3);
+  }
+
+  @Test
+  void noRefusalGivesAFigureThatWouldLetATrailerIn() {
+    String text = "job,state\na-1,500\na-2,720\na-3,180\nEOF,100\n";
+    for (String options : List.of("", "--count 3", "--count 4 --sum state=1400")) {
+      give(Splitter.on(' ').omitEmptyStrings().splitToStream(options).toArray(String[]::new));
+      assertThatThrownBy(() -> read(text))
+          .hasMessageContaining("line 5: it ends the file")
+          .message()
+          .doesNotContain("has 4", "count 4", "1500");
+    }
+  }
+
+  @Test
+  void aCountFindsWhatNoRuleCan() {
+    give("--count", "2");
+    for (String text : List.of("job\niota\nkappa\nSumme", "job\niota", "job", "{\"job\":\"a\"}")) {
+      assertThatThrownBy(() -> read(text)).hasMessageContaining("rows than --count 2");
+    }
+  }
+
+  @Test
+  void aControlSumFindsACutInTheLastAmount() throws IOException {
+    give("--sum", "State=1550.5");
+    assertThat(read("job;state\nc-1;300,50\nc-2;1.250")).hasSize(2);
+    assertThat(read("{\"job\":\"c-1\",\"state\":\"1550.50\"}")).hasSize(1);
+    assertThatThrownBy(() -> read("job;state\nc-1;300,50\nc-2;1"))
+        .hasMessageContaining("does not add up to --sum State=1550.5");
+    assertThatThrownBy(() -> read("job;state\nc-1;1550,50\nc-2;"))
+        .hasMessageContaining("line 3: it has no amount");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "40,012,877",
+        "40.012.877",
+        "40 012 877",
+        "40\u202f012\u202f877",
+        "40'012'877",
+        "4,00,12,877",
+        "40,012,877.00",
+        "40.012.877,00 €",
+        "'0040012877",
+        "４００１２８７７",
+        "`40012877`",
+        "40012877job"
+      })
+  void noCountLetsInASecondSpellingOfAnId(String id) {
+    give("--count", "2");
+    assertThatThrownBy(() -> read("job\n\"" + id + "\"\n40012903\n"))
+        .hasMessageContainingAll("line 2: ", "use JSON Lines");
   }
 
   @Test
@@ -247,7 +344,7 @@ class RowFileTest {
       String last = row.substring(0, length);
       String cut = "job,zone,state\na,z01,7\n" + last;
       boolean isInsideQuotes = last.chars().filter(it -> it == '"').count() % 2 == 1;
-      if (isInsideQuotes || !last.startsWith("b,z01,")) {
+      if (isInsideQuotes || length <= "b,z01,".length()) {
         assertThatThrownBy(() -> read(cut), cut).hasMessageContaining("line 3");
       } else {
         assertThat(read(cut)).hasSize(2);
@@ -371,6 +468,11 @@ class RowFileTest {
   Arbitrary<String> headers() {
     return Arbitraries.of(
         "", "job\n", "job,zone\n", "job;zone;state\r\n", "{\"job\":", "{\"labels\":{");
+  }
+
+  private void give(String... options) {
+    reader = new RowFile();
+    new CommandLine(reader).parseArgs(options);
   }
 
   private List<String> read(String text) throws IOException {
