@@ -23,12 +23,12 @@ export class Session {
     void this.followLeader();
   }
 
-  /** A shard that is waiting after a cold start asks for a repeat, so that is no answer yet. */
+  /** After a cold start, a shard puts off any call and a zone a policy. That is no answer yet. */
   async exchange(request: Request, onSend: () => void): Promise<Reply> {
     for (;;) {
       const reply = await this.send(request, onSend);
-      const isPutOff = this.site.startsWith('sink') && reply.refusal?.code === 'RESOURCE_EXHAUSTED';
-      if (!isPutOff) return reply;
+      const mayBePutOff = this.site.startsWith('sink') || request.setPolicy;
+      if (!mayBePutOff || reply.refusal?.code !== 'RESOURCE_EXHAUSTED') return reply;
       await sleep(100);
     }
   }

@@ -40,10 +40,11 @@ export async function audit(stage: Stage) {
   const exported = await exportAs(stage, 'whole');
   // The period's ends are the very times of two Seals, by the zone's own clock.
   const all = await ask('departures', zone);
-  const times = jsonLines<{ time: string }>(all).map(({ time }) => Date.parse(time));
-  const [from = 0, until = 1] = [1, 2].map(
-    (third) => times[Math.floor((third * times.length) / 3)],
-  );
+  // A drain writes many in one millisecond, and an empty period is an error.
+  const dates = jsonLines<{ time: string }>(all).map(({ time }) => Date.parse(time));
+  const times = [...new Set(dates)].sort((a, b) => a - b);
+  const [from = 0, end = 0] = [1, 2].map((third) => times[Math.floor((third * times.length) / 3)]);
+  const until = Math.max(end, from + 1);
   const iso = (ms: number) => new Date(ms).toISOString();
   const [some, where, visits] = await Promise.all([
     ask('departures', zone, '--from', iso(from), '--until', iso(until)),
@@ -51,9 +52,9 @@ export async function audit(stage: Stage) {
     ask('visits', ...jobs),
     client.expectExit(CHECK, 0, 'audit'),
   ]);
-  await Promise.all([
+  const [askedSink] = await Promise.all([
+    stage.cluster.command('verify', fileOf(stage, 'whole'), '--ask-sink'),
     existsSync(fileOf(stage, 'early')) && verify(stage, 'early', 0),
-    verify(stage, 'whole', 0, undefined, '--ask-sink'),
     verify(stage, 'cut', 0, cutShort(exported)),
     verify(stage, 'cut-and-asked', 1, cutShort(exported), '--ask-sink'),
     verify(
@@ -78,7 +79,19 @@ export async function audit(stage: Stage) {
     ],
     whereabouts: { at, jobs, lines: where.out, code: where.code },
     visits,
+    askedSink,
   };
+}
+
+/** A record that is written after an export, as when a worker is late, rightly outdates it. */
+export function judgeAskedSink(
+  { client }: Stage,
+  { code, out, errors }: Awaited<ReturnType<typeof audit>>['askedSink'],
+  wasRecordWritten: boolean,
+): void {
+  const isOutdated = wasRecordWritten && errors.includes("which is not the sink's head");
+  const detail = (out + errors).slice(-500);
+  client.expect(CHECK, 'custody verify --ask-sink', isOutdated ? 1 : 0, code, detail);
 }
 
 /** After this an export that the keys signed is rejected, and a new one verifies. */

@@ -4,7 +4,7 @@ import { type Cluster, ZONES } from '../cluster/cluster.js';
 import { LAST_STEP } from '../hash-chain.js';
 import type { Evidence, Listed } from '../history.js';
 import { sleep, until, within } from '../util.js';
-import { audit, revokeSigningKeys } from './audit.js';
+import { audit, judgeAskedSink, revokeSigningKeys } from './audit.js';
 import type { Stage } from './stage.js';
 
 /** Waits until the zones say that all is quiet. Whether they are right is for the checks. */
@@ -41,7 +41,7 @@ export async function collect(stage: Stage, mayRevoke: boolean): Promise<Evidenc
     const quiet = awaitPayments(stage).then(() => settle(client));
     const settled = await get('the zones to settle', stage.unlessDisputed(quiet), false);
     const zones = await inEachZone(infoOf);
-    const [pages, held, sinkHeads, totals, audited] = await Promise.all([
+    const [pages, held, sinkHeads, totals, { askedSink, ...audited }] = await Promise.all([
       inEachZone(recordsOf),
       inEachZone(jobsOf),
       get("the sink's heads", heads(stage), []),
@@ -49,7 +49,12 @@ export async function collect(stage: Stage, mayRevoke: boolean): Promise<Evidenc
       audit(stage),
     ]);
     const payments = await get('the ledger', ledger(stage), []);
-    if (settled && attempt < 5 && sizes(zones) !== sizes(await inEachZone(infoOf))) continue;
+    const hasChanged =
+      zones.some(({ unconfirmed }) => unconfirmed > 0) ||
+      sizes(zones) !== sizes(await inEachZone(infoOf));
+    const startsAgain = settled && attempt < 5 && hasChanged;
+    judgeAskedSink(stage, askedSink, startsAgain);
+    if (startsAgain) continue;
     const federation = cluster.federation();
     if (settled && mayRevoke) await get('keys to be revoked', revokeSigningKeys(stage), undefined);
     const ofSink = {

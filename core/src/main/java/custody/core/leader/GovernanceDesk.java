@@ -124,7 +124,7 @@ record GovernanceDesk(
     if (term.state().restoration().isRestored()) {
       throw term.state().restoration().refusal("its policy cannot be changed");
     } else if (!isNew && !hasComparedWithAShard()) {
-      throw Refused.notNow(
+      throw Refused.unavailable(
           "%s has not heard from the sink since it restarted, and may be running on a backup; set the policy again once it has"
               .formatted(term.state().name()));
     }

@@ -13,6 +13,7 @@ import custody.api.MoveReply.Outcome;
 import custody.api.PeerAnswer;
 import custody.api.Policy;
 import custody.api.RecordType;
+import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SetSiteRequest;
@@ -237,6 +238,9 @@ final class MistakenRestoreTest extends Script {
     Call change = z1.operator.setPolicy(Policy.newBuilder().setEnter("false"));
 
     assertThat(change.await().getRefusal().getMessage()).contains("has not heard from the sink");
+    assertThat(change.await().getRefusal().getCode())
+        .as("the code that tells a caller to wait, and repeat")
+        .isEqualTo(Refusal.Code.RESOURCE_EXHAUSTED);
     network.heal();
     assertIsSoundAfter(putTrueDisksBack);
   }
