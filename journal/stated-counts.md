@@ -41,4 +41,6 @@ Its first run, which nothing had been tuned to, gave 96 and 1,699, against 286 a
 
 **What no guess can see.** A row with a plausible id and amount is a job, unless a count says otherwise. The manual therefore tells every user to give one.
 
+**Files as other tools save them.** Two samples were saved again in 101 ways, and read with and without a count. With none, no id was misread. With one, an id that someone had typed a word into, `about 40012877`, was read as it stands: a count vouches for ids such as `Total Energies`, and cannot tell the two apart.
+
 **Wrong guess.** Asking a subtotal in a series to sum three rows doubled the subtotals that were missed. Only a row beside its like now gets that benefit.
