@@ -4,7 +4,6 @@
 | --- | --- | --- |
 | `RowFileTest.aTotalIsFoundInAnIgnoredColumn` | Replaced by its opposite, `anIgnoredColumnCountsForNothing` | Weaker on purpose: [ignored columns count for nothing](../stated-counts.md). The same file is still refused with its amounts in a label |
 | `RowFileTest.refusesWhatItCannotBeSureOf` | Ten rows expect other words | Each file is still refused, at the same line |
-| `RowFileTest.aFileThatIsCutInsideARowIsRefused` | A cut just before the last amount is refused too | Stricter |
 | `MadeUpFilesTest.aGoodFileIsRefused…` | A state of 1 to 12 may be doubted under any kind of id | Weaker on purpose: the last row is checked whatever its id. Each refused file must now be read with its count |
 | The outside check's period for `departures` | Its ends are two different dates of Seals | The check was wrong. A drain writes many Seals in one millisecond, so the period could be empty, which the command rightly refuses |
 | Its `verify --ask-sink` | It must pass in the reading that is judged. In one that is thrown away since a zone wrote a record, it may also say that the head has changed | The check was wrong. A late worker causes a Reassign, which rightly outdates an export. The check read everything again, but kept this one failure |

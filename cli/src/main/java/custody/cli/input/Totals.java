@@ -71,7 +71,7 @@ final class Totals {
       return true;
     }
     Entry row = rows.getLast();
-    if (!row.hasAmount() && rows.stream().limit(last).allMatch(Entry::hasAmount)) {
+    if (last > 1 && !row.hasAmount() && rows.stream().limit(last).allMatch(Entry::hasAmount)) {
       return true;
     } else if (isInSeries(last)) {
       return false;

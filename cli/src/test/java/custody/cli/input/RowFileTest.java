@@ -344,7 +344,7 @@ class RowFileTest {
       String last = row.substring(0, length);
       String cut = "job,zone,state\na,z01,7\n" + last;
       boolean isInsideQuotes = last.chars().filter(it -> it == '"').count() % 2 == 1;
-      if (isInsideQuotes || length <= "b,z01,".length()) {
+      if (isInsideQuotes || !last.startsWith("b,z01,")) {
         assertThatThrownBy(() -> read(cut), cut).hasMessageContaining("line 3");
       } else {
         assertThat(read(cut)).hasSize(2);
