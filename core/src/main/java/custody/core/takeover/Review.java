@@ -69,7 +69,7 @@ final class Review {
   /** By zone, the jobs whose moves with an absent zone wait for it. */
   final Map<String, ReviewMoves.Builder> ofOthers = new TreeMap<>();
 
-  /** Whether it found anything to log or to send. */
+  /** Whether it found anything to log or to send, or to read again. */
   boolean hasActed;
 
   private final Context context;
@@ -107,7 +107,11 @@ final class Review {
           .calls()
           .ask(
               Request.newBuilder().setGetTakenRecords(wanted),
-              reply -> decide(heads, reply.getGetTakenRecords(), done));
+              reply -> {
+                // A Seal that it could not read this time may yet save its job.
+                hasActed = reply.getGetTakenRecords().getNextIndex() < wanted.getRecordsCount();
+                decide(heads, reply.getGetTakenRecords(), done);
+              });
     }
   }
 
@@ -122,7 +126,7 @@ final class Review {
     heads.forEach(this::decide);
     bundles.forEach(bundle -> reclaim(bundle, fetched.getRostersList()));
     bringVerdicts();
-    hasActed = takeovers.getJobsCount() + verdicts.size() + toReclaim.size() > 0;
+    hasActed |= takeovers.getJobsCount() + verdicts.size() > 0;
     if (takenOver.getJobsCount() > 0) {
       context.log().add(TakeoverStep.newBuilder().setTakenOver(takenOver), () -> {});
     } else if (takeovers.getJobsCount() == 0) {
@@ -245,6 +249,8 @@ final class Review {
 
   /**
    * T7: the receiver still decides, so it takes the sink's copy of a Seal as the sender's reclaim.
+   * The sink has no copy from before format 7, and one under revoked keys proves nothing. Nobody
+   * can save such a job, so a write-off does not wait for it.
    */
   private void reclaim(OpenBundle bundle, List<String> rosters) {
     int[] offsets =
@@ -262,8 +268,10 @@ final class Review {
     rosters.stream()
         .filter(note -> zone.trust().certifiesUnder(note, bundle.bundle().getCertificate()))
         .findFirst()
-        .ifPresent(
-            note -> context.arrivals().reclaimFor(sender, envelopes.setRoster(note).build()));
+        .ifPresent(note -> {
+          hasActed = true;
+          context.arrivals().reclaimFor(sender, envelopes.setRoster(note).build());
+        });
   }
 
   /** A later round sends them again if the sink's head has not moved. */

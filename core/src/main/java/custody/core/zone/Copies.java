@@ -60,12 +60,15 @@ public final class Copies {
     return isEmpty() ? null : rows.get(job);
   }
 
-  /** T12: the job's copy, if it is the very state that was sealed, and is free to be used. */
+  /**
+   * T12: the job's copy, if it is the very state that was sealed, and is free to be used. A Seal
+   * that a Takeover has made void must not use up the copy that the new holder counts on.
+   */
   public @Nullable CopyRow sealedBy(CustodyRecord seal) {
     CopyRow copy = find(seal.getJob());
     return copy != null
             && copy.getStateHash().equals(seal.getStateHash())
-            && !isPinned(seal.getJob())
+            && mayReplace(copy, seal.getEpoch())
         ? copy
         : null;
   }

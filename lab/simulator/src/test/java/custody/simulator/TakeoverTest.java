@@ -632,16 +632,85 @@ class TakeoverTest extends Script {
 
   @Test
   void electionsInAStandbyDoNotPutOffAWriteOff() {
-    isolate(z1);
-    var writeOff = WriteOffRequest.newBuilder().setZone("z1").setForce(true).setNoWait(true);
-    world.sinks.forEach(shard -> call(shard, Request.newBuilder().setWriteOff(writeOff)));
+    declareZ1Lost();
 
     electEvery16Seconds(List.of(z2, z3), 2);
 
-    assertThat(world.sinks)
-        .map(shard -> call(shard, Request.newBuilder().setWriteOff(writeOff.setDryRun(true))))
-        .allMatch(reply -> reply.getWriteOff().getStage() == WriteOffReply.Stage.FINAL);
+    assertThat(isZ1WrittenOff()).isTrue();
     assertPaysIn(z3);
+  }
+
+  @Test
+  @StartsWithFormat(
+      number = 6,
+      sites = {"sink-1-of-2", "sink-2-of-2"})
+  void norDoesASealOfWhichTheSinkHasNoCopy() {
+    network.hold(Packet::isEnvelope);
+    z1.operator.move(JOB, "z3");
+    until(() -> world.books.endedEpoch(JOB) == 1);
+    world.sinks.forEach(SimulatedSink::finalizeFormat);
+    seconds(3);
+
+    declareZ1Lost();
+    seconds(30);
+
+    assertThat(isZ1WrittenOff()).isTrue();
+    // The job is stranded, so it never settles.
+    world.expectForks();
+  }
+
+  @Test
+  void aWriteOffWaitsWhileAStandbyCannotReadTheSealThatItMustCite() {
+    Network.Tap reads =
+        network.hold(it ->
+            it.from().equals("z3")
+                && it.body() instanceof Request request
+                && request.hasGetTakenRecords());
+    sealUndelivered();
+
+    declareZ1Lost();
+    seconds(120);
+    assertThat(isZ1WrittenOff()).isFalse();
+    reads.remove();
+
+    awaitTakeoverBy(z3);
+  }
+
+  private void declareZ1Lost() {
+    isolate(z1);
+    world.sinks.forEach(shard -> call(shard, Request.newBuilder().setWriteOff(writeOffOfZ1())));
+  }
+
+  private boolean isZ1WrittenOff() {
+    var dryRun = Request.newBuilder().setWriteOff(writeOffOfZ1().setDryRun(true));
+    return world.sinks.stream()
+        .allMatch(it -> call(it, dryRun).getWriteOff().getStage() == WriteOffReply.Stage.FINAL);
+  }
+
+  private static WriteOffRequest.Builder writeOffOfZ1() {
+    return WriteOffRequest.newBuilder().setZone("z1").setForce(true).setNoWait(true);
+  }
+
+  @Test
+  void aSealThatArrivesAfterItsSenderTookTheJobBackDoesNotUseUpTheNewCopy() {
+    z3.operator.setStandbys(0, "z2").await();
+    String job = createJobs(z1, "eu", 1, 86_400_000).getFirst();
+    until(() -> z1.view().standbyOf(job).equals("z3"));
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").setToStandbys(true));
+    until(() -> world.books.endedEpoch(job) == 1);
+    z1.operator.updateDrain("all", DrainInfo.State.CANCELLED);
+    takeOver(z3);
+    until(() -> requireNonNull(world.books.head(job)).getType() == RecordType.TAKEOVER);
+    world.sites().forEach(site -> network.heal("z3", site.name));
+    until(() -> requireNonNull(z3.view().copy(job)).getEpoch() > 1);
+    z3.operator.setStandbys(0).await();
+    seconds(2);
+
+    envelopes.deliver();
+    seconds(60);
+
+    assertThat(z3.view().copy(job)).isNotNull();
   }
 
   private void electEvery16Seconds(List<? extends SimulatedSite<?>> sites, int times) {
