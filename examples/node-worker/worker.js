@@ -7,8 +7,11 @@ import { loadSync } from '@grpc/proto-loader';
 import crc32 from 'crc-32';
 import { checked, wellFormed } from './checked.js';
 import { doze } from './doze.js';
+import { decrypt } from './inputs.js';
 import * as job from './job.js';
+import { KindRecord } from './kind-record.js';
 import { LeaderStream } from './leader-stream.js';
+import * as netting from './netting.js';
 import { Writes } from './writes.js';
 
 /** @import * as T from './types.js' */
@@ -20,7 +23,6 @@ const LONGEST_SLEEP_MS = 600_000;
 // A Start's wait is too long if the zone has yet to hear that the sink's date has jumped.
 const LONGEST_FIRST_SLEEP_MS = 10_000;
 const SHORTEST_DELAY_MS = 100;
-const FORGET_FAILURE_MS = 600_000;
 /** So many fit in a message, even if each has the longest problem. */
 const PAGE_JOBS = 1000;
 
@@ -30,6 +32,7 @@ if (process.argv.length !== 5) {
 }
 const [protoDirectory, directory, federationFile] = process.argv.slice(2);
 
+const kinds = [job.kind, netting.kind];
 const worker = randomBytes(8).toString('hex');
 /** @type {LeaderStream<T.WorkerReport, T.WorkerOrders>} */
 const zone = new LeaderStream();
@@ -42,13 +45,8 @@ const unanswered = [];
 let newest = { term: 0, sequence: 0 };
 /** @type {T.Mark[]} The newest from each shard. */
 const marks = [];
-/** Whether a step has succeeded here since one last failed. */
-let isProven = false;
-let rehearsed = 0;
-/** Whether the sink has ever taken a step, or objected only that it is early. */
-let isConfirmed = false;
-/** When a failed job was last here. */
-let failedAtMs = -Infinity;
+const loans = new KindRecord();
+const nettings = new KindRecord();
 
 /** The sink's objection to a step. Its text holds nothing of the state. */
 class Refused extends Error {}
@@ -69,19 +67,26 @@ function obey({ term, sequence, orders, sendInventory, sendPages, marks: ofZone 
   for (const order of orders) {
     if (order.start) start(order.start);
     if (order.stop) stop(order.stop);
+    if (order.wake) runs.get(order.wake.job)?.alarm?.abort();
     if (order.rehearse) rehearse(order.rehearse);
   }
   if (sendInventory) reportInventory(true, sendPages);
   else if (orders.some((order) => order.rehearse)) reportInventory(false);
 }
 
-/** @param {T.Rehearse} order */
-function rehearse({ state, step }) {
-  rehearsed++;
+/**
+ * It offers this only for loans, since a live job's step needs an input from the sink.
+ * @param {T.Rehearse} order
+ */
+function rehearse({ kind, state, step }) {
+  if (kind === netting.kind) return;
+  loans.rehearsed++;
   try {
-    isProven = checked(job.step, state, step + 1).effects.every((it) => Number(it.amount) >= 0);
+    loans.isProven = checked(job.step, state, step + 1).effects.every(
+      (it) => Number(it.amount) >= 0,
+    );
   } catch {
-    isProven = false;
+    loans.isProven = false;
   }
 }
 
@@ -90,12 +95,13 @@ function start(run) {
   if ((runs.get(run.job)?.epoch ?? 0) >= run.epoch) return;
   runs.set(run.job, run);
   execute(run).catch((error) => {
-    if (!isLive(run)) return;
-    isProven = false;
+    if (!isHeld(run)) return;
+    const record = recordOf(run);
+    record.isProven = false;
     run.failure = failureOf(`step ${run.computing} failed: `, error);
-    const wasFailing = isFailing();
-    failedAtMs = performance.now();
-    if (isFailing() && !wasFailing) reportInventory(false);
+    const wasFailing = record.isFailing;
+    record.failedAtMs = performance.now();
+    if (record.isFailing && !wasFailing) reportInventory(false);
     report(run, 'FAILED', run.failure);
   });
 }
@@ -117,9 +123,9 @@ function failureOf(failed, error) {
   }
 }
 
-/** Whether this worker may be unable to run its kind, as when it lacks a library. */
-function isFailing() {
-  return !isConfirmed && performance.now() - failedAtMs < FORGET_FAILURE_MS;
+/** @param {Pick<T.Run, 'kind'>} run */
+function recordOf({ kind }) {
+  return kind === netting.kind ? nettings : loans;
 }
 
 /** @param {T.Stop} order */
@@ -136,7 +142,11 @@ function stop(order) {
  */
 async function execute(run) {
   let { state, step } = run;
-  let waitMs = isFailing() ? 0 : Math.min(run.waitMs, LONGEST_FIRST_SLEEP_MS);
+  const record = recordOf(run);
+  const takesInput = run.kind === netting.kind;
+  /** @type {T.StepInput | undefined} */
+  let input;
+  let waitMs = takesInput || record.isFailing ? 0 : Math.min(run.waitMs, LONGEST_FIRST_SLEEP_MS);
   /** @type {number | undefined} */
   let previousDelayMs;
   let notYetMs = 0;
@@ -144,38 +154,47 @@ async function execute(run) {
   for (;;) {
     if (waitMs > 0) run.dueAtMs = performance.now() + waitMs;
     // If a sleep is cut short, the sink says how long is left.
-    if (waitMs > 0) await doze(Math.min(waitMs, LONGEST_SLEEP_MS));
-    if (!isLive(run)) return;
+    const isWoken =
+      waitMs > 0 && (await doze(Math.min(waitMs, LONGEST_SLEEP_MS), run.alarm?.signal));
+    if (!isHeld(run)) return;
+    if (isWoken) input = undefined;
+    if (isWoken || !run.alarm) run.alarm = new AbortController();
     run.computing = step + 1;
-    const next = checked(job.step, state, step + 1);
+    const next = takesInput
+      ? input && checked(netting.step, state, decrypt(input, run.salt))
+      : checked(job.step, state, step + 1);
+    // With no step in it, the write asks for the input.
     const written = await write(run, {
       step: step + 1,
-      effects: next.effects,
-      stateHash: createHash('sha256')
-        .update(run.salt)
-        .update(next.state ?? '')
-        .digest(),
-      finishes: !next.state,
-      delayMs: Math.ceil(next.delayMs),
+      input: takesInput ? { ...input, instructions: [] } : undefined,
       previousDelayMs,
+      dueMs: previousDelayMs === undefined ? run.dueMs : 0,
+      ...(next && fieldsOf(next, run.salt)),
     });
     if (!written) return;
     const { result, dueMs, receipt } = written;
-    isConfirmed ||= ['PAID', 'REPEATED', 'EARLY'].includes(result);
+    if (next && ['PAID', 'REPEATED', 'EARLY'].includes(result)) record.isConfirmed = true;
     waitMs = written.waitMs;
+    const isNotDue = waitMs > 0 && result !== 'NOT_YET';
+    if (run.reportPayment && (result === 'PAID' || isNotDue)) {
+      run.reportPayment = false;
+      report(run, 'PAID');
+    }
+    if (takesInput) [input] = written.inputs;
     notYetMs = result === 'NOT_YET' ? Math.min(2 * notYetMs + 10, REPEAT_MS) : 0;
+    if (result === 'OTHER_INPUT') continue;
     if (result === 'EARLY' || result === 'NOT_YET') {
       waitMs = Math.max(waitMs, notYetMs, 10);
     } else if (result === 'STALE') {
       report(run, 'FENCED');
       runs.delete(run.job);
-    } else if (result !== 'PAID' && result !== 'REPEATED') {
+    } else if (!next || (result !== 'PAID' && result !== 'REPEATED')) {
       throw new Refused(`the sink answered ${result} ${written.problem}`.trim());
     } else if (!next.state) {
       if (written.lastStep > step + 1) throw new Refused('it ends the job, but later steps paid');
       return finish(run);
     } else {
-      isProven = true;
+      record.isProven = true;
       state = next.state;
       step++;
       previousDelayMs = Math.ceil(next.delayMs);
@@ -190,6 +209,19 @@ async function execute(run) {
 }
 
 /**
+ * @param {T.Step} step
+ * @param {Buffer} salt
+ * @returns {T.Write}
+ */
+function fieldsOf({ effects, state, delayMs = 0, untilMs, wakes }, salt) {
+  const stateHash = createHash('sha256')
+    .update(salt)
+    .update(state ?? '')
+    .digest();
+  return { effects, stateHash, finishes: !state, delayMs: Math.ceil(delayMs), untilMs, wakes };
+}
+
+/**
  * Returns the sink's answer, or nothing if the run ends first.
  * @param {T.Run} run
  * @param {T.Write} step
@@ -201,7 +233,7 @@ function write(run, step) {
   const write = { worker, arrivals, writes };
   return unanswered[shard].write(
     (id) => shards[shard].send({ requests: [{ id, mark: marks[shard], write }] }),
-    () => isLive(run),
+    () => isHeld(run),
   );
 }
 
@@ -220,7 +252,7 @@ function takeReplies(shard, { replies }) {
 /** @param {T.Run} run */
 async function finish(run) {
   run.dueAtMs = undefined;
-  while (isLive(run)) {
+  while (isHeld(run)) {
     report(run, 'FINISHED');
     await sleep(REPEAT_MS);
   }
@@ -230,12 +262,12 @@ async function finish(run) {
  * By identity, since the same epoch may be stopped and started again.
  * @param {T.Run} run
  */
-function isLive(run) {
+function isHeld(run) {
   return runs.get(run.job) === run;
 }
 
 /**
- * @param {Omit<T.Stop, 'token'>} subject
+ * @param {Pick<T.Stop, 'job' | 'epoch'>} subject
  * @param {T.JobReport['event']} event
  * @param {T.JobReport} details
  */
@@ -261,8 +293,8 @@ function reportInventory(complete, inPages = false) {
   }
   const nowMs = performance.now();
   let overdueMs = 0;
-  for (const { dueAtMs = nowMs, failure } of runs.values()) {
-    if (failure) failedAtMs = nowMs;
+  for (const { kind, dueAtMs = nowMs, failure } of runs.values()) {
+    if (failure) recordOf({ kind }).failedAtMs = nowMs;
     else overdueMs = Math.max(overdueMs, Math.floor(nowMs - dueAtMs));
   }
   const silent = shards.flatMap((shard, index) => (shard.isConnected ? [] : [1n << BigInt(index)]));
@@ -270,17 +302,42 @@ function reportInventory(complete, inPages = false) {
     unreachableShards: silent.length,
     unreachableShardBits: String(silent.reduce((bits, bit) => bits | bit, 0n)),
   };
-  const self = { worker, protocol: 1, kinds: [job.kind], overdueMs, ...unreachable };
+  const self = { worker, protocol: 1, kinds, overdueMs, ...unreachable };
   const held = { count: runs.size, complete, jobs, marks: allMarks() };
-  const unprovenKinds = Object.fromEntries(isProven ? [] : [[job.kind, rehearsed]]);
-  const failingKinds = isFailing() ? [job.kind] : [];
-  zone.send({ inventory: { ...self, ...newest, ...held, unprovenKinds, failingKinds } });
+  const unprovenKinds = Object.fromEntries(loans.isProven ? [] : [[job.kind, loans.rehearsed]]);
+  const failingKinds = kinds.filter((kind) => recordOf({ kind }).isFailing);
+  const abilities = { unprovenKinds, failingKinds, reportsPayments: true };
+  const sinkAuthorities = newestSinkAuthorities();
+  zone.send({ inventory: { ...self, ...newest, ...held, ...abilities, sinkAuthorities } });
+}
+
+/** For each shard, the generation of the newest authority that a new stream would trust. */
+function newestSinkAuthorities() {
+  try {
+    return readFederation().sinks.map(({ tlsAuthority }) => {
+      // Lines of other text come before the first certificate.
+      const pems = tlsAuthority.match(/-----BEGIN.+?END CERTIFICATE-----/gs) ?? [];
+      const names = pems.map((pem) => new X509Certificate(pem).subject);
+      return Math.max(
+        0,
+        ...names.map((name) => Number(name.match(/CN=authority (\d+)/)?.[1] ?? 0)),
+      );
+    });
+  } catch {
+    return []; // The file is being replaced.
+  }
 }
 
 /** @returns {{ zones: T.Site[], sinks: T.Site[] }} */
 function readFederation() {
   const { zones, sink, sinkShards } = JSON.parse(readFileSync(federationFile, 'utf8'));
-  return { zones, sinks: sink ? [sink] : sinkShards };
+  /** @type {T.Site[]} */
+  const sinks = sink ? [sink] : sinkShards;
+  // The file may list the shards in any order, and sink-10-of-12 comes after sink-9-of-12.
+  return {
+    zones,
+    sinks: sinks.sort((a, b) => a.name.localeCompare(b.name, 'en', { numeric: true })),
+  };
 }
 
 /** @param {string} name */
@@ -303,12 +360,11 @@ if (!home) {
   process.exit(2);
 }
 
-console.log(`worker ${worker} of ${home.name} runs ${job.kind}`);
+console.log(`worker ${worker} of ${home.name} runs ${kinds.join(' and ')}`);
 zone.onConnected = () => reportInventory(runs.size <= PAGE_JOBS);
 zone.onMessage = obey;
 zone.keepOpen(directory, () => describe(home.name), api['custody.v1.Workers'].Attach);
-// The file may list the shards in any order, and sink-10-of-12 comes after sink-9-of-12.
-for (const site of sinks.sort((a, b) => a.name.localeCompare(b.name, 'en', { numeric: true }))) {
+for (const site of sinks) {
   const shard = new LeaderStream();
   const index = shards.push(shard) - 1;
   unanswered.push(new Writes());

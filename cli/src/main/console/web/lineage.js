@@ -1,11 +1,13 @@
 // A job's lineage. The verdict covers the whole chain; the timeline shows one page of it.
 import { html, svg } from "./dom.js";
-import { badge, count, duration, panel, route, table } from "./parts.js";
+import { badge, count, duration, panel, route, table, time } from "./parts.js";
 
 const PAGE = 50;
 const LANE_HEIGHT = 24;
 const CHART_WIDTH = 1300;
 const MARGIN = 90;
+// A phone shows only the chart's left end, so a short route must fit there.
+const WIDEST_STEP = 50;
 
 const TONES = {
   CREATE: "good",
@@ -15,6 +17,7 @@ const TONES = {
   RETURN: "warn",
   REASSIGN: "warn",
   RETIRE: "idle",
+  TAKEOVER: "warn",
 };
 
 /**
@@ -28,14 +31,21 @@ export function lineagePage(lineage, until) {
     : records.length;
   const start = Math.max(0, end - PAGE);
   const page = records.slice(start, end);
+  // Only a whole chain shows the job's present version, and whether it is paused.
+  const chain = lineage.status === "VERIFIED" ? records.filter((record) => !record.mark) : [];
+  const version = chain.map(versionSetBy).findLast(Boolean);
   return [
     html(
       "h1",
       {},
       html("bdi", {}, job),
-      html("small", {}, [kind, labels].filter(Boolean).join(" · ")),
+      html(
+        "small",
+        {},
+        [kind, version && `version ${version}`, labels].filter(Boolean).join(" · "),
+      ),
     ),
-    lineage.stranded_by && stranded(lineage.stranded_by),
+    lineage.stranded_by ? stranded(lineage.stranded_by) : paused(chain),
     verdict(lineage),
     page.length > 0 && [
       panel("route", "Route", pager(job, start, end, records), lanes(page.filter(isTrue))),
@@ -60,6 +70,28 @@ const stranded = (lostZone) =>
     html("strong", {}, "Stranded"),
     `This job never pays again, because ${lostZone} is written off.`,
   );
+
+/**
+ * What a Reassign sets, which it states as a label.
+ * @type {(record: Entry, key: string) => string}
+ */
+const setBy = ({ type, labels }, key) =>
+  type === "REASSIGN" && labels.startsWith(`${key}=`) ? labels.slice(key.length + 1) : "";
+
+/** @type {(record: Entry) => string} */
+const versionSetBy = (record) => setBy(record, "version") || setBy(record, "first_version");
+
+/** @type {(chain: Entry[]) => Child} */
+function paused(chain) {
+  const last = chain.findLast((record) => setBy(record, "paused"));
+  if (!last || setBy(last, "paused") !== "true" || chain.at(-1)?.type === "RETIRE") return false;
+  return html(
+    "p",
+    { class: "verdict warn paused" },
+    html("strong", {}, "Paused"),
+    `This job pays nothing until it is resumed. ${last.requested_by} paused it at ${time(last.time_ms)}UTC.`,
+  );
+}
 
 /** @type {(lineage: Lineage) => Element} */
 function verdict({ status, problem, stranded_by, place, caveats, checked_ms, records }) {
@@ -116,8 +148,14 @@ function pager(job, start, end, records) {
 }
 
 /** @type {(record: Entry) => string} */
-function event({ type, peer }) {
-  return type.toLowerCase() + (peer ? ` ${type === "SEAL" ? "to" : "from"} ${peer}` : "");
+function event(record) {
+  const { type, peer } = record;
+  const pauses = setBy(record, "paused");
+  const version = versionSetBy(record);
+  if (pauses) return pauses === "true" ? "pause" : "resume";
+  if (version) return `${setBy(record, "version") ? "upgrade to" : "start at"} version ${version}`;
+  const relation = type === "SEAL" ? "to" : type === "TAKEOVER" ? "after" : "from";
+  return type.toLowerCase() + (peer && ` ${relation} ${peer}`);
 }
 
 /** @type {(page: Entry[]) => Element} */
@@ -125,8 +163,9 @@ function lanes(page) {
   const zones = [...new Set(page.map((record) => record.zone))].sort();
   /** @type {(zone: string) => number} */
   const y = (zone) => LANE_HEIGHT * (zones.indexOf(zone) + 0.5);
+  const step = Math.min(WIDEST_STEP, (CHART_WIDTH - MARGIN) / page.length);
   /** @type {(i: number) => number} */
-  const x = (i) => MARGIN + ((CHART_WIDTH - MARGIN) * (i + 0.5)) / page.length;
+  const x = (i) => MARGIN + step * (i + 0.5);
   return svg(
     "svg",
     { viewBox: [0, 0, CHART_WIDTH, LANE_HEIGHT * zones.length].join(" "), class: "lanes" },
@@ -168,11 +207,4 @@ function timeline(page, before) {
     [">#", "Time", ">After", "Zone", "Record", ">Epoch", "Asked by", "Reason", "Hash", ">Signers"],
     rows.reverse(),
   );
-}
-
-/** @type {(ms: number) => string} */
-function time(ms) {
-  const date = new Date(ms);
-  // A zone can write any time that it likes, even one that no calendar has.
-  return Number.isNaN(date.getTime()) ? "?" : date.toISOString().replace(/[TZ]/g, " ");
 }

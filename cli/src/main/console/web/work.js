@@ -17,6 +17,20 @@ import {
 
 const MAX_ENDED_DRAINS = 5;
 const MAX_TRANSFERS = 50;
+const MEGABYTES = new Intl.NumberFormat("en", {
+  style: "unit",
+  unit: "megabyte",
+  maximumSignificantDigits: 3,
+});
+
+/** @type {Record<string, string>} */
+const LIMITS = {
+  PACE: "its pace",
+  SENDER: "this zone",
+  LINK: "the links",
+  DESTINATION: "the receivers",
+  SINK: "the sink",
+};
 
 /** @type {(sites: Reading[], federation: Reading[]) => Element} */
 export function drains(sites, federation) {
@@ -62,8 +76,23 @@ function progress({ site, info, reasons }, federation) {
       Number(left) > named &&
         prose(`; \`custody drain watch ${site.name} ${plan.id} --json\` lists all`),
     ),
+    word === "running" && forecast(info),
     reasons.map((it) => jobLinks(`${count(it.count)}: ${it.text}`, it.first, it.count)),
   );
+}
+
+/** @type {(drain: Drain["info"]) => Child} */
+function forecast({ progress }) {
+  if (!progress) return false;
+  const { left_ms, jobs_per_second, bytes_per_second } = progress;
+  const limit = LIMITS[progress.limit];
+  const parts = [
+    left_ms ? `About ${duration(left_ms)} left` : "Time left unknown",
+    `${count(60 * jobs_per_second)} jobs a minute`,
+    Number(bytes_per_second) >= 10_000 && `${MEGABYTES.format(Number(bytes_per_second) / 1e6)}/s`,
+    limit && `limited by ${limit}`,
+  ];
+  return html("div", { class: "forecast" }, parts.filter(Boolean).join(" · "));
 }
 
 /** @type {(site: Reading, drain: Drain["info"], federation: Reading[]) => [tone: string, word: string, why?: string]} */
@@ -75,7 +104,9 @@ function drainState({ name, zone }, { state, plan, left }, federation) {
   const obstacles = zone.links
     .filter((link) => plan.to.length === 0 || plan.to.includes(link.zone))
     .map((link) => {
-      const isDown = federation.some((it) => it.name === link.zone && !it.zone && !it.write_off);
+      const isDown = federation.some(
+        (it) => it.name === link.zone && !it.zone && !it.write_off && !it.stopped,
+      );
       const why = isDown ? "down" : linkState(link, federation);
       return why ? `${link.zone} is ${why}` : link.unfit && `${link.zone} ${link.unfit}`;
     });
@@ -85,8 +116,12 @@ function drainState({ name, zone }, { state, plan, left }, federation) {
     : ["warn", "running", `${name} cannot reach the sink, which each move waits for`];
 }
 
-/** @type {(sites: Reading[]) => Element} */
-export function transfers(sites) {
+/** @type {(sites: Reading[], federation: Reading[]) => Element} */
+export function transfers(sites, federation) {
+  /** @type {(zone: string) => Child} */
+  const ifLost = (zone) =>
+    federation.some((it) => it.name === zone && it.write_off && !it.write_off.is_final) &&
+    html("small", {}, `${zone} is declared lost`);
   const waiting = sum(sites.flatMap((site) => site.zone?.links.map((it) => it.waiting) ?? []));
   const total = waiting + sum(sites.map((site) => site.zone?.unsettled));
   const rows = sites
@@ -97,7 +132,7 @@ export function transfers(sites) {
       jobLink(job),
       `${from} → ${to}`,
       duration(age_ms),
-      [waiting_for, unsealed && html("small", {}, "not sealed, so its job runs")],
+      [waiting_for, ifLost(to), unsealed && html("small", {}, "not sealed, so its job runs")],
     ]);
   return panel(
     "transfers",

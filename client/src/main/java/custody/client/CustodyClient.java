@@ -66,6 +66,7 @@ public final class CustodyClient implements AutoCloseable {
   private final Replicas replicas = new Replicas();
   private final Locator locator = new Locator(this);
   private final Mover mover = new Mover(this, locator);
+  private final Holders holders = new Holders(this);
   private volatile @Nullable Thread watch;
   private boolean closed;
 
@@ -154,8 +155,7 @@ public final class CustodyClient implements AutoCloseable {
 
   private CompletableFuture<Reply> submit(
       String site, Request request, Duration timeout, boolean waitOutOverload) {
-    return OldShardReads.send(
-        request, it -> attempt(() -> session(site).submit(it, timeout, waitOutOverload)));
+    return attempt(() -> session(site).submit(request, timeout, waitOutOverload));
   }
 
   /** Ends the upgrade of a zone or of one shard. It needs that site's own operator. */
@@ -166,6 +166,10 @@ public final class CustodyClient implements AutoCloseable {
 
   public ZoneClient zone(String name) {
     return new ZoneClient(this, name);
+  }
+
+  public JobClient job(String id) {
+    return new JobClient(this, holders, id);
   }
 
   public SinkClient sink() {
@@ -340,7 +344,7 @@ public final class CustodyClient implements AutoCloseable {
     }
   }
 
-  private static <T> CompletableFuture<T> inBackground(Supplier<T> steps) {
+  static <T> CompletableFuture<T> inBackground(Supplier<T> steps) {
     return CompletableFuture.supplyAsync(steps, Thread::startVirtualThread);
   }
 }

@@ -6,6 +6,7 @@ import com.google.common.base.Stopwatch;
 import custody.api.JobInfo;
 import custody.api.MoveReply;
 import custody.api.MoveRequest;
+import custody.api.RecordType;
 import custody.api.Request;
 import custody.api.RetireJobReply;
 import custody.api.RetireJobRequest;
@@ -45,7 +46,7 @@ final class Mover {
     this.locator = locator;
     var records = new RecordBatches(client);
     this.past = new PastMoves(client, records);
-    this.falseCopies = new FalseCopies(locator, records);
+    this.falseCopies = new FalseCopies(client, locator, records);
   }
 
   /** The request as it is sent after a wait. Each leader counts its patience from when it comes. */
@@ -223,16 +224,17 @@ final class Mover {
         Polling.until(
             () -> {
               JobInfo at = locator.locate(job);
-              boolean hasEnded = at.getStatus() == JobInfo.Status.RETIRED;
-              if (!hasEnded && holder == null) {
+              boolean isRetired = at.getStatus() == JobInfo.Status.RETIRED;
+              if (!isRetired && holder == null) {
                 requireNoFalseCopy(at);
-              } else if (!hasEnded && holder != null && !holder.equals(at.getZone())) {
+              } else if (!isRetired && holder != null && !holder.equals(at.getZone())) {
                 requireOnItsWay(at, holder);
                 return RetireJobReply.newBuilder().setJob(at).build();
               }
               // With its epoch, a late copy cannot end the job once that has left and come back.
               var request =
                   Request.newBuilder().setRetireJob(retire.setEpoch(at.getEpoch())).build();
+              boolean hasEnded = isRetired && hasShippedRetire(job);
               return hasEnded || client.isWrittenOff(at.getZone())
                   ? RetireJobReply.newBuilder()
                       .setJob(at)
@@ -244,11 +246,24 @@ final class Mover {
             Mover::isSettled,
             client.timeout());
     if (isSettled(reply)) {
-      return reply;
+      // Instructions may have come until the sink took the Retire.
+      SinkJob atSink =
+          reply.getRetired() && reply.getJob().getStatus() == JobInfo.Status.RETIRED
+              ? locator.askSink(job)
+              : null;
+      return atSink == null
+          ? reply
+          : reply.toBuilder().setJob(Locator.withSinksPart(reply.getJob(), atSink)).build();
     }
     throw CustodyException.refused(
         Status.Code.FAILED_PRECONDITION,
         "the job \"" + job + "\" is in a move that has not settled: retire it afterwards");
+  }
+
+  /** J3: an earlier request may have timed out before its Retire was safe. */
+  private boolean hasShippedRetire(String job) {
+    ShardClient shard = client.sink().shard(client.directory().shards().siteOf(job));
+    return await(shard.shippedHead(job)).getHead().getType() == RecordType.RETIRE;
   }
 
   /**
@@ -279,7 +294,7 @@ final class Mover {
   private static boolean isSettled(RetireJobReply reply) {
     return reply.getRetired()
         || switch (reply.getJob().getStatus()) {
-          case SEALED, DEPARTED, WAITING, RUNNING, FAILED -> false;
+          case SEALED, DEPARTED, WAITING, RUNNING, FAILED, LOST -> false;
           default -> true;
         };
   }

@@ -118,6 +118,13 @@ public final class SinkClient {
     return new WriteOff(client, zone, progress);
   }
 
+  /**
+   * Prepares the takeover of a silent zone's jobs. {@code progress} is told of each shard's answer.
+   */
+  public Takeover takeover(String zone, Consumer<String> progress) {
+    return new Takeover(client, zone, progress);
+  }
+
   /** Tells every shard. After a failure, even a refusal, some may have taken it: repeat it. */
   public CompletableFuture<SetSiteReply> setSite(Site site) {
     return all(shards(), shard -> shard.setSite(site)).thenApply(List::getFirst);
@@ -134,6 +141,7 @@ public final class SinkClient {
           .setForksRefused(total.getForksRefused() + shard.getForksRefused())
           .addAllDeclaredLost(shard.getDeclaredLostList())
           .addAllGrownLists(shard.getGrownListsList())
+          .addAllAbsences(shard.getAbsencesList())
           .clearLateness();
       total.setFormat(Math.min(total.getFormat(), shard.getFormat()));
       addProblems(total, shard);
@@ -158,6 +166,7 @@ public final class SinkClient {
         .setFiles(total.getFiles() + shard.getFiles())
         .setSequence(total.getSequence() + shard.getSequence())
         .setLagMs(Math.max(total.getLagMs(), shard.getLagMs()))
+        .setBackupAgeMs(Math.max(total.getBackupAgeMs(), shard.getBackupAgeMs()))
         .setBackupTimeMs(Math.min(total.getBackupTimeMs(), shard.getBackupTimeMs()));
   }
 

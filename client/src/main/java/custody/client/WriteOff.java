@@ -165,11 +165,6 @@ public final class WriteOff {
     var dryRun = WriteOffRequest.newBuilder().setZone(zone).setDryRun(true).build();
     var replies = new LinkedHashMap<String, WriteOffReply>();
     ask(shards, shard -> shard.writeOff(dryRun), replies::put);
-    replies.forEach((shard, reply) -> {
-      if (reply.getStage() == Stage.STAGE_UNSPECIFIED) {
-        throw refusal(shard + " runs an older release. Upgrade and finalize it first");
-      }
-    });
     return Collections.max(replies.values(), Comparator.comparingLong(WriteOffReply::getWaitMs));
   }
 
@@ -258,7 +253,7 @@ public final class WriteOff {
             .toList();
     return behind.isEmpty()
         ? "has yet to log it"
-        : "waits for the records of %s. Bring each back, upgrade it if it runs 0.3.1, or write it off too"
+        : "waits for the records of %s. Bring each back, or write it off too"
             .formatted(String.join(", ", behind));
   }
 

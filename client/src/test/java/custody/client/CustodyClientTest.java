@@ -23,6 +23,7 @@ import custody.api.MoveRequest;
 import custody.api.RecordType;
 import custody.api.RecordsReply;
 import custody.api.Refusal;
+import custody.api.ReopenRequest;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Requests;
@@ -94,11 +95,7 @@ class CustodyClientTest {
   @Test
   void aJobThatItsZoneHasForgottenIsReferredToTheAudit() {
     var atSink = SinkJob.newBuilder().setHead(Head.newBuilder().setJob("j").setZone("z01"));
-    sites.serve(
-        "sink",
-        _ ->
-            Reply.newBuilder()
-                .setGetHeads(HeadsReply.newBuilder().setGuarded(true).addJobs(atSink)));
+    serveSink(_ -> Reply.newBuilder().setGetHeads(HeadsReply.newBuilder().addJobs(atSink)));
     for (String zone : List.of("z01", "z02")) {
       sites.serve(zone, _ -> job("j", zone, JobInfo.Status.DEPARTED, 0));
     }
@@ -134,7 +131,7 @@ class CustodyClientTest {
   }
 
   private void assertTheFirstGiveWayOnceWrittenOff() {
-    sites.serve("sink", _ -> Reply.newBuilder());
+    serveSink(_ -> Reply.newBuilder());
     await(client.sink().info());
 
     sites.directory.learn(Descriptions.writtenOff(requireNonNull(sites.directory.site("z01"))));
@@ -271,9 +268,13 @@ class CustodyClientTest {
         "z01", _ -> seen.incrementAndGet() == 1 ? refusal(Refusal.Code.RESOURCE_EXHAUSTED) : null);
     await(client.connect("z01"));
 
-    var late = failure(client.call("z01", INFO, Duration.ofSeconds(4)));
+    var change = Request.newBuilder().setReopen(ReopenRequest.getDefaultInstance()).build();
+    var late = failure(client.call("z01", change, Duration.ofSeconds(4)));
     assertThat(late.code()).isEqualTo(Status.Code.DEADLINE_EXCEEDED);
     assertThat(late).hasMessageContaining("may still take effect");
+    assertThat(failure(client.call("z01", INFO, Duration.ofSeconds(1))))
+        .as("a read")
+        .hasMessageNotContaining("take effect");
   }
 
   @Test
@@ -456,7 +457,7 @@ class CustodyClientTest {
     var asked = new AtomicInteger();
     var moves = new CopyOnWriteArrayList<MoveRequest>();
     var heads = List.of(head("z01", 1), head("z01", 3), head("z02", 4));
-    sites.serve("sink", _ -> heads.get(asked.getAndIncrement()));
+    serveSink(_ -> heads.get(asked.getAndIncrement()));
     ScriptedSites.Script zone =
         request -> {
           var move = request.getMove();
@@ -503,7 +504,7 @@ class CustodyClientTest {
                     .setEpoch(2)
                     .setPeer("z01")
                     .build());
-    sites.serve("sink", _ -> head("z02", 2));
+    serveSink(_ -> head("z02", 2));
     records.forEach((zone, own) ->
         sites.serve(
             zone,
@@ -537,14 +538,9 @@ class CustodyClientTest {
 
   @Test
   void aJobThatTheSinkNeverHeardOfIsNotFound() {
-    sites.serve(
-        "sink",
-        _ ->
-            Reply.newBuilder()
-                .setGetHeads(
-                    HeadsReply.newBuilder()
-                        .setGuarded(true)
-                        .addJobs(SinkJob.newBuilder().setJob("j"))));
+    serveSink(_ ->
+        Reply.newBuilder()
+            .setGetHeads(HeadsReply.newBuilder().addJobs(SinkJob.newBuilder().setJob("j"))));
     assertThat(failure(client.move("j", "z02", ""))).hasMessageContaining("no job \"j\"");
   }
 
@@ -562,6 +558,12 @@ class CustodyClientTest {
           return Reply.newBuilder().setListJobs(page);
         });
     assertThat(client.zone("z01").jobs(Map.of()).map(JobInfo::getJob)).containsExactly("a", "z");
+  }
+
+  /** The client gives the sink only 3 s, which a first handshake can take on a busy machine. */
+  private void serveSink(ScriptedSites.Script script) {
+    sites.serve("sink", script);
+    await(client.connect("sink"));
   }
 
   private static CustodyException failure(CompletableFuture<?> call) {

@@ -153,42 +153,6 @@ class ShardedSinkTest {
         .isEqualTo(Map.of("z02", "z02 is written off"));
   }
 
-  @Test
-  void aHaltedShardOf031IsNotReadAsWhole() {
-    serveAs031(SinkInfo.newBuilder().setHalted("it was restored"));
-
-    assertFails(Status.Code.DATA_LOSS, () -> client.sink().payments("d").toList());
-    assertFails(Status.Code.DATA_LOSS, () -> await(client.sink().heads(List.of("d"))));
-    assertFails(Status.Code.DATA_LOSS, () -> client.sink().heads().toList());
-    assertThat(new Auditor(client).lineage("d").problem()).contains("has halted");
-    assertThat(client.sink().allowingIncomplete().payments("d")).hasSize(1);
-    assertThat(await(client.sink().allowingIncomplete().heads(List.of("d")))).hasSize(1);
-  }
-
-  @Test
-  void norIsTheLedgerOfOneThatIsWaiting() {
-    serveAs031(SinkInfo.newBuilder().setAwaiting("has restarted"));
-
-    assertFails(Status.Code.RESOURCE_EXHAUSTED, () -> client.sink().payments("d").toList());
-    assertFails(Status.Code.RESOURCE_EXHAUSTED, () -> client.sink().heads().toList());
-    assertFails(Status.Code.RESOURCE_EXHAUSTED, () -> await(client.sink().heads(List.of("d"))));
-  }
-
-  /** It has one payment, and answers every read whatever its state. */
-  private void serveAs031(SinkInfo.Builder info) {
-    sites.serve(
-        FIRST,
-        request -> {
-          Reply.Builder reply = answer(request, List.of("d"), 10);
-          if (reply.hasGetSink()) {
-            reply.getGetSinkBuilder().mergeFrom(info.build());
-          } else if (reply.hasGetHeads()) {
-            reply.getGetHeadsBuilder().setHalted(!info.getHalted().isEmpty());
-          }
-          return reply;
-        });
-  }
-
   private static void assertFails(Status.Code code, ThrowingCallable read) {
     assertThatThrownBy(read)
         .isInstanceOfSatisfying(CustodyException.class, e -> assertThat(e.code()).isEqualTo(code));
@@ -252,6 +216,7 @@ class ShardedSinkTest {
     } else if (request.hasListPayments()) {
       long after = request.getListPayments().getAfter();
       var page = ListPaymentsReply.newBuilder().setNext(after + 1 < timesMs.length ? after + 1 : 0);
+      page.setLastSequence(timesMs.length);
       LongStream.of(timesMs)
           .skip(after)
           .limit(1)

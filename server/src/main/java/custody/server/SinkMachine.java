@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.Federation;
 import custody.core.Committed;
+import custody.core.Feature;
 import custody.core.Host;
 import custody.core.Leader;
 import custody.core.Setting;
@@ -14,18 +15,17 @@ import custody.core.Trust;
 import custody.core.log.ClockReading;
 import custody.core.log.Command;
 import custody.core.log.SinkMessage;
-import custody.core.offsite.LogFiles;
 import custody.core.offsite.Offsite;
 import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
 import custody.core.sink.SinkLeader;
 import custody.core.sink.SinkState;
 import custody.server.archive.SharedArchive;
-import custody.server.offsite.OffsiteDirectory;
 import custody.server.offsite.SeenLog;
 import custody.server.offsite.UnbegunLog;
 import custody.server.postgres.Connector;
 import custody.server.postgres.FeedingLeader;
+import custody.transport.Credentials;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -47,6 +47,7 @@ public final class SinkMachine implements Machine {
   private final Probe databaseProbe;
   private final Probe logProbe;
   private int writeOffSilenceMs = Setting.WRITE_OFF_SILENCE_MS.in(Map.of());
+  private @Nullable Credentials credentials;
   private @Nullable SinkState state;
   private volatile boolean halted;
   private volatile boolean unnoted;
@@ -64,17 +65,19 @@ public final class SinkMachine implements Machine {
     Offsite offsite =
         settings.offsite() == null
             ? null
-            : new OffsiteDirectory(settings.offsite(), shard.site()).forTerm(Runnable::run);
+            : settings.offsite().forTerm(shard.site(), Runnable::run, settings.backupEveryMs());
     this.clocks =
         new ClockExchange(
             siblings, settings, offsite == null ? null : new SeenLog(offsite, shard.site()));
-    this.archive =
-        new SharedArchive(settings.archive(), settings.offsite(), shard.site(), siblings);
+    this.archive = new SharedArchive(settings.archiveOf(shard.site()), siblings);
     this.unbegunLog = offsite == null ? null : new UnbegunLog(offsite, shard.site());
     this.databaseProbe =
         new Probe(Executors.callable(() -> requireNonNull(database).connect().close()));
     this.logProbe =
-        new Probe(() -> new LogFiles(requireNonNull(offsite).storage()).id(shard.site()));
+        new Probe(() -> {
+          requireNonNull(settings.offsite()).probe(shard.site());
+          return true;
+        });
     this.shard = shard;
     this.cacheBytes = cacheBytes;
     this.federation = federation;
@@ -82,6 +85,10 @@ public final class SinkMachine implements Machine {
 
   void setWriteOffSilenceMs(int ms) {
     writeOffSilenceMs = ms;
+  }
+
+  void signWith(Credentials credentials) {
+    this.credentials = credentials;
   }
 
   public long cacheBytes() {
@@ -138,9 +145,13 @@ public final class SinkMachine implements Machine {
             ByteString.copyFrom(secret));
     clocks.onLeading(term, leader);
     leader.setWriteOffSilenceMs(writeOffSilenceMs);
+    Credentials own = credentials;
+    if (own != null) {
+      leader.signWith(heads -> heads.sign(own.keyAndCertificate()));
+    }
     leading = leader;
     if (settings.offsite() != null) {
-      leader.shipTo(new OffsiteDirectory(settings.offsite(), shard.site()).forTerm(loop));
+      leader.shipTo(settings.offsite().forTerm(shard.site(), loop, settings.backupEveryMs()));
     } else if (settings.forgetsOffsite()) {
       leader.forgetOffsiteLog();
     }
@@ -215,7 +226,7 @@ public final class SinkMachine implements Machine {
     return !question.getChecksOffsiteLog()
         && unbegunLog != null
         && !halted
-        && (state == null || (unnoted && !state.format().has(5)))
+        && (state == null || (unnoted && !state.format().has(Feature.OFFSITE_LOG)))
         && !unbegunLog.isShown();
   }
 

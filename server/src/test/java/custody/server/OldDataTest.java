@@ -12,6 +12,7 @@ import com.google.protobuf.ByteString;
 import custody.api.Certificate;
 import custody.api.CustodyRecord;
 import custody.api.DrainInfo;
+import custody.api.DrainPlan;
 import custody.api.Federation;
 import custody.api.GetHeadsRequest;
 import custody.api.ListPaymentsRequest;
@@ -57,7 +58,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Opens what each release wrote. The script {@code fixtures/record} tells the story in the data.
  */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0-format-2", "0.3.0", "0.3.1", "0.4.0"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0-format-2", "0.3.0", "0.3.1", "0.4.0", "0.4.1"})
 class OldDataTest {
   private final String release;
   private final Path home;
@@ -116,6 +117,7 @@ class OldDataTest {
       site.start(home, federation.getZones(0));
       site.checkEachReplica(this::checkJobs);
       site.checkEachReplica(this::checkHistory);
+      site.checkEachReplica(this::checkWhatAnUndoWouldSendBack);
     }
     assertNothingWasSetAside();
   }
@@ -165,6 +167,16 @@ class OldDataTest {
     assertThat(seal.getPeer()).isEqualTo("z02");
     assertThat(Hashes.state(transfer.stay().getSalt(), zone.jobs().state(transfer)))
         .isEqualTo(seal.getStateHash());
+  }
+
+  /** A drain's Seals have its id as their request id, so this move stands for a drain. */
+  private void checkWhatAnUndoWouldSendBack(ZoneState zone) {
+    CustodyRecord seal = chain("rover").records().get(3).record();
+    var undo = DrainPlan.newBuilder();
+    undo.getUndoesBuilder().setZone(seal.getZone()).setId(seal.getRequestId());
+    assertThat(zone.routing().selector(undo.build())).accepts(chain("rover").head());
+    undo.getUndoesBuilder().setId("another");
+    assertThat(zone.routing().selector(undo.build())).rejects(chain("rover").head());
   }
 
   private void checkHistory(ZoneState zone) {

@@ -12,6 +12,7 @@ import custody.api.Replies;
 import custody.api.Request;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
+import custody.transport.coded.CodedLink;
 import custody.transport.quic.Udp;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -221,7 +222,10 @@ class SharedConnectionTest {
     relay.tamper =
         packet -> {
           boolean isOfHandshake = packet[0] < 0;
-          events.add(isOfHandshake ? "handshake" : "lost");
+          // QUIC's one trial of a large packet leaves with the end of the handshake.
+          if (packet.length < CodedLink.LARGE_PACKET_BYTES) {
+            events.add(isOfHandshake ? "handshake" : "lost");
+          }
           return isOfHandshake ? List.of(packet) : List.of();
         };
 

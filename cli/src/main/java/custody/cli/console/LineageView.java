@@ -31,6 +31,7 @@ record LineageView(
       long timeMs,
       String requestedBy,
       String reason,
+      String labels,
       String hash,
       int signatures,
       String mark) {}
@@ -65,6 +66,7 @@ record LineageView(
         record.getTimeMs(),
         record.getRequestedBy(),
         record.getReason(),
+        record.getLabels(),
         HexFormat.of().formatHex(certified.hashed().hash().toByteArray(), 0, HASH_PREFIX_BYTES),
         certified.certificate().getSignaturesCount(),
         mark);

@@ -47,6 +47,12 @@ public final class Timeline {
                   Text.count(later.size(), "later record"),
                   describe(Whereabouts.after(later.getLast().record()))));
     }
+    if (!lineage.strandedBy().isEmpty()) {
+      // Its own shard may be further on with the write-off than another.
+      caveats.add(
+          "Do not create it again until `custody federation write-off %s` has listed it."
+              .formatted(lineage.strandedBy()));
+    }
     if (!lineage.declaredLost().isEmpty()) {
       caveats.add(
           "%s is declared lost, so the job pays nothing there. Do not create it again until the write-off has listed it."
@@ -56,10 +62,10 @@ public final class Timeline {
     }
     lineage.overruled().stream()
         .map(OverruledBranch::doubt)
-        .filter(doubt -> !doubt.isEmpty())
+        .filter(doubt -> !doubt.isEmpty() && !doubt.equals(lineage.sequel().doubt()))
         .findFirst()
-        .ifPresent(doubt ->
-            caveats.add("Records of an overruled copy may be missing, since " + doubt + "."));
+        .ifPresent(
+            doubt -> caveats.add("A copy may have gone to other zones, since " + doubt + "."));
     return caveats;
   }
 
@@ -106,11 +112,17 @@ public final class Timeline {
   }
 
   /** For a chain whose end may have been cut off. */
-  static String verifiedUpTo(CustodyRecord last) {
+  static String verifiedUpTo(CustodyRecord last, boolean confirmed) {
     return chain(
         last,
-        "up to %s's %s at %s. There may be later ones, so this does not show who holds it: add --ask-sink"
-            .formatted(last.getZone(), event(last), Text.time(last.getTimeMs())));
+        "up to %s's %s at %s. %s There may be later ones, so this does not show who holds it: add --ask-sink"
+            .formatted(
+                last.getZone(),
+                event(last),
+                Text.time(last.getTimeMs()),
+                confirmed
+                    ? "The sink confirmed that record."
+                    : "That record is unconfirmed: no present replica of the sink has signed it."));
   }
 
   private static String chain(CustodyRecord last, String end) {
@@ -139,7 +151,9 @@ public final class Timeline {
     return switch (record.getType()) {
       case SEAL -> type + " to " + record.getPeer();
       case ADMIT, ABORT, RETURN -> type + " from " + record.getPeer();
-      case CREATE, REASSIGN, RETIRE, RECORD_TYPE_UNSPECIFIED, UNRECOGNIZED -> type;
+      case TAKEOVER -> type + " after " + record.getPeer();
+      case REASSIGN -> (type + " " + record.getLabels()).strip();
+      case CREATE, RETIRE, RECORD_TYPE_UNSPECIFIED, UNRECOGNIZED -> type;
     };
   }
 }

@@ -91,13 +91,27 @@ final class JobList {
         .sink()
         .shard(site)
         .heads()
-        .filter(SinkJob::hasHead)
-        .map(SinkJob::getHead)
-        .filter(this::isWanted)
-        .map(head -> new Sighting(JobInfo.newBuilder().setJob(head.getJob()).build(), head));
+        .filter(job -> job.hasHead() && hasLabels(job.getHead(), labels))
+        .map(job ->
+            new Sighting(
+                JobInfo.newBuilder().setJob(job.getJob()).setPaused(job.getPaused()).build(),
+                job.getHead()));
   }
 
-  private boolean isWanted(Head head) {
+  /** Whether the sink has a record of a job with exactly this id. */
+  static boolean exists(CustodyClient client, String job) {
+    return CustodyClient.await(client.sink().heads(List.of(job))).stream()
+        .anyMatch(SinkJob::hasHead);
+  }
+
+  /** Whether the job is alive, and has all these labels. */
+  static boolean isWanted(SinkJob job, Map<String, String> labels) {
+    return job.hasHead()
+        && job.getHead().getType() != RecordType.RETIRE
+        && hasLabels(job.getHead(), labels);
+  }
+
+  private static boolean hasLabels(Head head, Map<String, String> labels) {
     return labels.isEmpty()
         || Labels.decode(head.getLabels()).entrySet().containsAll(labels.entrySet());
   }
@@ -131,8 +145,11 @@ final class JobList {
 
   private void endJob() {
     Choice choice = choose(ofOneJob);
+    // Only the sink knows of every pause.
+    boolean isPaused = ofOneJob.stream().anyMatch(it -> it.job().getPaused());
     ofOneJob.clear();
-    for (JobInfo row : choice.rows()) {
+    for (JobInfo listed : choice.rows()) {
+      JobInfo row = listed.toBuilder().setPaused(isPaused).build();
       coming.add(new Coming(row.getZone(), true, CompletableFuture.completedFuture(row)));
     }
     Head head = choice.toLookUp();

@@ -1,7 +1,6 @@
 package custody.cli.site;
 
 import custody.api.SinkInfo;
-import custody.api.SinkJob;
 import custody.api.Site;
 import custody.api.WriteOffReply.Stage;
 import custody.cli.Connection;
@@ -9,8 +8,8 @@ import custody.cli.Errors;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Sites;
-import custody.cli.Text;
 import custody.cli.output.Listing;
+import custody.cli.output.StoppedJobs;
 import custody.client.CustodyClient;
 import custody.client.WriteOff;
 import custody.transport.Directory;
@@ -57,7 +56,7 @@ final class WriteOffCommand implements Runnable {
             "no job in %s, or on its way to or from it, will ever pay again, even if the zone comes back. To go ahead, add --accept-risk",
             zone);
       }
-      print(writeOff.complete(force));
+      StoppedJobs.print(listing, "No job is stranded.", writeOff.complete(force).stream());
       System.err.println(zone + " is written off.");
       if (accepted) {
         writeOff.noteList();
@@ -75,19 +74,5 @@ final class WriteOffCommand implements Runnable {
           "the list is whole, but the write-off is not noted in %s: %s. Run this again as a user who can write that file"
               .formatted(file, Errors.messageOf(e)));
     }
-  }
-
-  private void print(List<SinkJob> stranded) {
-    listing.print(
-        "job kind labels last_step next_due",
-        "No job is stranded.",
-        rows ->
-            stranded.forEach(job ->
-                rows.add(
-                    job.getJob(),
-                    job.getHead().getKind(),
-                    job.getHead().getLabels(),
-                    job.getLastStep(),
-                    job.getDueMs() == 0 ? "" : Text.time(job.getDueMs()))));
   }
 }

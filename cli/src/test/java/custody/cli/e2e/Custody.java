@@ -50,15 +50,15 @@ public record Custody(Path launcher, Path directory) {
 
   /** Runs a bash script, in which `custody` is this command, until a line fails. */
   public Result script(String script) {
-    try (Running running =
-        start(
-            List.of(
-                "bash",
-                "-euxc",
-                "PATH=$0:$PATH\n" + script,
-                String.valueOf(launcher.getParent())))) {
+    try (Running running = startScript(script)) {
       return running.await();
     }
+  }
+
+  /** Starts such a script, which the test must close. */
+  public Running startScript(String script) {
+    return start(
+        List.of("bash", "-euxc", "PATH=$0:$PATH\n" + script, String.valueOf(launcher.getParent())));
   }
 
   /** Starts a command, such as a server, that the test must close. */
@@ -70,16 +70,17 @@ public record Custody(Path launcher, Path directory) {
     return start(command);
   }
 
-  /** Starts a worker that has the stand-in job, or a replica that has no off-site log. */
-  public Running serve(String command, Path processDirectory, Path federation) {
+  /** Starts a worker that has the stand-in job, or a replica, by default with no off-site log. */
+  public Running serve(String command, Path processDirectory, Path federation, Object... options) {
     var args =
         new ArrayList<Object>(
             List.of(command, "--dir", processDirectory, "--federation", federation));
     if (command.equals("worker")) {
       args.add("--stand-in");
-    } else if (command.equals("sink")) {
+    } else if (command.equals("sink") && options.length == 0) {
       args.add("--set=offsite=none");
     }
+    args.addAll(List.of(options));
     return start(args.toArray());
   }
 

@@ -40,6 +40,13 @@ class DrillIT {
   }
 
   @Test
+  void anUndoBringsBackOnlyTheJobsThatTheDrainMoved() {
+    assertThat(drill("there-and-back").drains())
+        .map(Report.Drain::moved)
+        .containsExactly(200L, 200L);
+  }
+
+  @Test
   void aJobRefusedOnArrivalReturnsAndPaysAtHome() {
     assertThat(drill("refused-on-arrival").moves().returned()).isEqualTo(1);
   }
@@ -112,6 +119,11 @@ class DrillIT {
   @Test
   void movesDoNotWaitForAnIllLeaderToRecover() {
     assertThat(drill("lasting-illness").moves().done()).isEqualTo(2);
+  }
+
+  @Test
+  void instructionsFollowAJobThroughAMoveAndATakeover() {
+    assertThat(drill("instructions-follow").instructions()).extracting("paid").isEqualTo(28L);
   }
 
   /** Here too, the faults last until the moves that they must not hold up are answered. */

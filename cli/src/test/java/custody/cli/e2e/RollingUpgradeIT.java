@@ -6,6 +6,10 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import com.google.protobuf.ByteString;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.FinalizeRequest;
@@ -14,17 +18,18 @@ import custody.api.Site;
 import custody.cli.Sites;
 import custody.cli.zone.SiteReports;
 import custody.client.CustodyClient;
-import custody.client.ZoneClient;
 import custody.drill.Launcher;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
+import custody.drill.job.SettlementJob;
 import custody.server.health.Health;
 import custody.server.health.SiteReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.time.Instant;
+import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
@@ -32,7 +37,9 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -43,6 +50,10 @@ import org.junit.jupiter.api.Test;
 class RollingUpgradeIT {
   private static final int JOBS = 60;
   private static final int LATE_MS = 2000;
+  private static final int LATE_AFTER_A_KILL_MS = 30_000;
+  private static final String OLD_RELEASE = "0.4.1";
+  private static final int OLD_FORMAT = 6;
+  private static final int NEW_FORMAT = 7;
   private static final String SHARD = "sink-1-of-2";
   private static final List<String> ZONES = List.of("z01", "z02");
 
@@ -51,80 +62,105 @@ class RollingUpgradeIT {
   /** By the time at which it began, what the test was doing. */
   private final NavigableMap<Long, String> story = new TreeMap<>();
 
-  private final List<LocalCluster> builds = new ArrayList<>();
+  /** The times from each kill of a worker until its jobs had paid again. */
+  private final RangeSet<Long> withoutAWorker = TreeRangeSet.create();
+
+  private final Custody oldCommand;
+  private final FairClock clock;
+  private final CustodyClient client;
+  private final LocalCluster older;
+  private final LocalCluster newer;
   private int drains;
 
-  RollingUpgradeIT() throws IOException {}
-
-  /** {@code shown} is what this build calls it. */
-  private record Release(String shown, int format, String commit, String variable) {}
-
-  @Test
-  void from040() throws IOException {
-    upgradeGoBackUpgradeAgainAndFinalize(new Release("0.4.0", 5, "5cd2c71e", "CUSTODY_0_4_0"));
-  }
-
-  @Test
-  void from031() throws IOException {
-    upgradeGoBackUpgradeAgainAndFinalize(
-        new Release("0.3.1 or earlier", 4, "b6e5f822", "CUSTODY_0_3_1"));
-  }
-
-  private void upgradeGoBackUpgradeAgainAndFinalize(Release old) throws IOException {
-    Path release = checkoutOf(old);
-    var oldCommand = new Custody(release.resolve("custody"), cluster.custody().directory());
+  RollingUpgradeIT() throws IOException {
+    Path release = checkoutOfTheOldRelease();
+    oldCommand = new Custody(release.resolve("custody"), cluster.custody().directory());
     oldCommand.ok("up", "--zones=2", "--shards=2", "--workers=2");
-    Stream<String> ids = IntStream.range(0, JOBS).mapToObj(i -> "job-" + i);
-    Files.write(cluster.file("jobs.csv"), Stream.concat(Stream.of("job"), ids).toList());
-    oldCommand.ok("job", "import", "jobs.csv", "--zone=z01", "--every=1s");
+    clock = new FairClock(cluster.file("clock"));
+    client = cluster.client();
+    older = LocalCluster.open(cluster.home(), Launcher.ofBuild(release).shortLived());
+    newer = LocalCluster.open(cluster.home(), Launcher.likeThisProcess().shortLived());
+  }
+
+  @BeforeEach
+  void upgrade() throws IOException {
+    Stream<String> rows = IntStream.range(0, JOBS).mapToObj(RollingUpgradeIT::rowOf);
+    Files.write(
+        cluster.file("jobs.csv"), Stream.concat(Stream.of("job,state_base64"), rows).toList());
+    oldCommand.ok("job", "import", "jobs.csv", "--zone=z01");
     cluster
         .run("status")
-        .says("The release is %s, and the format is %d".formatted(old.shown(), old.format()));
+        .says("The release is %s, and the format is %d".formatted(OLD_RELEASE, OLD_FORMAT));
+    warmUp();
+    awaitPaidThrough(client, System.currentTimeMillis());
+    List<Node> firstReplicas = List.of(Node.replica("z01", 1), Node.replica(SHARD, 1));
+    List<Node> others = newer.nodes().stream().filter(it -> !firstReplicas.contains(it)).toList();
 
-    try (var clock = new FairClock(cluster.file("clock"));
-        CustodyClient client = cluster.client();
-        var older = LocalCluster.open(cluster.home(), Launcher.ofBuild(release).shortLived());
-        var newer = LocalCluster.open(cluster.home(), Launcher.likeThisProcess().shortLived())) {
-      builds.addAll(List.of(older, newer));
-      warmUp(client);
-      awaitPaidThrough(client, System.currentTimeMillis());
-      List<Node> processes = newer.nodes();
-      List<Node> firstReplicas = List.of(Node.replica("z01", 1), Node.replica(SHARD, 1));
-      List<Node> others = processes.stream().filter(it -> !firstReplicas.contains(it)).toList();
+    restartEach(firstReplicas, newer, "upgrading");
+    checkFinalizeNamesTheOthers();
+    restartEach(others, newer, "upgrading");
+    cluster
+        .ok("finalize", "sink", "z01", "--dry-run")
+        .says("z01 can go from format " + OLD_FORMAT + " to " + NEW_FORMAT);
+  }
 
-      restartEach(client, firstReplicas, newer, "upgrading");
-      checkFinalizeNamesTheOthers(old);
-      restartEach(client, others, newer, "upgrading");
-      cluster
-          .ok("finalize", "sink", "z01", "--dry-run")
-          .says("z01 can go from format " + old.format() + " to 6");
-      restartEach(client, processes.reversed(), older, "taking back");
-      oldCommand.ok("audit");
-      restartEach(client, processes, newer, "upgrading again");
-      List<Node> followers = List.of(follower(newer, "z02"), follower(newer, SHARD));
-      followers.forEach(
-          replica -> checkOneReplicaHoldsItsSiteBack(client, replica, old, older, newer));
-      finalizeAll(client, old);
-      checkPayments(client, clock);
-
-      followers.forEach(replica -> checkTheOldReleaseRefuses(client, replica, old, older, newer));
-      cluster.ok("audit");
+  @AfterEach
+  void close() {
+    try (clock;
+        client;
+        older) {
+      newer.close();
     }
   }
 
-  /** Builds it from this repository's history, unless its variable names a built checkout. */
-  private Path checkoutOf(Release old) {
-    String given = System.getenv(old.variable());
+  @Test
+  void aClusterGoesBackAndIsUpgradedAgain() {
+    killAWorker();
+    restartEach(newer.nodes().reversed(), older, "taking back");
+    oldCommand.ok("audit");
+    checkPayments();
+
+    older.stopAll();
+    cluster.ok("up").says("`custody finalize ");
+    eventually(() -> cluster.ok("finalize", "z01", "z02", "sink"));
+    awaitPaidThrough(client, System.currentTimeMillis());
+    paymentsByJob(client).forEach(RollingUpgradeIT::checkEachStepIsThereOnce);
+    cluster.ok("audit");
+  }
+
+  @Test
+  void aClusterIsFinalizedAndThenOutlivesAZoneAndAShard() {
+    List<Node> followers = List.of(follower(newer, "z02"), follower(newer, SHARD));
+    followers.forEach(this::checkOneReplicaHoldsItsSiteBack);
+    finalizeAll();
+    checkPayments();
+
+    followers.forEach(this::checkTheOldReleaseRefuses);
+    cluster.ok("audit");
+    takeOverAZone();
+    recoverAShard();
+  }
+
+  /** Each third state is of over 4 KiB, which format 7 stores in another way. */
+  private static String rowOf(int number) {
+    String job = "job-" + number;
+    ByteString state = SettlementJob.initialState(job, number % 3 == 0 ? 8192 : 256, 1000);
+    return job + "," + Base64.getEncoder().encodeToString(state.toByteArray());
+  }
+
+  /** Builds it from this repository's history, unless CUSTODY_0_4_1 names a built checkout. */
+  private Path checkoutOfTheOldRelease() {
+    String given = System.getenv("CUSTODY_0_4_1");
     var script =
         new Custody(Custody.ROOT.resolve("lab/release/build"), cluster.custody().directory());
-    return Path.of(given != null ? given : script.ok(old.commit()).out().strip());
+    return Path.of(given != null ? given : script.ok().out().strip());
   }
 
   /**
    * A cluster that is upgraded has moved jobs before. A new one's first moves run interpreted, and
    * take seconds while another JVM starts on the same few cores.
    */
-  private static void warmUp(CustodyClient client) {
+  private void warmUp() {
     for (String zone : List.of("z02", "z01", "z02", "z01")) {
       for (int i = 0; i < JOBS; i++) {
         assertThat(await(client.move("job-" + i, zone, "warming up")).getZone()).isEqualTo(zone);
@@ -132,25 +168,44 @@ class RollingUpgradeIT {
     }
   }
 
-  private void restartEach(CustodyClient client, List<Node> nodes, LocalCluster build, String why) {
+  private void restartEach(List<Node> nodes, LocalCluster build, String why) {
     for (Node node : nodes) {
-      keepDraining(client);
+      keepDraining();
       story.put(System.currentTimeMillis(), why + " " + node);
       stop(node);
       // A JVM that starts would slow the fair clock just while this process hands over.
       awaitPaidThrough(client, System.currentTimeMillis());
+      story.put(System.currentTimeMillis(), why + " " + node + ", whose JVM starts");
       build.start(node);
-      awaitWell(client, build, node.site());
+      awaitWell(build, node.site());
     }
+  }
+
+  /** The leader of z02 must hand the worker's jobs to another in entries that 0.4.1 can apply. */
+  private void killAWorker() {
+    eventually(() -> {
+      keepDraining();
+      assertThat(await(client.zone("z02").info()).getWorkersList())
+          .allMatch(worker -> worker.getRunning() >= JOBS / 6);
+    });
+    Node worker = newer.nodes("z02").getLast();
+    long killedMs = System.currentTimeMillis();
+    story.put(killedMs, "killing " + worker);
+    newer.kill(worker);
+    awaitPaidThrough(client, killedMs + 1000);
+    withoutAWorker.add(Range.closed(killedMs, System.currentTimeMillis()));
+    newer.start(worker);
+    awaitWell(newer, "z02");
   }
 
   /** The build that started a process would take any other's stop for a crash. */
   private void stop(Node node) {
-    builds.forEach(build -> build.stop(node));
+    older.stop(node);
+    newer.stop(node);
   }
 
   /** Until `custody status SITE` would exit with 0, and a zone has both its workers. */
-  private static void awaitWell(CustodyClient client, LocalCluster build, String name) {
+  private void awaitWell(LocalCluster build, String name) {
     Site site = Sites.site(client.directory(), name);
     eventually(() -> {
       failOnCrash(build);
@@ -172,56 +227,62 @@ class RollingUpgradeIT {
   }
 
   /** The zones take turns to drain into each other. */
-  private void keepDraining(CustodyClient client) {
+  private void keepDraining() {
     if (drains > 0) {
-      ZoneClient last = client.zone(ZONES.get((drains - 1) % 2));
-      DrainInfo drain = await(last.drain("drain-" + (drains - 1)));
+      DrainInfo drain = lastDrain();
       if (drain.getState() == DrainInfo.State.RUNNING) {
         return;
       }
       assertThat(drain.getMoved()).as("%s", drain).isEqualTo(JOBS);
-      await(last.reopen());
+      await(client.zone(ZONES.get((drains - 1) % 2)).reopen());
     }
     var plan = DrainPlan.newBuilder().setId("drain-" + drains).setPerMinute(3 * JOBS);
     await(client.zone(ZONES.get(drains % 2)).startDrain(plan.build()));
     drains++;
   }
 
-  private void checkFinalizeNamesTheOthers(Release old) {
+  private DrainInfo lastDrain() {
+    return await(client.zone(ZONES.get((drains - 1) % 2)).drain("drain-" + (drains - 1)));
+  }
+
+  private void checkFinalizeNamesTheOthers() {
     cluster
         .run("finalize", "z01", "sink")
         .exits(1)
-        .says("z01 cannot take format 6")
-        .says("replica 2 runs %s; replica 3 runs %s".formatted(old.shown(), old.shown()));
+        .says("z01 cannot take format " + NEW_FORMAT)
+        .says("replica 2 runs %s; replica 3 runs %s".formatted(OLD_RELEASE, OLD_RELEASE));
     cluster.run("status").says("upgrade or start its other replicas");
   }
 
-  private void checkOneReplicaHoldsItsSiteBack(
-      CustodyClient client, Node replica, Release old, LocalCluster older, LocalCluster newer) {
+  private void checkOneReplicaHoldsItsSiteBack(Node replica) {
     story.put(System.currentTimeMillis(), "holding back " + replica);
     stop(replica);
     newer.saveDisk(replica);
-    checkTheLeaderRefuses(client, replica, "is down");
+    checkTheLeaderRefuses(replica, "is down");
     older.start(replica);
-    awaitWell(client, older, replica.site());
+    awaitWell(older, replica.site());
     // An old replica that happened to lead would not know the call.
     if (!older.leader(replica.site()).equals(replica)) {
-      checkTheLeaderRefuses(client, replica, "runs " + old.shown());
+      checkTheLeaderRefuses(replica, "runs " + OLD_RELEASE);
     }
-    restartEach(client, List.of(replica), newer, "upgrading once more");
+    if (!replica.isOfSink()) {
+      killAWorker();
+      awaitWell(older, replica.site());
+    }
+    restartEach(List.of(replica), newer, "upgrading once more");
   }
 
-  private void finalizeAll(CustodyClient client, Release old) {
+  private void finalizeAll() {
     story.put(System.currentTimeMillis(), "finalizing");
     cluster.run("status").says("`custody finalize " + SHARD + "`");
     // A zone may go first or last.
     cluster
         .ok("finalize", "z01", "sink")
-        .says(SHARD + " has gone from format " + old.format() + " to 6");
-    keepDraining(client);
+        .says(SHARD + " has gone from format " + OLD_FORMAT + " to " + NEW_FORMAT);
+    keepDraining();
     awaitPaidThrough(client, System.currentTimeMillis() + 1000);
-    cluster.ok("finalize", "z01", "z02").says("z01 already has format 6");
-    cluster.run("status").says("and the format is 6");
+    cluster.ok("finalize", "z01", "z02").says("z01 already has format " + NEW_FORMAT);
+    eventually(() -> cluster.run("status").says("and the format is " + NEW_FORMAT));
   }
 
   private static Collection<List<Payment>> paymentsByJob(CustodyClient client) {
@@ -235,24 +296,34 @@ class RollingUpgradeIT {
             .containsOnly(true));
   }
 
-  private void checkPayments(CustodyClient client, FairClock clock) {
+  private void checkPayments() {
     long beganMs = story.firstKey();
     long endedMs = System.currentTimeMillis();
     awaitPaidThrough(client, endedMs);
     var delays = new TreeMap<Long, String>();
     long worstWallMs = 0;
     for (List<Payment> steps : paymentsByJob(client)) {
-      assertThat(steps.stream().map(Payment::getStep))
-          .containsExactlyElementsOf(LongStream.rangeClosed(1, steps.size()).boxed().toList());
+      checkEachStepIsThereOnce(steps);
       for (int i = 1; i < steps.size(); i++) {
         Payment paid = steps.get(i);
         long dueMs = steps.get(i - 1).getNextDueMs();
-        if (dueMs >= beganMs) {
+        if (withoutAWorker.intersects(Range.closed(dueMs, Math.max(dueMs, paid.getTimeMs())))) {
+          assertThat(clock.betweenMs(dueMs, paid.getTimeMs())).isLessThan(LATE_AFTER_A_KILL_MS);
+        } else if (dueMs >= beganMs) {
           worstWallMs = Math.max(worstWallMs, paid.getTimeMs() - dueMs);
-          delays.put(
-              clock.betweenMs(dueMs, paid.getTimeMs()),
-              "step %d of %s, while %s"
-                  .formatted(paid.getStep(), paid.getJob(), story.floorEntry(dueMs).getValue()));
+          String step =
+              "step %d of %s, due at %s and paid %d ms later, while %s"
+                  .formatted(
+                      paid.getStep(),
+                      paid.getJob(),
+                      Instant.ofEpochMilli(dueMs),
+                      paid.getTimeMs() - dueMs,
+                      story.floorEntry(dueMs).getValue());
+          long lateMs = clock.betweenMs(dueMs, paid.getTimeMs());
+          delays.put(lateMs, step);
+          if (paid.getTimeMs() - dueMs > LATE_MS / 2) {
+            System.out.printf("%d ms by the fair clock: %s%n", lateMs, step);
+          }
         }
       }
     }
@@ -266,31 +337,75 @@ class RollingUpgradeIT {
     assertThat(delays.lastKey()).as(delays.lastEntry().getValue()).isLessThanOrEqualTo(LATE_MS);
   }
 
+  private static void checkEachStepIsThereOnce(List<Payment> steps) {
+    assertThat(steps.stream().map(Payment::getStep))
+        .containsExactlyElementsOf(LongStream.rangeClosed(1, steps.size()).boxed().toList());
+  }
+
+  private void takeOverAZone() {
+    eventually(() -> assertThat(lastDrain().getState()).isEqualTo(DrainInfo.State.FINISHED));
+    String empty = ZONES.get((drains - 1) % 2);
+    String lost = ZONES.get(drains % 2);
+    await(client.zone(empty).reopen());
+    eventually(() -> cluster.ok("standby", "set", lost, "--in", empty));
+    cluster.ok("standby", "show", lost, "--wait", "--timeout=2m");
+    newer.nodes(lost).forEach(newer::kill);
+
+    cluster.ok("takeover", lost, "--patience=2m").says("No job is left in " + lost);
+
+    awaitPaidThrough(client, System.currentTimeMillis());
+  }
+
+  /** Its off-site log was begun by the old release. */
+  private void recoverAShard() {
+    newer.nodes(SHARD).forEach(newer::kill);
+    Path log = newer.layout().offsite();
+    cluster.ok(
+        "ledger",
+        "recover",
+        SHARD,
+        "--from",
+        log,
+        "--accept-risk",
+        newer.freeAddress(),
+        newer.freeAddress(),
+        newer.freeAddress());
+    for (int number = 4; number <= 6; number++) {
+      cluster.serve("sink", SHARD + "/replica-" + number, "--set=offsite=" + log);
+    }
+    eventually(() -> cluster.ok("federation", "excuse", ZONES.get(drains % 2), "--accept-risk"));
+    cluster.ok("ledger", "recover", SHARD).says(SHARD + " is recovered");
+
+    try (CustodyClient informed = cluster.client()) {
+      awaitPaidThrough(informed, System.currentTimeMillis());
+      paymentsByJob(informed).forEach(RollingUpgradeIT::checkEachStepIsThereOnce);
+    }
+  }
+
   private static Node follower(LocalCluster build, String site) {
     return Node.replica(site, build.leader(site).number() % 3 + 1);
   }
 
   /** An old disk stands for a replica that went back just before the entry reached it. */
-  private void checkTheOldReleaseRefuses(
-      CustodyClient client, Node replica, Release old, LocalCluster older, LocalCluster newer) {
+  private void checkTheOldReleaseRefuses(Node replica) {
     stop(replica);
-    checkEnds(replica, older, "has format 6 and this release reads up to " + old.format());
+    checkEnds(replica, older, "has format 7 and this release reads up to 6");
     newer.restoreDisk(replica);
-    checkTakesNothingNew(replica, older);
+    checkTakesNothingNew(replica);
     newer.start(replica);
-    awaitWell(client, newer, replica.site());
+    awaitWell(newer, replica.site());
   }
 
   /** It ends at the first new entry, or is refused a copy if the log has been compacted since. */
-  private void checkTakesNothingNew(Node replica, LocalCluster older) {
+  private void checkTakesNothingNew(Node replica) {
     older.start(replica);
     eventually(() ->
         assertThat(older.layout().log(replica))
             .content()
             .contains(
                 older.crash(replica).isPresent()
-                    ? "the log has entries of format 6; run a newer release"
-                    : "these rows have format 6, and the caller reads up to"));
+                    ? "the log has entries of format 7; run a newer release"
+                    : "these rows have format 7, and the caller reads up to"));
     stop(replica);
   }
 
@@ -302,7 +417,7 @@ class RollingUpgradeIT {
   }
 
   /** The command would refuse this by itself, so the call is made without it. */
-  private static void checkTheLeaderRefuses(CustodyClient client, Node replica, String reason) {
+  private void checkTheLeaderRefuses(Node replica, String reason) {
     var request = FinalizeRequest.getDefaultInstance();
     assertThatThrownBy(() -> await(client.finalizeSite(replica.site(), request)))
         .hasMessageContaining("replica %d %s", replica.number(), reason);

@@ -1,15 +1,14 @@
 package custody.client.audit;
 
-import custody.api.GetSinkRequest;
 import custody.api.JobInfo;
-import custody.api.Reply;
-import custody.api.Request;
 import custody.api.SinkJob;
+import custody.api.ZoneInfo;
 import custody.client.audit.AuditReport.Verdict;
 import custody.client.audit.Census.Page;
 import custody.client.audit.Finding.Check;
 import custody.client.audit.ZoneRecords.Scope;
 import custody.lineage.LineageException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -38,7 +38,7 @@ final class Audit {
   private long records;
 
   private record Checked(
-      int passed, List<Lineage> lineages, List<Finding> holderFindings, Set<String> forked) {}
+      int passed, List<Lineage> lineages, List<Finding> otherFindings, Set<String> forked) {}
 
   Audit(Inquiry inquiry, @Nullable String onlyZone) {
     this.inquiry = inquiry;
@@ -71,7 +71,7 @@ final class Audit {
     return new AuditReport(
         findingCount > 0
             ? Verdict.FAILED
-            : unreachable.isEmpty() && incompleteJobs == 0 ? Verdict.PASSED : Verdict.INCOMPLETE,
+            : inquiry.isComplete() && incompleteJobs == 0 ? Verdict.PASSED : Verdict.INCOMPLETE,
         jobs,
         incompleteJobs,
         strandedJobs,
@@ -80,7 +80,19 @@ final class Audit {
         trees.checkpoints(),
         findingCount,
         List.copyOf(findings),
-        unreachable);
+        unreachable,
+        recoveredZones());
+  }
+
+  private SortedMap<String, Instant> recoveredZones() {
+    var recovered = new TreeMap<String, Instant>();
+    for (String zone : inquiry.zones()) {
+      ZoneInfo info = inquiry.infoOfZone(zone);
+      if (info.hasRecovery()) {
+        recovered.put(zone, Instant.ofEpochMilli(info.getRecovery().getTimeMs()));
+      }
+    }
+    return recovered;
   }
 
   private TreeCheck.Result checkTrees() {
@@ -91,13 +103,7 @@ final class Audit {
   }
 
   private long jobsAt(String shard) {
-    Reply reply =
-        inquiry.ask(shard, Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()));
-    if (reply == null) {
-      return 0;
-    }
-    inquiry.learnWriteOffs(reply.getGetSink().getFederation());
-    return reply.getGetSink().getJobs();
+    return inquiry.infoOf(shard).getJobs();
   }
 
   private Checked check(Page whole) {
@@ -112,10 +118,12 @@ final class Audit {
                     .map(JobInfo::getJob))
             .collect(Collectors.toCollection(HashSet::new));
     holderFindings.forEach(fault -> forked.remove(fault.subject()));
+    var otherFindings = new ArrayList<>(holderFindings);
+    trails.values().forEach(trail -> trail.lossByWriter().ifPresent(otherFindings::add));
     return new Checked(
         whole.heads().size(),
-        trails.values().stream().map(trail -> trail.judge(inquiry)).toList(),
-        holderFindings,
+        trails.values().stream().map(Trail::judge).toList(),
+        otherFindings,
         forked);
   }
 
@@ -161,7 +169,7 @@ final class Audit {
             report(new Finding(Check.CHAIN, lineage.job(), lineage.problem()));
       }
     }
-    checked.holderFindings().forEach(this::report);
+    checked.otherFindings().forEach(this::report);
   }
 
   private void report(Finding finding) {

@@ -1,26 +1,36 @@
 package custody.client.audit;
 
+import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Streams;
 import com.google.common.collect.Table;
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Head;
 import custody.api.RecordType;
 import custody.api.SinkJob;
+import custody.api.WantedRecord;
 import custody.client.audit.Lineage.Status;
 import custody.lineage.CertifiedRecord;
 import custody.lineage.Chain;
 import custody.lineage.LineageException;
 import custody.lineage.Succession;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +39,7 @@ final class Trail {
   private static final Comparator<CertifiedRecord> BY_POSITION =
       Comparator.comparingLong(it -> it.record().getPosition());
 
+  private final Inquiry inquiry;
   private final Head head;
   private final String strandedBy;
   private final String declaredLost;
@@ -41,9 +52,6 @@ final class Trail {
   /** For each Abort that is marked as signed on a backup, whether only its copies say so. */
   private final Map<ByteString, Boolean> isMarkedOnlyInCopies = new HashMap<>();
 
-  /** Marked copies of any job's Aborts, under keys that count for nothing now. */
-  private final Set<ByteString> voidedAborts;
-
   /** Those that are found, and lead to the head with no gap. */
   private final Set<ByteString> traced = new HashSet<>();
 
@@ -55,10 +63,14 @@ final class Trail {
 
   private Head end;
 
+  /** What the zones that its records do not name have written. It is null until they are asked. */
+  private @Nullable List<CertifiedRecord> strays;
+
   private final Set<String> namedZones = new HashSet<>();
   private final List<String> leads = new ArrayList<>();
   private @Nullable String falseEvidence;
   private boolean hasSoughtCopies;
+  private boolean hasAskedSink;
 
   /** The newest record that is not yet traced, or null once the trail has reached its start. */
   private @Nullable Wanted wanted;
@@ -74,8 +86,8 @@ final class Trail {
     }
   }
 
-  Trail(SinkJob job, Set<ByteString> voidedAborts) {
-    this.voidedAborts = voidedAborts;
+  Trail(Inquiry inquiry, SinkJob job) {
+    this.inquiry = inquiry;
     head = job.getHead();
     end = head;
     strandedBy = job.getStrandedBy();
@@ -97,12 +109,42 @@ final class Trail {
     return taken;
   }
 
+  /** The sender of the last Seal, if only its copy can show the verdict. */
+  List<String> keeperOfTheLastVerdict() {
+    return end.getType() == RecordType.SEAL && inquiry.whyUnreachable(end.getPeer()) != null
+        ? List.of(end.getZone())
+        : List.of();
+  }
+
+  /**
+   * Ends the tracing, and gives the other zones that may have a copy. A restored zone may have
+   * forgotten the only record that names one, and an absent zone cannot give it.
+   */
+  List<String> takeUnnamedZones() {
+    strays = new ArrayList<>();
+    boolean wasTakenOver = Succession.lastTakeoverEpoch(head.getEpoch()) > 0;
+    Predicate<String> mayHideOne =
+        zone ->
+            inquiry.mayHaveForgotten(zone, Instant.MIN)
+                || (wasTakenOver && inquiry.whyUnreachable(zone) != null);
+    return wanted == null && namedZones.stream().anyMatch(mayHideOne)
+        ? inquiry.zones().stream().filter(zone -> !namedZones.contains(zone)).toList()
+        : List.of();
+  }
+
   void add(CertifiedRecord certified, String sentBy) {
+    if (strays != null) {
+      strays.add(certified);
+      return;
+    }
     CustodyRecord record = certified.record();
     name(record.getPeer());
     if (record.getPosition() > head.getPosition()) {
-      later.put(record.getPrevious(), certified.hashed().hash(), certified);
-      followOn();
+      // T9: a Takeover counts for nothing, and nothing follows it, until the sink has taken it.
+      if (record.getType() != RecordType.TAKEOVER) {
+        later.put(record.getPrevious(), certified.hashed().hash(), certified);
+        followOn();
+      }
       return;
     }
     ByteString hash = certified.hashed().hash();
@@ -138,24 +180,44 @@ final class Trail {
         .toList();
   }
 
-  /** Only the zone that would write the next record can show that there is none. */
-  private String doubt(Inquiry inquiry) {
+  /** Only the zones that follow the head can show that it has no other successors. */
+  private String doubt() {
     for (CertifiedRecord record : sequel) {
       if (later.row(record.record().getPrevious()).size() > 1) {
         return record.record().getZone() + " has given it two branches";
       }
     }
-    if (end.getType() == RecordType.ABORT && inquiry.isRestored(end.getZone())) {
-      // It may have admitted the job and passed it on, and forgotten both.
-      return inquiry.whyNoWitness(end.getZone());
+    if (isForgottenByItsHolder()) {
+      return head.getZone()
+          + " was restored from a backup, and has forgotten that it holds the job, which pays nowhere";
     }
-    return end.getType() == RecordType.RETIRE
-        ? ""
-        : inquiry.whyNoWitness(Succession.nextWriter(end));
+    Stream<String> next =
+        end.getType() == RecordType.RETIRE ? Stream.of() : Stream.of(Succession.nextWriter(end));
+    return inquiry.whyNoWitnesses(
+        Stream.concat(sequel.stream().map(it -> it.record().getZone()), next), Instant.MAX);
+  }
+
+  private boolean isForgottenByItsHolder() {
+    return sequel.isEmpty()
+        && Succession.opensEpoch(head.getType())
+        && onlyCopied.containsKey(head.getHash())
+        && inquiry.isRestored(head.getZone());
   }
 
   void reject(String problem) {
     falseEvidence = problem;
+  }
+
+  /** The records to ask the sink for, if the zones have left a gap. It gives them once. */
+  List<WantedRecord> takeNeedsOfSink() {
+    if (wanted == null || falseEvidence != null || hasAskedSink) {
+      return List.of();
+    }
+    hasAskedSink = true;
+    // A record that was found before the gap may be of another branch, so all are asked for.
+    return LongStream.rangeClosed(0, wanted.position())
+        .mapToObj(position -> WantedRecord.newBuilder().setJob(job()).setPosition(position).build())
+        .toList();
   }
 
   /** Whether copies might fill a gap, or excuse a fork. It says so once. */
@@ -179,12 +241,13 @@ final class Trail {
     return certified.record().getType() == RecordType.RETURN;
   }
 
-  /** For each zone that answers, the position of a record that it wrote and has not given. */
-  SortedMap<String, Long> withheld(Inquiry inquiry) {
+  /** For each zone that answers, the position of a record that it should have and has not given. */
+  SortedMap<String, Long> withheld() {
     var byWriter = new TreeMap<String, Long>();
     List<CustodyRecord> excused = abortsOnBackups().map(CertifiedRecord::record).toList();
     onlyCopied.values().stream()
         .filter(copy -> !excused.contains(copy))
+        .filter(copy -> !inquiry.wasRecoveredSince(copy.getZone(), copy))
         .forEach(copy -> byWriter.merge(copy.getZone(), copy.getPosition(), Math::max));
     if (wanted != null && !inquiry.voidedAborts.contains(wanted.hash())) {
       byWriter.put(wanted.writer(), wanted.position());
@@ -193,15 +256,19 @@ final class Trail {
     return byWriter;
   }
 
+  boolean hasGap() {
+    return wanted != null;
+  }
+
   /** Whether no further record could mend it. */
   boolean isBroken() {
     return falseEvidence != null || forkIn(records()) != null;
   }
 
-  Lineage judge(Inquiry inquiry) {
+  Lineage judge() {
     List<CertifiedRecord> records = records();
     Fork fork = forkIn(records);
-    SortedMap<String, Long> withheld = withheld(inquiry);
+    SortedMap<String, Long> withheld = withheld();
     if (falseEvidence != null) {
       return lineage(Status.BROKEN, falseEvidence, records);
     } else if (fork != null) {
@@ -210,11 +277,8 @@ final class Trail {
           ? lineage(
               Status.INCOMPLETE, culprit + " gave it a second branch, and is written off", records)
           : lineage(Status.BROKEN, fork.toString(), records);
-    } else if (!withheld.isEmpty()) {
-      String problem =
-          "record %d is missing: %s wrote it and no longer has it"
-              .formatted(withheld.firstEntry().getValue(), withheld.firstKey());
-      return lineage(Status.BROKEN, problem, records);
+    } else if (wanted != null && !withheld.isEmpty()) {
+      return lineage(Status.BROKEN, describeLoss(withheld), records);
     } else if (wanted != null) {
       String why =
           inquiry.voidedAborts.contains(wanted.hash())
@@ -230,13 +294,22 @@ final class Trail {
             Status.VERIFIED,
             "",
             records,
-            new Sequel(List.copyOf(sequel), doubt(inquiry)),
-            found.values().stream()
-                .filter(this::isMarked)
-                .sorted(BY_POSITION)
-                .map(it -> overruledBranch(it, inquiry))
-                .toList())
+            new Sequel(List.copyOf(sequel), doubt()),
+            otherBranches(records))
         : lineage(Status.BROKEN, fault, records);
+  }
+
+  /** A zone that has lost a record is at fault, even if copies make the chain whole. */
+  Optional<Finding> lossByWriter() {
+    SortedMap<String, Long> withheld = withheld();
+    return wanted != null || withheld.isEmpty() || isBroken()
+        ? Optional.empty()
+        : Optional.of(new Finding(Finding.Check.CHAIN, job(), describeLoss(withheld)));
+  }
+
+  private static String describeLoss(SortedMap<String, Long> withheld) {
+    return "record %d is missing: %s wrote it and no longer has it"
+        .formatted(withheld.firstEntry().getValue(), withheld.firstKey());
   }
 
   /** The zone that signed two records for one place, which may be before all that were found. */
@@ -292,70 +365,105 @@ final class Trail {
     return found.values().stream()
         .filter(it ->
             isMarkedOnlyInCopies.getOrDefault(
-                it.hashed().hash(), voidedAborts.contains(it.hashed().hash())));
+                it.hashed().hash(), inquiry.voidedAborts.contains(it.hashed().hash())));
   }
 
   /** Whether it has a second branch, even one that is no fault any more. */
   boolean hasFork() {
-    return forkIn(everyBranch()) != null;
-  }
-
-  /** Like those, but its zone may still run on the backup. */
-  private boolean isMarked(CertifiedRecord record) {
-    ByteString hash = record.hashed().hash();
-    return isMarkedOnlyInCopies.containsKey(hash) || voidedAborts.contains(hash);
-  }
-
-  /** It leaves out what the sink has overruled. */
-  private List<CertifiedRecord> records() {
-    var kept = new HashMap<>(found);
-    abortsOnBackups()
-        .flatMap(abort -> overruledAt(abort).stream())
-        .forEach(it -> kept.remove(it.hashed().hash()));
-    return kept.values().stream().sorted(BY_POSITION).toList();
+    return forkIn(withoutVoidRecords()) != null;
   }
 
   /**
-   * Of such an Abort and the true disks' verdict, the one that the sink refused, and all that
-   * follows it.
+   * Whether the first is a Takeover that leaves no place for a record of this position and epoch.
    */
-  private List<CertifiedRecord> overruledAt(CertifiedRecord abort) {
-    var cited = new HashSet<>(Set.of(abort.record().getPrevious()));
-    var branch = new ArrayList<CertifiedRecord>();
-    for (CertifiedRecord next :
-        Stream.concat(found.values().stream(), later.values().stream())
-            .sorted(BY_POSITION)
-            .toList()) {
-      ByteString hash = next.hashed().hash();
-      if (cited.contains(next.record().getPrevious()) && !traced.contains(hash)) {
-        cited.add(hash);
-        branch.add(next);
-      }
+  static boolean voids(CustodyRecord takeover, long position, long epoch) {
+    return takeover.getType() == RecordType.TAKEOVER
+        && takeover.getPosition() <= position
+        && takeover.getEpoch() > epoch;
+  }
+
+  /**
+   * Leaves out what honest zones may have signed in vain: a Takeover that the sink refused, and any
+   * record that a Takeover in the sink's chain took the place of.
+   */
+  private List<CertifiedRecord> withoutVoidRecords() {
+    List<CustodyRecord> takeovers =
+        tracedRecords().filter(it -> it.getType() == RecordType.TAKEOVER).toList();
+    Predicate<CustodyRecord> isVoid =
+        record ->
+            (record.getType() == RecordType.TAKEOVER && !takeovers.contains(record))
+                || takeovers.stream()
+                    .anyMatch(it -> voids(it, record.getPosition(), record.getEpoch()));
+    return found.values().stream()
+        .filter(it -> !isVoid.test(it.record()))
+        .sorted(BY_POSITION)
+        .toList();
+  }
+
+  /**
+   * It also leaves out the branch that the sink refused after an Abort on a backup, and the false
+   * branches of a zone that has since been recovered.
+   */
+  private List<CertifiedRecord> records() {
+    Set<ByteString> overruled =
+        abortsOnBackups()
+            .flatMap(
+                abort -> OtherBranches.after(abort.record().getPrevious(), offChain()).stream())
+            .map(it -> it.hashed().hash())
+            .collect(toSet());
+    Map<Long, CustodyRecord> taken =
+        tracedRecords().collect(toMap(CustodyRecord::getPosition, it -> it, (one, _) -> one));
+    return withoutVoidRecords().stream()
+        .filter(it -> !overruled.contains(it.hashed().hash()))
+        .filter(it -> !isOfRecoveredFork(it.record(), taken))
+        .toList();
+  }
+
+  private Stream<CustodyRecord> tracedRecords() {
+    return found.values().stream()
+        .filter(it -> traced.contains(it.hashed().hash()))
+        .map(CertifiedRecord::record);
+  }
+
+  /** The records that do not lead to the head, by position. A refused Takeover leads nowhere. */
+  private List<CertifiedRecord> offChain() {
+    List<CertifiedRecord> ofUnnamedZones = Objects.requireNonNullElse(strays, List.of());
+    return Streams.concat(found.values().stream(), later.values().stream(), ofUnnamedZones.stream())
+        .filter(it -> !traced.contains(it.hashed().hash()))
+        .filter(it -> it.record().getType() != RecordType.TAKEOVER)
+        .sorted(BY_POSITION)
+        .toList();
+  }
+
+  private List<OverruledBranch> otherBranches(List<CertifiedRecord> chain) {
+    var branches = new OtherBranches(inquiry, chain.stream().map(CertifiedRecord::record).toList());
+    List<CustodyRecord> withSequel =
+        Stream.concat(chain.stream(), sequel.stream()).map(CertifiedRecord::record).toList();
+    return Stream.concat(
+            branches.madeOf(offChain()), branches.possibleDuring(Visit.along(withSequel, lifetime)))
+        .toList();
+  }
+
+  /**
+   * Z4: whether the record's branch left the sink's where a zone wrote two records, one of them
+   * before its recovery.
+   */
+  private boolean isOfRecoveredFork(CustodyRecord record, Map<Long, CustodyRecord> taken) {
+    if (wanted != null) {
+      return false;
     }
-    return List.copyOf(branch);
-  }
-
-  /** Only the Abort's zone and those on the branch can show that there is no more of it. */
-  private OverruledBranch overruledBranch(CertifiedRecord abort, Inquiry inquiry) {
-    List<CertifiedRecord> branch = overruledAt(abort);
-    List<CustodyRecord> records = branch.stream().map(CertifiedRecord::record).toList();
-    String doubt =
-        Stream.concat(
-                Stream.of(abort.record().getZone()), records.stream().map(CustodyRecord::getPeer))
-            .filter(zone -> !zone.isEmpty())
-            .map(inquiry::whyNoWitness)
-            .filter(why -> !why.isEmpty())
-            .findFirst()
-            .orElse("");
-    var dated = new ArrayList<>(records);
-    dated.add(abort.record());
-    Stream.ofNullable(found.get(abort.record().getPrevious()))
-        .forEach(seal -> dated.add(seal.record()));
-    return new OverruledBranch(branch, Dates.of(dated, /* goesOn= */ false), doubt);
-  }
-
-  private List<CertifiedRecord> everyBranch() {
-    return found.values().stream().sorted(BY_POSITION).toList();
+    CustodyRecord first = null;
+    for (CustodyRecord at = record; at != null && !at.equals(taken.get(at.getPosition())); ) {
+      first = at;
+      CertifiedRecord previous = found.get(at.getPrevious());
+      at = previous == null ? null : previous.record();
+    }
+    CustodyRecord rival = first == null ? null : taken.get(first.getPosition());
+    if (first == null || rival == null) {
+      return false;
+    }
+    String culprit = culpritOf(new Fork(first, rival));
+    return inquiry.wasRecoveredSince(culprit, first) || inquiry.wasRecoveredSince(culprit, rival);
   }
 
   private static @Nullable Fork forkIn(List<CertifiedRecord> sorted) {
@@ -387,7 +495,7 @@ final class Trail {
     }
     String writer =
         switch (record.getType()) {
-          case ADMIT, ABORT, RETURN -> record.getPeer();
+          case ADMIT, ABORT, RETURN, TAKEOVER -> record.getPeer();
           case CREATE, SEAL, REASSIGN, RETIRE, RECORD_TYPE_UNSPECIFIED, UNRECOGNIZED ->
               record.getZone();
         };

@@ -72,6 +72,10 @@ final class Alarms {
     }
   }
 
+  static boolean ringsBy(Run run, long timeMs) {
+    return run.alarm != null && run.alarm.dueMs <= timeMs;
+  }
+
   void cancel(Run run) {
     Slot slot = run.alarm;
     if (slot == null) {

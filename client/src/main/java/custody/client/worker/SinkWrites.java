@@ -16,6 +16,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 
@@ -36,9 +38,6 @@ final class SinkWrites {
 
   static final int BATCH_BYTES = 256 << 10;
 
-  /** No new batch of arrivals leaves while this much is unanswered. Other lines get a quarter. */
-  static final int WINDOW_BYTES = 4 << 20;
-
   /**
    * No late batch is sent again while this much of copies is out: a slow sink must not get more.
    */
@@ -48,6 +47,14 @@ final class SinkWrites {
   static final long PROBE_EVERY_MS = 2000;
 
   static final long UNREACHABLE_AFTER_MS = 3000;
+
+  /**
+   * While a batch has been unanswered for this long, later writes gather before they go. A small
+   * batch costs several times its size in headers and parity, which keeps a narrow link full.
+   */
+  static final long BEHIND_AFTER_MS = 3000;
+
+  static final long GATHER_MS = 500;
 
   /** Computed steps of one job, which the sink has yet to confirm. */
   private record Unconfirmed(Run run, Computed.Stepped stepped) {
@@ -89,34 +96,38 @@ final class SinkWrites {
   private static final Comparator<Batch> BY_DUE =
       Comparator.comparingLong(Batch::resendAtMs).thenComparingLong(Batch::id);
 
-  /**
-   * One kind of step. The sink may refuse or hold back one kind, so each has limits of its own, and
-   * holds up no other.
-   */
+  /** The writes of one {@link StepLine}. */
   private static final class Line {
-    final int windowBytes;
     final SequencedMap<Run, Unconfirmed> queued = new LinkedHashMap<>();
     final SequencedSet<Batch> late = new TreeSet<>(BY_DUE);
-    int unansweredBytes;
+    final WriteWindow window = new WriteWindow();
+    final SortedMap<Long, Batch> unanswered = new TreeMap<>();
     int copiesBytes;
+    long gatherUntilMs;
 
-    Line(int windowBytes) {
-      this.windowBytes = windowBytes;
+    boolean isGathering(long nowMs) {
+      return nowMs < gatherUntilMs && queued.size() < BATCH_WRITES && isBehind(nowMs);
+    }
+
+    boolean isBehind(long nowMs) {
+      return !unanswered.isEmpty()
+          && nowMs - unanswered.firstEntry().getValue().sentMs() >= BEHIND_AFTER_MS;
     }
   }
 
   private final String worker;
   private final NewestMark mark = new NewestMark();
-  private final Line arrivals = new Line(WINDOW_BYTES);
-  private final Line periodic = new Line(WINDOW_BYTES / 4);
+  private final Line arrivals = new Line();
+  private final Line periodic = new Line();
 
   /** Steps that have heard NOT_YET, which may go on for as long as a zone is cut off. */
-  private final Line awaiting = new Line(WINDOW_BYTES / 4);
+  private final Line awaiting = new Line();
 
   private final List<Line> lines = List.of(arrivals, periodic, awaiting);
   private final SequencedMap<Long, Batch> unanswered = new LinkedHashMap<>();
   private final TreeSet<Batch> awaited = new TreeSet<>(BY_DUE);
   private final ReplyAges ages = new ReplyAges();
+
   private long lastId;
   private long answeredId;
   private boolean isLossless;
@@ -133,7 +144,7 @@ final class SinkWrites {
   }
 
   void add(Run run, Computed.Stepped stepped) {
-    lineOf(run).queued.put(run, new Unconfirmed(run, stepped));
+    line(StepLine.of(run)).queued.put(run, new Unconfirmed(run, stepped));
   }
 
   void cancel(Run run) {
@@ -146,14 +157,15 @@ final class SinkWrites {
     return mark.get();
   }
 
-  void hear(Mark ofZone) {
-    mark.hear(ofZone);
+  void hear(Mark heard) {
+    mark.hear(heard);
   }
 
   void onConnected(boolean losesNothing) {
     isLossless = losesNothing;
     connected = true;
     reconnected = true;
+    lines.forEach(line -> line.window.onNewStream());
     unheardSinceMs = Long.MAX_VALUE;
   }
 
@@ -179,8 +191,11 @@ final class SinkWrites {
       await(batch.refused(nowMs));
       return;
     }
-    List<Written> results =
-        ages.corrected(reply.getWrite().getResultsList(), batch.sentMs(), nowMs);
+    batch
+        .line()
+        .window
+        .onAnswered(batch.bytes(), nowMs - batch.sentMs(), !batch.line().queued.isEmpty(), nowMs);
+    List<Written> results = ages.corrected(reply.getWrite(), batch.sentMs(), nowMs);
     int from = 0;
     for (Unconfirmed step : batch.steps()) {
       int to = from + step.writes().size();
@@ -230,6 +245,11 @@ final class SinkWrites {
       return Long.MAX_VALUE;
     }
     long dueMs = awaited.isEmpty() ? Long.MAX_VALUE : awaited.first().resendAtMs();
+    for (Line line : lines) {
+      if (!line.queued.isEmpty() && line.window.hasRoom()) {
+        dueMs = Math.min(dueMs, line.gatherUntilMs);
+      }
+    }
     return hasDoubt() ? Math.min(dueMs, askAtMs) : dueMs;
   }
 
@@ -243,12 +263,22 @@ final class SinkWrites {
     return answeredId > batch.latestId();
   }
 
-  private Line lineOf(Run run) {
-    return run.notYetWaitMs > 0 ? awaiting : run.arriving ? arrivals : periodic;
+  /** Whether a whole batch of that line already waits for room in its window. */
+  boolean isBackedUp(StepLine line) {
+    return !line(line).window.hasRoom() && line(line).queued.size() >= BATCH_WRITES;
+  }
+
+  private Line line(StepLine line) {
+    return switch (line) {
+      case ARRIVALS -> arrivals;
+      case PERIODIC -> periodic;
+      case AWAITING -> awaiting;
+    };
   }
 
   private void sendQueued(Line line, long nowMs, List<Requests> out) {
-    while (!line.queued.isEmpty() && line.unansweredBytes < line.windowBytes) {
+    while (!line.queued.isEmpty() && line.window.hasRoom() && !line.isGathering(nowMs)) {
+      line.gatherUntilMs = nowMs + GATHER_MS;
       var steps = new ArrayList<Unconfirmed>();
       int bytes = 0;
       int writes = 0;
@@ -307,9 +337,10 @@ final class SinkWrites {
 
   private void await(Batch batch) {
     unanswered.put(batch.id(), batch);
+    batch.line().unanswered.put(batch.id(), batch);
     awaited.add(batch);
     batch.line().copiesBytes += batch.copyBytes();
-    batch.line().unansweredBytes += batch.bytes();
+    batch.line().window.take(batch.bytes());
   }
 
   private Requests message(long id, WriteRequest.Builder writes) {
@@ -319,10 +350,11 @@ final class SinkWrites {
 
   private void forget(Batch batch) {
     unanswered.remove(batch.id());
+    batch.line().unanswered.remove(batch.id());
     batch.line().late.remove(batch);
     if (awaited.remove(batch)) {
       batch.line().copiesBytes -= batch.copyBytes();
     }
-    batch.line().unansweredBytes -= batch.bytes();
+    batch.line().window.release(batch.bytes());
   }
 }

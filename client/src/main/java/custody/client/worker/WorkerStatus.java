@@ -8,6 +8,7 @@ package custody.client.worker;
  * @param paidSteps since it started
  * @param overdueMs how long its oldest due step has waited to be paid
  * @param unreachableShards the sink's shards that do not answer it
+ * @param isCodeRefused whether the zone accepts other code than it has, for one of its kinds
  */
 public record WorkerStatus(
     int jobs,
@@ -18,10 +19,35 @@ public record WorkerStatus(
     long overdueMs,
     boolean reachesZone,
     int unreachableShards,
-    boolean leaving) {
+    boolean leaving,
+    boolean isCodeRefused) {
+
+  /** For a worker whose code the zone accepts. */
+  public WorkerStatus(
+      int jobs,
+      int failedJobs,
+      long usedBytes,
+      long roomBytes,
+      long paidSteps,
+      long overdueMs,
+      boolean reachesZone,
+      int unreachableShards,
+      boolean leaving) {
+    this(
+        jobs,
+        failedJobs,
+        usedBytes,
+        roomBytes,
+        paidSteps,
+        overdueMs,
+        reachesZone,
+        unreachableShards,
+        leaving,
+        /* isCodeRefused= */ false);
+  }
 
   /** Whether it can take jobs and pay them. */
   public boolean isReady() {
-    return reachesZone && unreachableShards == 0 && !leaving;
+    return reachesZone && unreachableShards == 0 && !leaving && !isCodeRefused;
   }
 }

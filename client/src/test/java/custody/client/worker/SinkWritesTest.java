@@ -169,7 +169,7 @@ class SinkWritesTest {
     bench.core.onSinkConnected(0);
     bench.poll();
     List<Requests> backlog = Bench.take(bench.toSink);
-    assertThat(bytesOf(backlog)).isLessThan(SinkWrites.WINDOW_BYTES / 4 + SinkWrites.BATCH_BYTES);
+    assertThat(bytesOf(backlog)).isLessThan(WriteWindow.LEAST_BYTES + SinkWrites.BATCH_BYTES);
 
     bench.create("new");
     bench.computeAll();
@@ -180,6 +180,32 @@ class SinkWritesTest {
     bench.toSink.addAll(backlog);
     bench.runFor(0);
     assertThat(jobs).allMatch(job -> bench.sink.lastStep(job) >= 2);
+  }
+
+  @Test
+  void writesGatherWhileAnOldBatchIsUnansweredAndGoOnceItIsAnswered() {
+    bench.create("old");
+    bench.computeAll();
+    List<Requests> old = Bench.take(bench.toSink);
+    bench.skip(SinkWrites.BEHIND_AFTER_MS);
+    bench.toSink.clear();
+
+    for (int i = 0; i < 25; i++) {
+      bench.create("j" + i);
+      bench.computeAll();
+      bench.skip(SinkWrites.GATHER_MS / 10);
+    }
+
+    assertThat(bench.toSink)
+        .map(sent -> sent.getRequests(0).getWrite())
+        .filteredOn(it -> it.getWritesCount() > 0 && !it.getWrites(0).getJob().equals("old"))
+        .map(it -> it.getWrites(0).getJob())
+        .as("the first job of each batch, or of its copy")
+        .containsOnly("j0", "j1", "j10");
+    bench.toSink.clear();
+    bench.core.onReplies(0, bench.sink.answer(old.getFirst()), bench.nowMs);
+    bench.poll();
+    assertThat(bench.writes()).extracting(Write::getJob).contains("j24");
   }
 
   /** Their epochs have not reached the sink, which holds each request and then says NOT_YET. */

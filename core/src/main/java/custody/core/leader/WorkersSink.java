@@ -54,7 +54,12 @@ final class WorkersSink implements SinkView {
 
   @Override
   public boolean maySign(Job job) {
-    return sink.of(job.id()).maySign();
+    return sink.maySign(job.id());
+  }
+
+  @Override
+  public long shardsItMaySignFor() {
+    return sink.all().stream().filter(SinkLink::maySign).mapToLong(it -> 1L << it.shard()).sum();
   }
 
   @Override

@@ -8,11 +8,15 @@ import custody.api.Bundle;
 import custody.api.Certificate;
 import custody.api.CustodyRecord;
 import custody.api.Limits;
+import custody.api.RecordType;
 import custody.api.Request;
 import custody.api.Shards;
 import custody.api.TakenHeads;
+import custody.core.Feature;
 import custody.core.log.Command;
 import custody.core.log.TakenLeaves;
+import custody.core.log.TakenOverJobs;
+import custody.core.log.TakeoverStep;
 import custody.core.peers.Outbox;
 import custody.core.peers.SinkLink;
 import custody.core.term.JobView;
@@ -38,6 +42,24 @@ import org.jspecify.annotations.Nullable;
 /** Takes every record that one shard of the sink has not confirmed to it, until it has. */
 public final class Advancer {
   private static final int STRANDED_SWEEP_MS = 1000;
+
+  /**
+   * An Admit waits this long for a Seal to travel with. They then share a request, an entry at the
+   * sink and a certificate.
+   */
+  private static final int LINGER_MS = 200;
+
+  /** Enough to linger, and then to reach the sink on a long link that loses packets. */
+  private static final int NOT_DUE_FOR_MS = 2000;
+
+  /**
+   * A move with no verdict for this long is looked up at the sink. An admitted job's state is then
+   * still erased within five minutes. A shorter wait would more often leave auditors no copy of the
+   * Admit here.
+   */
+  private static final int OVERDUE_MS = 70_000;
+
+  private static final int OVERDUE_SWEEP_MS = 5000;
 
   /**
    * A command of this many jobs is part of a backlog, whose advances go apart from the rest and
@@ -68,12 +90,18 @@ public final class Advancer {
   }
 
   /**
-   * A job whose records all lie below this size of the tree. Its first try leaves out the peers'
-   * rosters, which the sink nearly always has.
+   * What a job's try carries. Only a repeat has the other zones' rosters, which are seldom needed.
    */
-  private record Due(Job job, long size, boolean isFirstTry, boolean omitsSeal) {
+  private enum Try {
+    FIRST_OF_BACKLOG,
+    FIRST,
+    REPEAT
+  }
+
+  /** A job whose records all lie below this size of the tree. */
+  private record Due(Job job, long size, Try attempt) {
     Due(Job job, long size) {
-      this(job, size, /* isFirstTry= */ false, /* omitsSeal= */ false);
+      this(job, size, Try.REPEAT);
     }
   }
 
@@ -81,13 +109,17 @@ public final class Advancer {
   private final Shards shards;
   private final SinkLink sink;
   private final Listener listener;
+  private final TakenVerdicts verdicts;
   private final Outbox<Due, Request, SinkLink.Said> outbox;
   private final Outbox<Due, Request, SinkLink.Said> backlog;
 
   /** The jobs with lost transfers that it is asking about. It asks again only after the answer. */
   private final Set<Job> asking = new HashSet<>();
 
+  private final List<Due> lingering = new ArrayList<>();
+  private long lingerUntilMs = Long.MAX_VALUE;
   private long sweepAtMs = Long.MIN_VALUE;
+  private long overdueSweepAtMs = Long.MIN_VALUE;
 
   /** R4: resumes every unconfirmed job. */
   public Advancer(Term term, Shards shards, SinkLink sink, Listener listener) {
@@ -95,6 +127,7 @@ public final class Advancer {
     this.shards = shards;
     this.sink = sink;
     this.listener = listener;
+    this.verdicts = new TakenVerdicts(term, sink);
     this.outbox =
         new Outbox<>(term.host(), sink::forAdvances, line -> pack(line, Integer.MAX_VALUE));
     this.backlog =
@@ -127,11 +160,22 @@ public final class Advancer {
     List<Unconfirmed> records = job.unconfirmed();
     if (!records.isEmpty()) {
       boolean isBacklog = records.getLast().index() >= firstOfBacklog;
-      (isBacklog ? backlog : outbox)
-          .add(
-              new Due(
-                  job, term.state().archive().tree().size(), /* isFirstTry= */ true, isBacklog));
+      long size = term.state().archive().tree().size();
+      if (isBacklog) {
+        backlog.add(new Due(job, size, Try.FIRST_OF_BACKLOG));
+      } else {
+        lingering.add(new Due(job, size, Try.FIRST));
+        lingerUntilMs = Math.min(lingerUntilMs, term.nowMs() + (mayLinger(job) ? LINGER_MS : 0));
+      }
     }
+  }
+
+  /** Nothing waits for the sink to have an Admit until its job is due. */
+  private boolean mayLinger(Job job) {
+    return job.type() == RecordType.ADMIT
+        && job.stoppedEpoch() == job.epoch() - 1
+        && job.hasStay()
+        && sink.waitMs(job.stay().getDueMs()) > NOT_DUE_FOR_MS;
   }
 
   public void tick() {
@@ -139,6 +183,21 @@ public final class Advancer {
       sweepAtMs = term.nowMs() + STRANDED_SWEEP_MS;
       askAboutLostTransfers();
     }
+    if (term.nowMs() >= overdueSweepAtMs && sink.isReachable()) {
+      overdueSweepAtMs = term.nowMs() + OVERDUE_SWEEP_MS;
+      verdicts.closeEnded(overdueTransfers());
+    }
+  }
+
+  /** A wall clock that was set either way only makes it ask sooner. */
+  private List<Transfer> overdueTransfers() {
+    long wallMs = term.host().wallMs();
+    return term.state()
+        .transfers()
+        .all()
+        .filter(it -> Math.abs(wallMs - it.sealedMs()) >= OVERDUE_MS)
+        .filter(it -> !sink.hasGivenUp(it.peer()) && shards.indexOf(it.job()) == sink.shard())
+        .toList();
   }
 
   /** A written-off zone gives no verdict, so only the sink can say what became of these jobs. */
@@ -173,6 +232,11 @@ public final class Advancer {
     if (!sink.hasCompared()) {
       // Z2: a restored zone's new checkpoint could displace the one that gives it away.
       return;
+    }
+    if (!lingering.isEmpty() && term.nowMs() >= lingerUntilMs) {
+      lingering.forEach(outbox::add);
+      lingering.clear();
+      lingerUntilMs = Long.MAX_VALUE;
     }
     outbox.flush();
     backlog.flush();
@@ -241,8 +305,8 @@ public final class Advancer {
     void add(Due due) {
       int before = places.count();
       List<Unconfirmed> records = firstBranch(due.job());
-      bringsRosters |= !due.isFirstTry();
-      if (due.omitsSeal() && areSealAndVerdict(records)) {
+      bringsRosters |= due.attempt() == Try.REPEAT;
+      if (due.attempt() == Try.FIRST_OF_BACKLOG && areSealAndVerdict(records)) {
         records = records.subList(1, 2);
         lacksSeals = true;
       }
@@ -258,7 +322,7 @@ public final class Advancer {
         }
       }
       if (places.count() > before) {
-        jobs.add(due.isFirstTry() ? new Due(due.job(), due.size()) : due);
+        jobs.add(new Due(due.job(), due.size()));
       } else {
         asking.remove(due.job());
       }
@@ -297,17 +361,26 @@ public final class Advancer {
       takeHeads(reply.getHeads());
     }
     var believed = AdvanceReply.newBuilder();
+    var takenOver = TakenOverJobs.newBuilder();
     var taken = new ArrayList<JobView.Taken>();
     var refused = new ArrayList<Job>();
+    var movedOn = new ArrayList<Transfer>();
     for (Advanced heard : reply.getJobsList()) {
       Job job = term.state().jobs().findActive(heard.getJob());
       if (job == null) {
         continue;
       }
+      long takeover = takeoverAfter(heard, job);
+      if (takeover != 0) {
+        if (!said.relayed()) {
+          takenOver.addJobs(job.id()).addEpochs(takeover);
+        }
+        continue;
+      }
       Advanced answer = ofOwnBranch(said.relayed() ? asHearsay(heard, job) : heard, job);
       if (answer.getResult() != Advanced.Result.STRANDED && !isDue(answer.getHash(), job)) {
         if (answer.getResult() == Advanced.Result.TAKEN) {
-          closeIfMovedOn(job, answer);
+          movedOn.addAll(lostBefore(answer, job));
         }
       } else if (answer.getResult() == Advanced.Result.TAKEN) {
         // Earlier releases put a held job in dispute by the head's position, and still would.
@@ -315,7 +388,7 @@ public final class Advancer {
         taken.add(
             new JobView.Taken(job, answer.getHash(), answer.getEndedEpoch(), answer.getLastStep()));
         onTaken(taken.getLast(), term.nowMs());
-        closeIfMovedOn(job, answer);
+        movedOn.addAll(lostBefore(answer, job));
       } else if (isFinal(answer) && !said.relayed() && sawAll) {
         // Only the sink itself, having seen every record, may put a job in dispute or strand it.
         believed.addJobs(answer);
@@ -325,9 +398,30 @@ public final class Advancer {
         }
       }
     }
+    if (takenOver.getJobsCount() > 0) {
+      term.proposals()
+          .submit(
+              Command.newBuilder().setTakeover(TakeoverStep.newBuilder().setTakenOver(takenOver)));
+    }
     if (believed.getJobsCount() > 0) {
       log(Command.newBuilder().setConfirm(believed), taken, refused);
     }
+    verdicts.closeEnded(movedOn);
+  }
+
+  /**
+   * The epoch of a Takeover that explains why the sink refused the record, or 0. That is no fork.
+   */
+  private long takeoverAfter(Advanced answer, Job job) {
+    long epoch = Succession.lastTakeoverEpoch(answer.getEndedEpoch() + 1);
+    int index = Confirmations.indexOf(job.unconfirmed(), answer.getHash());
+    boolean isVoid =
+        isFinal(answer)
+            && index >= 0
+            && term.state().format().has(Feature.TAKEOVERS)
+            && term.state().archive().record(job.unconfirmed().get(index).place()).getEpoch()
+                < epoch;
+    return isVoid ? epoch : 0;
   }
 
   /** Whether the log has the record as unconfirmed, and no other branch must be judged first. */
@@ -385,13 +479,11 @@ public final class Advancer {
         || answer.getResult() == Advanced.Result.STRANDED;
   }
 
-  /** Only this zone could follow an Abort, so a chain that has passed the verdict has an Admit. */
-  private void closeIfMovedOn(Job job, Advanced answer) {
-    for (Transfer lost : lostTransfersOf(job)) {
-      if (answer.getHeadPosition() > lost.position() + 1) {
-        term.proposals().submit(Command.newBuilder().setCloseAsAdmitted(lost.seal()));
-      }
-    }
+  /** The transfers to written-off zones whose verdicts the sink's chain has passed. */
+  private List<Transfer> lostBefore(Advanced answer, Job job) {
+    return lostTransfersOf(job).stream()
+        .filter(lost -> answer.getHeadPosition() > lost.position() + 1)
+        .toList();
   }
 
   /**

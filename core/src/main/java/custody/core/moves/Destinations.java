@@ -50,12 +50,13 @@ public record Destinations(
     return isUnfit ? lacksKind(to, job.getKind()) : null;
   }
 
-  public static String notCompared(String zone) {
-    return zone + " has not heard from the sink and its peers since it restarted";
-  }
-
-  private static String lacksKind(String zone, String kind) {
-    return "no worker in " + zone + " has the kind " + kind;
+  private String lacksKind(String zone, String kind) {
+    return neighbours
+        .get(zone)
+        .room()
+        .lackOfCode(kind)
+        .map(lack -> zone + " " + lack + "; see `custody code list`")
+        .orElse("no worker in " + zone + " has the kind " + kind);
   }
 
   /**
@@ -122,14 +123,14 @@ public record Destinations(
 
   private @Nullable String whyNotYet(Head job, String zone, long aheadBytes) {
     if (!sink.of(job.getJob()).hasCompared() || !restores.hasCompared(zone)) {
-      return notCompared(term.state().name());
+      return Restoration.notCompared(term.state().name());
     }
     if (!sink.of(job.getJob()).accepts(zone)) {
       return "the sink has not said that it knows " + zone;
     }
     PeerRoom room = neighbours.get(zone).room();
     if (room.hasNotCompared(sink.shards().indexOf(job.getJob()))) {
-      return notCompared(zone);
+      return Restoration.notCompared(zone);
     }
     if (room.cannotSign() || term.certifier().isStuck()) {
       return (room.cannotSign() ? zone : term.state().name()) + " " + CANNOT_SIGN;

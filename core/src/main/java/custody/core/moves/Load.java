@@ -15,17 +15,8 @@ final class Load {
     bytes[move.run().traffic.ordinal()] -= move.bytes;
   }
 
-  /** Whether that kind has less than its share of a limit. */
-  boolean isBelow(long limit, Traffic traffic) {
-    return of(traffic) < limit * traffic.share();
-  }
-
   long of(Traffic traffic) {
     return bytes[traffic.ordinal()];
-  }
-
-  boolean has(Traffic traffic) {
-    return bytes[traffic.ordinal()] > 0;
   }
 
   long total() {

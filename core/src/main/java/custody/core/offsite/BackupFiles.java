@@ -8,8 +8,8 @@ import custody.core.log.BackupManifest;
 import custody.core.log.BackupPart;
 import custody.lineage.Hashes;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,12 @@ public final class BackupFiles {
   private static final int PART_BYTES = 4 << 20;
 
   /** A backup that is whole. */
-  public record Backup(long number, BackupManifest manifest) {}
+  public record Backup(long number, BackupManifest manifest) {
+    /** Whether it was taken once its shard had the format that a recovery needs. */
+    public boolean allowsRecovery() {
+      return !manifest.getMarksKey().isEmpty();
+    }
+  }
 
   private final Storage storage;
   private final NumberedFiles files;
@@ -33,7 +38,7 @@ public final class BackupFiles {
   }
 
   public @Nullable Backup newest() throws IOException {
-    for (long number : files.numbersIn(BACKUPS).reversed()) {
+    for (long number : numbers().reversed()) {
       Backup backup = whole(number);
       if (backup != null) {
         return backup;
@@ -42,12 +47,24 @@ public final class BackupFiles {
     return null;
   }
 
-  /** The newest, unless a leader has begun another since. It does so only if that one is no use. */
-  public @Nullable Backup inUse() throws IOException {
-    List<Long> numbers = files.numbersIn(BACKUPS);
-    return numbers.isEmpty() ? null : whole(numbers.getLast());
+  /** The finished backups, newest first. */
+  public List<Backup> all() throws IOException {
+    var whole = new ArrayList<Backup>();
+    for (long number : numbers().reversed()) {
+      Backup backup = whole(number);
+      if (backup != null) {
+        whole.add(backup);
+      }
+    }
+    return whole;
   }
 
+  /** Of every backup that has been begun, in order. */
+  List<Long> numbers() throws IOException {
+    return files.numbersIn(BACKUPS);
+  }
+
+  /** A damaged manifest must not keep the other backups from being found, or a new one made. */
   private @Nullable Backup whole(long number) throws IOException {
     try {
       BackupManifest manifest = files.read(manifestOf(number), BackupManifest.parser());
@@ -57,17 +74,47 @@ public final class BackupFiles {
     }
   }
 
-  /** Visits the backup's rows in the order of their keys. */
-  public void read(Backup backup, BiConsumer<ByteString, ByteString> visitor) throws IOException {
-    for (int part = 1; part <= backup.manifest().getPartsCount(); part++) {
-      read(backup, part).getRowsList().forEach(row -> visitor.accept(row.getKey(), row.getValue()));
+  /** The newest, unless a leader has found it useless. 0.4.1 says so only by beginning another. */
+  public @Nullable Backup inUse() throws IOException {
+    Backup newest = newest();
+    if (newest == null || isUseless(newest)) {
+      return null;
+    }
+    boolean isLast = numbers().stream().noneMatch(it -> it > newest.number());
+    return isLast || newest.allowsRecovery() ? newest : null;
+  }
+
+  /** Tells later leaders that a rebuild from this backup would fail. */
+  public void markUseless(Backup backup) throws IOException {
+    // If the whole folder was lost, another backup may have its number.
+    if (backup.equals(whole(backup.number()))) {
+      var _ = storage.create(uselessMarkOf(backup.number()), ByteString.EMPTY);
     }
   }
 
-  BackupPart read(Backup backup, int number) throws IOException {
+  public boolean isUseless(Backup backup) throws IOException {
+    return storage.exists(uselessMarkOf(backup.number()));
+  }
+
+  /** Deletes a backup, finished or not. */
+  void delete(long number, Trimming.Guard guard) throws IOException {
+    var names = new ArrayList<>(List.of(manifestOf(number), uselessMarkOf(number)));
+    listedParts(number).forEach(part -> names.add(partOf(number, part)));
+    for (String name : names) {
+      guard.check();
+      storage.delete(name);
+    }
+  }
+
+  /** The backup's parts, whose rows are in the order of their keys. */
+  public InOrder<BackupPart> parts(Backup backup, InOrder.Threads threads) {
+    return new InOrder<>(1, backup.manifest().getPartsCount(), threads, it -> read(backup, it));
+  }
+
+  BackupPart read(Backup backup, long number) throws IOException {
     String name = partOf(backup.number(), number);
     BackupPart part = files.read(name, BackupPart.parser());
-    if (!Hashes.sha256(part.toByteString()).equals(backup.manifest().getParts(number - 1))) {
+    if (!Hashes.sha256(part.toByteString()).equals(backup.manifest().getParts((int) number - 1))) {
       throw new BadFile(name, "is of another backup");
     }
     return part;
@@ -91,7 +138,7 @@ public final class BackupFiles {
 
   /** Deletes the parts of the last backup, unless it is whole. Returns the next one's number. */
   public long abandonUnfinished() throws IOException {
-    List<Long> numbers = files.numbersIn(BACKUPS);
+    List<Long> numbers = numbers();
     long last = numbers.isEmpty() ? 1 : numbers.getLast();
     if (storage.list(folderOf(last)).isEmpty()) {
       return last;
@@ -160,6 +207,7 @@ public final class BackupFiles {
       BackupPart whole = part.build();
       requireCreated(files.create(partOf(number, manifest.getPartsCount() + 1), whole));
       manifest.addParts(Hashes.sha256(whole.toByteString()));
+      manifest.setRowBytes(manifest.getRowBytes() + partBytes);
       part.clear();
       partBytes = 0;
     }
@@ -177,6 +225,10 @@ public final class BackupFiles {
 
   private static String manifestOf(long number) {
     return folderOf(number) + "/manifest" + SUFFIX;
+  }
+
+  private static String uselessMarkOf(long number) {
+    return folderOf(number) + "/useless";
   }
 
   private static String partOf(long number, long part) {

@@ -16,6 +16,9 @@ public final class LogFiles {
   private static final String HEADER = "header" + SUFFIX;
   private static final String ENTRIES = "entries";
 
+  /** Each deletion of entries first adds an empty file here. They count from 1, and stay. */
+  private static final String TRIMS = "trims";
+
   /** Half an hour of a busy shard, so that finding the last file lists few names. */
   static final long FILES_IN_FOLDER = 10_000;
 
@@ -25,6 +28,9 @@ public final class LogFiles {
   private final Storage storage;
   private final NumberedFiles files;
 
+  /** So many trims are known to have freed no number beyond the last file that this appended. */
+  private long harmlessTrims;
+
   public LogFiles(Storage storage) {
     this.storage = storage;
     this.files = new NumberedFiles(storage);
@@ -32,7 +38,6 @@ public final class LogFiles {
 
   /** Makes an empty log for a shard to begin. Returns false if there is a log already. */
   public boolean initialize(String shard, ByteString randomId) throws IOException {
-    var header = OffsiteHeader.newBuilder().setVersion(VERSION).setShard(shard).setId(randomId);
     if (storage.exists(HEADER)) {
       return false;
     }
@@ -40,6 +45,16 @@ public final class LogFiles {
       throw new IOException(
           "%s has files of an earlier log. Move that whole folder aside".formatted(storage));
     }
+    return createHeader(shard, randomId);
+  }
+
+  public boolean hasHeader() throws IOException {
+    return storage.exists(HEADER);
+  }
+
+  /** Returns false if there is one already. */
+  public boolean createHeader(String shard, ByteString id) throws IOException {
+    var header = OffsiteHeader.newBuilder().setVersion(VERSION).setShard(shard).setId(id);
     return files.create(HEADER, header.build());
   }
 
@@ -94,19 +109,22 @@ public final class LogFiles {
     return storage.exists(nameOf(number)) && !storage.exists(nameOf(number + 1));
   }
 
-  /** The last of the files that follow this one, or null if there is none. It lists no folder. */
+  /** The last of the files that follow this one, or null if there is none. */
   public @Nullable OffsiteFile lastAfter(long known) throws IOException {
+    if (known == 0) {
+      // A log that lacks its first file may have been trimmed.
+      requireReaches(known);
+      return last();
+    }
     long last = known;
     while (storage.exists(nameOf(last + 1))) {
       if (++last - known > MOST_FOLLOWED) {
         throw new IOException("it has gone far past file " + known);
       }
     }
-    if (last > known) {
-      return read(last);
-    }
+    // Trimming goes from the oldest file, so while this one is there it has taken no later one.
     requireReaches(known);
-    return null;
+    return last > known ? read(last) : null;
   }
 
   private void requireReaches(long number) throws IOException {
@@ -121,12 +139,69 @@ public final class LogFiles {
     return files.numbersIn(folderOf(number));
   }
 
-  /** Returns false if the file's number is taken. */
+  /**
+   * Returns false if the file's number is taken, or may once have been. A writer should keep one
+   * instance while it appends file after file, which saves listing the log.
+   */
   public boolean append(OffsiteFile file) throws IOException {
     long number = file.getEnd().getFile();
     // The storage may have been emptied or put back since the last file, which would leave a gap.
     requireReaches(number - 1);
-    return files.create(nameOf(number), file);
+    return files.create(nameOf(number), file) && !mayHaveBeenFreed(number);
+  }
+
+  /**
+   * Trimming frees names, and a writer that was frozen just now must not take one for the end. The
+   * file before proves nothing, since another frozen call may have created that again.
+   */
+  private boolean mayHaveBeenFreed(long number) throws IOException {
+    if (!storage.exists(trimOf(harmlessTrims + 1))) {
+      return false;
+    }
+    long trims = countTrims();
+    OffsiteFile last = last();
+    if (last == null || last.getEnd().getFile() > number) {
+      return true;
+    }
+    harmlessTrims = trims;
+    return false;
+  }
+
+  private long countTrims() throws IOException {
+    List<Long> listed = files.numbersIn(TRIMS);
+    return listed.isEmpty() ? 0 : listed.getLast();
+  }
+
+  private static String trimOf(long number) {
+    return TRIMS + "/" + digits(number);
+  }
+
+  /** The first file that the storage lists, or 0. */
+  long first() throws IOException {
+    for (long folder : files.numbersIn(ENTRIES)) {
+      List<Long> numbers = listedBeside(folder);
+      if (!numbers.isEmpty()) {
+        return numbers.getFirst();
+      }
+    }
+    return 0;
+  }
+
+  /** Deletes the files before this one, oldest first. */
+  void deleteBefore(long kept, Trimming.Guard guard) throws IOException {
+    long trim = countTrims();
+    do {
+      guard.check();
+    } while (!storage.create(trimOf(++trim), ByteString.EMPTY));
+    for (long folder : files.numbersIn(ENTRIES)) {
+      for (long number : listedBeside(folder)) {
+        if (number >= kept) {
+          return;
+        }
+        guard.check();
+        storage.delete(nameOf(number));
+      }
+    }
   }
 
   private static String folderOf(long number) {

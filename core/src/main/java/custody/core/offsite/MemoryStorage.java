@@ -14,6 +14,7 @@ public final class MemoryStorage implements Storage {
   private final NavigableMap<String, ByteString> files = new TreeMap<>();
   private BooleanSupplier fails = () -> false;
   private BooleanSupplier isFull = () -> false;
+  private @Nullable String refusedPrefix;
 
   /** Changing the map changes the storage. */
   public NavigableMap<String, ByteString> files() {
@@ -29,10 +30,15 @@ public final class MemoryStorage implements Storage {
     isFull = condition;
   }
 
+  /** No file whose name begins so can be created. Null allows all again. */
+  public void refuseNew(@Nullable String prefix) {
+    refusedPrefix = prefix;
+  }
+
   @Override
   public boolean create(String name, ByteString contents) throws IOException {
     mayFail();
-    if (isFull.getAsBoolean()) {
+    if (isFull.getAsBoolean() || (refusedPrefix != null && name.startsWith(refusedPrefix))) {
       throw new IOException("the storage is full");
     }
     boolean created = files.putIfAbsent(name, contents) == null;

@@ -5,6 +5,7 @@ import custody.api.Mark;
 import custody.api.NewestMark;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.core.Feature;
 import custody.core.log.Command;
 import custody.core.log.KeepMark;
 import custody.core.term.Term;
@@ -114,7 +115,7 @@ final class MarkKeeper {
     }
     Hearsay place =
         Collections.min(
-            term.state().format().has(6) ? others : others.subList(0, 2),
+            term.state().format().has(Feature.MARKS_BY_SOURCE) ? others : others.subList(0, 2),
             Comparator.comparingLong(it -> it.source.equals(source) ? -1 : it.mark.getPosition()));
     if (mark.getPosition() > place.mark.getPosition()) {
       place.mark = mark;

@@ -1,6 +1,8 @@
 package custody.core.peers;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
+import custody.api.Absence;
 import custody.api.AdvanceReply;
 import custody.api.AdvanceRequest;
 import custody.api.Bundle;
@@ -8,16 +10,22 @@ import custody.api.GetHeadsRequest;
 import custody.api.Inventory;
 import custody.api.LastSeen;
 import custody.api.Mark;
+import custody.api.Marks;
 import custody.api.PeerCall;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.ShardView;
+import custody.api.Shards;
 import custody.api.SinkJob;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Lru;
+import custody.core.Refused;
+import custody.core.log.AbortsAdopted;
 import custody.core.term.Lane;
 import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
+import custody.core.zone.Restoration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps up with one shard of the sink, and calls it directly or through a peer. */
 public final class SinkLink {
@@ -42,15 +51,17 @@ public final class SinkLink {
   /** The shard's reply, or what a peer says that it was. */
   public record Said(Reply reply, boolean relayed) {}
 
-  private record Probe(long sentMs, List<Mark> hearsay, long abortsAdopted) {}
+  private record Probe(long sentMs, List<Mark> hearsay, AbortsAdopted abortsAdopted) {}
 
   private final Term term;
   private final Neighbours neighbours;
   private final RestoreCheck restores;
+  private final Shards shards;
   private final int shard;
-  private final Testimony testimony;
+  private final ColdStartReply coldStartReply;
   private final MarkKeeper marks;
-  private final Pulse pulse;
+  private final Liveness liveness;
+  private final ShippingWatch shipping = new ShippingWatch();
   private final Stoppage stoppage = new Stoppage();
   private final TimeWitness time;
   private final AdvertAtShard advert;
@@ -81,16 +92,21 @@ public final class SinkLink {
   private long rumouredMs = Long.MIN_VALUE;
   private List<String> caughtUpWith = List.of();
   private long adoptableRoster = 1;
+  private long adoptedRoster;
+  private @Nullable RecoveryReport recovery;
+  private long confirmedBelow;
   private String relay = NO_RELAY;
   private Consumer<Said> late = _ -> {};
   private Consumer<AdvanceReply> probed = _ -> {};
   private long probedMs = Long.MIN_VALUE / 2;
   private long calendarMs;
   private long calendarHeardMs;
+  private long standbyNoteVersion = -1;
 
-  SinkLink(Term term, Neighbours neighbours, RestoreCheck restores, int shard) {
+  SinkLink(Term term, Neighbours neighbours, RestoreCheck restores, Shards shards, int shard) {
+    this.shards = shards;
     this.restores = restores;
-    this.testimony = new Testimony(term);
+    this.coldStartReply = new ColdStartReply(term);
     this.shard = shard;
     this.term = term;
     this.neighbours = neighbours;
@@ -98,11 +114,11 @@ public final class SinkLink {
     this.advert = new AdvertAtShard(term.state());
     this.aborts = new AbortsAtShard(term, shard);
     this.time = new TimeWitness(term.host());
-    this.pulse = new Pulse(term::nowMs, () -> UNREACHABLE_AFTER_MS);
+    this.liveness = new Liveness(term::nowMs, () -> UNREACHABLE_AFTER_MS);
     this.direct =
         new Channel<>(0, term::nowMs, wire(this::send, it -> term.host().afterDelivery(shard, it)));
     // A new leader tries the sink itself before it troubles a peer.
-    pulse.onHeard();
+    liveness.onHeard();
   }
 
   private Channel.Wire<Request> wire(
@@ -144,18 +160,49 @@ public final class SinkLink {
     return restores.maySign(shard);
   }
 
+  /** Throws {@link Refused} unless it {@linkplain #maySign may}. */
+  public void checkMaySign() {
+    if (term.state().restoration().isRestored()) {
+      throw term.state().restoration().refusal("it changes no job");
+    } else if (!hasCompared()) {
+      throw Refused.unavailable(Restoration.notCompared(term.state().name()));
+    }
+  }
+
+  /** Returns whether the shard serves, and the zone lacks nothing that it showed. */
   private boolean compare(Reply toProbe) {
+    if (!toProbe.hasAdvance()) {
+      return false;
+    }
     LastSeen seen = toProbe.getAdvance().getLastSeen();
-    boolean lacksNothing =
-        toProbe.hasAdvance() && restores.onShownByShard(shard, seen, toProbe.hasMark());
+    boolean lacksNothing = restores.onShownByShard(shard, seen, toProbe.hasMark());
     if (lacksNothing) {
       advert.onShown(seen);
+    }
+    standbyNoteVersion = seen.getStandbyNoteVersion();
+    if (toProbe.getAdvance().hasShipping()) {
+      shipping.onAnswer(toProbe.getId(), toProbe.getAdvance().getShipping());
     }
     return lacksNothing;
   }
 
-  public Pulse pulse() {
-    return pulse;
+  /** Runs the action once all that the shard has confirmed so far would survive its loss. */
+  public void afterShipped(Runnable action) {
+    // A shard of an earlier format does not say how far it has shipped.
+    if ((hasSaidItsFormat() ? format() : term.state().format()).has(Feature.SINK_RECOVERY)) {
+      shipping.add(lastProbeId, action);
+    } else {
+      action.run();
+    }
+  }
+
+  /** The same for one entry of the shard's log. It counts as lost if a recovery comes first. */
+  public void afterShipped(int recovery, long position, Runnable onShipped, Runnable onLost) {
+    shipping.add(recovery, position, onShipped, onLost);
+  }
+
+  public Liveness liveness() {
+    return liveness;
   }
 
   boolean hasLatelyStopped() {
@@ -163,7 +210,7 @@ public final class SinkLink {
   }
 
   public boolean isReachable() {
-    return !pulse.isSilent();
+    return !liveness.isSilent();
   }
 
   /** Whether an advance has a way there, directly or through a peer. */
@@ -172,12 +219,12 @@ public final class SinkLink {
   }
 
   boolean isBehind() {
-    return isReachable() && direct.isBehind(pulse.heardMs() - 2 * Channel.BEHIND_MS);
+    return isReachable() && direct.isBehind(liveness.heardMs() - 2 * Channel.BEHIND_MS);
   }
 
   /** Whether advances come faster than the link or the shard takes them. */
   boolean isCongested() {
-    long sinceMs = term.nowMs() - pulse.leastRoundTripMs() - QUEUE_MS;
+    long sinceMs = term.nowMs() - liveness.leastRoundTripMs() - QUEUE_MS;
     return canAdvance() && forAdvances().hasQueue(QUEUE_BYTES, sinceMs);
   }
 
@@ -208,6 +255,31 @@ public final class SinkLink {
     return Format.orV4(view.getFormat());
   }
 
+  /** The version of the zone's standby note that the shard has, or -1 until it has said. */
+  public long standbyNoteVersion() {
+    return standbyNoteVersion;
+  }
+
+  private boolean lacksStandbyNote() {
+    return standbyNoteVersion >= 0
+        && format().has(Feature.STANDBYS)
+        && standbyNoteVersion < term.state().trust().standbyNoteVersion(term.state().name());
+  }
+
+  /** Throws {@link Refused} unless the zone and the shard both have the feature. */
+  public void requireFinalized(Feature feature, String what) {
+    if (!hasSaidItsFormat()) {
+      throw Refused.unavailable("the zone has not heard from the sink; see `custody status`");
+    } else if (!term.state().format().has(feature) || !format().has(feature)) {
+      throw Refused.notNow(
+          what + " needs the zone and the sink to be finalized; see `custody finalize --help`");
+    }
+  }
+
+  public boolean hasSaidItsFormat() {
+    return view.getVersion() > 0;
+  }
+
   public List<String> writtenOff() {
     return view.getWrittenOffList();
   }
@@ -215,6 +287,21 @@ public final class SinkLink {
   /** The zones whose write-off it has begun, and has not made final. */
   public List<String> declaredLost() {
     return view.getDeclaredLostList();
+  }
+
+  /** Each zone's latest absence, which may have ended. */
+  public List<Absence> absences() {
+    return view.getAbsencesList();
+  }
+
+  /** Null unless the zone is absent. */
+  public @Nullable Absence absenceOf(String zone) {
+    for (Absence absence : absences()) {
+      if (absence.getZone().equals(zone) && !absence.getEnded()) {
+        return absence;
+      }
+    }
+    return null;
   }
 
   /** Whether the zone is at either stage of a write-off. */
@@ -230,6 +317,26 @@ public final class SinkLink {
   /** The shard has every record from before this roster, so it may retire the older ones. */
   public void reportCaughtUpTo(long rosterVersion) {
     adoptableRoster = rosterVersion;
+  }
+
+  /** The shard has retired the zone's rosters before this one. It is 0 until the shard says. */
+  public long adoptedRoster() {
+    return adoptedRoster;
+  }
+
+  /**
+   * Z5: only its operator's recovery does that. A thief of those keys and a replica's data can make
+   * the zone take itself for restored.
+   */
+  private boolean letsRetiredKeysCount() {
+    return term.state().restoration().recovery().getSearching()
+        && format().has(Feature.ZONE_RECOVERY);
+  }
+
+  /** A recovered shard may have lost records that only peers have under the old keys. */
+  private boolean owesEarlierRecords() {
+    return term.state().roster().version() > adoptableRoster
+        || (recovery != null && !recovery.hasBroughtRecords());
   }
 
   /** Whether it has been heard, and did not list the zone among those that can pay. */
@@ -251,7 +358,7 @@ public final class SinkLink {
     Neighbour neighbour = neighbours.get(zone);
     return neighbour.canRelay(shard)
         ? !hasGivenUp(zone)
-        : (viewedMs >= neighbour.pulse().heardSinceMs() && !lacks(zone))
+        : (viewedMs >= neighbour.liveness().heardSinceMs() && !lacks(zone))
             || isRumouredToPay(neighbour);
   }
 
@@ -262,7 +369,7 @@ public final class SinkLink {
   private boolean isRumouredToPay(Neighbour neighbour) {
     PeerRoom room = neighbour.room();
     return !isReachable()
-        && rumouredMs >= neighbour.pulse().heardSinceMs()
+        && rumouredMs >= neighbour.liveness().heardSinceMs()
         && rumoured.contains(neighbour.zone())
         && !hasGivenUp(neighbour.zone())
         && room.isHeard()
@@ -274,7 +381,9 @@ public final class SinkLink {
     return AdvanceRequest.newBuilder()
         .setZone(term.state().name())
         .setRoster(term.state().roster().note())
-        .setOwesEarlierRecords(term.state().roster().version() > adoptableRoster)
+        .setOwesEarlierRecords(owesEarlierRecords())
+        .setRestored(letsRetiredKeysCount())
+        .setConfirmedBelow(confirmedBelow)
         .setViewVersion(viewVersion);
   }
 
@@ -356,6 +465,18 @@ public final class SinkLink {
         onLost);
   }
 
+  /** Z2: runs the action if the shard now shows that it has no record which this zone has lost. */
+  public void ifZoneLacksNothing(Runnable action) {
+    ask(
+        Request.newBuilder().setAdvance(emptyAdvance()).build(),
+        reply -> {
+          if (compare(reply) && maySign()) {
+            action.run();
+          }
+        },
+        () -> {});
+  }
+
   /** Sends a read that nothing waits for, so that a slow answer does not hold up moves. */
   public void askAside(Request.Builder request) {
     if (isReachable()) {
@@ -366,7 +487,7 @@ public final class SinkLink {
 
   /** R14: what was asked before may have been answered by a sink that has since been restored. */
   public void onConnected() {
-    pulse.onHeard();
+    liveness.onHeard();
     probedMs = Long.MIN_VALUE / 2;
     connectedMs = term.nowMs();
     viewVersion = 0;
@@ -384,16 +505,28 @@ public final class SinkLink {
   }
 
   public void onReply(Reply reply) {
-    pulse.onHeard();
+    if (Marks.isSuperseded(reply, mark())) {
+      return;
+    }
+    liveness.onHeard();
     marks.onReply(reply);
+    if (Marks.recovery(mark()) > (recovery == null ? 0 : recovery.number())) {
+      recovery =
+          new RecoveryReport(
+              term, this, Marks.recovery(mark()), job -> shards.indexOf(job) == shard);
+      // The recovered shard may count its views from an earlier one.
+      view = view.toBuilder().clearVersion().build();
+      viewVersion = 0;
+      aborts.onRecovery(recovery.number());
+    }
     hearCalendar(reply);
     Probe probe = probes.get(reply.getId());
     if (probe == null) {
       answer(direct, new Said(reply, false));
       return;
     }
-    pulse.onEcho(probe.sentMs());
-    stoppage.onProbeAnswered(reply, term.nowMs());
+    liveness.onEcho(probe.sentMs());
+    stoppage.onProbeAnswered(reply, format(), term.nowMs());
     time.onReply(reply.getAdvance(), term.nowMs() - probe.sentMs());
     if (compare(reply)) {
       aborts.onPage(probe.abortsAdopted(), reply.getAdvance().getAbortsOnBackupsList());
@@ -403,7 +536,7 @@ public final class SinkLink {
       if (reply.hasMark()) {
         marks.onShown(probe.hearsay());
       }
-      testimony.onInquiry(reply.getAdvance().getInquiry());
+      coldStartReply.onInquiry(reply.getAdvance().getInquiry());
     }
     // The latest answer counts, not the highest version, which falls when a shard is restored.
     if (reply.getAdvance().hasView() && probe.sentMs() >= Math.max(viewedMs, connectedMs)) {
@@ -414,6 +547,7 @@ public final class SinkLink {
       viewedMs = Math.max(viewedMs, probe.sentMs());
     }
     if (reply.hasAdvance() && probe.sentMs() >= connectedMs) {
+      adoptedRoster = reply.getAdvance().getAdoptedRosterVersion();
       probed.accept(reply.getAdvance());
     }
   }
@@ -421,6 +555,9 @@ public final class SinkLink {
   void onInventory(Inventory inventory) {
     if (shard < inventory.getMarksCount()) {
       marks.onWorkersMark(inventory.getWorker(), inventory.getMarks(shard));
+    }
+    if (recovery != null) {
+      recovery.onInventory(inventory);
     }
   }
 
@@ -430,12 +567,12 @@ public final class SinkLink {
     }
   }
 
-  Testimony testimony() {
-    return testimony;
+  ColdStartReply coldStartReply() {
+    return coldStartReply;
   }
 
   public void onRelayed(String peer, Reply reply) {
-    if (isReachable()) {
+    if (isReachable() || Marks.isSuperseded(reply, mark())) {
       return;
     }
     hearCalendar(reply);
@@ -475,15 +612,28 @@ public final class SinkLink {
         channel.abandon();
       }
     }
-    used.tick(pulse.roundTripMs());
-    if (testimony.tick() || term.nowMs() - probedMs >= IDLE_PROBE_MS) {
+    used.tick(liveness.roundTripMs());
+    if (recovery != null) {
+      recovery.tick();
+    }
+    if (coldStartReply.tick() || shipping.isWaiting() || term.nowMs() - probedMs >= IDLE_PROBE_MS) {
       probedMs = term.nowMs();
-      pulse.onAsked();
+      liveness.onAsked();
       marks.onProbing();
+      if (format().has(Feature.SINK_RECOVERY)) {
+        confirmedBelow =
+            Longs.min(
+                term.state().jobs().firstUnconfirmedLeaf(),
+                term.state().restoration().firstLeafInDoubt(),
+                term.state().archive().tree().size());
+      }
       lastProbeId += Channel.ID_STEP;
       List<Mark> hearsay = marks.hearsay();
       probes.put(lastProbeId, new Probe(probedMs, hearsay, aborts.adopted()));
       var probe = emptyAdvance().addAllHearsay(hearsay);
+      if (lacksStandbyNote()) {
+        probe.setStandbyNote(term.state().standbyNote());
+      }
       probe.addAllHeard(neighbours.heardSince(term.nowMs() - 2 * IDLE_PROBE_MS));
       if (maySign()) {
         advert.tell(probe);
@@ -498,7 +648,7 @@ public final class SinkLink {
                     .setId(lastProbeId)
                     .setAdvance(probe.clone().addHearsay(0, mark())));
       }
-      probe.setTestimony(testimony.given());
+      probe.setTestimony(coldStartReply.given());
       probe.addAllCaughtUpWith(caughtUpWith);
       time.tell(probe);
       send(Request.newBuilder().setId(lastProbeId).setAdvance(probe));

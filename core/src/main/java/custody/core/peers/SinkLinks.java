@@ -14,7 +14,7 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
     this(
         shards,
         IntStream.range(0, shards.count())
-            .mapToObj(i -> new SinkLink(term, neighbours, restores, i))
+            .mapToObj(i -> new SinkLink(term, neighbours, restores, shards, i))
             .toList());
   }
 
@@ -44,14 +44,14 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
   public long inquiries() {
     long count = 0;
     for (SinkLink link : all) {
-      count += link.testimony().inquiries();
+      count += link.coldStartReply().inquiries();
     }
     return count;
   }
 
   /** R14: the worker's last inventory was made after every one of those inquiries. */
   public void onAnswered(String worker) {
-    all.forEach(link -> link.testimony().onHeard(worker));
+    all.forEach(link -> link.coldStartReply().onHeard(worker));
   }
 
   /** Z2: whether the zone has compared its history with every shard's. */
@@ -65,6 +65,16 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
         .filter(link -> !link.hasCompared())
         .mapToLong(link -> 1L << link.shard())
         .sum();
+  }
+
+  /** As {@link SinkLink#maySign}. In the usual case it need not find the job's shard. */
+  public boolean maySign(String job) {
+    for (SinkLink link : all) {
+      if (!link.maySign()) {
+        return of(job).maySign();
+      }
+    }
+    return true;
   }
 
   /** A peer may name any number. */
@@ -111,7 +121,7 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
   public int leastRoundTripMs() {
     int longest = 0;
     for (SinkLink link : all) {
-      longest = Math.max(longest, link.pulse().leastRoundTripMs());
+      longest = Math.max(longest, link.liveness().leastRoundTripMs());
     }
     return longest;
   }

@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.api.Absence;
 import custody.api.AdvanceReply;
 import custody.api.AdvanceRequest;
 import custody.api.Advanced;
@@ -16,47 +17,27 @@ import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.api.SinkJob;
 import custody.api.Site;
-import custody.core.Checkpoints;
 import custody.core.Committed;
-import custody.core.Format;
+import custody.core.Feature;
+import custody.core.TakeoverRule;
 import custody.core.Trust;
 import custody.core.log.ShardNote;
 import custody.core.log.SinkCall;
+import custody.core.sink.OfferedRecords.Offered;
+import custody.core.sink.OfferedRecords.Weight;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
+import custody.lineage.Pauses;
 import custody.lineage.Roster;
 import custody.lineage.Succession;
+import custody.lineage.Upgrades;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /** The rules of `advance`: which records extend their jobs' chains. */
-record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals) {
-  private static final Comparator<Sent> BY_POSITION = Comparator.comparingLong(Sent::position);
-  private static final long NO_LEAF = -1;
-
-  /** A certified record. It has a leaf if its caller may be answered by that. */
-  private record Sent(OpenBundle bundle, int offset, long leaf) {
-    HashedRecord record() {
-      return bundle.records().get(offset);
-    }
-
-    Certificate certificate() {
-      return bundle.bundle().getCertificate();
-    }
-
-    boolean isAbortOnBackup() {
-      return certificate().getByRestoredZone() && record().record().getType() == RecordType.ABORT;
-    }
-
-    long position() {
-      return record().record().getPosition();
-    }
-  }
-
+record Advances(
+    Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals, StepsInDoubt inDoubt) {
   /** The reply to an advance with no records, which tells the zone of the others. */
   AdvanceReply.Builder emptyReply(AdvanceRequest request) {
     var view = ShardView.newBuilder();
@@ -69,12 +50,19 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
         view.addZones(site.getName());
       }
     }
+    ledger.absences().latest().stream()
+        .filter(absence -> !trust.isWrittenOff(absence.getZone()))
+        .forEach(view::addAbsences);
     view.setFormat(totals.getFormat());
     // A zone is never forgotten, a write-off is never undone, and a format never falls.
     int zones = view.getZonesCount() + view.getDeclaredLostCount() + view.getWrittenOffCount();
     int stages = ledger.lostZones().all().size() + view.getWrittenOffCount();
-    view.setVersion(1 + zones + stages + view.getFormat());
+    view.setVersion(1 + zones + stages + ledger.absences().changes() + view.getFormat());
     var reply = AdvanceReply.newBuilder().setLastSeen(lastSeen(request));
+    Roster adopted = trust.roster(request.getZone());
+    if (adopted != null && ledger.has(Feature.ZONE_RECOVERY)) {
+      reply.setAdoptedRosterVersion(adopted.version());
+    }
     if (request.hasAbortsAdopted()) {
       reply.addAllAbortsOnBackups(
           abortsOnBackups().finalAfter(request.getZone(), request.getAbortsAdopted()));
@@ -89,7 +77,8 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
         LastSeen.newBuilder()
             .setCheckpoint(checkpoint)
             .setAdvertVersion(advert.getVersion())
-            .setAdvertTag(advert.getTag());
+            .setAdvertTag(advert.getTag())
+            .setStandbyNoteVersion(trust.standbyNoteVersion(request.getZone()));
     Roster adopted = trust.roster(request.getZone());
     String newest =
         adopted == null || adopted.version() < checkpoint.getRosterVersion()
@@ -102,153 +91,100 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
   boolean offersRoster(AdvanceRequest request) {
     Roster adopted = trust.roster(request.getZone());
     return (adopted == null || !adopted.note().equals(request.getRoster()))
-        && (!hasFormat6() || OfferedRosters.mayAdoptCallers(trust, request));
+        && (!ledger.has(Feature.STAGED_ROTATION) || OfferedRosters.mayAdoptCallers(trust, request));
   }
 
   /** Z2: whether the request has an advert that the shard would keep. */
   boolean offersAdvert(AdvanceRequest request) {
-    return hasFormat6()
+    return ledger.has(Feature.ORIGINAL_DISKS)
         && ledger.checkpoints().takesAdvertIn(request)
         && trust.isZone(request.getZone())
         && !ledger.lostZones().contains(request.getZone());
   }
 
-  private boolean hasFormat6() {
-    return Format.orV4(totals.getFormat()).has(6);
-  }
-
-  private boolean hasFormat5() {
-    return Format.orV4(totals.getFormat()).has(5);
-  }
-
   AdvanceReply.Builder apply(SinkCall call, Committed entry) {
     AdvanceRequest request = call.getRequest().getAdvance();
-    var offered = new OfferedRosters(trust, call, hasFormat6());
     if (offersRoster(request)) {
       trust.learn(request.getZone(), request.getRoster());
     }
     if (offersAdvert(request)) {
       ledger.checkpoints().keepAdvertIn(request);
     }
+    if (ledger.has(Feature.STANDBYS) && !request.getStandbyNote().isEmpty()) {
+      trust.learn(trust.openStandbyNote(request.getZone(), request.getStandbyNote()));
+    }
     if (request.getBundlesCount() == 0) {
       return emptyReply(request);
     }
-    LinkedHashMap<String, List<Sent>> byJob =
-        LinkedHashMap.newLinkedHashMap(request.getBundles(0).getRecordsCount());
+    var offered = new OfferedRecords(shard, ledger, trust, call);
     for (Bundle bundle : request.getBundlesList()) {
       OpenBundle open = entry.opened(bundle);
-      if (open == null) {
-        continue;
-      }
-      Predicate<CustodyRecord> counts = certified(bundle.getCertificate(), offered);
-      boolean byLeaf =
-          request.getByLeaf() && bundle.getCertificate().getZone().equals(request.getZone());
-      for (int i = 0; i < open.records().size(); i++) {
-        if (counts.test(open.records().get(i).record())) {
-          long leaf = byLeaf ? bundle.getIndexes(i) : NO_LEAF;
-          sort(new Sent(open, i, leaf), byJob);
-        }
+      if (open != null) {
+        offered.add(open);
       }
     }
+    Map<String, List<Offered>> byJob = offered.believedByJob();
     ledger.expect(new ArrayList<>(byJob.keySet()));
     var reply = AdvanceReply.newBuilder();
     byJob.forEach((id, records) -> extend(id, records, call, entry.timeMs(), reply));
     return reply;
   }
 
-  /** Says which of a bundle's records count, and keeps its checkpoint if they all do. */
-  private Predicate<CustodyRecord> certified(Certificate certificate, OfferedRosters offered) {
-    if (trust.certifies(certificate)) {
-      keep(certificate);
-      return _ -> true;
-    }
-    Roster roster = hasFormat5() ? offered.thatSigned(certificate) : null;
-    if (roster == null) {
-      return _ -> false;
-    } else if (!hasFormat6()) {
-      return record -> offered.isVerdictForCaller(roster, certificate, record);
-    } else if (!offered.isAhead(roster, certificate)) {
-      return record ->
-          record.getType() == RecordType.ABORT
-              && offered.isVerdictForCaller(roster, certificate, record);
-    }
-    ledger.checkpoints().keepRosterAhead(roster);
-    keep(certificate);
-    return _ -> true;
-  }
-
-  private void keep(Certificate checkpoint) {
-    if (Checkpoints.isProof(checkpoint, Format.orV4(totals.getFormat()))) {
-      ledger.checkpoints().keep(checkpoint);
-    }
-  }
-
-  private void sort(Sent sent, Map<String, List<Sent>> byJob) {
-    String job = sent.record().record().getJob();
-    // A relay may bring them to the wrong shard, which must then say nothing of them.
-    if (shard.owns(job)) {
-      byJob.computeIfAbsent(job, _ -> new ArrayList<>(2)).add(sent);
-    }
-  }
-
   private void extend(
-      String id, List<Sent> records, SinkCall call, long timeMs, AdvanceReply.Builder reply) {
-    if (records.size() > 1) {
-      records.sort(BY_POSITION);
-    }
-    String bringer = call.getRequest().getAdvance().getZone();
-    ledger.lostZones().dropUncited(records, Sent::record, bringer);
+      String id, List<Offered> records, SinkCall call, long timeMs, AdvanceReply.Builder reply) {
     Job job = ledger.find(id);
-    if (call.getDoubtsRetiredKeys()) {
-      records.removeIf(sent -> isUnderRetiredKeys(sent) && !isBesideOpenAbort(job, sent));
-    }
+    records.removeIf(it -> it.source().weight() == Weight.RETIRED && !isBesideOpenAbort(job, it));
     if (records.isEmpty()) {
       return;
     }
     long headNumber = job.headNumber();
     Result result = Result.TAKEN;
-    Sent last = records.getFirst();
+    Offered last = records.getFirst();
     for (int i = 0; i < records.size() && result == Result.TAKEN; i++) {
       last = records.get(i);
       HashedRecord record = last.record();
       if (replacesAbort(job, record)) {
         append(id, job, last, ledger.previousRecordNumber(job.headNumber()));
       }
+      if (!job.hasHead() && ledger.history().wasRecovered()) {
+        new Reservations(ledger, totals).restore(job, record, call.getRequest().getAdvance());
+      }
       result = judge(job, record);
       if (result == Result.TAKEN && (!job.hasHead() || last.position() > job.position())) {
-        if (!job.hasHead() && call.getAnchorMs() != 0) {
+        if (!job.hasHead() && job.lastStep() == 0 && call.getAnchorMs() != 0) {
           job.beginSchedule(call.getAnchorMs(), ledger.offset(call.getOffsetMs()));
         }
         append(id, job, last, job.headNumber());
-        if (i > 0
-            && records.get(i - 1).isAbortOnBackup()
-            && job.type() == RecordType.RETURN
-            && hasFormat6()) {
-          abortsOnBackups().addFinal(records.get(i - 1).bundle(), records.get(i - 1).offset());
+        if (job.type() == RecordType.RETURN && ledger.has(Feature.ORIGINAL_DISKS)) {
+          boolean cameWithIt = i > 0 && records.get(i - 1).isAbortOnBackup();
+          abortsOnBackups()
+              .onReturn(record.record(), cameWithIt ? alone(records.get(i - 1)) : null);
         }
+        inDoubt.onRecord(job);
+        new DatabaseImport(ledger, totals, inDoubt).onRecord(job);
       }
     }
     if (job.headNumber() != headNumber) {
-      if (job.isRetired() && hasFormat6()) {
+      if (job.isRetired() && ledger.has(Feature.JOB_DATES)) {
         job.dateRetirement(timeMs);
       }
       ledger.save(job);
       GrownLists.onExtended(job, trust, totals);
     }
     if (result == Result.FORKED) {
-      totals.setForksRefused(totals.getForksRefused() + 1);
+      totals.setForksRefused(totals.getForksRefused() + (isVoid(job, last.record()) ? 0 : 1));
     } else if (job.isStranded(trust) || awaitsALostCreate(job)) {
       result = Result.STRANDED;
     } else if (result == Result.TAKEN && lacksReturn(job, last, call)) {
       result = Result.BEHIND;
     }
     long endedEpoch = job.hasHead() ? Succession.endedEpoch(job) : 0;
-    if (result == Result.TAKEN && last.leaf() != NO_LEAF && last.position() == job.position()) {
+    if (result == Result.TAKEN && answersByLeaf(last, call) && last.position() == job.position()) {
       reply
           .getHeadsBuilder()
           .addLeaves(last.leaf())
           .addEndedEpochs(endedEpoch)
-          .addLastSteps(job.lastStep());
+          .addLastSteps(job.lastStepToTell());
     } else {
       reply.addJobs(
           Advanced.newBuilder()
@@ -264,36 +200,53 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
               .setHash(last.record().hash())
               .setHeadPosition(job.position())
               .setEndedEpoch(endedEpoch)
-              .setLastStep(job.lastStep())
+              .setLastStep(job.lastStepToTell())
               .setDueMs(Steps.nextDueMs(job, ledger.offset())));
     }
   }
 
   /** Its Create did not count, as under revoked keys, and its zone can never sign that again. */
   private boolean awaitsALostCreate(Job job) {
-    return !job.hasHead() && trust.isWrittenOff(job.reservedBy()) && hasFormat6();
+    return !job.hasHead()
+        && trust.isWrittenOff(job.reservedBy())
+        && ledger.has(Feature.GROWN_LISTS);
   }
 
-  private void append(String id, Job job, Sent sent, long previousNumber) {
-    HashedRecord record = sent.record();
-    job.extend(record, ledger.addRecordHash(id, sent.position(), record.hash(), previousNumber));
-    if (sent.isAbortOnBackup() && hasFormat6()) {
+  private static boolean answersByLeaf(Offered record, SinkCall call) {
+    AdvanceRequest request = call.getRequest().getAdvance();
+    return request.getByLeaf() && record.source().roster().zone().equals(request.getZone());
+  }
+
+  private void append(String id, Job job, Offered offered, long previousNumber) {
+    HashedRecord record = offered.record();
+    long bundle = ledger.has(Feature.RECORDS_AT_SINK) ? offered.storeIn(ledger) : 0;
+    job.extend(
+        record,
+        ledger.addRecordHash(id, offered.position(), record.hash(), previousNumber, bundle));
+    if (offered.isAbortOnBackup() && ledger.has(Feature.ORIGINAL_DISKS)) {
       abortsOnBackups().add(record.record());
     }
+    if (offered.isAbortOnBackup() && ledger.has(Feature.RECORDS_AT_SINK)) {
+      abortsOnBackups().keep(record.record(), alone(offered));
+    }
+    if (ledger.has(Feature.LIVE_JOBS)) {
+      job.setPaused(Pauses.isPausedAfter(record.record(), job.isPaused()));
+    }
+    if (ledger.has(Feature.CODE_VERSIONS)) {
+      job.setVersions(Upgrades.after(record.record(), job.versions()));
+    }
+  }
+
+  private static Bundle alone(Offered record) {
+    return record.source().bundle().select(new int[] {record.offset()});
   }
 
   private AbortsOnBackups abortsOnBackups() {
     return new AbortsOnBackups(ledger.store());
   }
 
-  private boolean isUnderRetiredKeys(Sent sent) {
-    Roster adopted = trust.roster(sent.certificate().getZone());
-    return adopted != null && sent.certificate().getRosterVersion() < adopted.version();
-  }
-
-  /** Z5: retired keys abort no move. They can only replace an Abort that the shard has taken. */
-  private boolean isBesideOpenAbort(Job job, Sent sent) {
-    return endsInOpenAbort(job) && sent.position() == job.position();
+  private boolean isBesideOpenAbort(Job job, Offered offered) {
+    return endsInOpenAbort(job) && offered.position() == job.position();
   }
 
   /**
@@ -301,6 +254,10 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
    * its place, since the sender may have heard only that one. A sound zone never writes two.
    */
   private boolean replacesAbort(Job job, HashedRecord record) {
+    return followsAbortedSeal(job, record) && permission(job, record) == Result.TAKEN;
+  }
+
+  private boolean followsAbortedSeal(Job job, HashedRecord record) {
     if (!endsInOpenAbort(job)
         || record.record().getPosition() != job.position()
         || job.hasHash(record.hash())
@@ -313,18 +270,51 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
   }
 
   /** Z1: only its writer may forget such an Abort. The others must bring it with its Return. */
-  private boolean lacksReturn(Job job, Sent last, SinkCall call) {
+  private boolean lacksReturn(Job job, Offered last, SinkCall call) {
     return isBesideOpenAbort(job, last)
         && !job.zone().equals(call.getRequest().getAdvance().getZone());
   }
 
   private boolean endsInOpenAbort(Job job) {
-    return job.hasHead() && job.type() == RecordType.ABORT && hasFormat5();
+    return job.hasHead() && job.type() == RecordType.ABORT && ledger.has(Feature.RESTORE_CHECK);
+  }
+
+  /** Whether an honest zone may have written this refused record, because of a takeover. */
+  private static boolean isVoid(Job job, HashedRecord refused) {
+    return refused.record().getType() == RecordType.TAKEOVER || isBeforeTakeover(job, refused);
+  }
+
+  private static boolean isBeforeTakeover(Job job, HashedRecord record) {
+    return record.record().getEpoch() < Succession.lastTakeoverEpoch(job.epoch());
+  }
+
+  /** T7: a Takeover needs its absence. It is refused for good only if that can never permit it. */
+  private Result permission(Job job, HashedRecord hashed) {
+    CustodyRecord record = hashed.record();
+    if (record.getType() != RecordType.TAKEOVER) {
+      return Result.TAKEN;
+    }
+    Absence permit =
+        new TakeoverRule(ledger.absences()::of, ledger.lostZones()::contains)
+            .permitting(record.getZone(), job);
+    if (permit != null) {
+      return permit.getNumber() == record.getAbsence() ? Result.TAKEN : Result.FORKED;
+    }
+    boolean lasts =
+        ledger.absences().latest().stream()
+            .anyMatch(it -> it.getNumber() == record.getAbsence() && !it.getEnded());
+    return lasts ? Result.BEHIND : Result.FORKED;
   }
 
   private Result judge(Job job, HashedRecord record) {
     long position = record.record().getPosition();
     long next = job.hasHead() ? job.position() + 1 : 0;
+    if (position >= next && isBeforeTakeover(job, record)) {
+      return Result.FORKED;
+    } else if (record.record().getType() == RecordType.TAKEOVER
+        && followsAbortedSeal(job, record)) {
+      return permission(job, record);
+    }
     if (Long.compareUnsigned(position, next) > 0 || (position == next && job.isStranded(trust))) {
       return Result.BEHIND;
     }
@@ -345,7 +335,10 @@ record Advances(Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals
       // Z1: it may follow a verdict that has yet to replace this Abort.
       return position == next && endsInOpenAbort(job) ? Result.BEHIND : Result.FORKED;
     }
-    return position == next && leavesAwaitedZone(job, record) ? Result.BEHIND : Result.TAKEN;
+    if (position != next) {
+      return Result.TAKEN;
+    }
+    return leavesAwaitedZone(job, record) ? Result.BEHIND : permission(job, record);
   }
 
   /** Only 0.3.1 logs whom it awaits, and its entries must apply as they did. */

@@ -2,6 +2,7 @@ package custody.core.sink;
 
 import com.google.protobuf.ByteString;
 import custody.api.ListPaymentsReply;
+import custody.core.Feature;
 import custody.core.Refused;
 import custody.core.log.ArchiveFile;
 import custody.lineage.Hashes;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the archive from any other directory, such as its empty mount point. It is known by the
- * last thing that was put there, which is a file or a label. The shard writes a label when it first
- * serves with the setting, and when an operator accepts lost files.
+ * last thing that was put there, which is a file or a label. The shard writes a label once a
+ * command has made the archive, and when an operator accepts lost files.
  *
  * <p>A label holds a random number, and counts only once every replica has read it. That proves
  * that they share the directory. A file does not, since each leader in turn may write the same one.
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class ArchiveIdentity {
   private final SinkState state;
   private final Payments payments;
-  private final Notebook notebook;
+  private final ShardMetadata metadata;
   private final ArchiveFiles files;
 
   /** What the next label holds. A repeat keeps it, and so leaves no other file behind. */
@@ -31,10 +32,10 @@ final class ArchiveIdentity {
   /** Two writes at once would remove each other's drafts. Only the archiver ever waits here. */
   private @Nullable Runnable afterLabelling;
 
-  ArchiveIdentity(SinkState state, Notebook notebook, ArchiveFiles files, long random) {
+  ArchiveIdentity(SinkState state, ShardMetadata metadata, ArchiveFiles files, long random) {
     this.state = state;
     this.payments = state.ledger().payments();
-    this.notebook = notebook;
+    this.metadata = metadata;
     this.files = files;
     this.random = random;
   }
@@ -44,7 +45,7 @@ final class ArchiveIdentity {
     if (isLabelling) {
       afterLabelling = () -> require(next, failed);
     } else if (isKnownByLabel()) {
-      require("label", notebook.note.getArchiveLabel(), next, failed);
+      require("label", metadata.note.getArchiveLabel(), next, failed);
     } else if (payments.archived() > 0) {
       require("last file", payments.fileOf(payments.archived()), next, failed);
     } else if (lacksLabel()) {
@@ -67,18 +68,18 @@ final class ArchiveIdentity {
   }
 
   private boolean isKnownByLabel() {
-    return notebook.note.hasArchiveLabel()
-        && notebook.note.getArchivedAtLabel() == payments.archived()
+    return metadata.note.hasArchiveLabel()
+        && metadata.note.getArchivedAtLabel() == payments.archived()
         && (payments.archived() > 0 || files.needsLabel());
   }
 
   private boolean lacksLabel() {
-    return files.needsLabel() && payments.archived() == 0 && !notebook.note.hasArchiveLabel();
+    return files.needsLabel() && payments.archived() == 0 && !metadata.note.hasArchiveLabel();
   }
 
   /** Before format 6 a label lasts for one term, so none is written until a file needs it. */
   boolean wantsEarlyLabel() {
-    return lacksLabel() && state.format().has(6);
+    return lacksLabel() && state.format().has(Feature.ARCHIVE_LABELS);
   }
 
   boolean isLabelling() {
@@ -87,13 +88,17 @@ final class ArchiveIdentity {
 
   /** The label that the archive is known by, if it is known by one. */
   @Nullable ArchiveFile currentLabel() {
-    return isKnownByLabel() ? notebook.note.getArchiveLabel() : null;
+    return isKnownByLabel() ? metadata.note.getArchiveLabel() : null;
   }
 
   /** The operator says that the directory is the archive, whatever it lacks. */
   void relabel(Runnable next, Consumer<Refused> failed) {
+    files.create(() -> labelAnew(next, failed), failed);
+  }
+
+  private void labelAnew(Runnable next, Consumer<Refused> failed) {
     if (isLabelling) {
-      afterLabelling = () -> relabel(next, failed);
+      afterLabelling = () -> labelAnew(next, failed);
     } else {
       random++;
       label(next, failed);
@@ -111,7 +116,7 @@ final class ArchiveIdentity {
         label,
         List.of(block),
         () -> {
-          notebook.edit().setArchiveLabel(label).setArchivedAtLabel(payments.archived());
+          metadata.edit().setArchiveLabel(label).setArchivedAtLabel(payments.archived());
           onLabelled(next);
         },
         refused -> onLabelled(() -> failed.accept(refused)));

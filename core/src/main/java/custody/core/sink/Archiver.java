@@ -9,6 +9,7 @@ import custody.api.ListPaymentsRequest;
 import custody.api.Payment;
 import custody.api.Reply;
 import custody.core.Answer;
+import custody.core.Feature;
 import custody.core.Host;
 import custody.core.Proposals;
 import custody.core.Refused;
@@ -17,7 +18,6 @@ import custody.core.log.Command;
 import custody.lineage.Hashes;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -65,8 +65,10 @@ final class Archiver {
   private final ArchiveFiles files;
   private final ArchiveIdentity identity;
   private final LostFiles lost;
+  private final LostFiles lostBundles;
   private final Proposals<Reply.Builder> proposals;
   private final Host host;
+  private final BundleArchiver bundles;
   private LongSupplier delivered;
   private @Nullable Call call;
 
@@ -75,6 +77,7 @@ final class Archiver {
       ArchiveFiles files,
       ArchiveIdentity identity,
       LostFiles lost,
+      LostFiles lostBundles,
       Proposals<Reply.Builder> proposals,
       Host host,
       LongSupplier delivered) {
@@ -84,8 +87,10 @@ final class Archiver {
     this.files = files;
     this.identity = identity;
     this.lost = lost;
+    this.lostBundles = lostBundles;
     this.proposals = proposals;
     this.host = host;
+    this.bundles = new BundleArchiver(ledger, files, identity, proposals, host);
   }
 
   void awaitDelivery(LongSupplier lastDelivered) {
@@ -98,7 +103,7 @@ final class Archiver {
     if (call != null) {
       throw Refused.unavailable("the sink is archiving for an earlier call; try again shortly");
     }
-    if (acceptsLostFiles && !state.format().has(6)) {
+    if (acceptsLostFiles && !state.format().has(Feature.ARCHIVE_LABELS)) {
       throw Refused.notNow(
           "%1$s cannot accept lost files until its upgrade is finished with `custody finalize %1$s`"
               .formatted(state.shard().site()));
@@ -120,20 +125,30 @@ final class Archiver {
   /** The label is read again after the survey, since the storage may have gone away during it. */
   private void acceptLostFiles(Call current) {
     current.isSurveying = true;
-    Consumer<RangeSet<Long>> onSurveyed =
-        found ->
-            requireArchive(
-                current,
-                () -> {
-                  lost.accept(found);
-                  current.isSurveying = false;
-                  begin(current);
-                });
-    identity.relabel(() -> lost.survey(onSurveyed), refused -> end(current, refused.reply()));
+    identity.relabel(
+        () ->
+            lost.survey(payments ->
+                lostBundles.survey(
+                    records -> requireArchive(current, () -> accept(current, payments, records)))),
+        refused -> end(current, refused.reply()));
   }
 
+  private void accept(Call current, RangeSet<Long> payments, RangeSet<Long> records) {
+    lost.accept(payments);
+    if (!records.isEmpty()) {
+      lostBundles.accept(records);
+    }
+    current.isSurveying = false;
+    begin(current);
+  }
+
+  /** Records that are due go first, unless this call may have to replace a lost file. */
   private void begin(Call current) {
-    if (ledger.payments().freed() < ledger.payments().archived()) {
+    boolean isUnfinished = ledger.payments().freed() < ledger.payments().archived();
+    if (bundles.hasWork() && !(isUnfinished && current.acceptsLostFiles)) {
+      current.next = Next.MORE;
+      bundles.start(() -> end(current), refused -> end(current, refused.reply()));
+    } else if (isUnfinished) {
       resume(current);
     }
   }
@@ -168,6 +183,7 @@ final class Archiver {
 
   /** Gathers one block a turn, so that other calls wait for little. */
   void flush() {
+    bundles.flush();
     if (call != null && call.next == null && !call.isSurveying) {
       gatherBlock(call);
       if (call.next != null) {
@@ -259,13 +275,7 @@ final class Archiver {
           if (through > from && payments.freed() < current.checkedThrough) {
             free(current);
           } else {
-            var reply =
-                ArchivePaymentsReply.newBuilder()
-                    .setArchived(payments.freed())
-                    .setLost(lost.count())
-                    .setNext(current.next)
-                    .setNextTimeMs(current.nextTimeMs);
-            end(current, Reply.newBuilder().setArchivePayments(reply));
+            end(current);
           }
         });
   }
@@ -288,6 +298,16 @@ final class Archiver {
 
   private ListPaymentsReply.Builder pageAfter(long sequence) {
     return Listings.payments(ledger, ListPaymentsRequest.newBuilder().setAfter(sequence).build());
+  }
+
+  private void end(Call current) {
+    var reply =
+        ArchivePaymentsReply.newBuilder()
+            .setArchived(ledger.payments().freed())
+            .setLost(lost.count())
+            .setNext(bundles.hasWork() ? Next.MORE : current.next)
+            .setNextTimeMs(current.nextTimeMs);
+    end(current, Reply.newBuilder().setArchivePayments(reply));
   }
 
   private void end(Call current, Reply.Builder reply) {

@@ -31,7 +31,7 @@ final class Calendar {
   private static final long IDLE_MS = 200;
 
   private final Host host;
-  private final Notebook notebook;
+  private final ShardMetadata metadata;
   private final ClockRounds rounds;
   private final ZoneClocks zones;
   private final Timekeeper timekeeper;
@@ -41,12 +41,12 @@ final class Calendar {
   private long reachedAtMs;
   private boolean agreed;
 
-  Calendar(Host host, Clocks clocks, Notebook notebook, SinkState state) {
+  Calendar(Host host, Clocks clocks, ShardMetadata metadata, SinkState state) {
     this.host = host;
-    this.notebook = notebook;
+    this.metadata = metadata;
     this.rounds = new ClockRounds(host, clocks);
-    this.zones = new ZoneClocks(state, notebook, host);
-    this.timekeeper = new Timekeeper(notebook, rounds, zones, state::format);
+    this.zones = new ZoneClocks(state, metadata, host);
+    this.timekeeper = new Timekeeper(metadata, rounds, zones, state::format);
   }
 
   /** A date that a majority of the clocks has reached, or 0 if none is known. */
@@ -75,6 +75,11 @@ final class Calendar {
     return rounds.round() + 1;
   }
 
+  /** See {@link ClockRounds#roundTripMs}. */
+  long roundTripMs() {
+    return rounds.roundTripMs();
+  }
+
   /** Whether waiting any longer for this round's readings would be in vain. */
   boolean isOver(long round) {
     return rounds.since(round).size() == rounds.replicas()
@@ -100,6 +105,13 @@ final class Calendar {
         .highestMs();
   }
 
+  /** The same, but by the wall clocks alone while the shard doubts the length of an outage. */
+  long notBehindMs() {
+    return isUnknown()
+        ? agreement(rounds.ofKnownAge(), it -> it.wallMs() + rounds.ageMs(it.round())).highestMs()
+        : anchorNowMs();
+  }
+
   /** The date now. It is only for advice, so the leader's own pace will do. */
   long estimateMs() {
     return reachedMs + host.monotonicMs() - reachedAtMs;
@@ -107,7 +119,12 @@ final class Calendar {
 
   /** The same for zones, which may have stored due times before the date was set back. */
   long estimateForZonesMs() {
-    return estimateMs() + timekeeper.setBackMs();
+    return forZonesMs(estimateMs());
+  }
+
+  /** A date as it would be by the shard's highest offset, which no setting of the clocks lowers. */
+  long forZonesMs(long dateMs) {
+    return dateMs == 0 ? 0 : dateMs + timekeeper.setBackMs();
   }
 
   /** The date by the monotonic clocks alone, less the offset, or 0 unless most of them agree. */
@@ -123,6 +140,7 @@ final class Calendar {
   void hear(Caller caller, AdvanceRequest advance) {
     if (advance.hasTestimony() && caller.site().equals(advance.getZone())) {
       zones.onProbe(advance, countMs());
+      metadata.flush(); // Whatever is decided next must follow what this probe has shown.
       wanted |= reachedMs == 0;
     }
   }
@@ -199,7 +217,7 @@ final class Calendar {
 
   private void update() {
     // Whatever is decided by the new date must follow its note in the log.
-    notebook.flush();
+    metadata.flush();
     List<Reading> readings = dated(rounds.since(0));
     reachedMs = 0;
     reachedAtMs = host.monotonicMs();

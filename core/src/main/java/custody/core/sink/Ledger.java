@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import custody.api.Payment;
 import custody.api.SinkInfo;
 import custody.api.SinkJob;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Key;
 import custody.core.Store;
@@ -15,26 +16,28 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sink's data, in its replicated rows. All that one entry writes is atomic, and durable once
- * answered. It has the tables C, S, a, c, e, f, i, j, k, l, n, o, q, r, t, u, v, w and z. 0.2.0
- * also had h, m, p and s.
+ * answered. {@link Tables} lists its tables.
  */
 public class Ledger {
   /** So small that any test makes it forget. */
   public static final long TINY_CACHE_BYTES = 1 << 10;
 
-  private static final char TRUST = 'f';
-  private static final ByteString NOTE = Key.of('w');
-  private static final ByteString TOTALS = Key.of('z');
+  private static final char TRUST = Tables.TRUST;
+  private static final ByteString NOTE = Key.of(Tables.NOTE);
+  private static final ByteString TOTALS = Key.of(Tables.TOTALS);
 
   private final Store store;
   private final JobTable jobs;
   private final RecordHashes hashes;
+  private final Bundles bundles;
+  private final Absences absences;
   private final ZoneCheckpoints checkpoints;
   private final Payments payments;
   private final History history;
   private final LostZones lostZones;
   private final Outbox outbox;
   private final SetBack setBack;
+  private final Inboxes inboxes;
   private final HeldRow<SinkInfo> storedTotals;
   private @Nullable ShardNote note;
   private long changes;
@@ -51,11 +54,14 @@ public class Ledger {
     totals = storedTotals.read(totals);
     jobs = new JobTable(store, cacheBytes);
     hashes = new RecordHashes(store);
+    bundles = new Bundles(store);
+    absences = new Absences(store);
     checkpoints = new ZoneCheckpoints(store);
     payments = new Payments(store, totals.getPayments());
     history = new History(store);
     lostZones = new LostZones(store);
-    outbox = new Outbox(store, history, payments);
+    inboxes = new Inboxes(store);
+    outbox = new Outbox(store, history, payments, this::countKeptRecords);
     setBack = new SetBack(store);
     note = store.get(NOTE, ShardNote.parser());
   }
@@ -70,6 +76,10 @@ public class Ledger {
 
   LostZones lostZones() {
     return lostZones;
+  }
+
+  Inboxes inboxes() {
+    return inboxes;
   }
 
   Outbox outbox() {
@@ -108,7 +118,7 @@ public class Ledger {
 
   /** An offset of the date, as the shard's format applies it. */
   Offset offset(long ms) {
-    return setBack.offset(Format.orV4(totals.getFormat()), ms);
+    return setBack.offset(format(), ms);
   }
 
   SetBack setBack() {
@@ -153,7 +163,38 @@ public class Ledger {
 
   public void save(Job job) {
     jobs.save(job);
+    if (job.isLive()) {
+      inboxes.onChanged(job);
+    }
     changes++;
+  }
+
+  /** Counts as a change, so that the entry is shipped and gets a mark. */
+  void onDecided() {
+    changes++;
+  }
+
+  long countRecords() {
+    return hashes.count();
+  }
+
+  /** As the off-site log counts them. Earlier formats leave that number out. */
+  private long countKeptRecords() {
+    return has(Feature.RECORDS_AT_SINK) ? countRecords() : 0;
+  }
+
+  /** Whether the shard's logged format has the feature. */
+  boolean has(Feature feature) {
+    return format().has(feature);
+  }
+
+  Format format() {
+    return Format.orV4(totals.getFormat());
+  }
+
+  /** The number of the job's first record, or 0 if that is from before records had numbers. */
+  long createNumber(SinkJob job) {
+    return hashes.numberOf(job, 0);
   }
 
   /** Rises whenever a job changes. */
@@ -168,7 +209,20 @@ public class Ledger {
 
   /** Takes the job's {@code head_number}, and returns its next. */
   public long addRecordHash(String job, long position, ByteString hash, long previous) {
-    return hashes.add(job, position, hash, previous);
+    return addRecordHash(job, position, hash, previous, 0);
+  }
+
+  /** The same for a record that is kept in this bundle. */
+  long addRecordHash(String job, long position, ByteString hash, long previous, long bundle) {
+    return hashes.add(job, position, hash, previous, bundle);
+  }
+
+  Absences absences() {
+    return absences;
+  }
+
+  Bundles bundles() {
+    return bundles;
   }
 
   /** Takes a job's {@code head_number}, and returns the one that it had before. */
@@ -185,9 +239,13 @@ public class Ledger {
   }
 
   void pay(Job job, Payment payment, Offset offset) {
+    if (job.isLive() && !payment.hasInput()) {
+      // Only a recovery enters such a step, and its caller saves the job.
+      job.setLive(job.live().toBuilder().setInboxInDoubt(true).build());
+    }
     jobs.savePayment(job, payment, offset);
     changes++;
-    addPayment(payment);
+    job.lastFingerprint = addPayment(payment);
   }
 
   /** Reads some more jobs into memory, if there are any. It changes no decision. */
@@ -195,7 +253,12 @@ public class Ledger {
     jobs.warmUp();
   }
 
-  public void addPayment(Payment payment) {
-    payments.add(payment);
+  boolean isWarm() {
+    return jobs.isWarm();
+  }
+
+  /** Returns the payment's {@linkplain Fingerprints fingerprint}. */
+  public long addPayment(Payment payment) {
+    return payments.add(payment);
   }
 }

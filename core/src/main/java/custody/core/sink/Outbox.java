@@ -12,6 +12,7 @@ import custody.core.log.OffsiteRow;
 import custody.core.log.OutboxRow;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * The committed entries that may not be in the off-site log yet. They are rows like any other, so
@@ -19,8 +20,8 @@ import java.util.Map;
  * are shipped while they are still held back in memory, and never reach the disk.
  */
 final class Outbox {
-  static final ByteString STATE = Key.of('t');
-  private static final char ENTRIES = 'u';
+  static final ByteString STATE = Key.of(Tables.OUTBOX_STATE);
+  private static final char ENTRIES = Tables.OUTBOX;
   private static final int MOST_HELD_BACK_BYTES = 8 << 20;
 
   /** So that applying an entry stays quick after a long outage. */
@@ -29,15 +30,17 @@ final class Outbox {
   private final Store store;
   private final History history;
   private final Payments payments;
+  private final LongSupplier records;
   private final OffsiteRow.Builder state = OffsiteRow.newBuilder();
   private final HeldRow<OffsiteRow> storedState;
   private final Map<Long, OutboxRow> heldBack = new LinkedHashMap<>();
   private long heldBackBytes;
 
-  Outbox(Store store, History history, Payments payments) {
+  Outbox(Store store, History history, Payments payments, LongSupplier records) {
     this.store = store;
     this.history = history;
     this.payments = payments;
+    this.records = records;
     storedState = new HeldRow<>(store, STATE, state::build);
     state.mergeFrom(storedState.read(OffsiteRow.getDefaultInstance()));
     store.holdBack(this::writeHeldBack);
@@ -72,7 +75,10 @@ final class Outbox {
       state
           .setLogId(command.getUseOffsiteLog())
           .setShipped(
-              OffsiteEnd.newBuilder().setPosition(history.position()).setPayments(payments.last()));
+              OffsiteEnd.newBuilder()
+                  .setPosition(history.position())
+                  .setPayments(payments.last())
+                  .setRecords(records.getAsLong()));
     } else if (command.hasNoteShipped()) {
       state.setShipped(command.getNoteShipped());
     } else {
@@ -86,7 +92,11 @@ final class Outbox {
   void add(Committed entry) {
     if (hasLog()) {
       OutboxRow row =
-          OutboxRow.newBuilder().setEntry(entry.bytes()).setPayments(payments.last()).build();
+          OutboxRow.newBuilder()
+              .setEntry(entry.bytes())
+              .setPayments(payments.last())
+              .setRecords(records.getAsLong())
+              .build();
       heldBack.put(history.position(), row);
       heldBackBytes += row.getEntry().size();
     }

@@ -33,7 +33,7 @@ final class PaymentReads {
   private final Turns turns;
   private final ArchiveReader archive;
   private final Shipper shipper;
-  private final Gate gate;
+  private final ColdStartGate gate;
 
   /** Each still counts against its caller's allowance in {@link Turns}. */
   private final WaitingLists waiting;
@@ -43,7 +43,7 @@ final class PaymentReads {
       Turns turns,
       ArchiveReader archive,
       Shipper shipper,
-      Gate gate,
+      ColdStartGate gate,
       WaitingLists waiting) {
     this.ledger = ledger;
     this.turns = turns;

@@ -1,6 +1,7 @@
 package custody.core.sink;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import custody.api.Payment;
 import custody.api.SinkJob;
 import custody.core.Key;
@@ -12,7 +13,6 @@ import custody.core.log.PaymentsRow;
 import custody.core.migration.Format1Ledger;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +22,11 @@ import org.jspecify.annotations.Nullable;
  * many there are. Each links to its job's one before. The oldest may be only in the archive, and a
  * read that needs one of those throws {@link InArchive} unless it is at hand.
  */
-public final class Payments {
-  private static final ByteString EXTENT = Key.of('o');
-  private static final char PAGES = 'q';
-  private static final char MILESTONES = 'i';
-  private static final char FILES = 'a';
+public final class Payments implements ArchivedList {
+  private static final ByteString EXTENT = Key.of(Tables.PAYMENT_EXTENT);
+  private static final char PAGES = Tables.PAYMENTS;
+  private static final char MILESTONES = Tables.PAYMENT_MILESTONES;
+  private static final char FILES = Tables.PAYMENT_FILES;
   private static final int IN_PAGE = 32;
   static final int AT_HAND_BYTES = 64 << 20;
 
@@ -76,11 +76,14 @@ public final class Payments {
     }
   }
 
-  void add(Payment payment) {
-    pages.append(payment.toByteString());
+  /** Returns the payment's {@linkplain Fingerprints fingerprint}. */
+  long add(Payment payment) {
+    byte[] encoded = payment.toByteArray();
+    pages.append(UnsafeByteOperations.unsafeWrap(encoded));
     milestones.add(payment.getJob(), payment.getStep(), payment.getSequence());
     extent.setLast(extent.getLast() + 1);
     storedExtent.onChanged();
+    return Fingerprints.of(encoded);
   }
 
   /** The newest payment's sequence. */
@@ -93,11 +96,13 @@ public final class Payments {
     return get(sequence, 0).getTimeMs();
   }
 
-  long archived() {
+  @Override
+  public long archived() {
     return extent.getArchived();
   }
 
-  long freed() {
+  @Override
+  public long freed() {
     return extent.getFreed();
   }
 
@@ -153,27 +158,16 @@ public final class Payments {
         PAGES, Key.of(PAGES, Math.max(0, freed() - extent.getUnpaged()) / IN_PAGE));
   }
 
-  /** Of a payment that is in the archive. */
-  ArchiveFile fileOf(long sequence) {
-    return rowOf(sequence).getValue();
+  @Override
+  public ArchiveFile fileOf(long sequence) {
+    return ArchivedList.fileIn(store, FILES, sequence);
   }
 
-  /** The last payment that is read from the same file. Another may have replaced the file's end. */
-  long lastInFileOf(long sequence) {
-    return rowOf(sequence).getKey().substring(1).asReadOnlyByteBuffer().getLong();
-  }
-
-  private Map.Entry<ByteString, ArchiveFile> rowOf(long sequence) {
-    var found = new ArrayList<Map.Entry<ByteString, ArchiveFile>>();
-    store.scan(
-        Key.of(FILES),
-        Key.of(FILES, sequence),
-        ArchiveFile.parser(),
-        (key, file) -> {
-          found.add(Map.entry(key, file));
-          return false;
-        });
-    return found.getFirst();
+  /** Another file may have replaced this one's end. */
+  @Override
+  public long lastInFileOf(long sequence) {
+    ByteString key = ArchivedList.rowIn(store, FILES, sequence).getKey();
+    return key.substring(1).asReadOnlyByteBuffer().getLong();
   }
 
   /** What it takes of the room for payments at hand. */
@@ -269,7 +263,8 @@ public final class Payments {
     }
   }
 
-  private Payment readInSlice(long sequence, long downToStep) {
+  /** If it is in the archive, its job's earlier payments down to that step are fetched too. */
+  Payment readInSlice(long sequence, long downToStep) {
     if (bytesRead() >= sliceEndsAt) {
       throw new SliceOver();
     }

@@ -1,5 +1,6 @@
 package custody.core.sink;
 
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.log.ClockReading;
 import custody.core.log.ShardNote;
@@ -21,16 +22,16 @@ final class Processes {
   /** Far more than a shard has replicas. */
   private static final int MOST_LOGGED = 32;
 
-  private final Notebook notebook;
+  private final ShardMetadata metadata;
   private final Clocks clocks;
   private final Supplier<Format> format;
 
   /** The other replicas' newest answers to this leader. */
   private final Map<Integer, ClockReading> answers = new TreeMap<>();
 
-  Processes(Notebook notebook, Clocks clocks, Supplier<Format> format) {
+  Processes(ShardMetadata metadata, Clocks clocks, Supplier<Format> format) {
     this.format = format;
-    this.notebook = notebook;
+    this.metadata = metadata;
     this.clocks = clocks;
   }
 
@@ -56,8 +57,8 @@ final class Processes {
 
   boolean areMostLogged() {
     return holdsForMost(
-        notebook.process(clocks.process()) != null,
-        answer -> notebook.process(answer.getProcess()) != null);
+        metadata.process(clocks.process()) != null,
+        answer -> metadata.process(answer.getProcess()) != null);
   }
 
   /** Whether most replicas pass. The others are judged by their newest answers. */
@@ -75,16 +76,19 @@ final class Processes {
     log(clocks.replica(), clocks.process(), clocks.boot());
     answers.forEach((replica, answer) -> log(replica, answer.getProcess(), answer.getBoot()));
     dropUnownedOrigins();
-    notebook.flush();
+    metadata.flush();
   }
 
   private void log(int replica, long id, long boot) {
-    if (notebook.process(id) == null) {
+    if (metadata.process(id) == null) {
       add(withSameClock(replica, boot).toBuilder().setId(id).setBoot(boot));
     }
-    ShardNote.Process.Builder logged = notebook.process(id);
-    if (logged != null && !logged.hasReplica() && boot != 0 && format.get().has(6)) {
-      notebook.edit();
+    ShardNote.Process.Builder logged = metadata.process(id);
+    if (logged != null
+        && !logged.hasReplica()
+        && boot != 0
+        && format.get().has(Feature.CLOCK_NOTES)) {
+      metadata.edit();
       logged.setReplica(replica);
     }
   }
@@ -96,7 +100,7 @@ final class Processes {
    */
   private ShardNote.Process withSameClock(int replica, long boot) {
     List<ShardNote.Process> ofBoot =
-        notebook.note.getProcessesList().reversed().stream()
+        metadata.note.getProcessesList().reversed().stream()
             .filter(it -> boot != 0 && it.getBoot() == boot)
             .toList();
     return ofBoot.stream()
@@ -116,24 +120,24 @@ final class Processes {
 
   /** The origin of a process that has ended goes stale, and could later be taken as the lowest. */
   private void dropUnownedOrigins() {
-    for (ShardNote.Process.Builder process : notebook.note.getProcessesBuilderList()) {
+    for (ShardNote.Process.Builder process : metadata.note.getProcessesBuilderList()) {
       if (process.hasOriginMs()
           && !process.hasReplica()
           && allOthers(_ -> true)
           && !mayBeRunning(process)) {
-        notebook.edit();
+        metadata.edit();
         process.clearOriginMs();
       }
     }
   }
 
   private void add(ShardNote.Process.Builder process) {
-    notebook.edit().addProcesses(process);
-    if (notebook.note.getProcessesCount() > MOST_LOGGED) {
+    metadata.edit().addProcesses(process);
+    if (metadata.note.getProcessesCount() > MOST_LOGGED) {
       IntStream.range(0, MOST_LOGGED)
-          .filter(oldest -> !mayBeRunning(notebook.note.getProcesses(oldest)))
+          .filter(oldest -> !mayBeRunning(metadata.note.getProcesses(oldest)))
           .findFirst()
-          .ifPresent(notebook.edit()::removeProcesses);
+          .ifPresent(metadata.edit()::removeProcesses);
     }
   }
 
@@ -149,7 +153,7 @@ final class Processes {
   }
 
   private long newestOf(int replica) {
-    return notebook.note.getProcessesList().stream()
+    return metadata.note.getProcessesList().stream()
         .filter(it -> it.hasReplica() && it.getReplica() == replica)
         .mapToLong(ShardNote.Process::getId)
         .reduce(0, (_, newer) -> newer);

@@ -4,7 +4,8 @@ import com.google.protobuf.ByteString;
 import custody.api.Mark;
 import custody.api.OffsiteInfo;
 import custody.api.Reply;
-import custody.api.Site;
+import custody.api.Shipping;
+import custody.core.Feature;
 import custody.core.Host;
 import custody.core.Proposals;
 import custody.core.Refused;
@@ -36,11 +37,15 @@ final class Shipper implements OutsideCopy {
   /** The least time between two files that are not full. It is most of a busy shard's lag. */
   private static final int EVERY_MS = 200;
 
+  /** The same while a caller waits. Each file costs the storage a sync, or its owner a fee. */
+  private static final int AWAITED_EVERY_MS = 10;
+
   /** A file is gathered on the loop. */
   private static final int FILE_BYTES = 4 << 20;
 
   private static final int FILE_ENTRIES = 2048;
   static final int RETRY_MS = 500;
+  private static final int USUAL_WRITE_MS = 20;
 
   /** A shard that has nothing to ship looks this often whether its log still ends where it did. */
   private static final int IDLE_CHECK_MS = 2000;
@@ -65,12 +70,15 @@ final class Shipper implements OutsideCopy {
   private final Outbox outbox;
   private final Proposals<Reply.Builder> proposals;
   private final Host host;
-  private final MarkDesk marks;
+  private final MarkHandler marks;
   private final OffsiteChoice choice;
   private final BooleanSupplier hasPassed;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private @Nullable Offsite offsite;
   private @Nullable Backups backups;
+
+  /** Kept from one reading of the log's end to the next: see {@link LogFiles#append}. */
+  private @Nullable LogFiles writer;
 
   /** The storage has an empty log with this id, which the shard has yet to begin. */
   private @Nullable ByteString unusedLog;
@@ -93,12 +101,17 @@ final class Shipper implements OutsideCopy {
   private long wanted;
 
   private int trustRevision;
-  private List<Site> sites;
+  private List<?> sites;
   private boolean noting;
   private boolean switchingLogs;
   private @Nullable Long workingSinceMs;
   private @Nullable Long behindSinceMs;
   private long nextMs;
+  private long unhurriedMs = Long.MIN_VALUE;
+
+  /** A caller waits until the log has this position. */
+  private long awaited;
+
   private long nextCheckMs;
   private String failure = "";
   private long workedMs;
@@ -112,7 +125,7 @@ final class Shipper implements OutsideCopy {
       SinkState shard,
       Proposals<Reply.Builder> proposals,
       Host host,
-      MarkDesk marks,
+      MarkHandler marks,
       OffsiteChoice choice,
       BooleanSupplier hasPassed) {
     this.shard = shard;
@@ -125,7 +138,7 @@ final class Shipper implements OutsideCopy {
     this.hasPassed = hasPassed;
     shipped = outbox.shipped();
     trustRevision = shard.trust().revision();
-    sites = List.copyOf(shard.trust().sites());
+    sites = describeSites();
     nextMs = host.monotonicMs();
     workedMs = nextMs;
   }
@@ -133,7 +146,6 @@ final class Shipper implements OutsideCopy {
   /** Call it before the first flush. */
   void shipTo(Offsite to) {
     offsite = to;
-    backups = new Backups(shard, to, host, action -> afterShipped(history.position(), action));
   }
 
   /** Whether the storage has a log that no shard has begun. That shows nothing of a restore. */
@@ -158,6 +170,30 @@ final class Shipper implements OutsideCopy {
     return outbox.hasLog() ? shipped.getPayments() : shard.ledger().payments().last();
   }
 
+  Shipping progress() {
+    return Shipping.newBuilder()
+        .setRecovery(shard.recovery().number())
+        .setDecided(history.lastDecided())
+        .setShipped(outbox.hasLog() ? shipped.getPosition() : history.lastDecided())
+        .build();
+  }
+
+  /** The number of the last record that a recovery cannot lose. */
+  long lastRecord() {
+    return outbox.hasLog() ? shipped.getRecords() : shard.ledger().countRecords();
+  }
+
+  /** Whether some payment is not shipped, and the storage has not failed. */
+  boolean isAboutToShipPayments() {
+    return lastPayment() < shard.ledger().payments().last() && problem().isEmpty();
+  }
+
+  /** Ships every entry so far without the usual pause, and says about how long that will take. */
+  long hurry() {
+    awaited = Math.max(awaited, history.lastDecided());
+    return Math.max(0, nextMs - host.monotonicMs()) + USUAL_WRITE_MS;
+  }
+
   /** A mark that covers those payments, and that a sink rebuilt from the log would have. */
   Mark mark() {
     return outbox.hasLog() && shipped.getPosition() < history.lastDecided()
@@ -174,13 +210,49 @@ final class Shipper implements OutsideCopy {
     afterShipped(history.lastDecided(), action);
   }
 
+  /** The same, once the log has every site's present description. */
+  void afterSitesShipped(Runnable action) {
+    watchSites();
+    if (!outbox.hasLog() || hasShipped(wanted)) {
+      action.run();
+    } else if (problem().isEmpty()) {
+      afterShipped(wanted, action);
+    } else {
+      throw Refused.unavailable(
+          "the description is in force, but is not in the off-site log yet: " + problem());
+    }
+  }
+
   private void afterShipped(long position, Runnable action) {
     if (!outbox.hasLog()) {
       action.run();
     } else {
       wanted = Math.max(wanted, position);
+      awaited = Math.max(awaited, position);
       waiters.add(new Waiter(position, action));
     }
+  }
+
+  boolean hasShipped(long position) {
+    return position <= shipped.getPosition();
+  }
+
+  /** Starts a backup, unless one with a higher number than this is finished or under way. */
+  OffsiteInfo backUpAfter(long number, long nowMs) {
+    if (offsite == null || !outbox.hasLog()) {
+      throw Refused.notNow(
+          shard.shard().site() + " ships to no off-site log; see `custody status` for it");
+    }
+    backupsIn(offsite).requestAfter(number);
+    return describe(nowMs).orElseThrow();
+  }
+
+  private Backups backupsIn(Offsite to) {
+    if (backups == null || !backups.areOfPresentLog()) {
+      backups =
+          new Backups(shard, to, host, action -> afterShipped(history.position(), action), backups);
+    }
+    return backups;
   }
 
   /**
@@ -300,17 +372,18 @@ final class Shipper implements OutsideCopy {
     if (workingSinceMs == null
         && history.hasBegun()
         && hasPassed.getAsBoolean()
-        && shard.format().has(5)) {
+        && shard.format().has(Feature.OFFSITE_LOG)) {
       propose();
     }
     if (offsite != null
         && workingSinceMs == null
         && !switchingLogs
-        && host.monotonicMs() >= nextMs) {
+        && host.monotonicMs() >= nextMs
+        && (host.monotonicMs() >= unhurriedMs || awaited > shipped.getPosition())) {
       work(offsite);
     }
-    if (backups != null && compared && hasPassed.getAsBoolean()) {
-      backups.flush(shipped.getFile());
+    if (offsite != null && compared && hasPassed.getAsBoolean()) {
+      backupsIn(offsite).flush(shipped);
     }
   }
 
@@ -338,14 +411,18 @@ final class Shipper implements OutsideCopy {
     return history.position() - due > FILE_ENTRIES ? history.position() : due;
   }
 
-  /** No mark covers a change of a site's keys or replicas, but a recovery needs it. */
+  /** No mark covers a change of a site's keys, replicas or standbys, but a recovery needs it. */
   private void watchSites() {
     if (trustRevision != shard.trust().revision()) {
       trustRevision = shard.trust().revision();
-      List<Site> before = sites;
-      sites = List.copyOf(shard.trust().sites());
+      List<?> before = sites;
+      sites = describeSites();
       wanted = sites.equals(before) ? wanted : history.position();
     }
+  }
+
+  private List<?> describeSites() {
+    return List.of(List.copyOf(shard.trust().sites()), List.copyOf(shard.trust().standbyNotes()));
   }
 
   private void propose() {
@@ -379,11 +456,12 @@ final class Shipper implements OutsideCopy {
   }
 
   private void work(Offsite to) {
-    var files = new LogFiles(to.storage());
+    LogFiles files = end == null || writer == null ? new LogFiles(to.storage()) : writer;
+    writer = files;
     if (end == null) {
       run(to, () -> find(files), this::onFound);
     } else if (!compared || (isBehind(end) && hasPassed.getAsBoolean())) {
-      ship(to, end);
+      ship(to, files, end);
     } else if (host.monotonicMs() >= nextCheckMs) {
       checkEnd(to, files, end.getFile());
     }
@@ -416,9 +494,9 @@ final class Shipper implements OutsideCopy {
    * @param makesRoom whether a failure ends any unfinished backup, which may have filled the
    *     storage
    */
-  private boolean append(Storage storage, OffsiteFile file, ByteString logId, boolean makesRoom)
+  private boolean append(
+      Storage storage, LogFiles files, OffsiteFile file, ByteString logId, boolean makesRoom)
       throws IOException {
-    var files = new LogFiles(storage);
     files.requireId(shard.shard().site(), logId);
     boolean created;
     try {
@@ -463,7 +541,7 @@ final class Shipper implements OutsideCopy {
     try {
       if (unusedLog != null) {
         startOver("", RETRY_MS);
-      } else if (last != null && !marks.isKnown("the off-site log", lastDecisionOf(last))) {
+      } else if (last != null && !marks.isInHistory("the off-site log", lastDecisionOf(last))) {
         throw Refused.notNow(
             "it is another sink's log, or this sink was restored from before its first payment");
       } else if (last != null && !history.contains(last.getMark())) {
@@ -485,7 +563,7 @@ final class Shipper implements OutsideCopy {
     return file.hasLastDecision() ? file.getLastDecision() : file.getMark();
   }
 
-  private void ship(Offsite to, OffsiteEnd after) {
+  private void ship(Offsite to, LogFiles files, OffsiteEnd after) {
     long through = hasPassed.getAsBoolean() ? dueAfter(after) : after.getPosition();
     OffsiteFile file = gather(after, through);
     boolean hasAll = !isBehind(file.getEnd());
@@ -494,7 +572,7 @@ final class Shipper implements OutsideCopy {
     boolean makesRoom = gatheredMs - workedMs >= SILENT_MS;
     run(
         to,
-        () -> append(to.storage(), file, logId, makesRoom),
+        () -> append(to.storage(), files, file, logId, makesRoom),
         created -> {
           if (!created) {
             startOver(failure, RETRY_MS / 10);
@@ -507,14 +585,15 @@ final class Shipper implements OutsideCopy {
           if (hasAll) {
             hasEverCaughtUp = true;
             behindSinceMs = gatheredMs;
-            nextMs = gatheredMs + EVERY_MS;
+            nextMs = gatheredMs + AWAITED_EVERY_MS;
+            unhurriedMs = gatheredMs + EVERY_MS;
           }
         });
   }
 
   private OffsiteFile gather(OffsiteEnd after, long through) {
     var file = OffsiteFile.newBuilder();
-    if (shard.format().has(6)) {
+    if (shard.format().has(Feature.LOG_IDS)) {
       file.setLogId(outbox.logId());
     }
     OffsiteEnd.Builder next = after.toBuilder().setFile(after.getFile() + 1);
@@ -522,10 +601,15 @@ final class Shipper implements OutsideCopy {
     for (int bytes = 0; bytes < FILE_BYTES && next.getPosition() < last; ) {
       OutboxRow row = outbox.get(next.getPosition() + 1);
       file.addEntries(row.getEntry());
-      next.setPosition(next.getPosition() + 1).setPayments(row.getPayments());
+      next.setPosition(next.getPosition() + 1)
+          .setPayments(row.getPayments())
+          .setRecords(row.getRecords());
       bytes += row.getEntry().size();
+      if (shard.format().has(Feature.SINK_RECOVERY)) {
+        next.setBytes(after.getBytes() + bytes);
+      }
     }
-    if (shard.format().has(6) && history.lastDecided() < next.getPosition()) {
+    if (shard.format().has(Feature.LOG_IDS) && history.lastDecided() < next.getPosition()) {
       file.setLastDecision(history.newest());
     }
     return file.setEnd(next).setMark(history.markAt(next.getPosition())).build();

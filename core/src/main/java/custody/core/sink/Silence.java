@@ -27,18 +27,18 @@ final class Silence {
   private static final int LOGGED_STEP_MS = 5000;
 
   /** The silences in the shard's note, and the process that now leads. */
-  record Log(Notebook notebook, long process) {
+  record Log(ShardMetadata metadata, long process) {
     /** None if the process has only now started, since its data may be from a backup. */
     Map<String, Integer> inherited() {
-      return notebook.process(process) == null
+      return metadata.process(process) == null
           ? Map.of()
-          : Map.copyOf(notebook.note.getSilentMsMap());
+          : Map.copyOf(metadata.note.getSilentMsMap());
     }
 
     void put(Map<String, Integer> silentMs) {
-      if (!silentMs.equals(notebook.note.getSilentMsMap())) {
-        notebook.edit().clearSilentMs().putAllSilentMs(silentMs);
-        notebook.flush();
+      if (!silentMs.equals(metadata.note.getSilentMsMap())) {
+        metadata.edit().clearSilentMs().putAllSilentMs(silentMs);
+        metadata.flush();
       }
     }
   }
@@ -111,7 +111,7 @@ final class Silence {
     }
   }
 
-  /** So that an election does not begin the silences again. */
+  /** So that an election does not begin the silences again. It takes the longest that matters. */
   void log(int silenceMs) {
     count();
     var silent = new TreeMap<String, Integer>();
@@ -124,12 +124,16 @@ final class Silence {
     log.put(silent);
   }
 
+  boolean hasLasted(String zone, long silenceMs) {
+    count();
+    return inTouchUntilMs() >= countedMs && silentMs(zone, silenceMs) >= silenceMs;
+  }
+
   /** The last leader may have heard the zone as it fell, so this one listens for a while too. */
-  private long silentMs(String zone, int silenceMs) {
+  private long silentMs(String zone, long silenceMs) {
     Heard heard = lastHeard.get(zone);
     return heard == null
-        ? listenedMs
-            + Math.clamp((long) silenceMs - FINDING_MS, 0, inheritedMs.getOrDefault(zone, 0))
+        ? listenedMs + Math.clamp(silenceMs - FINDING_MS, 0, inheritedMs.getOrDefault(zone, 0))
         : Math.max(0, listenedMs - heard.listenedMs());
   }
 

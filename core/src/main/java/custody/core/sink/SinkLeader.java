@@ -7,6 +7,7 @@ import custody.api.AdvanceRequest;
 import custody.api.ArchivePaymentsRequest;
 import custody.api.Caller;
 import custody.api.Federation;
+import custody.api.HeadsConfirmation;
 import custody.api.HeadsReply;
 import custody.api.Limits;
 import custody.api.Mark;
@@ -19,6 +20,7 @@ import custody.core.Allowance;
 import custody.core.Answer;
 import custody.core.Barriers;
 import custody.core.Committed;
+import custody.core.Feature;
 import custody.core.Finalization;
 import custody.core.Host;
 import custody.core.Leader;
@@ -29,10 +31,15 @@ import custody.core.log.Command;
 import custody.core.offsite.Offsite;
 import custody.core.queries.Turns;
 import custody.lineage.Hashes;
+import custody.lineage.HeadTree;
+import custody.lineage.Roster;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /** Orders the sink's calls into its log, with advances ahead of queued payments. */
@@ -43,27 +50,33 @@ public final class SinkLeader implements Leader {
 
   private final SinkState state;
   private final Proposals<Reply.Builder> proposals;
-  private final Notebook notebook;
+  private final ShardMetadata metadata;
   private final Processes processes;
   private final DatabaseCopy database;
   private final OffsiteChoice offsiteChoice;
   private final Shipper shipper;
-  private final Gate gate;
+  private final RecoveryHandler recovery;
+  private final ColdStartGate gate;
   private final Calendar calendar;
   private final DueTimeCheck dueTimeCheck;
-  private final Payers payers;
+  private final WriteQueues writeQueues;
+  private final WaitingCalls calls;
   private final EarlyWrites early;
+  private final Set<String> restoredZones = new TreeSet<>();
+  private final InstructionHandler instructions;
   private final Barriers barriers;
   private final Turns turns;
-  private final MarkDesk marks;
-  private final WriteOffDesk writeOffs;
+  private final MarkHandler marks;
+  private final WriteOffHandler writeOffs;
+  private final AbsenceHandler absences;
+  private final UnshippedTakeovers unshipped;
   private final LateReserves lateReserves = new LateReserves();
   private final ReservationNews reservationNews;
-  private final ArchiveReader archive;
-  private final ArchiveWatch watch;
-  private final Archiver archiver;
+  private final Archive archive;
+  private final ArchiveFiles files;
   private final WaitingLists waitingLists;
   private final PaymentReads paymentReads;
+  private final ConfirmedHeads confirmedHeads;
 
   /** Calls that came before a majority of the replicas had shown whether the start is cold. */
   private final Queue<Runnable> deferred = new ArrayDeque<>();
@@ -83,51 +96,59 @@ public final class SinkLeader implements Leader {
     this.barriers = new Barriers(host);
     this.reservationNews = new ReservationNews(state.ledger());
     this.turns = new Turns(host, barriers, state.ledger().store());
-    this.notebook = new Notebook(state.ledger().note(), proposals, state::format);
-    this.processes = new Processes(notebook, clocks, state::format);
-    this.database = new DatabaseCopy(notebook, processes);
-    this.marks = new MarkDesk(state.ledger().history(), proposals, host, secret, this::hasResumed);
+    this.metadata = new ShardMetadata(state.ledger().note(), proposals, state::format);
+    this.processes = new Processes(metadata, clocks, state::format);
+    this.database = new DatabaseCopy(metadata, processes);
+    this.marks =
+        new MarkHandler(state.ledger().history(), proposals, host, secret, this::hasResumed);
     this.offsiteChoice = new OffsiteChoice(state.ledger().outbox(), processes);
     this.shipper = new Shipper(state, proposals, host, marks, offsiteChoice, this::hasPassed);
+    this.calendar = new Calendar(host, clocks, metadata, state);
+    this.recovery = new RecoveryHandler(state, proposals, calendar, host);
     this.gate =
-        new Gate(
+        new ColdStartGate(
             state,
             federation,
-            notebook,
+            metadata,
             processes,
             marks,
             database,
             shipper,
             offsiteChoice,
+            recovery,
             host,
             secret);
-    this.calendar = new Calendar(host, clocks, notebook, state);
     this.writeOffs =
-        new WriteOffDesk(
+        new WriteOffHandler(
             state,
             proposals,
             shipper::afterShipped,
+            recovery::awaitsMoreOf,
             host,
-            new Silence.Log(notebook, clocks.process()));
-    var lost = new LostFiles(state.ledger().payments(), notebook, files);
-    this.archive = new ArchiveReader(state.ledger(), files, lost, host);
+            new Silence.Log(metadata, clocks.process()));
+    this.absences = new AbsenceHandler(state, proposals, shipper::afterShipped, writeOffs, host);
+    this.unshipped = new UnshippedTakeovers(state.ledger(), shipper, absences);
+    this.files = files;
     long random = Hashes.sha256(secret).asReadOnlyByteBuffer().getLong();
-    var identity = new ArchiveIdentity(state, notebook, files, random);
-    this.watch = new ArchiveWatch(state.ledger(), files, identity, lost, host, random);
-    this.archiver =
-        new Archiver(
+    this.archive =
+        new Archive(
             state,
+            metadata,
             files,
-            identity,
-            lost,
             proposals,
             host,
+            random,
             () -> database.isUnfed() ? 0 : shipper.lastPayment());
     this.waitingLists = new WaitingLists(shipper, host);
     this.paymentReads =
-        new PaymentReads(state.ledger(), turns, archive, shipper, gate, waitingLists);
-    this.payers = new Payers(state.steps(), calendar, archive, proposals, barriers, host);
-    this.dueTimeCheck = new DueTimeCheck(state, archive, calendar, proposals);
+        new PaymentReads(state.ledger(), turns, archive.reader(), shipper, gate, waitingLists);
+    this.confirmedHeads = new ConfirmedHeads(state, turns, shipper, waitingLists, host);
+    this.writeQueues =
+        new WriteQueues(
+            state.steps(), calendar, archive.reader(), shipper, proposals, barriers, host);
+    this.instructions = new InstructionHandler(state, proposals, calendar, shipper, host);
+    this.calls = new WaitingCalls(proposals);
+    this.dueTimeCheck = new DueTimeCheck(state, archive.reader(), calendar, proposals);
     this.early = new EarlyWrites(state.steps(), host);
     state.trust().newsIn(federation).forEach(site -> proposals.submit(learn(site)));
     // This only marks the start of the term, so it must bring no description that is not news.
@@ -138,9 +159,9 @@ public final class SinkLeader implements Leader {
 
   /** From now on, nothing is archived past the last payment that the database is known to have. */
   public Feed feed(LongSupplier delivered) {
-    archiver.awaitDelivery(delivered);
+    archive.archiver().awaitDelivery(delivered);
     database.onFeeding();
-    return new Feed(state.ledger(), marks, gate, database, shipper, archive);
+    return new Feed(state.ledger(), marks, gate, database, shipper, archive.reader(), recovery);
   }
 
   /** The operator says that the shard no longer has a database. */
@@ -150,6 +171,11 @@ public final class SinkLeader implements Leader {
 
   public void setWriteOffSilenceMs(int ms) {
     writeOffs.setSilenceMs(ms);
+  }
+
+  /** Gives this leader the means to confirm exports. */
+  public void signWith(Function<HeadTree, HeadsConfirmation> signer) {
+    confirmedHeads.signWith(signer);
   }
 
   /** Has the shard ship to this off-site log. Call it before the first flush. */
@@ -218,12 +244,15 @@ public final class SinkLeader implements Leader {
 
   @Override
   public void onRequest(Caller caller, Request marked, Consumer<Reply> reply) {
-    Answer answer = marks.answer(caller, marked, new Answer(marked.getId(), reply));
+    Answer answer =
+        unshipped.hideFrom(
+            caller, marked, marks.answer(caller, marked, new Answer(marked.getId(), reply)));
     answer.attempt(() -> {
       SinkRequests.check(state.shard(), caller, marked);
       writeOffs.hear(caller, marked);
       waitingLists.hear(caller);
       calendar.hear(caller, marked.getAdvance());
+      absences.hear(caller);
       updateGate();
       if (gate.hasResumed() || isWaiting()) {
         admit(caller, marked, answer);
@@ -237,18 +266,19 @@ public final class SinkLeader implements Leader {
   /** R14: every call passes the gate here. */
   private void admit(Caller caller, Request marked, Answer answer) {
     Request request = marks.admit(caller, marked);
-    if (SinkRequests.passesShutGate(request)) {
+    if (SinkRequests.passesShutGate(request)
+        || (gate.mayDecide() && recovery.wants(caller, request))) {
       serve(caller, request, answer);
-    } else if (gate.isOpen()) {
+    } else if (gate.isOpen() && !recovery.holdsBack(caller, request)) {
       if (state.ledger().totals().getJobs() == 0) {
         marks.requireNoStrangers(caller);
       }
       serve(caller, request, answer);
-    } else if (request.hasAdvance()) {
-      // It takes no record. A zone of 0.3.1 answers the inquiry only if that is not a refusal.
+    } else if (request.hasAdvance() && request.getAdvance().getRecovery() == 0) {
+      // It takes no record. A refusal could not carry the inquiry.
       answer.send(Reply.newBuilder().setAdvance(probe(caller, request.getAdvance())));
     } else if (gate.awaitedZones().contains(request.getWriteOff().getZone())) {
-      throw WriteOffDesk.mustExcuseFirst(request.getWriteOff().getZone(), gate.describe());
+      throw WriteOffHandler.mustExcuseFirst(request.getWriteOff().getZone(), gate.describe());
     } else {
       throw gate.refusal();
     }
@@ -264,8 +294,20 @@ public final class SinkLeader implements Leader {
                   caller, zone, answer, it -> listHeads(caller, request, it)));
     } else if (request.hasListHeads()) {
       listHeads(caller, request, answer);
+    } else if (request.hasGetTakenRecords()) {
+      RecordPage.serve(caller, request, slowLookUp(request, answer), state, turns, files);
+    } else if (request.hasListInDoubt()) {
+      long owed = state.ledger().payments().last();
+      onceCurrent(caller, request, owed, answer, it -> listInDoubt(caller, request, it));
     } else if (request.hasExcuseZones()) {
       answer.send(Reply.newBuilder().setExcuseZones(gate.excuse(request.getExcuseZones())));
+    } else if (request.hasReportSteps()) {
+      recovery.onReport(caller, request.getReportSteps(), answer);
+    } else if (request.hasBackUp()) {
+      answer.send(
+          Reply.newBuilder()
+              .setBackUp(
+                  shipper.backUpAfter(request.getBackUp().getAfter(), calendar.reachedMs())));
     } else if (request.hasFinalize()) {
       if (!noOffsiteLog().isEmpty()) {
         throw Refused.notNow(state.shard().site() + " " + noOffsiteLog());
@@ -277,14 +319,35 @@ public final class SinkLeader implements Leader {
       Reply.Builder reply =
           Reply.newBuilder().setAcceptClocks(calendar.accept(request.getAcceptClocks()));
       proposals.submit(
-          Command.newBuilder().setNoteShard(notebook.loggable()), _ -> answer.send(reply));
+          Command.newBuilder().setNoteShard(metadata.loggable()), _ -> answer.send(reply));
+    } else if (request.hasOrderTakeover()) {
+      ifStillServing(answer, () -> absences.onOrder(caller, request.getOrderTakeover(), answer));
+    } else if (request.getAdvance().getHasTakeovers()) {
+      Answer shipped = absences.onceShipped(caller, request.getSerializedSize(), answer);
+      shipped.attempt(() -> submit(caller, request, shipped));
     } else if (request.hasWriteOff()) {
       ifStillServing(answer, () -> writeOffs.onRequest(caller, request.getWriteOff(), answer));
+    } else if (request.hasAddInstructions()) {
+      instructions.add(caller.site(), request, answer);
     } else if (request.hasArchivePayments()) {
       ArchivePaymentsRequest call = request.getArchivePayments();
-      archiver.start(limitMs(call), calendar.reachedMs(), call.getAcceptLostFiles(), answer);
+      archive
+          .archiver()
+          .start(limitMs(call), calendar.reachedMs(), call.getAcceptLostFiles(), answer);
     } else if (request.hasListPayments()) {
       paymentReads.list(caller, request, answer);
+    } else if (request.getGetHeads().getConfirm() && state.format().has(Feature.RECORDS_AT_SINK)) {
+      confirmedHeads.onRequest(caller, request, slowLookUp(request, answer));
+    } else if (request.getGetHeads().getStateStepsCount() > 0) {
+      turns.work(
+          caller,
+          request,
+          slowLookUp(request, answer),
+          to -> new StateHashRead(state, archive.reader(), request, to));
+    } else if (request.getGetHeads().getOnceShipped()) {
+      Answer shipped =
+          absences.onceShipped(caller, request.getSerializedSize(), slowLookUp(request, answer));
+      shipped.attempt(() -> read(caller, request, shipped));
     } else if (!SinkRequests.changesState(request)) {
       read(caller, request, answer);
     } else if (request.hasWrite()) {
@@ -293,17 +356,20 @@ public final class SinkLeader implements Leader {
         var _ = calendar.nextRound();
       }
       early.hold(
+          caller.site(),
           request.getWrite(),
-          () -> answer.attempt(() -> payers.queue(caller.site(), request, answer)));
+          () -> answer.attempt(() -> writeQueues.queue(caller.site(), request, answer)));
     } else if (SinkRequests.isProbe(request, state.advances()::offersRoster)) {
       keepAdvert(caller, request);
-      answer.send(dated(Reply.newBuilder().setAdvance(probe(caller, request.getAdvance()))));
+      var reply = probe(caller, request.getAdvance()).setShipping(shipper.progress());
+      answer.send(dated(Reply.newBuilder().setAdvance(reply)));
     } else {
-      submit(caller, request, answer);
+      calls.add(
+          caller.site(), request.getSerializedSize(), answer, it -> submit(caller, request, it));
     }
   }
 
-  /** A deposed leader may not know of a write-off, and passes no barrier. */
+  /** A deposed leader may not know of a write-off or an absence, and passes no barrier. */
   private void ifStillServing(Answer answer, Runnable action) {
     barriers.after(
         answer,
@@ -316,21 +382,51 @@ public final class SinkLeader implements Leader {
   }
 
   private void listHeads(Caller caller, Request request, Answer answer) {
-    if (request.getListHeads().getAllowIncomplete() || !state.ledger().outbox().hasLog()) {
+    if (request.getListHeads().getAllowIncomplete()) {
       readHeads(caller, request, answer);
     } else {
-      Answer counted = deferredBytes.take(caller.toString(), request.getSerializedSize(), answer);
-      waitingLists.add(
-          0,
-          isCurrent ->
-              counted.attempt(() -> {
-                gate.requireOpenFor(request);
-                if (!isCurrent) {
-                  throw waitingLists.notCurrent();
-                }
-                readHeads(caller, request, counted);
-              }));
+      onceCurrent(caller, request, 0, answer, it -> readHeads(caller, request, it));
     }
+  }
+
+  /** A listed step is settled by hand, so no later recovery may lose its line and pay it as new. */
+  private void listInDoubt(Caller caller, Request request, Answer answer) {
+    requireAWitness(request);
+    turns.read(
+        caller,
+        request,
+        answer,
+        () -> {
+          Reply.Builder reply = state.read(request);
+          if (reply.getListInDoubt().getStepsList().stream()
+              .anyMatch(it -> it.getSequence() > shipper.lastPayment())) {
+            throw waitingLists.notShipped();
+          }
+          return reply;
+        });
+  }
+
+  /**
+   * Lists once the off-site log, if there is one, has shown that no other copy has gone on. It also
+   * waits a while for the log to get the payment that is owed.
+   */
+  private void onceCurrent(
+      Caller caller, Request request, long owed, Answer answer, Consumer<Answer> list) {
+    if (!state.ledger().outbox().hasLog()) {
+      list.accept(answer);
+      return;
+    }
+    Answer counted = deferredBytes.take(caller.toString(), request.getSerializedSize(), answer);
+    waitingLists.add(
+        owed,
+        isCurrent ->
+            counted.attempt(() -> {
+              gate.requireOpenFor(request);
+              if (!isCurrent) {
+                throw waitingLists.notCurrent();
+              }
+              list.accept(counted);
+            }));
   }
 
   private void readHeads(Caller caller, Request request, Answer answer) {
@@ -359,9 +455,6 @@ public final class SinkLeader implements Leader {
   }
 
   private void submit(Caller caller, Request request, Answer answer) {
-    if (proposals.isBacklogged()) {
-      throw Refused.overloaded(WAITING);
-    }
     lateReserves.check(caller.site(), request.getReserve());
     proposals.submit(
         anchored(SinkRequests.command(caller.site(), request)),
@@ -370,8 +463,27 @@ public final class SinkLeader implements Leader {
             reservationNews.onApplied(caller.site(), request.getReserve(), applied.getReserve());
           }
           early.onAdvanced();
-          answer.send(dated(applied));
+          if (applied.hasSetSite()) {
+            answer.attempt(() -> confirmDescription(caller, applied, answer));
+          } else {
+            answer.send(dated(applied));
+          }
         });
+  }
+
+  /**
+   * A shut shard may need a description to hear its zones, but may be running on a backup. And a
+   * recovery loses one that is not shipped.
+   */
+  private void confirmDescription(Caller caller, Reply.Builder applied, Answer answer) {
+    if (!gate.isOpen()) {
+      throw gate.refusal();
+    } else if (!state.format().has(Feature.SINK_RECOVERY)) {
+      answer.send(applied);
+    } else {
+      Answer counted = deferredBytes.take(caller.toString(), 0, answer);
+      counted.attempt(() -> shipper.afterSitesShipped(() -> counted.send(applied)));
+    }
   }
 
   /**
@@ -388,14 +500,29 @@ public final class SinkLeader implements Leader {
     boolean direct = caller.site().equals(probe.getZone());
     String holder = (direct ? "a worker or relay of " : "a relay of ") + probe.getZone();
     for (Mark mark : Iterables.limit(probe.getHearsayList(), Limits.HEARSAY_MARKS)) {
-      var _ = marks.isKnown(holder, mark);
+      var _ = marks.isInHistoryOrRecoverable(holder, mark);
     }
     if (direct) {
+      noteRestored(probe);
+      reply.addAllWoken(instructions.takeReminders(probe.getZone()));
       reservationNews.tell(probe.getZone(), reply);
       reply.setInquiry(gate.onCall(probe));
-      reply.setCountMs(calendar.countMs()).setNotedMs(notebook.note.getElapsedMs());
+      reply.setCountMs(calendar.countMs()).setNotedMs(metadata.note.getElapsedMs());
     }
     return reply;
+  }
+
+  /** Z5: a zone that runs on a backup with retired keys must not make those keys count. */
+  private void noteRestored(AdvanceRequest probe) {
+    Roster adopted = state.trust().roster(probe.getZone());
+    if (probe.getRestored()
+        && adopted != null
+        && adopted.note().equals(probe.getRoster())
+        && state.format().has(Feature.ZONE_RECOVERY)) {
+      restoredZones.add(probe.getZone());
+    } else {
+      restoredZones.remove(probe.getZone());
+    }
   }
 
   /** R12: a job's schedule begins when its Create arrives, if the time is known then. */
@@ -403,19 +530,36 @@ public final class SinkLeader implements Leader {
     if (command.getSinkCall().getRequest().hasAdvance()) {
       command
           .getSinkCallBuilder()
-          .setDoubtsRetiredKeys(state.format().has(6))
+          .setDoubtsRetiredKeys(state.format().has(Feature.STAGED_ROTATION))
           .setAnchorMs(calendar.anchorNowMs())
-          .setOffsetMs(calendar.offsetMs());
+          .setOffsetMs(calendar.offsetMs())
+          .addAllRestoredZones(restoredZones);
     }
     return command;
   }
 
   private void read(Caller caller, Request request, Answer answer) {
+    requireAWitness(request);
+    answer.attempt(
+        () -> turns.read(caller, request, answer, () -> withOwn(request, state.read(request))));
+  }
+
+  private void requireAWitness(Request request) {
     if (!SinkRequests.passesShutGate(request) && state.ledger().outbox().hasLog()) {
       waitingLists.requireAWitness();
     }
-    answer.attempt(
-        () -> turns.read(caller, request, answer, () -> withOwn(request, state.read(request))));
+  }
+
+  /** The way to answer a look-up that waits, in which time the shard may halt. */
+  private Answer slowLookUp(Request request, Answer answer) {
+    requireAWitness(request);
+    return new Answer(
+        answer.id(),
+        reply ->
+            answer.attempt(() -> {
+              gate.requireOpenFor(request);
+              answer.caller().accept(reply);
+            }));
   }
 
   /** Adds what only the leader knows. */
@@ -434,13 +578,17 @@ public final class SinkLeader implements Leader {
           .setClocksDisagree(calendar.doClocksDisagree())
           .setClockProblem(calendar.problem())
           .setUncountedMs(calendar.uncountedMs())
-          .setSetBackMs(SetBack.ms(notebook.note))
+          .setSetBackMs(SetBack.ms(metadata.note))
           .setAwaiting(gate.describe())
           .setNoOffsiteLog(gate.hasResumed() && !offsiteChoice.expectsLog() ? noOffsiteLog() : "")
           .addAllDeclaredLost(writeOffs.describe())
+          .addAllAbsences(absences.describe())
           .addAllAwaitedZones(gate.awaitedZones())
-          .setArchiveProblem(watch.problem().isEmpty() ? archive.problem() : watch.problem());
+          .setArchiveProblem(archive.problem());
       shipper.describe(calendar.reachedMs()).ifPresent(reply.getGetSinkBuilder()::setOffsite);
+      if (state.recovery().number() > 0) {
+        reply.getGetSinkBuilder().setRecovery(recovery.describe());
+      }
       if (database.isUnfed()) {
         reply.getGetSinkBuilder().getDatabaseBuilder().setProblem(NO_SETTING);
       }
@@ -460,7 +608,7 @@ public final class SinkLeader implements Leader {
 
   /** Takes another replica's answer to {@link Clocks#ask}. */
   public void onClock(int replica, ClockReading answer) {
-    if (gate.hasResumed() && notebook.process(answer.getProcess()) == null) {
+    if (gate.hasResumed() && metadata.process(answer.getProcess()) == null) {
       // A leader that was deposed unawares may hear from a restored replica. It must not log that
       // process, since a later election could commit the entry, and the start would then look warm.
       barriers.after(() -> takeClock(replica, answer));
@@ -485,10 +633,12 @@ public final class SinkLeader implements Leader {
 
   @Override
   public void tick() {
-    watch.tick(gate.isOpen());
+    archive.tick(gate.isOpen());
     if (gate.isOpen()) {
       writeOffs.tick();
       dueTimeCheck.tick();
+      absences.tick();
+      instructions.tick();
     }
     shipper.tick();
     gate.tick();
@@ -502,13 +652,17 @@ public final class SinkLeader implements Leader {
   @Override
   public void flush() {
     updateGate();
-    notebook.flush();
+    metadata.flush();
     shipper.flush();
+    recovery.flush();
     waitingLists.flush();
+    confirmedHeads.flush();
     early.flush();
-    payers.flush();
-    archiver.flush();
-    proposals.flush();
+    writeQueues.flush();
+    archive.archiver().flush();
+    do {
+      proposals.flush();
+    } while (calls.flush());
     barriers.flush();
     turns.runSlice();
   }

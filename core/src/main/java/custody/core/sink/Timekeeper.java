@@ -4,6 +4,7 @@ import static custody.core.sink.Clocks.TOLERANCE_MS;
 
 import custody.api.AcceptClocksRequest.OverdueSteps;
 import custody.core.Adjustments;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Refused;
 import custody.core.log.ClockAdjustments;
@@ -60,7 +61,7 @@ final class Timekeeper {
     }
   }
 
-  private final Notebook notebook;
+  private final ShardMetadata metadata;
   private final ClockRounds rounds;
   private final ZoneClocks zones;
   private final Supplier<Format> format;
@@ -83,24 +84,25 @@ final class Timekeeper {
   /** Since when zones have told the time in it. */
   private long toldSinceMs;
 
-  Timekeeper(Notebook notebook, ClockRounds rounds, ZoneClocks zones, Supplier<Format> format) {
-    this.notebook = notebook;
+  Timekeeper(
+      ShardMetadata metadata, ClockRounds rounds, ZoneClocks zones, Supplier<Format> format) {
+    this.metadata = metadata;
     this.rounds = rounds;
     this.zones = zones;
     this.format = format;
   }
 
   long offsetMs() {
-    return notebook.note.getOffsetMs();
+    return metadata.note.getOffsetMs();
   }
 
   long uncountedMs() {
-    return uncounted.totalMs(rounds);
+    return uncounted.totalMs();
   }
 
   /** The most by which a due time that was once given out can be later than it now is. */
   long setBackMs() {
-    return SetBack.ms(notebook.note);
+    return SetBack.ms(metadata.note);
   }
 
   /**
@@ -134,7 +136,7 @@ final class Timekeeper {
 
   /** Whether its kernel has seen a suspension since its clock got its origin. */
   private boolean hasSlept(Reading reading) {
-    ShardNote.Process.Builder process = notebook.process(reading.process());
+    ShardNote.Process.Builder process = metadata.process(reading.process());
     return process != null
         && process.hasAdjustments()
         && reading.adjustments() != null
@@ -143,7 +145,7 @@ final class Timekeeper {
 
   /** The date by one replica's monotonic clock if no time passed while it slept, or 0. */
   private long awakeMs(Reading reading) {
-    ShardNote.Process.Builder process = notebook.process(reading.process());
+    ShardNote.Process.Builder process = metadata.process(reading.process());
     if (process == null || !process.hasOriginMs()) {
       return 0;
     }
@@ -156,7 +158,7 @@ final class Timekeeper {
   /** Compares the clocks that were read in this round or later. Any change is in the note. */
   void compare(long number) {
     List<Reading> readings =
-        rounds.since(number).stream().filter(it -> notebook.process(it.process()) != null).toList();
+        rounds.since(number).stream().filter(it -> metadata.process(it.process()) != null).toList();
     long tookMs = rounds.ageMs(number);
     if (tookMs > TOLERANCE_MS) {
       return; // An origin that is taken from another machine's clock is behind by the whole round.
@@ -168,7 +170,7 @@ final class Timekeeper {
     long leftOutMs = 0;
     if (!now.exists() && (outage == null || round.isComplete())) {
       Agreement recounted = walls.exists() ? recount(round) : withoutSleep(round);
-      now = round.isComplete() || notebook.note.getElapsedMs() == 0 ? recounted : now;
+      now = round.isComplete() || metadata.note.getElapsedMs() == 0 ? recounted : now;
       if (now.exists() && outage != null) {
         leftOutMs = outage.leftOutMs(now.reachedMs());
         uncounted.onRecount(outage, zones.canAnyTell(), now.reachedMs());
@@ -203,7 +205,7 @@ final class Timekeeper {
 
   /** Most machines were suspended or rebooted, so the shard cannot tell the date by itself. */
   private Agreement recount(Round round) {
-    if (notebook.note.getElapsedMs() == 0) {
+    if (metadata.note.getElapsedMs() == 0) {
       return new Agreement(round.wallMs(), round.wallMs() + TOLERANCE_MS); // The shard is new.
     }
     long survivingMs = survivingMs(round);
@@ -251,7 +253,7 @@ final class Timekeeper {
 
   /** A date that the shard is known to have reached. */
   private long notedMs() {
-    return notebook.note.getElapsedMs() + offsetMs();
+    return metadata.note.getElapsedMs() + offsetMs();
   }
 
   /** A wall clock that leaps ahead of the count may be making up for a suspension. */
@@ -286,8 +288,8 @@ final class Timekeeper {
       }
       noteAdjustments(reading);
     }
-    if (notebook.note.getElapsedMs() == 0 || nowMs >= notedMs() + NOTE_EVERY_MS) {
-      notebook.edit().setElapsedMs(nowMs - offsetMs());
+    if (metadata.note.getElapsedMs() == 0 || nowMs >= notedMs() + NOTE_EVERY_MS) {
+      metadata.edit().setElapsedMs(nowMs - offsetMs());
       takeOutDrift(nowMs - round.wallMs());
     }
     zones.onCounted(nowMs - offsetMs());
@@ -295,10 +297,10 @@ final class Timekeeper {
 
   /**
    * They are noted each minute, so that a clock cannot save up its allowance for drift. Slewing is
-   * put into the origin sooner, since before format 6 a new leader learns of it only from that.
+   * noted sooner, since the count may have fallen behind the zones'.
    */
   private void noteAdjustments(Reading reading) {
-    ShardNote.Process.Builder process = notebook.process(reading.process());
+    ShardNote.Process.Builder process = metadata.process(reading.process());
     ClockAdjustments now = reading.adjustments();
     if (process == null || now == null) {
       return;
@@ -312,13 +314,13 @@ final class Timekeeper {
       }
       // The count falls behind only as far as most machines do, and each of those adds its share.
       zones.onMayHaveLost(lostMs / rounds.majority());
-      uncounted.onSlewedBack(reading.process(), lostMs);
+      uncounted.onSlewedBack(reading.process(), lostMs, rounds);
     }
     noteOrigin(reading, countedMs(reading));
   }
 
   private void noteOrigin(Reading reading, long dateMs) {
-    for (ShardNote.Process.Builder process : notebook.edit().getProcessesBuilderList()) {
+    for (ShardNote.Process.Builder process : metadata.edit().getProcessesBuilderList()) {
       if (process.getId() == reading.process()) {
         process.setOriginMs(dateMs - offsetMs() - reading.monotonicMs()).clearAdjustments();
         if (reading.adjustments() != null) {
@@ -331,7 +333,7 @@ final class Timekeeper {
   /** Monotonic clocks that run fast would otherwise pay a little earlier each day. */
   private void takeOutDrift(long gainedMs) {
     if (gainedMs > 0 && gainedMs <= TOLERANCE_MS) {
-      notebook.edit().getProcessesBuilderList().stream()
+      metadata.edit().getProcessesBuilderList().stream()
           .filter(ShardNote.Process.Builder::hasOriginMs)
           .forEach(it -> it.setOriginMs(it.getOriginMs() - Math.min(gainedMs, DRIFT_MS)));
     }
@@ -361,16 +363,16 @@ final class Timekeeper {
   private void moveDate(long byMs) {
     if (byMs != 0) {
       long offsetMs = offsetMs() + byMs;
-      notebook
+      metadata
           .edit()
           .setOffsetMs(offsetMs)
-          .setHighestOffsetMs(Math.max(offsetMs, notebook.note.getHighestOffsetMs()));
+          .setHighestOffsetMs(Math.max(offsetMs, metadata.note.getHighestOffsetMs()));
     }
   }
 
   /** In format 4, due times go with the date only above its highest offset: see {@link Offset}. */
   private boolean needsFinalizing(long byMs) {
-    return !format.get().has(5) && (byMs < 0 || (byMs > 0 && setBackMs() > 0));
+    return !format.get().has(Feature.CALENDAR) && (byMs < 0 || (byMs > 0 && setBackMs() > 0));
   }
 
   /** The operator says that the wall clocks are right. Returns how far ahead they were, or 0. */

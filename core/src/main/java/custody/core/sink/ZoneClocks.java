@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import custody.api.AdvanceRequest;
 import custody.api.Shards;
 import custody.api.Site;
+import custody.core.Feature;
 import custody.core.Host;
 import custody.core.log.ZoneClock;
 import java.util.Comparator;
@@ -23,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Before format 6 a new leader does not know what its zones were told. So a leader notes the
  * time whenever its count may have fallen behind, and only a count from the newest note confirms a
  * time.
+ *
+ * <p>A zone that is ahead of the shard is a sign that the count fell behind, as when a hypervisor
+ * stops the shard's machines. That much is taken off every zone's time, until the zone shows that
+ * it has the present count. So one zone's word counts only against zones that are out of touch.
  *
  * <p>Every time here is a count, which is a date less the {@link Offset}.
  */
@@ -49,23 +54,31 @@ final class ZoneClocks {
 
   private record Heard(String zone, long wallMs, long countMs, long notedMs, long atMs) {}
 
+  /** A zone's count, or else its wall clock. */
+  private record Clock(String zone, boolean isCount) {}
+
   private final SinkState state;
-  private final Notebook notebook;
+  private final ShardMetadata metadata;
   private final Host host;
   private final Map<String, Heard> heard = new HashMap<>();
   private final Map<String, Long> higherSinceMs = new HashMap<>();
 
-  /** By the leader's monotonic clock, from when probes are newer than any loss of time. */
-  private long freshFromMs;
+  /** By the leader's monotonic clock, from when a zone's probes are newer than any loss of time. */
+  private final Map<String, Long> freshFromMs = new HashMap<>();
+
+  /** When each clock was first seen ahead of the shard, if no other zone's has been since. */
+  private final Map<Clock, Long> aloneAheadSinceMs = new HashMap<>();
+
+  private final long ledSinceMs;
 
   /** Whether time may have been lost since it was last noted, as before this leader began. */
   private boolean owesNote = true;
 
-  ZoneClocks(SinkState state, Notebook notebook, Host host) {
+  ZoneClocks(SinkState state, ShardMetadata metadata, Host host) {
     this.state = state;
-    this.notebook = notebook;
+    this.metadata = metadata;
     this.host = host;
-    this.freshFromMs = host.monotonicMs();
+    this.ledSinceMs = host.monotonicMs();
   }
 
   /** Takes a probe that a zone sent itself. {@code nowMs} is 0 unless the shard knows the time. */
@@ -74,20 +87,51 @@ final class ZoneClocks {
     long countMs = Math.clamp(probe.getCountMs(), 0, LATEST_MS);
     var zone = new Heard(probe.getZone(), wallMs, countMs, probe.getNotedMs(), host.monotonicMs());
     heard.put(zone.zone(), zone);
+    if (nowMs > 0 && hasTime(zone)) {
+      noteIfAhead(zone, nowMs);
+    }
     boolean isTold = countMs <= nowMs + PRECISION_MS;
     if (nowMs > 0 && wallMs > 0 && (isTold || noted(zone) != null)) {
       noteOrigin(zone, nowMs - wallMs);
-      if (untoldMs(zone) > 0 && zone.atMs() >= freshFromMs && isTold) {
-        notebook.edit();
+      boolean isFresh = zone.atMs() >= freshFromMs.getOrDefault(zone.zone(), ledSinceMs);
+      if (untoldMs(zone) > 0 && isFresh && isTold) {
+        metadata.edit();
         requireNonNull(noted(zone)).clearUntoldMs();
       }
+    }
+  }
+
+  /** A clock that alone has been ahead may lie, so it holds nothing more against zones in touch. */
+  private void noteIfAhead(Heard witness, long nowMs) {
+    long aheadMs = timeMs(witness) - nowMs;
+    if (aheadMs + untoldMs(witness) <= PRECISION_MS) {
+      return;
+    }
+    aloneAheadSinceMs.keySet().removeIf(it -> !it.zone().equals(witness.zone()));
+    if (aheadMs <= PRECISION_MS) {
+      return; // It is noted already.
+    }
+    var clock = new Clock(witness.zone(), witness.countMs() > 0);
+    long sinceMs = aloneAheadSinceMs.computeIfAbsent(clock, _ -> witness.atMs());
+    for (ZoneClock.Builder noted : metadata.note.getZoneClocksBuilderList()) {
+      Heard zone = heard.get(noted.getZone());
+      boolean isInTouch =
+          zone != null && zone.atMs() >= sinceMs + TOLERANCE_MS && ageMs(zone) <= KEEP_MS;
+      // The witness's own wall clock gets a new origin instead.
+      if (witness.equals(zone) ? clock.isCount() : !isInTouch) {
+        addUntold(noted, aheadMs);
+      }
+    }
+    if (sinceMs == witness.atMs()) {
+      owesNote = true;
+      onCounted(nowMs);
     }
   }
 
   /** The shard may have gone on without this much time. Zones count it until they are told. */
   void onMayHaveLost(long ms) {
     owesNote |= ms > 0;
-    notebook.note.getZoneClocksBuilderList().forEach(zone -> addUntold(zone, ms));
+    metadata.note.getZoneClocksBuilderList().forEach(zone -> addUntold(zone, ms));
   }
 
   /** The shard goes on from this time after an outage, and may have left that much of it out. */
@@ -101,16 +145,16 @@ final class ZoneClocks {
 
   /** Most of the shard's machines have counted to this time. */
   void onCounted(long nowMs) {
-    if (owesNote && !state.format().has(6)) {
-      notebook.edit().setElapsedMs(Math.max(nowMs, notebook.note.getElapsedMs() + 1));
+    if (owesNote && !state.format().has(Feature.CLOCK_NOTES)) {
+      metadata.edit().setElapsedMs(Math.max(nowMs, metadata.note.getElapsedMs() + 1));
     }
     owesNote = false;
   }
 
   private void addUntold(ZoneClock.@Nullable Builder zone, long ms) {
     if (zone != null && ms > 0) {
-      freshFromMs = host.monotonicMs() + TOLERANCE_MS;
-      notebook.edit();
+      freshFromMs.put(zone.getZone(), host.monotonicMs() + TOLERANCE_MS);
+      metadata.edit();
       zone.setUntoldMs(Math.min(zone.getUntoldMs() + ms, LATEST_MS));
     }
   }
@@ -124,7 +168,7 @@ final class ZoneClocks {
   private void noteOrigin(Heard zone, long originMs) {
     ZoneClock.Builder noted = noted(zone);
     if (noted == null) {
-      notebook.edit().addZoneClocksBuilder().setZone(zone.zone()).setOriginMs(originMs);
+      metadata.edit().addZoneClocksBuilder().setZone(zone.zone()).setOriginMs(originMs);
       return;
     }
     long higherMs = originMs - noted.getOriginMs();
@@ -134,7 +178,7 @@ final class ZoneClocks {
       return;
     }
     if (Math.abs(higherMs) > PRECISION_MS) {
-      notebook.edit();
+      metadata.edit();
       noted.setOriginMs(originMs);
     }
   }
@@ -164,7 +208,8 @@ final class ZoneClocks {
   }
 
   private boolean canTell(Heard zone) {
-    boolean citesNote = !state.format().has(6) && zone.notedMs() == notebook.note.getElapsedMs();
+    boolean citesNote =
+        !state.format().has(Feature.CLOCK_NOTES) && zone.notedMs() == metadata.note.getElapsedMs();
     return hasTime(zone) && (noted(zone) != null || citesNote);
   }
 
@@ -201,12 +246,12 @@ final class ZoneClocks {
   /** A time that the shard had reached as it stopped. A payment may be dated ahead of the count. */
   private long stoppedMs() {
     Payments payments = state.ledger().payments();
-    long notedMs = notebook.note.getElapsedMs();
+    long notedMs = metadata.note.getElapsedMs();
     if (payments.last() == payments.freed()) {
       return notedMs;
     }
     long paidMs =
-        payments.timeOf(payments.last()) - notebook.note.getHighestOffsetMs() - 2 * TOLERANCE_MS;
+        payments.timeOf(payments.last()) - metadata.note.getHighestOffsetMs() - 2 * TOLERANCE_MS;
     return paidMs > notedMs + Timekeeper.NOTE_EVERY_MS ? notedMs : Math.max(notedMs, paidMs);
   }
 
@@ -226,7 +271,7 @@ final class ZoneClocks {
   /** A wall clock may be the wrong one, so it can withhold its consent, and not set the time. */
   private long voteByWallClockMs(Heard zone, Claim claim) {
     long timeMs = byWallClockMs(zone);
-    long earlierMs = Math.min(claim.timeMs(), claim.wallMs() - notebook.note.getOffsetMs());
+    long earlierMs = Math.min(claim.timeMs(), claim.wallMs() - metadata.note.getOffsetMs());
     if (!isMeasured(zone) || timeMs < earlierMs - SKEW_MS) {
       return 0;
     } else if (timeMs < claim.timeMs() - SKEW_MS) {
@@ -252,7 +297,7 @@ final class ZoneClocks {
 
   private long byWallClockMs(Heard zone) {
     ZoneClock.Builder noted = noted(zone);
-    long originMs = noted == null ? -notebook.note.getHighestOffsetMs() : noted.getOriginMs();
+    long originMs = noted == null ? -metadata.note.getHighestOffsetMs() : noted.getOriginMs();
     return zone.wallMs() + ageMs(zone) + originMs - untoldMs(zone);
   }
 
@@ -279,7 +324,7 @@ final class ZoneClocks {
         .formatted(
             zone.countMs() > 0 ? "count" : "wall clock",
             zone.zone(),
-            (timeMs(zone) + untoldMs - notebook.note.getElapsedMs()) / 1000,
+            (timeMs(zone) + untoldMs - metadata.note.getElapsedMs()) / 1000,
             untoldMs < 1000 ? "" : doubted);
   }
 
@@ -295,7 +340,7 @@ final class ZoneClocks {
   }
 
   private ZoneClock.@Nullable Builder noted(Heard zone) {
-    return notebook.note.getZoneClocksBuilderList().stream()
+    return metadata.note.getZoneClocksBuilderList().stream()
         .filter(it -> it.getZone().equals(zone.zone()))
         .findFirst()
         .orElse(null);

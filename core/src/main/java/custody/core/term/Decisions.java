@@ -1,5 +1,7 @@
 package custody.core.term;
 
+import static custody.core.zone.Parcels.isReclaim;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.CustodyRecord;
@@ -12,6 +14,7 @@ import custody.api.Parcel;
 import custody.api.Policy;
 import custody.api.RecordType;
 import custody.api.SetPolicyRequest;
+import custody.core.Feature;
 import custody.core.Refused;
 import custody.core.Store;
 import custody.core.log.AdoptPolicy;
@@ -19,9 +22,10 @@ import custody.core.log.Command;
 import custody.core.log.CreateJob;
 import custody.core.log.ReceiveJobs;
 import custody.core.log.SettleJobs;
+import custody.core.rows.CopyRow;
 import custody.core.workers.AwaitedRehearsals;
 import custody.core.workers.Footprints;
-import custody.core.workers.Vacancies;
+import custody.core.workers.FreeCapacity;
 import custody.core.workers.WorkerPool;
 import custody.core.zone.Governance;
 import custody.core.zone.Job;
@@ -57,7 +61,7 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
    * Null if the envelopes are malformed. Each replica checks that they are certified. The command
    * is void if it leaves rehearsals pending.
    *
-   * @throws Refused if it is not yet known whether there is room for them
+   * @throws Refused if it is not yet known whether there is room for them, or a state is needed
    */
   public Command.@Nullable Builder receive(
       Envelopes envelopes, Rulings rulings, AwaitedRehearsals rehearsals) {
@@ -71,11 +75,26 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
             .setIfOtherBranch("this zone has another branch of the job's chain")
             .setIfWrongState("the state does not match its seal");
     try {
+      requireCopies(envelopes);
       judge(envelopes, rulings, rehearsals, run);
     } catch (LineageException | InvalidProtocolBufferException _) {
       return null;
     }
     return Command.newBuilder().setReceive(run);
+  }
+
+  /** T12: a Seal that has its verdict needs no copy, since an Admit has used that up. */
+  private void requireCopies(Envelopes envelopes) throws InvalidProtocolBufferException {
+    for (int offset = 0; offset < envelopes.getParcelsCount(); offset++) {
+      if (envelopes.getParcels(offset).getFromCopy()) {
+        CustodyRecord seal = CustodyRecord.parseFrom(envelopes.getSeals().getRecords(offset));
+        if (!zone.format().has(Feature.STANDBYS)
+            || (zone.copies().sealedBy(seal) == null
+                && zone.jobs().find(seal.getJob()).judgedEpoch() < seal.getEpoch())) {
+          throw Refused.notNow(zone.name() + " lacks a standby copy; send the states");
+        }
+      }
+    }
   }
 
   /** Rules see only a job's kind, labels and sender, which neighbours in a run mostly share. */
@@ -84,20 +103,26 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
       throws InvalidProtocolBufferException {
     Head like = null;
     String byRule = null;
-    Vacancies vacancies = workers.vacancies();
+    FreeCapacity freeCapacity = workers.freeCapacity();
     BitSet paying = BitSet.valueOf(envelopes.getPaying().asReadOnlyByteBuffer());
     for (int offset = 0; offset < envelopes.getParcelsCount(); offset++) {
       ByteString bytes = envelopes.getSeals().getRecords(offset);
       Parcel parcel = envelopes.getParcels(offset);
       CustodyRecord seal = CustodyRecord.parseFrom(bytes);
       if (like == null
-          || parcel.hasState() != envelopes.getParcels(offset - 1).hasState()
+          || isReclaim(parcel) != isReclaim(envelopes.getParcels(offset - 1))
           || !areAlike(like, seal)) {
         like = Succession.headAfter(null, HashedRecord.parse(bytes));
         byRule = rulings.objectionTo(like);
         if (byRule == null) {
-          byRule = zone.routing().objectionToArrival(like.getZone(), !parcel.hasState());
+          byRule = zone.routing().objectionToArrival(like.getZone(), isReclaim(parcel));
         }
+      }
+      if (parcel.getState().size() >= Store.LEAST_LARGE_BYTES && hasVerdict(bytes)) {
+        // The Seal keeps that verdict, so its state need not enter the log again.
+        run.addRefusals("this is a repeat").addWorkers("");
+        run.getEnvelopesBuilder().setParcels(offset, Parcel.getDefaultInstance());
+        continue;
       }
       long footprint = Footprints.toStart(parcel.getState().size(), parcel.getFootprintBytes());
       String kind = like.getKind();
@@ -106,21 +131,22 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
       if (byRule == null) {
         worker =
             isPaying
-                ? vacancies.chooseForPaying(seal, parcel.getState(), footprint, rehearsals)
-                : vacancies.choose(seal.getJob(), kind, footprint);
+                ? freeCapacity.chooseForPaying(
+                    seal, () -> stateOf(seal, parcel), footprint, rehearsals)
+                : freeCapacity.choose(seal.getJob(), kind, footprint);
       }
       String refusal = byRule;
       if (byRule == null && worker.isEmpty() && (isPaying || workers.has(kind))) {
         // A rehearsal with no answer may have ended its worker, and a repeat would end the next.
         if (!rehearsals.areGivenUp()
             && !rehearsals.arePending()
-            && vacancies.areWorthWaitingFor()) {
-          vacancies.cancel();
+            && freeCapacity.areWorthWaitingFor()) {
+          freeCapacity.cancel();
           throw Refused.unavailable(
               zone.name() + " has yet to hear how much room its workers have");
         }
         refusal =
-            isPaying && vacancies.includeUnsound(kind, footprint)
+            isPaying && freeCapacity.includeUnsound(kind, footprint)
                 ? WorkerPool.unsoundMessage(zone.name(), kind)
                 : WorkerPool.fullMessage(zone.name());
       }
@@ -130,8 +156,20 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
       }
     }
     if (rehearsals.arePending()) {
-      vacancies.cancel();
+      freeCapacity.cancel();
     }
+  }
+
+  /** A job is rehearsed on the state that it would start from. */
+  private ByteString stateOf(CustodyRecord seal, Parcel parcel) {
+    CopyRow copy = parcel.getFromCopy() ? zone.copies().sealedBy(seal) : null;
+    return copy == null ? parcel.getState() : zone.copies().state(copy);
+  }
+
+  private boolean hasVerdict(ByteString sealBytes) {
+    HashedRecord seal = HashedRecord.parse(sealBytes);
+    Job job = zone.jobs().findActive(seal.record().getJob());
+    return job != null && zone.history().verdictOn(job, seal, zone.archive()) >= 0;
   }
 
   /** Notes how big the jobs that were admitted will be, once they have been replayed. */

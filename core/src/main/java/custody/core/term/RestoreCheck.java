@@ -3,6 +3,7 @@ package custody.core.term;
 import custody.api.LastSeen;
 import custody.api.MoveReply;
 import custody.api.MoveRequest;
+import custody.core.Feature;
 import custody.core.log.Command;
 import custody.core.log.RefuseMove;
 import custody.core.zone.Restoration;
@@ -45,7 +46,7 @@ public final class RestoreCheck {
     this.term = term;
     this.restoration = term.state().restoration();
     MoveReply noted = term.state().refusedMoves().find(EVERY_MOVE);
-    if (noted != null) {
+    if (noted != null && restoration.recovery().getRosterVersion() == 0) {
       restoration.onFound(noted.getDetail());
     }
   }
@@ -168,7 +169,7 @@ public final class RestoreCheck {
     if (logging) {
       return;
     }
-    if (!term.state().format().has(5)) {
+    if (!term.state().format().has(Feature.RESTORE_CHECK)) {
       if (restoration.isRestored() && term.state().refusedMoves().find(EVERY_MOVE) == null) {
         var why = MoveReply.newBuilder().setDetail(restoration.finding());
         log(

@@ -5,17 +5,19 @@ import static custody.core.workers.WorkerLink.CANNOT_PAY;
 
 import custody.api.DrainInfo;
 import custody.api.Footprint;
+import custody.api.Head;
+import custody.api.Stop;
 import custody.core.Sidework;
 import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.rows.JobRow;
 import custody.core.zone.Job;
+import custody.core.zone.JobCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -60,16 +62,29 @@ final class Handovers {
     }
   }
 
-  /** One pass over a worker's jobs. */
-  private static final class Pass {
+  /** One pass over a worker's jobs: those that it has named, or else all. */
+  private final class Pass {
     final Cause cause;
-    final Queue<Job> jobs;
+    final Queue<String> named = new ArrayDeque<>();
+    final JobCursor all = new JobCursor(pool.state.jobs());
     int runs;
     long nextRunMs = Long.MIN_VALUE;
 
-    Pass(Cause cause, Queue<Job> jobs) {
+    Pass(Cause cause) {
       this.cause = cause;
-      this.jobs = jobs;
+    }
+
+    boolean isDone() {
+      return named.isEmpty() && all.isDone();
+    }
+
+    @Nullable Job next() {
+      return named.isEmpty() ? all.next() : pool.state.jobs().findActive(named.remove());
+    }
+
+    void stop() {
+      named.clear();
+      all.stop();
     }
   }
 
@@ -137,14 +152,10 @@ final class Handovers {
     }
     for (WorkerLink from : ready) {
       if (!from.stalledJobs.isEmpty() && !passes.containsKey(from)) {
-        var jobs = new ArrayDeque<Job>();
-        from.stalledJobs.stream()
-            .distinct()
-            .map(pool.state.jobs()::findActive)
-            .filter(Objects::nonNull)
-            .forEach(jobs::add);
+        var pass = new Pass(Cause.STALLED);
+        from.stalledJobs.stream().distinct().forEach(pass.named::add);
         from.stalledJobs = List.of();
-        passes.put(from, new Pass(Cause.STALLED, jobs));
+        passes.put(from, pass);
       }
     }
   }
@@ -209,22 +220,24 @@ final class Handovers {
   }
 
   private void begin(WorkerLink worker, Cause cause) {
-    passes.put(worker, new Pass(cause, scheduler.placements.jobsOf(worker)));
+    var pass = new Pass(cause);
+    pass.all.restart();
+    passes.put(worker, pass);
   }
 
   private boolean isOver(WorkerLink from, Pass pass) {
     if (!pool.isLive(from) || (from.leaving && pass.cause != Cause.LEAVING)) {
-      pass.jobs.clear();
+      pass.stop();
     }
     int places = pass.cause.runsAtOnce - pass.runs;
     for (; places > 0 && mayStartRun(pass); places--) {
       startRun(from, pass);
     }
-    return pass.jobs.isEmpty() && pass.runs == 0;
+    return pass.isDone() && pass.runs == 0;
   }
 
   private boolean mayStartRun(Pass pass) {
-    return !pass.jobs.isEmpty() && nowMs() >= pass.nextRunMs && stoppedBytes < STOPPED_BYTES;
+    return !pass.isDone() && nowMs() >= pass.nextRunMs && stoppedBytes < STOPPED_BYTES;
   }
 
   private void startRun(WorkerLink from, Pass pass) {
@@ -232,18 +245,21 @@ final class Handovers {
     var rows = new ArrayList<JobRow>();
     var heirs = new ArrayList<String>();
     long bytes = 0;
-    for (int seen = 0; seen < RUN_JOBS && bytes < RUN_BYTES && !pass.jobs.isEmpty(); seen++) {
-      Job job = pass.jobs.remove();
+    int seen = 0;
+    for (int slots = Sweep.SLICE_JOBS; slots > 0 && seen < RUN_JOBS && bytes < RUN_BYTES; slots--) {
+      Job job = pass.isDone() ? null : pass.next();
       Placement placement = scheduler.placements.get(job);
-      if (placement == null || !placement.worker.equals(from) || scheduler.isBusy(job)) {
+      if (job == null || placement == null || !placement.worker.equals(from)) {
         continue;
       }
+      seen++;
       // It pays where it is, and would pay nowhere until the sink had its Reassign.
-      if (pass.cause == Cause.UNEVEN && !scheduler.sink.canConfirm(job)) {
+      if ((pass.cause == Cause.UNEVEN && !scheduler.sink.canConfirm(job))
+          || scheduler.isBusy(job)) {
         continue;
       }
       JobRow row = job.row();
-      WorkerLink heir = scheduler.hasRoom(job) ? heir(row, placement, pass.cause, bytes) : null;
+      WorkerLink heir = scheduler.mayReassign(job) ? heir(row, placement, pass.cause, bytes) : null;
       // With no heir, a leaving worker's state is still stored, which spares the next a replay.
       if (heir != null || pass.cause == Cause.LEAVING) {
         jobs.add(job);
@@ -255,13 +271,17 @@ final class Handovers {
         heir.load.promise(placement.bytes);
       }
     }
-    pass.nextRunMs = nowMs() + pass.cause.pauseMs;
+    pass.nextRunMs = nowMs() + (seen > 0 ? pass.cause.pauseMs : 0);
+    if (seen == 0 && !pass.isDone()) {
+      pool.host.askForTurn();
+    }
     if (!jobs.isEmpty()) {
       pass.runs++;
       long runBytes = bytes;
       stoppedBytes += runBytes;
       scheduler.stop(
           jobs,
+          _ -> Stop.newBuilder(),
           run ->
               sidework.run(
                   rows.size(),
@@ -323,16 +343,20 @@ final class Handovers {
       Cause cause,
       Runnable onLogged) {
     var commands = new ArrayList<Command.Builder>();
+    var assignments = new Assignments(pool.state);
     for (int i = 0; i < rows.size(); i++) {
+      Head head = rows.get(i).getHead();
       Checkpoint checkpoint = checkpoints.get(i);
       if (checkpoint.getStep() > 0) {
-        commands.add(Stops.storing(rows.get(i), checkpoint));
+        commands.add(Stops.storing(head.getJob(), head.getEpoch(), checkpoint));
       }
       // A move may have asked for the job meanwhile, and it names this epoch.
       if (!heirs.get(i).isEmpty() && scheduler.stops.isIn(run.jobs().get(i), run)) {
-        commands.add(scheduler.assignment(rows.get(i), heirs.get(i), cause.reason));
+        assignments.add(
+            head.getJob(), head.getEpoch(), rows.get(i).getWorker(), heirs.get(i), cause.reason);
       }
     }
+    commands.addAll(assignments.take());
     if (commands.isEmpty()) {
       onLogged.run();
       return;
@@ -345,7 +369,7 @@ final class Handovers {
   private void end(Pass pass, StoppedRun run, long runBytes) {
     stoppedBytes -= runBytes;
     scheduler.release(run);
-    if (--pass.runs == 0 && pass.jobs.isEmpty() && pass.cause == Cause.CUT_OFF) {
+    if (--pass.runs == 0 && pass.isDone() && pass.cause == Cause.CUT_OFF) {
       onChange(true);
     }
   }

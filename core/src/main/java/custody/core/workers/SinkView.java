@@ -22,6 +22,9 @@ public interface SinkView {
   /** Z2: whether the zone has compared with the job's shard, and was not restored. */
   boolean maySign(Job job);
 
+  /** A bit for each shard for whose jobs it may sign. */
+  long shardsItMaySignFor();
+
   /** Z2: whether the zone was restored, and may give the job's epoch to another worker. */
   boolean keepsEpoch(Job job);
 

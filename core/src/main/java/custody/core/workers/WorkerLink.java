@@ -1,16 +1,13 @@
 package custody.core.workers;
 
 import com.google.protobuf.ByteString;
-import custody.api.HeldJob;
 import custody.api.Inventory;
 import custody.api.Order;
 import custody.api.Stop;
 import custody.api.WorkerInfo;
 import custody.api.WorkerOrders;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -39,13 +36,16 @@ final class WorkerLink {
 
   final String id;
 
-  /** Jobs whose Start waits until the worker has taken in earlier ones. */
-  final Set<String> deferred = new LinkedHashSet<>();
+  /** Jobs that a move has stopped. They go first, since a takeover's jobs can wait for a minute. */
+  final DeferredStarts deferredMoves = new DeferredStarts();
+
+  final DeferredStarts deferredOthers = new DeferredStarts();
 
   final Load load = new Load();
   final OrderNumbers numbers = new OrderNumbers();
   Trials.Docket docket = new Trials.Docket();
   List<String> kinds = List.of();
+  private List<String> refusedKinds = List.of();
 
   final KindRecord record = new KindRecord();
 
@@ -68,6 +68,9 @@ final class WorkerLink {
 
   long silentMs;
 
+  /** For how long it has had no stream, since one that it had with this leader ended. */
+  long detachedMs;
+
   /** When its first inventory came, unless the log had it before this term, and its last. */
   long metMs = Long.MIN_VALUE;
 
@@ -83,17 +86,24 @@ final class WorkerLink {
   boolean changing;
 
   boolean leaving;
+  boolean answersQueries;
+  boolean reportsPayments;
 
-  private final List<HeldJob> pages = new ArrayList<>();
+  /** How many lists of its jobs it has begun, and how many jobs the latest has had. */
+  int lists;
+
+  int listedJobs;
+
   private final Queue<Order> orders = new ArrayDeque<>();
   private final Queue<Sent> unobeyed = new ArrayDeque<>();
   private @Nullable Consumer<WorkerOrders> stream;
   private long unobeyedBytes;
   private boolean ready;
+  private boolean listing;
   private boolean heard;
   private boolean inventoryWanted;
   private boolean dismissed;
-  private boolean dismissalWanted;
+  private boolean hasNews;
 
   /** R14: a new worker has seen nothing, and would pay a restored sink's lost steps again. */
   private boolean marksWanted;
@@ -106,6 +116,8 @@ final class WorkerLink {
 
   private long inquiriesAnswered;
 
+  private List<String> kindsWithHungQueries = List.of();
+  private List<Long> sinkAuthorities = List.of();
   private int protocol;
   private int unreachableShards;
   private long unreachableBits;
@@ -135,10 +147,6 @@ final class WorkerLink {
     return heard;
   }
 
-  boolean isKnownOnlyFromTheLog() {
-    return !heard && metMs == Long.MIN_VALUE;
-  }
-
   /** How long it is known to have lasted, up to {@link #STEADY_MS}. */
   long ageMs() {
     return heardMs - Math.max(metMs, heardMs - STEADY_MS);
@@ -146,11 +154,6 @@ final class WorkerLink {
 
   boolean isSteady() {
     return ageMs() == STEADY_MS;
-  }
-
-  void onListed() {
-    fitMs = heard ? fitMs : heardMs;
-    heard = true;
   }
 
   /** Whether its jobs may soon need another worker. */
@@ -212,17 +215,22 @@ final class WorkerLink {
 
   void onTimePassed(long ms) {
     silentMs += ms;
+    detachedMs = heard && stream == null ? detachedMs + ms : 0;
     boolean isBetweenStreams = stream == null && unobeyedMs > 0;
     unobeyedMs += isBetweenStreams || !unobeyed.isEmpty() ? ms : 0;
   }
 
   void hear(Inventory inventory) {
     silentMs = 0;
+    detachedMs = 0;
     marksWanted = true;
-    kinds = inventory.getKindsList();
     protocol = inventory.getProtocol();
     threadlessKinds = Set.copyOf(inventory.getThreadlessKindsList());
     stalledJobs = inventory.getStalledJobsList().stream().limit(MOST_STALLED_JOBS).toList();
+    answersQueries = inventory.getAnswersQueries();
+    reportsPayments = inventory.getReportsPayments();
+    kindsWithHungQueries = inventory.getKindsWithHungQueriesList();
+    sinkAuthorities = inventory.getSinkAuthoritiesList();
     leaving |= inventory.getLeaving();
     unreachableShards = Math.max(0, inventory.getUnreachableShards());
     long bits = inventory.getUnreachableShardBits();
@@ -233,6 +241,15 @@ final class WorkerLink {
     load.setRoom(inventory);
   }
 
+  /** Says whether they have changed. */
+  boolean setKinds(WorkerInfo logged) {
+    boolean differ = !kinds.equals(logged.getKindsList());
+    kinds = logged.getKindsList();
+    hasNews |= !refusedKinds.equals(logged.getRefusedKindsList());
+    refusedKinds = logged.getRefusedKindsList();
+    return differ;
+  }
+
   WorkerInfo.Builder describe(WorkerInfo logged) {
     return logged.toBuilder()
         .setRunning(jobs - failed.size())
@@ -240,6 +257,8 @@ final class WorkerLink {
         .setRoomBytes(load.roomBytes())
         .setUnreachableShards(unreachableShards)
         .setOverdueMs(overdueMs)
+        .addAllKindsWithHungQueries(kindsWithHungQueries)
+        .addAllSinkAuthorities(sinkAuthorities)
         .setUnobeyedMs(unobeyedMs);
   }
 
@@ -253,7 +272,7 @@ final class WorkerLink {
     inventoryWanted = false;
     dismissed = false;
     record.onOrdersLost();
-    pages.clear();
+    listing = false;
     orders.clear();
     unobeyed.clear();
     inquiriesSent = inquiriesAnswered;
@@ -268,16 +287,30 @@ final class WorkerLink {
     inventoryWanted = true;
   }
 
-  /** A list that is cut short is safe, so a worker cannot fill this heap with pages. */
-  void onPage(List<HeldJob> page, int mostJobs) {
-    if (pages.size() < mostJobs) {
-      pages.addAll(page);
-    }
+  void beginList(Consumer<WorkerOrders> from) {
+    attach(from);
+    listing = true;
+    lists++;
+    listedJobs = 0;
+    jobs = 0;
+    failed.clear();
+    load.onListBegun();
   }
 
-  /** A complete inventory, with the jobs of the pages that came before it. */
-  Inventory withPages(Inventory inventory) {
-    return pages.isEmpty() ? inventory : inventory.toBuilder().addAllJobs(pages).build();
+  boolean isListingOn(Consumer<WorkerOrders> candidate) {
+    return listing && isOn(candidate);
+  }
+
+  void endList() {
+    listing = false;
+    ready = true;
+    fitMs = heard ? fitMs : heardMs;
+    heard = true;
+  }
+
+  /** Whether it must be told to stop a job that it has. Otherwise its next list will show that. */
+  boolean takesStops() {
+    return ready || listing;
   }
 
   void order(Order.Builder builder) {
@@ -287,12 +320,15 @@ final class WorkerLink {
   }
 
   void stop(String job, long epoch, ByteString token) {
-    order(
-        Order.newBuilder().setStop(Stop.newBuilder().setJob(job).setEpoch(epoch).setToken(token)));
+    stop(job, epoch, token, Stop.newBuilder());
+  }
+
+  void stop(String job, long epoch, ByteString token, Stop.Builder options) {
+    order(Order.newBuilder().setStop(options.setJob(job).setEpoch(epoch).setToken(token)));
   }
 
   void dismiss() {
-    dismissalWanted |= !dismissed;
+    hasNews |= !dismissed;
     dismissed = true;
   }
 
@@ -312,12 +348,12 @@ final class WorkerLink {
       inquiriesAnswered = unobeyed.element().inquiries();
       unobeyedBytes -= unobeyed.remove().bytes();
     }
-    if (!orders.isEmpty() || !unobeyed.isEmpty()) {
+    if (listing || !orders.isEmpty() || !unobeyed.isEmpty()) {
       return;
     }
     // The worker may have jobs whose Starts are deferred, if its list was cut short.
-    boolean isExplained =
-        inventory.getCount() >= jobs && inventory.getCount() <= jobs + deferred.size();
+    int deferred = deferredMoves.jobs.size() + deferredOthers.jobs.size();
+    boolean isExplained = inventory.getCount() >= jobs && inventory.getCount() <= jobs + deferred;
     if (!ready || !isExplained) {
       ready = false;
       inventoryWanted = true;
@@ -330,13 +366,14 @@ final class WorkerLink {
   void flush(long term, LongSupplier nextSequence, SinkView sink, long nowMs) {
     long inquiries = sink.inquiries();
     while (stream != null
-        && (inventoryWanted || dismissalWanted || inquiriesSent < inquiries || !orders.isEmpty())) {
+        && (inventoryWanted || hasNews || inquiriesSent < inquiries || !orders.isEmpty())) {
       var message =
           WorkerOrders.newBuilder()
               .setTerm(numbers.term(term))
               .setSequence(numbers.sequence(nextSequence.getAsLong()))
               .setSendInventory(inventoryWanted)
               .setSendPages(inventoryWanted)
+              .addAllRefusedKinds(refusedKinds)
               .setDismissed(dismissed);
       clockMs.ifPresent(thenMs -> message.setClockMs(thenMs + nowMs - heardMs));
       if (marksWanted) {
@@ -351,7 +388,7 @@ final class WorkerLink {
         message.addOrders(orders.remove());
       }
       inventoryWanted = false;
-      dismissalWanted = false;
+      hasNews = false;
       inquiriesSent = inquiries;
       unobeyed.add(new Sent(message.getSequence(), bytes, inquiries));
       stream.accept(message.build());

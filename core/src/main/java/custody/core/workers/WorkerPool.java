@@ -1,11 +1,14 @@
 package custody.core.workers;
 
+import custody.api.Code;
 import custody.api.Inventory;
 import custody.api.Limits;
 import custody.api.RecordType;
 import custody.api.Shards;
+import custody.api.Versions;
 import custody.api.WorkerInfo;
 import custody.api.WorkerOrders;
+import custody.core.Feature;
 import custody.core.Host;
 import custody.core.Proposals;
 import custody.core.log.Command;
@@ -62,12 +65,14 @@ public final class WorkerPool {
   final UnansweredRehearsals unanswered = new UnansweredRehearsals();
 
   private final Footprints footprints;
+  private final OverdueArrivals overdueArrivals;
 
   private final int timeoutMs;
   private final Map<String, WorkerLink> links = new TreeMap<>();
   private final List<WorkerLink> changed = new ArrayList<>();
   private Shards shards = Shards.ONE;
   private long changes;
+  private int codeChanges;
   private boolean unsettled;
   private boolean wasInDoubt;
 
@@ -85,12 +90,13 @@ public final class WorkerPool {
     this.proposals = proposals;
     this.timeoutMs = timeoutMs;
     this.footprints = new Footprints(state);
+    this.overdueArrivals = new OverdueArrivals(host);
     this.tickedMs = host.monotonicMs();
     this.droppedMs = tickedMs;
     for (WorkerInfo worker : state.workers().all()) {
       WorkerLink link = links.computeIfAbsent(worker.getId(), WorkerLink::new);
       link.silentMs = -GRACE_MS;
-      link.kinds = worker.getKindsList();
+      var _ = link.setKinds(worker);
     }
   }
 
@@ -159,8 +165,12 @@ public final class WorkerPool {
     return footprints;
   }
 
-  public Vacancies vacancies() {
-    return new Vacancies(this);
+  public OverdueArrivals overdueArrivals() {
+    return overdueArrivals;
+  }
+
+  public FreeCapacity freeCapacity() {
+    return new FreeCapacity(this);
   }
 
   /** Whether workers have changed or reported, and the zone's own jobs have yet to be placed. */
@@ -184,6 +194,9 @@ public final class WorkerPool {
   void onPlaced() {
     changes += unsettled ? 1 : 0;
     unsettled = false;
+  }
+
+  void pollRehearsals() {
     for (int left = rehearsing.size(); left > 0; left--) {
       rehearsing.remove().poll();
     }
@@ -236,7 +249,7 @@ public final class WorkerPool {
         .filter(worker -> worker.isReady() && worker.unreachableBits() != ofAll)
         .flatMap(worker -> worker.kinds.stream())
         .distinct()
-        .limit(Vacancies.MAX_LISTED_KINDS)
+        .limit(FreeCapacity.MAX_LISTED_KINDS)
         .forEach(kind -> kinds.put(kind, unpayableShards(kind) & ~ofAll));
     kinds.values().removeIf(bits -> bits == 0);
     return kinds;
@@ -332,6 +345,11 @@ public final class WorkerPool {
         || inventory.getFailingKindsCount() > MAX_KINDS
         || inventory.getUnprovenKindsCount() > MAX_KINDS
         || inventory.getThreadlessKindsCount() > MAX_KINDS
+        || inventory.getKindsWithHungQueriesCount() > MAX_KINDS
+        || !inventory.getKindsWithHungQueriesList().stream().allMatch(Limits::isName)
+        || inventory.getSinkAuthoritiesCount() > Shards.MOST
+        || inventory.getCodeCount() > MAX_KINDS
+        || !inventory.getCodeList().stream().allMatch(Versions::isValid)
         || !inventory.getKindsList().stream().allMatch(Limits::isName)
         || (links.size() >= MAX_WORKERS && !links.containsKey(id))) {
       return null;
@@ -340,13 +358,39 @@ public final class WorkerPool {
     worker.hear(inventory);
     worker.heardMs = host.monotonicMs();
     unsettled |= inventory.getComplete();
-    if (!isLive(worker) && !worker.leaving) {
-      worker.metMs = worker.heardMs;
+    WorkerInfo logged = state.workers().get(id);
+    List<Code> code =
+        state.format().has(Feature.CODE_VERSIONS) ? inventory.getCodeList() : List.of();
+    if (!worker.leaving && !(isLive(worker) && logged.getCodeList().equals(code))) {
+      // A live worker is logged again only for its code, as when the zone is finalized.
+      worker.metMs = isLive(worker) ? worker.metMs : worker.heardMs;
       judgeAge(worker);
       var info = WorkerInfo.newBuilder().setId(id).addAllKinds(inventory.getKindsList());
-      change(worker, Command.newBuilder().setJoinWorker(info));
+      change(worker, Command.newBuilder().setJoinWorker(info.addAllCode(code)));
     }
     return worker;
+  }
+
+  /**
+   * An operator has changed the accepted code. Failed jobs may have lacked it, so they start again.
+   */
+  public void onCodeChanged() {
+    codeChanges++;
+    links.values().stream().filter(it -> !it.failed.isEmpty() && isLive(it)).forEach(changed::add);
+    updateKinds();
+  }
+
+  /** How often that has happened in this term. */
+  int codeChanges() {
+    return codeChanges;
+  }
+
+  private void updateKinds() {
+    for (WorkerLink worker : links.values()) {
+      if (isLive(worker) && worker.setKinds(state.workers().get(worker.id))) {
+        changed.add(worker);
+      }
+    }
   }
 
   void drop(WorkerLink worker) {
@@ -370,7 +414,8 @@ public final class WorkerPool {
     }
     links.values().removeIf(worker -> hasGone(worker, elapsedMs));
     links.values().forEach(this::judgeAge);
-    if (wasInDoubt != vacancies().areInDoubt()) {
+    overdueArrivals.tick();
+    if (wasInDoubt != freeCapacity().areInDoubt()) {
       wasInDoubt = !wasInDoubt;
       changes++;
     }
@@ -389,7 +434,10 @@ public final class WorkerPool {
   private boolean hasGone(WorkerLink worker, long elapsedMs) {
     worker.onTimePassed(elapsedMs);
     int doublings = worker.isAttached() ? Math.min(worker.drops, MOST_DOUBLINGS) : 0;
-    if (worker.silentMs <= (long) timeoutMs << doublings || worker.changing) {
+    // A process that dies closes its stream. A live one that loses its stream dials again at once.
+    boolean isOverdue =
+        worker.silentMs > (long) timeoutMs << doublings || worker.detachedMs > timeoutMs / 2;
+    if (!isOverdue || worker.changing) {
       return false;
     }
     if (isLive(worker)) {
@@ -411,6 +459,7 @@ public final class WorkerPool {
           command,
           _ -> {
             worker.changing = false;
+            updateKinds();
             changed.add(worker);
             unsettled = true;
             droppedMs = isLive(worker) ? droppedMs : host.monotonicMs();

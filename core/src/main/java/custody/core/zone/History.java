@@ -2,11 +2,13 @@ package custody.core.zone;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import custody.api.CustodyRecord;
 import custody.core.Fields;
 import custody.core.Key;
 import custody.core.Store;
 import custody.core.rows.Episode;
 import custody.core.rows.JobRow;
+import custody.lineage.HashedRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -54,7 +56,8 @@ public final class History {
     store.put(Keys.ending(job.id, epoch), episode);
   }
 
-  @Nullable Episode ending(Job job, long epoch) {
+  /** How an epoch that this zone held was ended. Null while its transfer is unsettled. */
+  public @Nullable Episode ending(Job job, long epoch) {
     Episode other = store.get(Keys.ending(job.id, epoch), Episode.parser());
     Hop hop = hop(job, Hop.rank(epoch, true));
     // A peer that lies can make the zone end one epoch twice.
@@ -63,18 +66,55 @@ public final class History {
         : hop.episode();
   }
 
+  /** The leaf of the zone's verdict on the job's Seal, or -1 if it has given none. */
+  public long verdictOn(Job job, HashedRecord seal, Archive archive) {
+    // This is the usual case, and needs no read from the disk.
+    if (seal.record().getEpoch() > job.judgedEpoch) {
+      return -1;
+    }
+    Hop hop = hop(job, Hop.rank(seal.record().getEpoch(), false));
+    if (hop != null && archive.record(hop.leaf()).getPrevious().equals(seal.hash())) {
+      return hop.leaf();
+    }
+    Episode stored = store.get(Keys.verdict(seal), Episode.parser());
+    return stored == null ? -1 : stored.getRecords(0).getIndex();
+  }
+
   /** Whether the stay in which the job had this epoch began at or after the leaf. */
   boolean arrivedSince(Job job, long epoch, long leaf) {
     long opening = epoch - 1;
     while (opening > 0 && ending(job, opening) != null) {
       opening--;
     }
-    // A Create or an Admit. A peer that lies can make the zone judge one epoch twice.
-    var openings = new ArrayList<Episode>();
-    store.forEach(Keys.ending(job.id, opening), Episode.parser(), (_, it) -> openings.add(it));
-    Stream.ofNullable(hop(job, Hop.rank(opening, false))).map(Hop::episode).forEach(openings::add);
+    List<Episode> openings = openings(job, opening);
     return !openings.isEmpty()
         && openings.stream().allMatch(it -> it.getRecords(0).getIndex() >= leaf);
+  }
+
+  /** The Create or Admit after an epoch. A peer that lies can make the zone judge one twice. */
+  private List<Episode> openings(Job job, long epoch) {
+    var openings = new ArrayList<Episode>();
+    store.forEach(Keys.ending(job.id, epoch), Episode.parser(), (_, it) -> openings.add(it));
+    Stream.ofNullable(hop(job, Hop.rank(epoch, false))).map(Hop::episode).forEach(openings::add);
+    return openings;
+  }
+
+  /** The Admit by which the job's stay began and its Seal, or null if it began otherwise. */
+  @Nullable Episode arrivalOf(Job job, Archive archive) {
+    for (Hop hop : Hop.unpack(ByteString.copyFrom(job.hops))) {
+      if (hop.leaf() == job.arrival) {
+        return hop.episode();
+      }
+    }
+    CustodyRecord first = job.judgedEpoch == 0 ? null : archive.arrivalOf(job);
+    if (first == null) {
+      return null;
+    }
+    // Reassigns push it onto a page, and releases up to 0.2.0 gave every verdict a row of its own.
+    return openings(job, first.getEpoch() - 1).stream()
+        .filter(it -> it.getRecordsCount() > 1 && it.getRecords(0).getIndex() == job.arrival)
+        .findFirst()
+        .orElse(null);
   }
 
   @Nullable Hop hop(Job job, long rank) {

@@ -7,12 +7,15 @@ import custody.api.ConsistencyReply;
 import custody.api.GetConsistencyRequest;
 import custody.api.LastSeen;
 import custody.core.Checkpoints;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Key;
 import custody.core.Store;
+import custody.core.Trust;
 import custody.core.rows.PeerRow;
 import custody.lineage.LineageException;
 import custody.lineage.Proofs;
+import custody.lineage.Roster;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -33,14 +36,40 @@ public final class Peers {
     return rows.getOrDefault(zone, PeerRow.getDefaultInstance());
   }
 
-  /** The format that the zone has advertised. Until it has, it may run 0.3.1. */
+  /** The format that the zone has advertised. It is 4 until it has. */
   public Format format(String zone) {
     return Format.orV4(get(zone).getAdvert().getFormat());
   }
 
   void learn(Advert advert) {
     String zone = advert.getSite().getName();
-    put(zone, get(zone).toBuilder().setAdvert(advert.toBuilder().clearSite().clearRoster()));
+    Advert.Builder rest = advert.toBuilder().clearSite().clearRoster();
+    // A leader of 0.4.1 logs a note as it came, and its replicas leave it in the row.
+    if (ownFormat.get().has(Feature.STANDBYS)) {
+      rest.clearStandbyNote();
+    }
+    put(zone, get(zone).toBuilder().setAdvert(rest));
+  }
+
+  /** Whether the zone says that it has been recovered from a restore. */
+  public boolean isRecovered(String zone) {
+    return get(zone).getAdvert().getRecoveredRosterVersion() != 0;
+  }
+
+  /**
+   * Z4: forgets the peer's checkpoints from before its recovery, and any alarm about them. Only
+   * those of replaced rosters can go, so each recovery needs the peer's root key.
+   */
+  void acceptRecovery(String zone, Trust trust) {
+    Roster roster = trust.roster(zone);
+    if (roster == null || !isRecovered(zone) || !ownFormat.get().has(Feature.ZONE_RECOVERY)) {
+      return;
+    }
+    PeerRow.Builder row = get(zone).toBuilder();
+    long version = Math.min(row.getAdvert().getRecoveredRosterVersion(), roster.version());
+    if (row.getWitnessed().getRosterVersion() < version) {
+      put(zone, row.clearWitnessed().clearAlarm());
+    }
   }
 
   /** Z2: what this zone shows the peer, so that the peer finds out if it was restored. */
@@ -59,7 +88,7 @@ public final class Peers {
 
   /** While the sink is away, only the receiver can show a sender the Seals that it has lost. */
   void onSeals(Certificate seals) {
-    if (ownFormat.get().has(6)) {
+    if (ownFormat.get().has(Feature.ORIGINAL_DISKS)) {
       put(seals.getZone(), having(seals));
     }
   }
@@ -135,7 +164,7 @@ public final class Peers {
    */
   public boolean endsAlarm(ConsistencyReply answer) {
     PeerRow row = get(answer.getCertificate().getZone());
-    if (!row.hasAlarm() || !ownFormat.get().has(6)) {
+    if (!row.hasAlarm() || !ownFormat.get().has(Feature.ORIGINAL_DISKS)) {
       return false;
     }
     Certificate part = row.getAlarm().getLater().getCertificate();

@@ -11,6 +11,8 @@ import custody.api.CertificateOrBuilder;
 import custody.api.Head;
 import custody.api.LastSeen;
 import custody.api.Site;
+import custody.api.ZoneRecovery;
+import custody.core.Feature;
 import custody.core.Key;
 import custody.core.Refused;
 import custody.core.log.AbortsAdopted;
@@ -22,11 +24,12 @@ import custody.lineage.RevokedKeys;
 import custody.lineage.Roster;
 import custody.lineage.Succession;
 import java.security.MessageDigest;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Z2: whether the zone was restored from a backup, and what proves that.
+ * Z2 and Z4: whether the zone was restored from a backup, what proves that, and what ends it.
  *
  * <p>The zone believes only what it made itself: a checkpoint that its replicas signed, a roster
  * that its root key signed, or the tag of one of its adverts or checkpoints.
@@ -36,6 +39,8 @@ public final class Restoration {
 
   /** So that no advert's tag is also a checkpoint's. */
   private static final byte[] CHECKPOINT = "checkpoint".getBytes(UTF_8);
+
+  public static final String STATE_LOST = "its state was lost when its zone was restored";
 
   private final ZoneState zone;
   private final ZoneRow.Builder row;
@@ -63,6 +68,11 @@ public final class Restoration {
     return !finding().isEmpty();
   }
 
+  /** Whether other zones may still have to bring the sink records that this one forgot. */
+  public boolean isRestoredOrSearching() {
+    return isRestored() || recovery().getSearching();
+  }
+
   public boolean isLogged() {
     return !row.getRestored().isEmpty();
   }
@@ -76,6 +86,10 @@ public final class Restoration {
     return zone + " was restored from a backup";
   }
 
+  public static String notCompared(String zone) {
+    return zone + " has not heard from the sink and its peers since it restarted";
+  }
+
   public Refused refusal() {
     return refusal("it creates and moves no job");
   }
@@ -87,7 +101,7 @@ public final class Restoration {
 
   /** The leader acts on a finding at once, before it is logged. */
   public void onFound(String finding) {
-    unlogged = finding;
+    unlogged = isLogged() ? "" : finding;
   }
 
   /** Whether the zone holds an epoch of the job that the sink has ended. */
@@ -104,14 +118,119 @@ public final class Restoration {
   }
 
   /** Z7: how many of its Aborts on backups the zone has had from that shard. */
-  public long abortsAdopted(int shard) {
+  public AbortsAdopted abortsAdopted(int shard) {
     AbortsAdopted noted =
         zone.store().get(Key.of(Keys.ABORTS_ADOPTED, shard), AbortsAdopted.parser());
-    return noted == null ? 0 : noted.getCount();
+    return noted == null ? AbortsAdopted.getDefaultInstance() : noted;
   }
 
   void note(AbortsAdopted adopted) {
     zone.store().put(Key.of(Keys.ABORTS_ADOPTED, adopted.getShard()), adopted);
+  }
+
+  void note(String finding) {
+    if (!zone.format().has(Feature.ZONE_RECOVERY)) {
+      row.setRestored(finding);
+    } else if (!isLogged()) {
+      row.setRestored(finding);
+      noteWhereItStands();
+      if (row.hasRecovery()) {
+        zone.readvertise().getRecoveryBuilder().setSearching(false);
+      }
+    }
+    unlogged = "";
+  }
+
+  /** Call it also when the zone reaches format 7, since earlier ones do not note this. */
+  void noteWhereItStands() {
+    if (isLogged()) {
+      row.setRestoredRosterVersion(zone.roster().version())
+          .setRestoredTreeSize(zone.archive().tree().size());
+    }
+  }
+
+  /** Z4: whether it has replaced its keys since it found out, and so given up its true disks. */
+  public boolean hasNewKeys() {
+    return isLogged()
+        && zone.format().has(Feature.ZONE_RECOVERY)
+        && zone.roster().version() > row.getRestoredRosterVersion();
+  }
+
+  /**
+   * No job waits for a record that the zone signs again (Z7), so the sink may lack one from here
+   * on.
+   */
+  public long firstLeafInDoubt() {
+    return isLogged() || recovery().getSearching() ? row.getRestoredTreeSize() : Long.MAX_VALUE;
+  }
+
+  /** The latest, which is empty if there has been none. */
+  public ZoneRecovery recovery() {
+    return row.getRecovery();
+  }
+
+  /** The first leaf whose number a restore may have given anew, since the zone had this roster. */
+  public long firstReusedLeafSince(long rosterVersion) {
+    return row.getReusedLeavesMap().entrySet().stream()
+        .filter(recovery -> recovery.getKey() > rosterVersion)
+        .mapToLong(Map.Entry::getValue)
+        .reduce(firstLeafInDoubt(), Math::min);
+  }
+
+  /**
+   * The last leaf before the latest recovery. A resumed job counts as having arrived here, so a
+   * drain that began meanwhile takes it.
+   */
+  public long recoveryLeaf() {
+    return row.getRecoveryLeaf();
+  }
+
+  /** Z4. New keys make the sink refuse whatever the zone's true disks might still sign. */
+  void beginRecovery(String requestedBy, long timeMs) {
+    if (!isLogged() && !row.hasRecovery()) {
+      throw Refused.notNow(
+          "%1$s has found no sign that it was restored. If it was, run `custody zone recover %1$s --declare-restored`"
+              .formatted(zone.name()));
+    } else if (isLogged() && !recovery().getSearching()) {
+      if (!hasNewKeys()) {
+        throw Refused.notNow(
+            "%1$s needs new signing keys first. Run `custody keys add-signing` for each replica, and then `custody keys rotate-signing %1$s --accept-risk`"
+                .formatted(zone.name()));
+      }
+      // With a new key, the tags of forgotten adverts and checkpoints prove nothing any more.
+      zone.readvertise()
+          .clearAdvertTagKey()
+          .putReusedLeaves(zone.roster().version(), row.getRestoredTreeSize())
+          .setRecoveryLeaf(zone.archive().tree().size() - 1)
+          .setRecovery(
+              ZoneRecovery.newBuilder()
+                  .setTimeMs(timeMs)
+                  .setRequestedBy(requestedBy)
+                  .setRosterVersion(zone.roster().version()));
+      zone.standbyPositions().forgetCopies();
+    }
+    zone.readvertise().getRecoveryBuilder().setSearching(true);
+  }
+
+  void endRestored(long rosterVersion) {
+    if (recovery().getSearching() && recovery().getRosterVersion() == rosterVersion) {
+      row.clearRestored();
+    }
+  }
+
+  void endSearch(long rosterVersion) {
+    if (!isLogged() && recovery().getRosterVersion() == rosterVersion) {
+      zone.readvertise().getRecoveryBuilder().setSearching(false);
+    }
+  }
+
+  void count(int resumedJobs, int departedJobs) {
+    if (row.hasRecovery()) {
+      ZoneRecovery.Builder recovery = row.getRecoveryBuilder();
+      recovery
+          .setResumedJobs(recovery.getResumedJobs() + resumedJobs)
+          .setDepartedJobs(recovery.getDepartedJobs() + departedJobs);
+    }
   }
 
   public boolean tagsAdverts() {
@@ -133,7 +252,7 @@ public final class Restoration {
 
   /** Empty until the zone has a key and format 6. */
   public ByteString tag(CertificateOrBuilder checkpoint) {
-    if (!tagsAdverts() || !zone.format().has(6)) {
+    if (!tagsAdverts() || !zone.format().has(Feature.ORIGINAL_DISKS)) {
       return ByteString.EMPTY;
     }
     HashCode tag =
@@ -197,10 +316,13 @@ public final class Restoration {
 
   /**
    * Retired keys may be in other hands. But those that were replaced by force are not retired until
-   * the zone has compared with every site, so that the new ones hide nothing.
+   * the zone has compared with every site, so that the new ones hide nothing. A recovery has
+   * already made up for all that earlier keys could show.
    */
   private long oldestBelievedRoster() {
-    return forcedRoster() > 0 ? forcedRoster() - 1 : zone.roster().version();
+    return forcedRoster() > 0
+        ? Math.max(forcedRoster() - 1, recovery().getRosterVersion())
+        : zone.roster().version();
   }
 
   private boolean believes(Certificate checkpoint) {

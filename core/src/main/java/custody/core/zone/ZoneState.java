@@ -1,6 +1,5 @@
 package custody.core.zone;
 
-import com.google.common.collect.Lists;
 import custody.api.Advanced;
 import custody.api.Advert;
 import custody.api.Certificate;
@@ -8,12 +7,14 @@ import custody.api.Envelopes;
 import custody.api.Policy;
 import custody.api.Site;
 import custody.core.Committed;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Key;
 import custody.core.Refused;
 import custody.core.Store;
 import custody.core.Trust;
 import custody.core.log.Command;
+import custody.core.log.ReceiveJobs;
 import custody.core.log.TakenLeaves;
 import custody.core.migration.Format1;
 import custody.core.migration.Format2Transfers;
@@ -25,6 +26,7 @@ import custody.core.rows.UncountedMove;
 import custody.core.rows.ZoneRow;
 import custody.lineage.OpenBundle;
 import custody.lineage.Roster;
+import custody.lineage.StandbyNote;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -48,12 +50,15 @@ public final class ZoneState {
   private final States states;
   private final Jobs jobs;
   private final Transfers transfers;
+  private final Copies copies;
+  private final StandbyPositions standbyPositions;
   private final History history;
   private final Workforce workers;
   private final Peers peers;
   private final Drains drains;
   private final Dates dates;
   private final Pieces pieces;
+  private final PendingTakeovers takeovers;
   private final RefusedMoves refusedMoves;
   private final Restoration restoration;
   private final HopRecords hopRecords = new HopRecords();
@@ -67,7 +72,13 @@ public final class ZoneState {
   /** It has applied no entry yet. */
   private boolean isNew;
 
+  /** For a zone whose ids nobody chooses to collide, as in a simulation. */
   public ZoneState(String name, Store store) {
+    this(name, store, 0);
+  }
+
+  /** The seed is for hashing ids in memory, and should be secret. No result depends on it. */
+  public ZoneState(String name, Store store, long hashSeed) {
     this.name = name;
     this.store = store;
     ZoneRow found = store.get(Keys.ZONE, ZoneRow.parser());
@@ -79,9 +90,11 @@ public final class ZoneState {
     row = stored.toBuilder();
     trust = new Trust(sites, site -> store.put(Key.of(Keys.TRUST, site.getSite().getName()), site));
     archive = new Archive(store, stored);
-    states = new States(store);
-    jobs = new Jobs(store, states);
+    states = new States(store, this::format);
+    jobs = new Jobs(store, states, hashSeed);
     transfers = new Transfers(jobs);
+    copies = new Copies(this);
+    standbyPositions = new StandbyPositions(this);
     history = new History(store);
     Format2Transfers.moveIntoJobs(store, this::adopt);
     workers = new Workforce(store, stored);
@@ -89,6 +102,7 @@ public final class ZoneState {
     drains = new Drains(store, this::usesFormat4);
     dates = new Dates(store);
     pieces = new Pieces(store);
+    takeovers = new PendingTakeovers(store);
     refusedMoves = new RefusedMoves(store, row);
     restoration = new Restoration(this, row);
     store.holdBack(this::writeRow);
@@ -105,21 +119,22 @@ public final class ZoneState {
   public List<Applied> apply(Committed entry, Changes changes) {
     isNew = false;
     entryTimeMs = entry.timeMs();
+    entry.readAhead().forEach(Runnable::run);
     if (entry.format() > Format.V4.number()) {
       raiseFormat(entry.format());
     }
-    var scribe = new Scribe(this, entry.timeMs(), changes);
+    var recordWriter = new RecordWriter(this, entry.timeMs(), changes);
     var results = new ArrayList<Applied>(entry.commands().size());
     for (Command command : entry.commands()) {
       try {
         Command decided = entry.format() == 1 ? format1.decide(command, entry) : command;
-        results.add(decided == null ? Applied.OK : apply(decided, entry, scribe));
+        results.add(decided == null ? Applied.OK : apply(decided, entry, recordWriter));
       } catch (Refused refused) {
         results.add(new Applied(refused, new long[0]));
       }
     }
     drains.flush();
-    states.limitHeldBack();
+    jobs.limitUnwritten();
     changed = true;
     return results;
   }
@@ -127,27 +142,33 @@ public final class ZoneState {
   private void raiseFormat(int format) {
     Committed.checkFormat(format);
     if (format > row.getFormat()) {
-      if (!usesFormat4() && format >= 4) {
+      var next = new Format(format);
+      if (!usesFormat4() && next.has(Feature.REFUSED_BRANCHES)) {
         Confirmations.noteEarlierRefusals(this);
       }
-      if (isFounded() && !format().has(6) && format >= 6) {
+      if (isFounded()
+          && !format().has(Feature.ORIGINAL_DISKS)
+          && next.has(Feature.ORIGINAL_DISKS)) {
         // Z2: an earlier backup may have no key for tags. It lacks this leaf, which peers witness.
         onDated(entryTimeMs);
         archive.append(roster());
       }
+      if (!format().has(Feature.ZONE_RECOVERY) && next.has(Feature.ZONE_RECOVERY)) {
+        restoration.noteWhereItStands();
+      }
       row.setFormat(format);
-      if (format >= 5) {
+      if (next.has(Feature.RESTORE_CHECK)) {
         var _ = readvertise();
+        otherZones().forEach(peer -> peers.acceptRecovery(peer, trust));
       }
     }
   }
 
   /** Reads from the disk what applying the entry will need. Any one thread may call it first. */
   public void readAhead(Committed entry) {
-    for (Consignment consignment : entry.consignments()) {
-      consignment.past =
-          jobs.readAhead(Lists.transform(consignment.arrivals, it -> it.sealed().id));
-    }
+    var needed = new NeededRows(entry, takeovers);
+    entry.readAhead().add(jobs.pastRows.readAhead(needed.pastJobs));
+    entry.readAhead().add(copies.rows.readAhead(needed.copies));
   }
 
   public Pieces pieces() {
@@ -160,6 +181,10 @@ public final class ZoneState {
       store.put(Keys.ZONE, workers.writeTo(row).build());
       changed = false;
     }
+  }
+
+  public PendingTakeovers takeovers() {
+    return takeovers;
   }
 
   public RefusedMoves refusedMoves() {
@@ -189,28 +214,29 @@ public final class ZoneState {
     row.setLatestTimeMs(Math.max(row.getLatestTimeMs(), timeMs));
   }
 
-  private Applied apply(Command command, Committed entry, Scribe scribe) {
-    var holder = new Holder(this, scribe);
-    var sender = new Sender(this, scribe);
+  private Applied apply(Command command, Committed entry, RecordWriter recordWriter) {
+    var holder = new Holder(this, recordWriter);
+    var sender = new Sender(this, recordWriter);
     var governance = new Governance(this, entry.timeMs());
     switch (command.getCommandCase()) {
       case RECEIVE -> {
         Envelopes envelopes = command.getReceive().getEnvelopes();
         governance.learnRoster(
             envelopes.getSeals().getCertificate().getZone(), envelopes.getRoster());
-        OpenBundle seals = certified(entry.opened(envelopes.getSeals()));
+        OpenBundle seals = certifiedSeals(command.getReceive(), entry.opened(envelopes.getSeals()));
         List<OpenBundle> carried =
             envelopes.getUnconfirmedList().stream()
                 .flatMap(bundle -> Stream.ofNullable(entry.opened(bundle)))
                 .toList();
         peers.onSeals(seals.bundle().getCertificate());
-        var receiver = new Receiver(this, scribe, carried);
-        return new Applied(null, receiver.receive(seals, entry.consignment(command.getReceive())));
+        var receiver = new Receiver(this, recordWriter, carried);
+        return new Applied(
+            null, receiver.receive(seals, entry.preparedSeals(command.getReceive())));
       }
       case PIECE -> {
         Committed whole = pieces.add(command.getPiece(), entry.timeMs());
         if (whole != null) {
-          return apply(whole.commands().getFirst(), whole, scribe);
+          return apply(whole.commands().getFirst(), whole, recordWriter);
         }
       }
       case CREATE -> {
@@ -223,6 +249,7 @@ public final class ZoneState {
           sender.settle(
               certified(entry.opened(command.getSettle().getVerdicts())),
               command.getSettle().getWorkersMap());
+      case TAKEOVER -> new Taker(this, recordWriter).apply(command.getTakeover());
       case RECLAIM -> sender.reclaim(command.getReclaim());
       case CONFIRM -> command.getConfirm().getJobsList().forEach(answer -> confirm(answer, sender));
       case TAKEN -> confirm(command.getTaken());
@@ -230,9 +257,16 @@ public final class ZoneState {
       case RESTART_EVICTION ->
           drains.restartEviction(command.getRestartEviction(), policy(), archive.tree().size());
       case ASSIGN -> holder.assign(command.getAssign());
+      case ASSIGN_JOBS -> {
+        return new Applied(null, holder.assign(command.getAssignJobs()));
+      }
       case CHECKPOINT -> holder.checkpoint(command.getCheckpoint());
       case SALT -> holder.salt(command.getSalt());
+      case CHANGE -> {
+        return new Applied(null, holder.change(command.getChange()));
+      }
       case RETIRE -> holder.retire(command.getRetire());
+      case SET_CODE -> workers.setCode(command.getSetCode());
       case JOIN_WORKER -> workers.join(command.getJoinWorker());
       case QUARANTINE -> workers.quarantine(command.getQuarantine(), usesFormat4());
       case NOTE_SIZES -> sizes().note(command.getNoteSizes());
@@ -240,12 +274,20 @@ public final class ZoneState {
       case ADOPT_POLICY -> governance.adopt(command.getAdoptPolicy());
       case USE_FORMAT -> raiseFormat(command.getUseFormat());
       case START_DRAIN -> governance.startDrain(command.getStartDrain());
+      case NOTE_EMPTIED -> readvertise().setEmptied(isEmptied());
       case UPDATE_DRAIN -> drains.update(command.getUpdateDrain(), entry.timeMs());
       case LEAVE_BEHIND -> drains.leaveBehind(command.getLeaveBehind(), entry.timeMs());
       case REOPEN -> governance.reopen();
       case CLOSE -> readvertise().setClosed(true);
       case LEARN_SITE -> governance.learnSite(command.getLearnSite());
       case SET_ROSTER -> governance.setRoster(command.getSetRoster());
+      case SET_STANDBYS -> governance.setStandbys(command.getSetStandbys());
+      case STORE_COPIES -> {
+        return new Applied(null, copies.store(command.getStoreCopies()));
+      }
+      case CHECK_STANDBY -> standbyPositions.apply(command.getCheckStandby());
+      case ERASE_COPIES -> copies.erase(command.getEraseCopies());
+      case PLACE_COPIES -> holder.placeCopies(command.getPlaceCopies());
       case LEARN_ADVERT -> governance.learnAdvert(command.getLearnAdvert());
       case WITNESS -> {
         if (trust.certifies(command.getWitness().getCertificate())) {
@@ -253,7 +295,8 @@ public final class ZoneState {
         }
       }
       case REFUSE_MOVE -> refusedMoves.add(command.getRefuseMove(), archive.tree().size());
-      case NOTE_RESTORED -> row.setRestored(command.getNoteRestored());
+      case NOTE_RESTORED -> restoration.note(command.getNoteRestored());
+      case ZONE_RECOVERY -> new Repairer(this, recordWriter).apply(command.getZoneRecovery());
       case START_ADVERT_TAGS -> restoration.startTags(command.getStartAdvertTags());
       case NOTE_FORCED_ROSTER -> row.setForcedRoster(command.getNoteForcedRoster());
       case ADOPT_RECORDS -> {
@@ -272,9 +315,11 @@ public final class ZoneState {
           FREE_PAYMENTS,
           NOTE_SHARD,
           DECLARE_LOST,
+          NOTE_ABSENCE,
           USE_OFFSITE_LOG,
           NOTE_SHIPPED,
           DUE_TIMES_CHECKED,
+          RECOVERY,
           UNDECIDED_SEAL,
           UNDECIDED_RECEIVE,
           UNDECIDED_SETTLE,
@@ -284,6 +329,15 @@ public final class ZoneState {
               "the zone's log holds an unknown command; run a newer release");
     }
     return Applied.OK;
+  }
+
+  /** T7: an absent sender cannot sign again, so any roster will do whose keys are not revoked. */
+  private OpenBundle certifiedSeals(ReceiveJobs run, @Nullable OpenBundle seals) {
+    return seals != null
+            && run.getForAbsentSender()
+            && trust.certifiesUnder(run.getEnvelopes().getRoster(), seals.bundle().getCertificate())
+        ? seals
+        : certified(seals);
   }
 
   private OpenBundle certified(@Nullable OpenBundle bundle) {
@@ -299,21 +353,28 @@ public final class ZoneState {
       sender.strand(answer);
     } else if (job != null && !job.unconfirmed.isEmpty()) {
       boolean wasDisputed = job.standing == Standing.DISPUTED;
-      if (answer.getResult() == Advanced.Result.FORKED && format().has(6)) {
+      boolean namesForks =
+          answer.getResult() == Advanced.Result.FORKED && format().has(Feature.ORIGINAL_DISKS);
+      if (namesForks) {
         Confirmations.dropCopiesBefore(answer.getHash(), job);
       }
-      boolean namesForks = answer.getResult() == Advanced.Result.FORKED && format().has(6);
       List<UncountedMove> admitted = namesForks ? Drains.admitted(job) : List.of();
+      List<Unconfirmed> before = job.unconfirmed;
       if (usesFormat4()) {
         Confirmations.takeIn(job, answer, archive);
       } else {
         Confirmations.takeIn(job, answer);
       }
+      if (answer.getOverruled() && format().has(Feature.SINK_RECOVERY)) {
+        before.stream()
+            .filter(it -> it.isOwn() && !job.unconfirmed.contains(it))
+            .forEach(it -> archive.noteOverruled(it.index()));
+      }
       drains.onForked(job, admitted, entryTimeMs);
       if (!wasDisputed
           && job.standing == Standing.DISPUTED
           && answer.getOverruled()
-          && format().has(6)) {
+          && format().has(Feature.ORIGINAL_DISKS)) {
         sender.dropOverruled(job);
       }
       drains.countEnded(job);
@@ -348,11 +409,25 @@ public final class ZoneState {
         .setVersion(advertVersion())
         .setSite(Objects.requireNonNull(trust.site(name)))
         .setRoster(roster().note())
+        .setStandbyNote(standbyNote())
         .setPolicy(policy())
         .setClosed(isClosed())
+        .setEmptied(row.getEmptied())
         .setTag(restoration.tag(advertVersion()))
-        .setFormat(format().has(5) ? format().number() : 0)
+        .setRecovering(restoration.recovery().getSearching())
+        .setRecoveredRosterVersion(restoration.recovery().getRosterVersion())
+        .setFormat(format().has(Feature.RESTORE_CHECK) ? format().number() : 0)
         .build();
+  }
+
+  /** A restored zone may have forgotten jobs, which then wait for it. */
+  private boolean isEmptied() {
+    return isClosed() && jobs.activeJobs().isEmpty() && !restoration.isRestoredOrSearching();
+  }
+
+  /** Whether the advert has yet to say that the zone has been emptied, or that it is no longer. */
+  public boolean hasOutdatedEmptied() {
+    return format().has(Feature.TAKEOVERS) && isEmptied() != row.getEmptied();
   }
 
   /** The roster that signed a certificate which this zone made or keeps. */
@@ -367,6 +442,12 @@ public final class ZoneState {
 
   public Roster roster() {
     return Objects.requireNonNull(trust.roster(name));
+  }
+
+  /** The signed text of the zone's standby note, or "". */
+  public String standbyNote() {
+    StandbyNote note = trust.standbyNote(name);
+    return note == null ? "" : note.note();
   }
 
   public String name() {
@@ -384,7 +465,7 @@ public final class ZoneState {
 
   /** Whether it has rows for jobs' sizes, and for any number of quarantined jobs. */
   public boolean usesFormat4() {
-    return format().has(4);
+    return format().has(Feature.REFUSED_BRANCHES);
   }
 
   public Policy policy() {
@@ -409,6 +490,14 @@ public final class ZoneState {
 
   public Jobs jobs() {
     return jobs;
+  }
+
+  public Copies copies() {
+    return copies;
+  }
+
+  public StandbyPositions standbyPositions() {
+    return standbyPositions;
   }
 
   public Transfers transfers() {

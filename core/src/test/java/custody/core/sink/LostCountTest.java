@@ -325,6 +325,66 @@ final class LostCountTest {
     sink = sink.restartedAs(4, 5, 3);
   }
 
+  @ParameterizedTest(name = "its leader counts: {0}")
+  @ValueSource(booleans = {true, false})
+  void oneZoneCanShowThatTheCountFellBehindWhileTheOthersAreCutOff(boolean counts) {
+    begin(Format.NEWEST);
+    stopAllUnnoticed(12_000);
+    zones.getFirst().isTold = counts;
+    zones.getFirst().probe();
+    assertARebootMakesNoNewJobEarly();
+  }
+
+  /** The new leader does not know how far the others are ahead, so no clock bears that zone out. */
+  @Test
+  void beforeFormat6TheShardThenAsksItsOperator() {
+    begin(new Format(5));
+    stopAllUnnoticed(12_000);
+    zones.getFirst().probe();
+    beginJob("new");
+    rebootAll(20_000, 0);
+    run(15_000);
+    assertPaysNothing("accept --overdue pay|postpone");
+  }
+
+  @Test
+  void itCanShowThatAgainThoughItWasOnceWrong() {
+    begin(Format.NEWEST);
+    zones.getFirst().gapMs += 5000;
+    run(5000);
+    for (int stop = 0; stop < 2; stop++) {
+      runBeside(zones.subList(0, 1), 3000);
+      stopAllUnnoticed(12_000);
+      zones.getFirst().probe();
+    }
+    assertARebootMakesNoNewJobEarly();
+  }
+
+  @ParameterizedTest(name = "the third zone is cut off: {0}")
+  @ValueSource(booleans = {false, true})
+  void aZoneThatKeepsClaimingThatDelaysNoStep(boolean isThirdCutOff) {
+    begin(Format.NEWEST);
+    for (int lie = 0; lie < 20; lie++) {
+      zones.getFirst().countAheadMs += 10 * MINUTE_MS;
+      runBeside(zones.subList(0, isThirdCutOff ? 2 : 3), PROBE_MS);
+    }
+    zones.getFirst().countAheadMs = 0;
+    if (isThirdCutOff) {
+      run(2500);
+    }
+    rebootAll(20_000, 0);
+    run(15_000);
+    assertThat(problem()).isEmpty();
+    assertOnTime();
+  }
+
+  /** Their wall clocks go on from where they stood, so none of them shows the stop. */
+  private void stopAllUnnoticed(long stoppedMs) {
+    sink.pass(stoppedMs);
+    Arrays.setAll(sink.skewMs, machine -> sink.skewMs[machine] - stoppedMs);
+    Arrays.setAll(sink.monotonicSkewMs, machine -> sink.monotonicSkewMs[machine] - stoppedMs);
+  }
+
   @Test
   void zonesThatWereCutOffWhileNtpSlowedTheCountConfirmNoneOfThatTime() {
     begin(Format.NEWEST);
@@ -410,6 +470,18 @@ final class LostCountTest {
     begin(Format.NEWEST);
     slewBackByEightSeconds();
     assertThat(info().getUncountedMs() - lateMs()).isBetween(-200L, 0L);
+  }
+
+  @Test
+  void itSaysSoStillOnceItsFollowersHaveRestarted() {
+    begin(Format.NEWEST);
+    slewBackByEightSeconds();
+    long saidMs = info().getUncountedMs();
+    for (int follower = 1; follower <= 2; follower++) {
+      sink.processes[follower] += 3;
+      run(5000);
+    }
+    assertThat(info().getUncountedMs()).isEqualTo(saidMs);
   }
 
   @ParameterizedTest
@@ -897,10 +969,14 @@ final class LostCountTest {
   }
 
   private void run(long ms) {
+    runBeside(zones, ms);
+  }
+
+  private void runBeside(List<Zone> inTouch, long ms) {
     for (long passed = 0; passed < ms; passed += PROBE_MS) {
       sink.pass(PROBE_MS);
       sink.settle();
-      zones.forEach(Zone::probe);
+      inTouch.forEach(Zone::probe);
     }
   }
 

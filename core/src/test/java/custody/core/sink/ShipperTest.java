@@ -6,15 +6,20 @@ import static custody.core.sink.PayingSink.step;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import custody.api.ArchivePaymentsReply;
 import custody.api.ArchivePaymentsRequest;
+import custody.api.BackUpRequest;
 import custody.api.ExcuseZonesRequest;
 import custody.api.FinalizeRequest;
 import custody.api.GetHeadsRequest;
 import custody.api.GetSinkRequest;
+import custody.api.GetTakenRecordsRequest;
 import custody.api.ListHeadsRequest;
+import custody.api.ListInDoubtRequest;
 import custody.api.ListPaymentsRequest;
 import custody.api.Mark;
 import custody.api.OffsiteInfo;
@@ -23,12 +28,16 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkInfo;
 import custody.core.Committed;
+import custody.core.Key;
 import custody.core.MemoryStore;
+import custody.core.offsite.BackupComparison;
+import custody.core.offsite.BackupFiles;
 import custody.core.offsite.LogFiles;
 import custody.core.offsite.MemoryStorage;
 import custody.core.offsite.Offsite;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,15 +45,20 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test starts with a shard that made ten payments, and then began a log. */
 final class ShipperTest {
   private static final String JOB = "job";
+  private static final String FIRST_FILE = "entries/0000000000000000/0000000000000001.pb.gz";
 
   private MemoryStorage storage = new MemoryStorage();
+  private long backupEveryMs = PayingSink.DAY_MS;
   private Copy shard;
 
   /** A copy of the shard under one leader. Its storage answers only while time passes. */
@@ -56,7 +70,7 @@ final class ShipperTest {
 
     Copy(PayingSink sink) {
       this.sink = sink;
-      sink.leader.shipTo(new Offsite(storage, calls::add));
+      sink.leader.shipTo(new Offsite(storage, calls::add, backupEveryMs));
     }
 
     Copy next() {
@@ -264,6 +278,41 @@ final class ShipperTest {
   }
 
   @Test
+  void norDoesItTellOfRecordsOrStatesThen() {
+    Copy idle = superseded();
+    storage.failWhen(() -> true);
+    idle.pass(30_000);
+
+    var heads = GetHeadsRequest.newBuilder().addJobs(JOB);
+    for (Request.Builder read :
+        List.of(
+            Request.newBuilder().setGetHeads(heads.clone().setConfirm(true)),
+            Request.newBuilder().setGetHeads(heads.clone().putStateSteps(JOB, 11)),
+            Request.newBuilder().setGetTakenRecords(GetTakenRecordsRequest.getDefaultInstance()))) {
+      assertThat(idle.call(read).getRefusal().getMessage()).contains("could be short");
+    }
+  }
+
+  @Test
+  void norDoesItConfirmAHeadOrListStepsInDoubtBeforeItsNextLook() {
+    for (Request.Builder read :
+        List.of(
+            Request.newBuilder()
+                .setGetHeads(GetHeadsRequest.newBuilder().addJobs("new").setConfirm(true)),
+            Request.newBuilder().setListInDoubt(ListInDoubtRequest.getDefaultInstance()))) {
+      assertThat(superseded().call(read).getRefusal().getMessage()).contains("has halted");
+    }
+  }
+
+  private Copy superseded() {
+    Copy idle = shard.next();
+    idle.pass(1000);
+    shard.pay(3);
+    shard.pass(1000);
+    return idle;
+  }
+
+  @Test
   void norBeforeItsNextLookAtTheLog() {
     var heads = Request.newBuilder().setListHeads(ListHeadsRequest.getDefaultInstance());
     for (Request.Builder list :
@@ -315,7 +364,7 @@ final class ShipperTest {
     storage.files().clear();
     initialize("second");
     var empty = new MemoryStore();
-    new Ledger(empty).putTrust(GateTest.KNOWN_ZONE);
+    new Ledger(empty).putTrust(ColdStartGateTest.KNOWN_ZONE);
     var wiped = new Copy(new PayingSink(empty, new HashMap<>(), 5));
 
     wiped.pass(30_000);
@@ -901,6 +950,364 @@ final class ShipperTest {
       }
       storage.files().putAll(whole);
     });
+  }
+
+  @Test
+  void aMissingFileIsReportedUntilANewBackupMakesItNeedless() throws IOException {
+    for (int file = 0; file < 3; file++) {
+      shard.pay(1);
+      shard.pass(500);
+    }
+    shard.pass(2000);
+    Map<String, ByteString> whole = new TreeMap<>(storage.files());
+    PayingSink before = shard.sink;
+    String last = whole.keySet().stream().filter(it -> it.startsWith("entries")).toList().getLast();
+    List<String> inTheMiddle = whole.keySet().stream().takeWhile(it -> !it.equals(last)).toList();
+    assertThat(inTheMiddle).hasSizeGreaterThan(4);
+
+    for (String name : inTheMiddle) {
+      storage = new MemoryStorage();
+      storage.files().putAll(whole);
+      shard = new Copy(before.restarted());
+      shard.pass(2000);
+      storage.files().remove(name);
+      storage.refuseNew("backups/");
+      var reported = new HashSet<String>();
+      shard.afterEachCall = () -> reported.add(shard.log().getBackupProblem());
+
+      shard.pass(70_000);
+      assertThat(shard.log().getBackupProblem()).as(name).isNotEmpty();
+      assertThat(shard.log().getBackupTimeMs()).as(name).isZero();
+      assertThat(reported).anyMatch(it -> it.contains(name + " is missing"));
+
+      storage.refuseNew(null);
+      shard.pass(11_000);
+      assertThat(shard.log().getBackupProblem()).isEmpty();
+      assertRebuilds();
+    }
+  }
+
+  @Test
+  void aShardBacksUpEachDayAndKeepsOnlyWhatItsTwoNewestBackupsNeed() throws IOException {
+    for (int day = 0; day < 4; day++) {
+      payInFiles(20);
+      shard.sink.pass(86_400_000);
+      shard.pass(3000);
+      assertThat(shard.log().getBackup()).isEqualTo(day + 2);
+      assertThat(shard.log().getBackupAgeMs()).isLessThan(3100);
+    }
+
+    assertThat(storage.files().keySet())
+        .filteredOn(it -> it.startsWith("entries"))
+        .hasSizeBetween(20, 24);
+    List<BackupFiles.Backup> kept = new BackupFiles(storage).all();
+    assertThat(kept).map(BackupFiles.Backup::number).containsExactly(5L, 4L);
+    assertThat(compareTheBackups(_ -> {})).isGreaterThan(5);
+    assertRebuilds();
+  }
+
+  @Test
+  void itBacksUpSoonerOnceTheLogWouldTakeLongToReplay() {
+    for (int round = 0; round < 45; round++) {
+      assertThat(shard.log().getBackup()).isEqualTo(1);
+      for (int i = 0; i < 100; i++) {
+        // Refused, so that only the log grows.
+        shard.sink.write(
+            step(JOB, 100, 0).setEffects(0, effect(1).setReference("x".repeat(60_000))));
+      }
+      payInFiles(1);
+    }
+    shard.pass(3000);
+
+    assertThat(shard.log().getBackup()).isEqualTo(2);
+  }
+
+  @Test
+  void theCheckOfABackupNoticesARowThatIsMissingExtraOrChanged() {
+    payInFiles(3);
+    backUp();
+
+    ByteString job = Key.of('j', JOB);
+    for (Consumer<MemoryStore> damage :
+        List.<Consumer<MemoryStore>>of(
+            rows -> rows.delete(job),
+            rows -> rows.rows().remove(Key.of('z')),
+            rows -> rows.put(job, new byte[1]),
+            rows -> rows.put(Key.of('j', "other"), new byte[1]))) {
+      assertThatIOException()
+          .isThrownBy(() -> compareTheBackups(damage))
+          .withMessageContaining("differ");
+    }
+  }
+
+  @Test
+  void aCopyThatWasFrozenWhileItsNextFileWasTrimmedReleasesNothing() {
+    Copy frozen = shard.next();
+    frozen.pass(1000);
+    payInFiles(1);
+    frozen.pay(3, "false");
+    var calls = new AtomicInteger();
+    // It has seen that the file before is there, and is about to create its own.
+    storage.failWhen(() -> {
+      for (int i = calls.incrementAndGet() == 2 ? 0 : 3; i < 3; i++) {
+        payInFiles(3);
+        backUp();
+      }
+      return false;
+    });
+
+    frozen.calls.remove().get().run();
+
+    assertThat(shard.log().getBackup()).isEqualTo(4);
+    assertThat(frozen.log().getSequence()).isEqualTo(10);
+  }
+
+  @Test
+  void norDoesItIfAnotherFrozenCallBringsBackTheFileBefore() {
+    Copy frozen = shard.next();
+    frozen.pass(1000);
+    var before = new HashMap<>(storage.files());
+    payInFiles(1);
+    frozen.pay(3, "false");
+    var calls = new AtomicInteger();
+    storage.failWhen(() -> {
+      if (calls.incrementAndGet() == 3) {
+        for (int i = 0; i < 3; i++) {
+          payInFiles(3);
+          backUp();
+        }
+        String last = Collections.max(Sets.filter(before.keySet(), it -> it.startsWith("entries")));
+        assertThat(storage.files().put(last, before.get(last))).as("was trimmed").isNull();
+      }
+      return false;
+    });
+
+    frozen.calls.remove().get().run();
+
+    assertThat(shard.log().getBackup()).isEqualTo(4);
+    assertThat(frozen.log().getSequence()).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLogWithDamageThatNoLeaderHasFoundIsNotClaimed(boolean isInTheBackup) throws IOException {
+    payInFiles(3);
+    long last = requireNonNull(new LogFiles(storage).last()).getEnd().getFile();
+    String damaged =
+        isInTheBackup ? firstPartOf(1) : "entries/%016d/%016d.pb.gz".formatted(0, last - 1);
+    assertThat(storage.files().replace(damaged, ByteString.EMPTY)).isNotNull();
+
+    assertThatIOException().isThrownBy(this::claim).withMessageContaining(damaged);
+
+    assertThat(new LogClaim(storage, Shard.WHOLE.site()).pending()).isNull();
+  }
+
+  @Test
+  void aBackupThatWasDamagedIsNotOneOfTheTwoThatAreKept() throws IOException {
+    payInFiles(3);
+    var request = BackUpRequest.newBuilder().setAfter(1);
+    shard.afterEachCall = () -> storage.files().replace(firstPartOf(2), ByteString.EMPTY);
+    var _ = shard.call(Request.newBuilder().setBackUp(request));
+    shard.pass(5000);
+    assertThat(shard.log().getBackup()).isEqualTo(3);
+
+    assertThat(backupNumbers()).containsExactly(3L, 2L, 1L);
+    assertThat(storage.files()).containsKey(FIRST_FILE);
+  }
+
+  @Test
+  void norIsAnOlderOneThatIsDamagedThoughNoLeaderHasSaidSo() throws IOException {
+    payInFiles(3);
+    backUp();
+    // The next backup becomes whole before any check reads this one again.
+    shard.afterEachCall =
+        () -> {
+          if (storage.files().containsKey("backups/0000000000000003/manifest.pb.gz")) {
+            storage.files().replace(firstPartOf(2), ByteString.EMPTY);
+          }
+        };
+
+    backUp();
+
+    assertThat(backupNumbers()).containsExactly(3L, 2L, 1L);
+  }
+
+  @Test
+  void backupsOfAnEarlierLogMakeNothingOfThisOneNeedless() throws IOException {
+    payInFiles(30);
+    backUp();
+    backUp();
+    Map<String, ByteString> earlier = new TreeMap<>(storage.files().headMap("entries"));
+    storage.files().clear();
+    initialize("second");
+    storage.files().putAll(earlier);
+    storage.refuseNew("backups/");
+    payInFiles(20);
+
+    assertThat(shard.log().getFiles()).isGreaterThan(10);
+    assertThat(storage.files()).containsKey(FIRST_FILE);
+    assertThatIOException().isThrownBy(this::claim).withMessageContaining("of another log");
+    storage.refuseNew(null);
+    shard.pass(11_000);
+    assertRebuilds();
+  }
+
+  @Test
+  void trimmingDeletesNothingOfALogThatTakesItsPlace() {
+    payInFiles(10);
+    Map<String, ByteString> other = new TreeMap<>(storage.files());
+    var header = new MemoryStorage();
+    assertThatNoException()
+        .isThrownBy(() ->
+            new LogFiles(header).initialize(Shard.WHOLE.site(), ByteString.copyFromUtf8("b")));
+    other.putAll(header.files());
+    backUp();
+    storage.failWhen(() -> {
+      if (!storage.files().containsKey(FIRST_FILE)) {
+        storage.failWhen(() -> false);
+        storage.files().clear();
+        storage.files().putAll(other);
+      }
+      return false;
+    });
+
+    var _ = shard.call(Request.newBuilder().setBackUp(BackUpRequest.newBuilder().setAfter(2)));
+    shard.pass(3000);
+
+    assertThat(storage.files()).isEqualTo(other);
+  }
+
+  @Test
+  void aNewLeaderRemembersThatABackupIsUselessButNotThatAnotherWasBegun() throws IOException {
+    var files = new BackupFiles(storage);
+    storage.files().put(firstPartOf(2), ByteString.EMPTY);
+    BackupFiles.Backup first = requireNonNull(files.inUse());
+
+    storage.refuseNew("backups/0000000000000003");
+    storage.files().put(firstPartOf(1), ByteString.EMPTY);
+    shard.pass(5000);
+
+    assertThat(files.newest()).isEqualTo(first);
+    assertThat(files.inUse()).isNull();
+    assertThatIOException().isThrownBy(this::claim).withMessageContaining("damaged");
+  }
+
+  @Test
+  void aTrimmedLogDoesNotLookEmptyToACopyThatHasShippedNothing() throws IOException {
+    payInFiles(5);
+    backUp();
+    backUp();
+
+    assertThat(storage.files()).doesNotContainKey(FIRST_FILE);
+    assertThat(new LogFiles(storage).lastAfter(0)).isEqualTo(new LogFiles(storage).last());
+  }
+
+  @Test
+  void aLogThatHasLostItsHeaderIsReportedAndCanStillBeRecovered() throws IOException {
+    storage.files().remove("header.pb.gz");
+    shard.pass(3000);
+    assertThat(shard.log().getProblem()).contains("no log is there");
+    assertThatIOException().isThrownBy(() -> new LogClaim(storage, "sink-1-of-2"));
+
+    claim();
+
+    assertThat(Rebuild.from(storage, Shard.WHOLE, new MemoryStore()).ledger().payments().last())
+        .isEqualTo(10);
+  }
+
+  @Test
+  void anUpgradedShardsLogCanBeClaimedOnlyOnceItIsFinalizedAndBackedUp() throws IOException {
+    var old = new PayingSink();
+    old.ledger.putTotals(SinkInfo.newBuilder().setFormat(6).build());
+    storage = new MemoryStorage();
+    initialize("second");
+    shard = new Copy(old.restarted());
+    shard.sink.open(JOB);
+    payInFiles(3);
+    shard.sink.pass(3 * PayingSink.DAY_MS);
+    shard.pass(3000);
+    assertThat(backupNumbers()).as("no schedule, since nothing trims").containsExactly(1L);
+    assertThat(shard.log().getBackupProblem()).isEmpty();
+    assertThatIOException().isThrownBy(this::claim).withMessageContaining("custody finalize");
+
+    storage.refuseNew("backups/");
+    var _ = shard.call(Request.newBuilder().setFinalize(FinalizeRequest.newBuilder().setFormat(7)));
+    shard.pass(3000);
+    assertThat(shard.log().getBackupProblem()).contains("custody finalize");
+    assertThatIOException().isThrownBy(this::claim).withMessageContaining("custody finalize");
+
+    storage.refuseNew(null);
+    shard.pass(11_000);
+    assertThat(shard.log().getBackupProblem()).isEmpty();
+    claim();
+    assertThat(requireNonNull(new LogFiles(storage).last()).getLogId().toStringUtf8())
+        .isEqualTo("second");
+    assertThat(Rebuild.from(storage, Shard.WHOLE, new MemoryStore()).recovery().number()).isOne();
+  }
+
+  @Test
+  void withABackupEachSecondTheLogOutlastsTheLossOrDamageOfAnyFile() throws IOException {
+    backupEveryMs = 1000;
+    shard = shard.next();
+    payInFiles(4);
+    PayingSink before = shard.sink;
+    var whole = new TreeMap<>(storage.files());
+    assertThat(whole).doesNotContainKey(FIRST_FILE);
+    for (String name : whole.headMap(whole.lowerKey("header")).keySet()) {
+      for (boolean isLost : List.of(true, false)) {
+        storage = new MemoryStorage();
+        storage.files().putAll(whole);
+        shard = new Copy(before.restarted());
+        storage.files().compute(name, (_, bytes) -> isLost ? null : bytes.substring(1));
+
+        payInFiles(4);
+
+        assertRebuilds();
+        assertThat(backupNumbers()).as(name).hasSize(2);
+      }
+    }
+  }
+
+  private void claim() throws IOException {
+    var claim = new LogClaim(storage, Shard.WHOLE.site());
+    var _ = claim.take(4, shard.sink.nowMs(), /* importsDatabase= */ false);
+  }
+
+  private List<Long> backupNumbers() throws IOException {
+    return new BackupFiles(storage).all().stream().map(BackupFiles.Backup::number).toList();
+  }
+
+  private static String firstPartOf(int backup) {
+    return "backups/%016d/0000000000000001.pb.gz".formatted(backup);
+  }
+
+  private void payInFiles(int files) {
+    for (int file = 0; file < files; file++) {
+      shard.pay(1);
+      shard.pass(1500);
+    }
+  }
+
+  private void backUp() {
+    var request = BackUpRequest.newBuilder().setAfter(shard.log().getBackup());
+    for (int repeat = 0; repeat < 2; repeat++) {
+      var _ = shard.call(Request.newBuilder().setBackUp(request));
+      shard.pass(1000);
+      assertThat(shard.log().getBackup()).isEqualTo(request.getAfter() + 1);
+    }
+  }
+
+  private long compareTheBackups(Consumer<MemoryStore> damage) throws IOException {
+    var files = new BackupFiles(storage);
+    BackupFiles.Backup live = files.all().getFirst();
+    var rows = new MemoryStore();
+    var _ =
+        new Rebuild(storage, Shard.WHOLE, () -> rows)
+            .run(files.all().get(1), live.manifest().getPosition());
+    rows.writeHeldBack();
+    damage.accept(rows);
+    return new BackupComparison(files.parts(live, Runnable::run), rows::mayBeAhead)
+        .requireSame(requireNonNull(rows.copy()));
   }
 
   private void initialize(String id) throws IOException {

@@ -4,6 +4,7 @@ import custody.api.Head;
 import custody.api.Policy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,10 @@ final class Faults {
     clocks = new ClockFaults(world);
     atHeal.add(clocks::stop);
     return clocks.kinds();
+  }
+
+  Optional<ClockFaults> clocks() {
+    return Optional.ofNullable(clocks);
   }
 
   void stop() {
@@ -360,6 +365,12 @@ final class Faults {
     if (dice.percent(30)) {
       Policy.Builder policy = anyPolicy();
       later(dice.spread(1, 5000), () -> zone.operator.setPolicy(policy));
+    }
+    if (dice.percent(50)) {
+      // Amid the other faults. The zone refuses it if it has not noticed, or has no new keys.
+      int rotateMs = dice.spread(500, 10_000);
+      later(rotateMs, zone.operator::rotateKeys);
+      later(rotateMs + dice.spread(100, 2000), zone.operator::beginRecovery);
     }
     if (dice.percent(80)) {
       raceTheComparison(zone);

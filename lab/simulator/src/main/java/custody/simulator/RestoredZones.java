@@ -27,7 +27,8 @@ import java.util.TreeSet;
  *
  * <p>Only these may go wrong. Two zones may compute one epoch. A move may return after "done", if
  * both of its ends were restored. A restored zone may give a request a new outcome. And a job may
- * stay stopped, if a zone that is still on its backup sealed it, or has lost its last record.
+ * stay stopped, if a zone that is still on its backup sealed it, or has lost its last record. Once
+ * the zone is recovered, a job may stay stopped only if no zone has a state of it.
  */
 final class RestoredZones {
   private static final int REST_MS = 300_000;
@@ -94,7 +95,11 @@ final class RestoredZones {
     }
   }
 
+  /** None once its operator has begun its recovery, after which it may sign again. */
   private Set<String> shardsThatExpose(SimulatedZone zone) {
+    if (zone.view().recovery().getRosterVersion() > 0) {
+      return Set.of();
+    }
     return exposed.getOrDefault(zone.name, Set.of());
   }
 
@@ -102,7 +107,8 @@ final class RestoredZones {
     CustodyRecord record = hashed.record();
     String job = record.getJob();
     jobs.add(job);
-    if (!world.lineages.hasOnlyRestoredZones()) {
+    // A zone may write a Takeover beside its own Abort, or again in a later absence.
+    if (!world.lineages.hasOnlyRestoredZones() || record.getType() == RecordType.TAKEOVER) {
       return;
     }
     Promise.ONE_CHAIN.require(
@@ -176,6 +182,67 @@ final class RestoredZones {
       }
     }
     world.zones().forEach(this::checkBlame);
+    if (!restored.isEmpty()) {
+      checkRecovers();
+    }
+  }
+
+  /** Z4: afterwards every job pays, unless no zone has a state of it, and nothing is in dispute. */
+  private void checkRecovers() {
+    List<SimulatedZone> zones = world.remainingZones();
+    zones.stream()
+        .filter(it -> world.startingFormats.containsKey(it.name))
+        .forEach(SimulatedZone::finalizeFormat);
+    world.time.runFor(2000);
+    zones.stream().filter(it -> isSuspect(it.name)).forEach(it -> it.operator.recover());
+    boolean isAtRest = world.time.runUntil(() -> unrecovered().isEmpty(), STEP_MS, REST_MS);
+    Promise.SETTLES.require(isAtRest, "after a recovery: %s", unrecovered());
+    new Settling(world).checkWorkEnds(_ -> false);
+    done.forEach(this::checkKept);
+    for (SimulatedZone zone : zones) {
+      world.trace.reachIf(zone.view().recovery().getResumedJobs() > 0, Rarity.JOB_RECOVERED);
+      world.trace.reachIf(jobs.stream().anyMatch(zone.view()::hasLost), Rarity.JOB_LOST);
+    }
+  }
+
+  private List<String> unrecovered() {
+    var problems = new ArrayList<String>();
+    for (SimulatedZone zone : world.remainingZones()) {
+      ZoneView view = zone.view();
+      if (view.isRestored() || view.recovery().getSearching()) {
+        problems.add(zone.name + " is not recovered");
+      }
+      view.alarms().stream()
+          .filter(it -> !world.writeOffs.isLost(it.getZone()))
+          .forEach(it -> problems.add(zone.name + " suspects " + it.getZone()));
+      view.unsettledSeals().forEach(it -> problems.add(zone.name + " has sealed " + it.getJob()));
+      for (String job : jobs) {
+        if ((view.disputes(job) || view.unconfirmedRecords(job) > 0)
+            && restored.stream().noneMatch(world.writeOffs::isLost)) {
+          problems.add(zone.name + " and the sink disagree about " + job);
+        }
+      }
+    }
+    jobs.stream()
+        .filter(job -> !pays(job) && !isBeyondRecovery(job))
+        .forEach(job -> problems.add(job + " does not pay"));
+    return problems;
+  }
+
+  private boolean isBeyondRecovery(String job) {
+    CustodyRecord head = world.books.head(job);
+    if (head == null || head.getType() == RecordType.RETIRE || world.writeOffs.isGone(job)) {
+      return mayStayStopped(job);
+    }
+    return world.zone(head.getZone()).view().hasLost(job)
+        && world.remainingZones().stream().noneMatch(zone -> zone.view().hasStateOf(job));
+  }
+
+  /** Whether the zone was restored, and may fetch the job's state as its holder. */
+  boolean wasHolder(SimulatedZone zone, String job) {
+    return restored.contains(zone.name)
+        && world.books.hasTaken(
+            job, it -> Succession.opensEpoch(it.getType()) && it.getZone().equals(zone.name));
   }
 
   /** Once the true disks are back, no false copy or state is left anywhere. */
@@ -220,11 +287,16 @@ final class RestoredZones {
   }
 
   /**
-   * A restored zone that is finalized keeps paying the jobs that it rightly holds. It retires none.
+   * A restored zone that is finalized keeps paying the jobs that it rightly holds. It retires and
+   * resumes none, and its accepted builds are as old as its backup.
    */
   private boolean mustGoOn(CustodyRecord head) {
+    ZoneView holder = world.zone(head.getZone()).view();
+    int version = world.books.version(head.getJob());
     return isHeld(head)
         && !world.books.hasFinished(head.getJob())
+        && (version == 1 || holder.accepts(holder.head(head.getJob()).getKind(), version))
+        && !world.books.pausedJobs().contains(head.getJob())
         && !world.startingFormats.containsKey(head.getZone());
   }
 
@@ -249,15 +321,33 @@ final class RestoredZones {
 
   /**
    * A restored zone's own move has no outcome if it is aborted, since that zone writes no Return.
+   * Nor has any call that follows a record which the sink cannot take until that zone is recovered.
    */
   private boolean mayStayOpen(Call call) {
     Request request = call.request();
-    if (!request.hasMove()) {
+    String job =
+        switch (request.getCallCase()) {
+          case MOVE -> request.getMove().getJob();
+          case CREATE_JOB -> request.getCreateJob().getJob();
+          case RETIRE_JOB -> request.getRetireJob().getJob();
+          case PAUSE_JOB -> request.getPauseJob().getJob();
+          case UPGRADE_JOB -> request.getUpgradeJob().getJob();
+          default -> null;
+        };
+    if (job == null) {
       return false;
     }
-    String job = request.getMove().getJob();
     ZoneView asked = world.zone(call.siteName()).view();
-    return asked.isRestored() && asked.isUnsettled(job);
+    return (request.hasMove() && asked.isRestored() && asked.isUnsettled(job))
+        || (asked.unconfirmedRecords(job) > 0 && awaitsRecovery(job));
+  }
+
+  private boolean awaitsRecovery(String job) {
+    CustodyRecord head = world.books.head(job);
+    return (head == null || head.getType() != RecordType.RETIRE)
+        && !world.writeOffs.isGone(job)
+        && !pays(job)
+        && mayStayStopped(job);
   }
 
   private boolean mayStayUnsettled(String job, String from, String to) {

@@ -9,9 +9,11 @@ import custody.core.log.Command;
 import custody.core.log.Entry;
 import custody.core.log.OffsiteFile;
 import custody.core.offsite.BackupFiles;
+import custody.core.offsite.BackupFiles.Backup;
 import custody.core.offsite.LogFiles;
 import custody.core.offsite.MemoryStorage;
 import custody.core.offsite.Offsite;
+import custody.core.sink.LogClaim;
 import custody.core.sink.Rebuild;
 import custody.core.sink.Shard;
 import custody.core.sink.SinkState;
@@ -21,6 +23,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** The storage of one shard's off-site log. It outlasts whatever happens to the shard. */
@@ -50,6 +53,8 @@ final class SimulatedOffsite {
 
   /** The payments that were made before the shard began the log, which need not be in it. */
   private long paidBeforeLog = Long.MAX_VALUE;
+
+  private boolean hasLostItsEnd;
 
   SimulatedOffsite(World world, Shard shard) {
     this.world = world;
@@ -87,7 +92,8 @@ final class SimulatedOffsite {
     String last = storage.files().lowerKey("header");
     List<String> names =
         last == null ? List.of() : List.copyOf(storage.files().headMap(last).keySet());
-    if (!names.isEmpty()) {
+    // A shard that is lost together with part of its log cannot be recovered.
+    if (!names.isEmpty() && !world.dataLosses.isRecovering()) {
       String name = world.dice.pick(names);
       wasSpoilt = true;
       boolean isLost = world.dice.percent(50);
@@ -134,6 +140,11 @@ final class SimulatedOffsite {
   void fail(int percent) {
     world.trace.note("%d%% of the calls to the off-site log of %s fail", percent, shard.site());
     failurePercent = percent;
+  }
+
+  /** While it is so, the log can be read but takes no entries. */
+  void setFull(boolean isFull) {
+    storage.refuseNew(isFull ? "entries" : null);
   }
 
   void slowDown(int toMs) {
@@ -183,6 +194,16 @@ final class SimulatedOffsite {
     return wasSpoilt ? rebuilds() : hasBackup();
   }
 
+  /** A log has no such backup for a while after its shard is finalized. */
+  boolean allowsRecovery() {
+    try {
+      Backup newest = new BackupFiles(storage).newest();
+      return newest != null && newest.allowsRecovery() && hasWholeBackup();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private boolean rebuilds() {
     try {
       var _ = Rebuild.from(storage, shard, new MemoryStore());
@@ -190,6 +211,40 @@ final class SimulatedOffsite {
     } catch (IOException _) {
       return false;
     }
+  }
+
+  /** Returns a way to put the storage back as it is now. */
+  Runnable snapshot() {
+    var files = Map.copyOf(storage.files());
+    return () -> {
+      storage.files().clear();
+      storage.files().putAll(files);
+      hasLostItsEnd = true;
+    };
+  }
+
+  boolean hasLostItsEnd() {
+    return hasLostItsEnd;
+  }
+
+  void claim() {
+    try {
+      var _ =
+          new LogClaim(storage, shard.site())
+              .take(4, World.START_OF_TIME_MS + world.time.nowMs(), hasLostItsEnd);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  MemoryStore rebuild() {
+    var rows = new MemoryStore();
+    try {
+      var _ = Rebuild.from(storage, shard, rows);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return rows;
   }
 
   boolean hasBackup() {

@@ -2,11 +2,13 @@ package custody.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import custody.api.Advanced;
 import custody.api.Caller;
 import custody.api.ExcuseZonesRequest;
 import custody.api.Federation;
 import custody.api.Payment;
+import custody.api.RecoveringZone;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Shards;
@@ -21,8 +23,10 @@ import custody.core.sink.Ledger;
 import custody.core.sink.Shard;
 import custody.core.sink.SinkState;
 import custody.promises.Promise;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +51,10 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
   @Nullable Machine survivor;
 
   private final Shard shard;
+
+  /** By id, the last zone that has reserved it. A recovery takes nothing from this. */
+  private final Map<String, String> reservations = new HashMap<>();
+
   private @Nullable SinkState state;
   private long payments;
   private boolean restored;
@@ -57,6 +65,8 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
   private boolean hasLostData;
 
   private boolean mayHalt;
+  private long firstAbsenceAt = Long.MAX_VALUE;
+  private @Nullable SinkRecovery recovery;
 
   SimulatedSink(World world, Shard shard) {
     super(world, shard.site());
@@ -78,16 +88,19 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
                     "%s has a second home in %s",
                     job.getJob(),
                     name);
-                if (!hasLostData) {
+                if (!hasLostData && !isRecovering(job)) {
                   world.books.onJob(job);
+                }
+                if (!hasLostData) {
+                  reservations.put(job.getJob(), job.getReservedBy());
                 }
                 super.save(changed);
               }
 
               @Override
-              public void addPayment(Payment payment) {
+              public long addPayment(Payment payment) {
                 onPayment(payment);
-                super.addPayment(payment);
+                return super.addPayment(payment);
               }
             });
     return state::apply;
@@ -112,6 +125,12 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
         !requireNonNull(state).declaredLost().contains(payment.getZone()),
         "%s paid after it was declared lost",
         payment.getZone());
+    if (recovery != null && payment.getStep() <= world.books.steps(payment.getJob())) {
+      recovery.onLostStep(payment);
+      world.books.onLostStep(payment);
+      return;
+    }
+    Promise.PAID_ONCE.require(!payment.getInDoubt(), "a step that was never paid is in doubt");
     checkDate(payment);
     world.books.onPayment(payment);
   }
@@ -123,6 +142,9 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
 
   @Override
   void beforeApply(Committed entry) {
+    if (entry.commands().stream().anyMatch(Command::hasNoteAbsence)) {
+      firstAbsenceAt = Math.min(firstAbsenceAt, ledger().history().position());
+    }
     if (offsite != null) {
       offsite.onEntry(entry, ledger().totals().getPayments());
     }
@@ -159,6 +181,20 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
     return database;
   }
 
+  boolean hasShippedAnAbsence() {
+    return requireNonNull(offsite).lastFile().getEnd().getPosition() > firstAbsenceAt;
+  }
+
+  List<RecoveringZone> recoveringZones() {
+    return requireNonNull(state).recoveringZones();
+  }
+
+  boolean hasLostAReservationOf(String zone) {
+    return Maps.filterValues(reservations, zone::equals).keySet().stream()
+        .map(ledger()::job)
+        .anyMatch(row -> row == null || !row.getReservedBy().equals(zone));
+  }
+
   boolean hasHalted() {
     return !requireNonNull(state).ledger().history().halted().isEmpty();
   }
@@ -175,10 +211,10 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
     return offsite;
   }
 
-  /** As the runbook says, the operator does this only for a shard that was not restored. */
+  /** As the runbook says, the operator does this only for a shard that has its own data. */
   void replaceOffsiteLog(int takesMs) {
     SimulatedOffsite log = offsite;
-    if (log != null && !hasLostData) {
+    if (log != null && !hasLostData && !world.dataLosses.isRecovering()) {
       log.moveAside();
       world.time.after(
           takesMs,
@@ -272,6 +308,25 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
     hasLostData = mayHalt = !isTrueData;
   }
 
+  /** Starts new replicas, on new machines, with rows that were rebuilt from the off-site log. */
+  void recoverOn(Backup rebuilt, SinkRecovery by) {
+    recovery = by;
+    machines.forEach(Machine::reboot);
+    restore(rebuilt);
+    mayHalt = false;
+    payments = ledger().totals().getPayments();
+  }
+
+  /** Its log has been claimed. */
+  void expectHalt() {
+    mayHalt = true;
+  }
+
+  /** Whether a recovered shard has only got back to a record that the books have already. */
+  private boolean isRecovering(SinkJob job) {
+    return recovery != null && world.books.hasTaken(job.getJob(), job.getHead().getHash());
+  }
+
   /** A restored shard must confirm nothing, so no zone has cause to fork. */
   @Override
   void expectForks() {}
@@ -301,7 +356,10 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
 
   @Override
   void onReply(Reply reply) {
-    reply.getListPayments().getPaymentsList().forEach(it -> onReleased(it.getSequence()));
+    reply.getListPayments().getPaymentsList().stream()
+        .mapToLong(Payment::getSequence)
+        .max()
+        .ifPresent(this::onReleased);
     Promise.LEDGER_ONLY_GROWS.require(
         !hasLostData
             || !reply.hasListPayments()

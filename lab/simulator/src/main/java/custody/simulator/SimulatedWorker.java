@@ -1,5 +1,6 @@
 package custody.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import custody.api.Caller;
@@ -16,7 +17,9 @@ import custody.client.worker.Task;
 import custody.client.worker.WorkerCore;
 import custody.client.worker.WorkerStatus;
 import custody.core.term.Lane;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -33,7 +36,9 @@ final class SimulatedWorker {
   private final SimulatedZone zone;
   private final WorkerCore core;
   private final Loop loop;
+  private final Set<Integer> versions = new HashSet<>();
   private Job job = new PayingJob();
+  private Job liveJob = new ListeningJob();
   private UnaryOperator<WorkerReport> mistake = report -> report;
   private @Nullable Connection connection;
   private long nextPollMs = Long.MAX_VALUE;
@@ -56,13 +61,21 @@ final class SimulatedWorker {
     this.world = world;
     this.zone = zone;
     this.id = id;
-    this.core = new WorkerCore(id, List.of(PayingJob.KIND), world.shards, roomBytes);
+    this.core =
+        new WorkerCore(id, List.of(PayingJob.KIND, ListeningJob.KIND), world.shards, roomBytes);
+    IntStream.rangeClosed(zone.oldestVersion, zone.newestVersion).forEach(this::addVersion);
     this.loop = new Loop(world.time, this::poll);
   }
 
   void start() {
     loop.run(() -> IntStream.range(0, world.shards.count()).forEach(core::onSinkConnected));
     loop.run(this::keepConnected);
+  }
+
+  void addVersion(int version) {
+    versions.add(version);
+    core.addCode(LaterVersion.of(new PayingJob(), version), zone.build);
+    core.addCode(LaterVersion.of(new ListeningJob(), version), "");
   }
 
   long epochOf(String job) {
@@ -94,6 +107,10 @@ final class SimulatedWorker {
   /** Gives it other code for the same kind. */
   void setJob(Job other) {
     job = other;
+  }
+
+  void setLiveJob(Job other) {
+    liveJob = other;
   }
 
   /** Changes all that it tells its zone. */
@@ -254,14 +271,17 @@ final class SimulatedWorker {
   }
 
   private void compute(Task task) {
+    checkState(versions.contains(task.version()), "%s lacks version %s", id, task.version());
+    Job code = LaterVersion.of(task.kind().equals(PayingJob.KIND) ? job : liveJob, task.version());
     if (!hasThreads) {
       core.onComputed(new Computed.Stalled(task, 0), clockMs());
     } else if (task.job().equals(fatalJob)) {
       world.time.after(fatalAfterMs, this::kill);
     } else if (task.job().equals(slowJob)) {
-      world.time.after(slowMs, () -> loop.run(() -> core.onComputed(task.compute(job), clockMs())));
+      world.time.after(
+          slowMs, () -> loop.run(() -> core.onComputed(task.compute(code), clockMs())));
     } else {
-      core.onComputed(task.compute(job), clockMs());
+      core.onComputed(task.compute(code), clockMs());
     }
   }
 

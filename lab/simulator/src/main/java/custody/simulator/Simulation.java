@@ -4,12 +4,14 @@ import custody.api.Caller;
 import custody.api.FinalizeRequest;
 import custody.api.Request;
 import custody.api.Shards;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Leader;
 import custody.core.Setting;
 import custody.promises.Promise;
 import custody.promises.Violation;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,14 @@ public final class Simulation {
       Set<Rarity> reached,
       @Nullable Violation violation) {}
 
+  static final Format LAST_RELEASE = new Format(6);
+
+  /** From the backup of a zone until it is put back. */
+  private static final int LONGEST_RESTORE_MS = 11_000;
+
+  /** Longer than any one fault lasts. */
+  private static final int FINALIZED_WITHIN_MS = 120_000;
+
   private final World world;
   private final Dice dice;
 
@@ -38,24 +48,43 @@ public final class Simulation {
   private final boolean losesZones;
   private final boolean restoresZones;
   private final boolean restoresSink;
+  private final boolean hasLiveJobs;
+  private final boolean namesStandbys;
+
+  /** Whether the run is sure to have standbys and a takeover, and likely to have more disasters. */
+  private final boolean hasDisasters;
+
+  private final boolean losesSink;
+
+  /** Whether the sites work at the last release's format first, and are all finalized then. */
+  private final boolean upgrades;
+
+  private boolean isOver;
 
   private Simulation(long seed, Format format, @Nullable Consumer<String> printer) {
     var shape = new Dice(~seed);
     int zones = shape.between(2, 4);
     int tickMs = shape.between(Leader.TICK_MS, 100);
-    var shards = shape.percent(30) ? new Shards(shape.between(2, 3)) : Shards.ONE;
-    forks = shape.percent(10);
-    restoresZones = shape.percent(20);
+    hasDisasters = shape.percent(30) && format.has(Feature.TAKEOVERS);
+    losesSink = hasDisasters && shape.percent(60);
+    var shards =
+        shape.percent(hasDisasters ? 50 : 30) ? new Shards(shape.between(2, 3)) : Shards.ONE;
+    forks = shape.percent(hasDisasters ? 15 : 10);
+    restoresZones = shape.percent(hasDisasters ? 35 : 20);
     restoresSink = shape.percent(30);
     world = new World(seed, zones, shards, tickMs, printer);
     if (shape.percent(30)) {
       world.sinks.forEach(SimulatedSink::addDatabase);
     }
     dice = world.dice;
-    losesZones = shape.percent(20) && format.has(5);
+    losesZones = shape.percent(20) && format.has(Feature.STAGED_WRITE_OFFS);
     world.settings.put(Setting.WRITE_OFF_SILENCE_MS, shape.spread(2000, 10_000));
-    if (!format.equals(Format.NEWEST)) {
-      world.sites().forEach(site -> world.startingFormats.put(site.name, format));
+    hasLiveJobs = shape.percent(hasDisasters ? 50 : 25) && format.has(Feature.LIVE_JOBS);
+    namesStandbys = hasDisasters || (shape.percent(25) && format.has(Feature.STANDBYS));
+    upgrades = hasDisasters && shape.percent(30);
+    Format first = upgrades ? LAST_RELEASE : format;
+    if (!first.equals(Format.NEWEST)) {
+      world.sites().forEach(site -> world.startingFormats.put(site.name, first));
     }
   }
 
@@ -90,12 +119,18 @@ public final class Simulation {
         violation);
   }
 
+  /** Half of the links tell their senders their rate and their queue, as QUIC does. */
+  private void link(String from, String to, int roundTripMs) {
+    world.network.setRoundTrip(from, to, roundTripMs);
+    if (roundTripMs % 2 == 0) {
+      world.network.setRate(from, to, 10_000_000);
+    }
+  }
+
   private void run() {
     for (SimulatedSite<?> one : world.sites()) {
       one.setQuorumDelay(dice.between(1, 20));
-      world
-          .zones()
-          .forEach(other -> world.network.setRoundTrip(one.name, other.name, dice.spread(2, 340)));
+      world.zones().forEach(other -> link(one.name, other.name, dice.spread(2, 340)));
     }
     if (dice.percent(50)) {
       // Short timeouts race more often.
@@ -104,7 +139,7 @@ public final class Simulation {
       world.settings.put(Setting.DRAIN_PATIENCE_MS, dice.spread(2000, 60_000));
       world.settings.put(Setting.MAX_UNSETTLED_PER_LINK, dice.spread(1, 50));
     }
-    if (dice.percent(restoresSink ? 40 : 80)) {
+    if (hasDisasters || dice.percent(restoresSink ? 40 : 80)) {
       world.sinks.forEach(SimulatedSink::setUpOffsiteLog);
     }
     world.start(dice.between(1, 2));
@@ -116,29 +151,53 @@ public final class Simulation {
     for (int jobs = crowding * dice.spread(1, 12); jobs > 0; jobs--) {
       workload.create();
     }
-    int durationMs = dice.spread(3000, 70_000);
-    scatter(crowding * dice.spread(5, 60), durationMs, List.of(workload::move));
-    scatter(crowding * dice.spread(3, 40), durationMs, someOf(workload.kinds()));
-    scatter(crowding * dice.spread(2, 30), durationMs, someOf(faults.kinds()));
+    if (upgrades) {
+      upgrade(workload, faults);
+    }
+    int durationMs = dice.spread(hasDisasters ? 25_000 : 3000, 70_000);
+    scatterWorkAndFaults(crowding, durationMs, workload, faults);
+    if (hasLiveJobs) {
+      for (int jobs = dice.between(1, 4); jobs > 0; jobs--) {
+        workload.createLive();
+      }
+      scatter(dice.spread(10, 150), durationMs, workload.kindsForLiveJobs());
+      if (dice.percent(60)) {
+        scatter(dice.spread(20, 100), durationMs, workload.deployVersions());
+      }
+    }
+    if (namesStandbys) {
+      world.zones().forEach(zone -> world.copies.nameSome(zone, hasDisasters ? 95 : 70));
+      scatter(dice.spread(1, 8) - 1, durationMs, List.of(world.copies::changeANote));
+      scatter(dice.between(0, 3), durationMs, List.of(world.writeOffs::takeOverAZone));
+    }
+    if (hasDisasters) {
+      world.time.after(dice.between(1000, durationMs / 3), world.writeOffs::takeOverAZone);
+    }
+    Optional<SinkLosses> sinkLosses =
+        losesSink ? Optional.of(new SinkLosses(world, faults)) : Optional.empty();
+    sinkLosses.ifPresent(it -> scatter(dice.between(1, 2), durationMs / 2, List.of(it::begin)));
     if (restoresZones) {
       scatter(
           dice.between(1, 2),
           durationMs,
-          List.of(faults::restoreFromBackup, faults::restoreAfterAborts, faults::restoreByMistake));
+          List.of(
+              apartFromRecoveries(faults::restoreFromBackup),
+              apartFromRecoveries(faults::restoreAfterAborts),
+              apartFromRecoveries(faults::restoreByMistake)));
     }
-    if (dice.percent(35)) {
+    if (dice.percent(40)) {
       scatter(dice.spread(1, 12), durationMs, someOf(faults.ofManyClocks()));
     }
     if (forks) {
       world.time.after(
           dice.between(1000, durationMs / 2),
-          () -> {
+          apartFromRecoveries(() -> {
             faults.restoreWhileTheSinkIsSilent(workload.holderOfFirstJob());
             workload.tourEveryBranch(dice.spread(10, 60));
-          });
+          }));
     }
-    if (dice.percent(5)) {
-      scatter(dice.spread(1, 30), durationMs, List.of(new Liar(world)::lie));
+    if (dice.percent(6)) {
+      scatter(dice.spread(1, 30), durationMs, List.of(apartFromRecoveries(new Liar(world)::lie)));
     }
     if (losesZones) {
       scatter(dice.percent(25) ? 2 : 1, durationMs, List.of(world.writeOffs::loseAZone));
@@ -150,24 +209,75 @@ public final class Simulation {
     }
     for (SimulatedSite<?> site : world.sites()) {
       if (world.startingFormats.containsKey(site.name) && dice.percent(50)) {
-        world.time.after(dice.between(0, durationMs), () -> askToFinalize(site));
+        world.time.after(dice.between(0, durationMs), () -> world.calls.add(askToFinalize(site)));
       }
     }
     world.time.runFor(durationMs);
+    isOver = true;
     sinkRestores.stop();
+    sinkLosses.ifPresent(SinkLosses::stop);
     workload.stop();
     faults.stop();
     world.settle();
+    sinkLosses.ifPresent(SinkLosses::checkLostNoRecord);
     readers.forEach(LedgerReader::checkCatchesUp);
     if (dice.percent(25)) {
       world.sites().forEach(SimulatedSite::checkReplay);
     }
   }
 
-  private void askToFinalize(SimulatedSite<?> site) {
+  private void scatterWorkAndFaults(
+      int crowding, int durationMs, Workload workload, Faults faults) {
+    scatter(crowding * dice.spread(5, 60), durationMs, List.of(workload::move));
+    scatter(crowding * dice.spread(3, 40), durationMs, someOf(workload.kinds()));
+    scatter(crowding * dice.spread(2, 30), durationMs, someOf(faults.kinds()));
+  }
+
+  /** Finalizes the sites in any order, amid work and faults that reach into the rest of the run. */
+  private void upgrade(Workload workload, Faults faults) {
+    int durationMs = dice.spread(2000, 20_000);
+    scatterWorkAndFaults(1, durationMs, workload, faults);
+    for (SimulatedSite<?> site : world.sites()) {
+      world.time.after(dice.between(0, durationMs), () -> finalize(site));
+    }
+    world.time.runFor(durationMs);
+    Promise.SETTLES.require(
+        world.time.runUntil(world.startingFormats::isEmpty, 100, FINALIZED_WITHIN_MS),
+        "%s cannot be finalized",
+        world.startingFormats.keySet());
+    world.trace.note("every site is finalized");
+    world.books.onUpgraded();
+  }
+
+  private void finalize(SimulatedSite<?> site) {
+    askToFinalize(site)
+        .then(reply -> {
+          if (reply.hasRefusal()) {
+            world.time.after(500, () -> finalize(site));
+          } else {
+            world.startingFormats.remove(site.name);
+          }
+        });
+  }
+
+  private Call askToFinalize(SimulatedSite<?> site) {
     var operator = new Caller(site.name, Caller.Role.OPERATOR, "admin");
     var request = Request.newBuilder().setFinalize(FinalizeRequest.getDefaultInstance());
-    world.calls.add(new Call(world, site, operator, request.build()));
+    return new Call(world, site, operator, request.build());
+  }
+
+  /** A zone's restore or lie, which waits while a shard is being recovered. */
+  private Runnable apartFromRecoveries(Runnable restore) {
+    return () -> {
+      if (isOver) {
+        return;
+      } else if (world.dataLosses.beginRestore()) {
+        restore.run();
+        world.time.after(LONGEST_RESTORE_MS, world.dataLosses::endRestore);
+      } else {
+        world.time.after(dice.spread(100, 3000), apartFromRecoveries(restore));
+      }
+    };
   }
 
   /** A run that has only some kinds of event has enough of each for them to meet. */

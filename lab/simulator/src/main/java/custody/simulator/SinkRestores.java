@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import custody.api.Caller;
 import custody.api.ExcuseZonesRequest;
+import custody.api.Marks;
 import custody.api.Request;
 import custody.api.WriteOffRequest;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Key;
 import custody.core.MemoryStore;
@@ -86,6 +88,11 @@ final class SinkRestores {
   }
 
   private void restore(SimulatedSite.Backup backup, Set<String> unaware, String job) {
+    if (!world.dataLosses.beginRestore()) {
+      endSilences();
+      later(1000, () -> restore(backup, unaware, job));
+      return;
+    }
     if (sink.leader() != null) {
       sink.depose().loop().kill();
     }
@@ -98,7 +105,8 @@ final class SinkRestores {
     SimulatedDatabase database = sink.database();
     SimulatedOffsite log = sink.offsite;
     // With no setting it must serve nothing, so it is safe even if every zone is excused.
-    boolean lacksSetting = log == null && formatOf(backup).has(6) && dice.percent(25);
+    boolean lacksSetting =
+        log == null && formatOf(backup).has(Feature.REQUIRED_LOG) && dice.percent(25);
     ByteString ownLog = logOf(backup);
     boolean hasOtherLog = log != null && !ownLog.isEmpty() && !ownLog.equals(log.logId());
     boolean isExposed =
@@ -135,7 +143,12 @@ final class SinkRestores {
     }
     int silentMs = dice.spread(2000, 30_000);
     later(silentMs, this::endSilences);
-    later(dice.between(silentMs / 2, silentMs + 10_000), this::putTrueDataBack);
+    later(
+        dice.between(silentMs / 2, silentMs + 10_000),
+        () -> {
+          putTrueDataBack();
+          world.dataLosses.endRestore();
+        });
   }
 
   private static MemoryStore rowsOf(SimulatedSite.Backup backup) {
@@ -146,7 +159,7 @@ final class SinkRestores {
 
   private static long positionOf(SimulatedSite.Backup backup) {
     HistoryRow end = rowsOf(backup).get(Key.of('e'), HistoryRow.parser());
-    return end == null ? 0 : end.getPosition();
+    return end == null ? 0 : Marks.position(end.getRecoveries(), end.getPosition());
   }
 
   private static ByteString logOf(SimulatedSite.Backup backup) {

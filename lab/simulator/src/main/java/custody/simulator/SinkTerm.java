@@ -1,6 +1,7 @@
 package custody.simulator;
 
 import com.google.protobuf.ByteString;
+import custody.api.HeadsConfirmation;
 import custody.core.Setting;
 import custody.core.log.ClockAdjustments;
 import custody.core.log.ClockReading;
@@ -45,6 +46,9 @@ class SinkTerm extends Term implements Clocks {
             ArchiveFiles.NONE,
             ByteString.copyFromUtf8(site.name + number));
     leader.setWriteOffSilenceMs(Setting.WRITE_OFF_SILENCE_MS.in(world.settings));
+    // Simulated replicas have no TLS keys. Only when a signature is given out is simulated.
+    leader.signWith(_ ->
+        HeadsConfirmation.newBuilder().setSignature(ByteString.copyFromUtf8(site.name)).build());
     if (site.offsite != null) {
       leader.shipTo(site.offsite.reachedFrom(loop()));
     } else if (site.waivesOffsiteLog) {
@@ -79,6 +83,10 @@ class SinkTerm extends Term implements Clocks {
   private void stop(Machine follower) {
     downReplica = follower.number;
     world.trace.note("replica %d of %s is down", downReplica, site.name);
+  }
+
+  boolean isDown(Machine machine) {
+    return machine.number == downReplica;
   }
 
   void startFollower() {

@@ -7,19 +7,23 @@ import com.google.protobuf.ByteString;
 import custody.api.Bundle;
 import custody.api.Caller;
 import custody.api.CloseRequest;
+import custody.api.Code;
 import custody.api.GetRecordsRequest;
 import custody.api.JobInfo;
 import custody.api.MoveReply.Outcome;
 import custody.api.PeerAnswer;
 import custody.api.Policy;
 import custody.api.RecordType;
+import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.SetCodeRequest;
 import custody.api.SetSiteRequest;
 import custody.api.Shards;
 import custody.api.Site;
 import custody.core.Leader;
-import custody.knownbug.KnownBug;
+import custody.core.rows.CopyRow;
+import custody.core.zone.ZoneState;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
 import java.util.List;
@@ -237,6 +241,32 @@ final class MistakenRestoreTest extends Script {
     Call change = z1.operator.setPolicy(Policy.newBuilder().setEnter("false"));
 
     assertThat(change.await().getRefusal().getMessage()).contains("has not heard from the sink");
+    assertThat(change.await().getRefusal().getCode())
+        .as("the code that tells a caller to wait, and repeat")
+        .isEqualTo(Refusal.Code.RESOURCE_EXHAUSTED);
+    network.heal();
+    assertIsSoundAfter(putTrueDisksBack);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norItsStandbysOrItsCode(boolean hasFoundOut) {
+    Runnable putTrueDisksBack = restoreZ1ByMistake();
+    if (hasFoundOut) {
+      until(() -> z1.view().isRestored());
+    } else {
+      isolateZ1();
+    }
+    var code = SetCodeRequest.newBuilder().setCode(Code.newBuilder().setKind("new").setVersion(2));
+
+    List<Call> changes =
+        List.of(
+            z1.operator.setStandbys(0, "z2"),
+            z1.operator.call(Request.newBuilder().setSetCode(code)));
+
+    assertThat(changes)
+        .map(change -> change.await().getRefusal().getMessage())
+        .allMatch(refusal -> refusal.contains("backup"));
     network.heal();
     assertIsSoundAfter(putTrueDisksBack);
   }
@@ -389,6 +419,27 @@ final class MistakenRestoreTest extends Script {
   }
 
   @Test
+  void aCopyThatTheyKeptForTheirStandbysKeepsItsState() {
+    z2.operator.setStandbys(0, "z1").await();
+    z3.operator.setStandbys(0, "z1").await();
+    Runnable putTrueDisksBack = abortOnABackupWhatZ2HasAdmitted();
+    assertPaysIn(z1);
+    Network.Tap late = network.hold(Packet::isAdvance);
+    putTrueDisksBack.run();
+    seconds(1);
+    z2.operator.move(JOB, "z3");
+    until(() -> holds(z3));
+    until(() -> z2.view().copy(JOB) != null);
+
+    late.deliver();
+    until(() -> z2.view().unconfirmedRecords(JOB) == 0);
+
+    z2.store().writeHeldBack();
+    CopyRow copy = requireNonNull(z2.view().copy(JOB));
+    assertThat(new ZoneState("z2", z2.store()).copies().state(copy)).isNotEmpty();
+  }
+
+  @Test
   void orIfThatAdmitReachesTheSinkJustBeforeTheReturn() {
     Network.Tap back = network.hold(it -> it.isAdvance() && it.from().equals("z1") && holds(z1));
     var _ = network.hold(it -> it.isAdvance() && it.from().equals("z2") && z2.view().isRestored());
@@ -431,7 +482,6 @@ final class MistakenRestoreTest extends Script {
   }
 
   @Test
-  @KnownBug(value = "abort-revoked-before-its-return", failsWith = "leaves of z2")
   void evenIfItsKeysAreRevokedBeforeTheSinkHasTheReturn() {
     SimulatedSite.Backup backup = z2.backUp();
     z2.operator.create("later", "eu").await();
@@ -456,7 +506,6 @@ final class MistakenRestoreTest extends Script {
   }
 
   @Test
-  @KnownBug(value = "halted-sink-confirms-a-revocation", failsWith = "the sink has version 2")
   void aRevocationThatTheSinkConfirmsOnABackupOutlastsIt() {
     SimulatedSink sink = world.sinks.getFirst();
     SimulatedSite.Backup backup = sink.backUp();
@@ -474,10 +523,31 @@ final class MistakenRestoreTest extends Script {
         .isEqualTo(isConfirmed);
   }
 
+  @Test
+  void norDoesItConfirmOneWhileItWaitsAfterAColdStart() {
+    SimulatedSink sink = world.sinks.getFirst();
+    network.cut("z2", SINK);
+    sink.restartProcesses();
+    sink.replaceLeader();
+    seconds(2);
+
+    Call revoke = callTheSink(z3.keys.revoking(2));
+    seconds(5);
+    assertThat(revoke.isAnswered() && revoke.await().hasSetSite()).as("confirmed").isFalse();
+
+    network.heal();
+    awaitPayment(JOB);
+    assertThat(revoke.again().await().hasSetSite()).isTrue();
+  }
+
   private Reply tellTheSink(Site site) {
+    return callTheSink(site).await();
+  }
+
+  private Call callTheSink(Site site) {
     var operator = new Caller(site.getName(), Caller.Role.OPERATOR, "ada");
     var request = Request.newBuilder().setSetSite(SetSiteRequest.newBuilder().setSite(site));
-    return new Call(world, world.sinks.getFirst(), operator, request.build()).await();
+    return new Call(world, world.sinks.getFirst(), operator, request.build());
   }
 
   /** Returns how to put z2's true disks back, once z1 has written its Return. */

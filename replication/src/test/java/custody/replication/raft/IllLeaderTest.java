@@ -122,6 +122,18 @@ class IllLeaderTest {
   }
 
   @Test
+  void aStallThatReachesAllAtOnceMovesNoLeader() {
+    for (int seed = 1; seed <= 20; seed++) {
+      var group = new World(seed, 3).calm();
+      Run leader = group.awaitLeader();
+      long term = leader.raft.term();
+      group.runs().forEach(run -> run.stallsPerTick = () -> 4 * group.random.nextDouble());
+      group.pass(2 * SECOND);
+      assertThat(leader.raft.term()).as("seed %d", seed).isEqualTo(term);
+    }
+  }
+
+  @Test
   void replicasThatAreAllSlowKeepTheirLeader() {
     world.runs().forEach(run -> run.stallsPerTick = () -> 4 * world.random.nextDouble());
     world.pass(600 * SECOND);
@@ -409,6 +421,21 @@ class IllLeaderTest {
     world.followers().forEach(run -> run.raft.askForTurn());
     world.pass(600 * SECOND);
     assertThat(elections()).isEqualTo(1);
+  }
+
+  /** The follower reports what a replica of 0.4.1 does, which knows of no city. */
+  @Test
+  void theLeadersCityCountsOnlyBetweenEqualSettings() {
+    Run equipped = world.followers().getLast();
+    first.raft.setInLeadersCity(true);
+    first.raft.setEquipment(20);
+    equipped.raft.setEquipment(21);
+    world.pass(20 * SECOND);
+    assertThat(world.awaitLeader()).isEqualTo(equipped);
+
+    first.raft.setEquipment(21);
+    world.pass(30 * SECOND);
+    assertThat(world.awaitLeader()).isEqualTo(first);
   }
 
   @Test

@@ -8,7 +8,7 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.SimpleTimeLimiter;
 import com.google.common.util.concurrent.TimeLimiter;
 import com.google.protobuf.ByteString;
-import custody.api.Payment;
+import com.google.protobuf.Parser;
 import custody.core.Refused;
 import custody.core.log.ArchiveCheck;
 import custody.core.log.ArchiveFile;
@@ -16,7 +16,6 @@ import custody.core.log.SinkMessage;
 import custody.core.sink.ArchiveFiles;
 import custody.server.Siblings;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -33,11 +32,12 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The directory that all of a shard's replicas mount. Any of them may lead next, so a file counts
- * only once each has read it. A mount can hang, so the loop never touches it.
+ * The archive that all of a shard's replicas share. Any of them may lead next, so a file counts
+ * only once each has read it. Storage can hang, so the loop never touches it.
  */
 public final class SharedArchive {
   private static final int THREADS = 4;
@@ -51,12 +51,12 @@ public final class SharedArchive {
       Thread.ofPlatform().name("archive").daemon().factory();
 
   private interface Io<T> {
-    T run(ArchiveDirectory directory) throws IOException;
+    T run(ArchiveStore store) throws IOException;
   }
 
   private record Asked(int replica, ArchiveFile file) {}
 
-  private final @Nullable ArchiveDirectory directory;
+  private final @Nullable ArchiveStore store;
   private final Siblings siblings;
   private final Duration patience;
 
@@ -77,20 +77,13 @@ public final class SharedArchive {
   private final Map<Asked, CompletableFuture<String>> asked = new ConcurrentHashMap<>();
   private final Set<ArchiveFile> checking = ConcurrentHashMap.newKeySet();
 
-  /** {@code offsite} is the directory of the off-site log, which may be the same. */
-  public SharedArchive(
-      @Nullable Path root, @Nullable Path offsite, String shard, Siblings siblings) {
-    this(root, offsite, shard, siblings, PATIENCE);
+  public SharedArchive(@Nullable ArchiveStore store, Siblings siblings) {
+    this(store, siblings, PATIENCE);
   }
 
-  SharedArchive(
-      @Nullable Path root,
-      @Nullable Path offsite,
-      String shard,
-      Siblings siblings,
-      Duration patience) {
+  SharedArchive(@Nullable ArchiveStore store, Siblings siblings, Duration patience) {
     this.patience = patience;
-    this.directory = root == null ? null : new ArchiveDirectory(root, shard, root.equals(offsite));
+    this.store = store;
     this.siblings = siblings;
     threads.allowCoreThreadTimeOut(true);
   }
@@ -105,8 +98,18 @@ public final class SharedArchive {
       }
 
       @Override
+      public void create(Runnable done, Consumer<Refused> failed) {
+        Io<Boolean> create =
+            own -> {
+              own.create();
+              return true;
+            };
+        report(inBackground(_ -> "make the archive", create), loop, _ -> done.run(), failed);
+      }
+
+      @Override
       public boolean needsLabel() {
-        return directory != null && !directory.holdsLog();
+        return store != null && store.needsLabel();
       }
 
       @Override
@@ -115,9 +118,17 @@ public final class SharedArchive {
       }
 
       @Override
-      public void read(
-          ArchiveFile file, int block, Consumer<List<Payment>> done, Consumer<Refused> failed) {
-        report(inBackground("read", file, from -> from.read(file, block)), loop, done, failed);
+      public <B> void read(
+          ArchiveFile file,
+          int block,
+          Parser<B> parser,
+          Consumer<B> done,
+          Consumer<Refused> failed) {
+        report(
+            inBackground("read", file, from -> parser.parseFrom(from.read(file, block))),
+            loop,
+            done,
+            failed);
       }
     };
   }
@@ -198,7 +209,11 @@ public final class SharedArchive {
 
   /** Fails with a {@link Refused} that names the file. */
   private <T> CompletableFuture<T> inBackground(String verb, ArchiveFile file, Io<T> io) {
-    ArchiveDirectory own = directory;
+    return inBackground(own -> verb + " " + own.whereIs(file), io);
+  }
+
+  private <T> CompletableFuture<T> inBackground(Function<ArchiveStore, String> what, Io<T> io) {
+    ArchiveStore own = store;
     if (own == null) {
       return CompletableFuture.failedFuture(ArchiveFiles.unset());
     }
@@ -219,10 +234,9 @@ public final class SharedArchive {
         .exceptionally(failure -> {
           Throwable cause = Throwables.getRootCause(failure);
           throw Refused.notNow(
-              "cannot %s %s: %s"
+              "cannot %s: %s"
                   .formatted(
-                      verb,
-                      own.pathOf(file),
+                      what.apply(own),
                       cause instanceof TimeoutException ? "it takes too long" : cause));
         });
   }

@@ -1,6 +1,7 @@
 package custody.server.postgres;
 
 import custody.api.DatabaseInfo;
+import custody.api.Limits;
 import custody.api.Payment;
 import custody.core.Refused;
 import custody.core.sink.Feed;
@@ -11,6 +12,7 @@ import custody.server.postgres.Tables.Ends;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +34,7 @@ final class Feeder implements AutoCloseable {
   }
 
   private final Feed feed;
-  private final Errand errand;
+  private final DatabaseTask task;
   private final Mender mender;
   private final LineCounter counter;
   private final TransactionSize size = new TransactionSize(1 << 20);
@@ -40,32 +42,33 @@ final class Feeder implements AutoCloseable {
   private @Nullable Ends left;
 
   Feeder(Connector connector, SinkLeader leader, Executor loop) {
-    errand = new Errand(connector, loop, this::run);
-    feed = leader.feed(() -> errand.problem().isEmpty() ? sequence : 0);
-    mender = new Mender(feed, errand);
-    counter = new LineCounter(feed, errand, Mender.STEPS_AT_ONCE);
-    errand.start();
+    task = new DatabaseTask(connector, loop, this::run);
+    feed = leader.feed(() -> task.problem().isEmpty() ? sequence : 0);
+    mender = new Mender(feed, task);
+    counter = new LineCounter(feed, task, Mender.STEPS_AT_ONCE);
+    task.start();
   }
 
   DatabaseInfo info() {
-    String failure = errand.problem();
+    String failure = task.problem();
     String problem = failure.isEmpty() ? mender.problem() : failure;
     return DatabaseInfo.newBuilder().setSequence(sequence).setProblem(problem).build();
   }
 
-  Errand errand() {
-    return errand;
+  DatabaseTask task() {
+    return task;
   }
 
   @Override
   public void close() {
-    errand.close();
+    task.close();
   }
 
   private void run(Sql sql) throws InterruptedException {
     configure(sql);
     var tables = new Tables(sql);
     tables.createIfAbsent();
+    importLaterPayments(sql, tables);
     for (boolean first = true; ; first = false) {
       tables.hold();
       Ends found = tables.ends();
@@ -96,7 +99,7 @@ final class Feeder implements AutoCloseable {
       if (counter.isDue()) {
         mend(sql, tables, leaving, counter::takeTurn);
       }
-      errand.onProgress();
+      task.onProgress();
       if (payments.size() < FEW_PAYMENTS) {
         Thread.sleep(IDLE_MS);
       }
@@ -115,17 +118,35 @@ final class Feeder implements AutoCloseable {
     sql.commit();
   }
 
+  private void importLaterPayments(Sql sql, Tables tables) throws InterruptedException {
+    while (true) {
+      OptionalLong after = task.onLoop(done -> done.accept(feed.importsAfter()));
+      if (after.isEmpty()) {
+        return;
+      }
+      tables.hold();
+      Cursor cursor = tables.ends().cursor();
+      List<Payment> next = tables.wholePaymentsAfter(after.getAsLong(), Limits.PAGE_ITEMS);
+      sql.commit();
+      Optional<Refused> failure = task.onLoop(done -> feed.importRows(cursor, next, done));
+      if (failure.isPresent()) {
+        throw failure.get();
+      }
+      configure(sql);
+    }
+  }
+
   /** Refuses another sink's database, before any of its connections is ended. */
   private void requireOwn(Tables tables, Ends found) throws InterruptedException {
     Cursor cursor = found.cursor();
-    errand.<Boolean>onLoop(done -> {
+    task.<Boolean>onLoop(done -> {
       feed.requireOwn(cursor);
       done.accept(true);
     });
     if (found.steps() > (cursor.mark().getPosition() == 0 ? 0 : cursor.sequence())) {
       checkLast(tables.paymentsAfter(found.steps() - 1, 1));
     }
-    errand.<Boolean>onLoop(done -> {
+    task.<Boolean>onLoop(done -> {
       feed.onCompared();
       done.accept(true);
     });
@@ -143,7 +164,7 @@ final class Feeder implements AutoCloseable {
         throw failure.get();
       }
     }
-    errand.<Boolean>onLoop(done -> {
+    task.<Boolean>onLoop(done -> {
       last.forEach(feed::requireOwn);
       done.accept(true);
     });
@@ -179,9 +200,9 @@ final class Feeder implements AutoCloseable {
   private Page pageAfter(Cursor cursor) throws InterruptedException {
     Optional<Refused> failure = prepare(cursor.sequence());
     if (failure.isEmpty()) {
-      return errand.onLoop(done -> done.accept(feed.after(cursor)));
+      return task.onLoop(done -> done.accept(feed.after(cursor)));
     }
-    Cursor next = errand.onLoop(done -> done.accept(feed.skipLost(cursor)));
+    Cursor next = task.onLoop(done -> done.accept(feed.skipLost(cursor)));
     if (next.equals(cursor)) {
       throw failure.get();
     }
@@ -189,6 +210,6 @@ final class Feeder implements AutoCloseable {
   }
 
   private Optional<Refused> prepare(long after) throws InterruptedException {
-    return errand.onLoop(done -> feed.prepare(after, done));
+    return task.onLoop(done -> feed.prepare(after, done));
   }
 }

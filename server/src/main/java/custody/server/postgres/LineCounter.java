@@ -11,8 +11,15 @@ import java.util.List;
  * the oldest, and pauses only after one that needed nothing.
  */
 final class LineCounter {
+  private static final int WAIT_MS = 200;
+
+  /** Autovacuum gives way only to one who has waited for {@code deadlock_timeout}, which is 1 s. */
+  private static final int LONG_WAIT_MS = 1500;
+
+  private static final int TURNS_PER_LONG_WAIT = 30;
+
   private final Feed feed;
-  private final Errand errand;
+  private final DatabaseTask task;
   private final int span;
   private final Stopwatch sinceTurn = Stopwatch.createStarted();
 
@@ -22,10 +29,11 @@ final class LineCounter {
   private long reached;
   private long end;
   private boolean isBusy = true;
+  private long turns;
 
-  LineCounter(Feed feed, Errand errand, int span) {
+  LineCounter(Feed feed, DatabaseTask task, int span) {
     this.feed = feed;
-    this.errand = errand;
+    this.task = task;
     this.span = span;
   }
 
@@ -42,7 +50,7 @@ final class LineCounter {
   /** {@code fed} is the last payment that the tables should have. */
   void takeTurn(Tables tables, long fed) throws InterruptedException {
     sinceTurn.reset().start();
-    if (!tables.tryToAddLines()) {
+    if (!tables.tryToAddLines(turns++ % TURNS_PER_LONG_WAIT == 0 ? LONG_WAIT_MS : WAIT_MS)) {
       isBusy = false;
       return;
     }
@@ -57,9 +65,9 @@ final class LineCounter {
 
   /** Returns how far it got. It passes over what the archive cannot give, until the next round. */
   private long countPage(Tables tables, long after, long through) throws InterruptedException {
-    List<Payment> page = errand.onLoop(done -> done.accept(feed.atHand(after, through)));
+    List<Payment> page = task.onLoop(done -> done.accept(feed.atHand(after, through)));
     if (page.isEmpty()) {
-      return errand.<Long>onLoop(done -> done.accept(feed.skipUnreadable(after)));
+      return task.<Long>onLoop(done -> done.accept(feed.skipUnreadable(after)));
     }
     tables.countLines(page);
     return page.getLast().getSequence();

@@ -13,7 +13,7 @@ import custody.core.log.SinkMessage;
 import custody.core.sink.ArchiveFiles;
 import custody.lineage.Hashes;
 import custody.server.Siblings;
-import custody.server.offsite.OffsiteDirectory;
+import custody.server.offsite.OffsiteLocation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,8 +36,9 @@ final class SharedArchiveTest {
   private final List<SharedArchive> replicas = new ArrayList<>();
   private @Nullable Path offsite;
 
-  SharedArchiveTest(@TempDir Path shared) {
+  SharedArchiveTest(@TempDir Path shared) throws IOException {
     this.shared = shared;
+    ArchiveStore.inDirectory(shared, "sink", /* holdsLog= */ false).create();
   }
 
   @Test
@@ -100,13 +101,21 @@ final class SharedArchiveTest {
   }
 
   @Test
+  void nothingIsWrittenInADirectoryThatNoCommandHasMadeAnArchive(@TempDir Path mountPoint) {
+    assertThatThrownBy(() -> write(start(mountPoint, mountPoint), PAYMENTS))
+        .hasMessageContaining("custody ledger init-archive");
+    assertThat(mountPoint).isEmptyDirectory();
+  }
+
+  @Test
   void nothingIsWrittenUnderTheMountPointOfTheOffsiteLog() throws IOException {
+    Files.delete(shared.resolve("sink"));
     offsite = shared;
     assertThatThrownBy(() -> write(start(shared, shared), PAYMENTS))
         .hasMessageContaining("Mount its storage");
     assertThat(shared).isEmptyDirectory();
 
-    assertThat(new OffsiteDirectory(shared, "sink").initialize()).isTrue();
+    assertThat(OffsiteLocation.of(shared).initialize("sink")).isTrue();
     write(start(shared, shared), PAYMENTS);
   }
 
@@ -177,7 +186,7 @@ final class SharedArchiveTest {
     Path aside = Files.move(path, shared.resolve("aside"));
     assertThat(new ProcessBuilder("mkfifo", path.toString()).start().waitFor()).isZero();
     ArchiveFiles files =
-        new SharedArchive(shared, null, "sink", siblingsOf(0), Duration.ofMillis(200))
+        new SharedArchive(storeIn(shared), siblingsOf(0), Duration.ofMillis(200))
             .filesFor(Runnable::run);
     for (int call = 0; call < 10; call++) {
       assertThatThrownBy(() -> read(files, 0)).hasMessageContaining("it takes too long");
@@ -191,12 +200,16 @@ final class SharedArchiveTest {
         .until(() -> read(files, 0).equals(PAYMENTS.subList(0, 1)));
   }
 
+  private @Nullable ArchiveStore storeIn(@Nullable Path root) {
+    return root == null ? null : ArchiveStore.inDirectory(root, "sink", root.equals(offsite));
+  }
+
   /** Returns the leader's view. */
   private ArchiveFiles start(Path ofTwo, @Nullable Path ofThird) {
     replicas.clear();
-    replicas.add(new SharedArchive(ofTwo, offsite, "sink", siblingsOf(0)));
-    replicas.add(new SharedArchive(ofTwo, offsite, "sink", siblingsOf(1)));
-    replicas.add(new SharedArchive(ofThird, offsite, "sink", siblingsOf(2)));
+    replicas.add(new SharedArchive(storeIn(ofTwo), siblingsOf(0)));
+    replicas.add(new SharedArchive(storeIn(ofTwo), siblingsOf(1)));
+    replicas.add(new SharedArchive(storeIn(ofThird), siblingsOf(2)));
     return replicas.getFirst().filesFor(Runnable::run);
   }
 

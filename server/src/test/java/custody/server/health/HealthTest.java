@@ -14,6 +14,7 @@ import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.api.WorkerInfo;
 import custody.api.ZoneInfo;
+import custody.core.Format;
 import custody.keys.SigningKeys;
 import custody.keys.SiteKeys;
 import custody.server.health.Problem.Kind;
@@ -46,6 +47,7 @@ class HealthTest {
               .setRole(number == 1 ? Role.LEADER : Role.FOLLOWER)
               .setLeader("a:1")
               .setProtocol(Protocol.VERSION)
+              .setNewestFormat(Format.NEWEST.number())
               .setDataBytes(1 << 20)
               .setDiskFreeBytes(2L << 30)
               .addAllSigningKeys(SigningKeys.list(home.resolve("z01/replica-" + number))));
@@ -134,8 +136,9 @@ class HealthTest {
     assertThat(health.of(restored))
         .filteredOn(it -> it.kind() == Kind.ZONE_RESTORED)
         .singleElement()
-        .satisfies(
-            it -> assertThat(it.text()).contains("it lacks X", "1 job in dispute", "write it off"));
+        .satisfies(it ->
+            assertThat(it.text())
+                .contains("it lacks X", "1 job in dispute", "custody zone recover"));
     assertKinds(Kind.ALARM, Kind.JOBS_DISPUTED);
     assertThat(problems().getLast().text()).contains("a false record of z09");
   }
@@ -213,6 +216,22 @@ class HealthTest {
   }
 
   @Test
+  void soDoesOneWhoseJobsGetNoCopiesOrWhoseNoteTheSinkLacks() {
+    zone.getProtectionBuilder().setForbiddenJobs(5).setWaitingJobs(2).setStalledMs(1000);
+    assertKinds();
+    zone.getProtectionBuilder().setStalledMs(31_000);
+    assertKinds(Kind.JOBS_UNPROTECTED);
+    zone.getProtectionBuilder().clear().addShardsWithoutNote("sink");
+    assertKinds(Kind.JOBS_UNPROTECTED);
+  }
+
+  @Test
+  void soDoesOneWhoseStandbyCouldNotRunItsJobs() {
+    zone.getProtectionBuilder().addStandbysBuilder().setZone("z02").setShortfall("has no worker");
+    assertKinds(Kind.STANDBY_UNFIT);
+  }
+
+  @Test
   void aLinkIsSilentUnlessItIsNewOrWrittenOff() {
     zone.addLinks(LinkInfo.newBuilder().setZone("z02").setSilent(true).setDialling(true));
     zone.addLinks(LinkInfo.newBuilder().setZone("z03").setSilent(true).setWrittenOff(true));
@@ -273,6 +292,36 @@ class HealthTest {
   }
 
   @Test
+  void aRecoveryThatWaitsForAZoneSaysThatItMayNeedAnUpgrade() {
+    SinkInfo.Builder sink = SinkInfo.newBuilder().setAwaiting("waits").addAwaitedZones("z01");
+    sink.getRecoveryBuilder().setUnderWay(true);
+
+    assertThat(judge(new SiteReport(site, replicas(), null, sink.build(), "")))
+        .filteredOn(it -> it.kind() == Kind.SINK_WAITING)
+        .singleElement()
+        .asString()
+        .contains("upgrade any that run a release before 0.5.0");
+  }
+
+  @Test
+  void aSinkThatPaysNothingIsNotSaidToPay() {
+    for (String problem : List.of("", "disk full")) {
+      for (SinkInfo.Builder sink :
+          List.of(
+              SinkInfo.newBuilder().setHalted("restored"),
+              SinkInfo.newBuilder().setAwaiting("waits for z01"),
+              SinkInfo.newBuilder().setClockProblem("pays nothing"))) {
+        sink.setPayments(200_000).getDatabaseBuilder().setSequence(1).setProblem(problem);
+        assertThat(judge(new SiteReport(site, replicas(), null, sink.build(), "")))
+            .filteredOn(it -> it.kind() == Kind.DATABASE_BEHIND)
+            .singleElement()
+            .asString()
+            .doesNotContain("pays");
+      }
+    }
+  }
+
+  @Test
   void anUnreadableArchiveAndClocksThatDisagreePageSinceJobsWaitForThem() {
     var sink = SinkInfo.newBuilder().setArchiveProblem("gone").setClocksDisagree(true);
     assertThat(judge(new SiteReport(site, replicas(), null, sink.build(), "")))
@@ -305,9 +354,31 @@ class HealthTest {
   }
 
   @Test
+  void aJobThatIsCatchingUpIsOnlyAWarning() {
+    zone.addWorkersBuilder().setOverdueMs(12_000).setOverdueJob("loan-7").setCatchingUp(true);
+    assertKinds(Kind.JOBS_CATCHING_UP);
+    assertThat(problems().getFirst().severity()).isEqualTo(Problem.Severity.WARNING);
+    assertThat(problems().getFirst().text()).contains("loan-7", "12 s");
+  }
+
+  @Test
+  void aWaitingSinkIsBlamedWithoutItsOwnReport() {
+    zone.addShardsNotPaying("sink").addWorkersBuilder().setId("w").setOverdueMs(12_000);
+    assertKinds(Kind.SINK_UNREACHABLE);
+    assertThat(problems().getFirst().text()).contains("overdue because of sink");
+  }
+
+  @Test
   void aWorkerThatCannotRunAKindIsNamed() {
     zone.addWorkersBuilder().setId("w3").addAvoidedKinds("fee");
     assertKinds(Kind.WORKER_NOT_PAYING);
+    assertThat(problems().getFirst().text()).contains("w3", "kind fee");
+  }
+
+  @Test
+  void aKindWhoseQueriesHangIsNamed() {
+    zone.addWorkersBuilder().setId("w3").addKindsWithHungQueries("fee");
+    assertKinds(Kind.QUERIES_HANG);
     assertThat(problems().getFirst().text()).contains("w3", "kind fee");
   }
 
@@ -326,29 +397,33 @@ class HealthTest {
   }
 
   @Test
-  void aSinkThatPaysNothingIsNotSaidToPay() {
-    for (String problem : List.of("", "disk full")) {
-      for (SinkInfo.Builder sink :
-          List.of(
-              SinkInfo.newBuilder().setHalted("restored"),
-              SinkInfo.newBuilder().setAwaiting("waits for z01"),
-              SinkInfo.newBuilder().setClockProblem("pays nothing"))) {
-        sink.setPayments(200_000).getDatabaseBuilder().setSequence(1).setProblem(problem);
-        assertThat(judge(new SiteReport(site, replicas(), null, sink.build(), "")))
-            .filteredOn(it -> it.kind() == Kind.DATABASE_BEHIND)
-            .singleElement()
-            .asString()
-            .doesNotContain("pays");
-      }
-    }
-  }
-
-  @Test
   void aShardThatServesWithNoOffsiteLogFails() {
     var sink = SinkInfo.newBuilder().setNoOffsiteLog("has no off-site log").build();
     assertThat(judge(new SiteReport(site, replicas(), null, sink, "")))
         .extracting(Problem::severity)
         .containsExactly(Problem.Severity.FAILING);
+  }
+
+  @Test
+  void onlyASiteOfFormat6CanBeUpgradedWhileItRuns() {
+    replica(1).setRelease("0.4.1").setNewestFormat(6);
+    zone.setFormat(6);
+    assertThat(problems()).isEmpty();
+
+    replica(1).setRelease("0.4.0").setNewestFormat(5);
+    zone.setFormat(5);
+    assertKinds(Kind.UPGRADE_NEEDS_STOP);
+  }
+
+  @Test
+  void aReplicaJoinsNoSiteInWhichOneOf040Serves() {
+    replica(2).setRelease("0.4.1").setNewestFormat(6);
+    replica(3).setRelease("0.4.0").setNewestFormat(5);
+    assertThat(Releases.objectionToJoining(replicas()).orElseThrow())
+        .contains("replica 3 runs 0.4.0", "Stop every site");
+
+    replica(3).setRole(Role.WAITING);
+    assertThat(Releases.objectionToJoining(replicas())).isEmpty();
   }
 
   private void assertKinds(Kind... kinds) {

@@ -5,14 +5,13 @@ final class Tally {
   private static final long EPISODE_US = 1_000_000;
 
   private final int remembered;
+  private double total;
   private double sent;
   private double lost;
   private double gaps;
   private long episodeEndsAt;
   private double episodeLost;
-  private double episodeGaps;
   private double worstEpisodeLost;
-  private double worstEpisodeGaps;
 
   Tally(int remembered) {
     this.remembered = remembered;
@@ -21,19 +20,21 @@ final class Tally {
   /** A late datagram makes {@code newLost} negative. */
   void add(long newSent, long newLost, long newGaps, long now) {
     double kept = Math.exp(-newSent / (double) remembered);
+    total += newSent;
     sent = sent * kept + newSent;
     lost = Math.max(0, lost * kept + newLost);
     gaps = gaps * kept + newGaps;
     if (newLost > 0 && now >= episodeEndsAt) {
       episodeEndsAt = now + EPISODE_US;
       episodeLost = 0;
-      episodeGaps = 0;
     }
     episodeLost = episodeLost * kept + newLost;
-    episodeGaps = episodeGaps * kept + newGaps;
-    worstEpisodeGaps =
-        episodeLost >= worstEpisodeLost * kept ? episodeGaps : worstEpisodeGaps * kept;
     worstEpisodeLost = Math.max(worstEpisodeLost * kept, episodeLost);
+  }
+
+  /** All that were ever sent. This alone does not fade. */
+  double total() {
+    return total;
   }
 
   void forget() {
@@ -41,7 +42,6 @@ final class Tally {
     lost = 0;
     gaps = 0;
     worstEpisodeLost = 0;
-    worstEpisodeGaps = 0;
   }
 
   /** As {@link #share}, but for the worst second, which may have been a stall that never recurs. */
@@ -57,11 +57,5 @@ final class Tally {
   /** The mean length of a gap, had there been so many more, of that length. */
   double burst(double length, double moreGaps) {
     return (lost + length * moreGaps) / (gaps + moreGaps);
-  }
-
-  /** As {@link #burst}, but for the worst second. */
-  double recurringBurst(double length, double moreGaps) {
-    return (Math.max(0, lost - worstEpisodeLost) + length * moreGaps)
-        / (Math.max(0, gaps - worstEpisodeGaps) + moreGaps);
   }
 }

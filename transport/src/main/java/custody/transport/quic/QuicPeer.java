@@ -3,8 +3,6 @@ package custody.transport.quic;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import custody.transport.coded.CodedLink;
-import io.grpc.Attributes;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -16,7 +14,6 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -33,15 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The timer ends itself.
 public final class QuicPeer extends Channel {
-  /** An attribute of a call that has a connection. It need not be the peer's newest. */
-  public static final Attributes.Key<CodedLink.Health> HEALTH = Attributes.Key.create("health");
-
-  /** Another such attribute, which runs an action once what the call has sent has arrived. */
-  public static final Attributes.Key<Executor> AFTER_DELIVERY = Attributes.Key.create("delivery");
-
-  /** Another, which has the link {@linkplain CodedLink#startAfresh start afresh} first. */
-  public static final Attributes.Key<Executor> AFTER_FRESH_START = Attributes.Key.create("afresh");
-
   /** A connection is silent only after a second, so this makes two. */
   private static final long UNANSWERED_PROBE_US = 1_000_000;
 

@@ -4,7 +4,6 @@ import static custody.transport.coded.Wan.MS;
 import static custody.transport.coded.Wan.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import custody.knownbug.KnownBug;
 import custody.transport.coded.Wan.End;
 import custody.transport.coded.Wan.Flow;
 import custody.transport.coded.Wan.Wire;
@@ -72,7 +71,6 @@ class RecoveryTest {
 
   /** Nine processes use half of a narrow link to three others. */
   @Test
-  @KnownBug(value = "narrow-link-floods-after-a-cut", failsWith = "kbit/s offered")
   void aNarrowLinkIsNotOverfilledLongAfterAShortCut() {
     Wire back = wan.new Wire();
     for (Wire wire : List.of(out, back)) {
@@ -98,6 +96,24 @@ class RecoveryTest {
       wan.run(5 * SECOND);
       assertThat((out.bytes - before) * 8 / 5000).as("kbit/s offered").isLessThan(2000);
     }
+  }
+
+  /** Five workers use over half of a narrow link, and each has a backlog from a cut. */
+  @Test
+  void theParityOfSmallMessagesLeavesANarrowLinksBacklogsRoom() {
+    out.mbit = 2;
+    out.queueUs = 300 * MS;
+    var shard = new Crowd();
+    var backlogs = new Flow();
+    for (int worker = 0; worker < 5; worker++) {
+      End end = wan.connect(new Crowd(), out, shard, wan.new Wire(), 2 * MS);
+      end.sendFor(90 * SECOND, 22, () -> 550);
+      end.sendBacklog(backlogs, 512 << 10);
+    }
+    // What the small messages leave of the link carries the backlogs in 26 s.
+    wan.run(35 * SECOND);
+
+    assertThat(backlogs.tookUs).hasSize(backlogs.sent);
   }
 
   @Test
@@ -207,6 +223,9 @@ class RecoveryTest {
 
   @Test
   void aSenderThatWaitsForACoreDoesNotBlameItsLink() {
+    // It cannot make up for each wait in one burst.
+    out.mbit = 100;
+    out.queueUs = 5 * MS;
     End end = wan.connect(new Crowd(), out, new Crowd(), wan.new Wire(), 2 * MS);
     end.wakesLateUs = 600 * MS;
     end.readsOnlyWhenWoken = true;

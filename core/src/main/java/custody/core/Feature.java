@@ -1,0 +1,99 @@
+package custody.core;
+
+/** What a format added. A site may use a feature once its {@link Format} has it. */
+public enum Feature {
+  /** A zone remembers which of its records the sink refused, and has rows for jobs' sizes. */
+  REFUSED_BRANCHES(4),
+
+  /** The off-site log, and the entries that say which log a shard uses and how far it has got. */
+  OFFSITE_LOG(5),
+
+  /** A shard keeps its own calendar, and stores due times by it. */
+  CALENDAR(5),
+
+  /** A zone logs that it was restored from a backup, and keeps what shows that of its peers. */
+  RESTORE_CHECK(5),
+
+  /** A zone is declared lost before its write-off is final. */
+  STAGED_WRITE_OFFS(5),
+
+  /** A zone keeps the newest mark from each worker and relay apart. */
+  MARKS_BY_SOURCE(6),
+
+  /** A Seal can be found by the date of its verdict. */
+  VERDICT_DATES(6),
+
+  /** A drain logs how long it has been idle, so that an election does not renew its patience. */
+  DRAIN_IDLENESS(6),
+
+  /** A restored zone gives a job another worker within its epoch, and so signs nothing. */
+  KEPT_EPOCHS(6),
+
+  /** A zone's run on a backup leaves no trace that would keep its original disks from returning. */
+  ORIGINAL_DISKS(6),
+
+  /** A shard retires a zone's roster only once it has all that the zone signed under it. */
+  STAGED_ROTATION(6),
+
+  /** A shard serves only once it has an off-site log, or its operator has chosen to go without. */
+  REQUIRED_LOG(6),
+
+  /** A shard logs its measures of its zones' clocks, and which replica each process is. */
+  CLOCK_NOTES(6),
+
+  /** A shard logs how long each zone has been silent, so that an election does not renew that. */
+  LOGGED_SILENCE(6),
+
+  /** A shard notes the jobs that a write-off strands after it is final. */
+  GROWN_LISTS(6),
+
+  /** A shard keeps when each job's id was reserved, and when the job was retired. */
+  JOB_DATES(6),
+
+  /** An off-site log's files say which log they are of, and where its last decision is. */
+  LOG_IDS(6),
+
+  /** A shard logs its archive's label, and the files whose loss an operator has accepted. */
+  ARCHIVE_LABELS(6),
+
+  /** Zones keep copies of each other's jobs. */
+  STANDBYS(7),
+
+  /** A standby takes over the jobs of a zone that is absent. */
+  TAKEOVERS(7),
+
+  /** A restored zone catches up with the sink, and signs again. */
+  ZONE_RECOVERY(7),
+
+  /** A destroyed shard is rebuilt from its off-site log, which it also trims. */
+  SINK_RECOVERY(7),
+
+  /** The sink keeps each record that it takes, and signs the heads in an export. */
+  RECORDS_AT_SINK(7),
+
+  /** Jobs take instructions and queries, and can be paused. */
+  LIVE_JOBS(7),
+
+  /** A kind of job has versions, and a zone runs only the code that it has accepted. */
+  CODE_VERSIONS(7),
+
+  /** A large state stays in the log's files, and the rows point to it. */
+  LARGE_STATES(7),
+
+  /** One command assigns many jobs to a worker. */
+  BULK_ASSIGNMENT(7),
+
+  /** A drain counts bytes, and can be undone. */
+  DRAIN_UNDO(7);
+
+  private final int format;
+
+  Feature(int format) {
+    this.format = format;
+  }
+
+  /** The first format that has it. */
+  public int format() {
+    return format;
+  }
+}
