@@ -8,7 +8,7 @@ The README's known issues have every open bug. These come first.
 
 | Bug | Shown by | Harm |
 | --- | --- | --- |
-| [upgrade-reaches-back-over-steps-in-doubt](bugs/upgrade-reaches-back-over-steps-in-doubt.md) | One seed | After an excused zone's late report, steps in doubt replay under a newer version |
+| [upgrade-reaches-back-over-steps-in-doubt](bugs/upgrade-reaches-back-over-steps-in-doubt.md) | Two seeds | After an excused zone's late report, steps in doubt replay under a newer version |
 | [repeat-gives-an-early-due-time](bugs/repeat-gives-an-early-due-time.md) | Reading | An early schedule, after two settings of the date and two losses |
 | [import-pays-a-lettered-trailer](bugs/import-pays-a-lettered-trailer.md) | Generated files | With no `--count`, a plausible row that is no job still pays |
 | "Unfinalized receiver" and "Void move, old zone" in the README | Real processes | A stranded job, and a wrong row of `departures`, while some zone lacks format 7 |
@@ -33,7 +33,15 @@ The README's known issues have every open bug. These come first.
 
 ## Runs
 
-`.ci/run` passed all 4,434 tests at 67d378c2, in 859 s on 32 quiet cores.
+All but the last row are of 67d378c2. Later commits change only Markdown and the order of the tests.
+
+| Run | Result |
+| --- | --- |
+| `.ci/run`, on 32 quiet cores | All 4,434 tests passed in 859 s, and each planted bug was caught |
+| The 25 scripts of known bugs | 23 pass. late-retire-ends-a-job-after-nothing-was-sent fails. visits-says-never-for-a-move-that-a-takeover-voided stopped in its set-up, and passed when repeated. A copy of that set-up stopped in 1 run of 11. Its cut goes by ports, so a Seal can probably pass on a connection that the far end dialled, but that is not shown |
+| Seeds 100001 to 104000 | One failed: 102298, which looks like the first bug above |
+| Not run | Those scripts' controls, which passed where their fixes were made. The scripts of earlier releases. `drain-storm`, `bad-day` and the tests on two cores |
+| A drain of 200,000 jobs, beside d0b71365 | [No difference that three runs can show](join/moves.md). That was before the last fix to the transport |
 
 ## Tests that failed on starved cores
 
@@ -48,4 +56,4 @@ These ran beside other work, at a load of 400 to 650. None has a fix in the prod
 
 ## No tester has tried
 
-The fixes for clocks, imports and `visits`, beyond their scripts. The fixes for the two testers' finds, of which five were run against the tester's script. Trimming's markers in a bucket. Amazon's S3. Takeovers under load with a checker of payments, with several shards, or without an order.
+The fixes for clocks, imports and `visits`, beyond their scripts. The fixes for the two testers' finds, of which eight were run against the tester's script. Trimming's markers in a bucket. Amazon's S3. Takeovers under load with a checker of payments, with several shards, or without an order.

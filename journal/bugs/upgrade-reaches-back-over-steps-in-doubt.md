@@ -1,6 +1,6 @@
 # upgrade-reaches-back-over-steps-in-doubt
 
-**Open.** Found by the simulator, in seed 9100343 at 2e49a16b. Nobody has shown it on real processes, and the cause below is read from the trace.
+**Open.** Found by the simulator, in seed 9100343 at 2e49a16b. Seed 102298 at 67d378c2 breaks the same check, also with an upgrade and an excused zone. Nobody has shown it on real processes, and the cause below is read from the trace.
 
 **How it showed.** A shard was recovered from a log that ended at a job's step 8, though steps 9 to 11 had been paid. The job was upgraded before the shard served again. Its worker then replayed step 11 with another amount than it had paid, and step 12 was paid from that state.
 
