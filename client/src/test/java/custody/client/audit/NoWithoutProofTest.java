@@ -502,7 +502,7 @@ class NoWithoutProofTest {
     federation.getZonesBuilder(1).addRevokedKeys(federation.getZones(1).getRootKey());
   }
 
-  /** Z7: the true disks have signed the Abort again, as MistakenRestoreTest shows. */
+  /** Z6: the true disks have signed the Abort again, as those of 0.4.1 did. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void thatJobCanStillBeExportedOnceThoseKeysAreRevoked(boolean hadAdmitted) {

@@ -32,7 +32,6 @@ final class PeerCallHandler {
   private final RestoreCheck restores;
   private final Queries queries;
   private final Arrivals arrivals;
-  private final LostRecords lostRecords;
   private final Standbys standbys;
   private final Map<String, Listener> listeners = new TreeMap<>();
   private long advertised;
@@ -54,7 +53,6 @@ final class PeerCallHandler {
     this.queries = queries;
     this.arrivals = arrivals;
     this.standbys = standbys;
-    this.lostRecords = new LostRecords(term, sink, restores);
   }
 
   void onCall(String zone, PeerCall call, Consumer<PeerAnswer> reply) {
@@ -83,7 +81,7 @@ final class PeerCallHandler {
         }
       }
       case WITNESS -> witness(zone, call.getWitness(), reply);
-      case LOST_RECORDS -> lostRecords.onShown(zone, call.getLostRecords());
+      case LOST_RECORDS -> restores.onShownCopy(zone, call.getLostRecords().getCertificate());
       case REVIEW_MOVES, CALL_NOT_SET -> {}
     }
   }
@@ -156,7 +154,7 @@ final class PeerCallHandler {
 
   /**
    * Z2: a restored zone gives out no version, which its true disks might lack. The peer takes this
-   * advert only if it has none, or needs its roster to check the zone's Aborts.
+   * advert only if it has none, or lacks its roster.
    */
   private Advert.Builder underKnownVersion(Ping ping) {
     return term.state().advert().toBuilder()

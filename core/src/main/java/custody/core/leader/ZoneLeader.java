@@ -36,8 +36,8 @@ import custody.core.moves.Arrivals;
 import custody.core.moves.Destinations;
 import custody.core.moves.MoveRequests;
 import custody.core.moves.Moves;
-import custody.core.peers.ForgottenAborts;
 import custody.core.peers.Neighbours;
+import custody.core.peers.RetiredCopies;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
 import custody.core.queries.Queries;
@@ -89,7 +89,7 @@ public final class ZoneLeader implements Leader {
   private final Rotations rotations;
   private final PeersRotations peersRotations;
   private final FalseCopies falseCopies;
-  private final ForgottenAborts forgottenAborts;
+  private final RetiredCopies retiredCopies;
   private final GovernanceHandler governance;
   private final OpenCalls calls = new OpenCalls();
   private long comparedShards;
@@ -123,7 +123,7 @@ public final class ZoneLeader implements Leader {
             host::randomBytes);
     advancers =
         sink.all().stream()
-            .map(link -> new Advancer(term, sink.shards(), link, new SinkNews()))
+            .map(link -> new Advancer(term, sink.shards(), link, neighbours, new SinkNews()))
             .toList();
     var destinations = new Destinations(term, neighbours, sink, restores);
     moves = new Moves(term, neighbours, destinations, workers);
@@ -137,7 +137,7 @@ public final class ZoneLeader implements Leader {
     writeOffs = new WriteOffs(term, sink, takeovers);
     rotations = new Rotations(term, sink);
     peersRotations = new PeersRotations(term, neighbours);
-    forgottenAborts = new ForgottenAborts(term, neighbours, sink);
+    retiredCopies = new RetiredCopies(term);
     var zoneStatus =
         new ZoneStatus(
             term,
@@ -441,7 +441,7 @@ public final class ZoneLeader implements Leader {
     public void onBehind(Job job, boolean awaitsLostZone) {
       rotations.onBehind(job);
       peersRotations.onBehind(job);
-      forgottenAborts.onBehind(job);
+      retiredCopies.onBehind(job);
       if (awaitsLostZone) {
         writeOffs.onAwaitsLostZone(job);
       }

@@ -17,6 +17,7 @@ import custody.core.log.Command;
 import custody.core.log.TakenLeaves;
 import custody.core.log.TakenOverJobs;
 import custody.core.log.TakeoverStep;
+import custody.core.peers.Neighbours;
 import custody.core.peers.Outbox;
 import custody.core.peers.SinkLink;
 import custody.core.term.JobView;
@@ -108,6 +109,7 @@ public final class Advancer {
   private final Term term;
   private final Shards shards;
   private final SinkLink sink;
+  private final Neighbours neighbours;
   private final Listener listener;
   private final TakenVerdicts verdicts;
   private final Outbox<Due, Request, SinkLink.Said> outbox;
@@ -122,10 +124,12 @@ public final class Advancer {
   private long overdueSweepAtMs = Long.MIN_VALUE;
 
   /** R4: resumes every unconfirmed job. */
-  public Advancer(Term term, Shards shards, SinkLink sink, Listener listener) {
+  public Advancer(
+      Term term, Shards shards, SinkLink sink, Neighbours neighbours, Listener listener) {
     this.term = term;
     this.shards = shards;
     this.sink = sink;
+    this.neighbours = neighbours;
     this.listener = listener;
     this.verdicts = new TakenVerdicts(term, sink);
     this.outbox =
@@ -189,13 +193,15 @@ public final class Advancer {
     }
   }
 
-  /** A wall clock that was set either way only makes it ask sooner. */
+  /** A restored zone gives no verdict. A wall clock that was set only makes it ask sooner. */
   private List<Transfer> overdueTransfers() {
     long wallMs = term.host().wallMs();
     return term.state()
         .transfers()
         .all()
-        .filter(it -> Math.abs(wallMs - it.sealedMs()) >= OVERDUE_MS)
+        .filter(it ->
+            Math.abs(wallMs - it.sealedMs()) >= OVERDUE_MS
+                || neighbours.get(it.peer()).room().isRestored())
         .filter(it -> !sink.hasGivenUp(it.peer()) && shards.indexOf(it.job()) == sink.shard())
         .toList();
   }

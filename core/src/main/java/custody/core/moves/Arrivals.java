@@ -221,6 +221,11 @@ public final class Arrivals {
   }
 
   private void propose(Call call) {
+    if (term.state().restoration().isRestored()) {
+      // Z2: it may have forgotten its verdict, so it gives none. Even an Abort could be a second.
+      refuse(call, Refused.unavailable(term.state().restoration().objection()));
+      return;
+    }
     if (term.state().trust().isWrittenOff(call.zone())
         && !(call.answerer() instanceof AbsentSender)) {
       // The sink may have been told that this zone has no more jobs from there.

@@ -2,7 +2,6 @@ package custody.core.moves;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.Bundle;
@@ -237,6 +236,9 @@ public final class Moves {
     } else if (certificate == null || certificate.getSize() <= transfer.leaf()) {
       return "this zone's signatures";
     }
+    if (move.run().route.neighbour().room().isRestored()) {
+      return "a verdict from " + move.run().to() + ", which was restored from a backup";
+    }
     return (move.reclaiming ? "an answer to its abort request from " : "a verdict from ")
         + move.run().to()
         + (move.run().route.neighbour().isSilent() ? ", which is silent" : "");
@@ -318,37 +320,27 @@ public final class Moves {
   /** A certified Admit is final, so a drain goes on without waiting for this zone's log. */
   private void take(String zone, Verdicts heard) {
     Certificate certificate = heard.bundle.bundle().getCertificate();
+    // Z2: a restored zone may have forgotten an earlier verdict. One of 0.4.1 gives more, marked.
     if (!term.state().trust().certifies(certificate)
-        || neighbours.get(zone).room().mayHaveLost(certificate)) {
+        || certificate.getByRestoredZone()
+        || neighbours.get(zone).room().isRestored()) {
       neighbours.get(zone).askForNews();
       return;
     }
-    boolean isRestored = certificate.getByRestoredZone();
-    take(heard, _ -> !isRestored);
-    var putOff = new ArrayList<Transfer>();
+    take(heard);
     for (HashedRecord abort : heard.aborts()) {
       Move move = decidedBy(abort);
       if (move != null) {
         // It now waits for its shard, so it needs neither the link nor a place in the window.
         move.reclaiming = true;
         move.run().route.release(move);
-        putOff.add(requireNonNull(move.transfer));
       }
-    }
-    if (isRestored) {
-      // Z6: a restored zone aborts every move to it, even one that it has admitted and forgotten.
-      Multimaps.index(putOff, it -> destinations.sink().of(it.job()))
-          .asMap()
-          .forEach((shard, aborted) ->
-              new TakenVerdicts(term, shard)
-                  .closeEnded(List.copyOf(aborted), jobs -> take(heard, jobs::contains)));
     }
   }
 
   /** Z2: an Abort makes the zone sign a Return. One that is left out is asked for again. */
-  private void take(Verdicts heard, Predicate<String> mayReturn) {
-    Verdicts verdicts =
-        heard.withAbortsOnlyOf(job -> mayReturn.test(job) && destinations.sink().of(job).maySign());
+  private void take(Verdicts heard) {
+    Verdicts verdicts = heard.withAbortsOnlyOf(job -> destinations.sink().of(job).maySign());
     if (verdicts == null) {
       return;
     }

@@ -229,7 +229,11 @@ public final class Route {
     pace.tick();
     admission.tick();
     waiting.tick();
-    long reclaimBeforeMs = term.nowMs() - term.setting(Setting.RECLAIM_AFTER_MS);
+    // Z2: once it is recovered, a restored zone would admit these by what its backup accepts.
+    long reclaimBeforeMs =
+        neighbour().room().isRestored()
+            ? Long.MAX_VALUE
+            : term.nowMs() - term.setting(Setting.RECLAIM_AFTER_MS);
     while (!inTime.isEmpty() && sealedMs(inTime.getFirst()) < reclaimBeforeMs) {
       giveUp(inTime.removeFirst());
     }

@@ -26,16 +26,13 @@ import custody.lineage.OpenBundle;
 import custody.lineage.Succession;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Consumer;
 
 /**
  * R2: asks a shard what it took after a Seal, for a sender that cannot go by the receiver's own
- * word. That zone is written off, restored (Z6) or silent.
+ * word. That zone is written off, restored or silent.
  *
  * <p>A later epoch at the sink proves no Admit. It may have begun with a Takeover, or with a Return
  * that a restored sender has forgotten. So the sender reads the record after its Seal.
@@ -52,11 +49,6 @@ record TakenVerdicts(Term term, SinkLink shard) {
    * Closes the transfers that the shard's chains have ended. The caller asks again for the rest.
    */
   void closeEnded(List<Transfer> transfers) {
-    closeEnded(transfers, _ -> {});
-  }
-
-  /** The same, and tells the listener of the jobs that may still come back by an Abort. */
-  void closeEnded(List<Transfer> transfers, Consumer<Set<String>> mayReturn) {
     if (transfers.isEmpty()) {
       return;
     }
@@ -66,20 +58,17 @@ record TakenVerdicts(Term term, SinkLink shard) {
     shard.askHeads(
         List.copyOf(page.keySet()),
         heads -> {
-          mayReturn.accept(onHeads(heads, page));
-          closeEnded(transfers.subList(count, transfers.size()), mayReturn);
+          onHeads(heads, page);
+          closeEnded(transfers.subList(count, transfers.size()));
         },
         () -> {});
   }
 
-  private Set<String> onHeads(List<SinkJob> heads, ListMultimap<String, Transfer> page) {
-    var mayReturn = new HashSet<String>();
+  private void onHeads(List<SinkJob> heads, ListMultimap<String, Transfer> page) {
     var passed = new ArrayList<Passed>();
     for (SinkJob atSink : heads) {
-      mayReturn.add(atSink.getJob());
       for (Transfer transfer : page.get(atSink.getJob())) {
         if (atSink.getHead().getEpoch() > transfer.epoch() && isOpen(transfer)) {
-          mayReturn.remove(transfer.job());
           passed.add(new Passed(transfer, atSink.getHead()));
         }
       }
@@ -89,7 +78,6 @@ record TakenVerdicts(Term term, SinkLink shard) {
     } else {
       closeByHeads(passed);
     }
-    return mayReturn;
   }
 
   private void readRecordsAfter(List<Passed> passed) {

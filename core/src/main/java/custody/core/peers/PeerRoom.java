@@ -1,6 +1,5 @@
 package custody.core.peers;
 
-import custody.api.Certificate;
 import custody.api.Code;
 import custody.api.Pong;
 import custody.api.Room;
@@ -26,7 +25,6 @@ public final class PeerRoom {
   private boolean cannotSign;
   private boolean congested;
   private boolean restored;
-  private boolean marksVerdicts;
   private long uncomparedShards;
   private long unpayableShards;
   private Map<String, Long> unpayableKinds = Map.of();
@@ -47,7 +45,6 @@ public final class PeerRoom {
     cannotSign = pong.getCannotSign();
     congested = pong.getCongested();
     restored = pong.getRestored();
-    marksVerdicts = pong.getMarksVerdicts();
     uncomparedShards = pong.getShardsUncompared();
     unpayableShards = pong.getShardsUnpayable();
     unpayableKinds = pong.getKindsUnpayableMap();
@@ -126,14 +123,9 @@ public final class PeerRoom {
     return cannotSign;
   }
 
-  /** Whether it says that it was restored from a backup, and so admits nothing. */
+  /** Whether it says that it was restored from a backup, and so gives no verdict. */
   public boolean isRestored() {
     return restored;
-  }
-
-  /** Z6: whether it was restored after it signed this, and so may have forgotten the verdicts. */
-  public boolean mayHaveLost(Certificate verdicts) {
-    return marksVerdicts && !verdicts.getByRestoredZone();
   }
 
   /** Z2: a bit for each shard whose jobs it cannot judge yet, after its cold start. */

@@ -5,7 +5,6 @@ import com.google.common.primitives.Longs;
 import custody.api.Absence;
 import custody.api.AdvanceReply;
 import custody.api.AdvanceRequest;
-import custody.api.Bundle;
 import custody.api.GetHeadsRequest;
 import custody.api.Inventory;
 import custody.api.LastSeen;
@@ -21,7 +20,6 @@ import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Lru;
 import custody.core.Refused;
-import custody.core.log.AbortsAdopted;
 import custody.core.term.Lane;
 import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
@@ -51,7 +49,7 @@ public final class SinkLink {
   /** The shard's reply, or what a peer says that it was. */
   public record Said(Reply reply, boolean relayed) {}
 
-  private record Probe(long sentMs, List<Mark> hearsay, AbortsAdopted abortsAdopted) {}
+  private record Probe(long sentMs, List<Mark> hearsay) {}
 
   private final Term term;
   private final Neighbours neighbours;
@@ -65,7 +63,6 @@ public final class SinkLink {
   private final Stoppage stoppage = new Stoppage();
   private final TimeWitness time;
   private final AdvertAtShard advert;
-  private final AbortsAtShard aborts;
   private final Channel<Request, Said> direct;
 
   /** One for each peer, since a fence through another says nothing of the calls before it. */
@@ -112,7 +109,6 @@ public final class SinkLink {
     this.neighbours = neighbours;
     this.marks = new MarkKeeper(term, shard);
     this.advert = new AdvertAtShard(term.state());
-    this.aborts = new AbortsAtShard(term, shard);
     this.time = new TimeWitness(term.host());
     this.liveness = new Liveness(term::nowMs, () -> UNREACHABLE_AFTER_MS);
     this.direct =
@@ -443,14 +439,6 @@ public final class SinkLink {
     }
   }
 
-  /** Sends records that are not among the zone's unconfirmed ones, once. */
-  public void bring(Bundle records) {
-    ask(
-        Request.newBuilder().setAdvance(emptyAdvance().addBundles(records)).build(),
-        _ -> {},
-        () -> {});
-  }
-
   /** As {@link #ask}, for the heads of up to a page of jobs. A refusal counts as a loss. */
   public void askHeads(List<String> jobs, Consumer<List<SinkJob>> onHeads, Runnable onLost) {
     ask(
@@ -517,7 +505,6 @@ public final class SinkLink {
       // The recovered shard may count its views from an earlier one.
       view = view.toBuilder().clearVersion().build();
       viewVersion = 0;
-      aborts.onRecovery(recovery.number());
     }
     hearCalendar(reply);
     Probe probe = probes.get(reply.getId());
@@ -528,9 +515,7 @@ public final class SinkLink {
     liveness.onEcho(probe.sentMs());
     stoppage.onProbeAnswered(reply, format(), term.nowMs());
     time.onReply(reply.getAdvance(), term.nowMs() - probe.sentMs());
-    if (compare(reply)) {
-      aborts.onPage(probe.abortsAdopted(), reply.getAdvance().getAbortsOnBackupsList());
-    }
+    var _ = compare(reply);
     if (reply.hasAdvance()) {
       // A shard that is waiting gives no mark, so for the marks that is no answer.
       if (reply.hasMark()) {
@@ -629,7 +614,7 @@ public final class SinkLink {
       }
       lastProbeId += Channel.ID_STEP;
       List<Mark> hearsay = marks.hearsay();
-      probes.put(lastProbeId, new Probe(probedMs, hearsay, aborts.adopted()));
+      probes.put(lastProbeId, new Probe(probedMs, hearsay));
       var probe = emptyAdvance().addAllHearsay(hearsay);
       if (lacksStandbyNote()) {
         probe.setStandbyNote(term.state().standbyNote());
@@ -637,7 +622,6 @@ public final class SinkLink {
       probe.addAllHeard(neighbours.heardSince(term.nowMs() - 2 * IDLE_PROBE_MS));
       if (maySign()) {
         advert.tell(probe);
-        aborts.askFor(probe);
       }
       if (!isReachable()) {
         // A relay shows its own mark with the request.

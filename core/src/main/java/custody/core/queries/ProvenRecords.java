@@ -42,7 +42,7 @@ final class ProvenRecords {
     }
   }
 
-  /** Z7: it gets a bundle of its own, whose certificate says so. */
+  /** Z4: it gets a bundle of its own, whose certificate says so. */
   void addSignedAgain(Place place) {
     if (Archive.covers(certificate, place) && found.add(place)) {
       prove(certificate.toBuilder().setSignedAgain(true).build(), List.of(place));

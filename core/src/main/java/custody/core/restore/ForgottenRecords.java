@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Z7: a recovery signs again the zone's forgotten records that it builds on. The sink may have the
+ * Z4: a recovery signs again the zone's forgotten records that it builds on. The sink may have the
  * only copy, and a job could never pay again if the sink were recovered from a log that lacks one.
  */
 final class ForgottenRecords {

@@ -63,10 +63,6 @@ record Advances(
     if (adopted != null && ledger.has(Feature.ZONE_RECOVERY)) {
       reply.setAdoptedRosterVersion(adopted.version());
     }
-    if (request.hasAbortsAdopted()) {
-      reply.addAllAbortsOnBackups(
-          abortsOnBackups().finalAfter(request.getZone(), request.getAbortsAdopted()));
-    }
     return view.getVersion() == request.getViewVersion() ? reply : reply.setView(view);
   }
 
@@ -155,10 +151,11 @@ record Advances(
           job.beginSchedule(call.getAnchorMs(), ledger.offset(call.getOffsetMs()));
         }
         append(id, job, last, job.headNumber());
-        if (job.type() == RecordType.RETURN && ledger.has(Feature.ORIGINAL_DISKS)) {
-          boolean cameWithIt = i > 0 && records.get(i - 1).isAbortOnBackup();
-          abortsOnBackups()
-              .onReturn(record.record(), cameWithIt ? alone(records.get(i - 1)) : null);
+        if (job.type() == RecordType.RETURN
+            && ledger.has(Feature.ORIGINAL_DISKS)
+            && i > 0
+            && records.get(i - 1).isAbortOnBackup()) {
+          abortsOnBackups().addFinal(alone(records.get(i - 1)));
         }
         inDoubt.onRecord(job);
         new DatabaseImport(ledger, totals, inDoubt).onRecord(job);
@@ -225,9 +222,6 @@ record Advances(
         ledger.addRecordHash(id, offered.position(), record.hash(), previousNumber, bundle));
     if (offered.isAbortOnBackup() && ledger.has(Feature.ORIGINAL_DISKS)) {
       abortsOnBackups().add(record.record());
-    }
-    if (offered.isAbortOnBackup() && ledger.has(Feature.RECORDS_AT_SINK)) {
-      abortsOnBackups().keep(record.record(), alone(offered));
     }
     if (ledger.has(Feature.LIVE_JOBS)) {
       job.setPaused(Pauses.isPausedAfter(record.record(), job.isPaused()));

@@ -1,5 +1,6 @@
 package custody.core.term;
 
+import custody.api.Certificate;
 import custody.api.LastSeen;
 import custody.api.MoveReply;
 import custody.api.MoveRequest;
@@ -115,6 +116,11 @@ public final class RestoreCheck {
       compared().add(zone);
       conclude();
     }
+  }
+
+  /** Takes any one checkpoint that the peer has, which can expose the zone and cannot clear it. */
+  public void onShownCopy(String zone, Certificate checkpoint) {
+    var _ = onShown(zone, LastSeen.newBuilder().setCheckpoint(checkpoint).build());
   }
 
   /**

@@ -12,7 +12,7 @@ import custody.lineage.OpenBundle;
 import custody.lineage.Succession;
 
 /**
- * Z7: puts records that the zone signed on other disks into its tree, so that its present keys
+ * Z4: puts records that the zone signed on other disks into its tree, so that its present keys
  * certify them. They change no job.
  */
 record Adoption(ZoneState zone) {

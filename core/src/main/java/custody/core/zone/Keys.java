@@ -94,7 +94,7 @@ final class Keys {
   /** By shard: Mark. */
   static final char SINK_MARKS = 'M';
 
-  /** By shard: AbortsAdopted. */
+  /** By shard: AbortsAdopted. Only 0.4.1 reads it. */
   static final char ABORTS_ADOPTED = 'B';
 
   /** By version: AdvertStep. */

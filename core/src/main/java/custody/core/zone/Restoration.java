@@ -77,7 +77,7 @@ public final class Restoration {
     return !row.getRestored().isEmpty();
   }
 
-  /** Why a restored zone does not create, send or admit a job. */
+  /** Why a restored zone does not create, send or judge a job. */
   public String objection() {
     return objection(zone.name());
   }
@@ -117,13 +117,7 @@ public final class Restoration {
     return row.getForcedRoster();
   }
 
-  /** Z7: how many of its Aborts on backups the zone has had from that shard. */
-  public AbortsAdopted abortsAdopted(int shard) {
-    AbortsAdopted noted =
-        zone.store().get(Key.of(Keys.ABORTS_ADOPTED, shard), AbortsAdopted.parser());
-    return noted == null ? AbortsAdopted.getDefaultInstance() : noted;
-  }
-
+  /** Only a leader of 0.4.1 logs this. */
   void note(AbortsAdopted adopted) {
     zone.store().put(Key.of(Keys.ABORTS_ADOPTED, adopted.getShard()), adopted);
   }
@@ -157,7 +151,7 @@ public final class Restoration {
   }
 
   /**
-   * No job waits for a record that the zone signs again (Z7), so the sink may lack one from here
+   * No job waits for a record that the zone signs again (Z4), so the sink may lack one from here
    * on.
    */
   public long firstLeafInDoubt() {
@@ -275,20 +269,6 @@ public final class Restoration {
 
   private boolean isTagged(Certificate checkpoint) {
     return matches(tag(checkpoint), checkpoint.getTag());
-  }
-
-  /**
-   * Z7: whether the zone has lost this checkpoint, and retired its keys. A thief of those keys
-   * cannot make its tag.
-   */
-  public boolean mustSignAgain(Certificate checkpoint) {
-    if (checkpoint.getRosterVersion() >= oldestBelievedRoster()
-        || !isTagged(checkpoint)
-        || !lacks(checkpoint)) {
-      return false;
-    }
-    Roster roster = ownRosterOf(checkpoint);
-    return roster != null && !isRevoked(roster);
   }
 
   /**

@@ -99,8 +99,6 @@ public final class Routing {
   public @Nullable String objectionToArrival(String from, boolean reclaimed) {
     if (reclaimed) {
       return reclaimedMessage(from);
-    } else if (zone.restoration().isRestored()) {
-      return zone.restoration().objection();
     } else if (isFull()) {
       return zone.name() + " is full";
     }

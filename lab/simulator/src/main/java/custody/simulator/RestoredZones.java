@@ -2,6 +2,8 @@ package custody.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import custody.api.Alarm;
 import custody.api.CustodyRecord;
@@ -27,8 +29,9 @@ import java.util.TreeSet;
  *
  * <p>Only these may go wrong. Two zones may compute one epoch. A move may return after "done", if
  * both of its ends were restored. A restored zone may give a request a new outcome. And a job may
- * stay stopped, if a zone that is still on its backup sealed it, or has lost its last record. Once
- * the zone is recovered, a job may stay stopped only if no zone has a state of it.
+ * stay stopped, if a zone that is still on its backup sealed it, was sent it, or has lost its last
+ * record. Once the zone is recovered, every call and drain ends, and a job may stay stopped only if
+ * no zone has a state of it.
  */
 final class RestoredZones {
   private static final int REST_MS = 300_000;
@@ -51,6 +54,7 @@ final class RestoredZones {
   private final Set<String> jobs = new TreeSet<>();
   private final Set<Link> links = new HashSet<>();
   private final Set<String> forgottenCreates = new HashSet<>();
+  private final SetMultimap<String, ByteString> forgottenOfJob = HashMultimap.create();
   private final List<Done> done = new ArrayList<>();
   private final Map<Asked, MoveReply.Outcome> outcomes = new HashMap<>();
 
@@ -63,6 +67,7 @@ final class RestoredZones {
     for (ByteString hash : forgotten) {
       CustodyRecord record = requireNonNull(world.lineages.withHash(hash));
       String job = record.getJob();
+      forgottenOfJob.put(job, hash);
       world.trace.reachIf(record.getType() == RecordType.ABORT, Rarity.ABORT_FORGOTTEN);
       if (world.books.hasTaken(job, hash)) {
         shards.add(world.shards.siteOf(job));
@@ -116,18 +121,23 @@ final class RestoredZones {
         "%s forked %s, though it was never restored",
         zone.name,
         job);
-    Promise.RESTORE_IS_NOTICED.require(
-        record.getType() == RecordType.ABORT
-            || !shardsThatExpose(zone).contains(world.shards.siteOf(job)),
-        "%s wrote a %s of %s, though the sink had records that it had lost",
-        zone.name,
-        record.getType(),
-        job);
+    checkMaySign(zone, record);
     Promise.CREATED_ONCE.require(
         record.getType() != RecordType.CREATE || !forgottenCreates.contains(job),
         "%s created %s again, though the sink had its first Create",
         zone.name,
         job);
+  }
+
+  /** Z2: not even an Abort. */
+  void checkMaySign(SimulatedZone zone, CustodyRecord record) {
+    Promise.RESTORE_IS_NOTICED.require(
+        !world.lineages.hasOnlyRestoredZones()
+            || !shardsThatExpose(zone).contains(world.shards.siteOf(record.getJob())),
+        "%s wrote a %s of %s, though the sink had records that it had lost",
+        zone.name,
+        record.getType(),
+        record.getJob());
   }
 
   void onReply(String zone, Request request, Reply reply) {
@@ -175,7 +185,7 @@ final class RestoredZones {
       world.zones().stream().filter(it -> restored.contains(it.name)).forEach(this::followRunbook);
       boolean isAtRest = world.time.runUntil(() -> stopped().isEmpty(), STEP_MS, REST_MS);
       Promise.SETTLES.require(isAtRest, "after a restore, these do not pay: %s", stopped());
-      new Settling(world).checkWorkEnds(this::mayStayOpen);
+      new Settling(world).checkWorkEnds(this::mayStayOpen, this::awaitsRestoredZone);
       done.forEach(this::checkKept);
       if (soundAgain.equals(restored) && world.startingFormats.isEmpty()) {
         checkNothingIsSpoiled();
@@ -197,7 +207,7 @@ final class RestoredZones {
     zones.stream().filter(it -> isSuspect(it.name)).forEach(it -> it.operator.recover());
     boolean isAtRest = world.time.runUntil(() -> unrecovered().isEmpty(), STEP_MS, REST_MS);
     Promise.SETTLES.require(isAtRest, "after a recovery: %s", unrecovered());
-    new Settling(world).checkWorkEnds(_ -> false);
+    new Settling(world).checkWorkEnds(_ -> false, (_, _) -> false);
     done.forEach(this::checkKept);
     for (SimulatedZone zone : zones) {
       world.trace.reachIf(zone.view().recovery().getResumedJobs() > 0, Rarity.JOB_RECOVERED);
@@ -267,7 +277,17 @@ final class RestoredZones {
   }
 
   private List<String> stopped() {
-    return jobs.stream().filter(job -> !pays(job) && !mayStayStopped(job)).toList();
+    return jobs.stream()
+        .filter(job -> !pays(job) && !mayStayStopped(job) && !needsRetiredKeys(job))
+        .toList();
+  }
+
+  /** Z5: the sink lacks a record that a zone forgot before it changed keys, and that zone knows. */
+  private boolean needsRetiredKeys(String job) {
+    return forgottenOfJob.get(job).stream()
+        .filter(hash -> !world.books.hasTaken(job, hash))
+        .map(hash -> requireNonNull(world.lineages.withHash(hash)).getZone())
+        .anyMatch(zone -> knows(zone) && world.zone(zone).newestRoster() > 1);
   }
 
   private boolean pays(String job) {
@@ -320,8 +340,8 @@ final class RestoredZones {
   }
 
   /**
-   * A restored zone's own move has no outcome if it is aborted, since that zone writes no Return.
-   * Nor has any call that follows a record which the sink cannot take until that zone is recovered.
+   * A move has no outcome while either end knows of its restore, since that zone signs nothing. Nor
+   * has any call that follows a record which the sink cannot take until that zone is recovered.
    */
   private boolean mayStayOpen(Call call) {
     Request request = call.request();
@@ -338,8 +358,11 @@ final class RestoredZones {
       return false;
     }
     ZoneView asked = world.zone(call.siteName()).view();
-    return (request.hasMove() && asked.isRestored() && asked.isUnsettled(job))
-        || (asked.unconfirmedRecords(job) > 0 && awaitsRecovery(job));
+    boolean awaitsAnEnd =
+        asked.unsettledSeals().stream()
+            .anyMatch(it -> it.getJob().equals(job) && (asked.isRestored() || knows(it.getPeer())));
+    return (request.hasMove() && awaitsAnEnd)
+        || (asked.unconfirmedRecords(job) > 0 && (awaitsRecovery(job) || needsRetiredKeys(job)));
   }
 
   private boolean awaitsRecovery(String job) {
@@ -350,8 +373,19 @@ final class RestoredZones {
         && mayStayStopped(job);
   }
 
+  private boolean awaitsRestoredZone(SimulatedZone zone, String drain) {
+    return zone.view().awaitedBy(drain).stream().anyMatch(this::knows)
+        || jobs.stream()
+            .anyMatch(job -> needsRetiredKeys(job) && zone.view().unconfirmedRecords(job) > 0);
+  }
+
+  private boolean knows(String zone) {
+    return world.zone(zone).view().isRestored();
+  }
+
   private boolean mayStayUnsettled(String job, String from, String to) {
     return isSuspect(from)
+        || knows(to)
         || (isSuspect(to)
             && world.zone(from).view().hasHeardAdmit(job, world.books.endedEpoch(job)));
   }

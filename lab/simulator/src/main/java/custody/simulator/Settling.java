@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -88,8 +89,8 @@ final class Settling {
   }
 
   /** This much must hold after a zone's restore too, though some jobs may stay stopped. */
-  void checkWorkEnds(Predicate<Call> mayStayOpen) {
-    await(Promise.DRAINS_END, REST_MS, this::runningDrains);
+  void checkWorkEnds(Predicate<Call> mayStayOpen, BiPredicate<SimulatedZone, String> mayRunOn) {
+    await(Promise.DRAINS_END, REST_MS, () -> runningDrains(mayRunOn));
     await(Promise.SETTLES, REST_MS, () -> unanswered(mayStayOpen));
   }
 
@@ -141,10 +142,15 @@ final class Settling {
   }
 
   private Stream<String> runningDrains() {
+    return runningDrains((_, _) -> false);
+  }
+
+  private Stream<String> runningDrains(BiPredicate<SimulatedZone, String> mayRunOn) {
     return world.remainingZones().stream()
         .flatMap(zone ->
             zone.view().drains().stream()
                 .filter(drain -> drain.getState() == DrainInfo.State.RUNNING)
+                .filter(drain -> !mayRunOn.test(zone, drain.getPlan().getId()))
                 .map(drain -> zone.name + " still runs " + drain.getPlan().getId()));
   }
 

@@ -292,7 +292,8 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
 
   private void onRecord(HashedRecord hashed) {
     if (restores > 0 && world.lineages.withHash(hashed.hash()) != null) {
-      // Z7: it has signed a lost record again, which was checked when it was first written.
+      // Z4: it has signed a lost record again, which was checked when it was first written.
+      world.restoredZones.checkMaySign(this, hashed.record());
       return;
     }
     CustodyRecord record = hashed.record();

@@ -124,6 +124,16 @@ final class ZoneView {
     return state.transfers().all().map(Transfer::seal).toList();
   }
 
+  /** The zones that owe a verdict on one of the drain's Seals. */
+  List<String> awaitedBy(String drain) {
+    return state
+        .transfers()
+        .all()
+        .filter(it -> it.drain().equals(drain))
+        .map(Transfer::peer)
+        .toList();
+  }
+
   boolean isUnsettled(String job) {
     return !state.transfers().of(job).isEmpty();
   }

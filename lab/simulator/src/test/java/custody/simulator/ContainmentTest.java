@@ -559,6 +559,8 @@ class ContainmentTest extends Script {
   @Test
   void anEpochThatALiarHasTheZoneSealTwiceIsSettledTwice() {
     world.lineages.expectForks();
+    // The forgery would make z3 take itself for restored, and z2 would then ignore its verdicts.
+    z3.restoreUnnoticed(z3.backUp());
     var liar = new Forger("z3", z3.keys);
     Head invented = z1.view().head(JOB).toBuilder().setHash(Hashes.sha256(LOOT)).build();
     Network.Tap advances = network.hold(Packet::isAdvance);
@@ -576,10 +578,7 @@ class ContainmentTest extends Script {
     assertThat(z2.view().head(JOB).getEpoch()).isEqualTo(falseSeal.getEpoch());
     seconds(2);
 
-    // The forgery has made z3 take itself for restored, so only a marked verdict counts.
-    var admit = liar.verdict(falseSeal, RecordType.ADMIT).toBuilder();
-    admit.getVerdictsBuilder().getCertificateBuilder().setByRestoredZone(true);
-    z2.hearAnswer("z3", admit.build());
+    z2.hearAnswer("z3", liar.verdict(falseSeal, RecordType.ADMIT));
     moveAndWait(z2, z1);
 
     assertPaysIn(z1);

@@ -3,12 +3,9 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import custody.api.Bundle;
 import custody.api.Caller;
 import custody.api.CloseRequest;
 import custody.api.Code;
-import custody.api.GetRecordsRequest;
 import custody.api.JobInfo;
 import custody.api.MoveReply.Outcome;
 import custody.api.PeerAnswer;
@@ -24,8 +21,6 @@ import custody.api.Site;
 import custody.core.Leader;
 import custody.core.rows.CopyRow;
 import custody.core.zone.ZoneState;
-import custody.lineage.HashedRecord;
-import custody.lineage.OpenBundle;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,7 +121,7 @@ final class MistakenRestoreTest extends Script {
   }
 
   @Test
-  void anAbortDoesNotDisplaceTheProofOfItsRestore() {
+  void movesToItDoNotDisplaceTheProofOfItsRestore() {
     z2.operator.create("other", "eu").await();
     z2.operator.create("another", "eu").await();
     Network.Tap envelopes = network.hold(Packet::isEnvelope);
@@ -136,11 +131,13 @@ final class MistakenRestoreTest extends Script {
     z1.operator.create("later", "eu").await();
     z1.restore(backup);
     envelopes.remove();
-    moves.forEach(Call::await);
+    seconds(15);
 
     z1.restore(backup);
 
     until(() -> z1.view().isRestored());
+    assertThat(moves).noneMatch(Call::isAnswered);
+    assertThat(count(RecordType.ABORT)).isZero();
   }
 
   @Test
@@ -311,6 +308,7 @@ final class MistakenRestoreTest extends Script {
     z1.hearAnswer("z2", (PeerAnswer) verdicts.packets().getFirst().body());
     seconds(1);
     verdicts.deliver();
+    z2.operator.recover();
 
     assertThat(move.outcome()).isEqualTo(Outcome.RETURNED);
     assertPaysIn(z1);
@@ -327,7 +325,7 @@ final class MistakenRestoreTest extends Script {
   }
 
   @Test
-  void norDoesAMoveThatItAborts() {
+  void norDoesAMoveToIt() {
     z2.operator.create("other", "eu").await();
     Network.Tap envelopes = network.hold(Packet::isEnvelope);
     Call move = z2.operator.move("other", "z1");
@@ -335,9 +333,10 @@ final class MistakenRestoreTest extends Script {
     Runnable putTrueDisksBack = restoreZ1ByMistake();
 
     envelopes.remove();
+    seconds(15);
 
-    assertThat(move.outcome()).isEqualTo(Outcome.RETURNED);
     assertIsSoundAfter(putTrueDisksBack);
+    assertThat(move.outcome()).isEqualTo(Outcome.RETURNED);
     assertThat(z2.operator.move("other", "z1").outcome()).isEqualTo(Outcome.DONE);
   }
 
@@ -361,9 +360,8 @@ final class MistakenRestoreTest extends Script {
     moveAndWait(z2, z1);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void norOneWhoseAdmitOnlyItsTrueDisksHave(boolean hasNewWorker) {
+  @Test
+  void norOneWhoseAdmitOnlyItsTrueDisksHave() {
     SimulatedSite.Backup backup = z2.backUp();
     z2.operator.create("later", "eu").await();
     Network.Tap admit =
@@ -372,7 +370,20 @@ final class MistakenRestoreTest extends Script {
     until(() -> holds(z2));
     Runnable putTrueDisksBack = z2.restoreByMistake(backup);
     admit.remove();
-    assertThat(move.outcome()).isEqualTo(Outcome.RETURNED);
+    seconds(15);
+
+    putTrueDisksBack.run();
+
+    assertThat(move.outcome()).isEqualTo(Outcome.DONE);
+    assertNoCopyBeside(z2);
+    assertThat(count(RecordType.ABORT)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAbortThat041SignedOnABackupOverrulesThatAdmit(boolean hasNewWorker) {
+    Runnable putTrueDisksBack = abortOnABackupWhatZ2HasAdmitted();
+    assertPaysIn(z1);
 
     Network.Tap late = network.hold(it -> it.from().equals("z2") && it.isAdvance());
     putTrueDisksBack.run();
@@ -442,7 +453,6 @@ final class MistakenRestoreTest extends Script {
   @Test
   void orIfThatAdmitReachesTheSinkJustBeforeTheReturn() {
     Network.Tap back = network.hold(it -> it.isAdvance() && it.from().equals("z1") && holds(z1));
-    var _ = network.hold(it -> it.isAdvance() && it.from().equals("z2") && z2.view().isRestored());
     abortOnABackupWhatZ2HasAdmitted().run();
     assertPaysIn(z2);
 
@@ -451,58 +461,6 @@ final class MistakenRestoreTest extends Script {
     assertNoCopyBeside(z2);
     moveAndWait(z2, z1);
     assertPaysIn(z1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theTrueDisksSignSuchAnAbortAgainOnce(boolean revokesFirst) {
-    Runnable putTrueDisksBack = abortOnABackupWhatZ2HasAdmitted();
-    assertPaysIn(z1);
-    ByteString abort = requireNonNull(world.books.head(JOB)).getPrevious();
-    world.sites().forEach(site -> network.cut("z2", site.name));
-    putTrueDisksBack.run();
-    if (revokesFirst) {
-      z2.operator.forceNewKeys().await();
-      var revoke = SetSiteRequest.newBuilder().setSite(z2.keys.revoking(1));
-      z2.operator.call(Request.newBuilder().setSetSite(revoke)).await();
-    }
-    long size = z2.view().treeSize();
-
-    network.heal();
-    seconds(5);
-    z2.replaceLeader();
-    seconds(5);
-
-    var read = Request.newBuilder().setGetRecords(GetRecordsRequest.newBuilder().addJobs(JOB));
-    Bundle own = z2.operator.call(read).await().getGetRecords().getBundles(0);
-    assertThat(OpenBundle.open(own).records()).map(HashedRecord::hash).containsExactly(abort);
-    assertThat(own.getCertificate().getSignedAgain()).isTrue();
-    assertThat(z2.view().treeSize()).isEqualTo(size + 1);
-    assertThat(z2.view().isRestored()).isFalse();
-  }
-
-  @Test
-  void evenIfItsKeysAreRevokedBeforeTheSinkHasTheReturn() {
-    SimulatedSite.Backup backup = z2.backUp();
-    z2.operator.create("later", "eu").await();
-    Network.Tap envelopes = network.hold(Packet::isEnvelope);
-    z1.operator.move(JOB, "z2");
-    seconds(1);
-    Network.Tap back = network.hold(it -> it.isAdvance() && it.from().equals("z1"));
-    Runnable putTrueDisksBack = z2.restoreByMistake(backup);
-    envelopes.remove();
-    until(() -> holds(z1) && requireNonNull(world.books.head(JOB)).getType() == RecordType.ABORT);
-    putTrueDisksBack.run();
-    z2.operator.rotateKeys().await();
-    assertThat(tellTheSink(z2.keys.revoking(1)).hasSetSite()).isTrue();
-    seconds(2);
-    long size = z2.view().treeSize();
-
-    back.deliver();
-    assertPaysIn(z1);
-    seconds(10);
-
-    assertThat(z2.view().treeSize()).as("leaves of z2").isEqualTo(size + 1);
   }
 
   @Test
@@ -550,18 +508,8 @@ final class MistakenRestoreTest extends Script {
     return new Call(world, world.sinks.getFirst(), operator, request.build());
   }
 
-  /** Returns how to put z2's true disks back, once z1 has written its Return. */
   private Runnable abortOnABackupWhatZ2HasAdmitted() {
-    SimulatedSite.Backup backup = z2.backUp();
-    z2.operator.create("later", "eu").await();
-    Network.Tap admit =
-        network.hold(it -> it.from().equals("z2") && (it.isVerdict() || it.isAdvance()));
-    z1.operator.move(JOB, "z2");
-    until(() -> holds(z2));
-    Runnable putTrueDisksBack = z2.restoreByMistake(backup);
-    admit.remove();
-    until(() -> holds(z1));
-    return putTrueDisksBack;
+    return new AbortsOnBackups(this).afterAnUnheardAdmit();
   }
 
   private void assertNoCopyBeside(SimulatedZone holder) {

@@ -150,6 +150,7 @@ class NoticedRestoreTest extends Script {
     restore(z2, backup, isCold);
     verdicts.remove();
 
+    within(10_000, move::isAnswered);
     assertThat(move.outcome()).isEqualTo(DONE);
     assertThat(move.again().outcome()).isEqualTo(DONE);
     assertThat(count(RecordType.RETURN)).isZero();
@@ -170,6 +171,8 @@ class NoticedRestoreTest extends Script {
 
     restore(z2, backup, isCold);
     network.heal();
+    until(() -> z2.view().hasLoggedRestore());
+    z2.operator.recover();
 
     assertThat(move.outcome()).isEqualTo(RETURNED);
     assertPaysIn(z1);

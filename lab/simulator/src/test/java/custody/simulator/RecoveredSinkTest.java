@@ -216,7 +216,9 @@ final class RecoveredSinkTest extends Script {
 
   @Test
   void anAdmitThatTheLostTailHadOverruledStaysOverruled() {
-    abortOnABackupWhatZ2HasAdmitted().run();
+    Runnable putOriginalDisksBack = new AbortsOnBackups(this).afterAnUnheardAdmit();
+    until(() -> requireNonNull(world.books.head(JOB)).getType() == RecordType.RETURN);
+    putOriginalDisksBack.run();
     seconds(10);
     Network.Tap ofSender = network.hold(it -> it.isAdvance() && it.from().equals("z1"));
 
@@ -229,51 +231,26 @@ final class RecoveredSinkTest extends Script {
   }
 
   @Test
-  void aZoneSignsAgainItsAbortsFromAfterTheRecoveryThoughTheTailHadEarlierOnes() {
-    abortOnABackupWhatZ2HasAdmitted().run();
-    seconds(10);
-    Network.Tap ofSender = network.hold(it -> it.isAdvance() && it.from().equals("z1"));
-    replaceTheSink();
-    seconds(5);
-    ofSender.deliver();
-    awaitTheEnd();
-    seconds(5);
-
-    abortOnABackupWhatZ2HasAdmitted().run();
-    long size = z2.view().treeSize();
-    seconds(10);
-
-    assertThat(z2.view().treeSize()).isEqualTo(size + 1);
-  }
-
-  @Test
-  void aRestoredZoneWouldBringAllThatItHasSignedSinceItsBackup() {
+  void aZoneInRecoveryWouldBringAllThatItHasSignedSinceItsBackup() {
     offsite.heal();
-    long size = z2.view().treeSize();
-    var _ = abortOnABackupWhatZ2HasAdmitted();
+    SimulatedSite.Backup backup = z1.backUp();
+    long size = z1.view().treeSize();
+    moveAndWait(z1, z2);
+    moveAndWait(z2, z1);
+    z1.restore(backup);
+    until(() -> z1.view().hasLoggedRestore());
+    // The search cannot end while a peer is silent.
+    network.cut("z1", "z3");
+    z1.operator.recover();
+    until(() -> holds(z1) && !z1.view().isRestored() && z1.view().countUnconfirmed() == 0);
     seconds(2);
-    z1.operator.move(JOB, "z3").await();
-    var probe = network.record(it -> it.from().equals("z2") && it.body() instanceof Request);
+    var probe = network.record(it -> it.from().equals("z1") && it.body() instanceof Request);
     seconds(2);
 
-    assertThat(z2.view().treeSize()).isGreaterThan(size);
+    assertThat(z1.view().treeSize()).isGreaterThan(size);
     assertThat(probe.packets())
         .isNotEmpty()
         .allMatch(it -> ((Request) it.body()).getAdvance().getConfirmedBelow() <= size);
-  }
-
-  /** Returns what puts z2's original disks back. */
-  private Runnable abortOnABackupWhatZ2HasAdmitted() {
-    SimulatedSite.Backup backup = z2.backUp();
-    z2.operator.create("later-" + world.time.nowMs(), "eu").await();
-    Network.Tap admit =
-        network.hold(it -> it.from().equals("z2") && (it.isVerdict() || it.isAdvance()));
-    Call move = z1.operator.move(JOB, "z2");
-    until(() -> holds(z2));
-    Runnable putOriginalDisksBack = z2.restoreByMistake(backup);
-    admit.remove();
-    assertThat(move.outcome()).isEqualTo(MoveReply.Outcome.RETURNED);
-    return putOriginalDisksBack;
   }
 
   @Test

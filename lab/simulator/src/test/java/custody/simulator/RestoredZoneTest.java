@@ -85,6 +85,9 @@ class RestoredZoneTest extends Script {
 
     z2.restore(backup);
     z1.replaceLeader();
+    until(() -> z2.view().hasLoggedRestore());
+    assertThat(info(z2).getRestored()).contains("checkpoint");
+    z2.operator.recover();
     until(() -> world.lineages.count() == 4);
     seconds(1);
     if (isFirstAbortHeard) {
@@ -96,7 +99,6 @@ class RestoredZoneTest extends Script {
     assertThat(move.outcome()).isEqualTo(Outcome.RETURNED);
     assertPaysIn(z1);
     assertThat(info(z1).getDisputed()).isZero();
-    assertThat(info(z2).getRestored()).contains("checkpoint");
   }
 
   /** Otherwise a sender could forget the Abort, and a second one could replace it for good. */
@@ -589,6 +591,11 @@ class RestoredZoneTest extends Script {
   @ValueSource(booleans = {false, true})
   void aJobReturnsThoughItsRestoredReceiverHasChangedItsKeys(boolean isForced) {
     Call move = returnUnderOldKeys(isForced, () -> {});
+    if (!isForced) {
+      z2.heal();
+      until(() -> z2.view().hasLoggedRestore());
+      z2.operator.recover();
+    }
 
     assertThat(move.outcome()).isEqualTo(Outcome.RETURNED);
     assertPaysIn(z1);

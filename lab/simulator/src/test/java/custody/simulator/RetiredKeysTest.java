@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Z7: a thief has z2's retired keys and a replica's data, and z3 helps it. */
+/** Z2: a thief has z2's retired keys and a replica's data, and z3 helps it. */
 final class RetiredKeysTest extends Script {
   private final Forger thief = new Forger("z2", z2.keys);
 
@@ -44,6 +44,9 @@ final class RetiredKeysTest extends Script {
 
     assertThat(requireNonNull(world.books.head(JOB)).getType()).isEqualTo(RecordType.SEAL);
     envelopes.deliver();
+    seconds(15);
+    assertThat(count(RecordType.ADMIT) + count(RecordType.ABORT)).isZero();
+    z2.operator.recover();
     assertThat(move.outcome()).isEqualTo(Outcome.RETURNED);
     assertPaysIn(z1);
   }

@@ -83,8 +83,12 @@ final class RotationTest extends Script {
   }
 
   @Test
-  void orWasASnapshotThatChangedThemBeforeItNoticed() {
-    assertPaysAfterAForgottenHop(z2::restoreUnnoticed, z2.operator::rotateKeys);
+  void aSnapshotThatChangedThemBeforeItNoticedMustBeRecoveredFirst() {
+    forgetAHop(z2::restoreUnnoticed, z2.operator::rotateKeys);
+
+    recoverOnceItHasNoticed(z2);
+
+    assertPays(JOB);
   }
 
   @Test
@@ -103,7 +107,18 @@ final class RotationTest extends Script {
     seconds(5);
     advances.remove();
 
+    recoverOnceItHasNoticed(z2);
+
     assertPaysIn(z3);
+  }
+
+  /** The zone's pings show it nothing, so only the lost records can. */
+  private void recoverOnceItHasNoticed(SimulatedZone zone) {
+    until(() -> zone.view().hasLoggedRestore());
+    long size = zone.view().treeSize();
+    seconds(20);
+    assertThat(zone.view().treeSize()).isEqualTo(size);
+    zone.operator.recover();
   }
 
   @Test
@@ -159,7 +174,6 @@ final class RotationTest extends Script {
     until(() -> !z2.view().recovery().getSearching());
   }
 
-  /** Z7 signs nothing again while the zone has an open move of the job. */
   @Test
   void soDoesOneThatLeftForGoodThoughTheSnapshotHasItsFirstMoveOpen() {
     world.lineages.expectForks();
@@ -221,16 +235,8 @@ final class RotationTest extends Script {
   /** A thief of those keys could have made it, with the sink's help. */
   @Test
   void aRecoveryEndsWithoutSigningAgainASealUnderRevokedKeys() {
-    SimulatedSite.Backup backup = z1.backUp();
-    Network.Tap lost = network.hold(Packet::isEnvelope);
-    z1.operator.move(JOB, "z2");
-    until(() -> world.books.endedEpoch(JOB) == 1);
-    z1.restore(backup);
-    lost.remove();
-    until(() -> z1.view().hasLoggedRestore());
-    z1.operator.forceNewKeys().await();
-    var revoke = SetSiteRequest.newBuilder().setSite(z1.keys.revoking(1));
-    z1.operator.call(Request.newBuilder().setSetSite(revoke)).await();
+    forgetASeal();
+    revokeTheOldKeys();
     long size = z1.view().treeSize();
 
     z1.operator.beginRecovery().await();
@@ -241,7 +247,53 @@ final class RotationTest extends Script {
   }
 
   @Test
-  void aSnapshotKeepsAJobWhoseSealItForgotAndTheMovesOfTheOtherCopyEnd() {
+  @KnownBug(value = "forgotten-seal-cannot-be-retired", failsWith = "can be retired")
+  void itsJobCanThenBeRetired() {
+    forgetASeal();
+    revokeTheOldKeys();
+
+    assertCanBeRetiredOnceRecovered();
+  }
+
+  @Test
+  @StartsWithFormat(sites = "sink", number = 6)
+  @KnownBug(value = "forgotten-seal-cannot-be-retired", failsWith = "can be retired")
+  void soCanOneWhoseSealTheSinkTookBeforeFormat7() {
+    forgetASeal();
+    world.sinks.getFirst().finalizeFormat();
+    seconds(2);
+
+    assertCanBeRetiredOnceRecovered();
+  }
+
+  /** Only the sink has heard of it. The zone is then restored, and gets new keys. */
+  private void forgetASeal() {
+    SimulatedSite.Backup backup = z1.backUp();
+    Network.Tap lost = network.hold(Packet::isEnvelope);
+    z1.operator.move(JOB, "z2");
+    until(() -> world.books.endedEpoch(JOB) == 1);
+    z1.restore(backup);
+    lost.remove();
+    until(() -> z1.view().hasLoggedRestore());
+    z1.operator.forceNewKeys().await();
+  }
+
+  private void revokeTheOldKeys() {
+    var revoke = SetSiteRequest.newBuilder().setSite(z1.keys.revoking(1));
+    z1.operator.call(Request.newBuilder().setSetSite(revoke)).await();
+  }
+
+  private void assertCanBeRetiredOnceRecovered() {
+    assertThat(z1.operator.beginRecovery().await().hasRecoverZone()).isTrue();
+    until(() -> !z1.view().recovery().getSearching());
+
+    assertThat(z1.operator.retire(JOB).await().getRetireJob().getRetired())
+        .as("the job can be retired")
+        .isTrue();
+  }
+
+  @Test
+  void aSnapshotKeepsAJobWhoseSealItForgotUntilItIsRecovered() {
     seconds(2);
     SimulatedSite.Backup backup = z1.backUp();
     Network.Tap advances = network.hold(Packet::isAdvance);
@@ -256,9 +308,15 @@ final class RotationTest extends Script {
 
     advances.remove();
 
-    assertThat(onward.outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
-    assertThat(z1.view().isRestored()).isTrue();
+    until(() -> z1.view().isRestored());
+    seconds(20);
     assertPaysIn(z1);
+
+    network.heal();
+    z1.operator.recover();
+
+    assertThat(onward.outcome()).isEqualTo(MoveReply.Outcome.DONE);
+    assertPaysIn(z3);
   }
 
   @Test
@@ -311,11 +369,12 @@ final class RotationTest extends Script {
   }
 
   private void assertPaysAfterAForgottenHop(Runnable rotation) {
-    assertPaysAfterAForgottenHop(z2::restore, rotation);
+    forgetAHop(z2::restore, rotation);
+
+    assertPays(JOB);
   }
 
-  private void assertPaysAfterAForgottenHop(
-      Consumer<SimulatedSite.Backup> restore, Runnable rotation) {
+  private void forgetAHop(Consumer<SimulatedSite.Backup> restore, Runnable rotation) {
     seconds(2);
     SimulatedSite.Backup backup = z2.backUp();
     cutOffTheSink();
@@ -331,8 +390,6 @@ final class RotationTest extends Script {
     network.heal("z2", SINK);
     seconds(5);
     network.heal();
-
-    assertPays(JOB);
   }
 
   @Test

@@ -66,19 +66,21 @@ class TakeoverTest extends Script {
     assertPaysIn(z1);
   }
 
-  /** The sender hears the restored receiver's Abort before its own look-ups find the Takeover. */
+  /** The sender reads the sink's head because its receiver was restored. */
   @Test
   void aTakeoverIsNotTakenForAnAdmitThatTheReceiverHasForgotten() {
     SimulatedSite.Backup backup = z2.backUp();
     z2.operator.create("later", "eu").await();
-    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    Network.Tap envelopes = network.hold(it -> it.isEnvelope() && !it.isReclaim());
     Call move = z1.operator.move(JOB, "z2");
     until(() -> world.books.endedEpoch(JOB) == 1);
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    z1.operator.abort(JOB);
+    envelopes.remove();
+    until(() -> requireNonNull(world.books.head(JOB)).getType() == RecordType.ABORT);
     z2.restore(backup);
     until(() -> z2.view().isRestored());
-    Network.Tap verdicts = network.hold(Packet::isVerdict);
-    envelopes.deliver();
-    until(() -> requireNonNull(world.books.head(JOB)).getType() == RecordType.ABORT);
+    seconds(2);
     takeOver(z1);
     awaitTakeoverBy(z3);
 

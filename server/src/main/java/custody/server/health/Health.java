@@ -94,7 +94,7 @@ public final class Health {
     KeyProblems.find(site, newestVersions, problems);
     if (site.zone() != null) {
       ZoneInfo zone = restored.withoutTheirFaults(site.zone());
-      checkRestored(site, zone, problems);
+      checkRestored(zone, problems);
       checkJobs(zone, problems);
       checkLinks(zone, problems);
       ProtectionProblems.check(zone.getProtection(), problems);
@@ -106,7 +106,7 @@ public final class Health {
     return problems.stream().distinct().toList();
   }
 
-  private void checkRestored(SiteReport site, ZoneInfo zone, List<Problem> problems) {
+  private void checkRestored(ZoneInfo zone, List<Problem> problems) {
     if (zone.getRecovery().getSearching()) {
       problems.add(
           ZONE_RESTORED.saying(
@@ -116,12 +116,10 @@ public final class Health {
       long disputed = restored.countDisputesCausedBy(zone.getSite().getName());
       problems.add(
           ZONE_RESTORED.saying(
-              "it was restored from a backup: %s. It creates, moves and changes no job, and those that it has forgotten pay nowhere.%s%s Start it on its original disks, or else use `custody zone recover`. See \"A zone was restored\" in the manual",
+              "it was restored from a backup: %1$s. It creates, moves and changes no job. Those that it has forgotten pay nowhere, and those that are sealed to it wait.%2$s Start it on its original disks, or else run `custody zone recover %3$s`. To give it up, stop it, and run `custody takeover %3$s` or write it off. See \"A zone was restored\" in the manual",
               zone.getRestored(),
               disputed == 0 ? "" : " It has put " + jobs(disputed) + " in dispute in other zones.",
-              restored.hasRetiredKeys(site)
-                  ? " Its signing keys are retired, so it can abort no move, and jobs that are sealed to it wait."
-                  : ""));
+              zone.getSite().getName()));
     } else if (zone.getLost() > 0) {
       problems.add(
           JOBS_LOST.saying(

@@ -1,7 +1,6 @@
 package custody.server.health;
 
 import custody.api.LinkInfo;
-import custody.api.ReplicaInfo;
 import custody.api.ZoneInfo;
 import java.util.List;
 import java.util.Objects;
@@ -13,13 +12,11 @@ import java.util.stream.Collectors;
  */
 final class RestoredZones {
   private final List<ZoneInfo> zones;
-  private final List<ReplicaInfo> replicas;
 
   /** The zones that say so themselves. */
   private final Set<String> restored;
 
   RestoredZones(List<SiteReport> sites) {
-    replicas = sites.stream().flatMap(site -> site.answers().stream()).toList();
     zones = sites.stream().map(SiteReport::zone).filter(Objects::nonNull).toList();
     restored =
         zones.stream()
@@ -36,15 +33,6 @@ final class RestoredZones {
         .addAllAlarms(
             zone.getAlarmsList().stream().filter(it -> !restored.contains(it.getZone())).toList())
         .build();
-  }
-
-  /** Whether some site knows a newer roster of the zone than the zone's own replicas do. */
-  boolean hasRetiredKeys(SiteReport zone) {
-    return newestRoster(replicas, zone.name()) > newestRoster(zone.answers(), zone.name());
-  }
-
-  private static long newestRoster(List<ReplicaInfo> knownTo, String zone) {
-    return knownTo.stream().mapToLong(it -> it.getRosterVersionsOrDefault(zone, 0)).max().orElse(0);
   }
 
   /** In the other zones. */

@@ -144,17 +144,19 @@ class HealthTest {
   }
 
   @Test
-  void aRestoredZoneIsSaidToHaveRetiredKeysIfAnotherSiteKnowsNewerOnes() {
+  void aRestoredZoneSaysThatSealedJobsWaitAndNamesWhatEndsThat() {
     zone.setRestored("it lacks X");
-    replica(1).putRosterVersions(site.getName(), 1);
-    var restored = new SiteReport(site, replicas(), zone.build(), null, "");
-    replica(1).putRosterVersions(site.getName(), 2);
-    var other = new SiteReport(site.toBuilder().setName("z09").build(), replicas(), null, null, "");
 
-    assertThat(new Health(List.of(restored)).of(restored))
-        .noneMatch(it -> it.text().contains("keys are retired"));
-    assertThat(new Health(List.of(restored, other)).of(restored))
-        .anyMatch(it -> it.text().contains("keys are retired"));
+    assertThat(problems())
+        .singleElement()
+        .satisfies(it ->
+            assertThat(it.text())
+                .contains(
+                    "sealed to it wait",
+                    "original disks",
+                    "`custody zone recover " + site.getName(),
+                    "`custody takeover " + site.getName(),
+                    "write it off"));
   }
 
   @Test
