@@ -1,8 +1,9 @@
-// Z1 and Z5: one Seal, whose receiver or sender may be restored from a backup and not notice.
+// Z1, Z2 and Z5: one Seal, whose receiver or sender may be restored from a backup and not notice.
 //
 // The sink has the Seal. A receiver that is restored forgets its verdict, and may give another. A
 // sender that is restored forgets the verdict that it heard. Whatever was once sent can arrive at
-// any later time, often or never. Nobody lies, and no key is revoked.
+// any later time, often or never. A receiver that learns of its restore gives no verdict until its
+// operator recovers it. Nobody lies, and no key is revoked.
 #include "checker.h"
 
 BOUND(RECEIVER_RESTORES, 2);
@@ -13,14 +14,17 @@ RULE(AbortIsReplaced);   // Z1: until its Return comes, another verdict takes an
 RULE(SenderKeepsAbort);  // Z1: only its writer hears that such an Abort is taken
 RULE(ReturnIsFinal);     // Z1: nothing replaces an Abort that has its Return
 RULE(AdmitIsFinal);      // Z1: or an Admit
-RULE(OlderRoster);       // Z5: the sender's Abort under an older roster may replace another
-RULE(SenderAsksAgain);   // Z5: a sender with such an Abort reclaims the job again
+RULE(SenderShowsAbort);  // Z2: a sender shows the receiver an Abort that the sink will not take
+RULE(OperatorRecovers);  // Z4: that ends the receiver's silence
+RULE(RecoveryTakesOld);  // Z5: meanwhile, the sender's Abort counts under retired keys
 
 CASE(SecondVerdictTaken);
 CASE(FirstAbortTakenBack);
+CASE(AbortAfterRecovery);
 
 constexpr int kMost = 4;
 enum : u8 { kNone, kAdmit, kAbort };
+enum : u8 { kSound, kUnaware, kSilent, kRecovered };  // the receiver
 
 struct Verdict {
   u8 type, hasOldKeys;
@@ -32,7 +36,7 @@ struct State {
   Verdict verdict[kMost + 1];
   u8 count, atReceiver, atSender, atSink;
   u8 senderDroppedAbort, sinkHasReturn, saidDone, wasOpened, wasReplaced;
-  u8 receiverRestores, senderRestores, rotates;
+  u8 phase, receiverRestores, senderRestores, rotates;
 };
 
 u8 typeAt(const State& s, int i) { return s.verdict[i].type; }
@@ -76,7 +80,7 @@ void sink(const State& s, int i, Actions<State>& go) {
     Label label{"the sender brings the Return after verdict %d", i};
     isSending ? go.act(label, takeReturn) : go.fault(label, takeReturn);
   }
-  bool takesOldKeys = OlderRoster && typeAt(s, s.atSink) == kAbort;
+  bool takesOldKeys = typeAt(s, s.atSink) == kAbort || (RecoveryTakesOld && s.phase == kRecovered);
   if (!takesVerdict(s, i) || (it.hasOldKeys && !takesOldKeys)) return;
   go.fault({"the sender brings Abort %d, before its Return is signed", i}, [&](State& t) {
     takeVerdict(t, i);
@@ -101,31 +105,46 @@ void receiver(const State& s, Actions<State>& go) {
     return [type](State& t) {
       needs(t.count < kMost);
       t.verdict[t.atReceiver = ++t.count].type = type;
+      AbortAfterRecovery |= type == kAbort && t.phase == kRecovered;
     };
   };
   go.fault({"the receiver admits"}, give(kAdmit));
-  bool isAsked = !s.atSender || (SenderAsksAgain && s.verdict[s.atSender].hasReturn &&
-                                 s.verdict[s.atSender].hasOldKeys && !s.sinkHasReturn);
   Label label{"the receiver aborts"};
-  isAsked ? go.act(label, give(kAbort)) : go.fault(label, give(kAbort));
+  s.atSender ? go.fault(label, give(kAbort)) : go.act(label, give(kAbort));
+}
+
+void retireKeys(State& s) {
+  for (int i = 1; i <= s.count; i++) s.verdict[i].hasOldKeys = 1;
+}
+
+void restore(const State& s, Actions<State>& go) {
+  if (s.phase == kUnaware) {
+    Verdict heard = s.verdict[s.atSender];
+    auto notice = [](State& t) { t.phase = kSilent; };
+    Label label{"the receiver learns of its restore"};
+    SenderShowsAbort && heard.hasReturn && heard.hasOldKeys && !s.sinkHasReturn
+        ? go.act(label, notice)
+        : go.fault(label, notice);
+  }
+  if (s.phase == kSilent && OperatorRecovers)
+    go.act({"its operator recovers it"}, [](State& t) { t.phase = kRecovered, retireKeys(t); });
 }
 
 void actions(const State& s, Actions<State>& go) {
-  if (!s.atReceiver) receiver(s, go);
+  if (!s.atReceiver && s.phase != kSilent) receiver(s, go);
+  restore(s, go);
   for (int i = 1; i <= s.count; i++) {
     sink(s, i, go);
     if (!s.atSender) sender(s, i, go);
   }
   if (s.atReceiver && s.receiverRestores < RECEIVER_RESTORES)
-    go.fault({"the receiver is restored"}, [](State& t) { t.receiverRestores++, t.atReceiver = 0; });
+    go.fault({"the receiver is restored"},
+             [](State& t) { t.receiverRestores++, t.atReceiver = 0, t.phase = kUnaware; });
   if (s.atSender && s.senderRestores < SENDER_RESTORES)
     go.fault({"the sender is restored"},
              [](State& t) { t.senderRestores++, t.atSender = t.senderDroppedAbort = 0; });
   if (s.rotates < ROTATES)
-    go.fault({"the receiver rotates its keys"}, [](State& t) {
-      t.rotates++;
-      for (int i = 1; i <= t.count; i++) t.verdict[i].hasOldKeys = 1;
-    });
+    go.fault({"the receiver rotates its keys"}, [](State& t) { t.rotates++, retireKeys(t); });
 }
 
 void tidy(State& s) {
