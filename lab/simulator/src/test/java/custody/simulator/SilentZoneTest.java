@@ -3,6 +3,7 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.ListTransfersRequest;
 import custody.api.MoveReply.Outcome;
 import custody.api.OrderTakeoverRequest;
 import custody.api.PeerAnswer;
@@ -13,6 +14,8 @@ import custody.api.WriteOffReply;
 import custody.api.WriteOffRequest;
 import custody.api.Caller;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Z2: a restored zone gives no verdict, so a job that is sealed to it waits for an operator. */
 final class SilentZoneTest extends Script {
@@ -60,16 +63,16 @@ final class SilentZoneTest extends Script {
     assertPaysIn(z1);
   }
 
+  /** It names no standby, so the write-off permits no Takeover. */
   @Test
-  void orWrittenOff() {
+  void orItIsWrittenOffWhichStrandsTheJobAsForAnyLostZone() {
     Call move = sealToARestoredZone().move();
     assertWaits(move);
 
     isolate(z2);
     var _ = writeOff("z2");
 
-    assertThat(move.outcome()).isEqualTo(Outcome.TAKEN_OVER);
-    assertPaysIn(z1);
+    assertThat(move.outcome()).isEqualTo(Outcome.STRANDED);
   }
 
   /** The zone would judge it by the builds and the workers of its backup. */
@@ -137,7 +140,9 @@ final class SilentZoneTest extends Script {
     assertThat(move.isAnswered()).isFalse();
     assertThat(z2.view().treeSize()).as("leaves of z2").isEqualTo(size);
     assertThat(requireNonNull(world.books.head(JOB)).getType()).isEqualTo(RecordType.SEAL);
-    assertThat(z1.operator.getJob(JOB).await().toString()).contains("z2, which was restored");
+    var list = Request.newBuilder().setListTransfers(ListTransfersRequest.getDefaultInstance());
+    assertThat(z1.operator.call(list).await().getListTransfers().getTransfers(0).getWaitingFor())
+        .contains("z2, which was restored");
   }
 
   private void isolate(SimulatedZone zone) {
