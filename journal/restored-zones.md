@@ -1,6 +1,6 @@
 # Restored zones
 
-The rules are Z1, Z2, Z3, Z5, Z6 and Z7 in [the manual](../docs/protocol.md#restored-zones). This note says why they have that form.
+The rules are Z1, Z2, Z3, Z5, Z6 and Z7 in [the manual](../docs/protocol.md#restored-zones). This note says why they had that form in 0.4.1. [silent-zones.md](silent-zones.md) supersedes what it says of a restored zone's Aborts, Z6 and Z7.
 
 ## The problem
 

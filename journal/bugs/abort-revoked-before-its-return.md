@@ -9,3 +9,5 @@
 **Fix.** From format 7 the shard keeps the Abort's bundle when it first takes it, and gives it to the zone once the Return has come.
 
 **Test.** `MistakenRestoreTest.evenIfItsKeysAreRevokedBeforeTheSinkHasTheReturn`, which failed before the fix.
+
+**That fix and its test are gone,** since [a restored zone signs nothing](../silent-zones.md). So there is no such Abort.

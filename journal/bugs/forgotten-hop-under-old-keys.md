@@ -12,7 +12,7 @@
 
 **Cost.** After a forced rotation, a silent peer keeps the old keys in force at the sink, until it is back or written off, or a key is revoked. The command fails meanwhile. The zone needs format 6.
 
-**A snapshot of running machines** may rotate with no force, before anyone has shown it its loss. Seed 7136404 showed that at 0141b219. Rule Z7 covers it:
+**A snapshot of running machines** may rotate with no force, before anyone has shown it its loss. Seed 7136404 showed that at 0141b219. In 0.4.1 rule Z7 covered it, as follows. [Now](../silent-zones.md) the zone only learns of its restore that way, and the job waits for `zone recover`.
 
 - Each checkpoint has a tag, an HMAC under the key in the zone's log. The zone believes a tagged checkpoint whatever has become of its signing keys.
 - When the sink refuses a job for a gap, the zone that has the copies shows them to their writer (`ForgottenAborts`).
@@ -24,7 +24,7 @@ So retired keys alone get nothing signed. A thief who also had the zone's disk c
 It costs 18 bytes in each certificate. The job waits until its zone reaches the restored one, and that reaches the sink. The records must have been signed at format 6, by keys that are not revoked.
 
 **If those keys are revoked, the job still stops,** as the tester of the fix (a model) showed. `RotationTest.orHadTheOldOnesRevoked` is expected to fail. A thief of the zone's disks can make the very same records and tag, and a revocation must end that thief's power.
-`zone recover` does not help (`evenOnceItIsRecovered`). Nor does it reclaim a forgotten Seal under revoked keys, or one that the sink took before format 7. That job is listed as lost, and cannot be retired.
+`zone recover` does not help (`evenOnceItIsRecovered`). A forgotten Seal under such keys [has its own account](forgotten-seal-cannot-be-retired.md).
 
 **Built and dropped.** Having every rotation wait for every peer mended the same test. But a silent or lying zone could then keep another's retired keys in force.
 

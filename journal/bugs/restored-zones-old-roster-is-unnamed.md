@@ -13,3 +13,5 @@
 **Cost.** None.
 
 No tester has tried it yet.
+
+**That message and its test are gone,** since [a restored zone signs nothing](../silent-zones.md), whatever its keys. `status` always says that sealed jobs wait.

@@ -16,3 +16,5 @@ A receiver that has forgotten the move would never give that other Abort. So whe
 **Turned down.** Judging by dates, which the forgers choose. Taking an old Abort only while the receiver says that it is restored, which would stop the job of a receiver that misses its restore.
 
 A tester (a model) only read the fix, and ran nothing against it.
+
+**Since 0.5.0** the sender does not reclaim again, since [a restored zone signs nothing](../silent-zones.md). That job waits for `zone recover`.

@@ -15,3 +15,5 @@
 **Cost.** A forgotten hop waits for its sender too, which must run 0.4.1. If the backup has an open move that was then aborted, the lost Return is not signed again, so [that job stops](restored-senders-aborted-move-hangs.md). No rule can avoid that: a sound zone that has yet to hear the Abort has the same disks, and the thief can show it the same records.
 
 No tester has tried the fix.
+
+**Since 0.5.0** rule Z7 is gone, since [a restored zone signs nothing](../silent-zones.md). The thief can forge nothing outside a recovery.

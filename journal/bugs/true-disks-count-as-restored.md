@@ -35,3 +35,5 @@ A tester (a model) ran all three cases of Z6, and found [departures-calls-a-done
 **Turned down.** Knowing such a checkpoint by its Abort's reason misses the old verdicts that the zone certifies again.
 
 The tester of these fixes (a model) put true disks back after a restore across a rotation, and every job paid. It also found [a gap](cut-peers-let-a-backup-spoil-true-disks.md) and [a regression](false-copy-answers-for-the-real-job.md).
+
+**Since 0.5.0** [a restored zone signs nothing](../silent-zones.md), not even an Abort. Z6 remains only for what 0.4.1 signed.

@@ -1,0 +1,36 @@
+# Tests that changed when restored zones fell silent
+
+[The note](../silent-zones.md) has the rule. No seed, limit or workload changed.
+
+## The seeds' checks (`RestoredZones`)
+
+| Change | Stricter or looser |
+| --- | --- |
+| A zone that the sink exposes may write no Abort, and sign no lost record again | Stricter |
+| Before the recovery, a job that is sealed to a zone which knows of its restore may stay stopped. Its call and its drain may stay open | Looser. This is the rule's cost |
+| The same for a job whose record the sink lacks, if its writer forgot it, knows of its restore and has changed keys | Looser. This is the other cost |
+
+After the recovery nothing is excused: every job pays, and every call and drain ends.
+
+## Scripts
+
+| Test | Change |
+| --- | --- |
+| `RestoredZoneTest.aJobReturnsFromAZoneThatHasForgottenItsAbort`, `aJobReturnsThoughItsRestoredReceiverHasChangedItsKeys` (unforced), `NoticedRestoreTest.aJobReturnsThough…`, `MistakenRestoreTest.aSenderThatKnowsOfTheRestore…` | The zone must notice, and is recovered. The outcomes are the same |
+| `RetiredKeysTest.itForgesNoVerdict…` | The same, and no verdict may be written before the recovery |
+| `RotationTest.orWasASnapshot…`, now `aSnapshotThatChangedThem…`, and `evenIfTheJobWentOnToAThirdZone` | The zone must notice, and sign nothing. The job pays after the recovery |
+| `RotationTest.aSnapshotKeepsAJobWhoseSealItForgot…` | The job pays in the snapshot as before. The other copy's move waits for the recovery, and is then done, since its branch is the true one. It used to be disputed at once |
+| `MistakenRestoreTest.norDoesAMoveThatItAborts`, now `norDoesAMoveToIt` | The job returns once the true disks are back |
+| `MistakenRestoreTest.anAbortDoesNotDisplace…`, now `movesToItDoNotDisplace…` | The moves must stay unanswered |
+| `MistakenRestoreTest.norOneWhoseAdmitOnlyItsTrueDisksHave` | The move is done, with no fork. Its old assertions are in `anAbortThat041SignedOnABackupOverrulesThatAdmit` |
+| `MistakenRestoreTest.evenIfTheyLetGo…`, `aCopyThatTheyKept…`, `orIfThatAdmitReaches…`, `RecoveredSinkTest.anAdmitThatTheLostTail…` | `AbortsOnBackups` signs the marked Abort, and logs it as a sender of 0.4.1 would. Their assertions are unchanged |
+| `RecoveredSinkTest.aRestoredZoneWouldBring…`, now `aZoneInRecoveryWouldBring…` | A recovery writes the records, and not an Abort |
+| `TakeoverTest.aTakeoverIsNotTakenForAnAdmit…` | The receiver aborts before its restore, and the sender's other look-ups are held back |
+| `ContainmentTest.anEpochThatALiarHas…` | The liar's zone is shown nothing, and its Admit is not marked. A marked one is now ignored |
+| `NoticedRestoreTest.aMoveIsDoneThough…` | The answer must also come within 10 s |
+| `HealthTest.aRestoredZoneIsSaidToHaveRetiredKeys…` | Replaced by `aRestoredZoneSaysThatSealedJobsWait…`. The wait no longer depends on the keys |
+| `MistakenRestoreTest.theTrueDisksSignSuchAnAbortAgainOnce`, `evenIfItsKeysAreRevoked…`, `RecoveredSinkTest.aZoneSignsAgainItsAborts…` | Deleted with their rule. `SilentZoneTest` checks that there is no such Abort. `NoWithoutProofTest` still reads those that 0.4.1 signed again |
+
+## The model and the planted bugs
+
+`verdicts.cc` lost the rules `SenderAsksAgain` and `OlderRoster`, and gained three. The sink still takes an older roster's Abort in place of another, but a recovery would do without that. So `older-roster-refused` is now caught by the test of that rule itself.
