@@ -3,6 +3,7 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.Caller;
 import custody.api.ListTransfersRequest;
 import custody.api.MoveReply.Outcome;
 import custody.api.OrderTakeoverRequest;
@@ -12,7 +13,6 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.WriteOffReply;
 import custody.api.WriteOffRequest;
-import custody.api.Caller;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -86,7 +86,11 @@ class TakeoverTest extends Script {
 
     network.heal();
     // Only the look-ups for takeovers have such ids.
-    var _ = network.hold(it -> it.from().equals("z1") && it.body() instanceof Request call && call.getId() >= 1L << 40);
+    var _ =
+        network.hold(it ->
+            it.from().equals("z1")
+                && it.body() instanceof Request call
+                && call.getId() >= 1L << 40);
     verdicts.deliver();
 
     assertThat(move.outcome()).isEqualTo(MoveReply.Outcome.TAKEN_OVER);
