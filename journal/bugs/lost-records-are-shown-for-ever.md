@@ -13,6 +13,6 @@
 | 8344467 | The job went on to sound zones, and stops there |
 | 8544452, 8570479, 8598322 | A sound zone has a false copy, whose moves get no answer |
 
-**Still open, with a way out:** `zone recover`. While it searches, the sink takes the zone's records under retired keys from the zones that rely on them (Z5). Until then the job stops, though the other zones' jobs are promised to go on.
+**Still open, with a way out:** `zone recover`. While it searches, the sink takes the zone's records under retired keys from the zones that rely on them (Z5). Until then the job stops. [A restored zone now signs nothing](../silent-zones.md), so that holds for every such job, and the promises state the wait.
 
 **Tests.** `RotationTest.aJobThatCameBackToTheSnapshotPaysOnceThatIsRecovered`, `soDoesOneThatTheSnapshotSealedTwice`, `soDoesOneThatLeftForGood…` and `aSoundZonesMoveOfAFalseCopyEnds…`, one for each row. Those seeds now play other runs.

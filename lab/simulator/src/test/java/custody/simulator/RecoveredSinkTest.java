@@ -8,7 +8,6 @@ import custody.api.Caller;
 import custody.api.Head;
 import custody.api.KnownStep;
 import custody.api.ListInDoubtRequest;
-import custody.api.MoveReply;
 import custody.api.OrderTakeoverRequest;
 import custody.api.Payment;
 import custody.api.Policy;
