@@ -14,8 +14,6 @@ import custody.api.Request;
 import custody.api.WriteOffReply;
 import custody.api.WriteOffRequest;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Z2: a restored zone gives no verdict, so a job that is sealed to it waits for an operator. */
 final class SilentZoneTest extends Script {
