@@ -46,8 +46,8 @@ Now `zone recover` and takeovers exist, so the zone can stop and name them.
 | Rules Z1 to Z8 in the manual | 8 | 7, of which Z6 only covers 0.4.1 |
 | Records that a restored zone may sign before its recovery | Aborts, Reassigns and any lost record | None |
 | Timers (3 s to show records, 10 s for false copies) | 2 | 2 |
-| Lines in `LostRecords`, `AbortsAtShard`, `AbortsOnBackups` and `ForgottenAborts`, now `RetiredCopies` | FILES_BEFORE | FILES_AFTER |
-| Lines of the product | | NET fewer |
+| Lines in `LostRecords`, `AbortsAtShard`, `AbortsOnBackups` and `ForgottenAborts`, now `RetiredCopies` | 381 | 104 |
+| Lines of the product | | 349 fewer |
 
 The review expected 458 lines and their hooks. One of its five files had already gone, and `FalseCopies` must stay.
 
@@ -72,4 +72,5 @@ It does not mend [the revoked hop](bugs/forgotten-hop-under-old-keys.md) or [the
 - `SilentZoneTest` has the wait and each of its four endings. [The changed tests](changed-tests/0.5.0-silent.md) are listed apart.
 - Taking out the refusal, the check of the mark, the early reclaim or the early look-up each fails a script.
 - `lab/models/verdicts.cc` holds in 354,153 states, and needs each of its seven rules.
-- SEEDS
+- Of seeds 1 to 7,500, we ran the 2,523 that may restore a zone, on two versions of the tree. A zone noticed its restore in 784. One failed, seed 1457, and it failed alike without this change. A shard and a zone are both restored in it.
+- No process test has a job that is sealed to a restored zone.

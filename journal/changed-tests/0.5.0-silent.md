@@ -34,3 +34,5 @@ After the recovery nothing is excused: every job pays, and every call and drain 
 ## The model and the planted bugs
 
 `verdicts.cc` lost the rules `SenderAsksAgain` and `OlderRoster`, and gained three. The sink still takes an older roster's Abort in place of another, but a recovery would do without that. So `older-roster-refused` is now caught by the test of that rule itself.
+
+The fixed seeds still catch `abort-is-final`. Its job now stops after the recovery, since the second verdict comes only then. `restored-zone-gives-a-verdict` is new.
