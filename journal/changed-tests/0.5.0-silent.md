@@ -36,3 +36,23 @@ After the recovery nothing is excused: every job pays, and every call and drain 
 `verdicts.cc` lost the rules `SenderAsksAgain` and `OlderRoster`, and gained three. The sink still takes an older roster's Abort in place of another, but a recovery would do without that. So `older-roster-refused` is now caught by the test of that rule itself.
 
 The fixed seeds still catch `abort-is-final`. Its job now stops after the recovery, since the second verdict comes only then. `restored-zone-gives-a-verdict` is new.
+
+## Second reading
+
+A model that wrote none of this read each change beside the test that it replaces.
+
+| Change | Verdict |
+| --- | --- |
+| Seeds: no Abort and no record signed again | Accepted. It is stricter |
+| Seeds: a job that is sealed to a restored zone may wait | Accepted. It needs the zone to know, and ends with the recovery |
+| Seeds: a record under retired keys (`needsRetiredKeys`) | **Too wide.** It excuses any zone that has ever changed keys, even by force after it noticed, where R17 promises that the job pays |
+| `RestoredZoneTest`, `NoticedRestoreTest.aJobReturnsThough…`, `aSenderThatKnowsOfTheRestore…` | Accepted. Each adds the recovery, and keeps its outcome |
+| `RetiredKeysTest.itForgesNoVerdict…` | Accepted. The check on the forgery is unchanged, and a stricter one follows it |
+| `RotationTest.aSnapshotThatChangedThem…`, `evenIfTheJobWentOnToAThirdZone`, `aSnapshotKeepsAJob…` | **Weaker.** These jobs paid with no operator before. That is "Lost records" made wider, and not a cost that the rule needs |
+| `norDoesAMoveToIt`, `movesToItDoNotDisplace…`, `norOneWhoseAdmitOnlyItsTrueDisksHave` | Accepted. They now assert that there is no Abort, or the same outcome later |
+| The tests that use `AbortsOnBackups` | Accepted. The stand-in logs the command that a leader of 0.4.1 logged, so the real appliers run |
+| `aZoneInRecoveryWouldBring…` | Accepted. The tree must still grow, and the bound is the same |
+| `aTakeoverIsNotTakenForAnAdmit…` | Accepted. It picks calls by their ids, so it would hold none if those changed. Its planted bug would then show that |
+| `ContainmentTest.anEpochThatALiarHas…` | Accepted. The liar is as strong, and the last assertion is unchanged |
+| `NoticedRestoreTest.aMoveIsDoneThough…`, `HealthTest` | Accepted. Both are stricter |
+| The three deleted tests | Accepted. No code signs such an Abort, and the seeds fail if any does |
