@@ -29,6 +29,13 @@ public interface Leader {
     return false;
   }
 
+  /**
+   * Throws a {@link com.google.common.base.VerifyException} if the leader's counts and lists
+   * contradict each other. The simulator calls it after {@link #flush}. A server does not, since it
+   * visits every job. It changes nothing, and reads no clock and no disk.
+   */
+  default void checkInvariants() {}
+
   /** Called once it is deposed, for a leader that holds more than memory. */
   default void close() {}
 }

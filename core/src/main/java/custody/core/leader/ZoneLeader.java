@@ -525,6 +525,11 @@ public final class ZoneLeader implements Leader {
   }
 
   @Override
+  public void checkInvariants() {
+    term.state().transfers().checkInvariants();
+  }
+
+  @Override
   public boolean isPacing() {
     return drains.isPacing();
   }

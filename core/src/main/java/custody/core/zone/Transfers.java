@@ -1,5 +1,7 @@
 package custody.core.zone;
 
+import static com.google.common.base.Verify.verify;
+
 import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -18,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 /** Unsettled transfers. Each is in its job's row, with its own Seal and stay (R3). */
 public final class Transfers {
   private final Jobs jobs;
+
+  /** Exactly the active jobs that have transfers, each at its {@link Job#unsettledAt}. */
   private final List<Job> unsettled = new ArrayList<>();
+
+  /** How many of their transfers go to each zone. */
   private final Map<String, int[]> countByDestination = new HashMap<>();
 
   Transfers(Jobs jobs) {
@@ -131,5 +137,19 @@ public final class Transfers {
 
   private void count(Transfer transfer, int change) {
     countByDestination.computeIfAbsent(transfer.peer(), _ -> new int[1])[0] += change;
+  }
+
+  public void checkInvariants() {
+    verify(
+        unsettled.size()
+            == jobs.activeJobs().stream().filter(it -> !it.transfers.isEmpty()).count(),
+        "a job is listed as unsettled exactly while it has transfers");
+    for (int i = 0; i < unsettled.size(); i++) {
+      verify(unsettled.get(i).unsettledAt == i, "an unsettled job knows its place in the list");
+    }
+    countByDestination.forEach((zone, count) ->
+        verify(
+            count[0] == all().filter(it -> it.peer().equals(zone)).count(),
+            "a destination's count equals its transfers"));
   }
 }

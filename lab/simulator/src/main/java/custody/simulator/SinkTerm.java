@@ -61,6 +61,11 @@ class SinkTerm extends Term implements Clocks {
     return leader;
   }
 
+  @Override
+  int countActiveJobs() {
+    return 0;
+  }
+
   /** Sets every other clock of the shard right. */
   void setWrongClock(long byMs) {
     world.trace.note("clock %d of %s is %d ms ahead", wrong.number, site.name, byMs);

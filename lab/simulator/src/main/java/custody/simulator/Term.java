@@ -17,6 +17,8 @@ abstract class Term implements Host {
   /** A prime, or work that reads the clock in pairs might never see it move between the two. */
   private static final int CLOCK_READS_PER_MS = 31;
 
+  private static final int JOBS_CHECKED_PER_TURN = 32;
+
   final World world;
   final long number;
   private final SimulatedSite<?> site;
@@ -29,17 +31,21 @@ abstract class Term implements Host {
   private boolean workTakesTime;
   private long clockReads;
   private int turnsAskedFor;
+  private long turns;
 
   Term(World world, SimulatedSite<?> site, long number) {
     this.world = world;
     this.site = site;
     this.number = number;
     this.commits = world.time.new Lane();
-    this.loop = new Loop(world.time, () -> leader().flush());
+    this.loop = new Loop(world.time, this::endTurn);
     this.monotonicSkewMs = world.dice.between(-1_000_000_000, 1_000_000_000);
   }
 
   abstract Leader leader();
+
+  /** How many jobs the leader has in memory. */
+  abstract int countActiveJobs();
 
   void start() {
     tick();
@@ -117,6 +123,14 @@ abstract class Term implements Host {
   public void askForTurn() {
     turnsAskedFor++;
     world.time.after(0, () -> loop.run(() -> {}));
+  }
+
+  /** A check visits every job, so a leader of thousands is checked in fewer of its turns. */
+  private void endTurn() {
+    leader().flush();
+    if (++turns % (1 + countActiveJobs() / JOBS_CHECKED_PER_TURN) == 0) {
+      leader().checkInvariants();
+    }
   }
 
   private void whileLeading(Runnable action) {

@@ -33,11 +33,13 @@ class ZoneTerm extends Term implements ZoneHost {
   private final SimulatedZone zone;
   private final ComparedShards compared;
   private final ZoneLeader leader;
+  private final ZoneState state;
   private final ZoneView view;
 
   ZoneTerm(World world, SimulatedZone zone, ZoneState state, long number) {
     super(world, zone, number);
     this.zone = zone;
+    this.state = state;
     this.view = new ZoneView(state);
     this.compared = zone.comparedShards();
     this.leader =
@@ -53,6 +55,11 @@ class ZoneTerm extends Term implements ZoneHost {
   @Override
   ZoneLeader leader() {
     return leader;
+  }
+
+  @Override
+  int countActiveJobs() {
+    return state.jobs().activeJobs().size();
   }
 
   /** Its streams are new, so it may send again whatever they had not answered. */
