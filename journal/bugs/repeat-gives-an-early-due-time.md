@@ -1,8 +1,15 @@
-# repeat-gives-an-early-due-time
+# A repeat gave an early due time
 
-**Open.** **Found by** a second reader (a model), by reading. Nobody has run it.
+**Found by** a second reader (a model), by reading. No release had it.
 
-The ledger keeps each step's next due time by the date of its payment, and not that date's offset. A repeat of a step that is no longer the last gets that time, plus the shard's present setting back.
-So the time is too early if the date was set back before the payment, and forward again before the repeat. It does harm only if a zone stores it with a state from the middle of a replay, the step is lost with the sink and the end of its log, and the job's worker dies too. The recovered schedule is then early by the setting back.
+**How it showed.** The date was set back, a step was paid, and the date was set forward again. A repeat of that step, once it was no longer the last, got a due time that was early by the setting back.
+A zone can store that time with a state from the middle of a replay. If the step is then lost with the sink, the recovery believes it. In a script, a step was paid 13.5 s early.
 
-**What is left to try.** Keep the offset in each line of the ledger from format 7, or store no state from the middle of a replay with a due time.
+**Cause.** The ledger kept the due time by the date of its payment. The repeat added the shard's present setting back, and not the one of that date.
+
+**Fix.** From format 7, each line of the ledger has its own `set_back_ms`. So a repeat gets the time that the first answer gave. The field is absent unless the date is set back.
+The repeat of an earlier step in doubt had the same fault. It now reads the recovery's date by the recovery's offset, as the repeat of a last one did.
+
+Storing no due time from the middle of a replay would not do. A recovery that finds only that state would then have no time for the next step.
+
+**Tests.** `RecoveredSinkTest.thatTimeMakesNoStepEarlyThoughTheDateWasSetBackAndThenForward` and `norDoesTheRepeatOfAStepInDoubt`. Both failed before the fix.

@@ -1,13 +1,22 @@
-# upgrade-reaches-back-over-steps-in-doubt
+# A new version reached back over steps in doubt
 
-**Open.** Found by the simulator, in seed 9100343 at 2e49a16b. Seed 102298 at 67d378c2 breaks the same check, also with an upgrade and an excused zone. Nobody has shown it on real processes, and the cause below is read from the trace.
+**Found by** the simulator, in two seeds. No release had it.
 
-**How it showed.** A shard was recovered from a log that ended at a job's step 8, though steps 9 to 11 had been paid. The job was upgraded before the shard served again. Its worker then replayed step 11 with another amount than it had paid, and step 12 was paid from that state.
+**How it showed.** A shard was recovered from a log that ended at a job's step 8, though steps 9 to 11 had been confirmed. The job was upgraded, and the new version's first step was fixed at 9. A late report then put 9 to 11 in doubt.
+The old version had computed them, but `ledger in-doubt` showed the new one's effects, and step 12 went on from those.
 
-**Likely cause.** The shard takes the upgrade's Reassign while its last step is still 8, so the new version begins at step 9. It learns of the steps in doubt only later.
+**Cause.** A late report counted until the job had paid again. Fixing a version's first step is a decision about the same steps, and did not end that time. A report comes late from a worker that its zone has given up on. An excused zone's report is also kept until the job next enters that zone, which can be much later.
 
-The zone had been excused, and had said that its report was whole while the job's worker was unheard. That worker had stopped the job for the upgrade at step 11, and reported so 2.4 s later. No reader had steps 9 to 11, so none is paid twice, but `ledger in-doubt` shows them with the new version's effects.
+**Fix.** The shard notes how often it had been recovered when it fixed the step. If that was since the latest recovery, a report counts only up to that step. Later steps are paid as new, like any that nobody reports. No reader had got them.
 
-**What is left to try.** When a late report adds steps in doubt, fix again any version's first step that was fixed since the recovery and has not been paid.
+| Option | Verdict |
+| --- | --- |
+| Fix the first step again when a report comes | A worker may have heard the first answer, and would need a way to unlearn it. A report that comes after a payment must be ignored anyway |
+| Refuse upgrades until every zone and worker has reported | A dead worker never reports |
+| **Believe no report past that step** | Chosen. It is one rule, where every step in doubt is entered |
 
-**What to do.** Upgrade no job from the loss of a shard until its recovery has ended.
+**The rest of its kind.** Nothing else is fixed to a step's number. A pause belongs to an epoch. Only a live job takes instructions, and it has no step in doubt. A job becomes live only with a new version, which this rule covers.
+
+After a second recovery, the shard cannot tell such a stale report from one of the new version's own steps. It lists them in doubt with the new version's effects, which are what it would have paid.
+
+**Tests.** `RecoveredSinkTest.aLateReportPutsNoStepOfANewVersionInDoubt` and `norDoesOneThatIsBelievedOnlyWhenTheJobComesBack`. Both failed before the fix.

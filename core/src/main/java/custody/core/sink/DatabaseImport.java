@@ -69,7 +69,8 @@ record DatabaseImport(Ledger ledger, SinkInfo.Builder totals, StepsInDoubt inDou
     return found.getFirst();
   }
 
+  /** The lost replicas had fixed this step, so later steps of the version may be in doubt. */
   private void startVersion(Job job, long firstStep) {
-    job.startVersion(firstStep, ledger.history().position() + 1);
+    job.startVersion(firstStep, ledger.history().position() + 1, /* recoveries= */ 0);
   }
 }

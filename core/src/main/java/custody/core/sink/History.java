@@ -97,6 +97,10 @@ public final class History {
     end.setRecoveries(number);
   }
 
+  int recoveries() {
+    return end.getRecoveries();
+  }
+
   boolean wasRecovered() {
     return end.getRecoveries() > 0;
   }

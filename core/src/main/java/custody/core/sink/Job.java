@@ -318,9 +318,10 @@ public final class Job implements ChainEnd {
     versions = next;
   }
 
-  /** Fixes its version's first step, by the entry at this position of the log. */
-  void startVersion(long firstStep, long logPosition) {
-    JobVersions.Builder next = versions.toBuilder().clearStarts().setPosition(logPosition);
+  /** Fixes its version's first step, by the entry at this position, after so many recoveries. */
+  void startVersion(long firstStep, long logPosition, int recoveries) {
+    JobVersions.Builder next =
+        versions.toBuilder().clearStarts().setPosition(logPosition).setRecoveries(recoveries);
     versions.getStartsList().stream()
         .filter(start -> start.getFirstStep() < firstStep)
         .forEach(next::addStarts);

@@ -183,6 +183,10 @@ final class Recovery {
     return dueMs == 0 ? 0 : Math.max(1, Steps.bounded(dueMs) + byMs);
   }
 
+  boolean hasBegunBefore(long sequence) {
+    return !lowestOffsets.isEmpty() && lowestOffsets.getFirst().getAfterPayment() < sequence;
+  }
+
   private LowestOffset offsetsFor(long sequence) {
     return lowestOffsets.reversed().stream()
         .filter(it -> it.getAfterPayment() < sequence)

@@ -275,18 +275,19 @@ final class Screening {
       written.setWaitMs(calendar.isAgreed() ? Math.max(1, waitMs) : RETRY_IN_DOUBT_MS);
     } else if (written.getDueMs() > 0) {
       Job job = steps.job(write.getJob());
+      Offset offset = steps.offset(calendar.offsetMs());
+      boolean isHashed = written.getResult() == Result.PAID || !written.getReceipt().isEmpty();
       if (write.getStep() == job.lastStep()) {
-        Offset offset = steps.offset(calendar.offsetMs());
         // A step with no hash left no due time in the row, and its repeat has computed one.
         long dueMs =
             job.hasSchedule()
                 ? job.dueMs(offset)
                 : steps.dateAfterUnhashed(job, written.getDueMs(), offset);
         giveDueTime(dueMs, written.setWaitMs(calendar.waitMs(dueMs)));
-      } else {
-        giveDueTime(written.getDueMs(), written);
+      } else if (!isHashed) {
+        giveDueTime(steps.dateAfterEarlierUnhashed(job, written.getDueMs(), offset), written);
       }
-      if (written.getResult() == Result.PAID || !written.getReceipt().isEmpty()) {
+      if (isHashed) {
         written.setReceipt(Steps.receipt(write, written.getDueMs()));
       }
     }
@@ -294,7 +295,8 @@ final class Screening {
 
   /**
    * R12: a recovery may get this time back, and have lost the log's note that the date was set
-   * back. So the time leaves out every setting back. See {@link Recovery#dateOfGiven}.
+   * back. So the time leaves out every setting back. See {@link Recovery#dateOfGiven}. An earlier
+   * step's time comes so from its own line of the ledger.
    */
   private void giveDueTime(long dueMs, Written.Builder written) {
     if (steps.canBeRecovered()) {

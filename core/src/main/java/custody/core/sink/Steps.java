@@ -15,6 +15,7 @@ import custody.api.Written.Result;
 import custody.core.Durations;
 import custody.core.Feature;
 import custody.core.Trust;
+import custody.core.log.ShardNote;
 import custody.core.log.SinkCall;
 import custody.lineage.Hashes;
 import custody.lineage.Receipts;
@@ -147,7 +148,9 @@ final class Steps {
         && !mayHaveLostVersionStart(job, question)) {
       // After a recovery, a worker's state may be ahead of the ledger.
       job.startVersion(
-          Math.max(job.lastStep() + 1, question.getStep()), ledger.history().position() + 1);
+          Math.max(job.lastStep() + 1, question.getStep()),
+          ledger.history().position() + 1,
+          ledger.history().recoveries());
       ledger.save(job);
     }
   }
@@ -197,6 +200,7 @@ final class Steps {
             .setStateHash(write.getStateHash())
             .setFinishes(write.getFinishes())
             .setNextDueMs(job.dueMs(offset(ledger.offset().ms())))
+            .setSetBackMs(setBackMs(ledger.offset().ms()))
             .build();
     return Fingerprints.of(repeated.toByteArray()) == job.lastFingerprint ? repeated : null;
   }
@@ -273,6 +277,11 @@ final class Steps {
         : offset.dateAfterUnhashed(dueMs);
   }
 
+  /** The same for an earlier step with no hash, whose line the next recovery may lose again. */
+  long dateAfterEarlierUnhashed(Job job, long dueMs, Offset offset) {
+    return inDoubt.hasLinesSinceRecovery(job) ? inDoubt.dateAfter(job, dueMs, offset) : dueMs;
+  }
+
   /** Whether the write's delay has no due time to count from. */
   static boolean needsAnchor(Job job, Write write) {
     return isHashed(write) && !job.hasSchedule();
@@ -334,8 +343,21 @@ final class Steps {
     }
     return written
         .setResult(Result.REPEATED)
-        .setDueMs(paid.getNextDueMs())
-        .setReceipt(receipt(write, paid.getNextDueMs()));
+        .setDueMs(givenDueMs(paid))
+        .setReceipt(receipt(write, givenDueMs(paid)));
+  }
+
+  /** See {@link Screening#giveDueTime}. */
+  private static long givenDueMs(Payment paid) {
+    return paid.getNextDueMs() + paid.getSetBackMs();
+  }
+
+  /** What a payment that is dated by this offset notes of the date's setting back. */
+  private long setBackMs(long offsetMs) {
+    ShardNote note = ledger.note();
+    return note == null || !canBeRecovered()
+        ? 0
+        : Math.max(0, note.getHighestOffsetMs() - offsetMs);
   }
 
   private static boolean isSame(StepInput one, StepInput other) {
@@ -377,10 +399,9 @@ final class Steps {
           live == null || input == null
               ? job.dueMs(offset) + delayMs(write)
               : live.take(write, input);
-      written.setDueMs(nextDueMs);
     }
-    written.setLastStep(write.getStep());
     Payment payment = newPayment(call, job, write, timeMs, nextDueMs);
+    written.setLastStep(write.getStep()).setDueMs(givenDueMs(payment));
     if (input == null) {
       ledger.pay(job, payment, offset);
     } else {
@@ -410,6 +431,7 @@ final class Steps {
         .setStateHash(write.getStateHash())
         .setFinishes(finishes)
         .setNextDueMs(nextDueMs)
+        .setSetBackMs(nextDueMs == 0 ? 0 : setBackMs(call.getOffsetMs()))
         .build();
   }
 

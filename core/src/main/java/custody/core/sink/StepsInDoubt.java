@@ -1,6 +1,7 @@
 package custody.core.sink;
 
 import com.google.protobuf.ByteString;
+import custody.api.JobVersions;
 import custody.api.KnownStep;
 import custody.api.Limits;
 import custody.api.ListInDoubtReply;
@@ -56,7 +57,7 @@ final class StepsInDoubt {
   /** Whether the ledger lacks this step, and may have lost it. */
   boolean isLost(KnownStep known) {
     Job job = ledger.find(known.getJob());
-    return known.getStep() > job.lastStep() && mayHaveLostSteps(job);
+    return believed(job, known).getStep() > job.lastStep() && mayHaveLostSteps(job);
   }
 
   /** Whether the job's holder knows when the step after an imported one falls due. */
@@ -89,6 +90,23 @@ final class StepsInDoubt {
     return job.lastSequence() <= latest.getPayments() || has(job.id(), job.lastStep());
   }
 
+  /**
+   * J4: a version whose first step was fixed since the recovery computed no step that was lost. So
+   * a later report counts only up to that step. The rest are paid as new, as if nobody knew of
+   * them.
+   */
+  private KnownStep believed(Job job, KnownStep known) {
+    JobVersions versions = job.versions();
+    if (versions.getRecoveries() == 0 || versions.getRecoveries() < recovery.number()) {
+      return known;
+    }
+    return cutAt(versions.getStartsList().getLast().getFirstStep() - 1, known);
+  }
+
+  private static KnownStep cutAt(long step, KnownStep known) {
+    return step >= known.getStep() ? known : known.toBuilder().setStep(step).clearDueMs().build();
+  }
+
   ReportStepsReply.Builder apply(String zone, ReportStepsRequest report, long timeMs) {
     ShardNote note = ledger.note();
     if (note != null && timeMs > 0) {
@@ -116,10 +134,7 @@ final class StepsInDoubt {
     UnprovenStep kept = isHolder ? null : store.get(unprovenKey(job, zone), UnprovenStep.parser());
     long from = Math.max(job.lastStep(), kept == null ? 0 : kept.getKnown().getStep());
     long count = Math.clamp(known.getStep() - from, 0, room);
-    KnownStep taken =
-        from + count == known.getStep()
-            ? known
-            : known.toBuilder().setStep(from + count).clearDueMs().build();
+    KnownStep taken = cutAt(from + count, known);
     if (isHolder) {
       enter(job, taken, timeMs);
     } else if (count > 0) {
@@ -150,14 +165,16 @@ final class StepsInDoubt {
    */
   boolean fillGapBefore(Job job, Write write, long timeMs) {
     long gap = write.getStep() - 1 - job.lastStep();
-    boolean fills = gap > 0 && gap <= MOST_IN_WRITE && mayHaveLostSteps(job);
+    KnownStep known = KnownStep.newBuilder().setJob(job.id()).setStep(write.getStep() - 1).build();
+    boolean fills = gap <= MOST_IN_WRITE && isLost(known);
     if (fills) {
-      enter(job, KnownStep.newBuilder().setStep(write.getStep() - 1).build(), timeMs);
+      enter(job, known, timeMs);
     }
     return fills;
   }
 
-  private void enter(Job job, KnownStep last, long timeMs) {
+  private void enter(Job job, KnownStep reported, long timeMs) {
+    KnownStep last = believed(job, reported);
     recovery.countStepsInDoubt(Math.max(0, last.getStep() - job.lastStep()));
     while (job.lastStep() < last.getStep()) {
       long step = job.lastStep() + 1;
@@ -211,6 +228,11 @@ final class StepsInDoubt {
   long dueMsGivenBy(Job job, Write write) {
     long sequence = job.lastSequence();
     return recovery.dateOfGiven(write.getDueMs(), sequence, recovery.offsetMsFor(sequence));
+  }
+
+  /** Whether the job has a line that a recovery entered or imported, or a later one. */
+  boolean hasLinesSinceRecovery(Job job) {
+    return recovery.hasBegunBefore(job.lastSequence());
   }
 
   /** Where a date that counts from such a step falls under this offset. */

@@ -80,6 +80,7 @@ final class SimulatedDatabase {
                 .clearStateHash()
                 .clearFinishes()
                 .clearNextDueMs()
+                .clearSetBackMs()
                 .clearInput()
                 .build());
       }

@@ -27,6 +27,7 @@ import custody.api.WriteRequest;
 import custody.api.Written;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -1002,6 +1003,56 @@ final class RecoveredSinkTest extends Script {
   void aRepeatGetsTheSameDueTimeOnceLaterStepsArePaid() {
     offsite.heal();
     setTheSinksClocksAhead(-600_000);
+    Write first = payTheFirstOfThreeSteps();
+    Written asTheLast = send(first);
+
+    until(() -> world.books.steps("loan") == 2);
+
+    assertThat(asTheLast.getResult()).isEqualTo(Written.Result.REPEATED);
+    assertThat(send(first).getDueMs()).isPositive().isEqualTo(asTheLast.getDueMs());
+  }
+
+  @Test
+  void thatTimeMakesNoStepEarlyThoughTheDateWasSetBackAndThenForward() {
+    setTheSinksClocksAhead(-600_000);
+    Write first = payTheFirstOfThreeSteps();
+    until(() -> world.books.steps("loan") == 2);
+    setTheSinksClocksAhead(0);
+    long dueMs = send(first).getDueMs();
+
+    worker(z1).kill();
+    replaceTheSink();
+    awaitTheEnd();
+    claim("z1", KnownStep.newBuilder().setJob("loan").setStep(1).setDueMs(dueMs));
+    assertThat(stepsInDoubt("loan")).containsExactly(1L);
+    z1.addWorker();
+
+    within(25_000, () -> world.books.steps("loan") == 3);
+  }
+
+  /** Such a repeat counts its delay from the date of the recovery. */
+  @Test
+  void norDoesTheRepeatOfAStepInDoubt() {
+    offsite.heal();
+    setTheSinksClocksAhead(-600_000);
+    seconds(3);
+    offsite.fail(100);
+    Write first = payTheFirstOfThreeSteps();
+    until(() -> world.books.steps("loan") == 2);
+    replaceTheSink();
+    awaitTheEnd();
+    seconds(3);
+    assertThat(stepsInDoubt("loan")).containsExactly(1L, 2L);
+    Head head = row("loan").getHead();
+    Write repeat = first.toBuilder().setEpoch(head.getEpoch()).setOpening(head.getHash()).build();
+    long dueMs = send(repeat).getDueMs();
+
+    setTheSinksClocksAhead(0);
+
+    assertThat(send(repeat).getDueMs()).isPositive().isCloseTo(dueMs, Offset.offset(1000L));
+  }
+
+  private Write payTheFirstOfThreeSteps() {
     Network.Tap writes =
         network.hold(it -> writesIn(it).stream().anyMatch(write -> write.getJob().equals("loan")));
     z1.operator.create("loan", "eu", 20_000, 3).await();
@@ -1013,12 +1064,7 @@ final class RecoveredSinkTest extends Script {
             .orElseThrow();
     writes.deliver();
     until(() -> world.books.steps("loan") == 1);
-    Written asTheLast = send(first);
-
-    until(() -> world.books.steps("loan") == 2);
-
-    assertThat(asTheLast.getResult()).isEqualTo(Written.Result.REPEATED);
-    assertThat(send(first).getDueMs()).isPositive().isEqualTo(asTheLast.getDueMs());
+    return first;
   }
 
   /** The date is set back with or before the log's end, and the new machines' clocks are right. */
@@ -1096,6 +1142,75 @@ final class RecoveredSinkTest extends Script {
     assertThat(askForTheInputOfStep2().getInputsList())
         .extracting(StepInput::getStep)
         .containsExactly(2L);
+  }
+
+  /** The zone has given up on the worker that knows of the lost steps. */
+  @Test
+  void aLateReportPutsNoStepOfANewVersionInDoubt() {
+    acceptVersion2In(z1);
+    seconds(5);
+    SimulatedWorker late = worker(z1);
+    replaceTheSink();
+    late.pause();
+    awaitTheEnd();
+    z1.operator.live().setPaused(JOB, true).await();
+    z1.addWorker();
+    upgradeAndAssertThatVersion2FollowsTheLog(z1);
+
+    late.resume();
+    seconds(5);
+
+    z1.operator.live().setPaused(JOB, false).await();
+    assertPaysIn(z1);
+    assertThat(stepsInDoubt(JOB)).isEmpty();
+  }
+
+  @Test
+  void norDoesOneThatIsBelievedOnlyWhenTheJobComesBack() {
+    acceptVersion2In(z1, z2);
+    offsite.heal();
+    z1.operator.setStandbys(0, "z2").await();
+    seconds(5);
+    offsite.fail(100);
+    seconds(5);
+    loseZ1();
+    replaceTheSink();
+    seconds(2);
+    recovery.excuse("z1");
+    awaitTheEnd();
+    worker(z2).cutFromSink();
+    orderTakeover("z1");
+    until(() -> holds(z2));
+    z2.operator.live().setPaused(JOB, true).await();
+    worker(z2).resume();
+    upgradeAndAssertThatVersion2FollowsTheLog(z2);
+
+    network.heal();
+    until(() -> part("z1").getStage() == Stage.DONE && !holds(z1));
+    moveAndWait(z2, z1);
+
+    z1.operator.live().setPaused(JOB, false).await();
+    assertPaysIn(z1);
+    assertThat(stepsInDoubt(JOB)).isEmpty();
+  }
+
+  private void acceptVersion2In(SimulatedZone... zones) {
+    offsite.heal();
+    for (SimulatedZone zone : zones) {
+      zone.deployNextVersion();
+      seconds(1);
+      zone.operator.live().accept(PayingJob.KIND, 2).await();
+    }
+    seconds(2);
+    offsite.fail(100);
+  }
+
+  private void upgradeAndAssertThatVersion2FollowsTheLog(SimulatedZone holder) {
+    holder.operator.live().upgrade(JOB, 2).await();
+    until(() -> row(JOB).getVersions().getStartsCount() == 1);
+    assertThat(row(JOB).getVersions().getStarts(0).getFirstStep())
+        .isEqualTo(shippedSteps + 1)
+        .isLessThan(paidSteps);
   }
 
   private Written askForTheInputOfStep2() {
@@ -1185,10 +1300,11 @@ final class RecoveredSinkTest extends Script {
   }
 
   private Reply claimStep(String zone, long step) {
-    var report =
-        ReportStepsRequest.newBuilder()
-            .setRecovery(1)
-            .addSteps(KnownStep.newBuilder().setJob(JOB).setStep(step));
+    return claim(zone, KnownStep.newBuilder().setJob(JOB).setStep(step));
+  }
+
+  private Reply claim(String zone, KnownStep.Builder step) {
+    var report = ReportStepsRequest.newBuilder().setRecovery(1).addSteps(step);
     var worker = new Caller(zone, Caller.Role.WORKER, "other");
     return new Call(world, sink, worker, Request.newBuilder().setReportSteps(report).build())
         .await();
