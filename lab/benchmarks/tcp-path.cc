@@ -1,0 +1,223 @@
+// Measures the kernel's TCP over a path of real packets: one uplink with a queue, four routes with
+// round trips of their own, and random loss both ways. It needs root, for two network namespaces
+// and their TUN devices, and changes nothing outside them. journal/send-ahead.md has the results.
+//
+//   g++ -O2 -pthread -o tcp-path tcp-path.cc
+//   ./tcp-path CONTROL CONNECTIONS_A_ROUTE UPLINK_MBIT LOSS_PERCENT OFFERED_PERCENT [SECONDS]
+//
+// The sender writes the offered share of the uplink, from one clock, to whichever connection has
+// room. An offer of 0 has no clock, and with -1 the sender finds the rate by itself.
+// ROUND_TRIPS_MS="340 340 340 340" in the environment changes the routes.
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <linux/if.h>
+#include <linux/if_tun.h>
+#include <linux/tcp.h>
+#include <poll.h>
+#include <sched.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <chrono>
+#include <cstring>
+#include <deque>
+#include <random>
+#include <string>
+#include <thread>
+#include <vector>
+
+constexpr int ROUTES = 4;
+constexpr double QUEUE_S = 0.1;
+constexpr int WARM_UP_S = 4;
+constexpr int WRITE_BYTES = 64 << 10;
+
+double roundTripMs[ROUTES] = {20, 80, 160, 340};
+std::atomic<bool> measuring, ended;
+std::atomic<long> received[ROUTES];
+
+double now() {
+  using namespace std::chrono;
+  return duration<double>(steady_clock::now().time_since_epoch()).count();
+}
+
+int must(int result, const char* what) {
+  if (result < 0) {
+    perror(what);
+    _exit(1);
+  }
+  return result;
+}
+
+// Moves this thread to a new namespace, whose only way out is the device that it returns.
+int enterNamespace(const std::string& addresses) {
+  must(unshare(CLONE_NEWNET), "unshare");
+  int tun = must(open("/dev/net/tun", O_RDWR | O_NONBLOCK), "/dev/net/tun");
+  ifreq device{};
+  strcpy(device.ifr_name, "path");
+  device.ifr_flags = IFF_TUN | IFF_NO_PI;
+  must(ioctl(tun, TUNSETIFF, &device), "TUNSETIFF");
+  std::string setUp = "set -e; for a in " + addresses + "; do ip addr add 10.0.0.$a/24 dev path; done;"
+                      "ip link set path txqueuelen 20000 up";
+  must(-abs(system(setUp.c_str())), "ip");
+  return tun;
+}
+
+struct Direction {
+  int from, to, routeAt;
+  double bytesPerS, loss;
+  std::vector<float> queuedMs;
+  long overflowed = 0;
+
+  struct Packet {
+    double due;
+    int size;
+    char bytes[1500];
+  };
+
+  void carry() {
+    std::deque<Packet> flying[ROUTES];
+    std::mt19937_64 random(std::random_device{}());
+    std::bernoulli_distribution isLost(loss);
+    double freeAt = 0;
+    while (!ended) {
+      Packet packet;
+      int taken = 0;
+      for (; taken < 64 && (packet.size = read(from, packet.bytes, 1500)) > 0; taken++) {
+        unsigned route = packet.bytes[routeAt] - 1;
+        if (packet.bytes[0] >> 4 != 4 || route >= ROUTES) continue;
+        double at = now(), wait = std::max(0.0, freeAt - at);
+        if (wait > QUEUE_S) {
+          overflowed += measuring;
+          continue;
+        }
+        if (measuring) queuedMs.push_back(wait * 1000);
+        freeAt = at + wait + packet.size / bytesPerS;
+        packet.due = freeAt + roundTripMs[route] / 2000;
+        if (!isLost(random)) flying[route].push_back(packet);
+      }
+      for (auto& line : flying) {
+        for (double at = now(); !line.empty() && line.front().due <= at; line.pop_front()) {
+          must(write(to, line.front().bytes, line.front().size), "write");
+        }
+      }
+      if (taken < 64) usleep(100);
+    }
+  }
+};
+
+sockaddr_in addressOf(int route) {
+  return {AF_INET, htons(7000), {htonl(0x0a000001 + route)}, {}};
+}
+
+void receive(std::vector<pollfd> sockets, int each) {
+  static char buffer[1 << 20];
+  while (!ended) {
+    poll(sockets.data(), sockets.size(), 100);
+    for (size_t i = 0; i < sockets.size(); i++) {
+      if (sockets[i].revents) received[i / each] += std::max(0L, read(sockets[i].fd, buffer, sizeof buffer));
+    }
+    usleep(500);
+  }
+}
+
+// Finds the uplink's rate from the kernel's round trips. A queue that every connection meets is the
+// uplink's. How fast it grows says by how much the rate is too high.
+struct Estimate {
+  static constexpr double TARGET_S = 0.003;
+  double bytesPerS = 25e6, judgedAt = now(), queueS = 0, rise = 0.4;
+  long written = 0;
+
+  void judge(const std::vector<pollfd>& sockets) {
+    double tookS = now() - judgedAt, queue = 1, nearest = 1;
+    if (tookS < 0.05) return;
+    for (pollfd socket : sockets) {
+      tcp_info info;
+      socklen_t size = sizeof info;
+      getsockopt(socket.fd, IPPROTO_TCP, TCP_INFO, &info, &size);
+      if (info.tcpi_data_segs_out == 0 || info.tcpi_last_ack_recv > 50) continue;
+      nearest = std::min(nearest, info.tcpi_min_rtt / 1e6);
+      queue = std::min(queue, (int(info.tcpi_rtt) - int(info.tcpi_min_rtt)) / 1e6);
+    }
+    if (nearest == 1 || tookS < nearest + 0.05) return;
+    if (queue > TARGET_S) {
+      rise = TARGET_S / tookS / 4;
+      double growth = std::max(0.0, queue - queueS) / tookS;
+      bytesPerS = written / tookS * std::max(0.7, (1 - (queue - TARGET_S) / tookS / 4) / (1 + growth));
+    } else if (written > 0.8 * bytesPerS * tookS) {
+      bytesPerS *= 1 + rise;
+      rise = std::min(0.4, rise * 1.2);
+    }
+    judgedAt = now(), queueS = queue, written = 0;
+  }
+};
+
+void offer(std::vector<pollfd> sockets, double toldBytesPerS) {
+  static char buffer[WRITE_BYTES];
+  Estimate estimate;
+  double nextAt = now();
+  for (size_t turn = 0; !ended; usleep(200)) {
+    poll(sockets.data(), sockets.size(), 100);
+    if (toldBytesPerS < 0) estimate.judge(sockets);
+    nextAt = std::max(nextAt, now() - 0.005);
+    for (size_t seen = 0; seen < sockets.size() && nextAt <= now(); seen++) {
+      // Routes take turns, so that a burst is not all for one.
+      size_t each = sockets.size() / ROUTES, i = turn % ROUTES * each + turn / ROUTES % each;
+      turn++;
+      long bytes = sockets[i].revents ? std::max(0L, write(sockets[i].fd, buffer, sizeof buffer)) : 0;
+      estimate.written += bytes;
+      if (toldBytesPerS != 0) nextAt += bytes / (toldBytesPerS > 0 ? toldBytesPerS : estimate.bytesPerS);
+    }
+  }
+}
+
+int main(int count, char** args) {
+  if (count < 6) return fputs("See the head of tcp-path.cc.\n", stderr), 2;
+  int each = atoi(args[2]), seconds = count > 6 ? atoi(args[6]) : 8;
+  double uplink = atof(args[3]) * 1e6 / 8, loss = atof(args[4]) / 100, offered = atof(args[5]) / 100;
+  if (const char* given = getenv("ROUND_TRIPS_MS")) {
+    sscanf(given, "%lf %lf %lf %lf", roundTripMs, roundTripMs + 1, roundTripMs + 2, roundTripMs + 3);
+  }
+
+  int far = enterNamespace("1 2 3 4"), listeners[ROUTES];
+  for (int route = 0; route < ROUTES; route++) {
+    sockaddr_in address = addressOf(route);
+    listeners[route] = socket(AF_INET, SOCK_STREAM, 0);
+    must(bind(listeners[route], (sockaddr*)&address, sizeof address), "bind");
+    listen(listeners[route], 4096);
+  }
+  int near = enterNamespace("100");
+  Direction out{near, far, 19, uplink, loss}, back{far, near, 15, uplink, loss};
+  std::thread outward([&] { out.carry(); }), backward([&] { back.carry(); });
+
+  std::vector<pollfd> senders, receivers;
+  for (int i = 0; i < ROUTES * each; i++) {
+    int fd = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), unsent = 2 * WRITE_BYTES;
+    must(setsockopt(fd, IPPROTO_TCP, TCP_CONGESTION, args[1], strlen(args[1])), args[1]);
+    setsockopt(fd, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent, sizeof unsent);
+    sockaddr_in address = addressOf(i / each);
+    (void)!connect(fd, (sockaddr*)&address, sizeof address);
+    senders.push_back({fd, POLLOUT, 0});
+  }
+  std::thread sender(offer, senders, offered * uplink);
+  for (int i = 0; i < ROUTES * each; i++) {
+    receivers.push_back({accept4(listeners[i / each], nullptr, nullptr, SOCK_NONBLOCK), POLLIN, 0});
+  }
+  std::thread receiver(receive, receivers, each);
+
+  sleep(WARM_UP_S);
+  for (auto& bytes : received) bytes = 0;
+  measuring = true;
+  sleep(seconds);
+  double shares[ROUTES], total = 0;
+  for (int route = 0; route < ROUTES; route++) total += shares[route] = 100.0 * received[route] / seconds / uplink;
+  ended = true;
+  for (auto* thread : {&outward, &backward, &sender, &receiver}) thread->join();
+  auto& waits = out.queuedMs;
+  std::sort(waits.begin(), waits.end());
+  printf("%s x%d, %s Mbit/s, loss %s%%, offered %s%%: share %.1f%% (%.1f %.1f %.1f %.1f), "
+         "queue p50 %.1f p99 %.1f ms, overflowed %.2f%%\n",
+         args[1], each, args[3], args[4], args[5], total, shares[0], shares[1], shares[2], shares[3],
+         waits[waits.size() / 2], waits[waits.size() * 99 / 100], 100.0 * out.overflowed / waits.size());
+}
