@@ -122,34 +122,38 @@ void receive(std::vector<pollfd> sockets, int each) {
   }
 }
 
-// Finds the uplink's rate from the kernel's round trips. A queue that every connection meets is the
-// uplink's. How fast it grows says by how much the rate is too high.
+// Finds the uplink's rate from the kernel's counts. A queue that every connection meets is the
+// uplink's, and what is delivered while it stands is what the uplink carries.
 struct Estimate {
-  static constexpr double TARGET_S = 0.003;
-  double bytesPerS = 25e6, judgedAt = now(), queueS = 0, rise = 0.4;
-  long written = 0;
+  static constexpr double QUEUED_S = 0.004, SEGMENT_BYTES = 1448;
+  double bytesPerS = 25e6, carried = 0, judgedAt = now(), rise = 0.25;
+  long written = 0, segmentsBefore = 0;
 
   void judge(const std::vector<pollfd>& sockets) {
-    double tookS = now() - judgedAt, queue = 1, nearest = 1;
-    if (tookS < 0.05) return;
+    double tookS = now() - judgedAt, queueS = 1, nearestS = 1;
+    long segments = 0;
+    if (tookS < 0.1) return;
     for (pollfd socket : sockets) {
       tcp_info info;
       socklen_t size = sizeof info;
       getsockopt(socket.fd, IPPROTO_TCP, TCP_INFO, &info, &size);
+      segments += info.tcpi_delivered;
       if (info.tcpi_data_segs_out == 0 || info.tcpi_last_ack_recv > 50) continue;
-      nearest = std::min(nearest, info.tcpi_min_rtt / 1e6);
-      queue = std::min(queue, (int(info.tcpi_rtt) - int(info.tcpi_min_rtt)) / 1e6);
+      nearestS = std::min(nearestS, info.tcpi_min_rtt / 1e6);
+      queueS = std::min(queueS, (int(info.tcpi_rtt) - int(info.tcpi_min_rtt)) / 1e6);
     }
-    if (nearest == 1 || tookS < nearest + 0.05) return;
-    if (queue > TARGET_S) {
-      rise = TARGET_S / tookS / 4;
-      double growth = std::max(0.0, queue - queueS) / tookS;
-      bytesPerS = written / tookS * std::max(0.7, (1 - (queue - TARGET_S) / tookS / 4) / (1 + growth));
-    } else if (written > 0.8 * bytesPerS * tookS) {
+    if (nearestS == 1 || tookS < nearestS) return;
+    if (queueS > QUEUED_S) {
+      carried = std::max(0.99 * carried, (segments - segmentsBefore) * SEGMENT_BYTES / tookS);
+      bytesPerS = carried * std::max(0.8, 0.97 - queueS / tookS / 4);
+      rise = 0.0002 / tookS;
+    } else if (bytesPerS < 0.97 * carried) {
+      bytesPerS = 0.97 * carried;
+    } else if (written > 0.9 * bytesPerS * tookS) {
       bytesPerS *= 1 + rise;
-      rise = std::min(0.4, rise * 1.2);
+      rise = std::min(0.25, rise * 1.1);
     }
-    judgedAt = now(), queueS = queue, written = 0;
+    judgedAt = now(), segmentsBefore = segments, written = 0;
   }
 };
 
