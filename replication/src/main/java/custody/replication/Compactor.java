@@ -1,10 +1,12 @@
 package custody.replication;
 
 import custody.replication.disk.SegmentLog;
+import custody.replication.proto.Member;
 import custody.replication.rows.RowStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
@@ -22,6 +24,7 @@ final class Compactor {
   private final Applier<?> applier;
   private final Threads threads;
   private final Retention retention;
+  private final PurgeSlot purgeSlot;
   private final LongSupplier spareThrough;
   private final LongSupplier pinnedAfter;
   private final AtomicBoolean purging = new AtomicBoolean();
@@ -33,12 +36,14 @@ final class Compactor {
   private long flushedIndex;
   private long hurryAtIndex = Long.MAX_VALUE;
   private boolean busy;
+  private boolean isInPurgeSlot;
 
   Compactor(
       Storage storage,
       Applier<?> applier,
       Threads threads,
       Retention retention,
+      PurgeSlot purgeSlot,
       LongSupplier spareThrough,
       LongSupplier pinnedAfter) {
     log = storage.disk().log();
@@ -47,6 +52,7 @@ final class Compactor {
     flushedIndex = applier.appliedIndex();
     this.threads = threads;
     this.retention = retention;
+    this.purgeSlot = purgeSlot;
     this.spareThrough = spareThrough;
     this.pinnedAfter = pinnedAfter;
     nextExpiryNanos = System.nanoTime() + retention.sweepGap().toNanos();
@@ -56,10 +62,12 @@ final class Compactor {
   }
 
   /** On the Raft thread. */
-  void tick() {
+  void tick(List<Member> voters) {
+    isInPurgeSlot |= purgeSlot.hasCome(System.currentTimeMillis(), voters);
     var age = Duration.ofNanos(System.nanoTime() - beganNanos);
     boolean isDue =
-        log.newBytes() > retention.logBytesAfter(age)
+        (isInPurgeSlot && !purging.get())
+            || log.newBytes() > retention.logBytesAfter(age)
             || applier.appliedIndex() - flushedIndex > ROUND_ENTRIES
             || age.compareTo(retention.logAge()) > 0;
     boolean isHurried = applier.appliedIndex() >= hurryAtIndex;
@@ -102,7 +110,9 @@ final class Compactor {
     flushedIndex = nowFlushed;
     busy = false;
     if (purging.compareAndSet(false, true)) {
-      threads.background().execute(this::purgeIfDue);
+      boolean hasSlot = isInPurgeSlot;
+      isInPurgeSlot = false;
+      threads.background().execute(() -> purgeIfDue(hasSlot));
     }
   }
 
@@ -140,9 +150,10 @@ final class Compactor {
     }
   }
 
-  private void purgeIfDue() {
+  /** A replica that has missed its slot, as by being down, does not wait for the next. */
+  private void purgeIfDue(boolean hasSlot) {
     try {
-      if (rows.isPurgeDue(retention.purgeEvery())) {
+      if (hasSlot || rows.isPurgeDue(retention.purgeEvery())) {
         rows.purge();
       }
       purging.set(false);

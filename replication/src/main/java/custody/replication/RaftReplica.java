@@ -111,8 +111,10 @@ final class RaftReplica<E> implements Replica {
             suspendTicks,
             new Random());
     syncer = new Syncer(log, threads, this::onSynced);
+    var purgeSlot = new PurgeSlot(config.owner(), config.number(), retention.purgeEvery());
     compactor =
-        new Compactor(storage, applier, threads, retention, raft::spareThrough, raft::pinnedAfter);
+        new Compactor(
+            storage, applier, threads, retention, purgeSlot, raft::spareThrough, raft::pinnedAfter);
     view = View.of(raft);
     storage.rows().onDamage(this::onDamage);
   }
@@ -300,7 +302,7 @@ final class RaftReplica<E> implements Replica {
     }
     raft.tick();
     stragglers = raft.stragglers();
-    compactor.tick();
+    compactor.tick(view.voters());
     copier.tick(mesh.silent(graceTicks));
     scrubber.tick();
     if (applier.leadingTerm() != 0) {
