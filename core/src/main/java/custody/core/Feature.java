@@ -80,6 +80,9 @@ public enum Feature {
   /** A large state stays in the log's files, and the rows point to it. */
   LARGE_STATES(7),
 
+  /** A drain's Seal names a large state that the sender does not log. */
+  UNSTORED_SEALS(7),
+
   /** One command assigns many jobs to a worker. */
   BULK_ASSIGNMENT(7),
 

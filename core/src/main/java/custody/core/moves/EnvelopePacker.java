@@ -161,10 +161,16 @@ record EnvelopePacker(Term term, String zone, PeerRoom room)
       Parcel.Builder bare = transfer.parcel(ByteString.EMPTY).toBuilder().clearState().clearSalt();
       return bare.setFromCopy(true).setFootprintBytes(move.footprint).build();
     }
-    Parcel parcel = ready != null ? ready : transfer.parcel(term.state().jobs().state(transfer));
+    Parcel parcel = ready != null ? ready : parcelAgain(move, transfer);
     return move.footprint > Footprint.of(transfer.stateBytes())
         ? parcel.toBuilder().setFootprintBytes(move.footprint).build()
         : parcel;
+  }
+
+  private Parcel parcelAgain(Move move, Transfer transfer) {
+    return transfer.isUnstored()
+        ? transfer.parcel(requireNonNull(move.unstored).read())
+        : transfer.parcel(term.state().jobs().state(transfer));
   }
 
   private static int bytes(Move move) {

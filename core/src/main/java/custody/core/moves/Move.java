@@ -6,6 +6,7 @@ import custody.api.Footprint;
 import custody.api.MoveReply;
 import custody.api.Parcel;
 import custody.api.RecordType;
+import custody.core.log.Checkpoint;
 import custody.core.workers.Footprints;
 import custody.core.zone.Job;
 import custody.core.zone.Transfer;
@@ -53,6 +54,12 @@ public final class Move {
 
   /** Made as the job was sealed, if its state was at hand, and kept until it is first sent. */
   @Nullable Parcel parcel;
+
+  /** R18: what its worker handed back, from the Stop to the Seal, if the log is not to have it. */
+  @Nullable Checkpoint leftOut;
+
+  /** The same from the Seal on, while this leader may have to send or to store it. */
+  UnstoredStates.@Nullable State unstored;
 
   /** The last that took it, until its verdict. */
   Shipment shipment = Shipment.NONE;
@@ -187,6 +194,14 @@ public final class Move {
 
   void join(Run next) {
     run = next;
+  }
+
+  void releaseState() {
+    parcel = null;
+    if (unstored != null) {
+      unstored.release();
+      unstored = null;
+    }
   }
 
   boolean awaitsVerdict() {

@@ -18,6 +18,7 @@ import custody.core.peers.Neighbours;
 import custody.core.peers.SinkLink;
 import custody.core.rows.DrainRow;
 import custody.core.term.Term;
+import custody.core.workers.Stops;
 import custody.core.workers.Workers;
 import custody.core.zone.Applied;
 import custody.core.zone.Job;
@@ -45,6 +46,7 @@ public final class Moves {
   private record Settled(Job job, Transfer transfer) {}
 
   final Sealing sealing = new Sealing();
+  final UnstoredStates unstored = new UnstoredStates();
 
   private final Term term;
   private final Neighbours neighbours;
@@ -98,7 +100,8 @@ public final class Moves {
     Cause cause = Cause.inherited(transfer.drain());
     long sealedMs = term.nowMs() - Math.max(0, term.host().wallMs() - transfer.sealedMs());
     Move move = inherit(find(seal.getJob()), seal, transfer, cause, sealedMs);
-    move.reclaiming = transfer.isReclaimed() || isCancelled(cause);
+    // R18: an unstored state has gone with its leader, so this one can only ask for the verdict.
+    move.reclaiming = transfer.isReclaimed() || isCancelled(cause) || transfer.isUnstored();
     move.run().route.resume(move.run());
     busy.add(move.run().route);
   }
@@ -327,6 +330,14 @@ public final class Moves {
       neighbours.get(zone).askForNews();
       return;
     }
+    List<Command.Builder> states = takeUnstoredStates(heard.aborts());
+    if (!states.isEmpty()) {
+      // Other commands overtake these, so the verdicts are judged afresh afterwards.
+      Command.Builder last = states.removeLast();
+      states.forEach(state -> term.proposals().submitBulk(state, _ -> {}));
+      term.proposals().submitBulk(last, _ -> take(zone, heard));
+      return;
+    }
     take(heard);
     for (HashedRecord abort : heard.aborts()) {
       Move move = decidedBy(abort);
@@ -336,6 +347,20 @@ public final class Moves {
         move.run().route.release(move);
       }
     }
+  }
+
+  /** R18: returns the commands that store these jobs' states, so that they need not replay. */
+  private List<Command.Builder> takeUnstoredStates(List<HashedRecord> aborts) {
+    var commands = new ArrayList<Command.Builder>();
+    for (HashedRecord abort : aborts) {
+      Move move = decidedBy(abort);
+      if (move != null && move.unstored != null) {
+        commands.add(Stops.storing(move.jobId, move.epoch, move.unstored.read()));
+        move.releaseState();
+        move.reclaiming = true;
+      }
+    }
+    return commands;
   }
 
   /** Z2: an Abort makes the zone sign a Return. One that is left out is asked for again. */
@@ -457,7 +482,7 @@ public final class Moves {
 
   private void onSettled(Move move) {
     move.transfer = null;
-    move.parcel = null;
+    move.releaseState();
     move.run().route.release(move);
     move.run().onSettled();
     if (move.listener == null) {
@@ -529,6 +554,7 @@ public final class Moves {
   public void tick() {
     ticks.serve(busy, Route::tick);
     busy.removeIf(Route::isIdle);
+    unstored.tick(term.nowMs());
   }
 
   public void flush() {

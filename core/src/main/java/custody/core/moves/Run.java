@@ -1,10 +1,13 @@
 package custody.core.moves;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
 import custody.api.Stop;
+import custody.core.Feature;
 import custody.core.Sidework;
+import custody.core.Store;
 import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.log.SealJobs;
@@ -157,10 +160,14 @@ public final class Run {
     for (int i = 0; i < moves.size(); i++) {
       moves.get(i).declined = stopped.wasDeclined(i);
     }
+    boolean mayLeaveOut =
+        cause.isDrain()
+            && term.state().format().has(Feature.UNSTORED_SEALS)
+            && all.unstored.hasRoom();
     term.sidework()
         .run(
             moves.size() + bytes / Sidework.BYTES_LIKE_A_JOB,
-            () -> commands(shared, stopped.takeCheckpoints()),
+            () -> commands(shared, stopped.takeCheckpoints(), mayLeaveOut),
             commands -> seal(commands, all, release));
   }
 
@@ -168,13 +175,14 @@ public final class Run {
    * States may have grown since they were last stored, and then need several commands. It reads
    * nothing that changes, so any thread may run it.
    */
-  private List<SealJobs> commands(SealJobs shared, List<Checkpoint> checkpoints) {
+  private List<SealJobs> commands(
+      SealJobs shared, List<Checkpoint> checkpoints, boolean mayLeaveOut) {
     var commands = new ArrayList<SealJobs>(1);
     for (int next = 0; next < moves.size(); ) {
       SealJobs.Builder command = shared.toBuilder();
       for (int size = 0; next < moves.size() && size < MAX_BYTES; next++) {
         if (!moves.get(next).declined) {
-          size += addTo(command, moves.get(next), checkpoints.get(next));
+          size += addTo(command, moves.get(next), checkpoints.get(next), mayLeaveOut);
         }
       }
       commands.add(command.build());
@@ -185,10 +193,16 @@ public final class Run {
     return commands;
   }
 
-  /** Returns the size of the state. */
-  private int addTo(SealJobs.Builder command, Move move, Checkpoint handed) {
+  /** Returns the size of the state that it logs. */
+  private int addTo(SealJobs.Builder command, Move move, Checkpoint handed, boolean mayLeaveOut) {
     // A job that starts from its copy needs the sink's last step, so it must not start early (R5).
     Checkpoint checkpoint = move.usesCopy ? Checkpoint.getDefaultInstance() : handed;
+    int stateBytes = checkpoint.getState().size();
+    // The windows go by a move's expected size, so they do not bound states that have grown much.
+    if (mayLeaveOut && stateBytes >= Store.LEAST_LARGE_BYTES && stateBytes <= 2 * move.stateBytes) {
+      move.leftOut = checkpoint;
+      checkpoint = checkpoint.toBuilder().clearState().setUnstoredBytes(stateBytes).build();
+    }
     command.addJobs(move.jobId).addEpochs(move.epoch).addCheckpoints(checkpoint);
     if (!cause.isDrain()) {
       command.addRequestIds(move.requestId);
@@ -216,7 +230,7 @@ public final class Run {
     unapplied++;
     Consumer<Applied> onApplied =
         applied -> {
-          onSealed(command, part, all.takeSealed(applied.leaves().length));
+          onSealed(command, part, all.takeSealed(applied.leaves().length), all);
           if (--unapplied == 0) {
             release.run();
             send(all);
@@ -231,20 +245,24 @@ public final class Run {
   }
 
   /** The log has left out any job that could no longer be sealed. */
-  private void onSealed(SealJobs command, List<Move> part, List<Transfer> transfers) {
+  private void onSealed(SealJobs command, List<Move> part, List<Transfer> transfers, Moves all) {
     for (int i = 0, next = 0; next < transfers.size(); i++) {
       if (transfers.get(next).job().equals(part.get(i).jobId)) {
-        onSealed(part.get(i), transfers.get(next++), command.getCheckpoints(i));
+        onSealed(part.get(i), transfers.get(next++), command.getCheckpoints(i), all);
       }
     }
   }
 
-  private void onSealed(Move move, Transfer transfer, Checkpoint handed) {
+  private void onSealed(Move move, Transfer transfer, Checkpoint logged, Moves all) {
     unsettled++;
     undecided++;
     move.transfer = transfer;
     move.leaf = transfer.leaf();
-    if (handed.getStep() > 0 && handed.getStep() == transfer.step()) {
+    Checkpoint handed = requireNonNullElse(move.leftOut, logged);
+    if (transfer.isUnstored()) {
+      move.parcel = transfer.parcel(handed);
+      move.unstored = all.unstored.keep(handed, term.nowMs());
+    } else if (handed.getStep() > 0 && handed.getStep() == transfer.step()) {
       move.parcel = transfer.parcel(handed.getState());
     }
   }
@@ -253,6 +271,7 @@ public final class Run {
     enter(Phase.SIGNING);
     route.onSealed(this);
     for (Move move : moves) {
+      move.leftOut = null;
       if (move.transfer == null) {
         all.end(move, null);
       }

@@ -15,7 +15,7 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** The runs that have been told to stop: it takes their workers' answers, and ends their waits. */
-final class Stops {
+public final class Stops {
   /** A job's answer, and what that is judged by. */
   static final class Slot {
     private final StoppedRun run;
@@ -135,7 +135,7 @@ final class Stops {
     return checkpoint;
   }
 
-  static Command.Builder storing(String job, long epoch, Checkpoint proved) {
+  public static Command.Builder storing(String job, long epoch, Checkpoint proved) {
     return Command.newBuilder()
         .setCheckpoint(
             StoreCheckpoint.newBuilder()

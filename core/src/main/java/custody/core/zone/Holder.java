@@ -76,7 +76,10 @@ record Holder(ZoneState zone, RecordWriter recordWriter) {
   }
 
   void checkpoint(StoreCheckpoint command) {
-    Job job = held(command.getJob(), command.getEpoch());
+    Job job = zone.jobs().findActive(command.getJob());
+    if (job == null || !isSealedUnstored(job, command.getEpoch())) {
+      job = held(command.getJob(), command.getEpoch());
+    }
     if (command.getStep() > job.step) {
       Checkpoint checkpoint =
           Checkpoint.newBuilder()
@@ -89,6 +92,12 @@ record Holder(ZoneState zone, RecordWriter recordWriter) {
       zone.jobs().save(job);
       recordWriter.changes().onCheckpointed(job);
     }
+  }
+
+  /** R18: the leader stores such a job's state after all, once it has heard an Abort. */
+  private static boolean isSealedUnstored(Job job, long epoch) {
+    Transfer transfer = job.transfer(epoch);
+    return job.holdsOrSeals(epoch) && job.hasStay && transfer != null && transfer.isUnstored();
   }
 
   /** T2: an acknowledgement counts only for the stay in which its copy was sent. */

@@ -4,23 +4,27 @@ import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.RecordType;
 import custody.core.Fields;
+import custody.core.log.Checkpoint;
 import custody.core.log.SealJobs;
 import custody.lineage.HashedRecord;
 import custody.lineage.Hashes;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the two records of an admitted move, straight from the job. */
 final class HopRecords {
   private final Fields fields = new Fields();
 
-  /** Follows the job's head, and names its stay's state. */
-  ByteString seal(Job job, SealJobs run, String requestId) {
+  /** Follows the job's head, and names the unstored state, or else its stay's. */
+  ByteString seal(Job job, SealJobs run, String requestId, @Nullable Checkpoint unstored) {
+    byte[] hashes = unstored == null ? job.hashes : unstored.getStateHash().toByteArray();
+    int hashAt = unstored == null ? Job.STATE_HASH : 0;
     return after(job, RecordType.SEAL, job.epoch, job.zone)
         .number(CustodyRecord.TIME_MS_FIELD_NUMBER, run.getStoppedMs())
         .text(CustodyRecord.PEER_FIELD_NUMBER, run.getTo())
         .text(CustodyRecord.KIND_FIELD_NUMBER, job.kind)
         .text(CustodyRecord.LABELS_FIELD_NUMBER, job.labels)
-        .bytes(CustodyRecord.STATE_HASH_FIELD_NUMBER, job.hashes, Job.STATE_HASH, Hashes.BYTES)
-        .number(CustodyRecord.STEP_FIELD_NUMBER, job.step)
+        .bytes(CustodyRecord.STATE_HASH_FIELD_NUMBER, hashes, hashAt, Hashes.BYTES)
+        .number(CustodyRecord.STEP_FIELD_NUMBER, unstored == null ? job.step : unstored.getStep())
         .text(CustodyRecord.REQUESTED_BY_FIELD_NUMBER, run.getRequestedBy())
         .text(CustodyRecord.REASON_FIELD_NUMBER, run.getReason())
         .text(CustodyRecord.REQUEST_ID_FIELD_NUMBER, requestId)

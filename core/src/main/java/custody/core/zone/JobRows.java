@@ -92,7 +92,8 @@ final class JobRows {
         .number(TransferRow.LEAF_FIELD_NUMBER, transfer.leaf())
         .number(TransferRow.SEALED_MS_FIELD_NUMBER, transfer.sealedMs())
         .text(TransferRow.DRAIN_FIELD_NUMBER, transfer.drain())
-        .number(TransferRow.RECLAIM_FIELD_NUMBER, transfer.isReclaimed ? 1 : 0);
+        .number(TransferRow.RECLAIM_FIELD_NUMBER, transfer.isReclaimed ? 1 : 0)
+        .number(TransferRow.UNSTORED_BYTES_FIELD_NUMBER, transfer.unstoredBytes);
     for (int i = 0; i < transfer.refusedBefore.size(); i++) {
       inner.message(TransferRow.REFUSED_BEFORE_FIELD_NUMBER, transfer.refusedBefore.get(i).row());
     }

@@ -49,7 +49,9 @@ record Sender(ZoneState zone, RecordWriter recordWriter) {
       return;
     }
     Checkpoint checkpoint = run.getCheckpoints(number);
-    if (checkpoint.getStep() > job.step) {
+    boolean isLater = checkpoint.getStep() > job.step;
+    Checkpoint unstored = isLater && checkpoint.getUnstoredBytes() > 0 ? checkpoint : null;
+    if (isLater && unstored == null) {
       zone.states().replace(job, checkpoint);
     }
     if (checkpoint.getStopped()) {
@@ -57,7 +59,7 @@ record Sender(ZoneState zone, RecordWriter recordWriter) {
     }
     String requestId =
         run.getRequestIdsCount() > 0 ? run.getRequestIds(number) : run.getRequestId();
-    ByteString record = zone.hopRecords().seal(job, run, requestId);
+    ByteString record = zone.hopRecords().seal(job, run, requestId, unstored);
     if (zone.archive().tree().size() == firstLeaf) {
       recordWriter.beginHops(job, record, run.getStoppedMs());
     }
@@ -68,6 +70,7 @@ record Sender(ZoneState zone, RecordWriter recordWriter) {
     job.worker = "";
     var transfer =
         new Transfer(job, seal.hash(), seal.index(), recordWriter.timeMs(), run.getDrain());
+    transfer.unstoredBytes = unstored == null ? 0 : unstored.getUnstoredBytes();
     zone.transfers().add(job, transfer);
     recordWriter.save(job);
     recordWriter.changes().onSealed(job, transfer);

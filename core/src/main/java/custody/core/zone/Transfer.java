@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import custody.api.Head;
 import custody.api.Parcel;
 import custody.api.RecordType;
+import custody.core.log.Checkpoint;
 import custody.core.rows.Stay;
 import custody.core.rows.TransferRow;
 import custody.lineage.ChainEnd;
@@ -32,6 +33,7 @@ public final class Transfer implements ChainEnd {
 
   String drain;
   boolean isReclaimed;
+  int unstoredBytes;
   List<Unconfirmed> refusedBefore = List.of();
 
   Transfer(Job sealed, ByteString hash, long leaf, long sealedMs, String drain) {
@@ -55,6 +57,7 @@ public final class Transfer implements ChainEnd {
     var transfer =
         new Transfer(sealed, sealed.hash(), row.getLeaf(), row.getSealedMs(), row.getDrain());
     transfer.isReclaimed = row.getReclaim();
+    transfer.unstoredBytes = row.getUnstoredBytes();
     transfer.refusedBefore = row.getRefusedBeforeList().stream().map(Unconfirmed::of).toList();
     return transfer;
   }
@@ -143,23 +146,38 @@ public final class Transfer implements ChainEnd {
     return sealed.step;
   }
 
-  public int stateBytes() {
-    return sealed.stateBytes;
+  /** R18: whether the Seal names a later state than its stay had. */
+  public boolean isUnstored() {
+    return unstoredBytes > 0;
   }
 
-  /** What travels beside the Seal, given its state. */
+  /** Of the state that the Seal names. */
+  public int stateBytes() {
+    return isUnstored() ? unstoredBytes : sealed.stateBytes;
+  }
+
+  /** What travels beside the Seal, given the state of its stay. */
   public Parcel parcel(ByteString state) {
+    return parcel(state, sealed.dueMs);
+  }
+
+  /** The same, given the checkpoint that the Seal names. */
+  public Parcel parcel(Checkpoint named) {
+    return parcel(named.getState(), named.getDueMs());
+  }
+
+  private Parcel parcel(ByteString state, long dueMs) {
     return Parcel.newBuilder()
         .setState(state)
         .setSalt(sealed.salt())
-        .setDueMs(sealed.dueMs)
+        .setDueMs(dueMs)
         .setStoppedEpoch(sealed.stoppedEpoch)
         .build();
   }
 
   /** Whether the destination has acknowledged a copy of the sealed state. */
   public boolean isCopiedThere() {
-    return sealed.isCopiedIn(peer);
+    return !isUnstored() && sealed.isCopiedIn(peer);
   }
 
   /** Any thread may ask. */

@@ -62,7 +62,7 @@ class EncodingTest {
                 .setPeer(job.zone)
                 .build()
                 .toByteString());
-    assertThat(new HopRecords().seal(job, run, text))
+    assertThat(new HopRecords().seal(job, run, text, null))
         .isEqualTo(
             next.setType(RecordType.SEAL)
                 .setEpoch(job.epoch)

@@ -85,7 +85,12 @@ final class Operator {
 
   @CanIgnoreReturnValue
   Call createLive(String job, String region, int periodMs) {
-    return create(ListeningJob.KIND, job, region, periodMs, PayingJob.FOR_EVER, PayingJob.SMALL);
+    return createLive(job, region, periodMs, PayingJob.SMALL);
+  }
+
+  @CanIgnoreReturnValue
+  Call createLive(String job, String region, int periodMs, int stateBytes) {
+    return create(ListeningJob.KIND, job, region, periodMs, PayingJob.FOR_EVER, stateBytes);
   }
 
   LiveCalls live() {

@@ -18,6 +18,7 @@ import custody.core.zone.Changes;
 import custody.core.zone.Cosigning;
 import custody.core.zone.Parcels;
 import custody.core.zone.Rules;
+import custody.core.zone.Transfer;
 import custody.core.zone.ZoneState;
 import custody.lineage.HashedRecord;
 import custody.lineage.Hashes;
@@ -257,6 +258,11 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
         world.books.onCreate(command.getCreate().getSalt(), command.getCreate().getState());
       }
       world.trace.reachIf(command.hasCheckpoint(), Rarity.CHECKPOINT_STORED);
+      world.trace.reachIf(
+          command.hasCheckpoint()
+              && state.transfers().of(command.getCheckpoint().getJob()).stream()
+                  .anyMatch(Transfer::isUnstored),
+          Rarity.UNSTORED_STATE_STORED_AFTER_ABORT);
       world.trace.reachIf(command.getRetire().getReason().equals("finished"), Rarity.JOB_FINISHED);
       Envelopes envelopes = command.getReceive().getEnvelopes();
       OpenBundle seals = entry.opened(envelopes.getSeals());

@@ -9,6 +9,7 @@ import custody.api.ListTransfersRequest;
 import custody.api.MoveReply;
 import custody.api.Policy;
 import custody.api.Request;
+import custody.core.Store;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -73,7 +74,12 @@ final class Workload {
     jobs.add("job-" + jobs.size());
     liveJobs.add(jobs.getLast());
     int periodMs = dice.percent(30) ? 3_600_000 : dice.spread(500, 8000);
-    anyZone().operator.createLive(jobs.getLast(), dice.pick(REGIONS), periodMs);
+    anyZone().operator.createLive(jobs.getLast(), dice.pick(REGIONS), periodMs, usualStateBytes());
+  }
+
+  /** Every second job has a state that a drain does not log (R18). */
+  private int usualStateBytes() {
+    return jobs.size() % 2 == 0 ? Store.LEAST_LARGE_BYTES : PayingJob.SMALL;
   }
 
   List<Runnable> kindsForLiveJobs() {
@@ -132,7 +138,7 @@ final class Workload {
     int steps = dice.percent(15) ? dice.spread(1, 30) : PayingJob.FOR_EVER;
     int periodMs = dice.percent(3) ? 50 : dice.percent(20) ? 3_600_000 : dice.spread(500, 4000);
     // Past 8 KiB a state takes the bulk lane.
-    int stateBytes = periodMs > 1000 && dice.percent(5) ? 100_000 : PayingJob.SMALL;
+    int stateBytes = periodMs > 1000 && dice.percent(5) ? 100_000 : usualStateBytes();
     zone.operator
         .create(job, dice.pick(REGIONS), periodMs, steps, stateBytes)
         .then(reply ->

@@ -12,6 +12,7 @@ import custody.core.term.ComparedShards;
 import custody.core.term.Lane;
 import custody.core.term.SendQueue;
 import custody.core.term.ZoneHost;
+import custody.core.zone.Transfer;
 import custody.core.zone.ZoneState;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -42,6 +43,9 @@ class ZoneTerm extends Term implements ZoneHost {
     this.state = state;
     this.view = new ZoneView(state);
     this.compared = zone.comparedShards();
+    world.trace.reachIf(
+        state.transfers().all().anyMatch(Transfer::isUnstored),
+        Rarity.UNSTORED_STATE_LOST_WITH_LEADER);
     this.leader =
         new ZoneLeader(
             number,
