@@ -111,6 +111,14 @@ final class Faults {
     SimulatedSite<?> site = anySite();
     // A leader is most often struck while it has work in hand.
     site.onNextProposal(() -> depose(site, old -> kill(site, old)));
+    deposeAtUnstoredSeal(site, old -> kill(site, old));
+  }
+
+  /** R18: the leader then has the only copy of a state, for too short a time to hit by chance. */
+  private void deposeAtUnstoredSeal(SimulatedSite<?> site, Consumer<Term> fate) {
+    if (site instanceof SimulatedZone zone) {
+      zone.onNextUnstoredSeal(() -> later(dice.between(0, 20), () -> depose(site, fate)));
+    }
   }
 
   /** Every other time, its followers die with it. */
@@ -126,6 +134,7 @@ final class Faults {
   private void deposeLeader() {
     SimulatedSite<?> site = anySite();
     site.onNextProposal(() -> depose(site, this::linger));
+    deposeAtUnstoredSeal(site, this::linger);
   }
 
   private void linger(Term deposed) {

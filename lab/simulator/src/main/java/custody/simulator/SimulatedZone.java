@@ -55,6 +55,8 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   /** The fingerprint of the paying job that new workers get. */
   String build = "";
 
+  private Runnable onUnstoredSeal = () -> {};
+
   SimulatedZone(World world, String name) {
     super(world, name);
     keys = new Keyring(name, name);
@@ -181,6 +183,10 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
     deliver(term -> term.leader().onPeerAnswer(from, answer));
   }
 
+  void onNextUnstoredSeal(Runnable action) {
+    onUnstoredSeal = action;
+  }
+
   void setCanSign(boolean can) {
     canSign = can;
   }
@@ -256,6 +262,11 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
       world.copies.beforeApply(this, command);
       if (command.hasCreate()) {
         world.books.onCreate(command.getCreate().getSalt(), command.getCreate().getState());
+      }
+      if (command.getSeal().getCheckpointsList().stream()
+          .anyMatch(it -> it.getUnstoredBytes() > 0)) {
+        onUnstoredSeal.run();
+        onUnstoredSeal = () -> {};
       }
       world.trace.reachIf(command.hasCheckpoint(), Rarity.CHECKPOINT_STORED);
       world.trace.reachIf(
