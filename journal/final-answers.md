@@ -51,7 +51,7 @@ The fence does not depend on the kind of call: `ClientStreamsTest`, `AnsweredCal
 ## What stays
 
 - A call whose reply is lost is carried out again by its repeat, before its caller has any answer. Another operator's change that came between the two is overwritten, as by any later call. `if_version` prevents that for a policy.
-- A call that timed out and is never repeated may still take effect, as its error says.
+- A call that timed out and was never repeated could still take effect, until [calls expired](calls-expire.md).
 - `RESOURCE_EXHAUSTED` is no answer, and speaks only for the copy that heard it. The Java client goes on waiting if it has sent another.
 - A session that names no client and sends before it is accepted is guarded only within one term.
 

@@ -1,13 +1,13 @@
 # late-retire-outlives-its-caller
 
-**Found by** a tester of 0.4.1 (a model), with only dropped packets. It is open.
+**Found by** a tester of 0.4.1 (a model), with only dropped packets.
 
-**How it shows.** `job retire` timed out with exit 3. Its rerun stopped because another zone was silent, and said that it had sent nothing. The job paid on. The link healed, the kernel sent the first call again, and the job was retired 6 s after that command had ended.
+**How it showed.** `job retire` timed out with exit 3. Its rerun stopped because another zone was silent, and said that it had sent nothing. The job paid on. The link healed, the kernel sent the first call again, and the job was retired 6 s after that command had ended.
 
-**Cause.** Only an answered repeat [fences a late copy](late-retire-outlives-its-refused-rerun.md), and no zone heard this one. A call has no time limit of its own. Exit 3 allows that, but an operator who has looked does not expect it.
+**Cause.** Only an answered repeat [fences a late copy](late-retire-outlives-its-refused-rerun.md), and no zone heard this one. A call had no time limit of its own.
 
-**What to do.** Run the command again until a zone answers it.
+**The rest of its kind,** found by reading. A call could also wait at the leader for any time, and then act. A create or an instruction waited for the sink, a retirement for a restarted zone's check, and a move for its destination. The first two then paid money that their caller had seen to be absent.
 
-**The rule that would fix it.** A call dies with its caller's timeout. Each change carries that timeout, and the leader's monotonic time from its last heartbeat. The leader drops a change that is older. That changes the protocol of every client.
+**Fix.** [A change dies with its caller's timeout](../calls-expire.md).
 
-**Test.** `FinalAnswersTest.norDoesOneThatArrivesLongAfterItsCallerGaveUp` is expected to fail. Its call will need a timeout once calls have one.
+**Tests.** `FinalAnswersTest.norDoesOneThatArrivesLongAfterItsCallerGaveUp`, `ExpiredCallsTest`, `PresenceTest` and `PlainGrpcIT`.

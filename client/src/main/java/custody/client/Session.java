@@ -50,6 +50,8 @@ import org.jspecify.annotations.Nullable;
  * no. Each message names its stream, so that the leader drops what arrives late on an earlier one.
  * Calls that go again on a new stream, or after a doubt, keep their order.
  *
+ * <p>Each call tells the leader when it expires, so that no change begins after it has timed out.
+ *
  * <p>Every limit is for each destination, so that moves to a dark zone hold up no others.
  */
 final class Session implements LeaderStream.Handler<Replies> {
@@ -134,6 +136,7 @@ final class Session implements LeaderStream.Handler<Replies> {
   private final Multiset<String> answeredSinceSweep = HashMultiset.create();
   private final FailedDials failedDials = new FailedDials();
   private Unread unread = new Unread();
+  private StreamClock clock = new StreamClock(System.nanoTime());
   private long streams;
   private long lastSentId;
   // The leader has doubted a call, and its refusals of those behind it have yet to come.
@@ -205,6 +208,7 @@ final class Session implements LeaderStream.Handler<Replies> {
     failedDials.clear();
     isRejected = false;
     unread = new Unread();
+    clock = new StreamClock(System.nanoTime());
     for (Call call : pending.values()) {
       call.hasStrayCopy |= call.place == Place.ON_STREAM;
       call.place = Place.QUEUED;
@@ -229,6 +233,9 @@ final class Session implements LeaderStream.Handler<Replies> {
   @Override
   public void onMessage(Replies replies) {
     long now = System.nanoTime();
+    if (replies.hasClockMs()) {
+      clock.onReading(replies.getClockMs(), now);
+    }
     for (Reply reply : replies.getRepliesList()) {
       Call call = pending.get(reply.getId());
       if (reply.getId() == Unread.MARK.getId()) {
@@ -300,6 +307,14 @@ final class Session implements LeaderStream.Handler<Replies> {
   }
 
   @Override
+  public void onHeard() {
+    long now = System.nanoTime();
+    if (clock.isTimeToAsk(now) && stream.send(Requests.newBuilder().setAskClock(true).build())) {
+      clock.onAsked(now);
+    }
+  }
+
+  @Override
   public void onDisconnected() {}
 
   @Override
@@ -351,7 +366,9 @@ final class Session implements LeaderStream.Handler<Replies> {
         return;
       }
       var requests = Requests.newBuilder().setClient(client).setStream(streams);
-      batch.forEach(call -> requests.addRequests(call.toSend()));
+      for (Call call : batch) {
+        requests.addRequests(call.toSend()).addExpiresMs(clock.expiresMs(call.deadlineNanos));
+      }
       Requests message = unread.marked(requests);
       if (!stream.send(message)) {
         batch.reversed().forEach(call -> lineOf(call).addFirst(call));
@@ -397,16 +414,21 @@ final class Session implements LeaderStream.Handler<Replies> {
 
   /** Returns whether the reply only puts the call off, so that it will go again. */
   private boolean backOff(Call call, Reply reply, long now) {
-    if (reply.getRefusal().getCode() != Refusal.Code.RESOURCE_EXHAUSTED) {
+    Refusal.Code code = reply.getRefusal().getCode();
+    if (code == Refusal.Code.DEADLINE_EXCEEDED) {
+      call.hasStrayCopy = true;
+      clock.doubt(now);
+    } else if (code == Refusal.Code.RESOURCE_EXHAUSTED) {
+      unread.onOverload(call.destination(), now);
+      call.whyRefused = reply.getRefusal().getMessage();
+    } else {
       return false;
     }
-    unread.onOverload(call.destination(), now);
     // While another copy may yet take effect, "this changed nothing" would be a lie.
     if (!call.waitOutOverload && !call.hasStrayCopy) {
       return false;
     }
     call.place = Place.BACKING_OFF;
-    call.whyRefused = reply.getRefusal().getMessage();
     long backoff = FIRST_BACKOFF_NANOS << Math.min(call.overloads++, MAX_DOUBLINGS);
     call.resendNanos = now + ThreadLocalRandom.current().nextLong(backoff / 2, backoff);
     return true;
@@ -492,7 +514,7 @@ final class Session implements LeaderStream.Handler<Replies> {
                   site,
                   within,
                   earlier,
-                  Calls.changes(call.request) ? "may still take effect, and " : ""));
+                  Calls.changes(call.request) ? "may have taken effect, and " : ""));
     } else {
       fail(
           call,

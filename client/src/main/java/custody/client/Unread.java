@@ -45,7 +45,7 @@ final class Unread {
   /** Ends a batch with a mark, if one is due. */
   Requests marked(Requests.Builder batch) {
     boolean isDue = unmarked.size() + batch.getRequestsCount() >= CALLS_PER_MARK;
-    return (isDue ? batch.addRequests(MARK) : batch).build();
+    return (isDue ? batch.addRequests(MARK).addExpiresMs(0) : batch).build();
   }
 
   void onSent(Requests batch, long now) {

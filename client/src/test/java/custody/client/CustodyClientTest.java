@@ -271,10 +271,40 @@ class CustodyClientTest {
     var change = Request.newBuilder().setReopen(ReopenRequest.getDefaultInstance()).build();
     var late = failure(client.call("z01", change, Duration.ofSeconds(4)));
     assertThat(late.code()).isEqualTo(Status.Code.DEADLINE_EXCEEDED);
-    assertThat(late).hasMessageContaining("may still take effect");
+    assertThat(late).hasMessageContaining("may have taken effect");
     assertThat(failure(client.call("z01", INFO, Duration.ofSeconds(1))))
         .as("a read")
-        .hasMessageNotContaining("take effect");
+        .hasMessageNotContaining("effect");
+  }
+
+  @Test
+  void aCallExpiresAtTheLeaderByTheTimeThatItsCallerGivesUp() {
+    sites.serve("z01", _ -> null);
+    long beforeAcceptance = System.nanoTime();
+    await(client.connect("z01"));
+
+    var _ = failure(client.call("z01", INFO, Duration.ofSeconds(2)));
+
+    long gaveUpMs = Duration.ofNanos(System.nanoTime() - beforeAcceptance).toMillis();
+    assertThat(requireNonNull(sites.lastBatch.get()).getExpiresMs(0)).isBetween(2000L, gaveUpMs);
+  }
+
+  @Test
+  void aCallThatExpiresTooSoonGoesAgainAndANoToThatProvesNothing() {
+    var seen = new AtomicInteger();
+    sites.serve(
+        "z01",
+        _ ->
+            refusal(
+                seen.incrementAndGet() == 1
+                    ? Refusal.Code.DEADLINE_EXCEEDED
+                    : Refusal.Code.NOT_FOUND));
+
+    var change = Request.newBuilder().setReopen(ReopenRequest.getDefaultInstance()).build();
+    var failure = failure(client.call("z01", change, LONG));
+
+    assertThat(seen).hasValue(2);
+    assertThat(failure.isRefusal()).isFalse();
   }
 
   @Test

@@ -32,12 +32,10 @@ public final class Allowance<K> {
       throw Refused.overloaded(what);
     }
     add(owner, bytes);
-    return new Answer(
-        answer.id(),
-        reply -> {
-          add(owner, -bytes);
-          answer.caller().accept(reply);
-        });
+    return answer.through(reply -> {
+      add(owner, -bytes);
+      answer.caller().accept(reply);
+    });
   }
 
   private void add(K owner, long bytes) {

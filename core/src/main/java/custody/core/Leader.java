@@ -11,7 +11,12 @@ public interface Leader {
   int TICK_MS = 10;
 
   /** Answers at most once, now or later. */
-  void onRequest(Caller caller, Request request, Consumer<Reply> reply);
+  void onRequest(Caller caller, Request request, Answer answer);
+
+  /** The same, for a caller that waits for ever. */
+  default void onRequest(Caller caller, Request request, Consumer<Reply> reply) {
+    onRequest(caller, request, new Answer(request.getId(), reply));
+  }
 
   /** Applies a committed entry to the state, and acts on what it changed. */
   void apply(Committed entry);

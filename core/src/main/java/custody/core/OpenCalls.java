@@ -71,6 +71,12 @@ public final class OpenCalls {
       }
     }
 
+    /** Whether none of them waits any longer. */
+    public boolean haveExpired() {
+      return first.hasExpired()
+          && (joined == null || joined.stream().allMatch(copy -> copy.answer.hasExpired()));
+    }
+
     public void answer(Reply.Builder reply) {
       answer(reply, UnaryOperator.identity());
     }
@@ -137,13 +143,11 @@ public final class OpenCalls {
 
   private void lineUp(Request content, Answer toAll, Consumer<Answer> start) {
     var thenNext =
-        new Answer(
-            toAll.id(),
-            reply -> {
-              toAll.caller().accept(reply);
-              turns.remove();
-              takeTurns();
-            });
+        toAll.through(reply -> {
+          toAll.caller().accept(reply);
+          turns.remove();
+          takeTurns();
+        });
     turns.add(new Turn(content, () -> thenNext.attempt(() -> start.accept(thenNext))));
     if (turns.size() == 1) {
       takeTurns();
@@ -173,7 +177,8 @@ public final class OpenCalls {
             reply -> {
               byContent.remove(content, call);
               call.answer(reply.toBuilder(), first -> forCopy(content, first));
-            });
+            },
+            call::haveExpired);
     toAll.attempt(() -> start.accept(toAll));
   }
 

@@ -48,6 +48,13 @@ public final class Refused extends RuntimeException {
     return new Refused(Refusal.Code.RESOURCE_EXHAUSTED, message);
   }
 
+  /** Alone among these, it leaves open what an earlier step of the call has changed. */
+  public static Refused expired() {
+    return new Refused(
+        Refusal.Code.DEADLINE_EXCEEDED,
+        "the call's time was up, so the leader went no further with it; it is safe to repeat");
+  }
+
   public String reason() {
     return Objects.requireNonNull(getMessage());
   }

@@ -1,8 +1,10 @@
 package custody.server;
 
 import custody.api.Caller;
+import custody.api.Calls;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.core.Answer;
 import custody.core.EntryCodec;
 import custody.core.Host;
 import custody.core.Leader;
@@ -16,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -88,14 +91,19 @@ final class LeaderTerm implements Host, Loop.Chores {
     return over;
   }
 
-  void onRequest(Caller caller, Request request, Consumer<Reply> replies) {
+  /** {@code expiry} says whether the caller has stopped waiting. Only a change heeds it. */
+  void onRequest(Caller caller, Request request, BooleanSupplier expiry, Consumer<Reply> replies) {
     Consumer<Reply> reply = AdminLog.watch(caller, request, replies);
+    Answer answer =
+        Calls.changes(request)
+            ? new Answer(request.getId(), reply, expiry)
+            : new Answer(request.getId(), reply);
     if (request.hasSetSite()) {
-      membership.setSite(leader, caller, request, reply);
+      membership.setSite(leader, caller, request, answer);
     } else if (request.hasFinalize()) {
-      releases.finalizeSite(leader, this::whileLeading, caller, request, reply);
+      releases.finalizeSite(leader, this::whileLeading, caller, request, answer);
     } else {
-      leader.onRequest(caller, request, reply);
+      leader.onRequest(caller, request, answer);
     }
   }
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import custody.api.Caller;
 import custody.api.Member;
-import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SetSiteRequest;
 import custody.api.Site;
@@ -19,7 +18,6 @@ import custody.transport.FederationFile;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,9 +57,8 @@ final class Membership {
   }
 
   /** The site's own description is acknowledged only once its replicas are the ones listed. */
-  void setSite(Leader leader, Caller caller, Request request, Consumer<Reply> reply) {
+  void setSite(Leader leader, Caller caller, Request request, Answer answer) {
     Site described = request.getSetSite().getSite();
-    var answer = new Answer(request.getId(), reply);
     answer.attempt(() -> {
       Access.checkSetSite(site, caller, described);
       leader.onRequest(
@@ -69,13 +66,13 @@ final class Membership {
           request.toBuilder()
               .setSetSite(SetSiteRequest.newBuilder().setSite(toLog(described)))
               .build(),
-          result -> {
+          answer.through(result -> {
             if (result.hasRefusal() || !described.getName().equals(site)) {
-              reply.accept(result);
+              answer.caller().accept(result);
             } else {
               waiting.add(described.getVersion(), answer);
             }
-          });
+          }));
     });
   }
 

@@ -2,7 +2,6 @@ package custody.server;
 
 import custody.api.Caller;
 import custody.api.FinalizeReply;
-import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Site;
 import custody.core.Answer;
@@ -15,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -54,20 +52,14 @@ final class ReleaseCheck {
    * A copy joins the open call, so that it cannot act after that one is refused. The loop must run
    * nothing once the leader's term has ended.
    */
-  void finalizeSite(
-      Leader leader, Executor loop, Caller caller, Request request, Consumer<Reply> reply) {
+  void finalizeSite(Leader leader, Executor loop, Caller caller, Request request, Answer answer) {
     OpenCalls calls = open.computeIfAbsent(caller, _ -> new OpenCalls());
-    var answer = new Answer(request.getId(), reply);
     answer.attempt(() ->
         calls.joinOrStart(
-            "finalize",
-            request,
-            answer,
-            all -> start(leader, loop, caller, request, all.caller())));
+            "finalize", request, answer, all -> start(leader, loop, caller, request, all)));
   }
 
-  private void start(
-      Leader leader, Executor loop, Caller caller, Request request, Consumer<Reply> reply) {
+  private void start(Leader leader, Executor loop, Caller caller, Request request, Answer answer) {
     var dryRun = request.toBuilder();
     dryRun.getFinalizeBuilder().setDryRun(true);
     leader.onRequest(
@@ -76,17 +68,16 @@ final class ReleaseCheck {
         trial -> {
           FinalizeReply plan = trial.getFinalize();
           if (trial.hasRefusal() || plan.getFormat() == plan.getFormatBefore()) {
-            reply.accept(trial);
+            answer.caller().accept(trial);
             return;
           }
           Site asked = described.get();
-          var answer = new Answer(request.getId(), reply);
           Thread.startVirtualThread(() -> {
             List<ReplicaReport> replicas = survey.apply(asked);
             loop.execute(() ->
                 answer.attempt(() -> {
                   check(asked, replicas, plan.getFormat());
-                  leader.onRequest(caller, request, reply);
+                  leader.onRequest(caller, request, answer);
                 }));
           });
         });

@@ -122,14 +122,15 @@ record Services(String site, SiteStateMachine stateMachine, Supplier<ReplicaInfo
       @Override
       public void vouch(VouchRequest request, StreamObserver<ReplicaInfo> reply) {
         Caller caller = Listener.caller();
-        answer(
-            "vouch",
-            isOwn(caller, Role.OPERATOR),
-            reply,
-            () -> {
-              AdminLog.called(caller, "vouch");
-              stateMachine.replica().vouch();
-            });
+        Listener.ifStillWaiting(() ->
+            answer(
+                "vouch",
+                isOwn(caller, Role.OPERATOR),
+                reply,
+                () -> {
+                  AdminLog.called(caller, "vouch");
+                  stateMachine.replica().vouch();
+                }));
       }
     }.bindService();
   }

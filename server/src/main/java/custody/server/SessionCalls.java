@@ -29,6 +29,10 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
   private final Consumer<Replies> stream;
   private final Replies.Builder waiting = Replies.newBuilder();
   private final long acceptedAt;
+
+  /** The stream's clock counts from here, which is before its caller hears that it is accepted. */
+  private final long acceptedMs;
+
   private Origin origin;
   private @Nullable Doubt doubt;
   private int waitingBytes;
@@ -42,6 +46,7 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
     this.leaderTerm = leaderTerm;
     this.stream = stream;
     this.acceptedAt = leaderTerm.clientStreams().now();
+    this.acceptedMs = leaderTerm.monotonicMs();
   }
 
   @Override
@@ -51,6 +56,12 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
       return Status.INVALID_ARGUMENT.withDescription(
           "a message has %d requests; send at most %d in each"
               .formatted(requests.getRequestsCount(), Limits.REQUESTS_PER_MESSAGE));
+    }
+    if (requests.getExpiresMsCount() != 0
+        && requests.getExpiresMsCount() != requests.getRequestsCount()) {
+      return Status.INVALID_ARGUMENT.withDescription(
+          "a message has %d requests and %d times in expires_ms; give one for each, or none"
+              .formatted(requests.getRequestsCount(), requests.getExpiresMsCount()));
     }
     if (requests.getClient() != 0) {
       return leaderTerm.clientStreams().isAbandoned(requests, acceptedAt) ? LATE : null;
@@ -65,7 +76,12 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
   public void onMessage(Requests requests) {
     unanswered += requests.getRequestsCount();
     Origin from = requests.getClient() == 0 ? origin : originOfNumbered(requests);
-    for (Request request : requests.getRequestsList()) {
+    if (requests.getAskClock()) {
+      stream.accept(Replies.newBuilder().setClockMs(clockMs()).build());
+    }
+    for (int i = 0; i < requests.getRequestsCount(); i++) {
+      Request request = requests.getRequests(i);
+      long expiresMs = requests.getExpiresMsCount() == 0 ? 0 : requests.getExpiresMs(i);
       if (requests.getClient() != 0 && doubt == null) {
         doubtIfLate(request, from, requests.getStream());
       }
@@ -73,11 +89,18 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
         Consumer<Reply> replies =
             requests.getClient() == 0 ? this : leaderTerm.rerunCalls().watch(request, from, this);
         leaderTerm.onRequest(
-            caller, request, leaderTerm.answeredCalls().watch(request, from, replies));
+            caller,
+            request,
+            () -> expiresMs != 0 && clockMs() >= expiresMs,
+            leaderTerm.answeredCalls().watch(request, from, replies));
       } else {
         accept(Refused.unavailable(Calls.ASK_AGAIN).reply().setId(request.getId()).build());
       }
     }
+  }
+
+  private long clockMs() {
+    return leaderTerm.monotonicMs() - acceptedMs;
   }
 
   /** A client counts its stream up only once it has heard of the doubt, so it is still there. */

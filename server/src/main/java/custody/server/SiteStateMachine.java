@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import custody.api.Caller;
+import custody.api.Calls;
 import custody.api.ReplicaInfo;
 import custody.api.Reply;
 import custody.api.Request;
@@ -131,12 +132,17 @@ final class SiteStateMachine implements StateMachine<Committed>, Siblings {
         requireNonNull(directory.site(site)), status.leaderNumber(), status.leader());
   }
 
-  /** Makes calls that came together, from any thread. If one may be a late copy, all fail. */
+  /**
+   * Makes calls that came together, from any thread. If one may be a late copy, all fail. A change
+   * that has not begun when its future is cancelled never does.
+   */
   List<CompletableFuture<Reply>> call(Caller caller, Origin origin, List<Request> requests) {
     var results = requests.stream().map(_ -> new CompletableFuture<Reply>()).toList();
     loop.execute(() -> {
       LeaderTerm current = leaderTerm;
-      if (current == null || current.answeredCalls().mayHaveLateCopy(requests, origin)) {
+      if (current == null
+          || (origin.isStale() && requests.stream().anyMatch(Calls::changes))
+          || current.answeredCalls().mayHaveLateCopy(requests, origin)) {
         Throwable failure = current == null ? notLeader() : askToRepeat(origin);
         results.forEach(result -> result.completeExceptionally(failure));
         return;
@@ -148,7 +154,10 @@ final class SiteStateMachine implements StateMachine<Committed>, Siblings {
         current.track(fail);
         var _ = result.whenCompleteAsync((_, _) -> current.forget(fail), loop);
         current.onRequest(
-            caller, request, current.answeredCalls().watch(request, origin, result::complete));
+            caller,
+            request,
+            result::isCancelled,
+            current.answeredCalls().watch(request, origin, result::complete));
       }
     });
     return results;

@@ -9,6 +9,7 @@ import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.transport.Listener;
+import io.grpc.Context;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.ServiceDescriptor;
@@ -16,6 +17,7 @@ import io.grpc.Status;
 import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
+import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,7 +34,6 @@ final class UnaryCalls {
     return definition.build();
   }
 
-  @SuppressWarnings("unchecked") // A reply's field has the type that the method returns.
   private static <I, O> void bind(
       ServerServiceDefinition.Builder definition,
       MethodDescriptor<I, O> method,
@@ -42,27 +43,42 @@ final class UnaryCalls {
     FieldDescriptor result = Calls.replyField(call);
     definition.addMethod(
         method,
-        ServerCalls.asyncUnaryCall((request, observer) -> {
-          var requests = List.of(Request.newBuilder().setField(call, request).build());
-          CompletableFuture<Reply> answer =
-              stateMachine.call(Listener.caller(), Listener.origin(), requests).getFirst();
-          ((ServerCallStreamObserver<O>) observer).setOnCancelHandler(() -> answer.cancel(false));
-          var _ =
-              answer.whenComplete((reply, failure) -> {
-                if (failure != null) {
-                  observer.onError(failure);
-                } else if (reply.hasRefusal()) {
-                  Refusal refusal = reply.getRefusal();
-                  observer.onError(
-                      Status.fromCodeValue(refusal.getCodeValue())
-                          .withDescription(
-                              Ascii.truncate(refusal.getMessage(), REFUSAL_CHARS, "..."))
-                          .asException());
-                } else {
-                  observer.onNext((O) reply.getField(result));
-                  observer.onCompleted();
-                }
-              });
+        ServerCalls.asyncUnaryCall((message, observer) -> {
+          Request request = Request.newBuilder().setField(call, message).build();
+          // With a handler, gRPC drops an answer to a caller that has gone, and does not throw.
+          ((ServerCallStreamObserver<O>) observer).setOnCancelHandler(() -> {});
+          Runnable serve = () -> serve(request, stateMachine, result, observer);
+          if (Calls.changes(request)) {
+            Listener.ifStillWaiting(serve);
+          } else {
+            serve.run();
+          }
         }));
+  }
+
+  @SuppressWarnings("unchecked") // A reply's field has the type that the method returns.
+  private static <O> void serve(
+      Request request,
+      SiteStateMachine stateMachine,
+      FieldDescriptor result,
+      StreamObserver<O> observer) {
+    CompletableFuture<Reply> answer =
+        stateMachine.call(Listener.caller(), Listener.origin(), List.of(request)).getFirst();
+    Context.current().addListener(_ -> answer.cancel(false), Runnable::run);
+    var _ =
+        answer.whenComplete((reply, failure) -> {
+          if (failure != null) {
+            observer.onError(failure);
+          } else if (reply.hasRefusal()) {
+            Refusal refusal = reply.getRefusal();
+            observer.onError(
+                Status.fromCodeValue(refusal.getCodeValue())
+                    .withDescription(Ascii.truncate(refusal.getMessage(), REFUSAL_CHARS, "..."))
+                    .asException());
+          } else {
+            observer.onNext((O) reply.getField(result));
+            observer.onCompleted();
+          }
+        });
   }
 }

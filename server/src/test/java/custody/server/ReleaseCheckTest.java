@@ -8,6 +8,7 @@ import custody.api.FinalizeRequest;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Site;
+import custody.core.Answer;
 import custody.core.Committed;
 import custody.core.Leader;
 import java.util.ArrayList;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class ReleaseCheckTest {
@@ -50,17 +50,17 @@ class ReleaseCheckTest {
 
   private void call(long id) {
     var request = Request.newBuilder().setId(id).setFinalize(FinalizeRequest.getDefaultInstance());
-    check.finalizeSite(leader, loop::add, OPERATOR, request.build(), replies::add);
+    check.finalizeSite(leader, loop::add, OPERATOR, request.build(), new Answer(id, replies::add));
   }
 
   private static final class Unfinalized implements Leader {
     boolean isFinalized;
 
     @Override
-    public void onRequest(Caller caller, Request request, Consumer<Reply> reply) {
+    public void onRequest(Caller caller, Request request, Answer answer) {
       isFinalized |= !request.getFinalize().getDryRun();
       var plan = FinalizeReply.newBuilder().setFormatBefore(5).setFormat(6);
-      reply.accept(Reply.newBuilder().setId(request.getId()).setFinalize(plan).build());
+      answer.send(Reply.newBuilder().setFinalize(plan));
     }
 
     @Override

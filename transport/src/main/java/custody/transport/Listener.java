@@ -210,10 +210,19 @@ public final class Listener implements AutoCloseable {
     return Origins.current();
   }
 
+  /**
+   * Runs the action for that call, which must be unary, once its caller is known to be still
+   * waiting. That can take a round trip. If the caller has given up, the action never runs.
+   */
+  public static void ifStillWaiting(Runnable action) {
+    Origins.ifStillWaiting(action);
+  }
+
   /** How a leader ends a call that may be a late copy. A caller that is still there repeats it. */
   public static StatusRuntimeException repeatAt(String ownAddress) {
     return Status.UNAVAILABLE
-        .withDescription("this may be a late copy of a call that has been answered: send it again")
+        .withDescription(
+            "this may be a late copy of a call that was answered or given up: send it again")
         .asRuntimeException(notLeader(ownAddress).getTrailers());
   }
 

@@ -10,18 +10,30 @@ import io.grpc.ServerInterceptor;
 import io.netty.channel.Channel;
 import java.net.SocketAddress;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Gives each gRPC call the {@link Origin} of its socket. */
+/** Gives each gRPC call the {@link Origin} and the {@link Presence} of its socket. */
 final class Origins implements ServerInterceptor {
-  private static final Context.Key<Origin> ORIGIN = Context.key("origin");
+  private record Socket(Origin origin, Presence presence) {}
 
-  private final Map<SocketAddress, Origin> byCaller = new ConcurrentHashMap<>();
+  private record Arrival(Socket socket, long sentSinceNanos) {}
+
+  private static final Context.Key<Arrival> ARRIVAL = Context.key("arrival");
+
+  private final Map<SocketAddress, Socket> byCaller = new ConcurrentHashMap<>();
 
   /** Of the call that this thread is serving. */
   static Origin current() {
-    return Objects.requireNonNullElseGet(ORIGIN.get(), Origin::now);
+    Arrival arrival = ARRIVAL.get();
+    return arrival == null ? Origin.now() : arrival.socket().origin();
+  }
+
+  /** Only streams come over QUIC, so a unary call that has no socket has lost it. */
+  static void ifStillWaiting(Runnable action) {
+    Arrival arrival = ARRIVAL.get();
+    if (arrival != null) {
+      arrival.socket().presence().ifStillWaiting(arrival.sentSinceNanos(), action);
+    }
   }
 
   /** gRPC closes a socket by telling the caller to dial again, and lets its open calls finish. */
@@ -30,8 +42,9 @@ final class Origins implements ServerInterceptor {
     SocketAddress caller = socket.remoteAddress();
     if (caller != null) {
       var origin = new Origin(socket.id(), System.nanoTime(), socket::close);
-      byCaller.put(caller, origin);
-      socket.closeFuture().addListener(_ -> byCaller.remove(caller, origin));
+      var known = new Socket(origin, new Presence(socket));
+      byCaller.put(caller, known);
+      socket.closeFuture().addListener(_ -> byCaller.remove(caller, known));
     }
     return socket;
   }
@@ -40,9 +53,12 @@ final class Origins implements ServerInterceptor {
   public <I, O> ServerCall.Listener<I> interceptCall(
       ServerCall<I, O> call, Metadata headers, ServerCallHandler<I, O> next) {
     SocketAddress caller = call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
-    Origin origin = caller == null ? null : byCaller.get(caller);
-    return origin == null
-        ? next.startCall(call, headers)
-        : Contexts.interceptCall(Context.current().withValue(ORIGIN, origin), call, headers, next);
+    Socket socket = caller == null ? null : byCaller.get(caller);
+    if (socket == null) {
+      return next.startCall(call, headers);
+    }
+    var arrival = new Arrival(socket, socket.presence().sinceNanos());
+    return Contexts.interceptCall(
+        Context.current().withValue(ARRIVAL, arrival), call, headers, next);
   }
 }

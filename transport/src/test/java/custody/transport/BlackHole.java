@@ -9,6 +9,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 
 /** A CONNECT proxy on which a connection that has met a cut stays open and silent for ever. */
@@ -25,6 +26,7 @@ final class BlackHole implements AutoCloseable {
   private volatile boolean cut;
   private volatile long delayMillis;
   private volatile long millisPerRead;
+  private volatile CountDownLatch heldUp = new CountDownLatch(0);
 
   private interface Io {
     void run() throws IOException, InterruptedException;
@@ -59,6 +61,12 @@ final class BlackHole implements AutoCloseable {
     cut = false;
   }
 
+  /** What callers send from now on arrives only once the returned latch has been opened. */
+  CountDownLatch holdUp() {
+    heldUp = new CountDownLatch(1);
+    return heldUp;
+  }
+
   void delayHandshakes(long millis) {
     delayMillis = millis;
   }
@@ -90,6 +98,9 @@ final class BlackHole implements AutoCloseable {
   private void pump(Socket from, Socket to, int born) throws IOException, InterruptedException {
     byte[] buffer = new byte[16384];
     for (int n; (n = from.getInputStream().read(buffer)) > 0 && cuts == born; ) {
+      if (from.getLocalPort() == gate.getLocalPort()) {
+        heldUp.await();
+      }
       to.getOutputStream().write(buffer, 0, n);
       Thread.sleep(millisPerRead * n / buffer.length);
     }

@@ -16,6 +16,7 @@ import custody.api.GetZoneRequest;
 import custody.api.Inventory;
 import custody.api.Limits;
 import custody.api.PreviewDrainRequest;
+import custody.api.Refusal;
 import custody.api.ReopenRequest;
 import custody.api.Replies;
 import custody.api.Reply;
@@ -26,6 +27,7 @@ import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
 import custody.api.WorkersGrpc;
 import custody.api.ZoneGrpc;
+import custody.transport.Origin;
 import io.grpc.Status;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
@@ -257,6 +259,45 @@ class PlainGrpcIT {
       assertThat(session.read().getReplies(0).hasReopen()).isTrue();
       // The Java client repeats by itself.
       await(next.client.zone("z02").reopen());
+    }
+  }
+
+  @Test
+  void aChangeThatHasExpiredByItsStreamsClockIsDropped() throws Exception {
+    try (var operator = new Holder(CLUSTER, "z01/operator", "z01")) {
+      var session = accepted(operator);
+      // An expiry of 0 would mean never.
+      Thread.sleep(2);
+      session.write(Requests.newBuilder().setAskClock(true).build());
+      long clockMs = session.read().getClockMs();
+      var create = CreateJobRequest.newBuilder().setJob("expiring").setKind("none");
+      var calls = Requests.newBuilder().addRequests(Request.newBuilder().setCreateJob(create));
+
+      session.write(calls.addExpiresMs(clockMs).build());
+      assertThat(session.read().getReplies(0).getRefusal().getCode())
+          .isEqualTo(Refusal.Code.DEADLINE_EXCEEDED);
+
+      session.write(calls.setExpiresMs(0, clockMs + 60_000).build());
+      assertThat(session.read().getReplies(0).getCreateJob().getCreated()).isTrue();
+
+      session.write(calls.addExpiresMs(0).build());
+      assertThatThrownBy(session::read).hasMessageContaining("give one for each, or none");
+    }
+  }
+
+  @Test
+  void aChangeAfterALongSilenceIsObeyedOnceItsCallerHasShownItself() throws Exception {
+    try (var operator = new Holder(CLUSTER, "z01/operator", "z01")) {
+      var zone = ZoneGrpc.newBlockingStub(operator.grpc);
+      assertThat(zone.getZone(GetZoneRequest.getDefaultInstance()).hasSite()).isTrue();
+      assertThat(operator.post("custody.v1.Zone/GetZone", "{}").statusCode()).isEqualTo(200);
+      Thread.sleep(Origin.LEAST_PATIENCE);
+
+      var create = CreateJobRequest.newBuilder().setJob("pinged").setKind("none").build();
+      assertThat(zone.createJob(create).getCreated()).isTrue();
+      HttpResponse<String> repeat = operator.post("custody.v1.Zone/Reopen", "{}");
+      assertThat(repeat.previousResponse().map(HttpResponse::statusCode)).contains(307);
+      assertThat(repeat.statusCode()).isEqualTo(200);
     }
   }
 

@@ -111,12 +111,10 @@ public final class DrainHandler {
       }
     }
     var noted =
-        new Answer(
-            answer.id(),
-            reply -> {
-              isStarting = false;
-              answer.caller().accept(reply);
-            });
+        answer.through(reply -> {
+          isStarting = false;
+          answer.caller().accept(reply);
+        });
     term.commit(
         Command.newBuilder().setStartDrain(drain),
         noted,
@@ -206,12 +204,10 @@ public final class DrainHandler {
       return;
     }
     var noted =
-        new Answer(
-            answer.id(),
-            reply -> {
-              drain.close();
-              answer.caller().accept(reply);
-            });
+        answer.through(reply -> {
+          drain.close();
+          answer.caller().accept(reply);
+        });
     drain.windUp(() -> noted.attempt(() -> next.accept(noted)));
   }
 

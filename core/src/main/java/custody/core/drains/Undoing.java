@@ -90,14 +90,11 @@ public record Undoing(Term term, Queries queries, DrainHandler drains) {
 
   /** Passes the reply to a start or an update on as the reply to an undo. */
   private static Answer relabelled(Answer answer) {
-    return new Answer(
-        answer.id(),
-        reply ->
-            answer.send(
-                reply.hasRefusal()
-                    ? reply.toBuilder()
-                    : reply(
-                        reply.hasStartDrain() ? reply.getStartDrain() : reply.getUpdateDrain())));
+    return answer.through(reply ->
+        answer.send(
+            reply.hasRefusal()
+                ? reply.toBuilder()
+                : reply(reply.hasStartDrain() ? reply.getStartDrain() : reply.getUpdateDrain())));
   }
 
   private static Reply.Builder reply(DrainInfo drain) {

@@ -177,12 +177,10 @@ record GovernanceHandler(
   private void adoptInTurn(SetPolicyRequest change, long outOfPlace, Answer answer) {
     arrivals.whileHeld(resume -> {
       var held =
-          new Answer(
-              answer.id(),
-              reply -> {
-                resume.run();
-                answer.caller().accept(reply);
-              });
+          answer.through(reply -> {
+            resume.run();
+            answer.caller().accept(reply);
+          });
       held.attempt(() -> adopt(change, outOfPlace, held));
     });
   }

@@ -80,13 +80,13 @@ final class JobHandler {
     if (term.ruleTime().isUp()) {
       term.ruleTime().later(() -> decide(command, answer));
       return;
-    } else if (term.ruleTime().spend(() -> refusal(command)) == null) {
+    } else if (term.ruleTime().spend(() -> refusal(command, answer)) == null) {
       reserve(command, answer);
       return;
     }
     term.barriers()
         .after(() -> {
-          Refused refused = refusal(command);
+          Refused refused = refusal(command, answer);
           if (refused == null) {
             reserve(command, answer);
           } else {
@@ -95,7 +95,7 @@ final class JobHandler {
         });
   }
 
-  private @Nullable Refused refusal(CreateJob command) {
+  private @Nullable Refused refusal(CreateJob command, Answer answer) {
     try {
       Job job = term.state().jobs().find(command.getJob());
       if (job.hasVoidCreate()) {
@@ -106,6 +106,7 @@ final class JobHandler {
       } else if (!job.hasHead()) {
         term.state().routing().checkMayCreate(command);
         checkVersion(command);
+        return answer.hasExpired() ? Refused.expired() : null;
       }
       return null;
     } catch (Refused refused) {
@@ -131,7 +132,7 @@ final class JobHandler {
     // The sink may take long, and a copy may have joined since the cause was mended.
     Runnable released =
         () -> {
-          if (refusal(command) == null) {
+          if (refusal(command, answer) == null) {
             again.run();
           } else {
             answer.send(refused.reply());
@@ -168,7 +169,7 @@ final class JobHandler {
     } else if (owner.hasCreated()) {
       reservationsOf(job).onUsed(job);
       answer.send(forgotten(job).reply());
-    } else if (refusal(command) != null) {
+    } else if (refusal(command, answer) != null) {
       reservationsOf(job).onUsed(job);
       decide(command, answer);
     } else {

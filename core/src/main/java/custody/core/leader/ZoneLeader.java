@@ -170,8 +170,7 @@ public final class ZoneLeader implements Leader {
   }
 
   @Override
-  public void onRequest(Caller caller, Request request, Consumer<Reply> reply) {
-    var answer = new Answer(request.getId(), reply);
+  public void onRequest(Caller caller, Request request, Answer answer) {
     answer.attempt(() -> {
       Access.check(term.state().name(), caller, request.getCallCase());
       Inputs.atMost("the request", request.getSerializedSize(), Limits.REQUEST_BYTES, "bytes");

@@ -25,6 +25,7 @@ import custody.lineage.InboxKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedCollection;
+import org.jspecify.annotations.Nullable;
 
 /** J1: encrypts instructions, takes them to the sink and wakes their jobs. It stores nothing. */
 public final class SendHandler {
@@ -103,18 +104,32 @@ public final class SendHandler {
     jobs.forEach(job -> workers.wake(Wake.newBuilder().setJob(job)));
   }
 
+  /** What is sent to a silent shard would reach it at the heal, perhaps long after it expired. */
   public void flush() {
-    outboxes.forEach(Outbox::flush);
+    for (SinkLink shard : sink.all()) {
+      if (shard.isReachable()) {
+        outboxes.get(shard.shard()).flush();
+      }
+    }
   }
 
-  private Outbox.Letter<Sending, Request, SinkLink.Said> pack(SequencedCollection<Sending> line) {
+  private Outbox.@Nullable Letter<Sending, Request, SinkLink.Said> pack(
+      SequencedCollection<Sending> line) {
     var batch = new ArrayList<Sending>();
     var call = AddInstructionsRequest.newBuilder();
     int bytes = 0;
     while (!line.isEmpty() && bytes < CALL_BYTES && batch.size() < Limits.PAGE_ITEMS) {
-      batch.add(line.removeFirst());
-      call.addAdditions(batch.getLast().addition);
-      bytes += batch.getLast().addition.getSerializedSize();
+      Sending next = line.removeFirst();
+      if (next.answer.hasExpired()) {
+        next.answer.send(Refused.expired().reply());
+      } else {
+        batch.add(next);
+        call.addAdditions(next.addition);
+        bytes += next.addition.getSerializedSize();
+      }
+    }
+    if (batch.isEmpty()) {
+      return null;
     }
     return new Outbox.Letter<>(
         Request.newBuilder().setAddInstructions(call).build(),

@@ -22,6 +22,11 @@ public final class Move {
     /** The outcome is null if the move ended with no Seal. */
     void onEnd(Move move, @Nullable MoveReply outcome);
 
+    /** Whether nobody waits for the move any longer, so that it must not begin. */
+    default boolean hasExpired() {
+      return false;
+    }
+
     /** The usual end, for a listener that can spare the reply. */
     default void onDone(Move move) {
       onEnd(move, Outcomes.done(move.run().to(), move.epoch));

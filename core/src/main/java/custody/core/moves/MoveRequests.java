@@ -139,6 +139,11 @@ public final class MoveRequests {
     }
 
     @Override
+    public boolean hasExpired() {
+      return answers.haveExpired();
+    }
+
+    @Override
     public void onEnd(Move ended, @Nullable MoveReply outcome) {
       move = null;
       if (outcome != null && outcome.getOutcome() == Outcome.DISPUTED) {
@@ -444,6 +449,9 @@ public final class MoveRequests {
       refuse(call, gaveUp(move, job));
     } else if (call.reruns.isRefused) {
       refuse(call, here(job, Outcome.IN_ANOTHER_MOVE, RERUN_REFUSED));
+    } else if (call.hasExpired()) {
+      // That is no outcome, so it is not logged, and a repeat may yet move the job.
+      answer(call, Refused.expired().reply());
     } else if (term.pool().overdueArrivals().holdUp(move.job(), call.deadlineMs)) {
       awaitPayment(call, hasFreshAdvert);
     } else {

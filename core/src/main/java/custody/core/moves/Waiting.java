@@ -1,5 +1,7 @@
 package custody.core.moves;
 
+import static java.util.Objects.requireNonNull;
+
 import custody.api.Shards;
 import custody.core.peers.Outbox;
 import custody.core.peers.SinkLinks;
@@ -164,6 +166,9 @@ final class Waiting {
         rest.add(move);
       } else if (awaitedToPay(move.job) != null) {
         append(forSink, run.cause, run.traffic, move);
+      } else if (requireNonNull(move.listener).hasExpired()) {
+        // Only now, so that a repeat that comes meanwhile keeps its place and its patience.
+        drop(move);
       } else if (freeCapacity-- > 0) {
         count(move, -1);
         move.measure(term.pool().footprints());

@@ -198,7 +198,7 @@ public final class Queries {
           new Line(caller, CallCase.START_DRAIN),
           SCAN_BYTES,
           answer,
-          to -> previews.count(plan, total -> next.accept(total, to)));
+          to -> previews.count(plan, total -> to.attempt(() -> next.accept(total, to))));
     }
   }
 

@@ -116,7 +116,7 @@ public final class Turns {
         line,
         request.getSerializedSize(),
         answer,
-        to -> addAside(line, new Answer(to.id(), _ -> then.accept(to)), firstPart));
+        to -> addAside(line, to.through(_ -> then.accept(to)), firstPart));
   }
 
   void addAside(Line line, Answer answer, Function<Store, Reply.Builder> read) {

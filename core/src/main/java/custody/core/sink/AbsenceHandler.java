@@ -85,8 +85,7 @@ final class AbsenceHandler {
   /** S2: an answer that leaves only once all that came before it is in the off-site log. */
   Answer onceShipped(Caller caller, int bytes, Answer answer) {
     Answer counted = openCalls.take(caller.site(), bytes, answer);
-    return new Answer(
-        answer.id(), reply -> afterShipped.accept(() -> counted.send(reply.toBuilder())));
+    return answer.through(reply -> afterShipped.accept(() -> counted.send(reply.toBuilder())));
   }
 
   private void requirePossible(String zone) {

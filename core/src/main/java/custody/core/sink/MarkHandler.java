@@ -120,8 +120,7 @@ final class MarkHandler {
   }
 
   Answer answer(Caller caller, Request request, Answer answer) {
-    return new Answer(
-        answer.id(), reply -> answer.caller().accept(complete(caller, request, reply)));
+    return answer.through(reply -> answer.caller().accept(complete(caller, request, reply)));
   }
 
   private Reply complete(Caller caller, Request request, Reply reply) {

@@ -243,10 +243,8 @@ public final class SinkLeader implements Leader {
   }
 
   @Override
-  public void onRequest(Caller caller, Request marked, Consumer<Reply> reply) {
-    Answer answer =
-        unshipped.hideFrom(
-            caller, marked, marks.answer(caller, marked, new Answer(marked.getId(), reply)));
+  public void onRequest(Caller caller, Request marked, Answer toCaller) {
+    Answer answer = unshipped.hideFrom(caller, marked, marks.answer(caller, marked, toCaller));
     answer.attempt(() -> {
       SinkRequests.check(state.shard(), caller, marked);
       writeOffs.hear(caller, marked);
@@ -553,13 +551,11 @@ public final class SinkLeader implements Leader {
   /** The way to answer a look-up that waits, in which time the shard may halt. */
   private Answer slowLookUp(Request request, Answer answer) {
     requireAWitness(request);
-    return new Answer(
-        answer.id(),
-        reply ->
-            answer.attempt(() -> {
-              gate.requireOpenFor(request);
-              answer.caller().accept(reply);
-            }));
+    return answer.through(reply ->
+        answer.attempt(() -> {
+          gate.requireOpenFor(request);
+          answer.caller().accept(reply);
+        }));
   }
 
   /** Adds what only the leader knows. */

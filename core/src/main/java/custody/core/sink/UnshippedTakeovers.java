@@ -21,9 +21,9 @@ record UnshippedTakeovers(Ledger ledger, Shipper shipper, AbsenceHandler absence
     if (caller.role() != Caller.Role.PEER) {
       return answer;
     } else if (request.hasAdvance()) {
-      return new Answer(answer.id(), reply -> answer.caller().accept(withoutTheirResults(reply)));
+      return answer.through(reply -> answer.caller().accept(withoutTheirResults(reply)));
     }
-    return new Answer(answer.id(), reply -> sendOnceShipped(caller, reply, answer));
+    return answer.through(reply -> sendOnceShipped(caller, reply, answer));
   }
 
   private void sendOnceShipped(Caller caller, Reply reply, Answer answer) {

@@ -108,15 +108,13 @@ public final class ProtectionView {
       return answer;
     }
     String job = request.getJob();
-    return new Answer(
-        answer.id(),
-        reply -> {
-          if (reply.hasCreateJob()) {
-            waiters.add(new Waiter(job, reply.getCreateJob(), answer));
-          } else {
-            answer.caller().accept(reply);
-          }
-        });
+    return answer.through(reply -> {
+      if (reply.hasCreateJob()) {
+        waiters.add(new Waiter(job, reply.getCreateJob(), answer));
+      } else {
+        answer.caller().accept(reply);
+      }
+    });
   }
 
   void tick() {

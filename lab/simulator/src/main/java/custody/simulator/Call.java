@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import custody.api.Caller;
+import custody.api.Calls;
 import custody.api.MoveReply;
+import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.promises.Promise;
@@ -23,6 +25,7 @@ final class Call {
   private final Request request;
   private Consumer<Reply> next = _ -> {};
   private @Nullable Reply reply;
+  private boolean isGivenUp;
 
   Call(World world, SimulatedSite<?> site, Caller caller, Request request) {
     this.world = world;
@@ -33,14 +36,26 @@ final class Call {
   }
 
   private void send() {
-    if (reply == null) {
-      site.call(CLIENT, caller, request, this::onReply);
+    if (reply == null && !isGivenUp) {
+      long sentMs = world.time.nowMs();
+      site.call(CLIENT, caller, request, () -> hasExpired(sentMs), this::onReply);
       world.time.after(RETRY_MS, this::send);
     }
   }
 
+  private boolean hasExpired(long sentMs) {
+    return Calls.changes(request)
+        && (isGivenUp || world.time.nowMs() - sentMs >= world.timeoutOfCopiesMs);
+  }
+
+  /** Its caller times out. Nobody is then owed an answer. */
+  void giveUp() {
+    isGivenUp = true;
+    world.calls.remove(this);
+  }
+
   private void onReply(Reply first) {
-    if (reply == null) {
+    if (reply == null && first.getRefusal().getCode() != Refusal.Code.DEADLINE_EXCEEDED) {
       reply = first;
       next.accept(first);
     }

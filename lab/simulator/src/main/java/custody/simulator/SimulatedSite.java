@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import custody.api.Caller;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.core.Answer;
 import custody.core.Committed;
 import custody.core.Format;
 import custody.core.MemoryStore;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -139,29 +141,43 @@ abstract class SimulatedSite<T extends Term> {
 
   /** Sends a request, and returns its reply if neither is lost. */
   void call(String from, Caller caller, Request request, Consumer<Reply> onReply) {
+    call(from, caller, request, () -> false, onReply);
+  }
+
+  /** {@code expiry} says whether the caller has stopped waiting for this copy. */
+  void call(
+      String from,
+      Caller caller,
+      Request request,
+      BooleanSupplier expiry,
+      Consumer<Reply> onReply) {
     Consumer<Reply> sendBack =
         reply -> world.network.send(name, from, reply, () -> onReply.accept(reply));
     world.network.send(
-        from, name, request, () -> deliver(term -> serve(term, caller, request, sendBack)));
+        from, name, request, () -> deliver(term -> serve(term, caller, request, expiry, sendBack)));
   }
 
-  private void serve(T term, Caller caller, Request request, Consumer<Reply> sendBack) {
+  private void serve(
+      T term, Caller caller, Request request, BooleanSupplier expiry, Consumer<Reply> sendBack) {
     world.answers.onRequest(request);
     world.timetable.onArrival(name, request.getAdvance());
     term.leader()
         .onRequest(
             caller,
             request,
-            reply -> {
-              // A leader answers while it is still applying the entry that the answer rests on.
-              if (applying) {
-                showWrites();
-              }
-              world.answers.onReply(name, request, reply);
-              world.restoredZones.onReply(name, request, reply);
-              onReply(reply);
-              sendBack.accept(reply);
-            });
+            new Answer(
+                request.getId(),
+                reply -> {
+                  // A leader answers while it is still applying the entry that the answer rests on.
+                  if (applying) {
+                    showWrites();
+                  }
+                  world.answers.onReply(name, request, reply);
+                  world.restoredZones.onReply(name, request, reply);
+                  onReply(reply);
+                  sendBack.accept(reply);
+                },
+                expiry));
   }
 
   /** Sees each reply as it leaves. */

@@ -53,6 +53,9 @@ final class World {
    */
   boolean zonesReadUnshippedHeads;
 
+  /** How long a client waits for each copy of a change that it sends. */
+  long timeoutOfCopiesMs = Long.MAX_VALUE;
+
   private final Map<String, SimulatedZone> zones = new TreeMap<>();
 
   /** The zones are z1, z2 and so on. */

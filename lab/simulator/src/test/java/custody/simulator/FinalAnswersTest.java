@@ -26,7 +26,6 @@ import custody.api.Request;
 import custody.api.RetireJobRequest;
 import custody.api.RetryJobRequest;
 import custody.core.log.Entry;
-import custody.knownbug.KnownBug;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -226,11 +225,12 @@ class FinalAnswersTest extends Script {
   }
 
   @Test
-  @KnownBug(value = "late-retire-outlives-its-caller", failsWith = "the job is still held")
   void norDoesOneThatArrivesLongAfterItsCallerGaveUp() {
     Network.Tap late = network.hold(it -> it.body() instanceof Request r && r.hasRetireJob());
-    z1.operator.retire(JOB);
-    seconds(120);
+    Call retire = z1.operator.retire(JOB);
+    seconds(4);
+    retire.giveUp();
+    seconds(116);
 
     late.packets().getFirst().arrival().run();
     seconds(2);

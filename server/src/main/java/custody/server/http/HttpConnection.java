@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Future;
@@ -47,6 +48,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Smaller answers are always sent: the limit on connections bounds them. */
   private static final int SMALL_ANSWER_BYTES = 16 << 10;
 
+  /** A body may take this much longer than {@link Origin#LEAST_PATIENCE} to arrive. */
+  private static final int SLOWEST_BYTES_PER_SECOND = 32 << 10;
+
   private record Shares(Budget.Share slot, Budget.Share body, Budget.Share answer) {}
 
   private final HttpListener listener;
@@ -58,6 +62,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private ByteString body = ByteString.EMPTY;
   private @Nullable Response refusal;
   private boolean answering;
+
+  /** When the connection began, or an answer left with no request pipelined behind it. */
+  private long sinceNanos = System.nanoTime();
 
   /** Set on the replica's loop, when a call may be a late copy. It ends with that call's answer. */
   private volatile boolean isDoubted;
@@ -176,12 +183,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     HttpRequest request = requireNonNull(head);
     ByteString whole = body;
     SSLSession session = session();
+    Duration inTime = Origin.LEAST_PATIENCE.plusSeconds(whole.size() / SLOWEST_BYTES_PER_SECOND);
+    Origin from = System.nanoTime() - sinceNanos < inTime.toNanos() ? origin : origin.asStale();
     answering = true;
     stopAwaitingCaller();
     call =
         Thread.startVirtualThread(() -> {
           try {
-            Response response = answer(request, whole, session);
+            Response response = answer(request, whole, session, from);
             FullHttpResponse answer =
                 (isDoubted ? response.with("Connection", "close") : response).encode();
             channel.eventLoop().execute(() -> send(answer));
@@ -191,12 +200,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         });
   }
 
-  private Response answer(HttpRequest request, ByteString whole, @Nullable SSLSession session)
+  private Response answer(
+      HttpRequest request, ByteString whole, @Nullable SSLSession session, Origin from)
       throws InterruptedException {
     try {
       URI uri = new URI(request.uri());
       return listener.handler.answer(
-          new HttpCall(request.method().name(), uri, request.headers(), whole, session, origin));
+          new HttpCall(request.method().name(), uri, request.headers(), whole, session, from));
     } catch (URISyntaxException e) {
       return Response.error(INVALID_ARGUMENT, "the path is malformed: " + e.getReason());
     } catch (IOException | RuntimeException e) {
@@ -208,6 +218,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void send(FullHttpResponse answer) {
     if (!channel.isActive()) {
       return;
+    }
+    if (pipelined.isEmpty()) {
+      sinceNanos = System.nanoTime();
     }
     answering = true;
     call = null;

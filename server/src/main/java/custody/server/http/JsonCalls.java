@@ -97,7 +97,7 @@ final class JsonCalls {
     } catch (TimeoutException e) {
       return Response.error(
           DEADLINE_EXCEEDED,
-          "no answer yet: the call may still take effect, and is safe to repeat");
+          "no answer in time: the call may have taken effect, and is safe to repeat");
     } catch (ExecutionException e) {
       var status = Status.fromThrowable(e);
       var failure = Response.error(status.getCode(), String.valueOf(status.getDescription()));

@@ -1,7 +1,6 @@
 package custody.server.migration;
 
 import custody.api.Caller;
-import custody.api.Reply;
 import custody.api.Request;
 import custody.core.Answer;
 import custody.core.Committed;
@@ -44,11 +43,11 @@ final class CopyingLeader implements Leader {
   }
 
   @Override
-  public void onRequest(Caller caller, Request request, Consumer<Reply> reply) {
+  public void onRequest(Caller caller, Request request, Answer answer) {
     if (successor != null) {
-      successor.onRequest(caller, request, reply);
+      successor.onRequest(caller, request, answer);
     } else {
-      new Answer(request.getId(), reply).send(Refused.unavailable(reason()).reply());
+      answer.send(Refused.unavailable(reason()).reply());
     }
   }
 

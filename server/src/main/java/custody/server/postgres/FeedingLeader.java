@@ -3,12 +3,12 @@ package custody.server.postgres;
 import custody.api.Caller;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.core.Answer;
 import custody.core.Committed;
 import custody.core.Host;
 import custody.core.Leader;
 import custody.core.sink.SinkLeader;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 
 /** A sink's leader that also feeds a database, and says how far it has got. */
 public final class FeedingLeader implements Leader {
@@ -33,9 +33,12 @@ public final class FeedingLeader implements Leader {
   }
 
   @Override
-  public void onRequest(Caller caller, Request request, Consumer<Reply> reply) {
+  public void onRequest(Caller caller, Request request, Answer answer) {
     leader.onRequest(
-        caller, request, result -> reply.accept(result.hasGetSink() ? withFeed(result) : result));
+        caller,
+        request,
+        answer.through(
+            reply -> answer.caller().accept(reply.hasGetSink() ? withFeed(reply) : reply)));
   }
 
   private Reply withFeed(Reply reply) {
