@@ -54,7 +54,7 @@ The review expected 458 lines and their hooks. One of its five files had already
 ## What it costs
 
 - A job that is sealed to the zone waits for an operator, and so does its drain. If the zone names no standbys and is written off, that job is stranded. With 0.4.1 it would have gone back first.
-- A job whose hop the zone forgot, before it changed keys unaware, waits for `zone recover`. Z7 mended some of those by itself. So [that known issue](bugs/lost-records-are-shown-for-ever.md) is wider now, and has one way out.
+- At first, a job whose hop the zone forgot before it changed keys waited for `zone recover` too. [Another rule](retiring-keys.md) ended that.
 - A thief who makes a zone believe in a restore now stops the jobs that are sealed to it. In exchange, that thief can forge no verdict outside a recovery.
 - Original disks that come back only after the upgrade do not sign 0.4.1's Aborts again. Those lineages verify until the keys are revoked.
 - A takeover needs the zone to be stopped, since its calls end an absence. Having the sink ignore those calls was turned down: a zone's consent would then hand over jobs that it still pays.

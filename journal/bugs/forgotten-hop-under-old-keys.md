@@ -12,7 +12,7 @@
 
 **Cost.** After a forced rotation, a silent peer keeps the old keys in force at the sink, until it is back or written off, or a key is revoked. The command fails meanwhile. The zone needs format 6.
 
-**A snapshot of running machines** may rotate with no force, before anyone has shown it its loss. Seed 7136404 showed that at 0141b219. In 0.4.1 rule Z7 covered it, as follows. [Now](../silent-zones.md) the zone only learns of its restore that way, and the job waits for `zone recover`.
+**A snapshot of running machines** may rotate with no force, before anyone has shown it its loss. Seed 7136404 showed that at 0141b219. In 0.4.1 rule Z7 covered it, as follows. Now [every rotation waits for the peers](../retiring-keys.md).
 
 - Each checkpoint has a tag, an HMAC under the key in the zone's log. The zone believes a tagged checkpoint whatever has become of its signing keys.
 - When the sink refuses a job for a gap, the zone that has the copies shows them to their writer (`ForgottenAborts`).
@@ -26,7 +26,7 @@ It costs 18 bytes in each certificate. The job waits until its zone reaches the 
 **If those keys are revoked, the job still stops,** as the tester of the fix (a model) showed. `RotationTest.orHadTheOldOnesRevoked` is expected to fail. A thief of the zone's disks can make the very same records and tag, and a revocation must end that thief's power.
 `zone recover` does not help (`evenOnceItIsRecovered`). A forgotten Seal under such keys [has its own account](forgotten-seal-cannot-be-retired.md).
 
-**Built and dropped.** Having every rotation wait for every peer mended the same test. But a silent or lying zone could then keep another's retired keys in force.
+**Built and dropped.** Having every rotation wait for every peer mended the same test. But a silent or lying zone could then keep another's retired keys in force. We [took it up later](../retiring-keys.md).
 
 **Not enough.** Holding the old roster only in a zone that knows of its restore. Keys are often forced on it before it can know.
 

@@ -13,6 +13,6 @@
 | 8344467 | The job went on to sound zones, and stops there |
 | 8544452, 8570479, 8598322 | A sound zone has a false copy, whose moves get no answer |
 
-**Still open, with a way out:** `zone recover`. While it searches, the sink takes the zone's records under retired keys from the zones that rely on them (Z5). Until then the job stops. [A restored zone now signs nothing](../silent-zones.md), so that holds for every such job, and the promises state the wait.
+**Fix.** A shard now [retires a roster only once every zone has brought its copies](../retiring-keys.md). So these jobs pay, and their moves get answers, with no operator.
 
-**Tests.** `RotationTest.aJobThatCameBackToTheSnapshotPaysOnceThatIsRecovered`, `soDoesOneThatTheSnapshotSealedTwice`, `soDoesOneThatLeftForGood…` and `aSoundZonesMoveOfAFalseCopyEnds…`, one for each row. Those seeds now play other runs.
+**Tests.** `RotationTest.aJobThatCameBackToTheSnapshotPays`, `soDoesOneThatLeftForGood…`, `aSoundZonesMoveOfAFalseCopyEnds` and `orWasASnapshotThatChangedThemBeforeItNoticed`. Those seeds now play other runs.

@@ -56,3 +56,5 @@ A model that wrote none of this read each change beside the test that it replace
 | `ContainmentTest.anEpochThatALiarHas…` | Accepted. The liar is as strong, and the last assertion is unchanged |
 | `NoticedRestoreTest.aMoveIsDoneThough…`, `HealthTest` | Accepted. Both are stricter |
 | The three deleted tests | Accepted. No code signs such an Abort, and the seeds fail if any does |
+
+The two that were not accepted are undone by [the rule for retiring keys](0.5.0-retiring-keys.md).

@@ -15,6 +15,7 @@ RULE(SenderKeepsAbort);  // Z1: only its writer hears that such an Abort is take
 RULE(ReturnIsFinal);     // Z1: nothing replaces an Abort that has its Return
 RULE(AdmitIsFinal);      // Z1: or an Admit
 RULE(SenderShowsAbort);  // Z2: a sender shows the receiver an Abort that the sink will not take
+RULE(RetirementWaits);   // R17: keys are retired only once the sender has brought its copies
 RULE(OperatorRecovers);  // Z4: that ends the receiver's silence
 RULE(RecoveryTakesOld);  // Z5: meanwhile, the sender's Abort counts under retired keys
 
@@ -36,7 +37,7 @@ struct State {
   Verdict verdict[kMost + 1];
   u8 count, atReceiver, atSender, atSink;
   u8 senderDroppedAbort, sinkHasReturn, saidDone, wasOpened, wasReplaced;
-  u8 phase, receiverRestores, senderRestores, rotates;
+  u8 phase, wasRecovered, receiverRestores, senderRestores, rotates;
 };
 
 u8 typeAt(const State& s, int i) { return s.verdict[i].type; }
@@ -93,11 +94,13 @@ void sink(const State& s, int i, Actions<State>& go) {
 
 void sender(const State& s, int i, Actions<State>& go) {
   auto hear = [&](State& t) {
-    t.atSender = i;
+    t.atSender = i, t.verdict[i].hasOldKeys = 0;
     (typeAt(s, i) == kAdmit ? t.saidDone : t.verdict[i].hasReturn) = 1;
   };
   Label label{"the sender hears verdict %d", i};
-  s.atReceiver == i ? go.act(label, hear) : go.fault(label, hear);
+  // A sender that has caught up takes nothing more under the old keys.
+  if (s.atReceiver == i) go.act(label, hear);
+  else if (!s.verdict[i].hasOldKeys) go.fault(label, hear);
 }
 
 void receiver(const State& s, Actions<State>& go) {
@@ -117,17 +120,19 @@ void retireKeys(State& s) {
   for (int i = 1; i <= s.count; i++) s.verdict[i].hasOldKeys = 1;
 }
 
+bool senderOwes(const State& s) { return s.verdict[s.atSender].hasReturn && !s.sinkHasReturn; }
+
+bool owesOldCopy(const State& s) { return senderOwes(s) && s.verdict[s.atSender].hasOldKeys; }
+
 void restore(const State& s, Actions<State>& go) {
   if (s.phase == kUnaware) {
-    Verdict heard = s.verdict[s.atSender];
     auto notice = [](State& t) { t.phase = kSilent; };
     Label label{"the receiver learns of its restore"};
-    SenderShowsAbort && heard.hasReturn && heard.hasOldKeys && !s.sinkHasReturn
-        ? go.act(label, notice)
-        : go.fault(label, notice);
+    SenderShowsAbort && owesOldCopy(s) ? go.act(label, notice) : go.fault(label, notice);
   }
   if (s.phase == kSilent && OperatorRecovers)
-    go.act({"its operator recovers it"}, [](State& t) { t.phase = kRecovered, retireKeys(t); });
+    go.act({"its operator recovers it"},
+           [](State& t) { t.phase = kRecovered, t.wasRecovered = 1, retireKeys(t); });
 }
 
 void actions(const State& s, Actions<State>& go) {
@@ -143,11 +148,13 @@ void actions(const State& s, Actions<State>& go) {
   if (s.atSender && s.senderRestores < SENDER_RESTORES)
     go.fault({"the sender is restored"},
              [](State& t) { t.senderRestores++, t.atSender = t.senderDroppedAbort = 0; });
-  if (s.rotates < ROTATES)
-    go.fault({"the receiver rotates its keys"}, [](State& t) { t.rotates++, retireKeys(t); });
+  if (s.rotates < ROTATES && !(RetirementWaits && senderOwes(s)))
+    go.fault({"the sink retires the receiver's keys"},
+             [](State& t) { t.rotates++, retireKeys(t); });
 }
 
 void tidy(State& s) {
+  promise("CopiesCount", !owesOldCopy(s) || s.wasRecovered);
   promise("NeverBoth", !(s.saidDone && s.sinkHasReturn) || (s.senderRestores && s.receiverRestores));
 }
 

@@ -1,6 +1,7 @@
 package custody.keys;
 
 import custody.api.ReplicaInfo;
+import custody.api.Shards;
 import custody.api.Site;
 import custody.keys.RunningSites.Replica;
 import custody.lineage.LineageException;
@@ -10,6 +11,7 @@ import custody.lineage.VerifierKey;
 import java.security.PublicKey;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
@@ -71,7 +73,10 @@ public record RosterChange(SiteChange change, boolean acceptsRisk) {
             : Rotation.nextRoster(change.directory(), before.version(), keys);
     install(zone, roster, revoked);
     List<String> told = change.tellOthers(List.of());
-    told.forEach(site -> awaitAt(site, roster));
+    // The sink waits for the zones, so a failure should name one of those.
+    told.stream()
+        .sorted(Comparator.comparing(Shards::isSink))
+        .forEach(site -> awaitAt(site, roster));
     return new Outcome(before, roster, told, unasked);
   }
 

@@ -98,10 +98,10 @@ final class JobHandler {
   private @Nullable Refused refusal(CreateJob command, Answer answer) {
     try {
       Job job = term.state().jobs().find(command.getJob());
-      if (job.hasVoidCreate()) {
+      if (job.hasOnlyVoidRecords()) {
         // A second Create in its tree would be a fork.
         return Refused.notNow(
-            "%s cannot create %s, since the sink refused a Create of that id which a restore brought back; create it in another zone"
+            "%s cannot create %s, since it has records of that id which the sink refused after a restore; if the id is free, create it in another zone"
                 .formatted(term.state().name(), job.id()));
       } else if (!job.hasHead()) {
         term.state().routing().checkMayCreate(command);

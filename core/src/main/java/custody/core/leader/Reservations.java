@@ -144,7 +144,7 @@ final class Reservations {
 
   private boolean isUsed(String id) {
     Job job = term.state().jobs().find(id);
-    return job.hasHead() && !job.hasVoidCreate();
+    return job.hasHead() && !job.hasOnlyVoidRecords();
   }
 
   private Outbox.@Nullable Letter<Ask, Request, SinkLink.Said> pack(SequencedCollection<Ask> line) {

@@ -17,7 +17,7 @@ import java.util.Map;
 
 /**
  * R17: lets each shard retire the zone's old keys once it has every record that they signed. A zone
- * that had its keys forced on it may have forgotten some, so it also waits for its peers' copies.
+ * cannot be sure that it was never restored, so it also waits for its peers' copies.
  */
 final class Rotations {
   private final Term term;
@@ -31,6 +31,9 @@ final class Rotations {
 
   /** A new leader does not know what its predecessor brought, so it starts from the first. */
   private long rosterVersion = 1;
+
+  /** Every peer has caught up to this roster. */
+  private long rosterOfPeers = 1;
 
   Rotations(Term term, SinkLinks sink) {
     this.term = term;
@@ -60,7 +63,7 @@ final class Rotations {
   }
 
   void onPing(String zone, Ping ping) {
-    peersCaughtUpTo.put(zone, ping.getCaughtUpToRoster());
+    peersCaughtUpTo.merge(zone, ping.getCaughtUpToRoster(), Math::max);
   }
 
   void tick() {
@@ -71,25 +74,28 @@ final class Rotations {
       }
     }
     owed.values().removeIf(CatchUp::isDone);
-    boolean wasForced = term.state().restoration().forcedRoster() > 0;
-    if (wasForced) {
-      awaitPeers();
+    if (rosterOfPeers < rosterVersion
+        && term.state().otherZones().stream().allMatch(this::hasCaughtUp)) {
+      rosterOfPeers = rosterVersion;
+    }
+    boolean havePeersCaughtUp = rosterOfPeers == rosterVersion;
+    if (havePeersCaughtUp) {
+      endForcedRotation();
     }
     // Z5: a zone in recovery waits for nobody, since its peers' copies count under retired keys.
     boolean isOfRecovery =
         term.state().restoration().recovery().getRosterVersion() == rosterVersion;
     for (SinkLink shard : sink.all()) {
-      if (isOfRecovery || !(wasForced || owed.containsKey(shard))) {
+      if (isOfRecovery || (havePeersCaughtUp && !owed.containsKey(shard))) {
         shard.reportCaughtUpTo(rosterVersion);
       }
     }
   }
 
-  private void awaitPeers() {
-    if (!logging
-        && sink.haveCompared()
-        && rosterVersion >= term.state().restoration().forcedRoster()
-        && term.state().otherZones().stream().allMatch(this::hasCaughtUp)) {
+  /** Z2: the old keys can show the zone nothing more. */
+  private void endForcedRotation() {
+    long forced = term.state().restoration().forcedRoster();
+    if (!logging && forced > 0 && rosterVersion >= forced && sink.haveCompared()) {
       logging = true;
       term.proposals().submit(Command.newBuilder().setNoteForcedRoster(0), _ -> logging = false);
     }

@@ -175,7 +175,10 @@ public final class Neighbour {
 
   /** R17: the sink has all of this zone's copies of what the peer signed before that roster. */
   public void reportCaughtUpTo(long rosterVersion) {
-    caughtUpToRoster = rosterVersion;
+    if (caughtUpToRoster != rosterVersion) {
+      caughtUpToRoster = rosterVersion;
+      ping(0);
+    }
   }
 
   public void onAbort(long policyVersion) {

@@ -69,10 +69,10 @@ final class Repairs {
     read(jobs.stream().flatMap(this::recordsNeededFor).toList(), jobs, done);
   }
 
-  /** On other disks the zone refused that create, and gave the id back. */
+  /** On other disks the job's first zone refused that create, and gave the id back. */
   private void dropIfRefused(SinkJob unknown) {
     Job job = zone.jobs().find(unknown.getJob());
-    if (job.standing() == Standing.DISPUTED && job.type() == RecordType.CREATE) {
+    if (job.standing() == Standing.DISPUTED) {
       repair(job).setDropCreate(true);
     }
   }

@@ -1,5 +1,7 @@
 package custody.core.term;
 
+import static com.google.common.base.Verify.verify;
+
 import custody.api.Certificate;
 import custody.api.LastSeen;
 import custody.api.MoveReply;
@@ -17,6 +19,33 @@ import java.util.function.BooleanSupplier;
 
 /** Z2: compares what shards and peers have seen of the zone with what the zone has. */
 public final class RestoreCheck {
+  /**
+   * What the zone knows about itself, as far as one shard or peer goes. A backup looks like a good
+   * disk, so a zone signs only once others have checked it.
+   *
+   * <pre>
+   * UNCHECKED -> SOUND      that site shows nothing which the zone lacks. A shard's word counts
+   *                         once every peer has answered too, or after 3 s
+   * UNCHECKED -> RESTORED   any site shows something which it lacks, or its operator says so
+   * SOUND     -> RESTORED   the same
+   * RESTORED  -> SOUND      `zone recover` has caught up with the sink
+   * RESTORED  -> UNCHECKED  the same, if that site had not cleared it before
+   * </pre>
+   *
+   * <p>A cold start begins as UNCHECKED, or as RESTORED if the log says so. An election changes
+   * nothing, except that a finding which was never logged must be made again.
+   */
+  private enum State {
+    /** It signs nothing and sends no record, but its jobs pay. */
+    UNCHECKED,
+    SOUND,
+
+    /**
+     * It signs nothing outside its recovery. It sends the records that it has, and its jobs pay.
+     */
+    RESTORED
+  }
+
   /** In place of a bit for each shard. */
   public static final long NOTHING_COMPARED = -1;
 
@@ -43,6 +72,11 @@ public final class RestoreCheck {
   private boolean judging;
   private boolean logging;
 
+  /**
+   * The zone's roster when this leader first saw it RESTORED, or 0. No recovery has an older one.
+   */
+  private long restoredUnder;
+
   public RestoreCheck(Term term) {
     this.term = term;
     this.restoration = term.state().restoration();
@@ -52,24 +86,39 @@ public final class RestoreCheck {
     }
   }
 
-  /** Whether the zone knows enough to judge that shard's jobs, and to send it records. */
+  private State stateFor(int shard) {
+    return state(compared().has(shard));
+  }
+
+  private State stateFor(String peer) {
+    return state(compared().has(peer));
+  }
+
+  private State state(boolean wasCleared) {
+    if (restoration.isRestored()) {
+      return State.RESTORED;
+    }
+    return wasCleared ? State.SOUND : State.UNCHECKED;
+  }
+
+  /** Whether the zone knows enough to send that shard records, and to answer for its jobs. */
   public boolean hasCompared(int shard) {
-    return compared().has(shard) || restoration.isRestored();
+    return stateFor(shard) != State.UNCHECKED;
   }
 
   /** Whether it knows enough to deal with that peer. */
   public boolean hasCompared(String zone) {
-    return compared().has(zone) || restoration.isRestored();
+    return stateFor(zone) != State.UNCHECKED;
   }
 
   /** A restored zone cannot tell which of its jobs it still has, so it would fork some. */
   public boolean maySign(int shard) {
-    return compared().has(shard) && !restoration.isRestored();
+    return stateFor(shard) == State.SOUND;
   }
 
   /** Whether the peer may be given what it would keep: an advert, or a proof of consistency. */
   public boolean mayPublishTo(String zone) {
-    return compared().has(zone) && comparedShards() != 0 && !judging && !restoration.isRestored();
+    return stateFor(zone) == State.SOUND && comparedShards() != 0 && !judging;
   }
 
   /** A bit for each. */
@@ -162,7 +211,16 @@ public final class RestoreCheck {
     }
   }
 
+  public void checkInvariants() {
+    verify(
+        restoration.isRestored() || restoration.recovery().getRosterVersion() >= restoredUnder,
+        "only a recovery ends a zone's restore");
+  }
+
   public void tick() {
+    if (restoredUnder == 0 && restoration.isRestored() && !restoration.recovery().getSearching()) {
+      restoredUnder = term.state().roster().version();
+    }
     conclude();
     for (int left = waiters.size(); left > 0; left--) {
       Waiter waiter = waiters.remove();

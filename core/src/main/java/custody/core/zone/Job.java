@@ -352,9 +352,9 @@ public final class Job {
     return holds(epoch) || (standing == Standing.SEALED && this.epoch == epoch);
   }
 
-  /** Z4: whether all that the zone has of it is a Create that the sink refused. */
-  public boolean hasVoidCreate() {
-    return standing == Standing.STRANGER && type == RecordType.CREATE;
+  /** Z4: whether all that the zone has of it is a branch that the sink refused. */
+  public boolean hasOnlyVoidRecords() {
+    return standing == Standing.STRANGER && hasHead();
   }
 
   public boolean canBeRetired() {

@@ -2,6 +2,7 @@ package custody.core.zone;
 
 import com.google.protobuf.ByteString;
 import custody.api.Head;
+import custody.api.Limits;
 import custody.api.RecordType;
 import custody.core.log.RepairJobs;
 import custody.core.log.ZoneRecoveryStep;
@@ -46,12 +47,21 @@ record Repairer(ZoneState zone, RecordWriter recordWriter) {
   }
 
   private void dropCreate(Job job) {
-    Episode creation = zone.history().ending(job, 0);
-    if (job.standing == Standing.DISPUTED && creation != null) {
-      zone.archive().noteOverruled(creation.getRecords(0).getIndex());
+    if (job.standing == Standing.DISPUTED) {
+      ByteString after = ByteString.EMPTY;
+      while (after != null) {
+        after =
+            zone.history().episodes(job.id, job.row(), after, Limits.PAGE_ITEMS, this::overrule);
+      }
       new Sender(zone, recordWriter).dropOverruled(job);
       recordWriter.save(job);
     }
+  }
+
+  private void overrule(Episode episode) {
+    episode.getRecordsList().stream()
+        .filter(place -> place.getCopy() == 0)
+        .forEach(own -> zone.archive().noteOverruled(own.getIndex()));
   }
 
   private void catchUp(Job job, RepairJobs.CatchUp command) {

@@ -2,8 +2,6 @@ package custody.simulator;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import custody.api.Alarm;
 import custody.api.CustodyRecord;
@@ -54,7 +52,6 @@ final class RestoredZones {
   private final Set<String> jobs = new TreeSet<>();
   private final Set<Link> links = new HashSet<>();
   private final Set<String> forgottenCreates = new HashSet<>();
-  private final SetMultimap<String, ByteString> forgottenOfJob = HashMultimap.create();
   private final List<Done> done = new ArrayList<>();
   private final Map<Asked, MoveReply.Outcome> outcomes = new HashMap<>();
 
@@ -67,7 +64,6 @@ final class RestoredZones {
     for (ByteString hash : forgotten) {
       CustodyRecord record = requireNonNull(world.lineages.withHash(hash));
       String job = record.getJob();
-      forgottenOfJob.put(job, hash);
       world.trace.reachIf(record.getType() == RecordType.ABORT, Rarity.ABORT_FORGOTTEN);
       if (world.books.hasTaken(job, hash)) {
         shards.add(world.shards.siteOf(job));
@@ -277,17 +273,7 @@ final class RestoredZones {
   }
 
   private List<String> stopped() {
-    return jobs.stream()
-        .filter(job -> !pays(job) && !mayStayStopped(job) && !needsRetiredKeys(job))
-        .toList();
-  }
-
-  /** Z5: the sink lacks a record that a zone forgot before it changed keys, and that zone knows. */
-  private boolean needsRetiredKeys(String job) {
-    return forgottenOfJob.get(job).stream()
-        .filter(hash -> !world.books.hasTaken(job, hash))
-        .map(hash -> requireNonNull(world.lineages.withHash(hash)).getZone())
-        .anyMatch(zone -> knows(zone) && world.zone(zone).newestRoster() > 1);
+    return jobs.stream().filter(job -> !pays(job) && !mayStayStopped(job)).toList();
   }
 
   private boolean pays(String job) {
@@ -339,44 +325,19 @@ final class RestoredZones {
     };
   }
 
-  /**
-   * A move has no outcome while either end knows of its restore, since that zone signs nothing. Nor
-   * has any call that follows a record which the sink cannot take until that zone is recovered.
-   */
+  /** A move has no outcome while either end knows of its restore, since that zone signs nothing. */
   private boolean mayStayOpen(Call call) {
-    Request request = call.request();
-    String job =
-        switch (request.getCallCase()) {
-          case MOVE -> request.getMove().getJob();
-          case CREATE_JOB -> request.getCreateJob().getJob();
-          case RETIRE_JOB -> request.getRetireJob().getJob();
-          case PAUSE_JOB -> request.getPauseJob().getJob();
-          case UPGRADE_JOB -> request.getUpgradeJob().getJob();
-          default -> null;
-        };
-    if (job == null) {
+    if (!call.request().hasMove()) {
       return false;
     }
+    String job = call.request().getMove().getJob();
     ZoneView asked = world.zone(call.siteName()).view();
-    boolean awaitsAnEnd =
-        asked.unsettledSeals().stream()
-            .anyMatch(it -> it.getJob().equals(job) && (asked.isRestored() || knows(it.getPeer())));
-    return (request.hasMove() && awaitsAnEnd)
-        || (asked.unconfirmedRecords(job) > 0 && (awaitsRecovery(job) || needsRetiredKeys(job)));
-  }
-
-  private boolean awaitsRecovery(String job) {
-    CustodyRecord head = world.books.head(job);
-    return (head == null || head.getType() != RecordType.RETIRE)
-        && !world.writeOffs.isGone(job)
-        && !pays(job)
-        && mayStayStopped(job);
+    return asked.unsettledSeals().stream()
+        .anyMatch(it -> it.getJob().equals(job) && (asked.isRestored() || knows(it.getPeer())));
   }
 
   private boolean awaitsRestoredZone(SimulatedZone zone, String drain) {
-    return zone.view().awaitedBy(drain).stream().anyMatch(this::knows)
-        || jobs.stream()
-            .anyMatch(job -> needsRetiredKeys(job) && zone.view().unconfirmedRecords(job) > 0);
+    return zone.view().awaitedBy(drain).stream().anyMatch(this::knows);
   }
 
   private boolean knows(String zone) {

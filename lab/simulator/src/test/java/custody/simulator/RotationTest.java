@@ -9,6 +9,7 @@ import custody.api.Certificate;
 import custody.api.MoveReply;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
+import custody.api.Policy;
 import custody.api.RecordType;
 import custody.api.Request;
 import custody.api.SetSiteRequest;
@@ -83,10 +84,8 @@ final class RotationTest extends Script {
   }
 
   @Test
-  void aSnapshotThatChangedThemBeforeItNoticedMustBeRecoveredFirst() {
+  void orWasASnapshotThatChangedThemBeforeItNoticed() {
     forgetAHop(z2::restoreUnnoticed, z2.operator::rotateKeys);
-
-    recoverOnceItHasNoticed(z2);
 
     assertPays(JOB);
   }
@@ -107,18 +106,84 @@ final class RotationTest extends Script {
     seconds(5);
     advances.remove();
 
-    recoverOnceItHasNoticed(z2);
-
     assertPaysIn(z3);
   }
 
+  /** The receiver leaves such an Abort for its sender to bring. */
+  @Test
+  void orWasReturnedByAnAbortThatTheSnapshotForgot() {
+    seconds(2);
+    SimulatedSite.Backup backup = z2.backUp();
+    Network.Tap envelopes = network.hold(it -> it.isEnvelope() && !it.isReclaim());
+    Call move = z1.operator.move(JOB, "z2");
+    until(() -> world.books.endedEpoch(JOB) == 1);
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z1.operator.abort(JOB);
+    until(() -> holds(z1));
+    envelopes.remove();
+
+    z2.restoreUnnoticed(backup);
+    z2.operator.rotateKeys().await();
+    seconds(5);
+    advances.remove();
+
+    assertThat(move.outcome()).isEqualTo(MoveReply.Outcome.RETURNED);
+    assertPaysIn(z1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noCopyIsLeftOfAJobWhoseIdTheSnapshotGaveBack(boolean goesOn) {
+    z1.operator.setPolicy(Policy.newBuilder().setEnter("false").setStay("false")).await();
+    until(() -> !holds(z1) && z1.view().countUnconfirmed() == 0);
+    seconds(2);
+    SimulatedSite.Backup refusing = z1.backUp();
+    z1.operator.setPolicy(Policy.newBuilder()).await();
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    Call create = z1.operator.create("new", "eu");
+    until(() -> z1.view().holds("new"));
+    z1.operator.move("new", "z2");
+    until(() -> z2.view().holds("new"));
+    if (goesOn) {
+      z2.operator.move("new", "z3");
+      until(() -> z3.view().holds("new"));
+    }
+    z1.restoreUnnoticed(refusing);
+    assertThat(create.await().hasRefusal()).isTrue();
+    z1.operator.rotateKeys().await();
+    seconds(5);
+    advances.remove();
+
+    z1.operator.recover();
+
+    for (SimulatedZone zone : world.zones()) {
+      until(() -> zone.view().countUnconfirmed() == 0 && !zone.view().disputes("new"));
+      until(() -> !zone.view().hasStateOf("new"));
+    }
+    assertThat(z2.operator.create("new", "eu").await().getRefusal().getMessage())
+        .contains("in another zone");
+    if (!goesOn) {
+      z3.operator.create("new", "eu").await();
+      assertThat(z3.operator.move("new", "z2").outcome()).isEqualTo(MoveReply.Outcome.DONE);
+      awaitPayment("new");
+    }
+  }
+
   /** The zone's pings show it nothing, so only the lost records can. */
-  private void recoverOnceItHasNoticed(SimulatedZone zone) {
-    until(() -> zone.view().hasLoggedRestore());
-    long size = zone.view().treeSize();
-    seconds(20);
-    assertThat(zone.view().treeSize()).isEqualTo(size);
-    zone.operator.recover();
+  @Test
+  void aSnapshotWhoseOldKeysAreRevokedLearnsOfItsRestore() {
+    forgetAHop(
+        z2::restoreUnnoticed,
+        () -> {
+          z2.operator.rotateKeys().await();
+          callSink("z2", Request.newBuilder().setSetSite(revokingFirstKeysOf(z2)));
+        });
+
+    until(() -> z2.view().hasLoggedRestore());
+  }
+
+  private static SetSiteRequest revokingFirstKeysOf(SimulatedZone zone) {
+    return SetSiteRequest.newBuilder().setSite(zone.keys.revoking(1)).build();
   }
 
   @Test
@@ -147,8 +212,9 @@ final class RotationTest extends Script {
     });
   }
 
-  @Test
-  void aJobThatCameBackToTheSnapshotPaysOnceThatIsRecovered() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobThatCameBackToTheSnapshotPays(boolean isRecoveredFirst) {
     world.lineages.expectForks();
     seconds(2);
     SimulatedSite.Backup backup = z2.backUp();
@@ -163,19 +229,31 @@ final class RotationTest extends Script {
     seconds(3);
     Call move = z1.operator.move(JOB, "z2");
     until(() -> holds(z2));
-    advances.remove();
-    seconds(5);
-    assertPaysNothingFor(20);
 
-    z2.operator.recover();
+    letTheSinkHear(advances, z2, isRecoveredFirst);
 
     assertThat(move.outcome()).isEqualTo(MoveReply.Outcome.DONE);
     assertPaysIn(z2);
     until(() -> !z2.view().recovery().getSearching());
   }
 
-  @Test
-  void soDoesOneThatLeftForGoodThoughTheSnapshotHasItsFirstMoveOpen() {
+  /** Z5: a recovery has the old keys retired at once, and the copies then count all the same. */
+  private void letTheSinkHear(Network.Tap held, SimulatedZone restored, boolean isRecoveredFirst) {
+    if (isRecoveredFirst) {
+      restored.operator.recover();
+      String roster = restored.view().roster().note();
+      until(() ->
+          advance(restored, restored.foundingRoster, List.of())
+              .getLastSeen()
+              .getRoster()
+              .equals(roster));
+    }
+    held.remove();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatLeftForGoodThoughTheSnapshotHasItsFirstMoveOpen(boolean isRecoveredFirst) {
     world.lineages.expectForks();
     seconds(2);
     Network.Tap advances = network.hold(Packet::isAdvance);
@@ -196,19 +274,18 @@ final class RotationTest extends Script {
     advances.remove();
     z1.operator.rotateKeys().await();
     seconds(3);
-    peers.remove();
-    assertPaysNothingFor(20);
-
     again.remove();
-    z1.operator.recover();
+
+    letTheSinkHear(peers, z1, isRecoveredFirst);
 
     assertThat(onward.outcome()).isEqualTo(MoveReply.Outcome.DONE);
     assertPaysIn(z2);
   }
 
-  /** The sink cannot check the records between its head and z2's, so it cannot refuse z2's. */
-  @Test
-  void aSoundZonesMoveOfAFalseCopyEndsOnceTheSnapshotIsRecovered() {
+  /** The sink can refuse z2's records only if it can check those between its head and them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSoundZonesMoveOfAFalseCopyEnds(boolean isRecoveredFirst) {
     seconds(2);
     SimulatedSite.Backup backup = z1.backUp();
     assertThat(z1.operator.retire(JOB).await().getRetireJob().getRetired()).isTrue();
@@ -223,11 +300,8 @@ final class RotationTest extends Script {
     advances.remove();
     z1.operator.rotateKeys().await();
     seconds(5);
-    peers.remove();
-    seconds(20);
-    assertThat(onward.isAnswered()).isFalse();
 
-    z1.operator.recover();
+    letTheSinkHear(peers, z1, isRecoveredFirst);
 
     assertThat(onward.outcome()).isEqualTo(MoveReply.Outcome.DISPUTED);
   }
@@ -293,7 +367,7 @@ final class RotationTest extends Script {
   }
 
   @Test
-  void aSnapshotKeepsAJobWhoseSealItForgotUntilItIsRecovered() {
+  void aJobWhoseSealTheSnapshotForgotPaysWhereItWent() {
     seconds(2);
     SimulatedSite.Backup backup = z1.backUp();
     Network.Tap advances = network.hold(Packet::isAdvance);
@@ -307,13 +381,6 @@ final class RotationTest extends Script {
     seconds(3);
 
     advances.remove();
-
-    until(() -> z1.view().isRestored());
-    seconds(20);
-    assertPaysIn(z1);
-
-    network.heal();
-    z1.operator.recover();
 
     assertThat(onward.outcome()).isEqualTo(MoveReply.Outcome.DONE);
     assertPaysIn(z3);
@@ -348,7 +415,7 @@ final class RotationTest extends Script {
   }
 
   @Test
-  void theSinkRetiresKeysThatWereReplacedByForceOnceEveryPeerHasCaughtUp() {
+  void theSinkRetiresKeysOnceEveryPeerHasCaughtUp() {
     network.cut("z1", "z3");
     seconds(1);
     z1.restartProcesses();
@@ -365,7 +432,22 @@ final class RotationTest extends Script {
     z1.replaceLeader();
     z1.operator.rotateKeys().await();
     seconds(3);
-    assertThat(rosterAtSink()).as("after a plain rotation").isEqualTo(z1.keys.roster(3));
+    assertThat(rosterAtSink()).as("after a plain rotation").isEqualTo(z1.keys.roster(2));
+
+    network.heal();
+    seconds(3);
+    assertThat(rosterAtSink()).isEqualTo(z1.keys.roster(3));
+  }
+
+  @Test
+  void aSilentPeerCannotKeepRevokedKeysInForce() {
+    world.sites().forEach(site -> network.cut("z3", site.name));
+    z1.operator.rotateKeys().await();
+
+    callSink("z1", Request.newBuilder().setSetSite(revokingFirstKeysOf(z1)));
+    seconds(1);
+
+    assertThat(rosterAtSink()).isEqualTo(z1.keys.roster(2));
   }
 
   private void assertPaysAfterAForgottenHop(Runnable rotation) {

@@ -1,0 +1,10 @@
+# Tests that changed with the rule for retiring keys
+
+[The note](../retiring-keys.md) has the rule. No seed, limit or workload changed. No second reader has seen these yet.
+
+| Test | Change | Stricter or looser |
+| --- | --- | --- |
+| `RestoredZones.needsRetiredKeys` and `awaitsRecovery` | Deleted. Before a recovery, the only call that may stay open is a move with an end that knows of its restore | Stricter |
+| `RotationTest.orWasASnapshot…`, `evenIfTheJobWentOnToAThirdZone`, `aJobWhoseSealTheSnapshotForgot…` | The job must pay with no recovery. `aSnapshotWhoseOldKeysAreRevoked…` now checks that lost records expose a restore | Stricter |
+| `RotationTest.aJobThatCameBack…`, `soDoesOneThatLeftForGood…`, `aSoundZonesMoveOfAFalseCopyEnds` | They asserted the bug: no payment and no answer for 20 s. Each now runs with no recovery, and again with one that overtakes the copies | Stricter |
+| `RotationTest.theSinkRetiresKeys…` | A plain rotation beside a silent peer must leave the old keys in force until that peer is heard. It used to retire them | The opposite. This is the rule's cost, and `aSilentPeerCannotKeepRevokedKeysInForce` bounds it |
