@@ -8,3 +8,6 @@
 | `RotationTest.orWasASnapshot…`, `evenIfTheJobWentOnToAThirdZone`, `aJobWhoseSealTheSnapshotForgot…` | The job must pay with no recovery. `aSnapshotWhoseOldKeysAreRevoked…` now checks that lost records expose a restore | Stricter |
 | `RotationTest.aJobThatCameBack…`, `soDoesOneThatLeftForGood…`, `aSoundZonesMoveOfAFalseCopyEnds` | They asserted the bug: no payment and no answer for 20 s. Each now runs with no recovery, and again with one that overtakes the copies | Stricter |
 | `RotationTest.theSinkRetiresKeys…` | A plain rotation beside a silent peer must leave the old keys in force until that peer is heard. It used to retire them | The opposite. This is the rule's cost, and `aSilentPeerCannotKeepRevokedKeysInForce` bounds it |
+| `RestoredZoneTest.aJobReturnsThoughItsRestoredReceiver…` | The job must return with no recovery, as in 0.4.1 | Stricter |
+| `RestoredZoneTest.aReturnIsNotRefused…` | It has the sink retire the keys early, as a leader of 0.4.1 does. Its assertions are unchanged | The same |
+| `RestoredZoneTest.theSinkShowsAZoneTheRotation…` | The peers are cut off after the rotation. `evenOneThatStillWaitsForThePeers` has the old order, in which the proof is now the advert and not the roster | The same |

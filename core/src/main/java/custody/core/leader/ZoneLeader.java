@@ -525,6 +525,7 @@ public final class ZoneLeader implements Leader {
 
   @Override
   public void checkInvariants() {
+    restores.checkInvariants();
     term.state().transfers().checkInvariants();
   }
 

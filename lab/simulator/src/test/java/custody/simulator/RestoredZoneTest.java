@@ -303,6 +303,20 @@ class RestoredZoneTest extends Script {
   @Test
   void theSinkShowsAZoneTheRotationThatItHasLost() {
     SimulatedSite.Backup backup = z1.backUp();
+    z1.operator.rotateKeys().await();
+    seconds(2);
+    network.cut("z1", "z2");
+    network.cut("z1", "z3");
+
+    z1.restore(backup);
+
+    until(() -> z1.view().isRestored());
+    assertThat(info(z1).getRestored()).contains("roster", "the sink");
+  }
+
+  @Test
+  void evenOneThatStillWaitsForThePeers() {
+    SimulatedSite.Backup backup = z1.backUp();
     network.cut("z1", "z2");
     network.cut("z1", "z3");
     z1.operator.rotateKeys().await();
@@ -311,7 +325,7 @@ class RestoredZoneTest extends Script {
     z1.restore(backup);
 
     until(() -> z1.view().isRestored());
-    assertThat(info(z1).getRestored()).contains("roster");
+    assertThat(info(z1).getRestored()).contains("keys", "the sink");
   }
 
   @ParameterizedTest
@@ -591,11 +605,6 @@ class RestoredZoneTest extends Script {
   @ValueSource(booleans = {false, true})
   void aJobReturnsThoughItsRestoredReceiverHasChangedItsKeys(boolean isForced) {
     Call move = returnUnderOldKeys(isForced, () -> {});
-    if (!isForced) {
-      z2.heal();
-      until(() -> z2.view().hasLoggedRestore());
-      z2.operator.recover();
-    }
 
     assertThat(move.outcome()).isEqualTo(Outcome.RETURNED);
     assertPaysIn(z1);
@@ -632,6 +641,8 @@ class RestoredZoneTest extends Script {
     until(() -> holds(z1));
     z2.restoreUnnoticed(backup);
     z2.operator.rotateKeys().await();
+    // A leader of 0.4.1 has the old keys retired without waiting for the sender.
+    var _ = advance(z2, z2.keys.roster(2), List.of());
     envelopes.deliver();
     seconds(3);
     assertThat(requireNonNull(world.books.head(JOB)).getTimeMs())
