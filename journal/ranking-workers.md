@@ -16,7 +16,7 @@ Every choice of a worker is made by `WorkerPool.best`, which takes the first tha
 - A job that is paying goes only to a worker that ranks no worse. Evening out also avoids a suspected one.
 - A job that has failed on a suspected worker goes to any that ranks no worse, and to each suspected one only once.
 - A job that certainly cannot pay where it is goes to any worker that may.
-- A drain is offered only sound workers' room, and the receiver checks that again. A worker that is suspected or unproven first [rehearses](bugs/drain-fills-an-untried-broken-worker.md) a step.
+- A drain is offered only sound workers' room, and the receiver checks that again. A worker that has not proved the kind first gets a [canary](canaries.md).
 - A move by name goes where it is told to, so it is offered the room of all but the workers that others outdo in reach.
 
 ## The check
@@ -36,4 +36,4 @@ With those fixed, one of 300 failed: [crash-loop-gets-sound-jobs-held](bugs/cras
 ## What the rule does not do
 
 - A failed job keeps its room. So enough bad jobs can fill a sound worker, and sound ones then wait as in any full zone.
-- A worker that has paid a kind and then breaks stays sound for the zone's own jobs, until a rehearsal fails. Its failed jobs wait for `job retry`.
+- A worker that has paid a kind and then breaks stays sound for the zone's own jobs. Its failed jobs wait for `job retry`.

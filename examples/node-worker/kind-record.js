@@ -4,7 +4,6 @@ const FORGET_FAILURE_MS = 600_000;
 export class KindRecord {
   /** Whether a step has succeeded here since one last failed. */
   isProven = false;
-  rehearsed = 0;
   /** Whether the sink has ever taken a step, or objected only that it is early. */
   isConfirmed = false;
   /** When a failed job was last here. */

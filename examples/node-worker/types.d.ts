@@ -7,7 +7,6 @@ import type { WorkersDefinition } from './generated/custody/v1/Workers.js';
 export type { Effect } from './generated/custody/v1/Effect.js';
 export type { JobReport } from './generated/custody/v1/JobReport.js';
 export type { Mark__Output as Mark } from './generated/custody/v1/Mark.js';
-export type { Rehearse__Output as Rehearse } from './generated/custody/v1/Rehearse.js';
 export type { Replies__Output as Replies } from './generated/custody/v1/Replies.js';
 export type { Requests } from './generated/custody/v1/Requests.js';
 export type { Site__Output as Site } from './generated/custody/v1/Site.js';

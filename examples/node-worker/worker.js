@@ -68,26 +68,8 @@ function obey({ term, sequence, orders, sendInventory, sendPages, marks: ofZone 
     if (order.start) start(order.start);
     if (order.stop) stop(order.stop);
     if (order.wake) runs.get(order.wake.job)?.alarm?.abort();
-    if (order.rehearse) rehearse(order.rehearse);
   }
   if (sendInventory) reportInventory(true, sendPages);
-  else if (orders.some((order) => order.rehearse)) reportInventory(false);
-}
-
-/**
- * It offers this only for loans, since a live job's step needs an input from the sink.
- * @param {T.Rehearse} order
- */
-function rehearse({ kind, state, step }) {
-  if (kind === netting.kind) return;
-  loans.rehearsed++;
-  try {
-    loans.isProven = checked(job.step, state, step + 1).effects.every(
-      (it) => Number(it.amount) >= 0,
-    );
-  } catch {
-    loans.isProven = false;
-  }
 }
 
 /** @param {T.Run} run */
@@ -146,7 +128,7 @@ async function execute(run) {
   const takesInput = run.kind === netting.kind;
   /** @type {T.StepInput | undefined} */
   let input;
-  let waitMs = takesInput || record.isFailing ? 0 : Math.min(run.waitMs, LONGEST_FIRST_SLEEP_MS);
+  let waitMs = takesInput ? 0 : Math.min(run.waitMs, LONGEST_FIRST_SLEEP_MS);
   /** @type {number | undefined} */
   let previousDelayMs;
   let notYetMs = 0;
@@ -173,7 +155,10 @@ async function execute(run) {
     });
     if (!written) return;
     const { result, dueMs, receipt } = written;
-    if (next && ['PAID', 'REPEATED', 'EARLY'].includes(result)) record.isConfirmed = true;
+    if (next && ['PAID', 'REPEATED', 'EARLY'].includes(result) && !record.isProven) {
+      record.isProven = record.isConfirmed = true;
+      reportInventory(false);
+    }
     waitMs = written.waitMs;
     const isNotDue = waitMs > 0 && result !== 'NOT_YET';
     if (run.reportPayment && (result === 'PAID' || isNotDue)) {
@@ -194,7 +179,6 @@ async function execute(run) {
       if (written.lastStep > step + 1) throw new Refused('it ends the job, but later steps paid');
       return finish(run);
     } else {
-      record.isProven = true;
       state = next.state;
       step++;
       previousDelayMs = Math.ceil(next.delayMs);
@@ -304,9 +288,10 @@ function reportInventory(complete, inPages = false) {
   };
   const self = { worker, protocol: 1, kinds, overdueMs, ...unreachable };
   const held = { count: runs.size, complete, jobs, marks: allMarks() };
-  const unprovenKinds = Object.fromEntries(loans.isProven ? [] : [[job.kind, loans.rehearsed]]);
+  // A live job cannot step before it is due, so its kind cannot be proved on demand.
+  const kindsToProve = loans.isProven ? [] : [job.kind];
   const failingKinds = kinds.filter((kind) => recordOf({ kind }).isFailing);
-  const abilities = { unprovenKinds, failingKinds, reportsPayments: true };
+  const abilities = { kindsToProve, failingKinds, reportsPayments: true };
   const sinkAuthorities = newestSinkAuthorities();
   zone.send({ inventory: { ...self, ...newest, ...held, ...abilities, sinkAuthorities } });
 }

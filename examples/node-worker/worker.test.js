@@ -51,9 +51,9 @@ let sequence = 0;
  * @param {string} job
  * @param {unknown} everyMs
  */
-function start(job, everyMs, waitMs = 0) {
+function start(job, everyMs) {
   const state = Buffer.from(JSON.stringify({ owed: 9, instalment: 1, everyMs }));
-  const run = { job, epoch: 1, step: 0, waitMs, state, salt: Buffer.alloc(1) };
+  const run = { job, epoch: 1, step: 0, waitMs: 0, state, salt: Buffer.alloc(1) };
   zone.onMessage({ term: 1, sequence: ++sequence, marks: [], orders: [{ start: run }] });
 }
 
@@ -79,28 +79,16 @@ function answer({ id }, result, problem = '') {
 zone.onConnected();
 assert.equal(inventory.unreachableShardBits, '1');
 
-// A rehearsal writes nothing, and only one that passes proves the kind.
-/** @param {unknown} everyMs */
-function rehearse(everyMs) {
-  const state = Buffer.from(JSON.stringify({ owed: 9, instalment: 1, everyMs }));
-  const orders = [{ rehearse: { state, step: 0 } }];
-  zone.onMessage({ term: 1, sequence: ++sequence, marks: [], orders });
-  return Object.values(inventory.unprovenKinds);
-}
-assert.deepEqual(rehearse('12'), [1]);
-assert.deepEqual(rehearse(12), []);
-assert.deepEqual(requests, []);
+// A new worker has proved no kind, and cannot prove a live one.
+assert.deepEqual(inventory.kindsToProve, ['loan']);
 
 // A step that cannot be encoded fails, and none of it is sent.
 start('flawed', '12');
 assert.deepEqual(requests, []);
 assert.match((await next(reports)).problem, /a delay must be a number/);
 
-// Its kind has only ever failed here, so the zone hears that, and the next job has no wait.
+// Its kind has only ever failed here, so the zone hears that.
 assert.deepEqual(inventory.failingKinds, ['loan']);
-start('later', '12', 60_000);
-await sleep(0);
-assert.equal(reports.shift()?.event, 'FAILED');
 
 // Of these two texts, one is cut inside a character.
 for (const padding of ['', ' ']) {
@@ -129,21 +117,21 @@ assert.ok(performance.now() - beganMs > 1000, 'the worker asked too often');
 // A step that is only early shows that the kind runs here.
 answer(request, 'EARLY');
 await next(requests);
-zone.onConnected();
-assert.deepEqual(inventory.failingKinds, []);
+assert.deepEqual([inventory.failingKinds, inventory.kindsToProve], [[], []]);
 
 // However many jobs have failed, no message lists more than fit.
 for (let number = 0; number < 5000; number++) start(`flawed-${number}`, '12');
 await next(reports);
 zone.onConnected();
 assert.deepEqual([inventory.complete, inventory.jobs.length], [false, 0]);
+assert.deepEqual(inventory.kindsToProve, ['loan']);
 for (const sendPages of [false, true]) {
   const asking = { marks: [], orders: [], sendInventory: true, sendPages };
   zone.onMessage({ term: 1, sequence: ++sequence, ...asking });
   const lists = [inventory.jobs, ...pages];
   assert.ok(inventory.complete && lists.every((list) => list.length <= 1000));
   const listed = new Set(lists.flat().map((it) => it.job));
-  assert.deepEqual([listed.size, listed.has('sound')], sendPages ? [5005, true] : [1000, false]);
+  assert.deepEqual([listed.size, listed.has('sound')], sendPages ? [5004, true] : [1000, false]);
 }
 
 // A step may throw what cannot be printed. Only its own job fails.

@@ -1,5 +1,7 @@
 # drain-fills-an-untried-broken-worker
 
+[Canaries](../canaries.md) have since replaced the rehearsals that this describes.
+
 **Found by** the fixer of placement (a model), in the simulator. By reading, 0.4.0 has it too.
 
 **How it showed.** A zone's only worker failed every step, but had never had a job. A drain sent it all 21 paying jobs at once, and they stopped. They pay again once they are moved back, or the worker is mended.

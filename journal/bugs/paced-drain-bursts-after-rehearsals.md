@@ -6,6 +6,6 @@
 
 **Cause.** `Drain.dispatch` charges a repeated try no slot, even if it succeeds.
 
-**Still open.** An untried fix is to charge the slot when the move is done.
+**Fix.** [Canaries](../canaries.md) replace rehearsals, and every try takes a slot.
 
-**Test.** `WorkerRanksTest.aPacedDrainKeepsItsPaceOnceAWorkerIsMended` is expected to fail.
+**Test.** `CanariesTest.aPacedDrainKeepsItsPaceOnceAWorkerIsMended`.

@@ -6,6 +6,6 @@
 
 **Cause.** `UnansweredRehearsals` bars that job for 120 s, which is the drain's whole patience.
 
-**Still open.** No fix has been tried.
+**Fix.** [Canaries](../canaries.md) replace rehearsals. The job is admitted, and starts on the next worker.
 
-**Test.** `WorkerRanksTest.aDrainOutlastsOneRestartDuringARehearsal` is expected to fail.
+**Test.** `CanariesTest.aDrainOutlastsOneRestartOfTheNewWorker`.

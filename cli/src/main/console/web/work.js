@@ -29,6 +29,7 @@ const LIMITS = {
   SENDER: "this zone",
   LINK: "the links",
   DESTINATION: "the receivers",
+  WORKERS: "workers that may not run the jobs",
   SINK: "the sink",
 };
 

@@ -108,6 +108,7 @@ public record DrainWatch(String zone, ZoneClient source, Output output) {
       case SENDER -> parts.add("limited by this zone");
       case LINK -> parts.add("limited by the links");
       case DESTINATION -> parts.add("limited by the receivers");
+      case WORKERS -> parts.add("limited by workers that may not run the jobs");
       case SINK -> parts.add("limited by the sink");
       case LIMIT_UNSPECIFIED, UNRECOGNIZED -> {}
     }

@@ -1,7 +1,6 @@
 package custody.client.worker;
 
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +9,7 @@ import java.util.TreeMap;
 
 /**
  * The kinds that this worker may be unable to run, as when it lacks a library. A job of such a kind
- * has failed here, and no step of it has succeeded since the process began or a rehearsal failed.
+ * has failed here, and no step of it has succeeded since the process began.
  */
 final class FailingKinds {
   /** The job itself may have been at fault, so the worker gets another chance after this long. */
@@ -22,27 +21,17 @@ final class FailingKinds {
   /** Those of which a step has failed since one last succeeded. */
   private final Set<String> doubted = new HashSet<>();
 
-  private final Map<String, Long> rehearsed = new HashMap<>();
   private final Map<String, Long> lastFailureMs = new TreeMap<>();
 
-  boolean has(String kind) {
-    return lastFailureMs.containsKey(kind) && !confirmed.contains(kind);
+  /** Whether no step of it has succeeded since the process began, or since one last failed. */
+  boolean isUnproven(String kind) {
+    return !confirmed.contains(kind) || doubted.contains(kind);
   }
 
-  /** The sink has taken a step of the kind or called it early, or a rehearsal has passed. */
-  void onConfirmed(String kind) {
-    confirmed.add(kind);
-    doubted.remove(kind);
-  }
-
-  void onRehearsed(String kind, boolean hasPassed) {
-    rehearsed.merge(kind, 1L, Long::sum);
-    if (hasPassed) {
-      onConfirmed(kind);
-    } else {
-      confirmed.remove(kind);
-      onFailed(kind);
-    }
+  /** The sink has taken a step of the kind, or called it early. Returns whether that is news. */
+  boolean onConfirmed(String kind) {
+    boolean isFirst = confirmed.add(kind);
+    return doubted.remove(kind) || isFirst;
   }
 
   /** Returns whether the kind was not failing before, and now is. */
@@ -62,17 +51,6 @@ final class FailingKinds {
         (kind, thenMs) -> nowMs - thenMs >= FORGET_MS && hasFailedJob(kind, runs) ? nowMs : thenMs);
     lastFailureMs.values().removeIf(thenMs -> nowMs - thenMs >= FORGET_MS);
     return List.copyOf(lastFailureMs.keySet());
-  }
-
-  /** Those of the kinds that need a rehearsal, each with how many it has had. */
-  Map<String, Long> unproven(List<String> kinds) {
-    var unproven = new TreeMap<String, Long>();
-    for (String kind : kinds) {
-      if (!confirmed.contains(kind) || doubted.contains(kind)) {
-        unproven.put(kind, rehearsed.getOrDefault(kind, 0L));
-      }
-    }
-    return unproven;
   }
 
   private static boolean hasFailedJob(String kind, Collection<Run> runs) {

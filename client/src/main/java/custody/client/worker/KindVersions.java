@@ -23,11 +23,6 @@ final class KindVersions {
     return all.isEmpty() || (all.size() == 1 && all.contains(Versions.FIRST));
   }
 
-  /** Any other kind's step needs the sink's word on its version or its input. */
-  boolean canBeRehearsed() {
-    return hasOnlyTheFirst() && !hasLive();
-  }
-
   int any() {
     return all.iterator().next();
   }

@@ -16,7 +16,6 @@ import custody.api.Footprint;
 import custody.api.Inventory;
 import custody.api.JobReport;
 import custody.api.Limits;
-import custody.api.Rehearse;
 import custody.api.Shards;
 import custody.api.Start;
 import custody.api.Stop;
@@ -48,7 +47,6 @@ final class Runs {
   private final Map<String, KindVersions> versionsByKind = new HashMap<>();
   private final Shards shards;
   private final FirstWaits firstWaits;
-  private final Rehearsals rehearsals;
   private final StepWindows windows;
   private final List<String> kinds;
   private final Room room;
@@ -56,7 +54,7 @@ final class Runs {
   private final List<SinkWrites> sinks;
   private final List<StepReport> stepReports;
 
-  /** Rehearsals, and long replays that have further to go. They wait for no window. */
+  /** Long replays that have further to go. They wait for no window. */
   private final List<Task> admitted = new ArrayList<>();
 
   private List<Ready> ready = new ArrayList<>();
@@ -77,7 +75,6 @@ final class Runs {
     this.sinks = sinks;
     this.stepReports = stepReports;
     this.firstWaits = new FirstWaits(shards.count(), alarms);
-    this.rehearsals = new Rehearsals(room, failingKinds);
     this.windows = new StepWindows(room.limitBytes / 8, kinds.size(), shards.count());
   }
 
@@ -97,20 +94,21 @@ final class Runs {
   Inventory.Builder describeKinds(Inventory.Builder inventory, long nowMs) {
     return inventory
         .addAllFailingKinds(failingKinds.list(nowMs, runs.values()))
-        .putAllUnprovenKinds(
-            failingKinds.unproven(kinds.stream().filter(this::canRehearse).toList()))
+        .addAllKindsToProve(kinds.stream().filter(this::isToProve).toList())
         .addAllThreadlessKinds(stalls.threadlessKinds(nowMs))
         .addAllStalledJobs(stalls.nextJobs());
   }
 
-  void rehearse(Rehearse order) {
-    if (kinds.contains(order.getKind()) && canRehearse(order.getKind())) {
-      admitted.add(rehearsals.begin(order));
-    }
+  /** A live job cannot step before it is due, so its kind cannot be proved on demand. */
+  private boolean isToProve(String kind) {
+    return failingKinds.isUnproven(kind) && !versionsOf(kind).hasLive();
   }
 
-  private boolean canRehearse(String kind) {
-    return versionsOf(kind).canBeRehearsed();
+  /** A drain may be waiting for this news. */
+  private void onSucceeded(String kind) {
+    if (failingKinds.onConfirmed(kind)) {
+      zone.sendInventory();
+    }
   }
 
   void onWallClock(long wallMs, long nowMs) {
@@ -183,17 +181,19 @@ final class Runs {
       run.inputs = run.code.hasLive() ? new Inputs() : null;
       compute(run, nowMs);
     } else {
-      long waitMs = firstWaitMs(run, start.getWaitMs() - heldUpMs);
+      long waitMs = firstWaitMs(start.getWaitMs() - heldUpMs);
       goOn(run, waitMs, nowMs);
       firstWaits.onStart(run, nowMs + waitMs);
     }
   }
 
-  /**
-   * A drain may be waiting to learn whether a failing kind runs here. The sink pays nothing early.
-   */
-  long firstWaitMs(Run run, long dueInMs) {
-    return failingKinds.has(run.kind) ? 0 : Math.clamp(dueInMs, 0, LONGEST_FIRST_WAIT_MS);
+  /** A kind that has yet to be proved does not wait. The sink pays nothing early. */
+  void onVersionsKnown(Run run, long dueInMs, long nowMs) {
+    goOn(run, isToProve(run.kind) ? 0 : firstWaitMs(dueInMs), nowMs);
+  }
+
+  private static long firstWaitMs(long dueInMs) {
+    return Math.clamp(dueInMs, 0, LONGEST_FIRST_WAIT_MS);
   }
 
   /** Waits for nothing: a payment in flight either lands before the epoch ends, or never (R5). */
@@ -248,11 +248,6 @@ final class Runs {
 
   void onComputed(Computed computed, long nowMs) {
     Run run = computed.task().run;
-    if (rehearsals.has(run)) {
-      rehearsals.onComputed(computed);
-      zone.sendInventory();
-      return;
-    }
     if (run.phase != Phase.COMPUTING) {
       return;
     }
@@ -290,7 +285,7 @@ final class Runs {
     } else {
       lateness.clear(run);
     }
-    failingKinds.onConfirmed(run.kind);
+    onSucceeded(run.kind);
     if (written.getResult() == Written.Result.PAID) {
       paidSteps++;
       run.hasPaid = true;
@@ -316,7 +311,7 @@ final class Runs {
   void onEarly(Computed.Stepped stepped, long waitMs, long nowMs) {
     Run run = stepped.task().run;
     if (!stepped.task().onlyAsks()) {
-      failingKinds.onConfirmed(run.kind);
+      onSucceeded(run.kind);
     }
     sleepUntilDue(run, Math.max(1, waitMs), nowMs);
   }
@@ -343,7 +338,7 @@ final class Runs {
     announce(run);
     if (waitMs > 0) {
       run.arriving &= waitMs < Alarms.SLOT_MS;
-      endTrial(run, /* isNoneDue= */ true);
+      endTrial(run);
       sleepUntilDue(run, waitMs, nowMs);
     } else {
       compute(run, nowMs);
@@ -455,13 +450,9 @@ final class Runs {
   }
 
   private void endTrial(Run run) {
-    endTrial(run, /* isNoneDue= */ false);
-  }
-
-  private void endTrial(Run run, boolean isNoneDue) {
     if (run.onTrial) {
       run.onTrial = false;
-      zone.add(run.report(TRIED).setNoneDue(isNoneDue).build());
+      zone.add(run.report(TRIED).build());
     }
   }
 

@@ -120,7 +120,7 @@ final class SinkAnswers {
               .formatted(unaccepted.getAsInt(), run.kind));
     } else {
       run.versions = written.getVersions();
-      runs.goOn(run, runs.firstWaitMs(run, written.getWaitMs()), nowMs);
+      runs.onVersionsKnown(run, written.getWaitMs(), nowMs);
     }
   }
 

@@ -138,10 +138,9 @@ public final class WorkerCore {
       switch (order.getOrderCase()) {
         case START -> runs.start(order.getStart(), heldUpMs < Alarms.SLOT_MS ? 0 : heldUpMs, nowMs);
         case STOP -> runs.stop(order.getStop(), nowMs);
-        case REHEARSE -> runs.rehearse(order.getRehearse());
         case WAKE -> runs.onWake(order.getWake(), nowMs);
         case QUERY -> queries.add(order.getQuery(), runs.get(order.getQuery().getJob()));
-        case ORDER_NOT_SET -> {}
+        case REHEARSE, ORDER_NOT_SET -> {}
       }
     }
     if (orders.getSendInventory()) {

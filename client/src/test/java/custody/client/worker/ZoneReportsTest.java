@@ -47,6 +47,9 @@ class ZoneReportsTest {
     bench.runFor(1000);
     bench.core.onOrders(Orders.of(1, 2).toBuilder().setSendInventory(true).build(), 1000);
     bench.poll();
+    assertThat(bench.toZone.removeFirst().getInventory().getKindsToProveList())
+        .as("one more comes as the first step proves its kind")
+        .isEmpty();
     assertThat(bench.toZone)
         .extracting(WorkerReport::getInventory)
         .extracting(Inventory::getCount, Inventory::getComplete, Inventory::getJobsCount)

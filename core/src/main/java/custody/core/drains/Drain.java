@@ -46,6 +46,11 @@ final class Drain implements Move.Listener {
 
   private static final int JOBS_BETWEEN_CLOCK_READS = 16;
 
+  /**
+   * A rare kind's canary holds up no other kind, and a common one's costs no pass over all jobs.
+   */
+  private static final int MOST_PUT_OFF_FOR_CANARIES = 4096;
+
   private static final String CANCELLED = "the drain was cancelled";
 
   private enum Stage {
@@ -180,6 +185,9 @@ final class Drain implements Move.Listener {
   }
 
   private List<Limit> limits() {
+    if (underWay == 0 && !later.isEmpty() && destinations.isKeptByWorkers(later.getFirst())) {
+      return List.of(Limit.WORKERS);
+    }
     return isPacing() && slotMs > term.nowMs() - CATCH_UP_MS / 2.0
         ? List.of(Limit.PACE)
         : destinations.answering().flatMap(to -> Stream.ofNullable(to.drainLimit())).toList();
@@ -249,7 +257,6 @@ final class Drain implements Move.Listener {
     destinations.addNew();
     if (nowMs - retriedMs >= RETRY_MS && todo.isEmpty()) {
       retriedMs = nowMs;
-      destinations.beginPass();
       todo.addAll(later);
       later.clear();
       addJudgedTakeovers();
@@ -363,14 +370,14 @@ final class Drain implements Move.Listener {
     if (dueSoon.mayBePutOff(job)) {
       move.allowDecline();
     }
-    boolean isSent = destinations.offer(move, todo.size());
-    if (isSent || destinations.offerOnTrial(move, todo.size(), later.size())) {
+    if (destinations.offer(move, todo.size())) {
       underWay++;
-      // Waiting for a slot renews the drain's patience, so a try that may go on failing takes none.
-      slotMs += isSent && !hasHadSlot && !destinations.wasBrieflyAborted(job) ? gapMs : 0;
+      slotMs += hasHadSlot ? 0 : gapMs;
       return true;
     }
-    if (destinations.isOnlyFull(job)) {
+    if (destinations.awaitsCanary(job)) {
+      return later.size() < MOST_PUT_OFF_FOR_CANARIES && later.add(job);
+    } else if (destinations.isFitAnywhere(job)) {
       return false;
     }
     String objections = destinations.objectionsOfAll(job);
@@ -401,6 +408,9 @@ final class Drain implements Move.Listener {
       return;
     }
     underWay--;
+    if (outcome == null) {
+      destinations.onUnsealed(move);
+    }
     if (move.wasDeclined()) {
       dueSoon.add(move.job(), term.nowMs());
     } else if (outcome == null) {

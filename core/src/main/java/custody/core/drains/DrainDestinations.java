@@ -2,6 +2,7 @@ package custody.core.drains;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import custody.api.DrainPlan;
 import custody.core.moves.Cause;
 import custody.core.moves.Destinations;
@@ -9,14 +10,13 @@ import custody.core.moves.Loading;
 import custody.core.moves.Move;
 import custody.core.moves.Moves;
 import custody.core.moves.Route;
-import custody.core.peers.PeerRoom;
 import custody.core.queries.Previews;
 import custody.core.term.Term;
-import custody.core.workers.WorkerPool;
 import custody.core.zone.Job;
-import custody.core.zone.Routing;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +25,9 @@ final class DrainDestinations {
   /**
    * A destination's Abort. It holds while that zone's advert is the one that the job was sent by.
    *
-   * @param isBrief whether it blames workers that may only have been slow, or have met a bad job
+   * @param mayPass whether its cause may end with no new advert, as a lack of room does
    */
-  private record Abort(String reason, long advertVersion, long atMs, boolean isBrief) {}
-
-  private static final int BRIEF_ABORT_MS = 5000;
+  private record Abort(String reason, long advertVersion, boolean mayPass) {}
 
   private final Term term;
   private final Moves moves;
@@ -37,17 +35,16 @@ final class DrainDestinations {
   private final Cause cause;
   private final boolean toStandbys;
   private final Spread spread = new Spread();
+  private final Canaries canaries = new Canaries();
+
+  /** For this turn, by kind: the zones that answer and want a canary. */
+  private final Map<String, List<Loading>> unproven = new HashMap<>();
 
   /** By job, and then by zone. */
   private final Map<String, Map<String, Abort>> aborts = new HashMap<>();
 
   private int sitesRevision = -1;
   private int refreshing;
-
-  /** The next trial's place among the jobs that could be it, and how many this pass has met. */
-  private int placeOfTrial;
-
-  private int candidates;
 
   DrainDestinations(Term term, Moves moves, Cause cause) {
     this.term = term;
@@ -81,47 +78,68 @@ final class DrainDestinations {
     if (standby != null && job.isCopiedIn(job.standby())) {
       move.useCopy();
     }
-    return spread.offer(
-        move, jobsLeft, to -> standby == null ? isFit(job, to) : to.equals(standby));
+    Predicate<Loading> isWanted = to -> standby == null || to.equals(standby);
+    Predicate<Loading> isFit = to -> isWanted.test(to) && isFit(job, to);
+    if (unproven(job.kind()).isEmpty()) {
+      return spread.offer(move, jobsLeft, isFit);
+    }
+    // Each such zone gets one canary, and more only while no other zone can take the job.
+    if (offerAsCanary(move, jobsLeft, isWanted.and(to -> canaries.noneSent(to, job.kind())))) {
+      return true;
+    } else if (awaitsCanary(job)) {
+      return false;
+    }
+    return isFitAnywhere(job)
+        ? spread.offer(move, jobsLeft, isFit)
+        : offerAsCanary(
+            move,
+            jobsLeft,
+            isWanted.and(to -> canaries.takesNext(to, job.kind(), jobsLeft, term.nowMs())));
   }
 
-  /**
-   * Offers a move that {@link #offer} has turned down to a zone where its kind has failed. If it
-   * runs there, the suspicion ends and the rest follow. Bad jobs are often neighbours, so each next
-   * one is taken from anywhere in the line.
-   */
-  boolean offerOnTrial(Move move, int jobsLeft, int jobsPutOff) {
-    Job job = move.job();
-    for (Loading to : spread.all()) {
-      PeerRoom room = to.route().neighbour().room();
-      if (isSuspect(job, to)
-          && room.wantsTest(job.kind())
-          && !isOnlyFull(job)
-          && candidates++ >= placeOfTrial
-          && spread.offer(move, jobsLeft, it -> it.equals(to) && mayGo(job, it))) {
-        room.onTestSent(job.kind());
-        int random = term.host().randomBytes(Integer.BYTES).asReadOnlyByteBuffer().getInt();
-        placeOfTrial = Math.floorMod(random, jobsLeft + jobsPutOff);
-        candidates = 0;
+  private boolean offerAsCanary(Move move, int jobsLeft, Predicate<Loading> isDue) {
+    for (Loading to : unproven(move.job().kind())) {
+      if (isSuspect(move.job(), to)
+          && mayGo(move.job(), to)
+          && isDue.test(to)
+          && spread.offer(move, jobsLeft, to::equals)) {
+        canaries.onSent(to, move, term.nowMs());
         return true;
       }
     }
     return false;
   }
 
-  /** Call it when the drain begins to go through the jobs that it has put off. */
-  void beginPass() {
-    placeOfTrial = candidates == 0 ? placeOfTrial : placeOfTrial % candidates;
-    candidates = 0;
+  private List<Loading> unproven(String kind) {
+    return unproven.computeIfAbsent(
+        kind,
+        _ ->
+            spread.all().stream()
+                .filter(to -> to.route().neighbour().room().wantsCanary(kind))
+                .filter(to -> !isSilent(to.route()))
+                .toList());
   }
 
-  boolean wasBrieflyAborted(Job job) {
-    Map<String, Abort> byZone = aborts.get(job.id());
-    return byZone != null && byZone.values().stream().anyMatch(Abort::isBrief);
+  /** The job waits even if another zone could take it, or a small drain would all go there. */
+  boolean awaitsCanary(Job job) {
+    return Iterables.any(unproven(job.kind()), to -> awaitsCanary(job, to));
+  }
+
+  private boolean awaitsCanary(Job job, Loading to) {
+    return canaries.awaitsFirst(to, job.kind(), term.nowMs())
+        && isSuspect(job, to)
+        && mayGo(job, to);
+  }
+
+  /** Whether only the workers of some destination keep the job from going there. */
+  boolean isKeptByWorkers(Job job) {
+    return spread.all().stream().anyMatch(to -> isSuspect(job, to));
   }
 
   void dispatch() {
     spread.all().forEach(Loading::dispatch);
+    unproven.clear();
+    canaries.forgetProved();
   }
 
   Stream<Route> answering() {
@@ -153,14 +171,23 @@ final class DrainDestinations {
     return abort != null ? abort.reason() : zones.suspicion(job, to, 0);
   }
 
+  void onUnsealed(Move move) {
+    canaries.onWithdrawn(move);
+  }
+
   void onReturned(Move move, String reason) {
-    if (!reason.equals(Routing.reclaimedMessage(term.state().name()))) {
-      String to = move.run().to();
-      boolean isBrief = reason.equals(WorkerPool.unsoundMessage(to, move.job().kind()));
-      aborts
-          .computeIfAbsent(move.job().id(), _ -> new HashMap<>())
-          .put(to, new Abort(reason, move.run().advertVersion(), term.nowMs(), isBrief));
+    switch (move.abortCause()) {
+      case ABORT_CAUSE_RECLAIMED -> canaries.onWithdrawn(move);
+      case ABORT_CAUSE_REFUSED -> keepAbort(move, reason, /* mayPass= */ false);
+      case ABORT_CAUSE_NO_WORKER, ABORT_CAUSE_UNSPECIFIED, UNRECOGNIZED ->
+          keepAbort(move, reason, /* mayPass= */ true);
     }
+  }
+
+  private void keepAbort(Move move, String reason, boolean mayPass) {
+    aborts
+        .computeIfAbsent(move.job().id(), _ -> new HashMap<>())
+        .put(move.run().to(), new Abort(reason, move.run().advertVersion(), mayPass));
   }
 
   /** Asks each destination for its newest advert, and goes on once all have come or are late. */
@@ -176,11 +203,7 @@ final class DrainDestinations {
   private void onRefreshed(Runnable then) {
     if (--refreshing == 0) {
       // Room is not in an advert, and the destinations have just said how much they have.
-      for (Map<String, Abort> byZone : aborts.values()) {
-        byZone
-            .entrySet()
-            .removeIf(it -> it.getValue().reason().equals(WorkerPool.fullMessage(it.getKey())));
-      }
+      aborts.values().forEach(byZone -> byZone.values().removeIf(Abort::mayPass));
       then.run();
     }
   }
@@ -189,7 +212,10 @@ final class DrainDestinations {
   private @Nullable Loading standbyToTake(Job job) {
     if (toStandbys) {
       for (Loading to : spread.all()) {
-        if (to.route().zone().equals(job.standby()) && !isSilent(to.route()) && isFit(job, to)) {
+        if (to.route().zone().equals(job.standby())
+            && !isSilent(to.route())
+            && mayGo(job, to)
+            && (!isSuspect(job, to) || maySoonProve(job, to))) {
           return to;
         }
       }
@@ -197,8 +223,13 @@ final class DrainDestinations {
     return null;
   }
 
-  /** Whether the job waits only for room, as the first job of most turns does. */
-  boolean isOnlyFull(Job job) {
+  private boolean maySoonProve(Job job, Loading to) {
+    return unproven(job.kind()).contains(to)
+        && (canaries.noneSent(to, job.kind()) || awaitsCanary(job, to));
+  }
+
+  /** If so, the job waits only for a place on the way, as the first job of most turns does. */
+  boolean isFitAnywhere(Job job) {
     for (Loading to : spread.all()) {
       if (!isSilent(to.route()) && isFit(job, to)) {
         return true;
@@ -208,13 +239,13 @@ final class DrainDestinations {
   }
 
   private boolean isFit(Job job, Loading to) {
-    return mayGo(job, to) && !isSuspect(job, to);
+    return mayGo(job, to)
+        && (!isSuspect(job, to)
+            || (canaries.areUsedUp(to, job.kind()) && term.pool().isFailing(job)));
   }
 
   private boolean mayGo(Job job, Loading to) {
-    Abort abort = aborted(job, to.route().zone());
-    return to.mayTake(job)
-        && (abort == null || (abort.isBrief() && term.nowMs() - abort.atMs() >= BRIEF_ABORT_MS));
+    return to.mayTake(job) && aborted(job, to.route().zone()) == null;
   }
 
   private boolean isSuspect(Job job, Loading to) {
@@ -232,7 +263,7 @@ final class DrainDestinations {
   private @Nullable String objection(Job job, String to) {
     String objection = zones.objectionToDrain(job.head(), to);
     Abort abort = aborted(job, to);
-    return objection != null || abort == null || abort.isBrief() ? objection : abort.reason();
+    return objection != null || abort == null ? objection : abort.reason();
   }
 
   private @Nullable Abort aborted(Job job, String to) {

@@ -318,6 +318,7 @@ public final class ZoneLeader implements Leader {
       return;
     }
     if (answer.hasVerdicts()) {
+      moves.onAbortCauses(zone, answer.getAbortCausesMap());
       moves.onVerdicts(zone, answer.getVerdicts(), () -> neighbours.get(zone).onAnswer(answer));
       return;
     } else if (answer.hasRelayed() && sink.has(answer.getShard())) {

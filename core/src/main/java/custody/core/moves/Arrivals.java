@@ -3,6 +3,7 @@ package custody.core.moves;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
+import custody.api.AbortCause;
 import custody.api.Bundle;
 import custody.api.Envelopes;
 import custody.api.Limits;
@@ -15,13 +16,14 @@ import custody.core.peers.SinkLinks;
 import custody.core.term.Logged;
 import custody.core.term.Rulings;
 import custody.core.term.Term;
-import custody.core.workers.AwaitedRehearsals;
 import custody.core.zone.Applied;
 import custody.core.zone.Restoration;
 import custody.lineage.OpenBundle;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -44,12 +46,7 @@ public final class Arrivals {
 
   /** A peer's call, numbered in order of arrival. */
   private record Call(
-      long number,
-      String zone,
-      Envelopes envelopes,
-      Rulings rulings,
-      AwaitedRehearsals rehearsals,
-      Answerer answerer) {
+      long number, String zone, Envelopes envelopes, Rulings rulings, Answerer answerer) {
     int bytes() {
       return envelopes.getSerializedSize() + BYTES_BESIDE_HELD;
     }
@@ -138,8 +135,7 @@ public final class Arrivals {
 
   private void accept(String zone, Envelopes envelopes, Answerer answerer) {
     var rulings = new Rulings(term.state(), envelopes);
-    var rehearsals = new AwaitedRehearsals(term.pool());
-    var call = new Call(fences.onCall(), zone, envelopes, rulings, rehearsals, answerer);
+    var call = new Call(fences.onCall(), zone, envelopes, rulings, answerer);
     // A deposed leader would write the states to its disk by a policy that may have been replaced.
     putOff(call, term.barriers()::afterConfirmation);
   }
@@ -244,18 +240,16 @@ public final class Arrivals {
       refuse(call, busy());
       return;
     }
+    var causes = new HashMap<String, AbortCause>();
     Command.Builder command;
     try {
-      command = term.decide().receive(call.envelopes(), call.rulings(), call.rehearsals());
+      command = term.decide().receive(call.envelopes(), call.rulings(), causes);
     } catch (Refused notYet) {
       refuse(call, notYet);
       return;
     }
     if (command == null) {
       refuse(call, malformed());
-      return;
-    } else if (call.rehearsals().arePending()) {
-      putOff(call, call.rehearsals()::whenOver);
       return;
     }
     if (call.answerer() instanceof AbsentSender) {
@@ -266,7 +260,7 @@ public final class Arrivals {
     Consumer<Applied> then =
         applied -> {
           bigProposalsByZone.remove(call.zone(), big);
-          onApplied(call, applied);
+          onApplied(call, applied, causes);
         };
     if (urgent) {
       proposals.submit(command, then);
@@ -275,7 +269,7 @@ public final class Arrivals {
     }
   }
 
-  private void onApplied(Call call, Applied applied) {
+  private void onApplied(Call call, Applied applied, Map<String, AbortCause> causes) {
     long[] leaves = Places.ascending(applied.leaves(), applied.leaves().length);
     if (applied.isOutdated()) {
       take(call);
@@ -286,7 +280,8 @@ public final class Arrivals {
       term.certifier()
           .whenCertified(certificate -> {
             Bundle verdicts = term.state().archive().prove(certificate, leaves);
-            call.answerer().send(PeerAnswer.newBuilder().setVerdicts(verdicts));
+            call.answerer()
+                .send(PeerAnswer.newBuilder().setVerdicts(verdicts).putAllAbortCauses(causes));
             end(call);
           });
     }

@@ -70,15 +70,19 @@ public record Destinations(
     }
     String notYet =
         neighbours.get(to).isSilent() ? to + " is silent" : whyNotYetInDrain(job, to, aheadBytes);
-    return notYet != null || neighbours.get(to).room().wantsTest(job.getKind())
+    return notYet != null || neighbours.get(to).room().wantsCanary(job.getKind())
         ? notYet
         : suspicion(find(job), to, aheadBytes);
   }
 
-  /** Why the job might fail there. One that is failing here has nothing to lose. */
+  /**
+   * Why the job might fail there. One that is failing here has nothing to lose, but waits for the
+   * canaries, or enough such jobs would make a sound worker seem broken.
+   */
   public @Nullable String suspicion(Job job, String to, long aheadBytes) {
-    long soundBytes = neighbours.get(to).room().soundBytes(job.kind()) - aheadBytes;
-    return soundBytes >= term.pool().footprints().of(job) || term.pool().isFailing(job)
+    PeerRoom room = neighbours.get(to).room();
+    return room.soundBytes(job.kind()) - aheadBytes >= term.pool().footprints().of(job)
+            || (!room.wantsCanary(job.kind()) && term.pool().isFailing(job))
         ? null
         : WorkerPool.unsoundMessage(to, job.kind());
   }

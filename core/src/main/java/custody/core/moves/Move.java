@@ -2,6 +2,7 @@ package custody.core.moves;
 
 import static java.util.Objects.requireNonNull;
 
+import custody.api.AbortCause;
 import custody.api.Footprint;
 import custody.api.MoveReply;
 import custody.api.Parcel;
@@ -71,6 +72,9 @@ public final class Move {
 
   /** A certified verdict, which the log may not have yet. */
   @Nullable RecordType verdict;
+
+  /** What the destination said beside an Abort. */
+  AbortCause abortCause = AbortCause.ABORT_CAUSE_UNSPECIFIED;
 
   /** Whether a caller asked this leader for it, so that {@link Admission} counts it. */
   boolean isRequested;
@@ -161,6 +165,10 @@ public final class Move {
 
   public boolean wasDeclined() {
     return declined;
+  }
+
+  public AbortCause abortCause() {
+    return abortCause;
   }
 
   public Job job() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import custody.api.AbortCause;
 import custody.api.Bundle;
 import custody.api.Certificate;
 import custody.api.CustodyRecord;
@@ -288,6 +289,16 @@ public final class Moves {
       run.add(sealed.remove());
     }
     return run;
+  }
+
+  /** Call it before the verdicts that these came with. */
+  public void onAbortCauses(String zone, Map<String, AbortCause> causes) {
+    causes.forEach((job, cause) -> {
+      Move move = byJob.get(term.state().jobs().findActive(job));
+      if (move != null && move.awaitsVerdict() && move.run().to().equals(zone)) {
+        move.abortCause = cause;
+      }
+    });
   }
 
   /** Takes verdicts by what they say, whichever call they answer, and then goes on. */

@@ -5,7 +5,6 @@ import custody.api.Pong;
 import custody.api.Room;
 import custody.core.term.RestoreCheck;
 import custody.core.zone.AcceptedCode;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,7 +28,7 @@ public final class PeerRoom {
   private long unpayableShards;
   private Map<String, Long> unpayableKinds = Map.of();
   private Map<String, Long> soundRoom = Map.of();
-  private Set<String> kindsToTest = new HashSet<>();
+  private Set<String> kindsToTest = Set.of();
   private long onTheWayBytes;
   private long spentBytes;
 
@@ -49,7 +48,7 @@ public final class PeerRoom {
     unpayableShards = pong.getShardsUnpayable();
     unpayableKinds = pong.getKindsUnpayableMap();
     soundRoom = pong.getSoundRoomMap();
-    kindsToTest = new HashSet<>(pong.getKindsToTestList());
+    kindsToTest = Set.copyOf(pong.getKindsToTestList());
     spentBytes = onTheWayBytes;
   }
 
@@ -80,7 +79,6 @@ public final class PeerRoom {
         || uncomparedShards != 0
         || unpayableShards != 0
         || !unpayableKinds.isEmpty()
-        || !soundRoom.isEmpty()
         || spentBytes > STALE_BYTES;
   }
 
@@ -105,13 +103,14 @@ public final class PeerRoom {
     return bytes == null ? MOST_BYTES : Math.clamp(bytes, 0, MOST_BYTES) - spentBytes;
   }
 
-  /** Whether it takes one job where the kind fails, since bad jobs may have been the only cause. */
-  public boolean wantsTest(String kind) {
-    return kindsToTest.contains(kind);
+  /** Whether each of its workers that has the kind has shown that it can run it. */
+  public boolean hasProved(String kind) {
+    return !soundRoom.containsKey(kind);
   }
 
-  public void onTestSent(String kind) {
-    kindsToTest.remove(kind);
+  /** Whether one job more would show whether another worker can. */
+  public boolean wantsCanary(String kind) {
+    return kindsToTest.contains(kind);
   }
 
   /** Whether its Admits are queuing for the sink. */

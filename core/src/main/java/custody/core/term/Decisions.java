@@ -4,6 +4,7 @@ import static custody.core.zone.Parcels.isReclaim;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import custody.api.AbortCause;
 import custody.api.CustodyRecord;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
@@ -22,8 +23,6 @@ import custody.core.log.Command;
 import custody.core.log.CreateJob;
 import custody.core.log.ReceiveJobs;
 import custody.core.log.SettleJobs;
-import custody.core.rows.CopyRow;
-import custody.core.workers.AwaitedRehearsals;
 import custody.core.workers.Footprints;
 import custody.core.workers.FreeCapacity;
 import custody.core.workers.WorkerPool;
@@ -36,6 +35,7 @@ import custody.lineage.LineageException;
 import custody.lineage.OpenBundle;
 import custody.lineage.Succession;
 import java.util.BitSet;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -58,13 +58,13 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
   }
 
   /**
-   * Null if the envelopes are malformed. Each replica checks that they are certified. The command
-   * is void if it leaves rehearsals pending.
+   * Null if the envelopes are malformed. Each replica checks that they are certified.
    *
+   * @param causes gets the cause of each Abort that this leader decides on, by job
    * @throws Refused if it is not yet known whether there is room for them, or a state is needed
    */
   public Command.@Nullable Builder receive(
-      Envelopes envelopes, Rulings rulings, AwaitedRehearsals rehearsals) {
+      Envelopes envelopes, Rulings rulings, Map<String, AbortCause> causes) {
     if (envelopes.getParcelsCount() != envelopes.getSeals().getRecordsCount()) {
       return null;
     }
@@ -76,7 +76,7 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
             .setIfWrongState("the state does not match its seal");
     try {
       requireCopies(envelopes);
-      judge(envelopes, rulings, rehearsals, run);
+      judge(envelopes, rulings, causes, run);
     } catch (LineageException | InvalidProtocolBufferException _) {
       return null;
     }
@@ -99,7 +99,7 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
 
   /** Rules see only a job's kind, labels and sender, which neighbours in a run mostly share. */
   private void judge(
-      Envelopes envelopes, Rulings rulings, AwaitedRehearsals rehearsals, ReceiveJobs.Builder run)
+      Envelopes envelopes, Rulings rulings, Map<String, AbortCause> causes, ReceiveJobs.Builder run)
       throws InvalidProtocolBufferException {
     Head like = null;
     String byRule = null;
@@ -131,16 +131,12 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
       if (byRule == null) {
         worker =
             isPaying
-                ? freeCapacity.chooseForPaying(
-                    seal, () -> stateOf(seal, parcel), footprint, rehearsals)
+                ? freeCapacity.chooseForPaying(seal.getJob(), kind, footprint)
                 : freeCapacity.choose(seal.getJob(), kind, footprint);
       }
       String refusal = byRule;
       if (byRule == null && worker.isEmpty() && (isPaying || workers.has(kind))) {
-        // A rehearsal with no answer may have ended its worker, and a repeat would end the next.
-        if (!rehearsals.areGivenUp()
-            && !rehearsals.arePending()
-            && freeCapacity.areWorthWaitingFor()) {
+        if (freeCapacity.areWorthWaitingFor()) {
           freeCapacity.cancel();
           throw Refused.unavailable(
               zone.name() + " has yet to hear how much room its workers have");
@@ -152,18 +148,17 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
       }
       run.addRefusals(Objects.requireNonNullElse(refusal, "")).addWorkers(worker);
       if (refusal != null) {
+        causes.put(seal.getJob(), causeOfAbort(parcel, /* isByRule= */ byRule != null));
         run.getEnvelopesBuilder().setParcels(offset, Parcel.getDefaultInstance());
       }
     }
-    if (rehearsals.arePending()) {
-      freeCapacity.cancel();
-    }
   }
 
-  /** A job is rehearsed on the state that it would start from. */
-  private ByteString stateOf(CustodyRecord seal, Parcel parcel) {
-    CopyRow copy = parcel.getFromCopy() ? zone.copies().sealedBy(seal) : null;
-    return copy == null ? parcel.getState() : zone.copies().state(copy);
+  private static AbortCause causeOfAbort(Parcel parcel, boolean isByRule) {
+    if (isReclaim(parcel)) {
+      return AbortCause.ABORT_CAUSE_RECLAIMED;
+    }
+    return isByRule ? AbortCause.ABORT_CAUSE_REFUSED : AbortCause.ABORT_CAUSE_NO_WORKER;
   }
 
   private boolean hasVerdict(ByteString sealBytes) {

@@ -1,22 +1,19 @@
 package custody.core.workers;
 
-import com.google.protobuf.ByteString;
-import custody.api.CustodyRecord;
-import custody.api.Rehearse;
 import custody.api.Room;
 import custody.api.WorkerInfo;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The room that other zones may have: what workers have said is free, less what the zone's own jobs
@@ -32,10 +29,13 @@ public final class FreeCapacity {
   /** The rest is for states that grow, and for jobs that several zones send at once. */
   private static final int OFFERED_PERCENT = 90;
 
-  private record Promise(String job, WorkerLink worker, long bytes) {}
+  private record Promise(WorkerLink worker, long bytes) {}
+
+  private record Canary(WorkerLink worker, String kind) {}
 
   private final WorkerPool pool;
   private final List<Promise> promises = new ArrayList<>();
+  private final Set<Canary> canaries = new HashSet<>();
 
   /** By kind. While a shard is down, each pong asks about every kind of every worker. */
   private final Map<String, Integer> leastHandicaps = new HashMap<>();
@@ -99,22 +99,24 @@ public final class FreeCapacity {
     return rooms;
   }
 
-  /** For each kind that some worker may be unable to run, the room that the others offer. */
+  /** For each kind that some worker has not proved, the room that the others offer. */
   public Map<String, Long> soundRoom() {
     var rooms = new TreeMap<String, Long>();
-    unsoundKinds().forEach(kind -> rooms.put(kind, offeredBytes(kind, it -> it.isSoundFor(kind))));
+    unsoundKinds().forEach(kind -> rooms.put(kind, offeredBytes(kind, it -> it.hasProved(kind))));
     return rooms;
   }
 
   /** Those of these kinds for which one more job could open more room. */
   public List<String> kindsToTest() {
-    return unsoundKinds().filter(kind -> offeredBytes(kind, it -> it.needsTest(kind)) > 0).toList();
+    return unsoundKinds()
+        .filter(kind -> offeredBytes(kind, it -> it.needsCanary(kind)) > 0)
+        .toList();
   }
 
   private Stream<String> unsoundKinds() {
     return pool.all().stream()
         .filter(worker -> pool.isLive(worker) && !worker.leaving)
-        .flatMap(worker -> worker.kinds.stream().filter(kind -> !worker.isSoundFor(kind)))
+        .flatMap(worker -> worker.kinds.stream().filter(kind -> !worker.hasProved(kind)))
         .distinct()
         .limit(MAX_LISTED_KINDS);
   }
@@ -134,72 +136,46 @@ public final class FreeCapacity {
   /** The worker for a job that arrives, or "" if none can have it. The job takes its room. */
   public String choose(String job, String kind, long bytes) {
     WorkerLink best = pool.best(kind, pool.shardBitOf(job), bytes, _ -> true);
-    return best != null && promise(best, job, kind, bytes) ? best.id : "";
+    return best != null && promise(best, kind, bytes) ? best.id : "";
   }
 
   /**
-   * The same for a job that a drain took from where it could pay. The choice stands only if it
-   * leaves no rehearsal pending.
+   * The same for a job that a drain took from where it could pay. A worker that has failed the kind
+   * since its last success gets one such job from each call, as a canary. The sender has used up
+   * the others' offer when it sends that, so the canary comes before the rest of their room.
    */
-  public String chooseForPaying(
-      CustodyRecord seal, Supplier<ByteString> state, long bytes, AwaitedRehearsals rehearsals) {
-    String job = seal.getJob();
-    String kind = seal.getKind();
+  public String chooseForPaying(String job, String kind, long bytes) {
     long shard = pool.shardBitOf(job);
-    Predicate<WorkerLink> eligible = it -> !it.record.isUnproven(kind) || rehearsals.mayAdd(job);
-    WorkerLink best = pool.best(kind, shard, bytes, eligible);
-    if (best != null && (best.rank(kind, shard) > 0 || !offers(best, bytes))) {
-      best = bestForPayingJob(kind, shard, bytes, eligible);
+    Predicate<WorkerLink> isTrusted =
+        it -> it.hasProved(kind) || (it.isSoundFor(kind) && !it.failed.containsKey(kind));
+    WorkerLink best = pool.best(kind, shard, bytes, it -> isTrusted.test(it) && offers(it, bytes));
+    if (best == null || !best.reaches(shard)) {
+      boolean isReached = staying(kind).stream().anyMatch(it -> it.reaches(shard));
+      Predicate<WorkerLink> mayPay = it -> it.reaches(shard) || !isReached;
+      Predicate<WorkerLink> wantsCanary =
+          it -> it.needsCanary(kind) && !canaries.contains(new Canary(it, kind));
+      best = pool.best(kind, shard, bytes, mayPay.and(wantsCanary));
+      if (best != null) {
+        canaries.add(new Canary(best, kind));
+      } else {
+        best = pool.best(kind, shard, bytes, mayPay.and(isTrusted));
+      }
     }
-    if (best == null || !promise(best, job, kind, bytes)) {
-      return "";
-    }
-    if (best.record.isUnproven(kind)) {
-      rehearsals.add(
-          best,
-          Rehearse.newBuilder()
-              .setJob(job)
-              .setKind(kind)
-              .setState(state.get())
-              .setStep(seal.getStep()));
-    } else if (best.needsTest(kind)) {
-      best.record.beginTest(kind, job);
-      pool.onRanksChanged();
-    }
-    return best.id;
+    return best != null && promise(best, kind, bytes) ? best.id : "";
   }
 
-  private boolean promise(WorkerLink worker, String job, String kind, long bytes) {
+  private boolean promise(WorkerLink worker, String kind, long bytes) {
     if (!leavesEnough(worker, kind, bytes)) {
       return false;
     }
     worker.load.promise(bytes);
-    promises.add(new Promise(job, worker, bytes));
+    promises.add(new Promise(worker, bytes));
     return true;
   }
 
-  /** Whether a worker that may be unable to run the kind has so much room. */
+  /** Whether a worker that has not proved the kind has so much room. */
   public boolean includeUnsound(String kind, long bytes) {
-    return pool.best(kind, 0, bytes, it -> !it.isSoundFor(kind) || it.record.isUnproven(kind))
-        != null;
-  }
-
-  /**
-   * A sound worker, or one that the job can test. The sender has used up the sound ones' offer when
-   * it sends a test, so that comes before the rest of their room.
-   */
-  private @Nullable WorkerLink bestForPayingJob(
-      String kind, long shard, long bytes, Predicate<WorkerLink> eligible) {
-    boolean isReached = staying(kind).stream().anyMatch(it -> it.reaches(shard));
-    return Stream.<Predicate<WorkerLink>>of(
-            it -> it.isSoundFor(kind) && offers(it, bytes),
-            it -> it.needsTest(kind),
-            it -> it.isSoundFor(kind))
-        .map(eligible::and)
-        .map(fit -> pool.best(kind, shard, bytes, fit.and(it -> it.reaches(shard) || !isReached)))
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElse(null);
+    return pool.best(kind, 0, bytes, it -> !it.hasProved(kind)) != null;
   }
 
   private static boolean offers(WorkerLink worker, long bytes) {
@@ -208,10 +184,7 @@ public final class FreeCapacity {
 
   /** Gives back the room of all that it has chosen for. */
   public void cancel() {
-    for (Promise promise : promises) {
-      promise.worker().load.withdraw(promise.bytes());
-      promise.worker().record.onLeft(promise.job());
-    }
+    promises.forEach(promise -> promise.worker().load.withdraw(promise.bytes()));
     promises.clear();
   }
 

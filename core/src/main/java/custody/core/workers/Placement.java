@@ -1,8 +1,11 @@
 package custody.core.workers;
 
+import custody.core.zone.Job;
+
 /** A job that the log gives to a live worker, whose room it takes whether or not it has started. */
 final class Placement {
   final String job;
+  final String kind;
   final WorkerLink worker;
   final long epoch;
   long bytes;
@@ -20,10 +23,11 @@ final class Placement {
 
   String publicProblem = "";
 
-  Placement(String job, WorkerLink worker, long epoch, long bytes) {
-    this.job = job;
+  Placement(Job job, WorkerLink worker, long bytes) {
+    this.job = job.id();
+    this.kind = job.kind();
     this.worker = worker;
-    this.epoch = epoch;
+    this.epoch = job.epoch();
     this.bytes = bytes;
     this.lists = worker.lists;
   }

@@ -30,7 +30,7 @@ final class Placements {
   }
 
   Placement add(Job job, WorkerLink worker, long bytes) {
-    var placement = new Placement(job.id(), worker, job.epoch(), bytes);
+    var placement = new Placement(job, worker, bytes);
     uncount(byJob.get(job));
     byJob.set(job, placement);
     worker.placed++;
@@ -50,8 +50,7 @@ final class Placements {
   }
 
   void fail(Placement placement, String problem, String publicProblem) {
-    placement.worker.failed.add(placement.job);
-    placement.worker.record.onFailed(placement.job);
+    placement.worker.failed.put(placement.kind, placement.job);
     placement.problem = problem.isEmpty() ? "failed" : problem;
     placement.publicProblem = publicProblem;
   }
@@ -67,8 +66,7 @@ final class Placements {
     if (placement != null) {
       placement.worker.placed--;
       placement.worker.jobs -= placement.isStarted() ? 1 : 0;
-      placement.worker.failed.remove(placement.job);
-      placement.worker.record.onLeft(placement.job);
+      placement.worker.failed.remove(placement.kind, placement.job);
       placement.worker.load.onRemoved(placement.bytes, placement.isStarted());
     }
   }

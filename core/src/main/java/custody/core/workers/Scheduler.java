@@ -337,7 +337,6 @@ final class Scheduler {
     if (sweep.isDone()) {
       pool.onPlaced();
     }
-    pool.pollRehearsals();
     logAssignments();
   }
 
@@ -485,8 +484,8 @@ final class Scheduler {
       deferred.mayStart = true;
       pool.host.askForTurn();
     } else if (!trial || trials.begin(id, worker)) {
-      boolean isTest = worker.record.onStart(job.kind(), id);
-      long waitMs = isTest ? 0 : sink.waitMs(id, stay.getDueMs());
+      long dueInMs = sink.waitMs(id, stay.getDueMs());
+      long waitMs = dueInMs > 0 && worker.record.takeEarlyStart(job.kind()) ? 0 : dueInMs;
       placements.start(placement);
       placement.codeChanges = pool.codeChanges();
       stateBytesThisTurn += job.stateBytes();
@@ -509,7 +508,7 @@ final class Scheduler {
                       .addAllUnacceptedVersions(
                           state.workers().unacceptedVersions(worker.id, job.kind()))
                       .setReportPayment(pool.overdueArrivals().has(id))
-                      .setTrial(trial || (isTest && worker.answersTrials()))));
+                      .setTrial(trial)));
       unobeyedBytes += worker.unobeyedBytes();
     }
   }

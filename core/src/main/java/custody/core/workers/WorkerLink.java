@@ -1,5 +1,7 @@
 package custody.core.workers;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import custody.api.Inventory;
 import custody.api.Order;
@@ -7,7 +9,6 @@ import custody.api.Stop;
 import custody.api.WorkerInfo;
 import custody.api.WorkerOrders;
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** One worker process, as this leader knows it: its stream and the orders on their way. */
 final class WorkerLink {
   static final long ALL_SHARDS = -1;
+
+  /** The least {@link #rank} of a worker that may be about to crash. */
+  private static final int MAY_CRASH = 2;
 
   /** The least {@link #rank} of a worker that certainly cannot pay. */
   static final int CANNOT_PAY = 4;
@@ -61,7 +65,8 @@ final class WorkerLink {
   /** How many jobs it has started, and those of them that have failed. */
   int jobs;
 
-  final Set<String> failed = new HashSet<>();
+  /** By kind. */
+  final SetMultimap<String, String> failed = HashMultimap.create();
 
   /** How many jobs take its room, started or not. */
   int placed;
@@ -190,7 +195,7 @@ final class WorkerLink {
    */
   int rank(String kind, long shardBits) {
     return (reaches(shardBits) && !threadlessKinds.contains(kind) ? 0 : CANNOT_PAY)
-        + (mayCrash ? 2 : 0)
+        + (mayCrash ? MAY_CRASH : 0)
         + (record.isSuspected(kind) ? 1 : 0);
   }
 
@@ -203,9 +208,27 @@ final class WorkerLink {
     return rank(kind, 0) == 0;
   }
 
-  /** Whether only a suspicion counts against it, which one sound job would settle. */
-  boolean needsTest(String kind) {
-    return rank(kind, 0) == 1 && record.needsTest(kind);
+  /**
+   * Whether it holds many failed jobs of the kind, and no step of it has ever succeeded there. This
+   * ends when those jobs leave or one step succeeds.
+   */
+  boolean isBroken(String kind) {
+    return record.isSuspected(kind) && failed.get(kind).size() >= WorkerPool.FAILURES_TO_GIVE_UP;
+  }
+
+  /** Whether it may be given a job that a drain took from where it could pay. */
+  boolean takesDrained(String kind) {
+    return rank(kind, 0) < MAY_CRASH && !isBroken(kind);
+  }
+
+  /** Whether a drain may count on its room. */
+  boolean hasProved(String kind) {
+    return takesDrained(kind) && !record.isUnproven(kind);
+  }
+
+  /** Whether one sound job would make that so. */
+  boolean needsCanary(String kind) {
+    return takesDrained(kind) && record.isUnproven(kind);
   }
 
   /** Whether it reaches some shard that the other does not. */
@@ -271,7 +294,6 @@ final class WorkerLink {
     ready = next != null;
     inventoryWanted = false;
     dismissed = false;
-    record.onOrdersLost();
     listing = false;
     orders.clear();
     unobeyed.clear();

@@ -15,13 +15,11 @@ import custody.core.log.Command;
 import custody.core.zone.Applied;
 import custody.core.zone.Job;
 import custody.core.zone.ZoneState;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -30,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Which workers are alive, and which has room for a job. It keeps the log's list up to date. */
 public final class WorkerPool {
+  /** So many jobs of a kind must fail, with no success, before a drain blames the workers. */
+  public static final int FAILURES_TO_GIVE_UP = 8;
+
   private static final int MAX_WORKERS = 1000;
   private static final int MAX_KINDS = 1000;
 
@@ -60,9 +61,6 @@ public final class WorkerPool {
 
   /** These may come back, so no new job, or other zone's, gets their room. */
   final Unplaced sealed = new Unplaced();
-
-  final Queue<AwaitedRehearsals> rehearsing = new ArrayDeque<>();
-  final UnansweredRehearsals unanswered = new UnansweredRehearsals();
 
   private final Footprints footprints;
   private final OverdueArrivals overdueArrivals;
@@ -154,11 +152,9 @@ public final class WorkerPool {
   }
 
   public static String unsoundMessage(String zone, String kind) {
-    return "each worker in "
-        + zone
-        + " that has room for the kind "
-        + kind
-        + " keeps dying, has no thread for it, or has failed a job of it while none has paid";
+    return ("each worker in %1$s that has room for the kind %2$s keeps dying, hangs or fails its"
+            + " jobs; see `custody status %1$s`")
+        .formatted(zone, kind);
   }
 
   public Footprints footprints() {
@@ -196,12 +192,6 @@ public final class WorkerPool {
     unsettled = false;
   }
 
-  void pollRehearsals() {
-    for (int left = rehearsing.size(); left > 0; left--) {
-      rehearsing.remove().poll();
-    }
-  }
-
   /** Whether every live worker has told this leader how big its jobs are. */
   public boolean hasHeardAll() {
     return links.values().stream().allMatch(worker -> worker.isHeard() || !isLive(worker));
@@ -215,7 +205,7 @@ public final class WorkerPool {
   /** Whether the job itself has failed. Its kind may be suspected only because of another job. */
   public boolean isFailing(Job job) {
     WorkerLink worker = links.get(job.worker());
-    return worker != null && worker.failed.contains(job.id());
+    return worker != null && worker.failed.containsEntry(job.kind(), job.id());
   }
 
   /** Whether a worker here has the job's kind, or had it so lately that it may be restarting. */
@@ -343,7 +333,7 @@ public final class WorkerPool {
     if (!Limits.isName(id)
         || inventory.getKindsCount() > MAX_KINDS
         || inventory.getFailingKindsCount() > MAX_KINDS
-        || inventory.getUnprovenKindsCount() > MAX_KINDS
+        || inventory.getUnprovenKindsCount() + inventory.getKindsToProveCount() > MAX_KINDS
         || inventory.getThreadlessKindsCount() > MAX_KINDS
         || inventory.getKindsWithHungQueriesCount() > MAX_KINDS
         || !inventory.getKindsWithHungQueriesList().stream().allMatch(Limits::isName)

@@ -302,7 +302,7 @@ public final class Workers {
     boolean kindsChanged = worker.record.hear(inventory);
     if (kindsChanged) {
       pool.onRanksChanged();
-      worker.failed.stream().sorted().forEach(scheduler::review);
+      worker.failed.values().stream().sorted().forEach(scheduler::review);
     }
     if (kindsChanged || unreachableBits != worker.unreachableBits() || inventory.getComplete()) {
       scheduler.reviewFailed();
@@ -315,9 +315,6 @@ public final class Workers {
     Job job = state.jobs().findActive(report.getJob());
     if (report.getEvent() == JobReport.Event.TRIED) {
       scheduler.trials.onTried(report.getJob(), worker);
-      if (!report.getNoneDue()) {
-        worker.record.onComputed(report.getJob());
-      }
     } else if (report.getEvent() == JobReport.Event.DECLINED) {
       scheduler.onDeclined(worker, job, report);
     } else if (job != null && report.getEvent() == JobReport.Event.STOPPED) {
@@ -346,7 +343,11 @@ public final class Workers {
       }
       case PAID -> pool.overdueArrivals().release(job.id());
       case FAILED -> {
+        boolean wasBroken = placement.worker.isBroken(job.kind());
         placements.fail(placement, report.getProblem(), report.getPublicProblem());
+        if (placement.worker.isBroken(job.kind()) != wasBroken) {
+          pool.onRanksChanged();
+        }
         if (report.getFatal()) {
           scheduler.quarantine(
               job.id(), "its step ended its worker's process" + QUARANTINED, () -> {});

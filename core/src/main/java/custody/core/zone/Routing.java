@@ -98,7 +98,7 @@ public final class Routing {
   /** Why it would not admit a job that they allow. */
   public @Nullable String objectionToArrival(String from, boolean reclaimed) {
     if (reclaimed) {
-      return reclaimedMessage(from);
+      return "reclaimed by " + from;
     } else if (isFull()) {
       return zone.name() + " is full";
     }
@@ -206,11 +206,6 @@ public final class Routing {
             || answers.get(
                 job.getLabels(),
                 text -> Labels.decode(text).entrySet().containsAll(labels.entrySet()));
-  }
-
-  /** The reason in the Abort that answers a reclaim. */
-  public static String reclaimedMessage(String sender) {
-    return "reclaimed by " + sender;
   }
 
   private static String closedMessage(String zone) {

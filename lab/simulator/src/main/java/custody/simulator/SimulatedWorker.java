@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,7 @@ final class SimulatedWorker {
   private boolean ignoresOrders;
   private String fatalJob = "";
   private int fatalAfterMs;
-  private String slowJob = "";
+  private Predicate<String> isSlow = _ -> false;
   private int slowMs;
   private int reportEveryMs;
   private long reportedMs;
@@ -151,7 +152,12 @@ final class SimulatedWorker {
 
   /** Each computation of this job takes that long. */
   void slowDown(String job, int ms) {
-    slowJob = job;
+    isSlow = job::equals;
+    slowMs = ms;
+  }
+
+  void slowDownAll(int ms) {
+    isSlow = _ -> true;
     slowMs = ms;
   }
 
@@ -277,7 +283,7 @@ final class SimulatedWorker {
       core.onComputed(new Computed.Stalled(task, 0), clockMs());
     } else if (task.job().equals(fatalJob)) {
       world.time.after(fatalAfterMs, this::kill);
-    } else if (task.job().equals(slowJob)) {
+    } else if (isSlow.test(task.job())) {
       world.time.after(
           slowMs, () -> loop.run(() -> core.onComputed(task.compute(code), clockMs())));
     } else {

@@ -78,6 +78,7 @@ class DrainEndsTest extends Script {
   @Test
   void orIfEveryJobThatTheyShareIsSealed() {
     var _ = createJobs(z1, "us", 5, 5000);
+    skipCanariesTo(z2);
     network.cut("z1", "z2");
     z1.operator.drain(ofUs("first").setPerMinute(0).addTo("z2")).await();
     until(() -> z1.view().countHeld() == 1);
@@ -171,6 +172,7 @@ class DrainEndsTest extends Script {
   @Test
   void aSealedJobIsNamedUntilItTurnsOutToHaveMoved() {
     List<String> jobs = createJobs(z1, "us", 20, 5000);
+    skipCanariesTo(z2);
     network.delay(packet -> packet.goes("z2", "z1"), 1000);
     z1.operator.drain(ofUs("night").setPerMinute(0).addTo("z2")).await();
     until(() -> z2.view().countHeld() == 20);
@@ -187,6 +189,7 @@ class DrainEndsTest extends Script {
   @CsvSource({"CANCELLED, z2", "CANCELLED, sink", "PAUSED, z2"})
   void noListOfItsMovesEndsWhileOneMayYetBeCounted(DrainInfo.State state, String slow) {
     var _ = createJobs(z1, "us", 20, 5000);
+    skipCanariesTo(z2);
     Network.Tap answers = network.hold(packet -> packet.from().equals(slow));
     z1.operator.drain(ofUs("night").setPerMinute(0).addTo("z2")).await();
     until(() -> z2.view().countHeld() == 20);

@@ -116,7 +116,7 @@ final class DrainToStandbysTest extends Script {
   }
 
   @Test
-  void aNewWorkerRehearsesTheStateOfTheCopy() {
+  void aStandbyWithANewWorkerGetsEveryJob() {
     createJobs(z1, "eu", 20, 1000);
     protectIn("z2");
 
@@ -139,7 +139,7 @@ final class DrainToStandbysTest extends Script {
 
     assertThat(awaitEnd(z1, "all").getDrain().getMoved()).isEqualTo(21);
     assertThat(count(RecordType.ABORT)).as("Aborts").isZero();
-    assertThat(z3.view().countHeld()).isEqualTo(21);
+    assertThat(z3.view().countHeld()).as("all but the canary").isEqualTo(20);
     worker(z2).kill();
     z2.addWorker();
   }

@@ -210,6 +210,7 @@ class OperatingMovesTest extends Script {
   @ValueSource(booleans = {false, true})
   void cancellingADrainAsksForItsSealedJobsBack(boolean newLeader) {
     var _ = createJobs(z1, "eu", 19, 1000);
+    skipCanariesTo(z2);
     network.cut("z1", "z2");
     z1.operator.drain(DrainPlan.newBuilder().setId("night").addTo("z2")).await();
     seconds(5);

@@ -15,6 +15,7 @@ import custody.api.Request;
 import custody.api.SetSiteRequest;
 import custody.api.Shards;
 import custody.api.Site;
+import custody.api.WorkerReport;
 import custody.core.Format;
 import custody.core.Leader;
 import custody.core.zone.Drains;
@@ -114,6 +115,19 @@ abstract class Script {
         .forEach(Call::await);
     jobs.forEach(job -> until(() -> world.books.steps(job) > 0));
     return jobs;
+  }
+
+  /** As if its worker had paid already, so that a drain sends it every job at once. */
+  void skipCanariesTo(SimulatedZone zone) {
+    worker(zone)
+        .setMistake(report -> {
+          WorkerReport.Builder changed = report.toBuilder();
+          if (report.hasInventory()) {
+            changed.getInventoryBuilder().clearKindsToProve();
+          }
+          return changed.build();
+        });
+    seconds(1);
   }
 
   void moveAndWait(SimulatedZone from, SimulatedZone to) {

@@ -125,7 +125,7 @@ final class StalledJobsTest extends Script {
 
   /** On a narrow link, such writes from a whole zone's jobs keep out the payments that are due. */
   @Test
-  void drainedJobsThatAreNotDueSendTheSinkNothing() {
+  void drainedJobsThatAreNotDueSendTheSinkOnlyTheCanarysStep() {
     createJobs(z1, "us", 20, 3_600_000);
     Network.Tap writes =
         network.record(
@@ -136,7 +136,7 @@ final class StalledJobsTest extends Script {
         .await();
     seconds(20);
 
-    assertThat(writes.packets().size()).as("writes of steps that are not due").isZero();
+    assertThat(writes.packets().size()).as("writes of steps that are not due").isOne();
   }
 
   @Test

@@ -13,18 +13,21 @@ import custody.client.worker.Job;
 import custody.client.worker.LiveJob;
 import custody.client.worker.Step;
 import custody.client.worker.StepContext;
+import custody.core.workers.WorkerPool;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A step that needs the sink's word on its input or its version cannot be rehearsed. */
-final class RehearsedKindsTest extends Script {
+/** Drains of jobs whose steps need the sink's word on their input or their version. */
+final class DrainedKindsTest extends Script {
   private static final Job BROKEN = WorkersTest.job((_, _) -> null);
   private static final int HOUR_MS = 3_600_000;
 
   private GetDrainReply drainToZ2() {
     z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
-    seconds(120);
+    seconds(140);
     return awaitEnd(z1, "all");
   }
 
@@ -74,26 +77,35 @@ final class RehearsedKindsTest extends Script {
   }
 
   @Test
-  void aWorkerThatFailsAKindWithVersionsGetsOnlyOneJobAsATest() {
+  void aNewWorkerThatFailsAKindWithVersionsGetsOnlyCanaries() {
     releaseVersion2();
     createJobs(z1, "eu", 20, HOUR_MS);
     worker(z2).setJob(BROKEN);
-    z2.operator.create("first", "eu").await();
-    seconds(2);
 
-    assertThat(drainToZ2().getLeftJobsList()).hasSize(20);
+    assertThat(drainToZ2().getLeftJobsList()).hasSize(21 - WorkerPool.FAILURES_TO_GIVE_UP);
     replaceWorkerOfZ2();
   }
 
   @Test
-  void aLiveJobThatSleepsDoesNotClearAWorkerThatFailsItsKind() {
+  void sleepingJobsWithVersionsProveANewWorker() {
+    releaseVersion2();
+    z1.operator.retire(JOB).await();
+    createJobs(z1, "eu", 20, HOUR_MS);
+
+    assertThat(drainToZ2().getLeftJobsList()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "8, 20"})
+  void liveJobsStayOnlyIfManyOfTheirKindHaveFailedThere(int failed, int left) {
     z1.operator.retire(JOB).await();
     createLiveJobs(20);
     worker(z2).setLiveJob(new BrokenLiveJob());
-    z2.operator.createLive("first", "eu", HOUR_MS).await();
+    IntStream.range(0, failed)
+        .forEach(i -> z2.operator.createLive("bad-" + i, "eu", HOUR_MS).await());
     seconds(2);
 
-    assertThat(drainToZ2().getLeftJobsList()).hasSize(19);
+    assertThat(drainToZ2().getLeftJobsList()).hasSize(left);
     replaceWorkerOfZ2();
   }
 
