@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import custody.api.AbortCause;
 import custody.api.Footprint;
 import custody.api.MoveReply;
+import custody.api.MoveTimes;
 import custody.api.Parcel;
 import custody.api.RecordType;
 import custody.core.log.Checkpoint;
@@ -190,6 +191,11 @@ public final class Move {
   /** When the later of its two answers came. */
   public long doneMs() {
     return Math.max(verdictMs, fencedMs);
+  }
+
+  /** Null unless this leader has both stopped and sent it. */
+  public @Nullable MoveTimes times() {
+    return run().isTimed() ? Handoffs.times(this) : null;
   }
 
   /** Of its Seal, or 0 if an earlier leader made that. */

@@ -65,7 +65,9 @@ public final class Checker {
       checkComplete(files);
       shards.forEach(ShardChecks::checkEnd);
       var lateness = new Lateness(timeline);
-      Parallel.run(shuffle.tasks(facts -> checkJob(facts, lateness)), threads());
+      try (var drained = new DrainedJobsFile(files.drainedJobs(), timeline)) {
+        Parallel.run(shuffle.tasks(facts -> checkJob(facts, lateness, drained)), threads());
+      }
       return new Reporter(timeline, findings, lateness, takeovers, instructions).report();
     }
   }
@@ -78,7 +80,7 @@ public final class Checker {
     ended.getMissingList().forEach(it -> findings.violation(Check.EVIDENCE_COMPLETE, "", "%s", it));
   }
 
-  private void checkJob(JobFacts facts, Lateness lateness) {
+  private void checkJob(JobFacts facts, Lateness lateness, DrainedJobsFile drained) {
     Op.Create creator = timeline.scenario.jobs().creator(facts.getJob());
     if (creator == null) {
       // A cluster that was already running may have jobs of its own.
@@ -108,6 +110,7 @@ public final class Checker {
       }
       new MoveTally(timeline, findings).count(history, moves);
       lateness.measure(history);
+      drained.add(history);
     }
   }
 

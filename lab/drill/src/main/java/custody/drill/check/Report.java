@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  *     replicas, with job state and Raft log
  * @param refusalMs how long refusals for overload took
  * @param sendLagMs how late the drill itself sent moves, which is part of {@code handoffMs}
+ * @param begunMs the drill's clock when {@code at_ms} was 0, in Unix time
  */
 public record Report(
     int format,
@@ -75,6 +76,7 @@ public record Report(
     Spread sendLagMs,
     Checked checked,
     double setUpSeconds,
+    long begunMs,
     List<Second> bySecond) {
 
   /** A broken promise. The job is empty if it is not about one. */
@@ -104,6 +106,7 @@ public record Report(
    * @param latenessMs of every job's steps that were due and unpaid at some moment of the drain
    * @param otherMovesOverFloorMs the overhead of each single move that was asked for meanwhile and
    *     done, less its crossing time
+   * @param waitedFor how often the zone named each limit, when the drill asked once a second
    */
   public record Drain(
       String zone,
@@ -117,7 +120,8 @@ public record Report(
       @Nullable Double uplinkShare,
       Map<Integer, Spread> blackoutOverFloorMs,
       Spread latenessMs,
-      Spread otherMovesOverFloorMs) {}
+      Spread otherMovesOverFloorMs,
+      Map<String, Long> waitedFor) {}
 
   /**
    * The jobs that fell due together, at one {@code due_at_ms}.

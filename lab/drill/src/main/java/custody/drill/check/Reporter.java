@@ -77,6 +77,7 @@ record Reporter(
         findings.sendLags.spread(),
         new Report.Checked(findings.jobs.sum(), findings.records.sum(), findings.probes.sum()),
         seconds(begun.getSetUpBeganUs(), begun.getTimeUs()),
+        begun.getTimeUs() / 1000,
         speeds.bySecond());
   }
 
@@ -154,7 +155,8 @@ record Reporter(
         capacity == null ? null : Speeds.round(stateBytes / capacity),
         new TreeMap<>(Maps.transformValues(bySize, Samples::spread)),
         lateness.duringDrain(line),
-        speeds.overFloor(news.dueUs(), news.heardUs()));
+        speeds.overFloor(news.dueUs(), news.heardUs()),
+        timeline.limitsByLine.getOrDefault(line, Map.of()));
   }
 
   private Map<String, Spread> blackoutByPrefix() {

@@ -1,5 +1,6 @@
 package custody.drill.check;
 
+import com.google.common.base.Ascii;
 import custody.api.DrainInfo;
 import custody.api.SinkInfo;
 import custody.drill.record.Audit;
@@ -39,6 +40,7 @@ final class Timeline {
   final List<String> problems = new ArrayList<>();
   final Map<Integer, DrainNews> drainsByLine = new HashMap<>();
   final Map<Integer, Long> wireBytesByLine = new HashMap<>();
+  final Map<Integer, Map<String, Long>> limitsByLine = new HashMap<>();
   Begun begun = Begun.getDefaultInstance();
   @Nullable Ended ended;
   @Nullable Usage usage;
@@ -88,6 +90,11 @@ final class Timeline {
           new DrainNews(
               call.getReply().getWatchDrain().getDrain(), call.getDueUs(), call.getHeardUs());
       drainsByLine.merge(call.getLine(), news, (older, newer) -> older.ended() ? older : newer);
+    } else if (call.getReply().getGetDrain().getDrain().hasProgress()) {
+      String limit = call.getReply().getGetDrain().getDrain().getProgress().getLimit().name();
+      limitsByLine
+          .computeIfAbsent(call.getLine(), _ -> new TreeMap<>())
+          .merge(Ascii.toLowerCase(limit), 1L, Long::sum);
     }
   }
 

@@ -55,6 +55,11 @@ public record RecordFiles(Path directory) {
     return directory.resolve("logs");
   }
 
+  /** The times of each drained job, which the check writes as a table. */
+  public Path drainedJobs() {
+    return directory.resolve("drained.csv.gz");
+  }
+
   public Path report() {
     return directory.resolve("report.json");
   }

@@ -28,6 +28,8 @@ import java.util.stream.Stream;
  * never blocked.
  */
 final class Drains {
+  private static final long ASK_LIMIT_EVERY_US = 1_000_000;
+
   /** A line's drain, which may still be waiting for its turn. */
   private record Issued(
       Op.Drain op, String id, CompletableFuture<Boolean> started, CompletableFuture<?> ended) {}
@@ -145,8 +147,13 @@ final class Drains {
   private void watch(Cue cue, String zone, long movedAtStart) {
     var watch = WatchDrainRequest.newBuilder().setId(calls.requestId(cue));
     long moved = movedAtStart;
+    long askedUs = Clock.nowUs();
     WatchDrainReply news;
     do {
+      if (Clock.nowUs() - askedUs >= ASK_LIMIT_EVERY_US) {
+        askedUs = Clock.nowUs();
+        recordLimit(cue, zone);
+      }
       news = calls.require(cue, zone, Request.newBuilder().setWatchDrain(watch)).getWatchDrain();
       watch.setCursor(news.getCursor());
       news.getDoneList().forEach(job -> moves.learn(job.getJob(), job.getTo(), job.getEpoch()));
@@ -155,6 +162,12 @@ final class Drains {
         onProgress.run();
       }
     } while (news.getDoneCount() > 0 || isUnfinished(news.getDrain()));
+  }
+
+  /** Only this reply says what the drain is waiting for. */
+  private void recordLimit(Cue cue, String zone) {
+    var get = GetDrainRequest.newBuilder().setId(calls.requestId(cue));
+    var _ = calls.offer(cue, zone, Request.newBuilder().setGetDrain(get).build());
   }
 
   private static boolean isUnfinished(DrainInfo drain) {
