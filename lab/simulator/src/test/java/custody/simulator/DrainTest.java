@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import custody.api.Caller;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
+import custody.api.DrainedJob;
 import custody.api.GetDrainReply;
 import custody.api.GetPolicyRequest;
 import custody.api.LeftJob;
@@ -76,6 +77,23 @@ class DrainTest extends Script {
     assertThat(heard)
         .map(reply -> reply.getWatchDrain().getDoneCount())
         .containsExactly(0, 0, jobs);
+  }
+
+  @Test
+  void aWatcherHearsWhereSomeMovesTimeWent() {
+    int jobs = 1 + createJobs(z1, "us", 319, 600_000).size();
+    z2.setQuorumDelay(0);
+    network.setRoundTrip("z1", "z2", 400);
+    z1.operator.drain(plan("night").addTo("z2"));
+    awaitEnd(z1, "night");
+
+    List<DrainedJob> done = z1.operator.watchDrain("night").await().getWatchDrain().getDoneList();
+
+    assertThat(done).hasSize(jobs);
+    assertThat(done)
+        .filteredOn(DrainedJob::hasTimes)
+        .hasSize(jobs / 16)
+        .allSatisfy(job -> assertThat(job.getTimes().getVerdictMs()).isBetween(400, 500));
   }
 
   @Test

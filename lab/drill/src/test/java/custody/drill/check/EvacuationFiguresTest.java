@@ -1,22 +1,27 @@
 package custody.drill.check;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.Caller;
 import custody.api.DrainInfo;
+import custody.api.DrainProgress.Limit;
 import custody.api.Shards;
 import custody.drill.job.Settlement;
 import custody.drill.record.Call;
 import custody.drill.record.Event;
+import custody.drill.record.RecordFiles;
 import custody.drill.record.Relayed;
 import custody.drill.record.Sent;
 import custody.drill.record.Usage;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,6 +103,33 @@ class EvacuationFiguresTest {
     assertThat(drain.uplinkShare()).isEqualTo(0.2);
     assertThat(drain.blackoutOverFloorMs()).isEqualTo(Map.of(1000, new Spread(1, 9, 9, 9, 9)));
     assertThat(drain.otherMovesOverFloorMs().count()).isZero();
+  }
+
+  @Test
+  void aDrainedJobsTimesAreWrittenOut() throws IOException {
+    var job = story.watch.getReplyBuilder().getWatchDrainBuilder().getDoneBuilder(0);
+    job.getTimesBuilder().setStoppingMs(1).setSealingMs(2).setSigningMs(3);
+    job.getTimesBuilder().setVerdictMs(42).setSinkMs(5);
+
+    assertThat(check().begunMs()).isEqualTo(Story.ms(0));
+
+    Path file = new RecordFiles(directory).drainedJobs();
+    try (var rows = new GZIPInputStream(Files.newInputStream(file))) {
+      assertThat(new String(rows.readAllBytes(), UTF_8).lines().skip(1))
+          .containsExactly("7,\"j0\",3,z01,1000,20,60001,60020,60049,1,2,3,42,5");
+    }
+  }
+
+  @Test
+  void whatADrainWaitedForIsCounted() throws IOException {
+    for (Limit limit : List.of(Limit.LINK, Limit.SENDER, Limit.LINK)) {
+      Call.Builder asked = Story.call(7, "z02", 60_010, 60_011);
+      var drain = asked.getReplyBuilder().getGetDrainBuilder().getDrainBuilder();
+      drain.getProgressBuilder().setLimit(limit);
+      story.moreCalls.add(asked);
+    }
+
+    assertThat(check().drains().getFirst().waitedFor()).isEqualTo(Map.of("link", 2L, "sender", 1L));
   }
 
   @Test
