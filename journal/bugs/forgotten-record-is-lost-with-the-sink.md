@@ -15,9 +15,10 @@
 Waiting for the log is not enough if the sink is later recovered from an older copy of it. So a zone's recovery also fetches its own forgotten records of each job that it keeps, and signs them again (`restore.ForgottenRecords`). It then brings them to a recovered sink like any others.
 `ImportedPaymentsTest.aZoneSignsAgainTheForgottenRecordsThatItsRecoveryBuildsOn` failed before that.
 
-## What is left
+## When nobody has the record
 
-A zone fetches at most a job's last 256 records, and none that is archived or that a roster signed which it has forgotten. A log that lacks such a record still stops that job for good. `ImportedPaymentsTest.evenOneThatHundredsOfTheJobsRecordsFollow` shows the first case.
+A zone fetches at most a job's last 256 records, and none that is archived or that a roster signed which it has forgotten. A log that lacked such a record stopped that job for good, since the sink could neither take nor refuse what followed.
+Now [another `zone recover` goes back to the sink's head](branch-after-a-lost-record-never-ends.md). `ImportedPaymentsTest.aJobWhoseForgottenRecordIsTooOldForThatGoesOnFromTheSinksHead` shows that.
 
 One case needs an operator. A zone has forgotten an Admit, and the old sink has refused the sender's Return. The new sink takes that Return, but the job stays disputed in the sender. Declare the **sender** restored, and recover it. `RecoveredSinkTest.aSenderWhoseRefusedReturnTheNewSinkTakesPaysOnceItIsRecovered` shows that.
 

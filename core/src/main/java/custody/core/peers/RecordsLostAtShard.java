@@ -53,7 +53,6 @@ final class RecordsLostAtShard {
   private final Term term;
   private final Archive archive;
   private final SinkLink sink;
-  private final int recovery;
   private final Predicate<String> isOfShard;
   private final Queue<Own> thisRound = new ArrayDeque<>();
   private final List<Own> nextRound = new ArrayList<>();
@@ -69,12 +68,10 @@ final class RecordsLostAtShard {
   private boolean hasOfferedAll;
   private long workedMs;
 
-  RecordsLostAtShard(
-      Term term, SinkLink sink, int recovery, Predicate<String> isOfShard, long fromLeaf) {
+  RecordsLostAtShard(Term term, SinkLink sink, Predicate<String> isOfShard, long fromLeaf) {
     this.term = term;
     this.archive = term.state().archive();
     this.sink = sink;
-    this.recovery = recovery;
     this.isOfShard = isOfShard;
     this.leaf = fromLeaf;
     this.endLeaf = archive.tree().size();
@@ -85,9 +82,18 @@ final class RecordsLostAtShard {
     return hasOfferedAll;
   }
 
+  /** Whether the shard has judged them all. */
+  boolean isDone() {
+    return isRoundOver() && nextRound.isEmpty();
+  }
+
+  private boolean isRoundOver() {
+    return inFlight == 0 && thisRound.isEmpty() && leaf >= endLeaf;
+  }
+
   /** Sends the next call, given how many records the shard has, and reports how far it has got. */
-  void send(long recordsAtShard, ReportStepsRequest.Builder report) {
-    if (inFlight == 0 && thisRound.isEmpty() && leaf >= endLeaf) {
+  void send(int forRecovery, long recordsAtShard, ReportStepsRequest.Builder report) {
+    if (isRoundOver()) {
       hasOfferedAll = recordsBeforeRound >= 0;
       if (nextRound.isEmpty()) {
         report.setStage(Stage.DONE);
@@ -104,11 +110,11 @@ final class RecordsLostAtShard {
     workedMs = term.nowMs();
     Certificate certificate = term.certifier().newest();
     if (certificate != null && certificate.getSize() >= endLeaf && inFlight < CALLS_IN_FLIGHT) {
-      sendNext(certificate);
+      sendNext(forRecovery, certificate);
     }
   }
 
-  private void sendNext(Certificate certificate) {
+  private void sendNext(int forRecovery, Certificate certificate) {
     var records = new ArrayList<Own>();
     var places = new ArrayList<Place>();
     while (!thisRound.isEmpty() && records.size() < REPEATS_IN_CALL) {
@@ -135,7 +141,7 @@ final class RecordsLostAtShard {
     }
     records.forEach(own -> places.add(placeOf(own)));
     List<Bundle> bundles = archive.prove(certificate, places);
-    var advance = sink.emptyAdvance().setRecovery(recovery).addAllBundles(bundles);
+    var advance = sink.emptyAdvance().setRecovery(forRecovery).addAllBundles(bundles);
     bundles.stream()
         .flatMap(bundle -> Stream.ofNullable(term.state().rosterOf(bundle.getCertificate())))
         .distinct()

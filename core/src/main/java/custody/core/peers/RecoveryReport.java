@@ -2,6 +2,7 @@ package custody.core.peers;
 
 import custody.api.Inventory;
 import custody.api.Limits;
+import custody.api.Mark;
 import custody.api.Marks;
 import custody.api.RecoveringZone;
 import custody.api.RecoveringZone.Stage;
@@ -9,7 +10,10 @@ import custody.api.RecoveryInfo;
 import custody.api.Reply;
 import custody.api.ReportStepsRequest;
 import custody.api.Request;
+import custody.core.log.Command;
+import custody.core.log.KeepMark;
 import custody.core.term.Term;
+import custody.core.zone.SinkMarks;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -21,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The zone stores the shard's new mark, and waits until its workers have reported their steps.
  * It then sends its own steps, and then its records. The shard logs each stage, so a new leader of
  * the zone repeats only the one that was unfinished.
+ *
+ * <p>The zone logs the end too. It may have answered while it ran on a backup, and its original
+ * disks then have records that the shard still lacks.
  */
 final class RecoveryReport {
   private static final int ASK_EVERY_MS = 100;
@@ -49,11 +56,16 @@ final class RecoveryReport {
     this.sink = sink;
     this.number = number;
     this.isOfShard = isOfShard;
+    this.isDone = term.state().sinkMarks().answeredRecovery(sink.shard()) >= number;
     term.state().workers().all().forEach(worker -> awaitedWorkers.add(worker.getId()));
   }
 
   int number() {
     return number;
+  }
+
+  boolean isDone() {
+    return isDone;
   }
 
   /**
@@ -113,10 +125,19 @@ final class RecoveryReport {
         report.setStage(Stage.SENDING_RECORDS);
       }
     } else if (told.getTakesRecords() && sink.hasCompared()) {
-      if (records == null) {
-        records = new RecordsLostAtShard(term, sink, number, isOfShard, fromLeaf(own));
-      }
-      records.send(told.getRecords(), report);
+      sendRecords(own, report);
+    }
+  }
+
+  /** A shard that has had the zone's answer takes more records only as it takes new ones. */
+  private void sendRecords(RecoveringZone own, ReportStepsRequest.Builder report) {
+    if (records == null) {
+      records = new RecordsLostAtShard(term, sink, isOfShard, fromLeaf(own));
+    }
+    if (own.getStage() != Stage.DONE) {
+      records.send(number, told.getRecords(), report);
+    } else if (!told.getUnderWay()) {
+      records.send(/* forRecovery= */ 0, told.getRecords(), report);
     }
   }
 
@@ -136,7 +157,17 @@ final class RecoveryReport {
     isAsking = false;
     if (reply.hasReportSteps()) {
       told = reply.getReportSteps().getRecovery();
-      isDone = told.getZonesCount() == 0 || told.getZones(0).getStage() == Stage.DONE;
+      if (told.getZonesCount() == 0
+          || (told.getZones(0).getStage() == Stage.DONE && records != null && records.isDone())) {
+        end();
+      }
     }
+  }
+
+  private void end() {
+    isDone = true;
+    var mark = Mark.newBuilder().setPosition(Marks.position(number, 0));
+    var keep = KeepMark.newBuilder().setShard(SinkMarks.slotOfAnswer(sink.shard())).setMark(mark);
+    term.proposals().submit(Command.newBuilder().setKeepMark(keep));
   }
 }

@@ -605,7 +605,7 @@ public final class SinkLink {
       probedMs = term.nowMs();
       liveness.onAsked();
       marks.onProbing();
-      if (format().has(Feature.SINK_RECOVERY)) {
+      if (format().has(Feature.SINK_RECOVERY) && (recovery == null || recovery.isDone())) {
         confirmedBelow =
             Longs.min(
                 term.state().jobs().firstUnconfirmedLeaf(),

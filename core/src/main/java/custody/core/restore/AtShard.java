@@ -9,7 +9,13 @@ import custody.core.term.Term;
 import java.util.function.Consumer;
 
 /** What all the work on one shard's jobs shares. */
-record AtShard(Term term, Shards shards, SinkLink link, Standbys standbys, MissingStates missing) {
+record AtShard(
+    Term term,
+    Shards shards,
+    SinkLink link,
+    Standbys standbys,
+    MissingStates missing,
+    LostBranches lostBranches) {
 
   boolean owns(String job) {
     return shards.indexOf(job) == link.shard();

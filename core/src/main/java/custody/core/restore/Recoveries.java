@@ -35,7 +35,13 @@ public final class Recoveries {
         sink.all().stream()
             .map(link ->
                 new Search(
-                    new AtShard(term, sink.shards(), link, standbys, new MissingStates(standbys)),
+                    new AtShard(
+                        term,
+                        sink.shards(),
+                        link,
+                        standbys,
+                        new MissingStates(standbys),
+                        new LostBranches(term)),
                     neighbours))
             .toList();
   }

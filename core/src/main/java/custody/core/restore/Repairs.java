@@ -74,6 +74,14 @@ final class Repairs {
     Job job = zone.jobs().find(unknown.getJob());
     if (job.standing() == Standing.DISPUTED) {
       repair(job).setDropCreate(true);
+    } else if (shard.lostBranches().isLost(job.id())) {
+      shard
+          .term()
+          .host()
+          .note("%s is lost, since the sink has lost its Create".formatted(job.id()));
+      repair(job).getCatchUpBuilder().setGoesBack(true);
+    } else if (shard.lostBranches().isInDoubt(job.id())) {
+      findings.unsettled.add(job.id());
     }
   }
 
@@ -174,7 +182,12 @@ final class Repairs {
     if (!isOver && isMoving(head) && !lacksOwnSeal(job, head)) {
       awaitMove(head);
     }
-    if (isAwaited(job)) {
+    if (shard.lostBranches().isInDoubt(job.id())) {
+      findings.unsettled.add(job.id());
+    }
+    if (shard.lostBranches().isLost(job.id())) {
+      catchUp(job, head, isHere);
+    } else if (isAwaited(job)) {
       findings.unsettled.add(job.id());
       findings.hasStaleJob |= job.hasState() && isPast(head, job);
       refuseRivalOf(head, job);
@@ -275,6 +288,7 @@ final class Repairs {
         .getCatchUpBuilder()
         .setHead(next)
         .setIsHere(isHere)
+        .setGoesBack(shard.lostBranches().isLost(job.id()))
         .setHasFalseState(
             create != null
                 && job.step() == 0

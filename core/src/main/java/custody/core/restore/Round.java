@@ -104,6 +104,7 @@ final class Round {
         reply -> {
           underWay--;
           if (reply.hasGetHeads()) {
+            shard.lostBranches().onHeads(reply.getGetHeads());
             repair(reply.getGetHeads().getJobsList());
           } else {
             findings.unsettled.addAll(jobs);

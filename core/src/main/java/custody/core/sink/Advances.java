@@ -294,9 +294,15 @@ record Advances(
     if (permit != null) {
       return permit.getNumber() == record.getAbsence() ? Result.TAKEN : Result.FORKED;
     }
+    return whileItMayFollow(record);
+  }
+
+  /** A record waits for whatever it lacks, but a Takeover no longer than its absence lasts. */
+  private Result whileItMayFollow(CustodyRecord record) {
     boolean lasts =
-        ledger.absences().latest().stream()
-            .anyMatch(it -> it.getNumber() == record.getAbsence() && !it.getEnded());
+        record.getType() != RecordType.TAKEOVER
+            || ledger.absences().latest().stream()
+                .anyMatch(it -> it.getNumber() == record.getAbsence() && !it.getEnded());
     return lasts ? Result.BEHIND : Result.FORKED;
   }
 
@@ -310,7 +316,7 @@ record Advances(
       return permission(job, record);
     }
     if (Long.compareUnsigned(position, next) > 0 || (position == next && job.isStranded(trust))) {
-      return Result.BEHIND;
+      return job.isStranded(trust) ? Result.BEHIND : whileItMayFollow(record.record());
     }
     boolean fits;
     if (!job.hasHead()) {

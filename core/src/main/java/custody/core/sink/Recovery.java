@@ -87,6 +87,10 @@ final class Recovery {
     return part != null && part.getStage() == Stage.SENDING_RECORDS;
   }
 
+  boolean hasAllOf(String zone) {
+    return !awaitsStepsOf(zone) && !awaitsRecordsOf(zone);
+  }
+
   private @Nullable RecoveringZone partOf(String zone) {
     for (RecoveringZone part : latest.getZonesList()) {
       if (part.getZone().equals(zone)) {

@@ -213,6 +213,14 @@ final class RecoveryHandler {
         .toList();
   }
 
+  /** Whether any zone that is not declared lost {@linkplain #awaitsMoreOf may bring more}. */
+  boolean awaitsMore() {
+    RecoveryInfo info = recovery.describe();
+    return info.getZonesList().stream()
+        .filter(part -> !state.ledger().lostZones().contains(part.getZone()))
+        .anyMatch(part -> isAwaited(part, info));
+  }
+
   /** Whether the zone, even an excused one, may yet bring something that the shard can take. */
   boolean awaitsMoreOf(String zone) {
     RecoveryInfo info = recovery.describe();

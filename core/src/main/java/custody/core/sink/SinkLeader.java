@@ -568,6 +568,9 @@ public final class SinkLeader implements Leader {
       reply.setGetHeads(
           pays ? Overdue.among(reply.getGetHeads(), overdueByMs, nowMs) : HeadsReply.newBuilder());
     }
+    if (request.getGetHeads().getOnceShipped() && recovery.awaitsMore()) {
+      reply.getGetHeadsBuilder().setAwaitsRecords(true);
+    }
     if (reply.hasGetSink()) {
       reply
           .getGetSinkBuilder()

@@ -156,9 +156,11 @@ public final class SinkState {
     }
     var reply = Reply.newBuilder();
     return switch (request.getCallCase()) {
-      case RESERVE ->
-          reply.setReserve(
-              reservations.apply(call.getSite(), request.getReserve(), entry.timeMs()));
+      case RESERVE -> {
+        inDoubt.onReserve(call.getSite(), request.getReserve());
+        yield reply.setReserve(
+            reservations.apply(call.getSite(), request.getReserve(), entry.timeMs()));
+      }
       case ADVANCE -> {
         reply.setAdvance(advances.apply(call, entry));
         recovery.onAdvance(call.getSite(), request.getAdvance(), format());

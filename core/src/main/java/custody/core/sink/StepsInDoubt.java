@@ -11,7 +11,9 @@ import custody.api.RecordType;
 import custody.api.RecoveryInfo;
 import custody.api.ReportStepsReply;
 import custody.api.ReportStepsRequest;
+import custody.api.ReserveRequest;
 import custody.api.SinkInfo;
+import custody.api.SinkJob;
 import custody.api.Versions;
 import custody.api.Write;
 import custody.core.Key;
@@ -85,7 +87,11 @@ final class StepsInDoubt {
     }
     RecoveryInfo latest = recovery.describe();
     if (job.lastStep() == 0) {
-      return !job.hasHead() || ledger.createNumber(job.row()) <= latest.getRecords();
+      // A Create that came late, and with no reservation, is one that the log had lost.
+      SinkJob row = job.row();
+      return !job.hasHead()
+          || row.getReservedMs() == 0
+          || ledger.createNumber(row) <= latest.getRecords();
     }
     return job.lastSequence() <= latest.getPayments() || has(job.id(), job.lastStep());
   }
@@ -146,17 +152,36 @@ final class StepsInDoubt {
     return count;
   }
 
-  /** Call it when a job's chain has grown. Only a zone that held the job is believed. */
+  /**
+   * Call it when a job's chain has grown. Only a zone that held the job is believed. Once it has
+   * brought all its records, a new one shows nothing of the past.
+   */
   void onRecord(Job job) {
-    if (recovery.hasUnprovenSteps()) {
-      ByteString key = unprovenKey(job, holderOf(job));
-      UnprovenStep kept = store.get(key, UnprovenStep.parser());
-      if (kept != null) {
-        store.delete(key);
-        recovery.countUnprovenSteps(-1);
-        enter(job, kept.getKnown(), kept.getReportedMs());
+    UnprovenStep kept = recovery.hasUnprovenSteps() ? removeUnproven(job, holderOf(job)) : null;
+    if (kept != null && !recovery.hasAllOf(holderOf(job))) {
+      enter(job, kept.getKnown(), kept.getReportedMs());
+    }
+  }
+
+  /**
+   * A zone that reserves an id has forgotten any job of that id. Its steps are not the new one's.
+   */
+  void onReserve(String zone, ReserveRequest request) {
+    for (int i = 0; i < request.getJobsCount() && recovery.hasUnprovenSteps(); i++) {
+      Job job = ledger.find(request.getJobs(i));
+      if (!job.hasHead()) {
+        var _ = removeUnproven(job, zone);
       }
     }
+  }
+
+  private @Nullable UnprovenStep removeUnproven(Job job, String zone) {
+    UnprovenStep kept = store.get(unprovenKey(job, zone), UnprovenStep.parser());
+    if (kept != null) {
+      store.delete(unprovenKey(job, zone));
+      recovery.countUnprovenSteps(-1);
+    }
+    return kept;
   }
 
   /**

@@ -31,7 +31,7 @@ record Repairer(ZoneState zone, RecordWriter recordWriter) {
   private void repair(RepairJobs.Item item) {
     Job job = zone.jobs().find(item.getJob());
     if (!job.hash().equals(item.getIfHead())
-        || job.awaitsSink()
+        || (job.awaitsSink() && !item.getCatchUp().getGoesBack())
         || zone.takeovers().isPending(job.id)) {
       return;
     }
@@ -66,10 +66,13 @@ record Repairer(ZoneState zone, RecordWriter recordWriter) {
 
   private void catchUp(Job job, RepairJobs.CatchUp command) {
     Head head = command.getHead();
+    if (command.getGoesBack()) {
+      giveUpBranch(job);
+    }
     job.unconfirmed = List.of();
     endStay(job, command.getHasFalseState());
     for (Transfer transfer : job.transfers) {
-      if (job.wasRefusedAt(transfer.leaf())) {
+      if (job.wasRefusedAt(transfer.leaf()) || command.getGoesBack()) {
         new Sender(zone, recordWriter).closeAsFalse(job, transfer);
       }
     }
@@ -86,6 +89,13 @@ record Repairer(ZoneState zone, RecordWriter recordWriter) {
     }
     zone.drains().countEnded(job);
     recordWriter.save(job);
+  }
+
+  /** It counts as refused, and what the sink had said of it no longer holds. */
+  private void giveUpBranch(Job job) {
+    Confirmations.dropBefore(Long.MAX_VALUE, job, zone.archive());
+    job.endedEpoch = 0;
+    job.lastStep = 0;
   }
 
   /** The state becomes a copy. The job starts again from that, or else T4 erases it. */

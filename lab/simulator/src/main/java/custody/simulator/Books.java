@@ -35,6 +35,11 @@ final class Books {
     ByteString headHash = ByteString.EMPTY;
     ByteString beforeTakeover = ByteString.EMPTY;
 
+    /** What the sink had taken after a record that both it and the writer have lost since. */
+    final List<CustodyRecord> lost = new ArrayList<>();
+
+    final Set<ByteString> replacedAborts = new HashSet<>();
+
     /** The sink has no copy of a record that it took before it was finalized. */
     long firstKeptPosition;
 
@@ -126,9 +131,81 @@ final class Books {
   }
 
   void onJob(SinkJob job) {
-    if (job.hasHead()) {
-      extend(account(job.getJob()), job.getHead().getHash());
+    if (!job.hasHead()) {
+      return;
     }
+    Account account = account(job.getJob());
+    if (account.head == null && !account.lost.isEmpty() && !account.lost.contains(createOf(job))) {
+      beginAgain(job);
+    } else {
+      extend(account, job.getHead().getHash());
+    }
+  }
+
+  private CustodyRecord createOf(SinkJob job) {
+    return chainTo(lineages.withHash(job.getHead().getHash())).toList().getLast();
+  }
+
+  /** The id's first job is lost, and another has it. That inherits any steps in doubt. */
+  private void beginAgain(SinkJob job) {
+    var account = new Account();
+    account.lost.addAll(requireNonNull(accounts.put(job.getJob(), account)).lost);
+    while (account.steps < job.getLastStep()) {
+      account.steps++;
+      account.versions.add(1);
+      account.stateHashes.add(ByteString.EMPTY);
+    }
+    extend(account, job.getHead().getHash());
+    // A repeat of the same request keeps the schedule of the steps that it inherits.
+    if (account.steps == 0
+        || account.lost.stream()
+            .noneMatch(it -> it.getRequestId().equals(createOf(job).getRequestId()))) {
+      timetable.onCreatedAgain(createOf(job));
+    }
+  }
+
+  /**
+   * Takes the job's chain back to before the first record that the sink lacks and its writer has
+   * forgotten. Returns whether there is one. A peer's copy may yet bring it back.
+   */
+  boolean dropWhatBothHaveLost(String job, SinkJob row, Predicate<CustodyRecord> isForgotten) {
+    Account account = account(job);
+    CustodyRecord atSink = lineages.withHash(inChain(job, row.getHead().getHash()));
+    List<CustodyRecord> lacked = chainTo(account.head).takeWhile(it -> !it.equals(atSink)).toList();
+    List<CustodyRecord> lost = lacked.reversed().stream().dropWhile(isForgotten.negate()).toList();
+    if (lost.isEmpty()) {
+      return false;
+    }
+    account.lost.addAll(lost);
+    account.headHash = lost.getFirst().getPrevious();
+    account.head = lineages.withHash(account.headHash);
+    if (account.head != null) {
+      account.version = 1;
+      account.isPaused = false;
+      chainTo(account.head).toList().reversed().forEach(it -> noteLabels(account, it));
+    }
+    return true;
+  }
+
+  /** A recovered shard's head, or its Seal if it is an Abort that another verdict had replaced. */
+  ByteString inChain(String job, ByteString head) {
+    return account(job).replacedAborts.contains(head) && !hasTaken(job, head)
+        ? requireNonNull(lineages.withHash(head)).getPrevious()
+        : head;
+  }
+
+  /** Those of the job's {@linkplain #dropWhatBothHaveLost lost} records that have not come back. */
+  Stream<CustodyRecord> stillLost(String job) {
+    return account(job).lost.stream().filter(it -> chainTo(head(job)).noneMatch(it::equals));
+  }
+
+  boolean hasLostAny(String job) {
+    return !account(job).lost.isEmpty();
+  }
+
+  /** Whether the sink had this record, and {@linkplain #dropWhatBothHaveLost lost} it. */
+  boolean hasLost(CustodyRecord record) {
+    return account(record.getJob()).lost.contains(record);
   }
 
   private void extend(Account account, ByteString hash) {
@@ -140,6 +217,7 @@ final class Books {
         && account.head.getType() == RecordType.ABORT
         && hash.equals(account.head.getPrevious())) {
       // Z1: an Abort is final only with its Return, so another verdict may follow its Seal.
+      account.replacedAborts.add(account.headHash);
       return;
     }
     CustodyRecord record = lineages.withHash(hash);
@@ -159,7 +237,19 @@ final class Books {
       account.isLive = record.getKind().equals(ListeningJob.KIND);
       account.firstState = account.state;
       account.noteHashCode();
-    } else if (record.getType() == RecordType.REASSIGN && record.getLabels().contains("version=")) {
+      recompute(account);
+    } else if (record.getType() == RecordType.SEAL && record.getStep() > 0 && !account.misused) {
+      Promise.PAID_ONCE.require(
+          record.getStep() <= account.steps
+              && account.stateHashes.get((int) record.getStep() - 1).equals(record.getStateHash()),
+          "%s was sealed with a state that the sink never confirmed",
+          record.getJob());
+    }
+    noteLabels(account, record);
+  }
+
+  private void noteLabels(Account account, CustodyRecord record) {
+    if (record.getType() == RecordType.REASSIGN && record.getLabels().contains("version=")) {
       account.version =
           Math.max(account.version, Integer.parseInt(record.getLabels().replaceAll("\\D", "")));
       if (record.getLabels().startsWith("first")) {
@@ -169,12 +259,6 @@ final class Books {
       recompute(account);
     } else if (record.getType() == RecordType.REASSIGN && !record.getLabels().isEmpty()) {
       account.isPaused = record.getLabels().equals("paused=true");
-    } else if (record.getType() == RecordType.SEAL && record.getStep() > 0 && !account.misused) {
-      Promise.PAID_ONCE.require(
-          record.getStep() <= account.steps
-              && account.stateHashes.get((int) record.getStep() - 1).equals(record.getStateHash()),
-          "%s was sealed with a state that the sink never confirmed",
-          record.getJob());
     }
   }
 
@@ -377,10 +461,14 @@ final class Books {
     return !taken.isEmpty();
   }
 
-  /** Whether the sink's chain has such a record. */
+  /** Whether the sink's chain has such a record, or {@linkplain #hasLost had}. */
   boolean hasTaken(String job, Predicate<CustodyRecord> sought) {
-    return Stream.iterate(head(job), Objects::nonNull, it -> lineages.withHash(it.getPrevious()))
-        .anyMatch(sought);
+    return Stream.concat(chainTo(head(job)), account(job).lost.stream()).anyMatch(sought);
+  }
+
+  /** Newest first. */
+  private Stream<CustodyRecord> chainTo(@Nullable CustodyRecord head) {
+    return Stream.iterate(head, Objects::nonNull, it -> lineages.withHash(it.getPrevious()));
   }
 
   private Account account(String job) {

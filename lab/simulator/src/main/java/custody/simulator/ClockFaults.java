@@ -1,7 +1,5 @@
 package custody.simulator;
 
-import static java.util.Objects.requireNonNullElse;
-
 import custody.api.AcceptClocksRequest;
 import custody.api.AcceptClocksRequest.OverdueSteps;
 import custody.api.Caller;
@@ -12,10 +10,8 @@ import custody.core.log.ShardNote;
 import custody.core.log.ZoneClock;
 import custody.core.sink.Clocks;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -41,11 +37,6 @@ final class ClockFaults {
   private final Set<SimulatedSink> misled = new HashSet<>();
 
   private final Set<SimulatedSink> disturbed = new HashSet<>();
-  private final Set<SimulatedSink> recovered = new HashSet<>();
-
-  /** By shard, the sum of the jumps that have not yet excused any lateness. */
-  private final Map<SimulatedSink, Long> setByMs = new HashMap<>();
-
   private boolean healed;
 
   ClockFaults(World world) {
@@ -110,11 +101,6 @@ final class ClockFaults {
     return shard.machines.stream().allMatch(it -> countedMs(shard, it) != 0);
   }
 
-  private static ShardNote noteOf(SimulatedSink shard) {
-    return requireNonNullElse(
-        shard.store().get(Key.of('w'), ShardNote.parser()), ShardNote.getDefaultInstance());
-  }
-
   /** By a twelfth, which is as fast as chrony goes. */
   private void slew(SimulatedSink shard, int leftMs, int stepMs) {
     if (leftMs > 0 && !shard.isRebooting) {
@@ -136,10 +122,8 @@ final class ClockFaults {
     world.trace.note("clock %d of %s is %d ms ahead", machine.number, shard.name, aheadMs);
     long stepMs = Math.abs(aheadMs - machine.wallAheadMs());
     world.timetable.onClockSet(stepMs);
-    if (stepMs <= UNNOTICED_MS || recovered.contains(shard)) {
+    if (stepMs <= UNNOTICED_MS) {
       world.timetable.excuseLate(stepMs);
-    } else {
-      setByMs.merge(shard, stepMs, Long::sum);
     }
     machine.setWallAhead(aheadMs);
   }
@@ -192,19 +176,16 @@ final class ClockFaults {
     }
     awaitEveryClock(shard);
     if (!isFinalized(shard)) {
-      excuseAnUncountedOutage(shard, noteOf(shard).getElapsedMs());
+      excuseAnUncountedOutage(shard, shard.note().getElapsedMs());
     }
   }
 
   /**
    * A recovery reboots every machine. It also loses the shard's last notes of its clocks, so any
-   * clock that was ever set may mislead it. The step after one in doubt may be later by as much as
-   * the date is set from the log's end on.
+   * clock that was ever set may mislead it.
    */
   void onRecovered(SimulatedSink shard) {
     shard.isRebooting = true;
-    recovered.add(shard);
-    world.timetable.excuseLate(setByMs.getOrDefault(shard, 0L));
     if (disturbed.contains(shard)) {
       misled.add(shard);
       world.timetable.excuseLate(NOTE_MS + 70_000);
@@ -217,10 +198,7 @@ final class ClockFaults {
    */
   static void excuseUntoldTime(World world, SimulatedSink shard) {
     long untoldMs =
-        noteOf(shard).getZoneClocksList().stream()
-            .mapToLong(ZoneClock::getUntoldMs)
-            .max()
-            .orElse(0);
+        shard.note().getZoneClocksList().stream().mapToLong(ZoneClock::getUntoldMs).max().orElse(0);
     world.timetable.excuseLate(Math.min(untoldMs, NOTE_MS + 70_000));
   }
 

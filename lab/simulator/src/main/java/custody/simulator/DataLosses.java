@@ -1,9 +1,6 @@
 package custody.simulator;
 
-/**
- * Keeps a shard's recovery apart in time from the restores of a seeded run. A recovery rebuilds the
- * shard from what the zones know, so it promises little if they forget that meanwhile.
- */
+/** Keeps a shard's recovery apart in time from lies, and from restores of the sink itself. */
 final class DataLosses {
   private int restores;
   private boolean isRecovering;

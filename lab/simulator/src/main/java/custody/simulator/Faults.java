@@ -278,6 +278,10 @@ final class Faults {
     }
   }
 
+  List<Runnable> restoresOfZones() {
+    return List.of(this::restoreFromBackup, this::restoreAfterAborts, this::restoreByMistake);
+  }
+
   /** Backs a zone up now, and puts it back later. Every other time, a second zone goes with it. */
   void restoreFromBackup() {
     int ageMs = dice.spread(100, 10_000);

@@ -29,6 +29,7 @@ final class Lineages {
   private final Map<ByteString, Seen> byHash = new HashMap<>();
   private boolean honest = true;
   private boolean anythingGoes;
+  private final Set<String> lostIds = new HashSet<>();
   private final Set<String> withTakeovers = new HashSet<>();
 
   /** By job, its chain as it would be without its last Takeover. */
@@ -50,6 +51,11 @@ final class Lineages {
     honest = false;
   }
 
+  /** The sink has lost the id's reservation, and has excused the zone that had it. */
+  void mayBeCreatedAgain(String job) {
+    lostIds.add(job);
+  }
+
   /** Whether nothing worse than the restore of a zone has happened. */
   boolean hasOnlyRestoredZones() {
     return !anythingGoes;
@@ -68,6 +74,12 @@ final class Lineages {
           record.getReason().startsWith("reclaimed")
               ? Rarity.RECLAIM_BEAT_ENVELOPE
               : Rarity.REFUSED_BY_RECEIVER);
+    }
+    if (record.getType() == RecordType.CREATE
+        && lostIds.contains(record.getJob())
+        && hasRecordOf(record.getJob())) {
+      // One of the two jobs is disputed, as the manual warns.
+      expectForks();
     }
     byHash.put(hashed.hash(), new Seen(record, time.nowMs()));
     if (record.getType() == RecordType.TAKEOVER) {
@@ -100,6 +112,10 @@ final class Lineages {
         "%s took %s for a fork",
         record.getZone(),
         record.getJob());
+  }
+
+  private boolean hasRecordOf(String job) {
+    return byHash.values().stream().anyMatch(it -> it.record().getJob().equals(job));
   }
 
   /** The sink has taken this Takeover, so whatever else followed the record before it is void. */

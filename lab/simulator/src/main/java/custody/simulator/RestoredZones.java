@@ -35,6 +35,7 @@ final class RestoredZones {
   private static final int REST_MS = 300_000;
   private static final int LATE_MS = 30_000;
   private static final int STEP_MS = 250;
+  private static final int LOST_BRANCH_MS = 40_000;
 
   private record Done(String job, long epoch, String from, String to) {}
 
@@ -52,6 +53,7 @@ final class RestoredZones {
   private final Set<String> jobs = new TreeSet<>();
   private final Set<Link> links = new HashSet<>();
   private final Set<String> forgottenCreates = new HashSet<>();
+  private final Set<CustodyRecord> signedOnBackups = new HashSet<>();
   private final List<Done> done = new ArrayList<>();
   private final Map<Asked, MoveReply.Outcome> outcomes = new HashMap<>();
 
@@ -85,6 +87,37 @@ final class RestoredZones {
     world.trace.reachIf(hasOldKeys(zone), Rarity.RESTORED_BEFORE_ROTATION);
   }
 
+  /** The job's shard has lost one of its forgotten records, and so cannot show it. */
+  void onLostWithSink(String job) {
+    exposed.values().forEach(shards -> shards.remove(world.shards.siteOf(job)));
+    if (world.books.head(job) == null) {
+      forgottenCreates.remove(job);
+    }
+  }
+
+  /**
+   * Whether a record that the sink has lost need not come back: its writer cannot bring it, or
+   * another has taken its place. The job may then stop, or be disputed, until zones are recovered.
+   */
+  private boolean hasLostForGood(String job) {
+    CustodyRecord head = world.books.head(job);
+    return world
+        .books
+        .stillLost(job)
+        .anyMatch(
+            it -> (head != null && head.getPosition() >= it.getPosition()) || cannotBring(it));
+  }
+
+  /** A zone that signs on a backup reuses leaves, and the log may have those as confirmed. */
+  boolean cannotBring(CustodyRecord record) {
+    return signedOnBackups.contains(record)
+        || !world
+            .zone(record.getZone())
+            .view()
+            .recordHashes()
+            .contains(HashedRecord.of(record).hash());
+  }
+
   private static boolean hasOldKeys(SimulatedZone zone) {
     return zone.view().roster().version() < zone.newestRoster();
   }
@@ -108,6 +141,9 @@ final class RestoredZones {
     CustodyRecord record = hashed.record();
     String job = record.getJob();
     jobs.add(job);
+    if (isSuspect(zone.name) && zone.view().recovery().getRosterVersion() == 0) {
+      signedOnBackups.add(record);
+    }
     // A zone may write a Takeover beside its own Abort, or again in a later absence.
     if (!world.lineages.hasOnlyRestoredZones() || record.getType() == RecordType.TAKEOVER) {
       return;
@@ -183,7 +219,9 @@ final class RestoredZones {
       Promise.SETTLES.require(isAtRest, "after a restore, these do not pay: %s", stopped());
       new Settling(world).checkWorkEnds(this::mayStayOpen, this::awaitsRestoredZone);
       done.forEach(this::checkKept);
-      if (soundAgain.equals(restored) && world.startingFormats.isEmpty()) {
+      if (soundAgain.equals(restored)
+          && world.startingFormats.isEmpty()
+          && jobs.stream().noneMatch(this::hasLostForGood)) {
         checkNothingIsSpoiled();
       }
     }
@@ -201,6 +239,10 @@ final class RestoredZones {
         .forEach(SimulatedZone::finalizeFormat);
     world.time.runFor(2000);
     zones.stream().filter(it -> isSuspect(it.name)).forEach(it -> it.operator.recover());
+    if (jobs.stream().anyMatch(this::hasLostForGood)) {
+      world.time.runFor(LOST_BRANCH_MS);
+      zones.stream().filter(this::hasJobCutOffByALoss).toList().forEach(this::declareAndRecover);
+    }
     boolean isAtRest = world.time.runUntil(() -> unrecovered().isEmpty(), STEP_MS, REST_MS);
     Promise.SETTLES.require(isAtRest, "after a recovery: %s", unrecovered());
     new Settling(world).checkWorkEnds(_ -> false, (_, _) -> false);
@@ -209,6 +251,34 @@ final class RestoredZones {
       world.trace.reachIf(zone.view().recovery().getResumedJobs() > 0, Rarity.JOB_RECOVERED);
       world.trace.reachIf(jobs.stream().anyMatch(zone.view()::hasLost), Rarity.JOB_LOST);
     }
+  }
+
+  /** Whether the zone has such a job, or the sink says that it does, and that is not settled. */
+  private boolean hasJobCutOffByALoss(SimulatedZone zone) {
+    ZoneView view = zone.view();
+    return !view.recovery().getSearching()
+        && jobs.stream()
+            .filter(this::hasLostForGood)
+            .anyMatch(job -> {
+              CustodyRecord head = world.books.head(job);
+              boolean isHolder =
+                  head != null
+                      && (head.getType() == RecordType.ABORT ? head.getPeer() : head.getZone())
+                          .equals(zone.name);
+              return isHolder
+                  ? !pays(job)
+                  : view.holds(job)
+                      || view.disputes(job)
+                      || view.isUnsettled(job)
+                      || view.unconfirmedRecords(job) > 0;
+            });
+  }
+
+  /** As the manual says for a sink that was lost while a zone was restored. */
+  private void declareAndRecover(SimulatedZone zone) {
+    restored.add(zone.name);
+    soundAgain.remove(zone.name);
+    zone.operator.recover();
   }
 
   private List<String> unrecovered() {
@@ -273,7 +343,9 @@ final class RestoredZones {
   }
 
   private List<String> stopped() {
-    return jobs.stream().filter(job -> !pays(job) && !mayStayStopped(job)).toList();
+    return jobs.stream()
+        .filter(job -> !pays(job) && !mayStayStopped(job) && !hasLostForGood(job))
+        .toList();
   }
 
   private boolean pays(String job) {
@@ -327,7 +399,10 @@ final class RestoredZones {
 
   /** A move has no outcome while either end knows of its restore, since that zone signs nothing. */
   private boolean mayStayOpen(Call call) {
-    if (!call.request().hasMove()) {
+    String changed = jobChangedBy(call.request());
+    if (jobs.contains(changed) && hasLostForGood(changed)) {
+      return true;
+    } else if (!call.request().hasMove()) {
       return false;
     }
     String job = call.request().getMove().getJob();
@@ -336,8 +411,22 @@ final class RestoredZones {
         .anyMatch(it -> it.getJob().equals(job) && (asked.isRestored() || knows(it.getPeer())));
   }
 
+  /** Or "". */
+  private static String jobChangedBy(Request request) {
+    return switch (request.getCallCase()) {
+      case MOVE -> request.getMove().getJob();
+      case CREATE_JOB -> request.getCreateJob().getJob();
+      case RETIRE_JOB -> request.getRetireJob().getJob();
+      case PAUSE_JOB -> request.getPauseJob().getJob();
+      case UPGRADE_JOB -> request.getUpgradeJob().getJob();
+      default -> "";
+    };
+  }
+
   private boolean awaitsRestoredZone(SimulatedZone zone, String drain) {
-    return zone.view().awaitedBy(drain).stream().anyMatch(this::knows);
+    return zone.view().awaitedBy(drain).stream().anyMatch(this::knows)
+        || jobs.stream()
+            .anyMatch(job -> hasLostForGood(job) && zone.view().unconfirmedRecords(job) > 0);
   }
 
   private boolean knows(String zone) {
@@ -358,7 +447,10 @@ final class RestoredZones {
         areBothRestored
             || !world.books.hasTaken(
                 move.job(),
-                it -> it.getType() == RecordType.RETURN && it.getEpoch() == move.epoch() + 1),
+                it ->
+                    it.getType() == RecordType.RETURN
+                        && it.getZone().equals(move.from())
+                        && it.getEpoch() == move.epoch() + 1),
         "%s was called done, and has returned",
         move);
   }

@@ -57,7 +57,9 @@ final class Runners {
   void onStart(String zone, String worker, Start start) {
     String job = start.getJob();
     CustodyRecord opening = requireNonNull(lineages.withHash(start.getOpening()));
-    if (!books.hasTaken(job, start.getOpening()) && !books.isBackupServing()) {
+    if (!books.hasTaken(job, start.getOpening())
+        && !books.hasLost(opening)
+        && !books.isBackupServing()) {
       trace.reachIf(true, Rarity.STARTED_EARLY);
       Promise.STARTS_AFTER_FENCE.require(
           opening.getType() == RecordType.ADMIT

@@ -331,6 +331,7 @@ final class Settling {
       Promise.NO_FALSE_ALARM.require(
           !world.answers.tellsBranchesApart()
               || !zone.view().disputes(head.getJob())
+              || world.books.hasLostAny(head.getJob())
               || !Objects.equals(
                   world.books.head(head.getJob()), world.lineages.withHash(head.getHash())),
           "%s disputes %s, though it has the sink's head",

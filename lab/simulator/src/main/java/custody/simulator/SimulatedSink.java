@@ -1,6 +1,7 @@
 package custody.simulator;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
 import custody.api.Advanced;
@@ -15,8 +16,10 @@ import custody.api.Shards;
 import custody.api.SinkJob;
 import custody.api.Written;
 import custody.core.Committed;
+import custody.core.Key;
 import custody.core.MemoryStore;
 import custody.core.log.Command;
+import custody.core.log.ShardNote;
 import custody.core.sink.Clocks;
 import custody.core.sink.Job;
 import custody.core.sink.Ledger;
@@ -27,7 +30,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +60,9 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
 
   /** By id, the last zone that has reserved it. A recovery takes nothing from this. */
   private final Map<String, String> reservations = new HashMap<>();
+
+  /** By position in the log, how far the date was set there. A recovery takes nothing from this. */
+  private final NavigableMap<Long, Long> settingsOfDate = new TreeMap<>();
 
   private @Nullable SinkState state;
   private long payments;
@@ -145,12 +154,31 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
     if (entry.commands().stream().anyMatch(Command::hasNoteAbsence)) {
       firstAbsenceAt = Math.min(firstAbsenceAt, ledger().history().position());
     }
+    entry.commands().stream()
+        .filter(Command::hasNoteShard)
+        .forEach(command -> noteOffset(command.getNoteShard().getOffsetMs()));
     if (offsite != null) {
       offsite.onEntry(entry, ledger().totals().getPayments());
     }
     entry.commands().stream()
         .filter(Command::hasDeclareLost)
         .forEach(command -> world.writeOffs.onDeclared(this, command.getDeclareLost()));
+  }
+
+  private void noteOffset(long offsetMs) {
+    long byMs = Math.abs(offsetMs - note().getOffsetMs());
+    settingsOfDate.merge(ledger().history().position() + 1, byMs, Long::sum);
+  }
+
+  /** Its last note of its clocks. */
+  ShardNote note() {
+    return requireNonNullElse(
+        store().get(Key.of('w'), ShardNote.parser()), ShardNote.getDefaultInstance());
+  }
+
+  /** The sum of the date's settings, forward or back, from this position of the log on. */
+  long dateSetSinceMs(long position) {
+    return settingsOfDate.tailMap(position).values().stream().mapToLong(it -> it).sum();
   }
 
   @Override
@@ -189,10 +217,12 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
     return requireNonNull(state).recoveringZones();
   }
 
-  boolean hasLostAReservationOf(String zone) {
+  List<String> lostReservationsOf(String zone) {
     return Maps.filterValues(reservations, zone::equals).keySet().stream()
-        .map(ledger()::job)
-        .anyMatch(row -> row == null || !row.getReservedBy().equals(zone));
+        .filter(id ->
+            ledger().job(id) == null
+                || !requireNonNull(ledger().job(id)).getReservedBy().equals(zone))
+        .toList();
   }
 
   boolean hasHalted() {
@@ -317,6 +347,11 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
     payments = ledger().totals().getPayments();
   }
 
+  /** Empty unless it runs on what a recovery has rebuilt. */
+  Optional<SinkRecovery> recovery() {
+    return Optional.ofNullable(hasLostData ? null : recovery);
+  }
+
   /** Its log has been claimed. */
   void expectHalt() {
     mayHalt = true;
@@ -324,7 +359,9 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
 
   /** Whether a recovered shard has only got back to a record that the books have already. */
   private boolean isRecovering(SinkJob job) {
-    return recovery != null && world.books.hasTaken(job.getJob(), job.getHead().getHash());
+    return recovery != null
+        && world.books.hasTaken(
+            job.getJob(), world.books.inChain(job.getJob(), job.getHead().getHash()));
   }
 
   /** A restored shard must confirm nothing, so no zone has cause to fork. */

@@ -146,6 +146,7 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
     super.restore(backup);
     forgotten.removeAll(view().recordHashes());
     world.restoredZones.onRestored(this, forgotten, mustNotice && !isShownNothing);
+    world.sinks.forEach(it -> it.recovery().ifPresent(recovery -> recovery.onRestored(this)));
   }
 
   @Override

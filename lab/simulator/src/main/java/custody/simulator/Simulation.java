@@ -33,8 +33,8 @@ public final class Simulation {
 
   static final Format LAST_RELEASE = new Format(6);
 
-  /** From the backup of a zone until it is put back. */
-  private static final int LONGEST_RESTORE_MS = 11_000;
+  /** How long a lie keeps a recovery from beginning. */
+  private static final int LIE_MS = 11_000;
 
   /** Longer than any one fault lasts. */
   private static final int FINALIZED_WITHIN_MS = 120_000;
@@ -173,17 +173,12 @@ public final class Simulation {
     if (hasDisasters) {
       world.time.after(dice.between(1000, durationMs / 3), world.writeOffs::takeOverAZone);
     }
+    List<Runnable> restores = restoresZones ? faults.restoresOfZones() : List.of();
     Optional<SinkLosses> sinkLosses =
-        losesSink ? Optional.of(new SinkLosses(world, faults)) : Optional.empty();
+        losesSink ? Optional.of(new SinkLosses(world, faults, restores)) : Optional.empty();
     sinkLosses.ifPresent(it -> scatter(dice.between(1, 2), durationMs / 2, List.of(it::begin)));
     if (restoresZones) {
-      scatter(
-          dice.between(1, 2),
-          durationMs,
-          List.of(
-              apartFromRecoveries(faults::restoreFromBackup),
-              apartFromRecoveries(faults::restoreAfterAborts),
-              apartFromRecoveries(faults::restoreByMistake)));
+      scatter(dice.between(1, 2), durationMs, restores);
     }
     if (dice.percent(40)) {
       scatter(dice.spread(1, 12), durationMs, someOf(faults.ofManyClocks()));
@@ -191,10 +186,10 @@ public final class Simulation {
     if (forks) {
       world.time.after(
           dice.between(1000, durationMs / 2),
-          apartFromRecoveries(() -> {
+          () -> {
             faults.restoreWhileTheSinkIsSilent(workload.holderOfFirstJob());
             workload.tourEveryBranch(dice.spread(10, 60));
-          }));
+          });
     }
     if (dice.percent(6)) {
       scatter(dice.spread(1, 30), durationMs, List.of(apartFromRecoveries(new Liar(world)::lie)));
@@ -266,16 +261,16 @@ public final class Simulation {
     return new Call(world, site, operator, request.build());
   }
 
-  /** A zone's restore or lie, which waits while a shard is being recovered. */
-  private Runnable apartFromRecoveries(Runnable restore) {
+  /** A zone's lie, which waits while a shard is being recovered. */
+  private Runnable apartFromRecoveries(Runnable lie) {
     return () -> {
       if (isOver) {
         return;
       } else if (world.dataLosses.beginRestore()) {
-        restore.run();
-        world.time.after(LONGEST_RESTORE_MS, world.dataLosses::endRestore);
+        lie.run();
+        world.time.after(LIE_MS, world.dataLosses::endRestore);
       } else {
-        world.time.after(dice.spread(100, 3000), apartFromRecoveries(restore));
+        world.time.after(dice.spread(100, 3000), apartFromRecoveries(lie));
       }
     };
   }

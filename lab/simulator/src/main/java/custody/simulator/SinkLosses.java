@@ -21,13 +21,16 @@ final class SinkLosses {
   private final World world;
   private final Dice dice;
   private final Faults faults;
+  private final List<Runnable> restores;
   private final SimulatedSink sink;
   private final SimulatedOffsite log;
   private final SinkRecovery recovery;
   private boolean isClaimed;
   private boolean stopped;
 
-  SinkLosses(World world, Faults faults) {
+  /** One of the restores, if there are any, usually begins while the log is behind. */
+  SinkLosses(World world, Faults faults, List<Runnable> restores) {
+    this.restores = restores;
     this.faults = faults;
     this.world = world;
     this.dice = world.dice;
@@ -52,6 +55,9 @@ final class SinkLosses {
           world.dataLosses.beginRecovery();
           log.fail(100);
           later(dice.spread(100, 8000), this::claim);
+          if (!restores.isEmpty() && dice.percent(70)) {
+            later(dice.spread(1, 5000), dice.pick(restores));
+          }
         });
   }
 
@@ -94,10 +100,7 @@ final class SinkLosses {
   }
 
   private void excuse(String zone) {
-    if (sink.hasLostAReservationOf(zone)) {
-      // Another zone may now create that id too, as the manual warns.
-      world.expectForks();
-    }
+    sink.lostReservationsOf(zone).forEach(world.lineages::mayBeCreatedAgain);
     recovery
         .startExcusing(zone)
         .then(reply ->

@@ -1,6 +1,7 @@
 package custody.simulator;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import custody.api.Caller;
 import custody.api.GetSinkRequest;
@@ -35,6 +36,9 @@ final class SinkRecovery {
   private final Set<String> excused = new HashSet<>();
   private int stepsPaidAgain;
 
+  /** Where the log ended, at the first recovery. */
+  private long logEnd = Long.MAX_VALUE;
+
   SinkRecovery(World world, SimulatedSink sink) {
     this.world = world;
     this.sink = sink;
@@ -54,6 +58,7 @@ final class SinkRecovery {
     }
     SimulatedOffsite offsite = requireNonNull(sink.offsite);
     OffsiteFile claim = offsite.lastFile();
+    logEnd = Math.min(logEnd, claim.getEnd().getPosition());
     long lost = sink.ledger().history().position() - claim.getEnd().getPosition() + 1;
     var log = new ArrayList<>(sink.backUp().log().subList(0, sink.countEntries() - (int) lost));
     log.add(Store.parse(claim.getEntries(0), Entry.parser()));
@@ -66,13 +71,40 @@ final class SinkRecovery {
     }
     MemoryStore rows = offsite.rebuild();
     sink.recoverOn(new SimulatedSite.Backup(rows.rows(), log, 0), this);
-    for (String job : world.books.jobs()) {
-      if (world.shards.siteOf(job).equals(sink.name)) {
-        SinkJob row = sink.ledger().job(job);
-        world.books.onRecovery(
-            job, row == null ? SinkJob.getDefaultInstance() : row, offsite.hasLostItsEnd());
+    for (String job : jobs()) {
+      world.books.onRecovery(job, row(job), offsite.hasLostItsEnd());
+    }
+    dropWhatBothHaveLost();
+  }
+
+  /** The zone cannot report what it has forgotten. */
+  void onRestored(SimulatedZone zone) {
+    stored.forEach(
+        (job, steps) -> steps.merge(zone.name, zone.view().lastKnownStep(job), Math::min));
+    dropWhatBothHaveLost();
+  }
+
+  /** No promise keeps a record that the log lacks, once its writer has been restored without it. */
+  private void dropWhatBothHaveLost() {
+    if (world.lineages.isHonest()) {
+      return;
+    }
+    for (String job : jobs()) {
+      if (world.books.dropWhatBothHaveLost(job, row(job), world.restoredZones::cannotBring)) {
+        world.trace.reach(Rarity.RECORD_LOST_BY_ZONE_AND_SINK);
+        world.restoredZones.onLostWithSink(job);
       }
     }
+  }
+
+  private List<String> jobs() {
+    return world.books.jobs().stream()
+        .filter(it -> world.shards.siteOf(it).equals(sink.name))
+        .toList();
+  }
+
+  private SinkJob row(String job) {
+    return requireNonNullElse(sink.ledger().job(job), SinkJob.getDefaultInstance());
   }
 
   void run() {
@@ -93,12 +125,17 @@ final class SinkRecovery {
   void onLostStep(Payment line) {
     if (line.getInDoubt()) {
       Promise.PAID_ONCE.require(line.getEffectsCount() == 0, "a step in doubt moved money");
+      world.timetable.onStepInDoubt(line.getJob(), () -> sink.dateSetSinceMs(logEnd));
       return;
     } else if (line.getStateHash().isEmpty()) {
       // It was imported from the database.
       return;
     }
     stepsPaidAgain++;
+    if (world.books.hasLostAny(line.getJob())) {
+      // The shard believes a zone only by a chain of records, which may now have a gap.
+      return;
+    }
     for (SimulatedZone zone : world.zones()) {
       long known = stored.getOrDefault(line.getJob(), Map.of()).getOrDefault(zone.name, 0L);
       Promise.PAID_ONCE.require(

@@ -4,13 +4,16 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import custody.api.AdvanceRequest;
 import custody.api.Bundle;
+import custody.api.CustodyRecord;
 import custody.api.Payment;
+import custody.api.RecordType;
 import custody.core.Committed;
 import custody.lineage.OpenBundle;
 import custody.promises.Promise;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /** When each job's next step falls due by the true time, which no replica or worker can read. */
 final class Timetable {
@@ -32,6 +35,9 @@ final class Timetable {
     long namedMs;
     boolean mayBeginAgain;
 
+    /** While its last step is in doubt, how far the date has been set since the log's end. */
+    LongSupplier dateSetByMs = () -> 0;
+
     /**
      * When the sink said that the next step falls due or, if that had passed, when it last paid.
      */
@@ -46,6 +52,7 @@ final class Timetable {
 
   private final Timeline time;
   private final Map<String, Schedule> schedules = new HashMap<>();
+  private final Map<CustodyRecord, Long> arrivedMs = new HashMap<>();
 
   /** By shard and zone, the note that the last probe's count of the time is from, or 0. */
   private final Table<String, String, Long> citedNotes = HashBasedTable.create();
@@ -85,10 +92,22 @@ final class Timetable {
     for (Bundle bundle : request.getBundlesList()) {
       OpenBundle open = Committed.tryOpen(bundle);
       if (open != null) {
-        open.records()
-            .forEach(it -> schedules.putIfAbsent(it.record().getJob(), new Schedule(time.nowMs())));
+        open.records().forEach(it -> onArrival(it.record()));
       }
     }
+  }
+
+  private void onArrival(CustodyRecord record) {
+    schedules.putIfAbsent(record.getJob(), new Schedule(time.nowMs()));
+    if (record.getType() == RecordType.CREATE) {
+      arrivedMs.putIfAbsent(record, time.nowMs());
+    }
+  }
+
+  void onCreatedAgain(CustodyRecord create) {
+    Schedule schedule = schedule(create.getJob());
+    schedule.dueMs = arrivedMs.getOrDefault(create, schedule.dueMs);
+    schedule.mayBeginAgain = true;
   }
 
   /** The delay is the job's own, whatever its worker told the sink. */
@@ -105,6 +124,7 @@ final class Timetable {
       schedule.mayBeginAgain = false;
       schedule.firstLateMs = -earlyMs;
     }
+    schedule.dateSetByMs = () -> 0;
     schedule.readsTheDate = payment.hasInput();
     schedule.namedMs = payment.getNextDueMs() - World.START_OF_TIME_MS;
     schedule.behindTheDateMs = payment.getTimeMs() - payment.getNextDueMs();
@@ -126,10 +146,21 @@ final class Timetable {
     schedule.promisedMs = Math.max(schedule.promisedMs, time.nowMs() + schedule.delayMs);
   }
 
+  /** The step after one in doubt may be later by as much as the date has been set. */
+  void onStepInDoubt(String job, LongSupplier dateSetByMs) {
+    schedule(job).dateSetByMs = dateSetByMs;
+  }
+
+  private long excusedLateMs(Schedule schedule) {
+    return excusedLateMs + schedule.dateSetByMs.getAsLong();
+  }
+
   /** The latest that the job's next step falls due or, if the job is behind, when it last paid. */
   long promisedMs(String job) {
     Schedule schedule = schedule(job);
-    return schedule.promisedMs + excusedLateMs + (schedule.readsTheDate ? clocksSetByMs : 0);
+    return schedule.promisedMs
+        + excusedLateMs(schedule)
+        + (schedule.readsTheDate ? clocksSetByMs : 0);
   }
 
   /** Whether a live job is still taking the steps whose instants a jump of the date has passed. */
@@ -151,7 +182,7 @@ final class Timetable {
   /** How much later the job's next step is by now than it may be. */
   long behindMs(String job) {
     Schedule schedule = schedule(job);
-    long latestMs = schedule.dueMs + schedule.firstLateMs + excusedLateMs + ON_TIME_MS;
+    long latestMs = schedule.dueMs + schedule.firstLateMs + excusedLateMs(schedule) + ON_TIME_MS;
     return schedule.delayMs < SHORTEST_DELAY_MS ? 0 : Math.max(0, time.nowMs() - latestMs);
   }
 

@@ -7,8 +7,6 @@ import custody.api.Head;
 import custody.api.JobInfo;
 import custody.api.JobVersions;
 import custody.api.Payment;
-import custody.knownbug.KnownBug;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,7 +19,6 @@ final class ImportedPaymentsTest extends Script {
   private SimulatedOffsite offsite;
   private SimulatedDatabase database;
   private Runnable putBackTheLog;
-  private boolean isStoppedForGood;
 
   @BeforeEach
   void copyTheLog() {
@@ -31,14 +28,6 @@ final class ImportedPaymentsTest extends Script {
     sink.replaceLeader();
     seconds(3);
     putBackTheLog = offsite.snapshot();
-  }
-
-  @AfterEach
-  @Override
-  void settle() {
-    if (!isStoppedForGood) {
-      super.settle();
-    }
   }
 
   private void recover() {
@@ -194,8 +183,7 @@ final class ImportedPaymentsTest extends Script {
   }
 
   @Test
-  @KnownBug(value = "forgotten-record-is-lost-with-the-sink", failsWith = "the recovered head")
-  void evenOneThatHundredsOfTheJobsRecordsFollow() {
+  void aJobWhoseForgottenRecordIsTooOldForThatGoesOnFromTheSinksHead() {
     SimulatedSite.Backup backup = z1.backUp();
     reassignInZ1();
     for (int i = 0; i < 65; i++) {
@@ -203,9 +191,13 @@ final class ImportedPaymentsTest extends Script {
       moveAndWait(z2, z1);
     }
     restoreAndRecoverZ1(backup);
-    isStoppedForGood = true;
+    recover();
+    assertPaysNothingFor(30);
 
-    recoverAndAssertThatTheChainIsWhole();
+    z1.operator.recover();
+
+    within(60_000, () -> !z1.view().recovery().getSearching());
+    assertPaysIn(z1);
   }
 
   @Test

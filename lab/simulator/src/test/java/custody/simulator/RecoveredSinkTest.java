@@ -382,6 +382,81 @@ final class RecoveredSinkTest extends Script {
   }
 
   @Test
+  void originalDisksBringTheirRecordsThoughTheZoneHasAnsweredOnABackup() {
+    SimulatedSite.Backup backup = z1.backUp();
+    reassignInZ1();
+    z1.operator.create("later", "eu").await();
+    seconds(3);
+    worker(z1).leave();
+    seconds(3);
+    Runnable putOriginalDisksBack = z1.restoreByMistake(backup);
+    replaceTheSink();
+    awaitTheEnd();
+    assertThat(part("z1").getStage()).isEqualTo(Stage.DONE);
+
+    putOriginalDisksBack.run();
+    z1.addWorker();
+
+    assertPaysIn(z1);
+    awaitPayment("later");
+  }
+
+  /** z2 has a copy of the Seal, but nobody has the Reassign before it. */
+  @Test
+  void aZonesRecoveryGivesUpABranchThatFollowsARecordWhichNobodyHas() {
+    SimulatedSite.Backup backup = z1.backUp();
+    reassignInZ1();
+    moveAndWait(z1, z2);
+    assertPaysIn(z2);
+    restore(z1, backup);
+    replaceTheSink();
+    awaitTheEnd();
+    z1.operator.recover();
+    within(60_000, () -> !z1.view().recovery().getSearching());
+    assertPaysIn(z1);
+    assertThat(holds(z2)).isTrue();
+
+    z2.operator.recover();
+
+    within(60_000, () -> !z2.view().recovery().getSearching());
+    assertThat(holds(z2)).as("z2 holds the lost branch").isFalse();
+    moveAndWait(z1, z2);
+    assertPaysIn(z2);
+  }
+
+  @Test
+  void anIdThatIsCreatedAgainInheritsNoStepOfTheJobThatWasLost() {
+    // So that z2 has a record which waits for z3, and never ends its report.
+    moveAndWait(z1, z3);
+    worker(z3).leave();
+    z3.addWorker();
+    until(() -> row(JOB).getHead().getType() == RecordType.REASSIGN);
+    seconds(2);
+    moveAndWait(z3, z2);
+    SimulatedSite.Backup backup = z2.backUp();
+    z2.operator.create("loan", "eu", 1000, 5).await();
+    until(() -> world.books.steps("loan") == 2);
+    List.of(SINK, "z1", "z2").forEach(site -> network.cut("z3", site));
+    replaceTheSink();
+    z2.restoreUnnoticed(backup);
+    seconds(2);
+    recovery.excuse("z3");
+    awaitTheEnd();
+
+    z2.operator.create("loan", "eu", 5000, 3).await();
+
+    until(() -> row("loan").getLastStep() > 0);
+    assertThat(stepsInDoubt("loan")).isEmpty();
+  }
+
+  private void reassignInZ1() {
+    worker(z1).kill();
+    z1.addWorker();
+    until(() -> row(JOB).getHead().getType() == RecordType.REASSIGN);
+    seconds(2);
+  }
+
+  @Test
   void aZonesRecoveryWaitsForTheOffsiteLogAndSaysSo() {
     forgetAnUnshippedAdmit().remove();
     until(() -> z1.view().disputes(JOB));
@@ -660,6 +735,8 @@ final class RecoveredSinkTest extends Script {
     slow.remove();
     assertPaysIn(z1);
     assertThat(claimStep("z1", paidSteps + 500).hasReportSteps()).isTrue();
+    moveAndWait(z1, z3);
+    assertPaysIn(z3);
 
     assertEveryLostStepIsInDoubt();
   }
@@ -790,6 +867,33 @@ final class RecoveredSinkTest extends Script {
 
     seconds(10);
     moveAndWait(z1, z3);
+  }
+
+  @Test
+  void aTakeoverAfterAGapIsRefusedOnceItsAbsenceHasEnded() {
+    offsite.heal();
+    z2.operator.setStandbys(0, "z3").await();
+    seconds(5);
+    offsite.fail(100);
+    SimulatedSite.Backup backup = z1.backUp();
+    reassignInZ1();
+    moveAndWait(z1, z2);
+    seconds(5);
+    List.of(SINK, "z1", "z3").forEach(site -> network.cut("z2", site));
+    seconds(10);
+    Network.Tap takeovers = network.hold(RecoveredSinkTest::hasTakeovers);
+    sink.call(Call.CLIENT, OPERATOR, takeoverOf("z2"), _ -> {});
+    awaitPacket(takeovers);
+    restore(z1, backup);
+    replaceTheSink();
+    takeovers.remove();
+    network.heal();
+    awaitTheEnd();
+    seconds(10);
+
+    Network.Tap later = network.record(RecoveredSinkTest::hasTakeovers);
+    seconds(10);
+    assertThat(later.packets()).as("offers of the Takeover").isEmpty();
   }
 
   private static Request takeoverOf(String zone) {

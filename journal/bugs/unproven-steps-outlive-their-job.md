@@ -1,0 +1,12 @@
+# A report of lost steps outlived its job
+
+**Found by** [seeds that restore zones amid a recovery of the sink](../restores-in-a-recovery.md). No release had it.
+
+**How it showed.** A job's Create was lost with the sink, and its zone was restored without it. A worker still reported its steps. The id was created again, and the new job began with those steps in doubt.
+It took their due time too, so it paid early by its own schedule.
+
+**Cause.** The sink keeps a report until a record shows that its zone held the job. Any later record counted as that proof. So a lying zone could also skip steps of a job that was moved to it much later.
+
+**Fix.** A report is no longer believed once its zone has brought all its records, or has reserved the id again.
+
+**Tests.** `RecoveredSinkTest.anIdThatIsCreatedAgainInheritsNoStepOfTheJobThatWasLost` and `aZoneThatNeverHeldTheJobIsNotBelievedAndNobodyIsOnceTheJobHasPaid`.
