@@ -66,6 +66,7 @@ final class RaftReplica<E> implements Replica {
   private final Set<String> heard = ConcurrentHashMap.newKeySet();
   private volatile View view;
   private volatile List<Member> stragglers = List.of();
+  private volatile double slowdown = 1;
   private volatile @Nullable Throwable failure;
   private boolean retiring;
   private boolean mustEraseDamaged;
@@ -228,6 +229,11 @@ final class RaftReplica<E> implements Replica {
   }
 
   @Override
+  public double slowdown() {
+    return slowdown;
+  }
+
+  @Override
   public Status status() {
     View now = view;
     if (threads.isStopped()) {
@@ -302,6 +308,7 @@ final class RaftReplica<E> implements Replica {
     }
     raft.tick();
     stragglers = raft.stragglers();
+    slowdown = raft.slowdown();
     compactor.tick(view.voters());
     copier.tick(mesh.silent(graceTicks));
     scrubber.tick();

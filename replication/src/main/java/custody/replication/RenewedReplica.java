@@ -164,6 +164,11 @@ final class RenewedReplica implements Replica {
   }
 
   @Override
+  public double slowdown() {
+    return current.slowdown();
+  }
+
+  @Override
   public Status status() {
     return current.status();
   }

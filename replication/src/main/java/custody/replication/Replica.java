@@ -83,6 +83,9 @@ public interface Replica extends AutoCloseable {
 
   Status status();
 
+  /** How many seconds its thread has lately taken to get one of CPU. It is 1 on a quiet machine. */
+  double slowdown();
+
   /** Hands over leadership, if this replica has it, and stops. Blocks; not for the loop. */
   @Override
   void close();

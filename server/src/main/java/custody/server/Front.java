@@ -71,6 +71,10 @@ final class Front implements Backend {
     return stateMachine.replica().status().leading();
   }
 
+  double slowdown() {
+    return stateMachine.replica().slowdown();
+  }
+
   void onListening(Listener started) {
     listener = started;
   }

@@ -96,6 +96,11 @@ public final class Server implements AutoCloseable {
     return requireNonNull(served).exercise();
   }
 
+  /** See {@link custody.replication.Replica#slowdown}. */
+  public double slowdown() {
+    return requireNonNull(served).slowdown();
+  }
+
   /** Whether it has long done no work, and should be restarted. */
   public boolean isHung() {
     Front front = served;

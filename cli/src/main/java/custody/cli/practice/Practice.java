@@ -22,13 +22,15 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs the real code of moves and drains until the JVM has compiled it, so that a replica's first
  * moves, and its first as leader, are as quick as later ones. Those moves share no key, row or
- * socket with the replica.
+ * socket with the replica, and wait for as long as the replica is short of CPU.
  */
 public final class Practice {
   /** Set it to "off" where processes are short-lived, or share a few cores. */
@@ -55,15 +57,21 @@ public final class Practice {
 
   private static final Map<String, String> DRAINED_LABELS = Map.of("drained", "yes");
 
-  /** It rests this many times as long as it has waited for a core, which real work may need. */
-  private static final int REST_FACTOR = 10;
+  /** From this {@linkplain Server#slowdown slowdown} on, real work needs the cores. */
+  private static final double BUSY_SLOWDOWN = 3;
 
   private static final int PATIENCE_TICKS = 1000;
 
-  private final Playground sites = new Playground();
+  private final Playground sites;
+  private final DoubleSupplier slowdown;
+  private final LongConsumer sleepNanos;
   private int rounds;
 
-  private Practice() {
+  private Practice(DoubleSupplier slowdown, LongConsumer sleepNanos) {
+    this.slowdown = slowdown;
+    this.sleepNanos = sleepNanos;
+    awaitSpareCpu();
+    sites = new Playground();
     createDrainedJobs();
     STATE_BYTES.forEach(this::create);
   }
@@ -83,9 +91,13 @@ public final class Practice {
 
   /** One round, with no rest. Returns how many payments the jobs that moved singly have made. */
   public static long run() {
-    var practice = new Practice();
+    return run(() -> 1, _ -> {});
+  }
+
+  static long run(DoubleSupplier slowdown, LongConsumer sleepNanos) {
+    var practice = new Practice(slowdown, sleepNanos);
     long before = practice.sites.payments();
-    practice.round(0);
+    practice.round();
     return practice.sites.payments() - before;
   }
 
@@ -94,34 +106,33 @@ public final class Practice {
       LockSupport.parkNanos(POLL.toNanos());
     }
     Optimizer optimizer = Optimizer.find();
-    var practice = new Practice();
+    var practice = new Practice(server::slowdown, LockSupport::parkNanos);
     do {
-      practice.round(REST_FACTOR);
+      practice.round();
     } while (optimizer.exists() && practice.rounds < ROUNDS);
     for (int done = 0; optimizer.exists() && done < EXERCISES && server.exercise(); done++) {
-      long wakeNanos = System.nanoTime() + EXERCISE_EVERY.toNanos();
       LockSupport.parkNanos(EXERCISE_EVERY.toNanos());
-      LockSupport.parkNanos(REST_FACTOR * (System.nanoTime() - wakeNanos));
+      practice.awaitSpareCpu();
     }
     optimizer.awaitIdle();
     LOG.info(
         "Warmed up, {} s after the start", ManagementFactory.getRuntimeMXBean().getUptime() / 1000);
   }
 
-  private void round(int restFactor) {
+  /** Going slowly is not enough: compiling the code that it runs costs more than running it. */
+  private void awaitSpareCpu() {
+    while (slowdown.getAsDouble() >= BUSY_SLOWDOWN) {
+      sleepNanos.accept(POLL.toNanos());
+    }
+  }
+
+  private void round() {
     int first = rounds++ * MOVES;
     for (int move = first; move < first + MOVES; move++) {
-      long idleNanos = idleNanos();
       move(STATE_BYTES.get(move % STATE_BYTES.size()), 1 + move / STATE_BYTES.size());
-      LockSupport.parkNanos(restFactor * (idleNanos() - idleNanos));
     }
     drain(holder(1));
     drain(holder(2));
-  }
-
-  /** A clock that stands still while this thread runs. */
-  private static long idleNanos() {
-    return System.nanoTime() - ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
   private void createDrainedJobs() {
@@ -188,6 +199,7 @@ public final class Practice {
   private void tickUntil(BooleanSupplier isDone) {
     for (int ticks = 0; !isDone.getAsBoolean(); ticks++) {
       checkState(ticks < PATIENCE_TICKS, "the practice is stuck");
+      awaitSpareCpu();
       sites.tick();
     }
   }

@@ -115,6 +115,11 @@ public final class Raft {
     return timeout.ticks();
   }
 
+  /** How many seconds its thread has lately taken to get one of CPU. */
+  public double slowdown() {
+    return node.replicaHealth.slowdown();
+  }
+
   /** All to whom it may send requests. */
   public Set<Member> contacts() {
     Set<Member> contacts =
