@@ -29,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -388,7 +389,8 @@ final class RaftReplica<E> implements Replica {
     @Override
     public void onTold(Member from, ByteString message) {
       if (view.waitingFor().isEmpty() && view.voters().contains(from)) {
-        applier.then(() -> machine.onMessage(from.getNumber(), message));
+        Executor line = machine.mayOvertakeEntries(message) ? threads.loop() : applier::then;
+        line.execute(() -> machine.onMessage(from.getNumber(), message));
       }
     }
 

@@ -80,4 +80,12 @@ public interface StateMachine<E> {
    * committed by then. Never called while waiting.
    */
   void onMessage(int from, ByteString message);
+
+  /**
+   * Whether the message need not wait for those entries, which can take a restarted replica half a
+   * minute. Called on any thread.
+   */
+  default boolean mayOvertakeEntries(ByteString message) {
+    return false;
+  }
 }

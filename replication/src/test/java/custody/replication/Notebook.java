@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ final class Notebook implements StateMachine<ByteString> {
   volatile long leadingTerm;
   volatile int loads;
   volatile int applies;
+  volatile CompletableFuture<Boolean> mayDecode = CompletableFuture.completedFuture(true);
   int newestFormat = 5;
   private final char table;
   private @Nullable Database database;
@@ -34,6 +36,7 @@ final class Notebook implements StateMachine<ByteString> {
 
   @Override
   public ByteString decode(ByteString entry) {
+    mayDecode.join();
     return entry;
   }
 
@@ -102,6 +105,11 @@ final class Notebook implements StateMachine<ByteString> {
   @Override
   public void onMessage(int from, ByteString message) {
     messages.add(from + ":" + message.toStringUtf8());
+  }
+
+  @Override
+  public boolean mayOvertakeEntries(ByteString message) {
+    return message.toStringUtf8().equals("urgent");
   }
 
   private ByteString key(int number) {

@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import custody.replication.Group.Node;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,6 +44,35 @@ class ReplicaTest {
       group.write(5);
       group.start(leader.number());
       group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aReplicaWithEntriesToApplyHearsOnlyTheMessagesThatMayOvertakeThem(@TempDir Path root)
+      throws IOException {
+    try (var group = new Group(root, 3).startAll()) {
+      group.write(1);
+      group.awaitAgreement();
+      Node behind = group.followers().getFirst();
+      Node teller = group.followers().getLast();
+      Notebook book = behind.book();
+      book.mayDecode = new CompletableFuture<>();
+      try {
+        // A big entry is decoded on a thread of its own.
+        group.write(1, 1 << 20);
+        await("it is stuck in the entry", () -> book.mayDecode.getNumberOfDependents() > 0);
+        await(
+            "it hears the urgent message",
+            () -> {
+              teller.replica().tell(behind.number(), ByteString.copyFromUtf8("ordinary"));
+              teller.replica().tell(behind.number(), ByteString.copyFromUtf8("urgent"));
+              return book.messages.size() > 1;
+            });
+        assertThat(book.messages).containsOnly(teller.number() + ":urgent");
+      } finally {
+        book.mayDecode.complete(true);
+      }
+      await("it hears the rest", () -> book.messages.contains(teller.number() + ":ordinary"));
     }
   }
 

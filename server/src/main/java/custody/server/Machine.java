@@ -57,4 +57,9 @@ public interface Machine {
 
   /** Takes a message from another replica of the site. */
   default void onMessage(int from, ByteString message) {}
+
+  /** See {@link custody.replication.StateMachine#mayOvertakeEntries}. Called on any thread. */
+  default boolean mayOvertakeEntries(ByteString message) {
+    return false;
+  }
 }

@@ -230,6 +230,21 @@ public final class SinkMachine implements Machine {
         && !unbegunLog.isShown();
   }
 
+  /**
+   * The leader logs this process when it answers for its clock. Until then the shard has no replica
+   * to spare: a new leader would take its start for a cold one, and stop all payments (R14). Only
+   * {@link #mayHelpRestoredCopy} needs the rows for that answer.
+   */
+  @Override
+  public boolean mayOvertakeEntries(ByteString bytes) {
+    try {
+      ClockReading reading = SinkMessage.parseFrom(bytes).getClock();
+      return reading.getChecksOffsiteLog() && !reading.hasTimeMs();
+    } catch (InvalidProtocolBufferException _) {
+      return false;
+    }
+  }
+
   @Override
   public void onMessage(int from, ByteString bytes) {
     SinkMessage message;

@@ -300,6 +300,11 @@ final class SiteStateMachine implements StateMachine<Committed>, Siblings {
   }
 
   @Override
+  public boolean mayOvertakeEntries(ByteString message) {
+    return machine.mayOvertakeEntries(message);
+  }
+
+  @Override
   public Set<Integer> others() {
     return replica.members().keySet().stream().filter(member -> member != number).collect(toSet());
   }

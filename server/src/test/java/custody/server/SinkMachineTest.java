@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -100,6 +101,20 @@ final class SinkMachineTest {
 
     assertThat(machine.condemns(new Committed(Committed.entry(0, List.of(other, halt))))).isTrue();
     assertThat(machine.condemns(new Committed(Committed.entry(0, List.of(other))))).isFalse();
+  }
+
+  @Test
+  void aReplicaThatIsStillApplyingItsLogAnswersForItsClockUnlessItsRowsMustDecide() {
+    Machine machine = new MigratingSink(machine(null, null));
+    Predicate<ClockReading.Builder> overtakes =
+        it ->
+            machine.mayOvertakeEntries(
+                SinkMessage.newBuilder().setClock(it).build().toByteString());
+
+    assertThat(overtakes).accepts(ClockReading.newBuilder().setChecksOffsiteLog(true));
+    assertThat(overtakes)
+        .rejects(ClockReading.newBuilder())
+        .rejects(ClockReading.newBuilder().setChecksOffsiteLog(true).setTimeMs(1));
   }
 
   @Test

@@ -100,6 +100,11 @@ public final class MigratingSink implements Machine {
     sink.onMessage(from, message);
   }
 
+  @Override
+  public boolean mayOvertakeEntries(ByteString message) {
+    return sink.mayOvertakeEntries(message);
+  }
+
   private LedgerCopy copy() {
     return requireNonNull(copy);
   }
