@@ -18,6 +18,11 @@ public interface Host {
     return null;
   }
 
+  /** The share of the last moments in which the replica had work, and waited for a core. */
+  default double cpuWaitShare() {
+    return 0;
+  }
+
   /** Appends to the log. Entries are applied in this order until the leader is deposed. */
   void propose(Entry entry);
 
@@ -34,6 +39,9 @@ public interface Host {
 
   /** Has the leader flushed again soon, after any input that waits, and before the next tick. */
   default void askForTurn() {}
+
+  /** Has the leader flushed after that time, if no tick comes sooner. */
+  default void askForTurnAfter(long ms) {}
 
   /**
    * Runs slow work on another thread, and then what it returns on this one, unless the leader has

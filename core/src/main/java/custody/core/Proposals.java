@@ -33,6 +33,7 @@ public final class Proposals<R> {
   private final Supplier<Format> format;
   private final Line ordered = new Line();
   private final Line bulk = new Line();
+  private final Gathering gathering;
   private final Queue<Consumer<R>> proposed = new ArrayDeque<>();
   private final Queue<Boolean> inFlightHasBulk = new ArrayDeque<>();
   private int entriesInFlight = ENTRIES_IN_FLIGHT;
@@ -43,6 +44,7 @@ public final class Proposals<R> {
   public Proposals(Host host, Supplier<Format> format) {
     this.host = host;
     this.format = format;
+    this.gathering = new Gathering(host);
   }
 
   public void submit(Command.Builder command, Consumer<R> applied) {
@@ -113,6 +115,7 @@ public final class Proposals<R> {
       if (ordered.waiting.isEmpty()) {
         dueMs = Long.MAX_VALUE;
       }
+      gathering.onProposed();
       inFlightHasBulk.add(withBulk);
       host.propose(Committed.entry(format.get(), host.wallMs(), commands));
     }
@@ -132,7 +135,11 @@ public final class Proposals<R> {
   /** One place is kept from bulk commands, so that an urgent one seldom waits. */
   private boolean isOrderedEntryDue() {
     return inFlightHasBulk.size() < Math.max(entriesInFlight, bulkEntriesInFlight + 1)
-        && (hasFullEntry() || (!ordered.waiting.isEmpty() && dueMs <= host.monotonicMs()));
+        && (hasFullEntry() || (!ordered.waiting.isEmpty() && hasWaitedEnough(host.monotonicMs())));
+  }
+
+  private boolean hasWaitedEnough(long nowMs) {
+    return dueMs <= nowMs && gathering.isOver(nowMs);
   }
 
   /** Takes the results of the oldest entry in flight, in the order of its commands. */

@@ -46,6 +46,9 @@ final class RaftReplica<E> implements Replica {
 
   private static final Duration STOP_WITHIN = Duration.ofSeconds(5);
 
+  /** Few, since a burst of moves may last only half a second. */
+  private static final int CPU_WAIT_TICKS = 3;
+
   private final Member self;
   private final boolean holdsSecrets;
   private final Duration electionTimeout;
@@ -68,6 +71,7 @@ final class RaftReplica<E> implements Replica {
   private volatile View view;
   private volatile List<Member> stragglers = List.of();
   private volatile double slowdown = 1;
+  private volatile double cpuWaitShare;
   private volatile @Nullable Throwable failure;
   private boolean retiring;
   private boolean mustEraseDamaged;
@@ -235,6 +239,11 @@ final class RaftReplica<E> implements Replica {
   }
 
   @Override
+  public double cpuWaitShare() {
+    return cpuWaitShare;
+  }
+
+  @Override
   public Status status() {
     View now = view;
     if (threads.isStopped()) {
@@ -310,6 +319,7 @@ final class RaftReplica<E> implements Replica {
     raft.tick();
     stragglers = raft.stragglers();
     slowdown = raft.slowdown();
+    cpuWaitShare = cpuWaitShare + (late.waiting() - cpuWaitShare) / CPU_WAIT_TICKS;
     compactor.tick(view.voters());
     copier.tick(mesh.silent(graceTicks));
     scrubber.tick();

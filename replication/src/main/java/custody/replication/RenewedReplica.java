@@ -169,6 +169,11 @@ final class RenewedReplica implements Replica {
   }
 
   @Override
+  public double cpuWaitShare() {
+    return current.cpuWaitShare();
+  }
+
+  @Override
   public Status status() {
     return current.status();
   }

@@ -86,6 +86,9 @@ public interface Replica extends AutoCloseable {
   /** How many seconds its thread has lately taken to get one of CPU. It is 1 on a quiet machine. */
   double slowdown();
 
+  /** The share of the last few ticks in which its thread had work, and waited for a core. */
+  double cpuWaitShare();
+
   /** Hands over leadership, if this replica has it, and stops. Blocks; not for the loop. */
   @Override
   void close();

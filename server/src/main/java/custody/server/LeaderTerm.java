@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -203,5 +204,15 @@ final class LeaderTerm implements Host, Loop.Chores {
   @Override
   public void askForTurn() {
     loop.execute(() -> {});
+  }
+
+  @Override
+  public void askForTurnAfter(long ms) {
+    var _ = loop.thread().schedule(this::askForTurn, ms, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public double cpuWaitShare() {
+    return replica.cpuWaitShare();
   }
 }

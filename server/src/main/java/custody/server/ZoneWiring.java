@@ -197,4 +197,14 @@ final class ZoneWiring implements ZoneHost {
   public void askForTurn() {
     host.askForTurn();
   }
+
+  @Override
+  public void askForTurnAfter(long ms) {
+    host.askForTurnAfter(ms);
+  }
+
+  @Override
+  public double cpuWaitShare() {
+    return host.cpuWaitShare();
+  }
 }

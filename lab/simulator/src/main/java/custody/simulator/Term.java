@@ -97,7 +97,7 @@ abstract class Term implements Host {
     uncommitted.add(entry);
     site.onProposal();
     commits.after(
-        site.quorumDelayMs(),
+        site.quorumDelayMs() + world.core.spendOn(site.name, entry),
         () -> whileLeading(() -> site.commit(uncommitted.remove(), leader()::apply)));
   }
 
@@ -131,6 +131,16 @@ abstract class Term implements Host {
     if (++turns % (1 + countActiveJobs() / JOBS_CHECKED_PER_TURN) == 0) {
       leader().checkInvariants();
     }
+  }
+
+  @Override
+  public void askForTurnAfter(long ms) {
+    world.time.after(ms, () -> loop.run(() -> {}));
+  }
+
+  @Override
+  public double cpuWaitShare() {
+    return world.core.waitShare(site.name);
   }
 
   private void whileLeading(Runnable action) {

@@ -24,6 +24,7 @@ final class World {
   static final long START_OF_TIME_MS = 1_800_000_000_000L;
 
   final Timeline time = new Timeline();
+  final SharedCore core = new SharedCore(time);
   final List<Call> calls = new ArrayList<>();
   final Dice dice;
   final Trace trace;

@@ -1,0 +1,59 @@
+package custody.simulator;
+
+import custody.core.log.Entry;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * One core on which all sites commit their entries, in order of arrival. Work is free until a test
+ * gives it a cost.
+ */
+final class SharedCore {
+  /** How long a site remembers that it waited. */
+  private static final double MEMORY_MS = 150;
+
+  /** A site's waits, as of the time when its newest entry gets the core. */
+  private record Waits(double share, double untilMs) {}
+
+  private final Timeline time;
+  private final Map<String, Waits> waitsBySite = new HashMap<>();
+  private double entryMs;
+  private double commandMs;
+  private double freeAtMs;
+  private double usedMs;
+
+  SharedCore(Timeline time) {
+    this.time = time;
+  }
+
+  void setCosts(double ofEntryMs, double ofCommandMs) {
+    entryMs = ofEntryMs;
+    commandMs = ofCommandMs;
+  }
+
+  /** Returns how long from now the entry will have had its turn. */
+  long spendOn(String site, Entry entry) {
+    double costMs = entryMs + commandMs * entry.getCommandsCount();
+    double beginsMs = Math.max(freeAtMs, time.nowMs());
+    Waits before = waitsBySite.getOrDefault(site, new Waits(0, 0));
+    double waitedMs = beginsMs - Math.max(before.untilMs(), time.nowMs());
+    waitsBySite.put(site, new Waits(1 - (1 - waitShare(site)) * fading(waitedMs), beginsMs));
+    usedMs += costMs;
+    freeAtMs = beginsMs + costMs;
+    return Math.round(freeAtMs) - time.nowMs();
+  }
+
+  /** The share of the last moments in which the site waited for the core. */
+  double waitShare(String site) {
+    Waits waits = waitsBySite.get(site);
+    return waits == null ? 0 : waits.share() * fading(Math.max(0, time.nowMs() - waits.untilMs()));
+  }
+
+  double usedMs() {
+    return usedMs;
+  }
+
+  private static double fading(double ms) {
+    return StrictMath.exp(-ms / MEMORY_MS);
+  }
+}
