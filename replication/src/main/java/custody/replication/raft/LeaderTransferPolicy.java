@@ -41,6 +41,14 @@ final class LeaderTransferPolicy {
   private static final int MOST_WORKERS_TICKS = 400;
 
   /**
+   * From this slowdown on, any replica stalls for seconds behind threads of its own that have lost
+   * their cores, and a new leader's cold code would add to the shortage. So a stall must last.
+   */
+  private static final double STARVED_SLOWDOWN = 8;
+
+  private static final int STARVED_STALL_TICKS = 200;
+
+  /**
    * @param unheard the sites that the heir hears and the leader does not
    */
   record Choice(Member heir, double slowdown, Set<String> unheard, String reason) {}
@@ -60,6 +68,9 @@ final class LeaderTransferPolicy {
     /** The share of its time that the leader was losing when that report came. */
     double leaderLost;
 
+    /** For how long the leader has been slow, by this follower's standard. */
+    long leaderSlowTicks;
+
     double stalled() {
       return condition.getStalledPercent() / 100.0;
     }
@@ -67,6 +78,10 @@ final class LeaderTransferPolicy {
     /** It compares figures of one moment, or a stall that all share could seem the leader's own. */
     boolean wasSpared() {
       return leaderLost >= ReplicaHealth.SLOW / 2 && ReplicaHealth.MARGIN * stalled() <= leaderLost;
+    }
+
+    boolean hasWaitedOutStall() {
+      return slowdown() < STARVED_SLOWDOWN || leaderSlowTicks >= STARVED_STALL_TICKS;
     }
 
     double slowdown() {
@@ -112,6 +127,8 @@ final class LeaderTransferPolicy {
     now++;
     for (Follower follower : followers.values()) {
       follower.spells.entrySet().removeIf(it -> hasEnded(it.getKey(), it.getValue()));
+      boolean isSlow = own.lost(follower.slowdown()) >= ReplicaHealth.SLOW;
+      follower.leaderSlowTicks = isSlow ? follower.leaderSlowTicks + 1 : 0;
     }
   }
 
@@ -160,7 +177,10 @@ final class LeaderTransferPolicy {
     String reason;
     if ((hearsMore || isWorkersTurn) && heir.stalled() < ReplicaHealth.SLOW) {
       reason = "it hears " + String.join(", ", unheard) + ", and this replica does not";
-    } else if (gain >= 0 && lost >= ReplicaHealth.SLOW && heir.wasSpared()) {
+    } else if (gain >= 0
+        && lost >= ReplicaHealth.SLOW
+        && heir.wasSpared()
+        && heir.hasWaitedOutStall()) {
       reason = "this replica is stalled %.0f%% of the time".formatted(100 * Math.min(1, lost));
     } else if (isWell && advantage > 0 && heir.condition.getUntried() && isSettled) {
       reason = "it has a setting that this replica lacks, or cannot use";

@@ -87,6 +87,22 @@ class IllLeaderTest {
   }
 
   @Test
+  void replicasThatAreAllStarvedKeepALeaderThatStallsForSecondsButNotOneThatStallsForGood() {
+    world.runs().forEach(run -> run.slowdown = 15);
+    for (int i = 0; i < 20; i++) {
+      world.pass(10 * SECOND);
+      first.stallsPerTick = () -> 2;
+      world.pass(2 * SECOND);
+      first.stallsPerTick = () -> 0;
+    }
+    assertThat(elections()).isZero();
+
+    first.stallsPerTick = () -> 2;
+    world.pass(12 * SECOND);
+    assertThat(elections()).isEqualTo(1);
+  }
+
+  @Test
   void replicasThatAreAllStarvedKeepALeaderThatHearsOtherSitesSecondsLate() {
     world.runs().forEach(run -> run.slowdown = 10);
     world.followers().forEach(run -> run.hears = SITES);
