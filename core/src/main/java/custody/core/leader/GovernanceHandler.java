@@ -103,7 +103,7 @@ record GovernanceHandler(
   /** Z2: a change that a backup confirmed would be lost when the true disks are put back. */
   void changeIfSound(String what, Answer answer, Runnable change) {
     boolean isNew = isNew();
-    awaitComparison(
+    awaitOtherSites(
         this::hasComparedWithAShard,
         () ->
             answer.attempt(() -> {
@@ -123,9 +123,9 @@ record GovernanceHandler(
     }
   }
 
-  private void awaitComparison(BooleanSupplier hasCompared, Runnable action) {
+  private void awaitOtherSites(BooleanSupplier haveAnswered, Runnable action) {
     long deadlineMs = term.nowMs() + COMPARISON_WAIT_MS;
-    restores.once(() -> hasCompared.getAsBoolean() || term.nowMs() >= deadlineMs, action);
+    restores.once(() -> haveAnswered.getAsBoolean() || term.nowMs() >= deadlineMs, action);
   }
 
   private boolean hasComparedWithAShard() {
@@ -266,7 +266,7 @@ record GovernanceHandler(
       install(request, answer);
       return;
     }
-    awaitComparison(
+    awaitOtherSites(
         () -> uncomparedSites().isEmpty(),
         () -> term.barriers().after(answer, () -> installIfSound(request, answer)));
   }
@@ -312,24 +312,31 @@ record GovernanceHandler(
   void setStandbys(SetStandbysRequest request, Answer answer) {
     Inputs.atMost("the standby note", request.getSerializedSize(), MAX_SITE_BYTES, "bytes");
     String zone = term.state().name();
-    term.barriers()
-        .after(
-            answer,
-            () -> {
-              if (!term.state().format().has(Feature.STANDBYS)) {
-                throw Refused.notNow(
-                    "%1$s cannot name standbys until it is finalized; run `custody finalize %1$s`"
-                        .formatted(zone));
-              }
-              term.commit(
-                  Command.newBuilder().setSetStandbys(request.getNote()),
-                  answer,
-                  () ->
-                      Reply.newBuilder()
-                          .setSetStandbys(
-                              SetStandbysReply.newBuilder()
-                                  .setVersion(term.state().trust().standbyNoteVersion(zone))));
-            });
+    boolean namesAny =
+        !term.state().trust().openStandbyNote(zone, request.getNote()).standbys().isEmpty();
+    // The news of a zone that was finalized a moment ago may be on its way.
+    awaitOtherSites(
+        () -> !namesAny || term.state().routing().zonesLacking(Feature.TAKEOVERS).isEmpty(),
+        () -> term.barriers().after(answer, () -> logStandbys(request, namesAny, answer)));
+  }
+
+  private void logStandbys(SetStandbysRequest request, boolean namesAny, Answer answer) {
+    String zone = term.state().name();
+    if (!term.state().format().has(Feature.STANDBYS)) {
+      throw Refused.notNow(
+          "%1$s cannot name standbys until it is finalized; run `custody finalize %1$s`"
+              .formatted(zone));
+    } else if (namesAny) {
+      term.state().routing().checkEveryZoneHas(Feature.TAKEOVERS, "naming a standby");
+    }
+    term.commit(
+        Command.newBuilder().setSetStandbys(request.getNote()),
+        answer,
+        () ->
+            Reply.newBuilder()
+                .setSetStandbys(
+                    SetStandbysReply.newBuilder()
+                        .setVersion(term.state().trust().standbyNoteVersion(zone))));
   }
 
   void setSite(SetSiteRequest request, Answer answer) {

@@ -120,6 +120,7 @@ final class JobHandler {
         term.state().workers().code().versionToCreate(command.getKind(), command.getVersion());
     if (version > Versions.FIRST || command.getVersion() != 0) {
       sink.of(command.getJob()).requireFinalized(Feature.CODE_VERSIONS, "a job's version");
+      term.state().routing().checkEveryZoneHas(Feature.CODE_VERSIONS, "a job's version");
     }
   }
 

@@ -69,6 +69,9 @@ public record ChangeHandler(Term term, SinkLinks sink) {
     String id = change.getJob();
     sink.of(id).checkMaySign();
     sink.of(id).requireFinalized(feature, what);
+    if (!change.getChange().equals(Pauses.change(/* paused= */ false))) {
+      term.state().routing().checkEveryZoneHas(feature, what);
+    }
     if (term.proposals().isBacklogged()) {
       throw Refused.overloaded("commands are waiting");
     }

@@ -8,6 +8,7 @@ import custody.api.Head;
 import custody.api.LeftJob;
 import custody.api.MoveReply.Outcome;
 import custody.api.Policy;
+import custody.core.Feature;
 import custody.core.Inputs;
 import custody.core.Lru;
 import custody.core.Refused;
@@ -129,6 +130,27 @@ public final class Routing {
     String objection = rules.objectionToStay(zone.policy(), head, zone.name());
     if (objection != null) {
       throw Refused.notNow(objection + "; create the job in a zone that may hold it");
+    }
+  }
+
+  /**
+   * The other zones in service that last said that they lack the feature. One that has never been
+   * heard is new, and so has it.
+   */
+  public List<String> zonesLacking(Feature feature) {
+    return zone.otherZones().stream()
+        .filter(peer -> zone.peers().get(peer).hasAdvert() && !zone.trust().isWrittenOff(peer))
+        .filter(peer -> !zone.peers().format(peer).has(feature))
+        .toList();
+  }
+
+  /** Throws {@link Refused} unless every zone has the feature, since a job can move to any. */
+  public void checkEveryZoneHas(Feature feature, String what) {
+    List<String> lacking = zonesLacking(feature);
+    if (!lacking.isEmpty()) {
+      throw Refused.notNow(
+          "%s needs every zone to be finalized or written off, and %s has not heard that of %s; run `custody finalize %s`"
+              .formatted(what, zone.name(), String.join(", ", lacking), String.join(" ", lacking)));
     }
   }
 

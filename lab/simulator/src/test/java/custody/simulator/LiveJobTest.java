@@ -330,6 +330,23 @@ class LiveJobTest extends Script {
     z1.operator.retire(LIVE).await();
   }
 
+  /** The job could move there, and that zone could not resume it. */
+  @Test
+  @StartsWithFormat(number = 6, sites = "z2")
+  void noJobIsPausedUntilEveryZoneIsFinalized() {
+    assertThat(z1.operator.live().setPaused(JOB, true).await().getRefusal().getMessage())
+        .contains("`custody finalize z2`");
+    assertPaysIn(z1);
+
+    z2.finalizeFormat();
+    seconds(1);
+
+    setPaused(z1, JOB, true);
+    moveAndWait(z1, z2);
+    setPaused(z2, JOB, false);
+    assertPaysIn(z2);
+  }
+
   @Test
   void aQueryWaitsUntilItsWorkerHasCaughtUpWithTheLedger() {
     seconds(20);

@@ -16,8 +16,10 @@ import custody.api.SetSiteRequest;
 import custody.api.Shards;
 import custody.api.Site;
 import custody.api.WorkerReport;
+import custody.core.Committed;
 import custody.core.Format;
 import custody.core.Leader;
+import custody.core.log.Command;
 import custody.core.zone.Drains;
 import custody.lineage.Descriptions;
 import java.util.List;
@@ -184,6 +186,16 @@ abstract class Script {
     var operator = new Caller(SINK, Caller.Role.OPERATOR, "ada");
     Reply reply = new Call(world, world.sinks.getFirst(), operator, request.build()).await();
     assertThat(reply.hasSetSite()).isTrue();
+  }
+
+  /** Logs the note directly, since a zone refuses it once it knows of one that is not finalized. */
+  void nameStandbyBeforeAnOldZoneJoined(SimulatedZone zone, String standby) {
+    var note = Command.newBuilder().setSetStandbys(zone.keys.nextStandbyNote(List.of(standby), 0));
+    zone.depose().loop().kill();
+    zone.commit(
+        Committed.entry(World.START_OF_TIME_MS + world.time.nowMs(), List.of(note.build())),
+        zone.restart(zone.store().rows()));
+    zone.elect();
   }
 
   GetDrainReply awaitEnd(SimulatedZone zone, String id) {

@@ -166,7 +166,8 @@ final class StandbyCopiesTest extends Script {
   @Test
   @StartsWithFormat(number = 4, sites = "z2")
   void aCopyIsErasedOnceItsJobHasGoneToAZoneThatIsNotFinalized() {
-    protectIn(z3);
+    nameStandbyBeforeAnOldZoneJoined(z1, "z3");
+    until(() -> z1.view().standbyOf(JOB).equals("z3"));
     Network.Tap calls =
         network.record(packet -> packet.to().equals("z2") && copyCall(packet).hasReport());
     moveAndWait(z1, z2);

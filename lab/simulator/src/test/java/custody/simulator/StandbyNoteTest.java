@@ -46,7 +46,7 @@ final class StandbyNoteTest extends Script {
   void aSiteLogsNoNoteUntilItIsFinalized() {
     assertThat(z2.operator.setStandbys(0, "z1").await().getRefusal().getMessage())
         .contains("custody finalize z2");
-    z1.operator.setStandbys(0, "z2").await();
+    nameStandbyBeforeAnOldZoneJoined(z1, "z2");
     seconds(5);
     assertThat(z2.view().standbysOf("z1")).isEmpty();
     assertThat(versionAtSink()).isZero();

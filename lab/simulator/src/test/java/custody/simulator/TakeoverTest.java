@@ -27,7 +27,6 @@ import custody.api.Shards;
 import custody.api.WriteOffReply;
 import custody.api.WriteOffRequest;
 import custody.core.Setting;
-import custody.knownbug.KnownBug;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -764,15 +763,30 @@ class TakeoverTest extends Script {
     awaitTakeoverBy(z3);
   }
 
+  /** Such a zone would give no verdict on the sink's copy of a Seal, and drop no void move. */
   @Test
   @StartsWithFormat(number = 6, sites = "z2")
-  @KnownBug(value = "unfinalized-receiver-blocks-a-takeover", failsWith = "the standby has it")
-  void aJobOnItsWayToAnUnfinalizedZoneIsTakenOver() {
+  void noZoneNamesStandbysUntilEveryZoneIsFinalized() {
+    assertThat(z1.operator.setStandbys(0, "z3").await().getRefusal().getMessage())
+        .contains("`custody finalize z2`");
+    assertThat(z1.operator.setStandbys(0).await().hasSetStandbys()).isTrue();
+
+    z2.finalizeFormat();
+    assertThat(z1.operator.setStandbys(0, "z3").await().hasSetStandbys()).isTrue();
+    seconds(5);
     sealUndelivered();
     takeOver(z1);
-    seconds(30);
 
-    assertThat(holds(z3)).as("the standby has it").isTrue();
+    awaitTakeoverBy(z3);
+  }
+
+  @Test
+  @StartsWithFormat(number = 6, sites = "z2")
+  void orIsWrittenOff() {
+    declareLost(z2);
+    until(() -> isWrittenOff(z2));
+
+    assertThat(z1.operator.setStandbys(0, "z3").await().hasSetStandbys()).isTrue();
   }
 
   private SimulatedSink shardOfJob() {
