@@ -3,6 +3,7 @@ package custody.core.leader;
 import custody.api.CustodyRecord;
 import custody.api.Ping;
 import custody.api.RecordType;
+import custody.api.ZoneRecovery;
 import custody.core.log.Command;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
@@ -83,8 +84,8 @@ final class Rotations {
       endForcedRotation();
     }
     // Z5: a zone in recovery waits for nobody, since its peers' copies count under retired keys.
-    boolean isOfRecovery =
-        term.state().restoration().recovery().getRosterVersion() == rosterVersion;
+    ZoneRecovery recovery = term.state().restoration().recovery();
+    boolean isOfRecovery = recovery.getSearching() || recovery.getRosterVersion() == rosterVersion;
     for (SinkLink shard : sink.all()) {
       if (isOfRecovery || (havePeersCaughtUp && !owed.containsKey(shard))) {
         shard.reportCaughtUpTo(rosterVersion);

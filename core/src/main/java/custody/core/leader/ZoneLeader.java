@@ -351,7 +351,12 @@ public final class ZoneLeader implements Leader {
 
   public void onCosignature(long size, Cosignature cosignature) {
     if (open) {
-      term.certifier().onCosignature(size, cosignature);
+      Cosignature ofCheckpoint = cosignature;
+      if (!cosignature.getClaimSignature().isEmpty()) {
+        recoveries.onClaimSignature(cosignature.getKeyIndex(), cosignature.getClaimSignature());
+        ofCheckpoint = cosignature.toBuilder().clearClaimSignature().build();
+      }
+      term.certifier().onCosignature(size, ofCheckpoint);
     }
   }
 

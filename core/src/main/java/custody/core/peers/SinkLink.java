@@ -2,6 +2,7 @@ package custody.core.peers;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import custody.api.Absence;
 import custody.api.AdvanceReply;
 import custody.api.AdvanceRequest;
@@ -11,6 +12,7 @@ import custody.api.LastSeen;
 import custody.api.Mark;
 import custody.api.Marks;
 import custody.api.PeerCall;
+import custody.api.RecoveryClaim;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.ShardView;
@@ -90,6 +92,9 @@ public final class SinkLink {
   private List<String> caughtUpWith = List.of();
   private long adoptableRoster = 1;
   private long adoptedRoster;
+  private ByteString recoveryChallenge = ByteString.EMPTY;
+  private boolean believesRecovery;
+  private RecoveryClaim recoveryClaim = RecoveryClaim.getDefaultInstance();
   private @Nullable RecoveryReport recovery;
   private long confirmedBelow;
   private String relay = NO_RELAY;
@@ -320,6 +325,21 @@ public final class SinkLink {
     return adoptedRoster;
   }
 
+  /** Z5: what the zone must sign to show the shard that it is being recovered. It may be empty. */
+  public ByteString recoveryChallenge() {
+    return recoveryChallenge;
+  }
+
+  /** Probes bring this until the shard believes it. */
+  public void claimRecovery(RecoveryClaim claim) {
+    recoveryClaim = claim;
+  }
+
+  /** Z5: whether the shard takes the other zones' copies under this one's retired keys. */
+  public boolean believesRecovery() {
+    return believesRecovery;
+  }
+
   /**
    * Z5: only its operator's recovery does that. A thief of those keys and a replica's data can make
    * the zone take itself for restored.
@@ -533,6 +553,8 @@ public final class SinkLink {
     }
     if (reply.hasAdvance() && probe.sentMs() >= connectedMs) {
       adoptedRoster = reply.getAdvance().getAdoptedRosterVersion();
+      recoveryChallenge = reply.getAdvance().getRecoveryChallenge();
+      believesRecovery = reply.getAdvance().getBelievesRecovery();
       probed.accept(reply.getAdvance());
     }
   }
@@ -634,6 +656,9 @@ public final class SinkLink {
       }
       probe.setTestimony(coldStartReply.given());
       probe.addAllCaughtUpWith(caughtUpWith);
+      if (!believesRecovery && recoveryClaim.getChallengesList().contains(recoveryChallenge)) {
+        probe.setRecoveryClaim(recoveryClaim);
+      }
       time.tell(probe);
       send(Request.newBuilder().setId(lastProbeId).setAdvance(probe));
     }

@@ -1,5 +1,6 @@
 package custody.core.restore;
 
+import com.google.protobuf.ByteString;
 import custody.api.Caller;
 import custody.api.RecoverZoneReply;
 import custody.api.RecoverZoneRequest;
@@ -25,12 +26,14 @@ public final class Recoveries {
   private final SinkLinks sink;
   private final Restoration restoration;
   private final List<Search> searches;
+  private final Claim claim;
   private boolean logging;
 
   public Recoveries(Term term, SinkLinks sink, Neighbours neighbours, Standbys standbys) {
     this.term = term;
     this.sink = sink;
     this.restoration = term.state().restoration();
+    this.claim = new Claim(term, sink);
     this.searches =
         sink.all().stream()
             .map(link ->
@@ -88,8 +91,15 @@ public final class Recoveries {
     }
   }
 
+  public void onClaimSignature(int keyIndex, ByteString signature) {
+    claim.onSignature(keyIndex, signature);
+  }
+
   public void tick() {
     ZoneRecovery recovery = restoration.recovery();
+    if (recovery.getSearching()) {
+      claim.tick();
+    }
     if (restoration.isRestored() && !(restoration.isLogged() && recovery.getSearching())) {
       return;
     }

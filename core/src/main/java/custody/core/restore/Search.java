@@ -65,7 +65,7 @@ final class Search {
   /** The sites that it is waiting for. */
   Stream<String> awaited() {
     boolean isRoundStuck = round != null && round.findings.awaitedZones.contains(shard.site());
-    return shard.link().isReachable() && hasRetiredOldKeys() && !isRoundStuck
+    return shard.link().isReachable() && isShardReady() && !isRoundStuck
         ? Stream.concat(silentZones(), last.awaitedZones.stream())
         : Stream.of(shard.site());
   }
@@ -79,16 +79,20 @@ final class Search {
     return zone.restoration().recovery().getSearching();
   }
 
-  /** Until it has, the zone's true disks could still add to the heads that a round reads. */
-  private boolean hasRetiredOldKeys() {
-    return shard.link().adoptedRoster() >= zone.restoration().recovery().getRosterVersion();
+  /**
+   * Until the shard has retired the old keys, the zone's true disks could still add to the heads
+   * that a round reads. Until it believes in the recovery, the peers' copies cannot.
+   */
+  private boolean isShardReady() {
+    return shard.link().adoptedRoster() >= zone.restoration().recovery().getRosterVersion()
+        && (shard.link().believesRecovery() || !isRecovering());
   }
 
   void tick() {
-    if (isRecovering() && silentZones().findAny().isPresent()) {
+    if (isRecovering() && (!isShardReady() || silentZones().findAny().isPresent())) {
       onChange();
     }
-    if (!shard.link().isReachable() || !shard.link().hasCompared() || !hasRetiredOldKeys()) {
+    if (!shard.link().isReachable() || !shard.link().hasCompared() || !isShardReady()) {
       return;
     }
     if (round == null && hasWork() && isDue()) {

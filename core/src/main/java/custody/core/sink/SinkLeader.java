@@ -32,12 +32,9 @@ import custody.core.offsite.Offsite;
 import custody.core.queries.Turns;
 import custody.lineage.Hashes;
 import custody.lineage.HeadTree;
-import custody.lineage.Roster;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -62,7 +59,7 @@ public final class SinkLeader implements Leader {
   private final WriteQueues writeQueues;
   private final WaitingCalls calls;
   private final EarlyWrites early;
-  private final Set<String> restoredZones = new TreeSet<>();
+  private final RecoveringZones recoveringZones;
   private final InstructionHandler instructions;
   private final Barriers barriers;
   private final Turns turns;
@@ -94,6 +91,7 @@ public final class SinkLeader implements Leader {
     this.state = state;
     this.proposals = new Proposals<>(host, state::format);
     this.barriers = new Barriers(host);
+    this.recoveringZones = new RecoveringZones(state, secret);
     this.reservationNews = new ReservationNews(state.ledger());
     this.turns = new Turns(host, barriers, state.ledger().store());
     this.metadata = new ShardMetadata(state.ledger().note(), proposals, state::format);
@@ -501,26 +499,13 @@ public final class SinkLeader implements Leader {
       var _ = marks.isInHistoryOrRecoverable(holder, mark);
     }
     if (direct) {
-      noteRestored(probe);
+      recoveringZones.onProbe(probe, reply);
       reply.addAllWoken(instructions.takeReminders(probe.getZone()));
       reservationNews.tell(probe.getZone(), reply);
       reply.setInquiry(gate.onCall(probe));
       reply.setCountMs(calendar.countMs()).setNotedMs(metadata.note.getElapsedMs());
     }
     return reply;
-  }
-
-  /** Z5: a zone that runs on a backup with retired keys must not make those keys count. */
-  private void noteRestored(AdvanceRequest probe) {
-    Roster adopted = state.trust().roster(probe.getZone());
-    if (probe.getRestored()
-        && adopted != null
-        && adopted.note().equals(probe.getRoster())
-        && state.format().has(Feature.ZONE_RECOVERY)) {
-      restoredZones.add(probe.getZone());
-    } else {
-      restoredZones.remove(probe.getZone());
-    }
   }
 
   /** R12: a job's schedule begins when its Create arrives, if the time is known then. */
@@ -531,7 +516,7 @@ public final class SinkLeader implements Leader {
           .setDoubtsRetiredKeys(state.format().has(Feature.STAGED_ROTATION))
           .setAnchorMs(calendar.anchorNowMs())
           .setOffsetMs(calendar.offsetMs())
-          .addAllRestoredZones(restoredZones);
+          .addAllRestoredZones(recoveringZones.proven());
     }
     return command;
   }

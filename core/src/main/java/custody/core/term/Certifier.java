@@ -119,14 +119,22 @@ public final class Certifier {
    */
   public void tick() {
     long size = state.archive().tree().size();
-    if (0 < size && size < leastSize && host.monotonicMs() - begunMs >= PROBE_EVERY_MS) {
-      leastSize = size;
-      askedSize = 0;
+    if (host.monotonicMs() - begunMs >= PROBE_EVERY_MS) {
+      askAgain();
     }
     if (host.monotonicMs() - calledMs >= ROLL_CALL_EVERY_MS) {
       calledMs = host.monotonicMs();
       host.callRoll(sizeToCall);
       sizeToCall = size;
+    }
+  }
+
+  /** Begins a round even if the tree is certified already, unless one has only just begun. */
+  public void askAgain() {
+    long size = state.archive().tree().size();
+    if (0 < size && size < leastSize && host.monotonicMs() - begunMs >= ASK_AGAIN_MS) {
+      leastSize = size;
+      askedSize = 0;
     }
   }
 

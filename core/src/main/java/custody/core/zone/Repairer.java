@@ -24,6 +24,7 @@ record Repairer(ZoneState zone, RecordWriter recordWriter) {
       case REPAIR -> step.getRepair().getJobsList().forEach(this::repair);
       case END_RESTORED -> restoration.endRestored(step.getEndRestored());
       case END_SEARCH -> restoration.endSearch(step.getEndSearch());
+      case SIGN_CLAIM -> restoration.setChallenges(step.getSignClaim().getChallengesList());
       case STEP_NOT_SET -> throw new IllegalStateException("an unknown step; run a newer release");
     }
   }

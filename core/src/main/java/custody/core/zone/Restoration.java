@@ -24,6 +24,7 @@ import custody.lineage.RevokedKeys;
 import custody.lineage.Roster;
 import custody.lineage.Succession;
 import java.security.MessageDigest;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -204,6 +205,15 @@ public final class Restoration {
       zone.standbyPositions().forgetCopies();
     }
     zone.readvertise().getRecoveryBuilder().setSearching(true);
+  }
+
+  /** Z5: what the replicas sign in the zone's claim. There are none unless it is searching. */
+  public List<ByteString> challenges() {
+    return recovery().getSearching() ? List.copyOf(row.getRecoveryChallengesList()) : List.of();
+  }
+
+  void setChallenges(List<ByteString> challenges) {
+    row.clearRecoveryChallenges().addAllRecoveryChallenges(challenges);
   }
 
   void endRestored(long rosterVersion) {

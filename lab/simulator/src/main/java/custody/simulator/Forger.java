@@ -16,6 +16,7 @@ import custody.lineage.Hashes;
 import custody.lineage.MemoryTiles;
 import custody.lineage.MerkleTree;
 import custody.lineage.Succession;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -72,7 +73,8 @@ final class Forger {
     IntStream.range(0, 2)
         .forEach(replica ->
             certificate.addSignatures(
-                new Cosigning(keys.signer(roster, replica), replica, zone, size, root).sign()));
+                new Cosigning(keys.signer(roster, replica), replica, zone, size, root, List.of())
+                    .sign()));
     return bundle
         .setCertificate(certificate)
         .setProof(tree.prove(size, LongStream.range(0, size).toArray()))

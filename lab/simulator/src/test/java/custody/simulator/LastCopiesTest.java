@@ -3,15 +3,21 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import custody.api.AdvanceRequest;
 import custody.api.Bundle;
 import custody.api.Caller;
 import custody.api.CustodyRecord;
 import custody.api.RecordType;
+import custody.api.RecoveryClaim;
+import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SetSiteRequest;
 import custody.api.WriteOffRequest;
 import custody.lineage.HashedRecord;
+import custody.lineage.RecoveryClaims;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -94,6 +100,16 @@ final class LastCopiesTest extends Script {
     var probe = AdvanceRequest.newBuilder().setZone("z2").setRoster(roster).setRestored(true);
     // Otherwise the shard would log another roster, and not take the call for a probe.
     probe.setOwesEarlierRecords(true);
+    Reply first = call(caller, Caller.Role.PEER, Request.newBuilder().setAdvance(probe));
+    List<ByteString> challenge = List.of(first.getAdvance().getRecoveryChallenge());
+    long version = roster.equals(presentRoster) ? 2 : 1;
+    RecoveryClaim.Builder claim = probe.getRecoveryClaimBuilder().addAllChallenges(challenge);
+    for (int replica = 0; replica < 2; replica++) {
+      claim
+          .addSignaturesBuilder()
+          .setKeyIndex(replica)
+          .setSignature(RecoveryClaims.sign(z2.keys.signer(version, replica), "z2", challenge));
+    }
     call(caller, Caller.Role.PEER, Request.newBuilder().setAdvance(probe));
   }
 
@@ -114,10 +130,12 @@ final class LastCopiesTest extends Script {
     return head();
   }
 
-  private void call(String site, Caller.Role role, Request.Builder request) {
+  @CanIgnoreReturnValue
+  private Reply call(String site, Caller.Role role, Request.Builder request) {
     var call =
         new Call(world, world.sinks.getFirst(), new Caller(site, role, "1"), request.build());
     assertThat(call.await().getRefusal().getMessage()).isEmpty();
+    return call.await();
   }
 
   private RecordType head() {

@@ -3,7 +3,9 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import custody.api.AdvanceReply;
 import custody.api.AdvanceRequest;
 import custody.api.Bundle;
 import custody.api.Caller;
@@ -13,13 +15,16 @@ import custody.api.MoveReply.Outcome;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
 import custody.api.RecordType;
+import custody.api.RecoveryClaim;
 import custody.api.Request;
-import custody.knownbug.KnownBug;
 import custody.lineage.HashedRecord;
+import custody.lineage.RecoveryClaims;
 import custody.lineage.Succession;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Z2: a thief has z2's retired keys and a replica's data, and z3 helps it. */
@@ -105,12 +110,49 @@ final class RetiredKeysTest extends Script {
   }
 
   @Test
-  @KnownBug(value = "tls-key-claims-a-recovery", failsWith = "the sink's head")
   void norDoesItPutTheZoneInRecovery() {
+    assertRetiredKeysDoNotCountAfter(this::claimThatZ2IsBeingRecovered);
+  }
+
+  /** The thief has roster 1, and has one key of roster 2. */
+  @ParameterizedTest
+  @CsvSource({"1, 0, 1", "2, 0, 0"})
+  void norDoesAClaimUnderRetiredKeysOrByOneReplica(long roster, int signer, int other) {
+    assertRetiredKeysDoNotCountAfter(() -> {
+      List<ByteString> challenge = List.of(claimThatZ2IsBeingRecovered().getRecoveryChallenge());
+      var claim = RecoveryClaim.newBuilder().addAllChallenges(challenge);
+      for (int replica : List.of(signer, other)) {
+        claim
+            .addSignaturesBuilder()
+            .setKeyIndex(replica)
+            .setSignature(RecoveryClaims.sign(z2.keys.signer(roster, replica), "z2", challenge));
+      }
+      callAs(z2, AdvanceRequest.newBuilder().setRestored(true).setRecoveryClaim(claim));
+    });
+  }
+
+  @Test
+  void norDoesTheTrueClaimOfARecoveryThatHasEnded() {
+    Network.Tap claims =
+        network.record(
+            it -> it.body() instanceof Request call && call.getAdvance().hasRecoveryClaim());
+    z2.operator.recover();
+    until(() -> !z2.view().recovery().getSearching());
+    seconds(2);
+    RecoveryClaim old =
+        ((Request) claims.packets().getLast().body()).getAdvance().getRecoveryClaim();
+
+    assertRetiredKeysDoNotCountAfter(() -> {
+      claimThatZ2IsBeingRecovered();
+      callAs(z2, AdvanceRequest.newBuilder().setRestored(true).setRecoveryClaim(old));
+    });
+  }
+
+  private void assertRetiredKeysDoNotCountAfter(Runnable claim) {
     var _ = network.hold(packet -> packet.isAdvance() && packet.from().equals("z2"));
     Network.Tap verdicts = network.record(Packet::isVerdict);
     moveAndWait(z1, z2);
-    claimThatZ2IsBeingRecovered();
+    claim.run();
 
     // The record is a true one, so that the run can settle. Only retired keys certify it.
     Bundle admit = ((PeerAnswer) verdicts.packets().getFirst().body()).getVerdicts();
@@ -121,22 +163,25 @@ final class RetiredKeysTest extends Script {
   }
 
   /** The true leader would take the claim back, so it is cut off. */
-  private void claimThatZ2IsBeingRecovered() {
+  @CanIgnoreReturnValue
+  private AdvanceReply claimThatZ2IsBeingRecovered() {
     network.cut("z2", SINK);
     seconds(1);
-    callAs(z2, AdvanceRequest.newBuilder().setRestored(true));
+    return callAs(z2, AdvanceRequest.newBuilder().setRestored(true));
   }
 
   private void bring(SimulatedZone zone, Bundle forged) {
     callAs(zone, AdvanceRequest.newBuilder().addBundles(forged).addOtherRosters(z2.foundingRoster));
   }
 
-  private void callAs(SimulatedZone zone, AdvanceRequest.Builder advance) {
+  @CanIgnoreReturnValue
+  private AdvanceReply callAs(SimulatedZone zone, AdvanceRequest.Builder advance) {
     advance.setZone(zone.name).setRoster(zone.view().roster().note());
     var replica = new Caller(zone.name, Caller.Role.PEER, "1");
     Request request = Request.newBuilder().setAdvance(advance).build();
     var reply = new Call(world, world.sinks.getFirst(), replica, request).await();
     assertThat(reply.hasAdvance()).isTrue();
+    return reply.getAdvance();
   }
 
   private CustodyRecord.Builder sealToZ3(Head head) {
