@@ -704,6 +704,7 @@ class TakeoverTest extends Script {
     z3.operator.setStandbys(0, "z2").await();
     String job = createJobs(z1, "eu", 1, 86_400_000).getFirst();
     until(() -> z1.view().standbyOf(job).equals("z3"));
+    skipCanariesTo(z3);
     Network.Tap envelopes = network.hold(Packet::isEnvelope);
     z1.operator.drain(DrainPlan.newBuilder().setId("all").setToStandbys(true));
     until(() -> world.books.endedEpoch(job) == 1);
