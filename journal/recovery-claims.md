@@ -20,7 +20,7 @@ A search now also waits until the shard believes it. Before, a shard's new leade
 
 ## What it costs
 
-It adds about 250 lines. A recovery starts about a second later, and each replica signs twice for each checkpoint until the search ends.
+It adds 285 lines. A recovery starts about a second later, and each replica signs twice for each checkpoint until the search ends.
 
 Raft trusts its members. So this stops a thief who calls the sink with a replica's TLS key, and not one who can also reach the zone's replicas and get an entry committed there.
 

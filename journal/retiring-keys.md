@@ -27,7 +27,7 @@ The last was once built and dropped, since a silent or lying zone can then keep 
 | Kinds of rotation at the sink | Plain, forced, revoking, and in a recovery | Plain, revoking, and in a recovery |
 | Excuses in the seeds for calls that stay open | 3 | 1: a move with an end that knows of its restore |
 | Timers | 0 | 0 |
-| Lines in `Rotations` | 102 | 110 |
+| Lines in `Rotations` | 102 | 109 |
 
 ## What it costs
 
