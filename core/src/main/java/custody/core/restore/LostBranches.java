@@ -37,9 +37,12 @@ final class LostBranches {
       Behind before = byJob.remove(atSink.getJob());
       if (isRecovering && isBehind(atSink, term.state().jobs().find(atSink.getJob()))) {
         ByteString head = atSink.getHead().getHash();
-        boolean lasts = before != null && before.head().equals(head) && !reply.getAwaitsRecords();
         long nowMs = term.nowMs();
-        byJob.put(atSink.getJob(), new Behind(head, lasts ? before.firstMs() : nowMs, nowMs));
+        long firstMs =
+            before != null && before.head().equals(head) && !reply.getAwaitsRecords()
+                ? before.firstMs()
+                : nowMs;
+        byJob.put(atSink.getJob(), new Behind(head, firstMs, nowMs));
       }
     }
   }
