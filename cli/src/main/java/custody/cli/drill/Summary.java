@@ -111,7 +111,7 @@ final class Summary {
 
   private static void addDrain(Table table, Report.Drain drain) {
     table.add(
-        "Drain of " + drain.zone(),
+        (drain.undo() ? "Undo for " : "Drain of ") + drain.zone(),
         format(
             "%,d moved, %,d left, %s %.1f s; %s",
             drain.moved(),

@@ -108,7 +108,7 @@ public final class DrainCommand implements Callable<Integer> {
       DrainPlan plan = plan(client.directory());
       if (dryRun) {
         DrainPreview preview = await(source.previewDrain(plan));
-        output.show(preview, () -> Previews.print(preview));
+        output.show(preview, () -> Previews.print(preview, plan.getPerMinute()));
         return Exit.OK;
       }
       // The start's own reply cannot tell, since it may answer a repeat after this drain has ended.

@@ -72,7 +72,7 @@ final class SetPolicyCommand implements Callable<Integer> {
       ZoneClient source = client.zone(Sites.zone(client.directory(), zone));
       SetPolicyReply reply = await(source.setPolicy(changeTo(await(source.policy()))));
       if (dryRun) {
-        output.show(reply, () -> Previews.print(reply.getPreview()));
+        output.show(reply, () -> Previews.print(reply.getPreview(), /* perMinute= */ 0));
         return Exit.OK;
       }
       output.show(reply, () -> PolicyCommand.describe(reply.getPolicy()).print());

@@ -2,6 +2,7 @@ package custody.cli.e2e;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.ObjectArrays;
 import com.google.gson.FieldNamingPolicy;
@@ -42,8 +43,8 @@ class DrillIT {
   @Test
   void anUndoBringsBackOnlyTheJobsThatTheDrainMoved() {
     assertThat(drill("there-and-back").drains())
-        .map(Report.Drain::moved)
-        .containsExactly(200L, 200L);
+        .extracting(Report.Drain::zone, Report.Drain::moved, Report.Drain::undo)
+        .containsExactly(tuple("z01", 200L, false), tuple("z01", 200L, true));
   }
 
   @Test

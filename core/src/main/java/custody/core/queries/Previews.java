@@ -89,7 +89,7 @@ public final class Previews {
     List<String> destinations = routing.destinations(plan);
     Predicate<Head> selector = routing.selector(plan);
     Function<Head, @Nullable LeftJob> failures = routing.failures(plan);
-    var preview = DrainPreview.newBuilder();
+    var preview = DrainPreview.newBuilder().setStateBytes(0);
     var plannedBytes = new HashMap<Room, Long>();
     return scan(
         job -> {
@@ -102,6 +102,7 @@ public final class Previews {
           } else if (selector.test(job)) {
             place(
                 job,
+                plan.getToStandbys(),
                 plan.getToStandbys()
                     ? preferStandby(job, destinations, policy, plannedBytes)
                     : destinations,
@@ -128,6 +129,7 @@ public final class Previews {
 
   private void place(
       Head job,
+      boolean usesCopies,
       List<String> destinations,
       Policy policy,
       Map<Room, Long> plannedBytes,
@@ -149,6 +151,10 @@ public final class Previews {
     if (emptiest != null) {
       preview.putDestinations(emptiest, preview.getDestinationsOrDefault(emptiest, 0) + 1);
       plannedBytes.merge(roomFor(job, emptiest), leader.footprint(job.getJob()), Long::sum);
+      Job held = state.jobs().find(job.getJob());
+      if (!usesCopies || !held.isCopiedIn(emptiest)) {
+        preview.setStateBytes(preview.getStateBytes() + held.stateBytes());
+      }
       if (preview.getMovableJobsCount() < Limits.PAGE_ITEMS) {
         preview.addMovableJobs(job.getJob());
       }

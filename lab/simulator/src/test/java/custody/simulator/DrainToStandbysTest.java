@@ -35,6 +35,7 @@ final class DrainToStandbysTest extends Script {
     assertThat(standbys)
         .allSatisfy((job, zone) -> assertThat(world.zone(zone).view().holds(job)).isTrue());
     assertThat(expected.getDestinationsMap()).containsEntry("z2", (long) z2.view().countHeld());
+    assertThat(expected.getStateBytes()).isZero();
     jobs.forEach(this::awaitPayment);
   }
 

@@ -8,7 +8,10 @@ import custody.api.DrainPlan;
 import custody.api.MoveReply;
 import custody.api.PeerCall;
 import custody.api.Policy;
+import custody.api.PreviewDrainRequest;
 import custody.api.RecordType;
+import custody.api.Reply;
+import custody.api.Request;
 import custody.core.rows.CopyRow;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +34,14 @@ final class UnstoredSealTest extends Script {
     assertThat(z3.view().storedStep(BIG)).isGreaterThanOrEqualTo(paid);
     assertThat(PayingJob.countStatesIn(z2.store())).isZero();
     assertBigJobPaysIn(z3);
+  }
+
+  @Test
+  void aDryRunCountsTheBytesThatMustMove() {
+    createBigJob();
+    var dryRun = PreviewDrainRequest.newBuilder().setPlan(DrainPlan.newBuilder().setId("night"));
+    Reply reply = z2.operator.call(Request.newBuilder().setPreviewDrain(dryRun)).await();
+    assertThat(reply.getPreviewDrain().getStateBytes()).isEqualTo(BYTES);
   }
 
   @Test

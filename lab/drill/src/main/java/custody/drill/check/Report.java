@@ -113,6 +113,7 @@ public record Report(
       long moved,
       long left,
       boolean cancelled,
+      boolean undo,
       double seconds,
       Spread handoffMs,
       long stateBytes,

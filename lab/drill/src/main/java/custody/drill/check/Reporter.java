@@ -117,7 +117,7 @@ record Reporter(
           checkEmptied(drain.zone(), news.drain().getLeft());
         }
         if (news != null) {
-          drains.add(drain(line.number(), drain.zone(), news, speeds));
+          drains.add(drain(line.number(), drain, news, speeds));
         }
       }
     }
@@ -133,11 +133,12 @@ record Reporter(
                 later.number() > line.number()
                     && later.op() instanceof Op.Drain it
                     && it.undoes()
-                    && it.to().contains(drain.zone()));
+                    && it.zone().equals(drain.zone()));
     return drain.labels().isEmpty() && !drain.undoes() && !isUndone;
   }
 
-  private Report.Drain drain(int line, String zone, Timeline.DrainNews news, Speeds speeds) {
+  private Report.Drain drain(int line, Op.Drain op, Timeline.DrainNews news, Speeds speeds) {
+    String zone = op.zone();
     long begunUs = timeline.begun.getTimeUs();
     long stateBytes = speeds.drainedBytes(line);
     Double capacity =
@@ -148,6 +149,7 @@ record Reporter(
         news.drain().getMoved(),
         news.drain().getLeft(),
         news.drain().getState() == DrainInfo.State.CANCELLED,
+        op.undoes(),
         seconds(news.dueUs(), news.heardUs()),
         speeds.drainHandoff(line),
         stateBytes,

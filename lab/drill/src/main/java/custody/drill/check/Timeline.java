@@ -31,6 +31,17 @@ final class Timeline {
       return drain.getState() == DrainInfo.State.FINISHED
           || drain.getState() == DrainInfo.State.CANCELLED;
     }
+
+    /** Adds up two of an undo's drains, which has ended once they all have. */
+    DrainNews plus(DrainNews other) {
+      DrainInfo sum =
+          (ended() ? other.drain : drain)
+              .toBuilder()
+                  .setMoved(drain.getMoved() + other.drain.getMoved())
+                  .setLeft(drain.getLeft() + other.drain.getLeft())
+                  .build();
+      return new DrainNews(sum, dueUs, Math.max(heardUs, other.heardUs));
+    }
   }
 
   final Scenario scenario;
@@ -48,6 +59,9 @@ final class Timeline {
   long peakUnsettled;
 
   private final List<String> shardNames;
+
+  /** An undo is a drain of each zone that has jobs to send back. */
+  private final Map<Integer, Map<String, DrainNews>> partsByLine = new HashMap<>();
 
   /** What each shard said of itself, by the time when it was asked. */
   private final Map<String, NavigableMap<Long, SinkInfo>> counts = new HashMap<>();
@@ -89,7 +103,12 @@ final class Timeline {
       var news =
           new DrainNews(
               call.getReply().getWatchDrain().getDrain(), call.getDueUs(), call.getHeardUs());
-      drainsByLine.merge(call.getLine(), news, (older, newer) -> older.ended() ? older : newer);
+      Map<String, DrainNews> parts =
+          partsByLine.computeIfAbsent(call.getLine(), _ -> new TreeMap<>());
+      String part = call.getSite() + " " + call.getRequest().getWatchDrain().getId();
+      parts.merge(part, news, (older, newer) -> older.ended() ? older : newer);
+      drainsByLine.put(
+          call.getLine(), parts.values().stream().reduce(DrainNews::plus).orElseThrow());
     } else if (call.getReply().getGetDrain().getDrain().hasProgress()) {
       String limit = call.getReply().getGetDrain().getDrain().getProgress().getLimit().name();
       limitsByLine

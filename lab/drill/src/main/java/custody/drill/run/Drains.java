@@ -1,10 +1,14 @@
 package custody.drill.run;
 
+import static java.util.function.Predicate.not;
+
+import com.google.common.collect.Maps;
 import custody.api.DrainInfo;
 import custody.api.DrainName;
 import custody.api.DrainPlan;
 import custody.api.GetDrainRequest;
 import custody.api.Request;
+import custody.api.Site;
 import custody.api.StartDrainRequest;
 import custody.api.UndoDrainRequest;
 import custody.api.UpdateDrainRequest;
@@ -12,15 +16,17 @@ import custody.api.WatchDrainReply;
 import custody.api.WatchDrainRequest;
 import custody.client.CustodyClient;
 import custody.drill.DrillException;
+import custody.drill.Parallel;
 import custody.drill.record.Call;
 import custody.drill.record.Event;
 import custody.drill.record.Sent;
 import custody.drill.scenario.Op;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -32,7 +38,11 @@ final class Drains {
 
   /** A line's drain, which may still be waiting for its turn. */
   private record Issued(
-      Op.Drain op, String id, CompletableFuture<Boolean> started, CompletableFuture<?> ended) {}
+      Op.Drain op,
+      int line,
+      String id,
+      CompletableFuture<Boolean> started,
+      CompletableFuture<?> ended) {}
 
   private final Stage stage;
   private final Calls calls;
@@ -48,28 +58,49 @@ final class Drains {
     this.onProgress = onProgress;
   }
 
-  /**
-   * A zone refuses a second drain of the same jobs while the first runs, so that one waits. An undo
-   * waits for the drain that it undoes.
-   */
+  /** A zone refuses a second drain of the same jobs while the first runs, so that one waits. */
   CompletableFuture<?> drain(Cue cue, Op.Drain op) {
-    Optional<Issued> undone =
-        issued.reversed().stream()
-            .filter(it -> op.undoes() && !it.op().undoes() && op.to().contains(it.op().zone()))
-            .findFirst();
-    CompletableFuture<?>[] earlier =
-        Stream.concat(
-                open(op.zone()).filter(it -> it.op().labels().equals(op.labels())), undone.stream())
-            .map(Issued::ended)
-            .toArray(CompletableFuture<?>[]::new);
     var started = new CompletableFuture<Boolean>();
     CompletableFuture<?> ended =
-        CompletableFuture.allOf(earlier)
-            .handle((_, _) -> true)
-            .thenRunAsync(() -> run(cue, op, undone, started), Thread::startVirtualThread)
+        after(open(op.zone()).filter(it -> it.op().labels().equals(op.labels())))
+            .thenRunAsync(() -> run(cue, op, started), Thread::startVirtualThread)
             .whenComplete((_, _) -> started.complete(false));
-    issued.add(new Issued(op, calls.requestId(cue), started, ended));
+    issued.add(new Issued(op, cue.line(), calls.requestId(cue), started, ended));
     return ended;
+  }
+
+  /** It waits for the drains that it undoes. Zones that are lost send nothing back. */
+  CompletableFuture<?> undo(Cue cue, Op.Drain op, Predicate<String> isLost) {
+    List<Issued> undone = issued.stream().filter(it -> it.op().zone().equals(op.zone())).toList();
+    List<String> senders =
+        op.to().isEmpty()
+            ? calls.client().directory().zones().stream()
+                .map(Site::getName)
+                .filter(not(op.zone()::equals))
+                .toList()
+            : op.to();
+    return after(Stream.concat(undone.stream(), senders.stream().flatMap(this::open)))
+        .thenRunAsync(
+            () ->
+                countingSent(
+                    cue,
+                    op.zone(),
+                    () -> {
+                      var _ = CustodyClient.await(calls.client().zone(op.zone()).reopen());
+                      for (Issued drain : undone) {
+                        undo(
+                            cue,
+                            drain,
+                            senders.stream().filter(not(isLost)).toList(),
+                            op.perMinute());
+                      }
+                    }),
+            Thread::startVirtualThread);
+  }
+
+  private static CompletableFuture<?> after(Stream<Issued> drains) {
+    return CompletableFuture.allOf(drains.map(Issued::ended).toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> true);
   }
 
   /** Cancels each drain that has not ended, once it has started. There may be none. */
@@ -119,40 +150,63 @@ final class Drains {
     return calls.require(cue, drain.zone(), start).getStartDrain();
   }
 
-  private DrainInfo startUndo(Cue cue, Op.Drain drain, Issued undone) {
-    String home = undone.op().zone();
-    var _ = CustodyClient.await(calls.client().zone(home).reopen());
-    var undo =
+  /** Each sender gets the share of the pace that it has of the jobs. */
+  private void undo(Cue cue, Issued undone, List<String> senders, int perMinute) {
+    var request =
         UndoDrainRequest.newBuilder()
-            .setDrain(DrainName.newBuilder().setZone(home).setId(undone.id()))
-            .setId(calls.requestId(cue))
-            .setPerMinute(drain.perMinute());
-    return calls.require(cue, drain.zone(), Request.newBuilder().setUndoDrain(undo)).getUndoDrain();
+            .setDrain(DrainName.newBuilder().setZone(undone.op().zone()).setId(undone.id()))
+            .setId(calls.requestId(cue) + "-" + undone.line())
+            .build();
+    Map<String, Long> jobs =
+        Maps.toMap(
+            senders,
+            zone ->
+                perMinute == 0
+                    ? 0
+                    : ask(cue, zone, request.toBuilder().setDryRun(true)).getTotal());
+    long total = Math.max(1, jobs.values().stream().reduce(0L, Long::sum));
+    Parallel.forEach(
+        senders,
+        zone -> {
+          int share = (int) Math.ceilDiv(perMinute * jobs.getOrDefault(zone, 0L), total);
+          watch(cue, zone, ask(cue, zone, request.toBuilder().setPerMinute(share)));
+        });
   }
 
-  private void run(
-      Cue cue, Op.Drain drain, Optional<Issued> undone, CompletableFuture<Boolean> started) {
-    OptionalLong sentBefore = stage.sentBytes(drain.zone());
-    long moved =
-        undone.map(it -> startUndo(cue, drain, it)).orElseGet(() -> start(cue, drain)).getMoved();
-    started.complete(true);
-    watch(cue, drain.zone(), moved);
+  private DrainInfo ask(Cue cue, String zone, UndoDrainRequest.Builder undo) {
+    return calls.require(cue, zone, Request.newBuilder().setUndoDrain(undo)).getUndoDrain();
+  }
+
+  private void run(Cue cue, Op.Drain drain, CompletableFuture<Boolean> started) {
+    countingSent(
+        cue,
+        drain.zone(),
+        () -> {
+          DrainInfo begun = start(cue, drain);
+          started.complete(true);
+          watch(cue, drain.zone(), begun);
+        });
+  }
+
+  private void countingSent(Cue cue, String zone, Runnable work) {
+    OptionalLong sentBefore = stage.sentBytes(zone);
+    work.run();
     sentBefore.ifPresent(before -> {
-      long bytes = stage.sentBytes(drain.zone()).orElseThrow() - before;
+      long bytes = stage.sentBytes(zone).orElseThrow() - before;
       var sent = Sent.newBuilder().setLine(cue.line()).setWireBytes(bytes);
       calls.recorder().add(Event.newBuilder().setSent(sent));
     });
   }
 
-  private void watch(Cue cue, String zone, long movedAtStart) {
-    var watch = WatchDrainRequest.newBuilder().setId(calls.requestId(cue));
-    long moved = movedAtStart;
+  private void watch(Cue cue, String zone, DrainInfo begun) {
+    var watch = WatchDrainRequest.newBuilder().setId(begun.getPlan().getId());
+    long moved = begun.getMoved();
     long askedUs = Clock.nowUs();
     WatchDrainReply news;
     do {
       if (Clock.nowUs() - askedUs >= ASK_LIMIT_EVERY_US) {
         askedUs = Clock.nowUs();
-        recordLimit(cue, zone);
+        recordLimit(cue, zone, watch.getId());
       }
       news = calls.require(cue, zone, Request.newBuilder().setWatchDrain(watch)).getWatchDrain();
       watch.setCursor(news.getCursor());
@@ -165,8 +219,8 @@ final class Drains {
   }
 
   /** Only this reply says what the drain is waiting for. */
-  private void recordLimit(Cue cue, String zone) {
-    var get = GetDrainRequest.newBuilder().setId(calls.requestId(cue));
+  private void recordLimit(Cue cue, String zone, String id) {
+    var get = GetDrainRequest.newBuilder().setId(id);
     var _ = calls.offer(cue, zone, Request.newBuilder().setGetDrain(get).build());
   }
 

@@ -36,6 +36,7 @@ final class Sizing {
         });
     scenario
         .ops(Op.Drain.class)
+        .filter(drain -> !drain.undoes())
         .forEach(drain -> {
           List<String> to = drain.to().isEmpty() ? scenario.zones() : drain.to();
           long share = load.getOrDefault(drain.zone(), 0L) / Math.max(1, to.size() - 1);

@@ -87,6 +87,7 @@ final class Traffic {
       case Op.Send send -> send(cue, send);
       case Op.Create create -> create(cue, create, 0);
       case Op.Policy policy -> setPolicy(cue, policy);
+      case Op.Drain undo when undo.undoes() -> drains.undo(cue, undo, struck::contains);
       case Op.Drain drain ->
           drains
               .drain(cue, drain)

@@ -163,7 +163,7 @@ public sealed interface Op {
    *
    * @param to empty for every other zone
    * @param perMinute 0 for no cap
-   * @param undoes whether it only sends back what the last drain of the one zone in {@code to} gave
+   * @param undoes whether it goes the other way, and brings back what the zone's drains have moved
    */
   record Drain(
       String zone,

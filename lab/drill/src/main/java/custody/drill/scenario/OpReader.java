@@ -216,13 +216,15 @@ final class OpReader {
 
   private Op.Drain undo(Fields fields) {
     String zone = zone(fields.text("zone"));
-    String from = zone(fields.text("from"));
-    if (!drained.contains(zone) || from.equals(zone)) {
-      throw new BadLine("no earlier line drains %s into %s.".formatted(zone, from));
+    List<String> from = fields.has("from") ? List.of(zone(fields.text("from"))) : List.of();
+    if (!drained.contains(zone)) {
+      throw new BadLine("no earlier line drains %s.".formatted(zone));
+    } else if (from.contains(zone)) {
+      throw new BadLine("no job comes back from its own zone. Leave out \"from\".");
     }
     return new Op.Drain(
+        zone,
         from,
-        List.of(zone),
         Map.of(),
         fields.whole("per_minute", 1, MAX_VALUE, 0),
         /* toStandbys= */ false,
