@@ -27,6 +27,12 @@ public record Outcomes(Term term) {
     if (job.standing() == JobRow.Standing.STRANDED && job.epoch() == epoch) {
       return stranded();
     }
+    if (job.standing() == JobRow.Standing.DEPARTED
+        && job.refusedLeaves().isEmpty()
+        && !isFenced(job, epoch)) {
+      // The usual wait of a move to a zone that is nearer than the sink needs no row.
+      return null;
+    }
     Transfer transfer = job.transfer(epoch);
     Episode ending =
         transfer == null
