@@ -9,6 +9,34 @@ import java.util.Objects;
 final class JvmFlags {
   static final String NO_PRACTICE = "-Dcustody.practice=off";
 
+  private static final String HEAP =
+      """
+      -XX:+UseG1GC -XX:MaxGCPauseMillis=20 -XX:TrimNativeHeapInterval=1000
+      -XX:+UnlockExperimentalVMOptions -XX:G1ExpandByPercentOfAvailable=0
+      -XX:G1PeriodicGCInterval=30000
+      """;
+
+  private static final String WORKER_HEAP =
+      """
+      -XX:G1ExpandByPercentOfAvailable=20 -XX:GCTimeRatio=4
+      -Xms64m -XX:NewSize=32m -XX:MaxNewSize=192m
+      -XX:MinHeapFreeRatio=40 -XX:MaxHeapFreeRatio=55 -XX:MaxTenuringThreshold=1
+      """;
+
+  private static final String NODE_HEAP =
+      """
+      -Xms256m -XX:G1HeapRegionSize=2m -XX:NewSize=48m -XX:MaxNewSize=96m
+      -XX:MinHeapFreeRatio=25 -XX:MaxHeapFreeRatio=40
+      -XX:-G1UseAdaptiveIHOP -XX:InitiatingHeapOccupancyPercent=68
+      -XX:G1MixedGCCountTarget=4 -XX:G1OldCSetRegionThresholdPercent=20
+      """;
+
+  private static final String SINK_HEAP =
+      """
+      -Xms64m -Xmn256m -XX:MinHeapFreeRatio=50 -XX:MaxHeapFreeRatio=60
+      -XX:MaxTenuringThreshold=1
+      """;
+
   private static final long BASE_HEAP_MIB = 192;
   private static final long LEAST_HEAP_LIMIT_MIB = 640;
   private static final long HEAP_BYTES_PER_JOB = 4096;
@@ -33,43 +61,24 @@ final class JvmFlags {
   private JvmFlags() {}
 
   static List<String> of(Node node, ClusterPlan plan) {
-    long roomyMib = roomyHeapMib(node, plan);
-    long heapMib = isHeldToFloor(node, plan) ? Math.min(roomyMib, FLOOR_HEAP_MIB) : roomyMib;
-    int processors = processors(node, plan);
-    long youngMib =
-        !node.isOfSink() && plan.zones() >= MANY_ZONES && processors == 2
-            ? SMALL_YOUNG_MIB
-            : Math.clamp(Math.min(roomyMib / 4, heapMib / 3), 48, 512);
-    // Serial is the smallest. Parallel shortens pauses where there are cores.
-    String collector = processors > 2 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC";
-    if (!node.isReplica() && plan.stateMibPerZone() > MANY_STATES_MIB) {
-      // A young collection copies every state that has arrived, and a full one would move them all.
-      collector = "-XX:+UseG1GC";
-      youngMib = SMALL_YOUNG_MIB;
+    var flags = new ArrayList<String>();
+    if (isCrowded(plan)) {
+      flags.addAll(crowdedCollector(node, plan));
+    } else {
+      flags.addAll(collector(node));
+      // Only a limit, which an operator would also raise to fit the jobs.
+      flags.add("-Xmx" + Math.max(roomyHeapMib(node, plan), usualLimitMib(node)) + "m");
     }
-    var flags =
-        new ArrayList<>(
-            List.of(
-                collector,
-                "-Xmn" + youngMib + "m",
-                // Untouched pages cost nothing, and growing the heap costs a full collection.
-                "-Xms" + heapMib + "m",
-                // Page faults and TLB misses are a large share of the cost, above all in a VM.
-                "-XX:+UseTransparentHugePages",
-                // What outlives one collection is a held job, so copying it again is waste.
-                "-XX:MaxTenuringThreshold=1",
-                // Room for more jobs than were planned. The collector will use it, so it is small.
-                "-Xmx" + Math.max(heapMib, LEAST_HEAP_LIMIT_MIB) + "m",
-                // The quick compiler's default is so small that its code causes full collections.
-                "-XX:ReservedCodeCacheSize=240m",
-                // Otherwise new classes and new code each cause full collections too.
-                "-XX:MetaspaceSize=256m",
-                "-XX:SweeperThreshold=100",
-                "-XX:ActiveProcessorCount=" + processors,
-                // Writing this file's mapped pages can stall a safepoint behind others' fsyncs.
-                "-XX:-UsePerfData",
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow"));
+    flags.addAll(
+        List.of(
+            "-XX:+UseTransparentHugePages",
+            // The quick compiler's default is so small that its code causes full collections.
+            "-XX:ReservedCodeCacheSize=240m",
+            "-XX:ActiveProcessorCount=" + processors(node, plan),
+            // Writing this file's mapped pages can stall a safepoint behind others' fsyncs.
+            "-XX:-UsePerfData",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow"));
     flags.addAll(compiler(node));
     int cores = Runtime.getRuntime().availableProcessors();
     boolean isCrowdedByShards = plan.shards().count() > 1 && plan.shards().count() >= cores;
@@ -87,13 +96,59 @@ final class JvmFlags {
     if (node.isReplica()) {
       // A worker fails only the job that asked for too much.
       flags.add("-XX:+ExitOnOutOfMemoryError");
-      // Otherwise glibc keeps what RocksDB frees.
-      flags.add("-XX:TrimNativeHeapInterval=5000");
     }
     // Last, so that they win.
-    String extra = Objects.requireNonNullElse(System.getenv("CUSTODY_JAVA_OPTS"), "");
-    Splitter.onPattern("\\s+").omitEmptyStrings().split(extra).forEach(flags::add);
+    flags.addAll(words(Objects.requireNonNullElse(System.getenv("CUSTODY_JAVA_OPTS"), "")));
     return flags;
+  }
+
+  /** Whether a zone has too few cores for a collector's concurrent threads. */
+  private static boolean isCrowded(ClusterPlan plan) {
+    return Runtime.getRuntime().availableProcessors() / (plan.zones() + 1) <= 2;
+  }
+
+  /** Exactly the launcher's, which explains them, but for the heap's limit. */
+  static List<String> collector(Node node) {
+    String own = node.isOfSink() ? SINK_HEAP : node.isReplica() ? NODE_HEAP : WORKER_HEAP;
+    return words(HEAP + own);
+  }
+
+  private static long usualLimitMib(Node node) {
+    return node.isOfSink() ? 4096 : node.isReplica() ? 8192 : 1024;
+  }
+
+  static List<String> crowdedCollector(Node node, ClusterPlan plan) {
+    long roomyMib = roomyHeapMib(node, plan);
+    long heapMib = isHeldToFloor(node, plan) ? Math.min(roomyMib, FLOOR_HEAP_MIB) : roomyMib;
+    long youngMib =
+        !node.isOfSink() && plan.zones() >= MANY_ZONES
+            ? SMALL_YOUNG_MIB
+            : Math.clamp(Math.min(roomyMib / 4, heapMib / 3), 48, 512);
+    // Serial is the smallest. Parallel shortens pauses where there are cores, as at the sink.
+    String collector = processors(node, plan) > 2 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC";
+    if (!node.isReplica() && plan.stateMibPerZone() > MANY_STATES_MIB) {
+      // A young collection copies every state that has arrived, and a full one would move them all.
+      collector = "-XX:+UseG1GC";
+      youngMib = SMALL_YOUNG_MIB;
+    }
+    return List.of(
+        collector,
+        "-Xmn" + youngMib + "m",
+        // Untouched pages cost nothing, and growing the heap costs a full collection.
+        "-Xms" + heapMib + "m",
+        // What outlives one collection is a held job, so copying it again is waste.
+        "-XX:MaxTenuringThreshold=1",
+        // Room for more jobs than were planned. The collector will use it, so it is small.
+        "-Xmx" + Math.max(heapMib, LEAST_HEAP_LIMIT_MIB) + "m",
+        // Otherwise new classes and new code each cause full collections.
+        "-XX:MetaspaceSize=256m",
+        "-XX:SweeperThreshold=100",
+        // Otherwise glibc keeps what RocksDB frees.
+        "-XX:TrimNativeHeapInterval=5000");
+  }
+
+  private static List<String> words(String text) {
+    return Splitter.onPattern("\\s+").omitEmptyStrings().splitToList(text);
   }
 
   /** Exactly the launcher's, which explains them. */
@@ -110,11 +165,7 @@ final class JvmFlags {
     flags.addAll(
         node.isOfSink()
             ? List.of("-XX:FreqInlineSize=120", "-XX:MaxInlineLevel=7", "-XX:InlineSmallCode=1000")
-            : List.of(
-                "-XX:FreqInlineSize=35",
-                "-XX:MaxInlineLevel=4",
-                "-XX:InlineSmallCode=400",
-                "-XX:LoopOptsCount=5"));
+            : List.of("-XX:FreqInlineSize=35", "-XX:MaxInlineLevel=4", "-XX:InlineSmallCode=400"));
     return flags;
   }
 

@@ -17,7 +17,7 @@ class JvmFlagsTest {
   private static final Node REPLICA = Node.replica("z01", 1);
 
   private static long heapLimitMib(Node node, long jobs, long stateMib) {
-    return JvmFlags.of(node, ClusterPlan.ofZones(3).withJobs(jobs, stateMib)).stream()
+    return JvmFlags.crowdedCollector(node, ClusterPlan.ofZones(3).withJobs(jobs, stateMib)).stream()
         .filter(flag -> flag.startsWith("-Xmx"))
         .mapToLong(flag -> Long.parseLong(flag.replaceAll("\\D", "")))
         .findFirst()
@@ -45,14 +45,24 @@ class JvmFlagsTest {
   @ParameterizedTest
   @CsvSource({"z01, zone_inlining", "sink, sink_inlining"})
   void theCompilerHasExactlyTheLaunchersFlags(String site, String inlining) throws IOException {
+    assertAreLaunchers(JvmFlags.compiler(Node.replica(site, 1)), "optimizing|" + inlining);
+  }
+
+  @Test
+  void soDoesTheCollectorUnlessTheMachineIsCrowded() throws IOException {
+    assertAreLaunchers(JvmFlags.collector(REPLICA), "heap|node_heap");
+    assertAreLaunchers(JvmFlags.collector(Node.replica("sink", 1)), "heap|sink_heap");
+    assertAreLaunchers(JvmFlags.collector(Node.worker("z01", 1)), "heap|worker_heap");
+  }
+
+  private static void assertAreLaunchers(List<String> flags, String arrays) throws IOException {
     String launchers =
-        Pattern.compile("(?:optimizing|" + inlining + ")=\\(([^)]*)")
+        Pattern.compile("(?m)^(?:" + arrays + ")=\\(([^)]*)")
             .matcher(Files.readString(Path.of("../../cli/src/main/sh/custody")))
             .results()
             .map(array -> array.group(1))
             .collect(Collectors.joining(" "));
-    assertThat(String.join(" ", JvmFlags.compiler(Node.replica(site, 1))))
-        .isEqualToNormalizingWhitespace(launchers);
+    assertThat(String.join(" ", flags)).isEqualToNormalizingWhitespace(launchers);
   }
 
   @Test

@@ -1,0 +1,41 @@
+# The collector and its flags
+
+**Problem.** Drills ran with the Parallel collector in a fixed heap, and deployments with G1 in a tight one. So drills showed pauses of over 100 ms that no deployment has, and hid a leader that marked its heap without end.
+
+## Five sets of flags
+
+The scenario was `evacuation --jobs 110000 --seconds 22 --seed 6301`, with 30,000 other moves a minute, on 32 cores of an AMD EPYC. Each row is one run, and the promises held in all.
+The code had [purge slots](purge-slots.md) and [unstored Seals](unstored-seals.md). Stops and other moves are p99, in ms over their floors, and stops are the worst size up to 256 KiB. CPU is of all processes during the drain, and over half of it is the other moves'.
+
+| Flags | Share, % | Stops | Other moves | The sender's pauses: count, sum, longest, ms | Collectors; all CPU, ns a byte | The sender's peak memory, MiB | Disk, MB/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The drill's old ones | 72 | 263 | 201 | 48; 477; 127 | 4.4; 166 | 1,080 | 609 |
+| The launcher's old ones | 54 | 236 | 158 | 323; 3,204; 74 | 22.1; 239 | 635 | 1,007 |
+| G1 that grows its heap when it pauses often, with huge pages | 72 | 159 | 99 | 31; 263; 20 | 6.4; 173 | **3,652** | 177 |
+| The same without `LoopOptsCount=5` | 69 | 228 | 146 | 31; 284; 18 | 8.6; 180 | 2,840 | 705 |
+| That, and the sink's deeper inlining | 74 | 239 | 181 | 28; 259; 16 | 8.5; 174 | 3,530 | 471 |
+| ZGC in 1 GiB | 76 | 196 | 110 | None | 7.1; 186 | 1,479 | 599 |
+
+The host withheld some CPU during the first runs, perhaps most in the launcher's row. The three rows with a growing heap show how far single runs differ.
+
+- **ZGC was fastest, and lost.** It fills whatever heap it may have, so receivers took 1,349 MiB, where the floor is 512. On JDK 25 it also cannot load the start-up cache.
+- **A heap that grows for frequent pauses lost too.** G1 has no soft limit, and no heap makes a drain's pauses rare, so it grows for as long as the drain lasts.
+- **Deeper inlining** took a tenth off the sender's UDP thread, but raised compiling during the drain from 18 to 28 ns a byte. It is left out.
+
+## What ships
+
+The old flags' fault was G1's threshold for marking. G1 computes that as if the heap could not grow, so in a tight heap it was always below the live data. Each log entry of 768 KiB was also a humongous object, and started the next cycle.
+Now the threshold is fixed at 68%, regions have 2 MiB, and the heap starts at 256 MiB. Mixed collections take four steps in place of two, the goal for a pause is 20 ms, and the heap has huge pages where the kernel offers them.
+
+These are single drains of 50,000 jobs of the mix to one zone, on six busy cores with the quick compiler. The changes were not measured apart.
+
+| The sending leader | Pauses: count, sum, longest, ms | Cycles of marking | Marking since its start, CPU s | Peak memory, MiB | The other replicas' |
+| --- | --- | --- | --- | --- | --- |
+| Old flags | 126; 1,088; 40 | 25 | 4.2 | 488 | 325 to 386 |
+| New, with a young generation of up to 128 MiB | 31; 257; 18 | 0 | 0.7 | 617 | 435 to 494 |
+
+The price is memory, so the young generation that ships has at most 96 MiB.
+
+**`LoopOptsCount=5` is gone.** Eight parity shards for 256 KiB took 2.2 to 2.5 ns a byte with it, and 1.0 without, in three alternating runs. [An earlier guess](filling-the-link.md#the-udp-thread) had cleared it. The drills above were too noisy to show that, or any cost in warming up.
+
+**Drills now use the launcher's flags** if each site has three cores or more, and a test compares the two lists. On a crowded machine, as with 40 zones, they keep the Serial collector, since [G1 lost there](move-cost.md#full-size).
