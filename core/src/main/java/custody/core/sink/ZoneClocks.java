@@ -86,6 +86,9 @@ final class ZoneClocks {
     long wallMs = Math.clamp(probe.getWallMs(), 0, LATEST_MS);
     long countMs = Math.clamp(probe.getCountMs(), 0, LATEST_MS);
     var zone = new Heard(probe.getZone(), wallMs, countMs, probe.getNotedMs(), host.monotonicMs());
+    if (wasOvertaken(zone)) {
+      return;
+    }
     heard.put(zone.zone(), zone);
     if (nowMs > 0 && hasTime(zone)) {
       noteIfAhead(zone, nowMs);
@@ -99,6 +102,18 @@ final class ZoneClocks {
         requireNonNull(noted(zone)).clearUntoldMs();
       }
     }
+  }
+
+  /** Whether both of its clocks read less than in a probe that has only just come. */
+  private boolean wasOvertaken(Heard probe) {
+    Heard last = heard.get(probe.zone());
+    if (last == null || ageMs(last) > KEEP_MS || probe.wallMs() >= last.wallMs()) {
+      return false;
+    }
+    // A wall clock that is alone, and further behind, has been set. It can only withhold consent.
+    return last.countMs() == 0
+        ? probe.countMs() == 0 && last.wallMs() - probe.wallMs() <= SKEW_MS
+        : probe.countMs() < last.countMs();
   }
 
   /** A clock that alone has been ahead may lie, so it holds nothing more against zones in touch. */

@@ -25,6 +25,7 @@ import custody.lineage.Ed25519;
 import custody.lineage.NoteSigner;
 import custody.lineage.Roster;
 import java.security.KeyPair;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -63,11 +64,19 @@ final class LostCountTest {
     }
 
     AdvanceReply send() {
+      return deliver(nextProbe());
+    }
+
+    AdvanceRequest.Builder nextProbe() {
       var probe = AdvanceRequest.newBuilder().setZone(name).setRoster(roster);
       if (!isOld) {
         probe.setWallMs(sink.nowMs() + wallAheadMs);
         probe.setCountMs(isTold ? sink.nowMs() + gapMs + countAheadMs : 0).setNotedMs(notedMs);
       }
+      return probe;
+    }
+
+    AdvanceReply deliver(AdvanceRequest.Builder probe) {
       var replies = new ArrayList<Reply>();
       sink.leader.onRequest(
           new Caller(name, Caller.Role.PEER, "1"),
@@ -308,6 +317,41 @@ final class LostCountTest {
     run(15_000);
     assertThat(problem()).isEmpty();
     assertThat(lateMs()).as("the lateness").isBetween(0L, Clocks.TOLERANCE_MS);
+  }
+
+  @Test
+  void aProbeThatOthersHaveOvertakenDelaysNoStep() {
+    rebootBesideOneZoneWhoseProbesAreLate(/* areAllLate= */ false);
+    assertThat(lateMs()).as("the lateness").isBetween(0L, Clocks.TOLERANCE_MS);
+  }
+
+  @Test
+  @KnownBug(value = "stale-probe-delays-every-step", failsWith = "the lateness")
+  void norDoesALinkThatHoldsUpEveryProbe() {
+    rebootBesideOneZoneWhoseProbesAreLate(/* areAllLate= */ true);
+    assertThat(lateMs()).as("the lateness").isBetween(0L, Clocks.TOLERANCE_MS);
+  }
+
+  private void rebootBesideOneZoneWhoseProbesAreLate(boolean areAllLate) {
+    begin(Format.NEWEST);
+    rebootAll(20_000, 0);
+    ask(
+        Request.newBuilder()
+            .setExcuseZones(ExcuseZonesRequest.newBuilder().addZones("z02").addZones("z03")));
+    Zone zone = zones.getFirst();
+    var held = new ArrayDeque<AdvanceRequest.Builder>();
+    for (long ms = 0; ms < 20_000; ms += PROBE_MS) {
+      sink.pass(PROBE_MS);
+      sink.settle();
+      held.add(zone.nextProbe());
+      if (!areAllLate) {
+        zone.probe();
+      }
+      if (ms >= 7000) {
+        zone.testimony = zone.deliver(held.remove()).getInquiry();
+      }
+    }
+    run(2000);
   }
 
   private void stopTwoUnnoticedAndBeginAJob(long stoppedMs) {
