@@ -178,8 +178,8 @@ final class Timekeeper {
       }
     }
     if (now.exists()) {
-      outage = null;
       zones.onMayHaveLost(takeLeapMs(round, now.reachedMs()) - leftOutMs);
+      outage = null;
       noteOrigins(round, now);
       followWallClocks(round, now.reachedMs());
     }
@@ -259,7 +259,8 @@ final class Timekeeper {
   /** A wall clock that leaps ahead of the count may be making up for a suspension. */
   private long takeLeapMs(Round round, long nowMs) {
     long leaptMs = 0;
-    boolean hasOneRunOn = false;
+    // After a reboot no count has run on, so most of the wall clocks stand in for one.
+    boolean hasOneRunOn = outage != null && Math.abs(round.wallMs() - nowMs) <= round.slackMs();
     for (Reading reading : round.readings()) {
       long gapMs = reading.wallMs() - nowMs + offsetMs();
       long byMs = gapMs - wallGapsMs.computeIfAbsent(reading.process(), _ -> offsetMs());

@@ -320,6 +320,19 @@ final class LostCountTest {
   }
 
   @Test
+  void oneFastWallClockAtABootDoesNotHoldUpTheNextBoot() {
+    begin(Format.NEWEST);
+    rebootAll(20_000, 0);
+    sink.skewMs[2] = 2 * 60 * MINUTE_MS;
+    run(3 * PROBE_MS);
+    assertOnTime();
+    rebootAll(20_000, 0);
+    run(15_000);
+    assertThat(problem()).isEmpty();
+    assertOnTime();
+  }
+
+  @Test
   void aProbeThatOthersHaveOvertakenDelaysNoStep() {
     rebootBesideOneZoneWhoseProbesAreLate(/* areAllLate= */ false);
     assertThat(lateMs()).as("the lateness").isBetween(0L, Clocks.TOLERANCE_MS);
