@@ -37,7 +37,7 @@ public interface Leader {
   /**
    * Throws a {@link com.google.common.base.VerifyException} if the leader's counts and lists
    * contradict each other. The simulator calls it after {@link #flush}. A server does not, since it
-   * visits every job. It changes nothing, and reads no clock and no disk.
+   * visits every job. It changes nothing that the leader acts on, and reads no clock and no disk.
    */
   default void checkInvariants() {}
 

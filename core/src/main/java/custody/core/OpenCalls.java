@@ -1,5 +1,7 @@
 package custody.core;
 
+import static com.google.common.base.Verify.verify;
+
 import custody.api.Calls;
 import custody.api.Reply;
 import custody.api.Request;
@@ -31,6 +33,8 @@ public final class OpenCalls {
   private final SequencedSet<Copy> copies = new LinkedHashSet<>();
   private final Deque<Turn> turns = new ArrayDeque<>();
   private boolean isTakingTurns;
+
+  /** Of the copies. */
   private long copiesBytes;
 
   private record Turn(Request request, Runnable start) {}
@@ -190,5 +194,13 @@ public final class OpenCalls {
       reply.getCreateJobBuilder().setCreated(false);
     }
     return reply;
+  }
+
+  public void checkInvariants() {
+    long bytes = 0;
+    for (Copy copy : copies) {
+      bytes += copy.bytes;
+    }
+    verify(bytes == copiesBytes, "the copies' bytes equal the joined copies");
   }
 }

@@ -1,9 +1,12 @@
 package custody.core;
 
+import static com.google.common.base.Verify.verify;
+
 import custody.core.log.Command;
 import custody.core.log.Piece;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -34,6 +37,8 @@ public final class Proposals<R> {
   private final Line ordered = new Line();
   private final Line bulk = new Line();
   private final Gathering gathering;
+
+  // A listener for each command in flight, and a flag for each entry.
   private final Queue<Consumer<R>> proposed = new ArrayDeque<>();
   private final Queue<Boolean> inFlightHasBulk = new ArrayDeque<>();
   private int entriesInFlight = ENTRIES_IN_FLIGHT;
@@ -152,6 +157,17 @@ public final class Proposals<R> {
     }
   }
 
+  public void checkInvariants() {
+    verify(proposed.isEmpty() == inFlightHasBulk.isEmpty(), "each proposer waits for an entry");
+    verify(
+        bulkEntriesInFlight == Collections.frequency(inFlightHasBulk, true),
+        "the bulk count equals its entries");
+    verify(
+        ordered.waiting.isEmpty() || dueMs != Long.MAX_VALUE, "a waiting command is due some time");
+    ordered.checkInvariants();
+    bulk.checkInvariants();
+  }
+
   private final class Line {
     final Queue<Proposal<R>> waiting = new ArrayDeque<>();
     long bytes;
@@ -167,6 +183,14 @@ public final class Proposals<R> {
       waiting.add(proposal);
       bytes += proposal.command().getSerializedSize();
       wholeCommands += isUnfinished(proposal.command()) ? 0 : 1;
+    }
+
+    void checkInvariants() {
+      long sum = 0;
+      for (Proposal<R> proposal : waiting) {
+        sum += proposal.command().getSerializedSize();
+      }
+      verify(sum == bytes, "a backlog equals its commands");
     }
 
     private static boolean isUnfinished(Command command) {

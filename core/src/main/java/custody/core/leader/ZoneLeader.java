@@ -532,7 +532,16 @@ public final class ZoneLeader implements Leader {
   @Override
   public void checkInvariants() {
     restores.checkInvariants();
+    if (!open) {
+      return;
+    }
+    term.state().jobs().checkInvariants();
     term.state().transfers().checkInvariants();
+    term.proposals().checkInvariants();
+    sink.all().forEach(SinkLink::checkInvariants);
+    moves.checkInvariants();
+    requests.checkInvariants();
+    calls.checkInvariants();
   }
 
   @Override

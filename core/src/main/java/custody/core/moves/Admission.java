@@ -1,5 +1,7 @@
 package custody.core.moves;
 
+import static com.google.common.base.Verify.verify;
+
 import custody.api.Shards;
 import custody.core.peers.Neighbour;
 import custody.core.peers.SinkLinks;
@@ -26,6 +28,8 @@ final class Admission {
   private final Term term;
   private final Neighbour destination;
   private final SinkLinks sink;
+
+  /** Never negative, and no more in all than the unanswered calls. */
   private final int[] openByShard = new int[Shards.MOST];
 
   /** Moves that were requested before this have met a silence, and no longer count. */
@@ -106,5 +110,20 @@ final class Admission {
       }
     }
     return open;
+  }
+
+  /** Whether or not their shards can be reached. */
+  int countAll() {
+    int open = 0;
+    for (int shard = 0; shard < sink.shards().count(); shard++) {
+      open += openByShard[shard];
+    }
+    return open;
+  }
+
+  void checkInvariants() {
+    for (int shard = 0; shard < sink.shards().count(); shard++) {
+      verify(openByShard[shard] >= 0, "no move is answered twice");
+    }
   }
 }

@@ -1,7 +1,5 @@
 package custody.core.moves;
 
-import java.util.Arrays;
-
 /** The bytes of some moves, by kind of traffic. */
 @SuppressWarnings("EnumOrdinal") // An EnumMap would box a number for each job.
 final class Load {
@@ -20,6 +18,10 @@ final class Load {
   }
 
   long total() {
-    return Arrays.stream(bytes).sum();
+    long total = 0;
+    for (long each : bytes) {
+      total += each;
+    }
+    return total;
   }
 }

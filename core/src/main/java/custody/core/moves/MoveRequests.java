@@ -1,5 +1,7 @@
 package custody.core.moves;
 
+import static com.google.common.base.Verify.verify;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
@@ -84,7 +86,9 @@ public final class MoveRequests {
    * once any is refused the others must not go ahead.
    */
   private static final class Reruns {
+    /** How many open calls share this. */
     int open;
+
     boolean isRefused;
   }
 
@@ -624,6 +628,16 @@ public final class MoveRequests {
         rerunsOfMoves.remove(call.identity.withoutId(), call.reruns);
       }
       call.answers.answer(reply);
+    }
+  }
+
+  public void checkInvariants() {
+    verify(moves.countAdmitted() <= open.size(), "only open calls count towards overload");
+    Multiset<Reruns> sharing = HashMultiset.create();
+    open.values().forEach(call -> sharing.add(call.reruns));
+    for (Reruns reruns : rerunsOfMoves.values()) {
+      verify(
+          reruns.open > 0 && reruns.open == sharing.count(reruns), "reruns count their open calls");
     }
   }
 }

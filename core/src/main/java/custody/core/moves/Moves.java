@@ -1,5 +1,6 @@
 package custody.core.moves;
 
+import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -58,6 +59,8 @@ public final class Moves {
   private final Map<String, Route> routes = new TreeMap<>();
   private final Rota ticks;
   private final Rota flushes;
+
+  /** Every route that is not idle. Only these are ticked and flushed. */
   private final Set<Route> busy = new LinkedHashSet<>();
 
   /** Each job's latest move, until it has been answered and settled. */
@@ -162,6 +165,7 @@ public final class Moves {
   void start(Run run) {
     if (!run.moves.isEmpty()) {
       busy.add(run.route);
+      run.route.onStarted(run);
       run.start(workers, this);
     }
   }
@@ -570,5 +574,25 @@ public final class Moves {
 
   public void flush() {
     flushes.serve(busy, Route::flush);
+  }
+
+  /** How many moves count against the limits of {@link Admission}. */
+  int countAdmitted() {
+    int count = 0;
+    for (Route route : routes.values()) {
+      count += route.admission().countAll();
+    }
+    return count;
+  }
+
+  public void checkInvariants() {
+    long stoppingBytes = 0;
+    for (Route route : routes.values()) {
+      route.checkInvariants();
+      stoppingBytes += route.stoppingBytes();
+      verify(route.isIdle() || busy.contains(route), "a route with work is served");
+    }
+    verify(stoppingBytes == sealing.bytes(), "the sealing window holds the stopped moves");
+    verify(sealed.isEmpty(), "each Seal is taken by its run");
   }
 }

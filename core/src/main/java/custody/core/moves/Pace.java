@@ -135,6 +135,10 @@ final class Pace {
     return undecided;
   }
 
+  Load unsent() {
+    return unsent;
+  }
+
   void addUndecided(Move move) {
     move.shard = sink.shards().indexOf(move.jobId);
     undecided.add(move);

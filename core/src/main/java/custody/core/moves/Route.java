@@ -1,5 +1,8 @@
 package custody.core.moves;
 
+import static com.google.common.base.Verify.verify;
+
+import com.google.common.collect.Iterables;
 import custody.api.DrainProgress.Limit;
 import custody.api.LinkInfo;
 import custody.api.PeerAnswer;
@@ -12,6 +15,7 @@ import custody.core.term.Lane;
 import custody.core.term.Term;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The runs to one destination: it starts them as there is room, and sends them until answered. */
@@ -30,6 +34,10 @@ public final class Route {
   private final SequencedSet<Run> unsettled = new LinkedHashSet<>();
 
   private final SequencedSet<Run> inTime = new LinkedHashSet<>();
+
+  /** The runs between their Stop and their Seal, and how many jobs they have. */
+  private final Set<Run> stopping = new LinkedHashSet<>();
+
   private int stoppedJobs;
 
   /** When the last verdict came, or the wait for one began. */
@@ -107,6 +115,10 @@ public final class Route {
     weigh(move);
   }
 
+  void onStarted(Run run) {
+    stopping.add(run);
+  }
+
   private void weigh(Move move) {
     if (pace.undecided().total() == 0) {
       progressMs = term.nowMs();
@@ -134,6 +146,7 @@ public final class Route {
   }
 
   void onSealed(Run run) {
+    stopping.remove(run);
     stoppedJobs -= run.moves.size();
     pace.onSealed(run);
     boolean cancelled = all.isCancelled(run.cause);
@@ -243,5 +256,41 @@ public final class Route {
     waiting.flush();
     express.flush();
     bulk.flush();
+  }
+
+  /** The bytes of the moves between their Stop and their Seal. */
+  long stoppingBytes() {
+    long bytes = 0;
+    for (Run run : stopping) {
+      bytes += run.moves.stream().mapToLong(move -> move.bytes).sum();
+    }
+    return bytes;
+  }
+
+  /** What it counts must equal its open moves, or a window would shrink or grow for good. */
+  void checkInvariants() {
+    waiting.checkInvariants();
+    admission.checkInvariants();
+    int stopped = 0;
+    int transfers = 0;
+    long room = 0;
+    long undecidedBytes = 0;
+    long unsentBytes = 0;
+    for (Run run : Iterables.concat(stopping, unsettled)) {
+      run.checkInvariants();
+      stopped += run.isSealed() ? 0 : run.moves.size();
+      for (Move move : run.moves) {
+        transfers += move.transfer == null ? 0 : 1;
+        room += move.weighs ? move.footprint : 0;
+        undecidedBytes += move.weighs ? move.bytes : 0;
+        unsentBytes += move.isUnsent ? move.bytes : 0;
+      }
+    }
+    verify(stopped == stoppedJobs, "the stopped jobs equal those of the unsealed runs");
+    verify(transfers == term.state().transfers().countTo(zone()), "each transfer has one move");
+    verify(room == neighbour.room().onTheWayBytes(), "reserved room equals the undecided moves");
+    verify(undecidedBytes == pace.undecided().total(), "the window holds the undecided moves");
+    verify(unsentBytes == pace.unsent().total(), "the link's queue holds the unsent moves");
+    verify(unsettled.containsAll(inTime), "only an unsettled run waits to be reclaimed");
   }
 }

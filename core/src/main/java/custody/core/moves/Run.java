@@ -1,5 +1,6 @@
 package custody.core.moves;
 
+import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -62,6 +63,8 @@ public final class Run {
   private int unapplied;
   private int undecided;
   private int unanswered;
+
+  /** Its moves that have a transfer. */
   private int unsettled;
 
   Run(Term term, Route route, Cause cause, Traffic traffic, boolean hasSmallStates) {
@@ -321,5 +324,13 @@ public final class Run {
   private void enter(Phase next) {
     phase = next;
     enteredMs.put(next, term.nowMs());
+  }
+
+  /** For a run that has started, and that its route has yet to let go. */
+  void checkInvariants() {
+    verify(
+        unsettled == moves.stream().filter(move -> move.transfer != null).count(),
+        "a run counts its unsettled moves");
+    verify(unsettled > 0 || !isSealed(), "a route lets a settled run go");
   }
 }

@@ -24,6 +24,10 @@ final class Sealing {
     return (long) usualMs;
   }
 
+  long bytes() {
+    return load.total();
+  }
+
   void onStopped(Move move) {
     load.add(move);
   }

@@ -1,5 +1,6 @@
 package custody.core.moves;
 
+import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
 import custody.api.Shards;
@@ -39,6 +40,8 @@ final class Waiting {
 
   private final Queue<Run> toLookAt = new ArrayDeque<>();
   private long lookedMs = Long.MIN_VALUE / 2;
+
+  /** The moves in the lines and {@link #forSink} that have not ended. */
   private int count;
 
   /** By shard, the moves that are no part of a backlog. */
@@ -224,5 +227,21 @@ final class Waiting {
 
   private boolean hasRested(@Nullable Run run) {
     return run != null && term.nowMs() - run.enteredMs(Run.Phase.WAITING) >= LOOK_EVERY_MS;
+  }
+
+  void checkInvariants() {
+    long open = countOpen(forSink);
+    for (Deque<Run> line : lines.values()) {
+      open += countOpen(line);
+    }
+    verify(open == count, "the waiting count equals the moves in line");
+  }
+
+  private static long countOpen(Deque<Run> line) {
+    long open = 0;
+    for (Run run : line) {
+      open += run.moves.stream().filter(move -> move.listener != null).count();
+    }
+    return open;
   }
 }

@@ -1,5 +1,7 @@
 package custody.core.peers;
 
+import static com.google.common.base.Verify.verify;
+
 import com.google.protobuf.MessageLite;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -67,7 +69,10 @@ public final class Channel<M extends MessageLite, A> {
   private final Wire<M> wire;
   private final SequencedMap<Long, Call<A>> calls = new LinkedHashMap<>();
   private long lastId;
+
+  /** Of the calls. */
   private long bytes;
+
   private long pausedUntilMs = Long.MIN_VALUE;
 
   /** When the oldest call became the oldest. Until then it may have queued behind others. */
@@ -344,5 +349,14 @@ public final class Channel<M extends MessageLite, A> {
 
   private Call<A> oldest() {
     return calls.firstEntry().getValue();
+  }
+
+  void checkInvariants() {
+    long open = 0;
+    for (Call<A> call : calls.values()) {
+      open += call.bytes();
+    }
+    verify(open == bytes, "a channel's bytes equal its calls");
+    verify(calls.isEmpty() || oldest().id() > replacedId, "no call waits on a replaced stream");
   }
 }

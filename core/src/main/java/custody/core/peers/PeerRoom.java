@@ -57,6 +57,11 @@ public final class PeerRoom {
     spentBytes += footprint;
   }
 
+  /** The footprints of the jobs that have been sent, and have no verdict. */
+  public long onTheWayBytes() {
+    return onTheWayBytes;
+  }
+
   public void onDecided(long footprint) {
     onTheWayBytes -= footprint;
   }

@@ -1,5 +1,7 @@
 package custody.core.peers;
 
+import static com.google.common.base.Verify.verify;
+
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -82,7 +84,10 @@ public final class SinkLink {
   private long viewedMs = Long.MIN_VALUE;
   private long connectedMs = Long.MIN_VALUE;
 
-  /** It is 0 on a new stream, since a restored shard may give the same version to another view. */
+  /**
+   * The view's, or 0 on a new stream, since a restored shard may give the same version to another
+   * view.
+   */
   private int viewVersion;
 
   /** The zones that can pay, by a relay's word, as of a probe that was sent then. */
@@ -90,12 +95,18 @@ public final class SinkLink {
 
   private long rumouredMs = Long.MIN_VALUE;
   private List<String> caughtUpWith = List.of();
+
+  /** No later than the zone's roster. */
   private long adoptableRoster = 1;
+
   private long adoptedRoster;
   private ByteString recoveryChallenge = ByteString.EMPTY;
   private boolean believesRecovery;
   private RecoveryClaim recoveryClaim = RecoveryClaim.getDefaultInstance();
+
+  /** For the recovery that the newest mark names. */
   private @Nullable RecoveryReport recovery;
+
   private long confirmedBelow;
   private String relay = NO_RELAY;
   private Consumer<Said> late = _ -> {};
@@ -684,5 +695,19 @@ public final class SinkLink {
   private boolean sendThrough(String peer, Request.Builder request) {
     PeerCall call = PeerCall.newBuilder().setRelay(request).setShard(shard).build();
     return canRelay(peer) && term.host().toPeer(peer, Lane.EXPRESS, call);
+  }
+
+  public void checkInvariants() {
+    direct.checkInvariants();
+    relayed.values().forEach(Channel::checkInvariants);
+    verify(
+        viewVersion == 0 || viewVersion == view.getVersion(),
+        "the zone claims only the view that it has");
+    verify(
+        adoptableRoster <= term.state().roster().version(),
+        "the shard is offered no roster that the zone lacks");
+    verify(
+        recovery == null || recovery.number() == Marks.recovery(mark()),
+        "the zone reports to the newest recovery");
   }
 }

@@ -1,5 +1,7 @@
 package custody.core.sink;
 
+import static com.google.common.base.Verify.verify;
+
 import com.google.protobuf.ByteString;
 import custody.api.AdvanceRequest;
 import custody.api.ExcuseZonesReply;
@@ -38,7 +40,8 @@ import java.util.stream.Stream;
  * <p>A recovered shard also stays shut until its {@link Recovery} has ended, which asks the zones
  * more.
  *
- * <p>{@code lab/models/coldsink.cc} models the rule.
+ * <p>{@link GateState} lists the states and their transitions. {@code lab/models/coldsink.cc}
+ * models the rule.
  */
 final class ColdStartGate {
   static final long ZONES_WAIT_MS = 10_000;
@@ -64,8 +67,13 @@ final class ColdStartGate {
 
   private final Set<String> answeredOrExcused = new HashSet<>();
   private boolean excusedLog;
+
+  // Each is set once and for good, in this order.
   private boolean passed;
   private boolean resumed;
+
+  /** As the invariants last saw it. Nothing else reads this. */
+  private GateState lastChecked = GateState.CHECKING;
 
   ColdStartGate(
       SinkState state,
@@ -95,19 +103,32 @@ final class ColdStartGate {
     this.inquiry = Hashes.sha256(secret).asReadOnlyByteBuffer().getLong() | 1;
   }
 
+  private GateState stage() {
+    if (isHalted()) {
+      return GateState.HALTED;
+    } else if (!passed) {
+      return GateState.CHECKING;
+    } else if (marks.isJudging()) {
+      return GateState.JUDGING;
+    } else if (!resumed) {
+      return GateState.AWAITING_LOG;
+    }
+    return recovery.isUnderWay() ? GateState.RECOVERING : GateState.OPEN;
+  }
+
   /** Whether the shard may decide, confirm, list or release anything. */
   boolean isOpen() {
-    return mayDecide() && !recovery.isUnderWay();
+    return stage() == GateState.OPEN;
   }
 
   /** Whether it may at least take what a recovery waits for. */
   boolean mayDecide() {
-    return resumed && hasPassed();
+    return isOpen() || stage() == GateState.RECOVERING;
   }
 
   /** Whether the shard has lost nothing, for all that anyone has shown. */
   boolean hasPassed() {
-    return passed && !isHalted() && !marks.isJudging();
+    return mayDecide() || stage() == GateState.AWAITING_LOG;
   }
 
   /** Whether this leader has seen that the start was not cold, or has finished the check. */
@@ -149,7 +170,7 @@ final class ColdStartGate {
         marks.begin();
       }
     }
-    if (resumed || !hasPassed() || needsLog()) {
+    if (stage() != GateState.AWAITING_LOG || needsLog()) {
       return false;
     }
     resumed = true;
@@ -220,7 +241,9 @@ final class ColdStartGate {
     }
     List<String> who = awaited();
     if (who.isEmpty()) {
-      return hasPassed() && !resumed ? "serves nothing until it has begun its off-site log" : "";
+      return stage() == GateState.AWAITING_LOG
+          ? "serves nothing until it has begun its off-site log"
+          : "";
     }
     return (recovery.isUnderWay()
             ? "is being recovered, and serves nothing until it has heard from "
@@ -295,7 +318,7 @@ final class ColdStartGate {
   }
 
   private boolean isChecking() {
-    return !passed && !isHalted();
+    return stage() == GateState.CHECKING;
   }
 
   private boolean needsLog() {
@@ -308,5 +331,15 @@ final class ColdStartGate {
 
   private boolean isHalted() {
     return !history.halted().isEmpty();
+  }
+
+  void checkInvariants() {
+    verify(passed || !resumed, "a shard resumes only once it has passed the check");
+    verify(
+        lastChecked.leadsTo(stage()),
+        "the gate never goes back, as from %s to %s",
+        lastChecked,
+        stage());
+    lastChecked = stage();
   }
 }

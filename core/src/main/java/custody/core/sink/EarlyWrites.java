@@ -1,5 +1,7 @@
 package custody.core.sink;
 
+import static com.google.common.base.Verify.verify;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import custody.api.Write;
@@ -54,7 +56,10 @@ final class EarlyWrites {
   private final Steps steps;
   private final Host host;
   private final List<Held> held = new ArrayList<>();
+
+  /** Of the held requests. */
   private final Multiset<String> bytesByZone = HashMultiset.create();
+
   private boolean advanced;
 
   EarlyWrites(Steps steps, Host host) {
@@ -96,5 +101,13 @@ final class EarlyWrites {
 
   private boolean awaitsItsEpoch(Write write) {
     return Steps.isHashed(write) && steps.mayOpen(steps.job(write.getJob()), write.getEpoch());
+  }
+
+  void checkInvariants() {
+    int bytes = 0;
+    for (Held each : held) {
+      bytes += each.bytes();
+    }
+    verify(bytes == bytesByZone.size(), "the room for early writes equals those that are held");
   }
 }

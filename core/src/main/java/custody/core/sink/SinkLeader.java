@@ -629,6 +629,13 @@ public final class SinkLeader implements Leader {
   }
 
   @Override
+  public void checkInvariants() {
+    gate.checkInvariants();
+    proposals.checkInvariants();
+    early.checkInvariants();
+  }
+
+  @Override
   public void close() {
     shipper.close();
   }

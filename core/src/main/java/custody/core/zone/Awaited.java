@@ -49,6 +49,14 @@ final class Awaited {
         .filter(Objects::nonNull);
   }
 
+  int size() {
+    int size = 0;
+    for (Block block : blocks.values()) {
+      size += block.count;
+    }
+    return size;
+  }
+
   void put(long leaf, Job job) {
     Block block = block(leaf);
     if (block == null) {

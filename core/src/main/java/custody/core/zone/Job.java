@@ -1,5 +1,8 @@
 package custody.core.zone;
 
+import static com.google.common.base.Verify.verify;
+import static com.google.common.base.Verify.verifyNotNull;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import custody.api.Head;
@@ -10,6 +13,7 @@ import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Stay;
 import custody.core.rows.UncountedMove;
 import custody.lineage.Hashes;
+import custody.lineage.Succession;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +43,15 @@ public final class Job {
   Standing standing = Standing.STRANGER;
   String worker = "";
   String forkedBy = "";
+
+  /** In order of position. */
   List<Unconfirmed> unconfirmed = List.of();
+
+  /**
+   * A sealed job has one for the epoch of its head. No transfer's Seal is the head of a held job.
+   */
   List<Transfer> transfers = List.of();
+
   List<UncountedMove> uncounted = List.of();
   List<Long> refusedSeals = List.of();
   long endedEpoch;
@@ -49,7 +60,7 @@ public final class Job {
   byte[] hops = NO_HOPS;
   final byte[] hashes = new byte[SALT + Hashes.SALT_BYTES];
 
-  // Its head.
+  // Its head. If the job is held, it opens an epoch. If the job is sealed, it is a Seal.
   RecordType type = RecordType.RECORD_TYPE_UNSPECIFIED;
   long position;
   long epoch;
@@ -58,7 +69,7 @@ public final class Job {
   String kind = "";
   String labels = "";
 
-  // Its stay.
+  // Its stay, which every held or sealed job has, but for one whose Seal a recovery brought back.
   boolean hasStay;
   boolean isPaged;
   boolean isLarge;
@@ -391,5 +402,22 @@ public final class Job {
   public boolean isOwedTo(String drain) {
     return transfers().stream().anyMatch(transfer -> transfer.drain().equals(drain))
         || uncounted.stream().anyMatch(move -> move.getDrain().equals(drain));
+  }
+
+  void checkInvariants() {
+    if (standing == Standing.HELD) {
+      verify(Succession.opensEpoch(type), "a held job's head opens an epoch");
+      verify(hasStay, "a held job has a state");
+      verify(transfers.stream().noneMatch(this::isStillAwayBy), "a held job is not on its way out");
+    } else if (standing == Standing.SEALED) {
+      verify(type == RecordType.SEAL, "a sealed job's head is a Seal");
+      Transfer transfer = verifyNotNull(transfer(epoch), "a sealed job has a transfer");
+      verify(hasStay || transfer.isReclaimed(), "a Seal with no state is only reclaimed");
+    }
+    for (int i = 1; i < unconfirmed.size(); i++) {
+      verify(
+          unconfirmed.get(i - 1).position() <= unconfirmed.get(i).position(),
+          "unconfirmed records are in order of position");
+    }
   }
 }

@@ -1,6 +1,7 @@
 package custody.core.zone;
 
 import static com.google.common.base.Preconditions.checkState;
+import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -13,6 +14,7 @@ import custody.core.rows.JobRow;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.StoredState;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -49,9 +51,14 @@ public final class Jobs {
   final RowsByJob<JobRow> pastRows;
   private final States states;
   private final ActiveJobs active;
+
+  /** Exactly the active jobs' own unconfirmed records. */
   private final Awaited awaiting = new Awaited();
+
   private final Lru<String, String> texts = new Lru<>(SHARED_TEXTS);
   private final List<Job> heldBack = new ArrayList<>();
+
+  // Each of these is a sum over the active jobs, as of their last save.
   private final int[] counts = new int[Standing.values().length];
   private final Multiset<String> heldByStandby = HashMultiset.create();
   private final Map<String, Map<String, long[]>> footprints = new HashMap<>();
@@ -358,5 +365,43 @@ public final class Jobs {
     }
     job.isStoredAsActive = isActive;
     job.isHeldBack = false;
+  }
+
+  /** Counts everything afresh. A difference means that a job was changed and not saved. */
+  public void checkInvariants() {
+    var standings = new int[counts.length];
+    long stateBytes = 0;
+    long room = 0;
+    int withStandby = 0;
+    int withUnconfirmed = 0;
+    int ownRecords = 0;
+    for (Job job : active) {
+      verify(job.isActive(), "only active jobs are in memory");
+      job.checkInvariants();
+      standings[job.standing.getNumber()]++;
+      if (job.standing == Standing.HELD) {
+        stateBytes += job.stateBytes;
+        room += Footprint.of(job.stateBytes);
+        withStandby += job.standby.isEmpty() ? 0 : 1;
+      }
+      withUnconfirmed += job.unconfirmed.isEmpty() ? 0 : 1;
+      for (Unconfirmed record : job.unconfirmed) {
+        ownRecords += record.isOwn() ? 1 : 0;
+        verify(
+            !record.isOwn() || job.equals(awaiting.get(record.index())),
+            "an unconfirmed leaf leads to its job");
+      }
+    }
+    for (Map<String, long[]> byKind : footprints.values()) {
+      for (long[] sum : byKind.values()) {
+        room -= sum[0];
+      }
+    }
+    verify(Arrays.equals(standings, counts), "each standing's count equals its jobs");
+    verify(stateBytes == heldStateBytes, "the held bytes equal the held jobs' states");
+    verify(room == 0, "the room that is needed equals the held jobs' footprints");
+    verify(withStandby == heldByStandby.size(), "the standbys' counts equal their held jobs");
+    verify(withUnconfirmed == unconfirmed, "the unconfirmed count equals its jobs");
+    verify(ownRecords == awaiting.size(), "only unconfirmed leaves are awaited");
   }
 }

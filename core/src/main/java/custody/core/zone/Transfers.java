@@ -140,16 +140,21 @@ public final class Transfers {
   }
 
   public void checkInvariants() {
-    verify(
-        unsettled.size()
-            == jobs.activeJobs().stream().filter(it -> !it.transfers.isEmpty()).count(),
-        "a job is listed as unsettled exactly while it has transfers");
-    for (int i = 0; i < unsettled.size(); i++) {
-      verify(unsettled.get(i).unsettledAt == i, "an unsettled job knows its place in the list");
-    }
-    countByDestination.forEach((zone, count) ->
+    int withTransfers = 0;
+    int uncounted = 0;
+    for (Job job : jobs.activeJobs()) {
+      if (!job.transfers.isEmpty()) {
+        withTransfers++;
+        uncounted += job.transfers.size();
         verify(
-            count[0] == all().filter(it -> it.peer().equals(zone)).count(),
-            "a destination's count equals its transfers"));
+            job.unsettledAt < unsettled.size() && job.equals(unsettled.get(job.unsettledAt)),
+            "a job with transfers is at its place in the list");
+      }
+    }
+    for (int[] count : countByDestination.values()) {
+      uncounted -= count[0];
+    }
+    verify(withTransfers == unsettled.size(), "only jobs with transfers are listed");
+    verify(uncounted == 0, "the destinations' counts equal the transfers");
   }
 }
