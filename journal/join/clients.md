@@ -43,7 +43,7 @@ On two cores that other work shares, they can still fail. A clock that slowed wi
 | Fault | Now |
 | --- | --- |
 | `up` during a write-off | [Fixed](../bugs/up-undoes-a-recovery-during-a-write-off.md) |
-| A lookup does not say that a restored zone has forgotten the job | It says that the job pays nowhere. The overview still neither counts nor names such jobs, which only `audit` does |
+| A lookup does not say that a restored zone has forgotten the job | It says that the job pays nowhere. The overview has since come to count and name them (`ForgottenJobs`) |
 | "Record 1 is missing" above record 1, a wait of 30 s for a fork, and wrong advice about a lost zone | The branch's fetcher cures all three. "Unfinished moves" now says "declared lost" |
 | A stranded job lacks the warning to create no job yet | Every stranded job has it, since one shard cannot speak for the rest |
 | Three small ones | Reworded or redrawn |

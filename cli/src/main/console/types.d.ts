@@ -12,6 +12,7 @@ interface Reading {
   drains: Drain[];
   problems: Problem[];
   stopped: boolean;
+  forgotten?: { count: number; first: string[] };
   absences: Record<string, { standbys: string[]; requested_by: string }>;
   write_off?: WriteOff;
 }

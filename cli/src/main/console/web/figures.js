@@ -19,6 +19,7 @@ export function figures(now, past, zones) {
     : `${count(sum(zones.map((site) => site.zone?.running)))} running`;
   const held = silent ? `in ${count(answering)} of ${count(answering + silent)} zones` : running;
   const stranded = sum(now.sites.map((site) => site.write_off?.stranded?.count));
+  const forgotten = sum(zones.map((site) => site.forgotten?.count));
   const copied = sum(zones.map((site) => site.zone?.protection?.protected_jobs));
   /** @type {(value: number) => string} */
   const rate = (value) => (now.hasRates ? count(value) : "–");
@@ -29,10 +30,11 @@ export function figures(now, past, zones) {
     figure(
       "Jobs held",
       count(sum(zones.map((site) => site.zone?.held))),
-      silent > 0 || notPaying.length > 0,
+      silent > 0 || notPaying.length > 0 || forgotten > 0,
       [
         held,
         copied > 0 && `; ${count(copied)} protected`,
+        forgotten > 0 && `; ${count(forgotten)} forgotten`,
         stranded > 0 && `; ${count(stranded)} more stranded`,
       ],
     ),

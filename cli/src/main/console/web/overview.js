@@ -2,6 +2,7 @@
 import { html } from "./dom.js";
 import { figures } from "./figures.js";
 import { MAX_FLOWS, flowMap } from "./flows.js";
+import { forgottenJobs } from "./forgotten.js";
 import { attention, condition, dot, isShard } from "./health.js";
 import { badge, count, latency, panel, siteLink, sum, table } from "./parts.js";
 import { takeovers } from "./takeovers.js";
@@ -21,6 +22,7 @@ export function overview(now, past) {
     figures(now, past, zones),
     takeovers(zones, now.sites),
     attention(now.sites),
+    forgottenJobs(now.sites),
     writeOffs(now.sites),
     panel("flows", "Live flows", legend, flowMap(zones, now.flows)),
     panel("sites", "Zones", `${count(zones.length)} and ${sink}`, sites(now)),

@@ -43,6 +43,7 @@ final class Overview {
    * that the sink has given up has nothing but its write-off.
    *
    * @param stopped it is a zone that was emptied and is now down, which is no fault
+   * @param forgotten for a zone that was restored, once they have been counted
    * @param absences by shard, for each shard at which this zone is absent
    */
   record Reading(
@@ -55,6 +56,7 @@ final class Overview {
       List<KnownDrains.Drain> drains,
       List<Problem> problems,
       boolean stopped,
+      ForgottenJobs.@Nullable Found forgotten,
       Map<String, Absence> absences,
       @Nullable WriteOffStatus writeOff) {}
 
@@ -62,17 +64,20 @@ final class Overview {
       SiteReport report,
       long timeMs,
       List<TransferInfo> transfers,
-      List<KnownDrains.Drain> drains) {}
+      List<KnownDrains.Drain> drains,
+      ForgottenJobs.@Nullable Found forgotten) {}
 
   private final CustodyClient client;
   private final KnownDrains drains;
   private final KnownWriteOffs writeOffs;
+  private final ForgottenJobs forgotten;
   private final LoadingCache<String, Sample> samples;
 
   Overview(CustodyClient client) {
     this.client = client;
     this.drains = new KnownDrains(client);
     this.writeOffs = new KnownWriteOffs(client);
+    this.forgotten = new ForgottenJobs(client);
     this.samples =
         CacheBuilder.newBuilder()
             .refreshAfterWrite(RENEW_AFTER)
@@ -140,6 +145,7 @@ final class Overview {
         List.of(),
         List.of(),
         false,
+        null,
         Map.of(),
         writeOff);
   }
@@ -153,7 +159,12 @@ final class Overview {
             || (zone.getUnsettled() == 0
                 && zone.getUnconfirmed() == 0
                 && zone.getLinksList().stream().allMatch(it -> it.getWaiting() == 0));
-    return new Sample(report, timeMs, settled ? List.of() : transfers(name), drains.of(name, zone));
+    return new Sample(
+        report,
+        timeMs,
+        settled ? List.of() : transfers(name),
+        drains.of(name, zone),
+        forgotten.in(name, zone));
   }
 
   /** If the list fails, the page still has their number. */
@@ -183,6 +194,7 @@ final class Overview {
         sample.drains(),
         health.of(report),
         health.isStopped(report),
+        sample.forgotten(),
         absences,
         null);
   }

@@ -78,7 +78,7 @@ final class FakeFederation {
   private Overview.Sample sample(SiteReport report) {
     ZoneInfo zone = report.zone() == null ? ZoneInfo.getDefaultInstance() : report.zone();
     var drains = zone.getDrainsList().stream().map(it -> new KnownDrains.Drain(it, List.of()));
-    return new Overview.Sample(report, clockMs, List.of(), drains.toList());
+    return new Overview.Sample(report, clockMs, List.of(), drains.toList(), null);
   }
 
   private static SiteReport healthy(String name, Path keys) throws IOException {

@@ -28,6 +28,7 @@ class ConsoleAlarmsIT {
       cluster.ok("job", "create", "twice", "--zone=z01", "--every=1h");
       replicas.forEach(processes::saveDisk);
       cluster.ok("job", "create", "forgotten", "--zone=z01", "--every=1h");
+      cluster.ok("job", "create", "unpaid", "--zone=z01", "--every=1h");
       cluster.ok("job", "retire", "forgotten");
       cluster.ok("move", "twice", "--to=z02");
       long size = zone(client, "z01").getTreeSize();
@@ -41,6 +42,8 @@ class ConsoleAlarmsIT {
       browser.driver.get(Browser.linkOf(console));
       browser.awaitText(".attention .bad", "restored from a backup");
       browser.awaitText(".sites .badge.bad", "zone restored");
+      browser.awaitText(".forgotten", "z01 has forgotten: 1", "unpaid");
+      browser.awaitText(".figures", "1 forgotten");
       browser.screenshot("alarms");
       browser.trace("forgotten");
       browser.awaitText(".verdict.warn", "Verified", "retired in z01", "z01 was restored");
