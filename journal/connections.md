@@ -48,7 +48,7 @@ exchanges, at five times the packets. Now a process asks followers five times a 
 
 **Timers.** A timer that was early used to be left to fire, which cost 1,900 wake-ups a second. Setting it again leaves 400 to 750.
 
-**The price,** since [lowered](overflows.md#blocked-udp). Where UDP has worked and is then blocked, gRPC takes over after about 9 s, where it took a few. A restarted replica of the sink is dialled again as late, if its callers saw no close.
+**The price,** since [lowered](overflows.md#blocked-udp). Where UDP has worked and is then blocked, gRPC takes over after about 9 s, where it took a few. A restarted replica of the sink was dialled again as late, if its callers saw no close, until it [sent notices](bugs/restarted-leader-hands-over.md).
 
 ## All forty leaders at once
 

@@ -263,6 +263,26 @@ class SharedConnectionTest {
     echo(stream);
   }
 
+  /** One that only kept silent would be dialled after 9 s. The clock is the link's own thread. */
+  @Test
+  void itSaysSoAndIsNotTakenForASlowOne() throws Exception {
+    Listener first = zone.startReplica(3);
+    var stream = open(zone.dialer("z02/worker", route), "z01", zone.leader);
+    echo(stream);
+    relay.tamper = _ -> List.of();
+    first.close();
+    zone.startReplica(3);
+
+    relay.tamper = this::watch;
+    stream.send(Requests.getDefaultInstance());
+
+    for (int tenths = 0; ends.size() == 2; tenths++) {
+      assertThat(tenths).as("tenths of a second until it is dialled").isLessThan(60);
+      Udp.LOOP.schedule(() -> {}, 100, MILLISECONDS).sync();
+    }
+    assertThat(next(events)).isEqualTo("connected");
+  }
+
   /**
    * The link leaves it to the peer to ask for a lost reply, which a dead peer never does. The
    * connection's upkeep alone would take at least 7 s. This test's clock is the link's own thread,

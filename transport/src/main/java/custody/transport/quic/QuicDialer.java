@@ -10,6 +10,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
@@ -50,6 +52,7 @@ public final class QuicDialer implements AutoCloseable {
   private final Methods methods;
   private final Consumer<Channel> onConnection;
   private final Map<InetSocketAddress, Dial> dials = new HashMap<>();
+  private final Map<InetSocketAddress, QuicPeer> dialled = new HashMap<>();
   private final Copier copier = new Copier();
   private final ChannelFuture socket;
   private volatile boolean hasConnected;
@@ -64,6 +67,7 @@ public final class QuicDialer implements AutoCloseable {
     this.methods = methods;
     this.onConnection = onConnection;
     var handlers = new ArrayList<>(outer);
+    handlers.add(new Notices());
     handlers.add(copier);
     // An engine that names no host never resumes a session, with a certificate since replaced.
     handlers.add(
@@ -176,6 +180,7 @@ public final class QuicDialer implements AutoCloseable {
         return;
       }
       dials.put(far, this);
+      dialled.put(far, peer);
       QuicChannel.newBootstrap(socket.channel())
           .attr(TLS, tls)
           .option(ChannelOption.ALLOCATOR, buffers)
@@ -203,6 +208,20 @@ public final class QuicDialer implements AutoCloseable {
         hasConnected = true;
         requireNonNull(connection).keepUp();
         peer.onDialled(connection);
+      }
+    }
+  }
+
+  /** Takes {@link RestartNotices} to their peers. */
+  private final class Notices extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      var packet = (DatagramPacket) message;
+      if (RestartNotices.isNotice(packet.content())) {
+        Optional.ofNullable(dialled.get(packet.sender())).ifPresent(QuicPeer::onRestartNotice);
+        packet.release();
+      } else {
+        context.fireChannelRead(packet);
       }
     }
   }

@@ -64,8 +64,10 @@ public final class QuicListener implements AutoCloseable {
     this.onConnection = onConnection;
     this.methods = methods;
     this.peers = peers;
+    var notices = new RestartNotices();
     var codec =
         Udp.configure(new QuicServerCodecBuilder())
+            .connectionIdAddressGenerator(notices)
             .sslContext(
                 QuicSslContextBuilder.forServer(keys, null)
                     .trustManager(trust)
@@ -74,7 +76,7 @@ public final class QuicListener implements AutoCloseable {
                     .build())
             .option(ChannelOption.ALLOCATOR, buffers)
             .handler(new Accept());
-    var handlers = Stream.concat(outer.stream(), Stream.of(codec.build()));
+    var handlers = Stream.concat(outer.stream(), Stream.of(notices, codec.build()));
     ChannelFuture bound =
         Udp.bind(address, buffers, handlers.toArray(ChannelHandler[]::new)).awaitUninterruptibly();
     if (!bound.isSuccess()) {

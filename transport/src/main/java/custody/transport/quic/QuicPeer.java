@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * only probed, or sent a dial's first packets again, which costs it next to nothing. Then {@link
  * #isUnreachable} allows gRPC, whose handshakes fall on other threads, and last there is a dial
  * beside the connection. That is given up only if it stays silent after a newer one has been made.
- * A call needs an executor.
+ * A replica that {@linkplain RestartNotices says it has restarted} is dialled without that wait. A
+ * call needs an executor.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The timer ends itself.
 public final class QuicPeer extends Channel {
@@ -63,6 +64,9 @@ public final class QuicPeer extends Channel {
   /** An old connection that leaves a probe unanswered is silent by then. */
   private static final long TRIAL_US = 1_200_000;
 
+  /** A silence takes a second to notice, and the probes of standbys come seconds apart. */
+  private static final long NOTICE_LIFE_US = 3_000_000;
+
   private final QuicDialer dialer;
   private final Consumer<BooleanSupplier> pacer;
   private final Supplier<CompletionStage<InetSocketAddress>> address;
@@ -76,6 +80,7 @@ public final class QuicPeer extends Channel {
   private QuicDialer.@Nullable Dial dial;
   private long connectedUs;
   private long mayDialUs = Long.MIN_VALUE;
+  private long noticeEndsUs = Long.MIN_VALUE;
   private boolean isMending;
   private boolean awaitsTurn;
 
@@ -174,6 +179,10 @@ public final class QuicPeer extends Channel {
     List.copyOf(waiting).forEach(call -> call.end(status, new Metadata()));
   }
 
+  void onRestartNotice() {
+    noticeEndsUs = Udp.nowUs() + NOTICE_LIFE_US;
+  }
+
   void onSilence() {
     if (!isMending) {
       isMending = true;
@@ -196,7 +205,9 @@ public final class QuicPeer extends Channel {
         boolean isUrgent = connection.madeCalls().stream().anyMatch(MadeCall::isAccepted);
         connection.wire.keepAlive(isUrgent ? 0 : (now - silentSinceUs) / 2);
       }
-      if (now >= mayDialUs && (present.isEmpty() || now - silentSinceUs > SLOW_HANDSHAKE_US)) {
+      boolean hasRestarted = now < noticeEndsUs && silent.size() == present.size();
+      if (now >= mayDialUs
+          && (present.isEmpty() || hasRestarted || now - silentSinceUs > SLOW_HANDSHAKE_US)) {
         keepDialling(now);
       }
     } else {
