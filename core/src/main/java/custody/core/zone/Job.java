@@ -44,7 +44,7 @@ public final class Job {
   String worker = "";
   String forkedBy = "";
 
-  /** In order of position. */
+  /** In order of position, but a move of one branch may come before the records of another. */
   List<Unconfirmed> unconfirmed = List.of();
 
   /**
@@ -413,11 +413,6 @@ public final class Job {
       verify(type == RecordType.SEAL, "a sealed job's head is a Seal");
       Transfer transfer = verifyNotNull(transfer(epoch), "a sealed job has a transfer");
       verify(hasStay || transfer.isReclaimed(), "a Seal with no state is only reclaimed");
-    }
-    for (int i = 1; i < unconfirmed.size(); i++) {
-      verify(
-          unconfirmed.get(i - 1).position() <= unconfirmed.get(i).position(),
-          "unconfirmed records are in order of position");
     }
   }
 }

@@ -83,10 +83,6 @@ class InvariantsTest extends Script {
     return new ArrayDeque<>(List.of(item));
   }
 
-  private static Unconfirmed record(long position, long copy, long index) {
-    return new Unconfirmed(position, ByteString.EMPTY, copy, index);
-  }
-
   @Test
   void ofAJob() {
     var held = new Innards(job(STAYING));
@@ -100,7 +96,6 @@ class InvariantsTest extends Script {
     breaks(sealed, "type", RecordType.ADMIT, "a sealed job's head is a Seal");
     breaks(sealed, "transfers", List.of(), "a sealed job has a transfer");
     breaks(sealed, "hasStay", false, "a Seal with no state is only reclaimed");
-    breaks(held, "unconfirmed", List.of(record(2, 1, 0), record(1, 1, 1)), "in order of position");
   }
 
   @Test
@@ -113,7 +108,11 @@ class InvariantsTest extends Script {
     breaks(jobs, "footprints", Map.of(), "the room that is needed equals");
     breaks(held, "standby", "z3", "the standbys' counts equal");
     breaks(jobs, "unconfirmed", 0, "the unconfirmed count equals");
-    breaks(held, "unconfirmed", List.of(record(1, 0, 999)), "an unconfirmed leaf leads to its job");
+    breaks(
+        held,
+        "unconfirmed",
+        List.of(new Unconfirmed(1, ByteString.EMPTY, 0, 999)),
+        "an unconfirmed leaf leads to its job");
     breaks(jobs.at("awaiting.blocks.*"), "count", 9, "only unconfirmed leaves are awaited");
   }
 
