@@ -11,7 +11,7 @@ In one drill, all 18 replicas compacted within 4 s and wrote about 4 GB. Seals t
 
 The site's root key shifts its slots, which spreads the sites of a drill over their one disk.
 
-**Erasure is no later than before.** A slot starts a round of the log's compaction, which writes every deletion, and then purges. That is every 150 s, where the old rule took 150 to 210 s.
+**Erasure is no later than before.** In its slot a replica first compacts its log, which writes every deletion, unless it has done so in the last 10 s. So a deletion waits about 160 s at most, where the old rule took up to 210.
 The old rule stays for a replica that has missed its slot, by a restart or a wrong clock. So replicas can still purge together once, after a long outage of their whole site.
 
 The figures above are the prototype's. [Unstored Seals](unstored-seals.md) has runs of this code.

@@ -33,6 +33,7 @@ final class Compactor {
   private volatile long nextSweepNanos = System.nanoTime();
   private long nextExpiryNanos;
   private long beganNanos;
+  private long flushedNanos = System.nanoTime();
   private long flushedIndex;
   private long hurryAtIndex = Long.MAX_VALUE;
   private boolean busy;
@@ -65,8 +66,14 @@ final class Compactor {
   void tick(List<Member> voters) {
     isInPurgeSlot |= purgeSlot.hasCome(System.currentTimeMillis(), voters);
     var age = Duration.ofNanos(System.nanoTime() - beganNanos);
+    // A purge erases only the deletions that a round has written.
+    boolean areRowsRecent = System.nanoTime() - flushedNanos < retention.logAge().toNanos() / 6;
+    if (isInPurgeSlot && areRowsRecent && purging.compareAndSet(false, true)) {
+      isInPurgeSlot = false;
+      threads.background().execute(() -> purgeIfDue(/* hasSlot= */ true));
+    }
     boolean isDue =
-        (isInPurgeSlot && !purging.get())
+        (isInPurgeSlot && !areRowsRecent)
             || log.newBytes() > retention.logBytesAfter(age)
             || applier.appliedIndex() - flushedIndex > ROUND_ENTRIES
             || age.compareTo(retention.logAge()) > 0;
@@ -108,11 +115,10 @@ final class Compactor {
     log.onFlushed(flushedIndex);
     deleteAndSweep(discard(spareThrough.getAsLong()));
     flushedIndex = nowFlushed;
+    flushedNanos = System.nanoTime();
     busy = false;
     if (purging.compareAndSet(false, true)) {
-      boolean hasSlot = isInPurgeSlot;
-      isInPurgeSlot = false;
-      threads.background().execute(() -> purgeIfDue(hasSlot));
+      threads.background().execute(() -> purgeIfDue(/* hasSlot= */ false));
     }
   }
 

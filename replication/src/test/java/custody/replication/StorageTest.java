@@ -178,6 +178,22 @@ class StorageTest {
   }
 
   @Test
+  void aReplicaPurgesInItsSlotWithoutWaitingForACompaction(@TempDir Path root) throws IOException {
+    var onlyWhenFull = new Retention(16 << 10, Duration.ofDays(100), Duration.ofSeconds(8));
+    try (var group = new Group(root, 1, onlyWhenFull).startAll()) {
+      String secret = "Zq8-xK3_vT7";
+      Path rows = group.directory(1).resolve("replica/rows");
+      group.write(secret, 100_000);
+      await("it is in the rows", () -> contains(rows, secret));
+      group.strike(0);
+      // The last compaction writes the deletion, and comes before a purge is overdue.
+      group.write(1, 100_000);
+
+      await("it has left the rows", () -> !contains(rows, secret));
+    }
+  }
+
+  @Test
   void restartsPutOffNoErasure(@TempDir Path root) throws IOException {
     var seldom = new Retention(1 << 20, Duration.ofDays(100), Duration.ofMillis(1));
     try (var group = new Group(root, 1, seldom).startAll()) {
