@@ -319,7 +319,8 @@ final class RaftReplica<E> implements Replica {
     raft.tick();
     stragglers = raft.stragglers();
     slowdown = raft.slowdown();
-    cpuWaitShare = cpuWaitShare + (late.waiting() - cpuWaitShare) / CPU_WAIT_TICKS;
+    double shareBefore = cpuWaitShare;
+    cpuWaitShare = shareBefore + (late.waiting() - shareBefore) / CPU_WAIT_TICKS;
     compactor.tick(view.voters());
     copier.tick(mesh.silent(graceTicks));
     scrubber.tick();

@@ -34,9 +34,10 @@ final class SharedCore {
   /** Returns how long from now the entry will have had its turn. */
   long spendOn(String site, Entry entry) {
     double costMs = entryMs + commandMs * entry.getCommandsCount();
-    double beginsMs = Math.max(freeAtMs, time.nowMs());
+    double nowMs = (double) time.nowMs();
+    double beginsMs = Math.max(freeAtMs, nowMs);
     Waits before = waitsBySite.getOrDefault(site, new Waits(0, 0));
-    double waitedMs = beginsMs - Math.max(before.untilMs(), time.nowMs());
+    double waitedMs = beginsMs - Math.max(before.untilMs(), nowMs);
     waitsBySite.put(site, new Waits(1 - (1 - waitShare(site)) * fading(waitedMs), beginsMs));
     usedMs += costMs;
     freeAtMs = beginsMs + costMs;

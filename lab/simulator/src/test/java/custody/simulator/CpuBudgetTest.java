@@ -57,7 +57,7 @@ class CpuBudgetTest extends Script {
             assertThat(reply.getMove().getOutcome()).isEqualTo(DONE);
             tookMs.add(world.time.nowMs() - askedMs);
           });
-      world.time.runFor(beganMs + (move + 1) * SECONDS * 1000L / count - askedMs);
+      world.time.runFor(beganMs + (move + 1L) * SECONDS * 1000 / count - askedMs);
     }
     double usedMs = world.core.usedMs() - usedBeforeMs;
     until(() -> tookMs.size() == count);
