@@ -80,3 +80,43 @@ Two rules are not in the first design:
 
 One rule of the first design was dropped: that copies count against the receiver's room. Room is workers' memory, and a copy is on disk. Leftovers would make a zone look full for 30 s, and a drain would then leave jobs behind.
 The sender counts them, as it does jobs on their way.
+
+## What was built
+
+[The rules](../docs/protocol.md#states-that-go-ahead) are A1 to A6. These choices differ from the first design.
+
+| Choice | Why |
+| --- | --- |
+| The state comes from the worker, by a new order, `Peek` | The stored state may be 100 steps old. Sending that would make every drained job replay |
+| A worker gives no state if the job is due within twice the time that one takes to be stored | With a payment a minute and half a second on the way, 1% of states would be stale, and they alone would be the p99 |
+| A job that has paid all the same is sealed with its new state | The receiver could replay the step, and that would spare the bytes. But a job whose replay is faulty would then fail in a drain, and today it does not. Not built |
+| The sender keeps the state off the heap until the verdict, as R18 does | The ciphertext is then only a hint, and a missing one costs no Abort. It takes the rate times two round trips of memory |
+| Only drains with no pace send ahead, so evictions do not | Under a pace no job waits for the link, and a handoff counts from its slot. One more round trip would take that past 500 ms on long links |
+| Only states of over 8 KiB | The rest are 70% of the jobs and 4% of the bytes, and a Peek costs the state thread as much for any size |
+| The window is the lesser of a delay-based one and the link's rate times the round trip plus 300 ms | With the first alone, a simulated link of 340 ms had a queue of 780 ms after 3 s |
+
+Hashing and encrypting run on the helper thread, and the replicas' check on the thread that reads ahead. The sender's state thread still copies each state off the heap, and its loop still carries the workers' TLS.
+
+### Beside the old path
+
+One cluster of three zones drains groups of 10,000 jobs in the mix, 172 MB each, by the two paths in turn. The uplink has 200 Mbit/s, which is what five cores can fill. The receivers are 80 and 340 ms away, and each link loses 1%.
+Each job pays once a minute, and a step rewrites 2% of its state. 200 other moves leave the zone during each drain. The old path has R18. A switch by label, which is not in the tree, chose the path. Every promise held.
+
+Each cell has six drains, three from each of two clusters. Times are in ms over the floor.
+
+| | Stop first | Send ahead |
+| --- | --- | --- |
+| Stop, p50 at 16 to 256 KiB | 74 to 93 | **17 to 39** |
+| Stop, worst p99 of those sizes | 186, 281, 193; 288, 186, 304 | **83, 78, 78; 77, 218, 85** |
+| Stop, longest at 4 MiB | 195 to 240 | **−113 to −80,** since the floor counts a crossing |
+| Stop, p99 at 256 B | 129, 214, 154; 137, 138, 170 | 132, 109, 124; 110, **529,** 110 |
+| Other moves, p99 | 102, 87, 65; 74, 66, 71 | 85, 132, 79; 75, 83, 77 |
+| Share of the uplink, % | 78.5 to 80.1 | 75.6 to 77.0 |
+| Bytes on the wire for a byte of state | 1.18 | 1.17 to 1.18 |
+| The sender's UDP thread, ns a byte, second cluster | 21 | 20 to 21 |
+| Its loop, likewise | 14 to 15 | 11 to 12 |
+
+- The share is lower because a drain ends one round trip later, which is 0.35 s of these 9. The wire carries the same bytes.
+- **Small states gain little, and miss the target of 50 ms.** They still cross after their Stop, in runs of up to 256 KiB. A run is 2.5% of its size class here, so one that needs a second round trip sets the p99. In the second cluster that happened in two drains of three.
+- The CPU of all processes was 160 to 231 ns a byte, and bytes written 5.0 to 7.4. Both fell from drain to drain with the payments of the jobs that were left, and show no difference between the paths.
+- **So this shortens stops, and does not make a drain faster.** The bytes still pass the one UDP thread.

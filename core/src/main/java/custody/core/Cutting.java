@@ -71,6 +71,7 @@ public final class Cutting {
           Lists.transform(command.getReceive().getEnvelopes().getParcelsList(), Parcel::getState);
       case STORE_COPIES ->
           Lists.transform(command.getStoreCopies().getCopiesList(), JobCopy::getState);
+      case STORE_AHEAD -> command.getStoreAhead().getCiphertextsList();
       default -> List.of();
     };
   }
@@ -94,6 +95,7 @@ public final class Cutting {
               .getParcelsBuilder(index)
               .setState(state);
       case STORE_COPIES -> changed.getStoreCopiesBuilder().getCopiesBuilder(index).setState(state);
+      case STORE_AHEAD -> changed.getStoreAheadBuilder().setCiphertexts(index, state);
       default -> throw new IllegalStateException(changed.getCommandCase() + " has no state");
     }
   }

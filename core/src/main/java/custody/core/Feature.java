@@ -86,6 +86,9 @@ public enum Feature {
   /** One command assigns many jobs to a worker. */
   BULK_ASSIGNMENT(7),
 
+  /** A drain sends large states ahead, encrypted, and stops their jobs last. */
+  STATES_AHEAD(7),
+
   /** A drain counts bytes, and can be undone. */
   DRAIN_UNDO(7);
 

@@ -61,7 +61,7 @@ final class SiteStreams implements AutoCloseable {
   /** Only over gRPC, where nothing overtakes a backlog, does one need a stream of its own. */
   private final Map<String, LeaderStream<PeerCall, PeerAnswer>> bulk = new HashMap<>();
 
-  /** So does the background lane. Its stream is opened when it is first used. */
+  /** So do the two lanes that yield. They share a stream, which is opened when it is first used. */
   private final Map<String, LeaderStream<PeerCall, PeerAnswer>> background = new HashMap<>();
 
   /** The streams read it on the sockets' thread, which may not be the loop's. */
@@ -135,7 +135,8 @@ final class SiteStreams implements AutoCloseable {
     return switch (bulk.containsKey(zone) ? lane : Lane.EXPRESS) {
       case EXPRESS -> express;
       case BULK -> requireNonNull(bulk.get(zone));
-      case BACKGROUND -> background.computeIfAbsent(zone, _ -> open(zone, lane, express.address()));
+      case AHEAD, BACKGROUND ->
+          background.computeIfAbsent(zone, _ -> open(zone, Lane.BACKGROUND, express.address()));
     };
   }
 
@@ -187,11 +188,13 @@ final class SiteStreams implements AutoCloseable {
 
   private void onConnected(ZoneLeader leader, String zone, Lane lane) {
     leader.onPeerConnected(zone, lane);
-    if (lane == Lane.EXPRESS) {
+    if (lane == Lane.BACKGROUND) {
+      leader.onPeerConnected(zone, Lane.AHEAD);
+    } else if (lane == Lane.EXPRESS) {
       settleBulkLane(zone);
       if (!bulk.containsKey(zone)) {
         leader.onPeerConnected(zone, Lane.BULK);
-        leader.onPeerConnected(zone, Lane.BACKGROUND);
+        onConnected(leader, zone, Lane.BACKGROUND);
       }
     }
   }

@@ -83,7 +83,8 @@ final class ZoneWiring implements ZoneHost {
   @Override
   public boolean toPeer(String zone, Lane lane, PeerCall call) {
     var stream = streams.lane(zone, lane);
-    boolean sent = lane == Lane.BACKGROUND ? stream.sendInBackground(call) : stream.send(call);
+    boolean yields = lane == Lane.AHEAD || lane == Lane.BACKGROUND;
+    boolean sent = yields ? stream.sendInBackground(call) : stream.send(call);
     if (call.hasEnvelopes()) {
       stream.keepStandbys();
       if (!sent) {

@@ -5,6 +5,7 @@ import static custody.api.JobReport.Event.FAILED;
 import static custody.api.JobReport.Event.FENCED;
 import static custody.api.JobReport.Event.FINISHED;
 import static custody.api.JobReport.Event.PAID;
+import static custody.api.JobReport.Event.PEEKED;
 import static custody.api.JobReport.Event.RESIZED;
 import static custody.api.JobReport.Event.STOPPED;
 import static custody.api.JobReport.Event.TRIED;
@@ -16,6 +17,7 @@ import custody.api.Footprint;
 import custody.api.Inventory;
 import custody.api.JobReport;
 import custody.api.Limits;
+import custody.api.Peek;
 import custody.api.Shards;
 import custody.api.Start;
 import custody.api.Stop;
@@ -210,13 +212,31 @@ final class Runs {
       return;
     }
     JobReport.Builder answer =
-        run != null && run.epoch == stop.getEpoch() && !stop.getWithoutState()
+        run != null
+                && run.epoch == stop.getEpoch()
+                && !stop.getWithoutState()
+                && run.step != stop.getKnownStep()
             ? run.reportWithState(STOPPED)
             : JobReport.newBuilder().setJob(stop.getJob()).setEpoch(stop.getEpoch());
     zone.add(answer.setEvent(STOPPED).setToken(stop.getToken()).build());
     if (run != null && run.epoch <= stop.getEpoch()) {
       drop(run);
     }
+  }
+
+  void peek(Peek peek, long nowMs) {
+    Run run = runs.get(peek.getJob());
+    JobReport.Builder answer =
+        JobReport.newBuilder().setJob(peek.getJob()).setEpoch(peek.getEpoch()).setEvent(PEEKED);
+    if (run == null
+        || run.epoch != peek.getEpoch()
+        || run.phase != Phase.SLEEPING
+        || Alarms.ringsBy(run, nowMs + peek.getWithinMs())) {
+      answer.setMayChange(true);
+    } else if (run.step != peek.getKnownStep()) {
+      answer = run.reportWithState(PEEKED);
+    }
+    zone.add(answer.build());
   }
 
   /** A job that pays often is never far from due, so only the end of its period counts. */

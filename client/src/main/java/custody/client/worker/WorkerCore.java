@@ -140,6 +140,7 @@ public final class WorkerCore {
         case STOP -> runs.stop(order.getStop(), nowMs);
         case WAKE -> runs.onWake(order.getWake(), nowMs);
         case QUERY -> queries.add(order.getQuery(), runs.get(order.getQuery().getJob()));
+        case PEEK -> runs.peek(order.getPeek(), nowMs);
         case REHEARSE, ORDER_NOT_SET -> {}
       }
     }
@@ -261,6 +262,7 @@ public final class WorkerCore {
         .setWorker(worker)
         .setProtocol(PROTOCOL)
         .setAnswersQueries(true)
+        .setAnswersPeeks(true)
         .setReportsPayments(true)
         .addAllKindsWithHungQueries(kindsWithHungQueries)
         .addAllSinkAuthorities(sinkAuthorities)

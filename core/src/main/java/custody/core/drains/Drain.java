@@ -81,6 +81,7 @@ final class Drain implements Move.Listener {
   private final Cause cause;
   private final DrainQueue todo = new DrainQueue(job -> Traffic.of(job.stateBytes()));
   private final DueSoon dueSoon = new DueSoon();
+  private final MissedAhead missedAhead = new MissedAhead();
   private final DrainMeter meter = new DrainMeter();
   private final List<Job> later = new ArrayList<>();
   private final Deque<Runnable> awaitingNames = new ArrayDeque<>();
@@ -261,6 +262,8 @@ final class Drain implements Move.Listener {
       later.clear();
       addJudgedTakeovers();
     }
+    destinations.stopThoseAhead();
+    missedAhead.takeDue(nowMs, todo.isEmpty(), todo::addFirst);
     dueSoon.takeDue(nowMs, todo::addFirst);
     takeTurn(nowMs, job -> (slotMs <= nowMs || dueSoon.wasPutOff(job)) && dealWith(job, gapMs));
     destinations.dispatch();
@@ -271,6 +274,7 @@ final class Drain implements Move.Listener {
     if (todo.isEmpty()
         && later.isEmpty()
         && dueSoon.isEmpty()
+        && missedAhead.isEmpty()
         && beingTakenOver.isEmpty()
         && underWay == 0
         && !destinations.isRefreshing()) {
@@ -370,6 +374,8 @@ final class Drain implements Move.Listener {
     if (dueSoon.mayBePutOff(job)) {
       move.allowDecline();
     }
+    // Under a pace no job waits for the link, and its move would only end a round trip later.
+    move.allowAhead(gapMs == 0 && missedAhead.mayTryAgain(job));
     if (destinations.offer(move, todo.size())) {
       underWay++;
       slotMs += hasHadSlot ? 0 : gapMs;
@@ -398,6 +404,7 @@ final class Drain implements Move.Listener {
     hasProgressed = true;
     lookedAgain = false;
     dueSoon.forget(move.job());
+    missedAhead.forget(move.job());
     feed.onDone(move);
   }
 
@@ -413,6 +420,8 @@ final class Drain implements Move.Listener {
     }
     if (move.wasDeclined()) {
       dueSoon.add(move.job(), term.nowMs());
+    } else if (move.hasMissedAhead()) {
+      missedAhead.add(move.job(), term.nowMs());
     } else if (outcome == null) {
       later.add(move.job());
     } else if (outcome.getOutcome() != MoveReply.Outcome.RETURNED) {

@@ -99,12 +99,13 @@ final class DrainDestinations {
 
   private boolean offerAsCanary(Move move, int jobsLeft, Predicate<Loading> isDue) {
     for (Loading to : unproven(move.job().kind())) {
-      if (isSuspect(move.job(), to)
-          && mayGo(move.job(), to)
-          && isDue.test(to)
-          && spread.offer(move, jobsLeft, to::equals)) {
-        canaries.onSent(to, move, term.nowMs());
-        return true;
+      if (isSuspect(move.job(), to) && mayGo(move.job(), to) && isDue.test(to)) {
+        // Once its state had gone ahead, it would be judged unfit to follow.
+        move.allowAhead(false);
+        if (spread.offer(move, jobsLeft, to::equals)) {
+          canaries.onSent(to, move, term.nowMs());
+          return true;
+        }
       }
     }
     return false;
@@ -134,6 +135,10 @@ final class DrainDestinations {
   /** Whether only the workers of some destination keep the job from going there. */
   boolean isKeptByWorkers(Job job) {
     return spread.all().stream().anyMatch(to -> isSuspect(job, to));
+  }
+
+  void stopThoseAhead() {
+    spread.all().forEach(to -> to.stopThoseAhead(job -> isFit(job, to)));
   }
 
   void dispatch() {

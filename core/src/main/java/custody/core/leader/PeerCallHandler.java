@@ -10,6 +10,7 @@ import custody.api.Pong;
 import custody.api.Request;
 import custody.core.Answer;
 import custody.core.Refused;
+import custody.core.moves.AheadIntake;
 import custody.core.moves.Arrivals;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
@@ -32,6 +33,7 @@ final class PeerCallHandler {
   private final RestoreCheck restores;
   private final Queries queries;
   private final Arrivals arrivals;
+  private final AheadIntake aheadIntake;
   private final Standbys standbys;
   private final Map<String, Listener> listeners = new TreeMap<>();
   private long advertised;
@@ -46,12 +48,14 @@ final class PeerCallHandler {
       RestoreCheck restores,
       Queries queries,
       Arrivals arrivals,
+      AheadIntake aheadIntake,
       Standbys standbys) {
     this.restores = restores;
     this.term = term;
     this.sink = sink;
     this.queries = queries;
     this.arrivals = arrivals;
+    this.aheadIntake = aheadIntake;
     this.standbys = standbys;
   }
 
@@ -63,12 +67,14 @@ final class PeerCallHandler {
         listeners.put(zone, listener);
         pong(listener);
       }
-      case ENVELOPES -> {
-        if (restores.hasCompared(zone)) {
-          arrivals.receive(zone, call.getEnvelopes(), answerer(call, reply));
-        } else {
+      case ENVELOPES, AHEAD -> {
+        if (!restores.hasCompared(zone)) {
           answerer(call, reply)
               .refuse(Refused.unavailable(Restoration.notCompared(term.state().name())));
+        } else if (call.hasAhead()) {
+          aheadIntake.receive(zone, call.getAhead(), answerer(call, reply));
+        } else {
+          arrivals.receive(zone, call.getEnvelopes(), answerer(call, reply));
         }
       }
       case FENCE ->

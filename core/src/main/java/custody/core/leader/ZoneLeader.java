@@ -32,6 +32,7 @@ import custody.core.live.CodeHandler;
 import custody.core.live.QueryHandler;
 import custody.core.live.SendHandler;
 import custody.core.moves.Advancer;
+import custody.core.moves.AheadIntake;
 import custody.core.moves.Arrivals;
 import custody.core.moves.Destinations;
 import custody.core.moves.MoveRequests;
@@ -76,6 +77,7 @@ public final class ZoneLeader implements Leader {
   private final Moves moves;
   private final Queries queries;
   private final PeerCallHandler peerCalls;
+  private final AheadIntake aheadIntake;
   private final Standbys standbys;
   private final Takeovers takeovers;
   private final Recoveries recoveries;
@@ -130,6 +132,7 @@ public final class ZoneLeader implements Leader {
     requests = new MoveRequests(term, moves, calls);
     evictor = new Evictor(term, destinations);
     var arrivals = new Arrivals(term, sink);
+    aheadIntake = new AheadIntake(term, arrivals);
     standbys = new Standbys(term, neighbours, sink, arrivals, restores);
     takeovers = new Takeovers(term, sink, neighbours, moves, arrivals, standbys::fetch);
     moves.ignoreVerdictsWhile(takeovers::isUnderWay);
@@ -152,7 +155,7 @@ public final class ZoneLeader implements Leader {
     queries = new Queries(state, host, term.barriers(), zoneStatus);
     sends = new SendHandler(term, sink, workers);
     jobQueries = new QueryHandler(term, sink, workers);
-    peerCalls = new PeerCallHandler(term, sink, restores, queries, arrivals, standbys);
+    peerCalls = new PeerCallHandler(term, sink, restores, queries, arrivals, aheadIntake, standbys);
     jobs = new JobHandler(term, sink, zoneStatus, arrivals);
     drains = new DrainHandler(term, moves, queries, evictor, writeOffs::hasEndedDispute);
     governance = new GovernanceHandler(term, queries, arrivals, drains, sink, restores);
@@ -299,7 +302,7 @@ public final class ZoneLeader implements Leader {
       }
       peerCalls.onCall(zone, call, reply);
       takeovers.onPeerCall(call.getReviewMoves());
-    } else if (call.hasEnvelopes()) {
+    } else if (call.hasEnvelopes() || call.hasAhead()) {
       PeerCallHandler.answerer(call, reply)
           .refuse(Refused.unavailable("this zone does not know " + zone + " yet"));
     }
@@ -501,6 +504,7 @@ public final class ZoneLeader implements Leader {
       drains.tick();
       evictor.tick();
       standbys.tick();
+      aheadIntake.tick();
     }
   }
 
@@ -552,5 +556,6 @@ public final class ZoneLeader implements Leader {
   @Override
   public void close() {
     term.notes().erase(term.state().jobs());
+    aheadIntake.close();
   }
 }

@@ -71,7 +71,7 @@ record EnvelopePacker(Term term, String zone, PeerRoom room)
   }
 
   private static boolean isFromCopy(Move move) {
-    return !move.needsState && transfer(move).isCopiedThere();
+    return !move.needsState && move.ahead == null && transfer(move).isCopiedThere();
   }
 
   /** Whether a drain sends the job only so that it pays there. No zone may run it, though. */
@@ -161,7 +161,10 @@ record EnvelopePacker(Term term, String zone, PeerRoom room)
       Parcel.Builder bare = transfer.parcel(ByteString.EMPTY).toBuilder().clearState().clearSalt();
       return bare.setFromCopy(true).setFootprintBytes(move.footprint).build();
     }
-    Parcel parcel = ready != null ? ready : parcelAgain(move, transfer);
+    Parcel parcel =
+        move.isAhead()
+            ? requireNonNull(move.ahead).parcel(transfer)
+            : ready != null ? ready : parcelAgain(move, transfer);
     return move.footprint > Footprint.of(transfer.stateBytes())
         ? parcel.toBuilder().setFootprintBytes(move.footprint).build()
         : parcel;
@@ -178,7 +181,7 @@ record EnvelopePacker(Term term, String zone, PeerRoom room)
   }
 
   private static int stateBytes(Move move) {
-    return move.reclaiming || isFromCopy(move) ? 0 : transfer(move).stateBytes();
+    return move.reclaiming || isFromCopy(move) || move.isAhead() ? 0 : transfer(move).stateBytes();
   }
 
   private static Transfer transfer(Move move) {

@@ -5,6 +5,7 @@ import custody.core.term.Term;
 import custody.core.zone.Job;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Fills runs for one drain to one destination. Call {@link #dispatch} before the turn ends. */
@@ -69,6 +70,11 @@ public final class Loading {
       freeCapacity = route.freeCapacity();
     }
     move.measure(term.pool().footprints());
+    if (freeCapacity > 0 && route.ahead().suits(move)) {
+      boolean isTaken = all.sendAhead(route, cause, move);
+      spareBytes -= isTaken ? move.footprint : 0;
+      return isTaken;
+    }
     Run run = freeCapacity > 0 ? runFor(move) : null;
     if (run == null) {
       return false;
@@ -79,6 +85,22 @@ public final class Loading {
     route.admit(run, move);
     all.remember(move);
     return true;
+  }
+
+  /** Stops the jobs whose states the destination has stored, if they are still fit to go there. */
+  public void stopThoseAhead(Predicate<Job> isFit) {
+    route
+        .ahead()
+        .takeStored(
+            cause,
+            move ->
+                move.job.holds(move.epoch)
+                    && move.job.hasRoom()
+                    && !all.isLeaving(move.job)
+                    && isFit.test(move.job),
+            this::offer);
+    // Their Seals are short enough to overtake all else, unless small states share their runs.
+    dispatch();
   }
 
   private @Nullable Run runFor(Move move) {
@@ -102,6 +124,7 @@ public final class Loading {
   public void dispatch() {
     filling.forEach(all::start);
     filling.clear();
+    route.ahead().dispatch();
     freeCapacity = 0;
     spareBytes = 0;
   }

@@ -39,7 +39,7 @@ public final class Move {
   final String jobId;
   final long epoch;
   final String requestId;
-  final long askedMs;
+  long askedMs;
   long deadlineMs;
 
   /** The most that its state is expected to have, and what that makes on the way. */
@@ -68,6 +68,14 @@ public final class Move {
   /** The same from the Seal on, while this leader may have to send or to store it. */
   UnstoredStates.@Nullable State unstored;
 
+  /** From when its state is encrypted, for as long as its Seal may name that state (A2). */
+  @Nullable SentAhead ahead;
+
+  /** Whether its state may go ahead, and whether trying that has ended the move. */
+  boolean mayGoAhead;
+
+  private boolean missedAhead;
+
   /** The last that took it, until its verdict. */
   Shipment shipment = Shipment.NONE;
 
@@ -95,7 +103,7 @@ public final class Move {
   /** T12: it is sealed with the stored state that its destination has, and not the latest. */
   boolean usesCopy;
 
-  /** The destination has refused to use its copy. */
+  /** The destination lacks its copy, or the state that was sent ahead. */
   boolean needsState;
 
   /** Whether its worker may keep the job if that is about to pay, and whether it has. */
@@ -142,6 +150,10 @@ public final class Move {
   /** Call it before the move is in a run, and only for one to the zone that has the job's copy. */
   public void useCopy() {
     usesCopy = true;
+    leaveStateOut();
+  }
+
+  void leaveStateOut() {
     stateBytes = 0;
     bytes = bytes(job.labels(), 0);
   }
@@ -149,7 +161,7 @@ public final class Move {
   /** Goes by the job's present size. Call it only while the move is in no run. */
   void measure(Footprints footprints) {
     footprint = footprints.of(job);
-    if (!usesCopy && footprint > Footprint.of(stateBytes)) {
+    if (!usesCopy && ahead == null && footprint > Footprint.of(stateBytes)) {
       stateBytes = (int) footprint - Footprint.JOB_BYTES;
       bytes = bytes(job.labels(), stateBytes);
     }
@@ -162,6 +174,26 @@ public final class Move {
   /** Lets the move end unsealed if its job is about to pay. */
   public void allowDecline() {
     mayBeDeclined = true;
+  }
+
+  /** Lets a large state go ahead. The move may then end unsealed, and be in no run. */
+  public void allowAhead(boolean may) {
+    mayGoAhead = may;
+  }
+
+  public boolean hasMissedAhead() {
+    return missedAhead;
+  }
+
+  void endAhead() {
+    missedAhead = true;
+    releaseState();
+    requireNonNull(listener).onEnd(this, null);
+  }
+
+  /** Whether the destination need only be sent the key to its state. */
+  boolean isAhead() {
+    return ahead != null && !needsState;
   }
 
   public boolean wasDeclined() {
@@ -215,8 +247,16 @@ public final class Move {
     run = next;
   }
 
+  void forgetAhead() {
+    if (ahead != null) {
+      ahead.release();
+      ahead = null;
+    }
+  }
+
   void releaseState() {
     parcel = null;
+    forgetAhead();
     if (unstored != null) {
       unstored.release();
       unstored = null;

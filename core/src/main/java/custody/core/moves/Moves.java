@@ -20,6 +20,7 @@ import custody.core.peers.Neighbours;
 import custody.core.peers.SinkLink;
 import custody.core.rows.DrainRow;
 import custody.core.term.Term;
+import custody.core.workers.Peeks;
 import custody.core.workers.Stops;
 import custody.core.workers.Workers;
 import custody.core.zone.Applied;
@@ -160,6 +161,16 @@ public final class Moves {
   void remember(Move move) {
     move.earlier = byJob.get(move.job);
     byJob.set(move.job, move);
+  }
+
+  Peeks peeks() {
+    return workers.peeks();
+  }
+
+  /** Returns false if the route has no room for the move's state. */
+  boolean sendAhead(Route route, Cause cause, Move move) {
+    busy.add(route);
+    return route.ahead().offer(cause, move);
   }
 
   void start(Run run) {

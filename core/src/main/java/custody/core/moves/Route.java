@@ -26,6 +26,7 @@ public final class Route {
   private final Pace pace;
   private final Waiting waiting;
   private final Admission admission;
+  private final AheadStream ahead;
   private final Durations handoffs = Handoffs.histogram();
   private final Outbox<Move, PeerCall, PeerAnswer> express;
   private final Outbox<Move, PeerCall, PeerAnswer> bulk;
@@ -53,6 +54,7 @@ public final class Route {
     this.pace = new Pace(term, all.sealing, neighbour, all.destinations().sink());
     this.waiting = new Waiting(term, all, this);
     this.admission = new Admission(term, neighbour, all.destinations().sink());
+    this.ahead = new AheadStream(term, all.peeks(), all.unstored, neighbour);
     var packer = new EnvelopePacker(term, neighbour.zone(), neighbour.room());
     this.express = new Outbox<>(term.host(), () -> neighbour.channel(Lane.EXPRESS), packer);
     this.bulk = new Outbox<>(term.host(), () -> neighbour.channel(Lane.BULK), packer);
@@ -72,6 +74,10 @@ public final class Route {
 
   Admission admission() {
     return admission;
+  }
+
+  AheadStream ahead() {
+    return ahead;
   }
 
   /** Whether another job may be sealed to it. */
@@ -94,7 +100,8 @@ public final class Route {
 
   /** What a drain's next run waits for, or null if it may start. */
   public @Nullable Limit drainLimit() {
-    return isOpen() ? pace.bottleneck(Traffic.BACKLOG) : Limit.DESTINATION;
+    Limit limit = isOpen() ? pace.bottleneck(Traffic.BACKLOG) : Limit.DESTINATION;
+    return limit == null ? ahead.bottleneck() : limit;
   }
 
   /**
@@ -235,13 +242,18 @@ public final class Route {
   }
 
   boolean isIdle() {
-    return unsettled.isEmpty() && stoppedJobs == 0 && waiting.count() == 0 && admission.isIdle();
+    return unsettled.isEmpty()
+        && stoppedJobs == 0
+        && waiting.count() == 0
+        && admission.isIdle()
+        && ahead.isIdle();
   }
 
   void tick() {
     pace.tick();
     admission.tick();
     waiting.tick();
+    ahead.tick();
     // Z2: once it is recovered, a restored zone would admit these by what its backup accepts.
     long reclaimBeforeMs =
         neighbour().room().isRestored()
@@ -256,6 +268,7 @@ public final class Route {
     waiting.flush();
     express.flush();
     bulk.flush();
+    ahead.flush();
   }
 
   /** The bytes of the moves between their Stop and their Seal. */
@@ -271,9 +284,10 @@ public final class Route {
   void checkInvariants() {
     waiting.checkInvariants();
     admission.checkInvariants();
+    ahead.checkInvariants();
     int stopped = 0;
     int transfers = 0;
-    long room = 0;
+    long room = ahead.reservedRoom();
     long undecidedBytes = 0;
     long unsentBytes = 0;
     for (Run run : Iterables.concat(stopping, unsettled)) {

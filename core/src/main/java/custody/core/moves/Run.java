@@ -31,6 +31,9 @@ public final class Run {
   public static final int MAX_JOBS = 512;
   static final int MAX_BYTES = 256 << 10;
 
+  /** Each of the receiver's replicas decrypts and hashes this much in about 2 ms. */
+  private static final int MAX_AHEAD_BYTES = 2 << 20;
+
   /** In order. A job that cannot go on drops out, and a run with no job left is done. */
   enum Phase {
     /** Unsealed, with its jobs running. */
@@ -60,6 +63,7 @@ public final class Run {
   private boolean filledWindow;
   private long advertVersion;
   private int bytes;
+  private int aheadBytes;
   private int unapplied;
   private int undecided;
   private int unanswered;
@@ -111,6 +115,7 @@ public final class Run {
     return moves.isEmpty()
         || (moves.size() < MAX_JOBS
             && bytes + weight(move) <= MAX_BYTES
+            && aheadBytes + aheadBytes(move) <= MAX_AHEAD_BYTES
             && (hasSmallStates || cause.isDrain()));
   }
 
@@ -118,6 +123,11 @@ public final class Run {
     move.join(this);
     moves.add(move);
     bytes += weight(move);
+    aheadBytes += aheadBytes(move);
+  }
+
+  private static int aheadBytes(Move move) {
+    return move.ahead == null ? 0 : move.ahead.bytes();
   }
 
   private int weight(Move move) {
@@ -152,11 +162,15 @@ public final class Run {
     int dueWithinMs = route.pace().lengthOfLongStopMs(bytes);
     workers.stop(
         Lists.transform(moves, move -> move.job),
-        index ->
-            Stop.newBuilder()
-                .setUnlessDueWithinMs(moves.get(index).mayBeDeclined ? dueWithinMs : 0)
-                .setWithoutState(moves.get(index).usesCopy),
+        index -> stopOf(moves.get(index), dueWithinMs),
         stopped -> onStopped(stopped, seals, all, () -> workers.release(stopped)));
+  }
+
+  private static Stop.Builder stopOf(Move move, int dueWithinMs) {
+    return Stop.newBuilder()
+        .setUnlessDueWithinMs(move.mayBeDeclined ? dueWithinMs : 0)
+        .setWithoutState(move.usesCopy)
+        .setKnownStep(move.ahead == null ? 0 : move.ahead.step());
   }
 
   private void onStopped(StoppedRun stopped, SealJobs shared, Moves all, Runnable release) {
@@ -200,6 +214,7 @@ public final class Run {
   private int addTo(SealJobs.Builder command, Move move, Checkpoint handed, boolean mayLeaveOut) {
     // A job that starts from its copy needs the sink's last step, so it must not start early (R5).
     Checkpoint checkpoint = move.usesCopy ? Checkpoint.getDefaultInstance() : handed;
+    checkpoint = move.ahead == null ? checkpoint : move.ahead.toSeal(checkpoint);
     int stateBytes = checkpoint.getState().size();
     // The windows go by a move's expected size, so they do not bound states that have grown much.
     if (mayLeaveOut && stateBytes >= Store.LEAST_LARGE_BYTES && stateBytes <= 2 * move.stateBytes) {
@@ -262,7 +277,14 @@ public final class Run {
     move.transfer = transfer;
     move.leaf = transfer.leaf();
     Checkpoint handed = requireNonNullElse(move.leftOut, logged);
-    if (transfer.isUnstored()) {
+    long sealedStep = transfer.isUnstored() ? logged.getStep() : transfer.step();
+    if (move.ahead != null && move.ahead.step() != sealedStep) {
+      // A2: its key would open a state that no Seal names.
+      move.forgetAhead();
+    }
+    if (move.ahead != null) {
+      move.unstored = transfer.isUnstored() ? move.ahead.unstored() : null;
+    } else if (transfer.isUnstored()) {
       move.parcel = transfer.parcel(handed);
       move.unstored = all.unstored.keep(handed, term.nowMs());
     } else if (handed.getStep() > 0 && handed.getStep() == transfer.step()) {
@@ -276,6 +298,7 @@ public final class Run {
     for (Move move : moves) {
       move.leftOut = null;
       if (move.transfer == null) {
+        move.forgetAhead();
         all.end(move, null);
       }
     }

@@ -175,7 +175,7 @@ public final class Channel<M extends MessageLite, A> {
   }
 
   /** Returns false, and forgets the call, if it could not be sent. */
-  boolean send(M call, Outcome<A> outcome) {
+  public boolean send(M call, Outcome<A> outcome) {
     lastId += ID_STEP;
     if (!wire.send(lastId, call)) {
       pause();

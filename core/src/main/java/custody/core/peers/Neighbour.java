@@ -36,6 +36,9 @@ public final class Neighbour {
   /** All that QUIC lets one route have in flight, and what the receiver is logging meanwhile. */
   private static final int MAX_BULK_BYTES = 32 << 20;
 
+  /** Above any window of states that go ahead, so it bounds only those that were given up. */
+  private static final int MAX_AHEAD_BYTES = 80 << 20;
+
   /** Enough for 180 Mbit/s on the longest route. */
   private static final int MAX_BACKGROUND_BYTES = 8 << 20;
 
@@ -69,6 +72,7 @@ public final class Neighbour {
           switch (lane) {
             case EXPRESS -> Channel.MAX_BYTES;
             case BULK -> MAX_BULK_BYTES;
+            case AHEAD -> MAX_AHEAD_BYTES;
             case BACKGROUND -> MAX_BACKGROUND_BYTES;
           };
       channels.put(lane, new Channel<>(channels.size(), maxBytes, term::nowMs, wire(lane)));

@@ -62,6 +62,11 @@ public final class PeerRoom {
     return onTheWayBytes;
   }
 
+  /** Undoes {@link #onSent}, for a job that has not been sealed. */
+  public void onWithdrawn(long footprint) {
+    onSent(-footprint);
+  }
+
   public void onDecided(long footprint) {
     onTheWayBytes -= footprint;
   }

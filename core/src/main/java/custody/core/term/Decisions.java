@@ -86,7 +86,15 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
   /** T12: a Seal that has its verdict needs no copy, since an Admit has used that up. */
   private void requireCopies(Envelopes envelopes) throws InvalidProtocolBufferException {
     for (int offset = 0; offset < envelopes.getParcelsCount(); offset++) {
-      if (envelopes.getParcels(offset).getFromCopy()) {
+      Parcel parcel = envelopes.getParcels(offset);
+      if (parcel.hasAhead()) {
+        CustodyRecord seal = CustodyRecord.parseFrom(envelopes.getSeals().getRecords(offset));
+        if (!zone.format().has(Feature.STATES_AHEAD)
+            || zone.aheadStates().lacks(seal, parcel.getAhead())) {
+          throw Refused.notNow(zone.name() + " lacks a state that was sent ahead; send the states");
+        }
+      }
+      if (parcel.getFromCopy()) {
         CustodyRecord seal = CustodyRecord.parseFrom(envelopes.getSeals().getRecords(offset));
         if (!zone.format().has(Feature.STANDBYS)
             || (zone.copies().sealedBy(seal) == null
@@ -124,7 +132,11 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
         run.getEnvelopesBuilder().setParcels(offset, Parcel.getDefaultInstance());
         continue;
       }
-      long footprint = Footprints.toStart(parcel.getState().size(), parcel.getFootprintBytes());
+      int stateBytes =
+          parcel.hasAhead()
+              ? zone.aheadStates().bytesOf(seal, parcel.getAhead())
+              : parcel.getState().size();
+      long footprint = Footprints.toStart(stateBytes, parcel.getFootprintBytes());
       String kind = like.getKind();
       boolean isPaying = paying.get(offset);
       String worker = "";

@@ -5,6 +5,9 @@ public enum Lane {
   EXPRESS,
   /** Backlogs and big states. */
   BULK,
+  /** States of jobs that still run. They get only what the lanes above leave of a link. */
+  AHEAD,
+
   /** Work that nobody waits for. It gets only what the others leave of a link. */
   BACKGROUND
 }

@@ -92,6 +92,7 @@ final class WorkerLink {
 
   boolean leaving;
   boolean answersQueries;
+  boolean answersPeeks;
   boolean reportsPayments;
 
   /** How many lists of its jobs it has begun, and how many jobs the latest has had. */
@@ -251,6 +252,7 @@ final class WorkerLink {
     threadlessKinds = Set.copyOf(inventory.getThreadlessKindsList());
     stalledJobs = inventory.getStalledJobsList().stream().limit(MOST_STALLED_JOBS).toList();
     answersQueries = inventory.getAnswersQueries();
+    answersPeeks = inventory.getAnswersPeeks();
     reportsPayments = inventory.getReportsPayments();
     kindsWithHungQueries = inventory.getKindsWithHungQueriesList();
     sinkAuthorities = inventory.getSinkAuthoritiesList();

@@ -56,6 +56,7 @@ public final class Workers {
   private final Handovers handovers;
   private final Finishes finishes;
   private final OverdueJobs overdueJobs;
+  private final Peeks peeks;
   private long sequence;
   private long checkpointBytes;
 
@@ -78,6 +79,11 @@ public final class Workers {
     this.handovers = new Handovers(pool, scheduler);
     this.finishes = new Finishes(sink, this::onFinished);
     this.overdueJobs = new OverdueJobs(pool, sink, this::shouldPay);
+    this.peeks = new Peeks(pool, this::runnerOf);
+  }
+
+  public Peeks peeks() {
+    return peeks;
   }
 
   /** Call this when the job's row changes, and when the sink confirms a record of it. */
@@ -183,6 +189,7 @@ public final class Workers {
     scheduler.tick();
     handovers.tick();
     overdueJobs.tick();
+    peeks.tick();
   }
 
   public void onOverdue(HeadsReply late) {
@@ -317,6 +324,8 @@ public final class Workers {
       scheduler.trials.onTried(report.getJob(), worker);
     } else if (report.getEvent() == JobReport.Event.DECLINED) {
       scheduler.onDeclined(worker, job, report);
+    } else if (job != null && report.getEvent() == JobReport.Event.PEEKED) {
+      peeks.onAnswer(job, report);
     } else if (job != null && report.getEvent() == JobReport.Event.STOPPED) {
       scheduler.stops.onAnswer(worker, job, report);
     } else if (job != null && Scheduler.isRightful(job, worker, report.getEpoch())) {
@@ -356,7 +365,7 @@ public final class Workers {
         pool.overdueArrivals().release(job.id());
       }
       case FINISHED -> finishes.ask(job.id(), placement);
-      case STOPPED, DECLINED, TRIED, EVENT_UNSPECIFIED, UNRECOGNIZED -> {}
+      case STOPPED, DECLINED, PEEKED, TRIED, EVENT_UNSPECIFIED, UNRECOGNIZED -> {}
     }
   }
 

@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
  *     sealed
  */
 record Arrival(int offset, HashedRecord seal, Job sealed, @Nullable Admit admit) {
-  /** The record that would admit the job, and its state unless that is the zone's copy. */
+  /** The record that would admit the job, and its state unless the zone should have that. */
   record Admit(ByteString record, ByteString hash, @Nullable ByteString state) {
     static Admit of(ByteString record, Parcel parcel) {
       return new Admit(
-          record, Hashes.leaf(record), parcel.getFromCopy() ? null : parcel.getState());
+          record, Hashes.leaf(record), Parcels.leavesStateOut(parcel) ? null : parcel.getState());
     }
   }
 

@@ -78,6 +78,8 @@ public final class Job {
   /** As in a {@link Stay}. */
   long stateNumber;
 
+  ByteString stateKey = ByteString.EMPTY;
+
   long step;
   long dueMs;
   long stoppedEpoch;
@@ -230,6 +232,7 @@ public final class Job {
             .setPaged(isPaged)
             .setStateNumber(stateNumber)
             .setLarge(isLarge)
+            .setStateKey(stateKey)
             .build()
         : Stay.getDefaultInstance();
   }
@@ -249,6 +252,7 @@ public final class Job {
     isPaged = stay.getPaged();
     stateNumber = stay.getStateNumber();
     isLarge = stay.getLarge();
+    stateKey = stay.getStateKey();
   }
 
   public long arrival() {

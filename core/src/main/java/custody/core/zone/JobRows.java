@@ -132,6 +132,7 @@ final class JobRows {
         .number(Stay.STOPPED_EPOCH_FIELD_NUMBER, job.stoppedEpoch)
         .number(Stay.PAGED_FIELD_NUMBER, job.isPaged ? 1 : 0)
         .number(Stay.STATE_NUMBER_FIELD_NUMBER, job.stateNumber)
-        .number(Stay.LARGE_FIELD_NUMBER, job.isLarge ? 1 : 0);
+        .number(Stay.LARGE_FIELD_NUMBER, job.isLarge ? 1 : 0)
+        .bytes(Stay.STATE_KEY_FIELD_NUMBER, job.stateKey);
   }
 }

@@ -31,6 +31,9 @@ final class Keys {
   /** By the random number of each leader that has stored copies: the serial that it reached. */
   static final char COPY_POSITIONS = 'x';
 
+  /** By the number of its first state: AheadRow. */
+  static final char AHEAD = 'H';
+
   /** By job: JobRow. Only active jobs are loaded at start; the rest are history. */
   static final char ACTIVE_JOBS = 'a';
 

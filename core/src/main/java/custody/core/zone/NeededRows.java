@@ -1,5 +1,6 @@
 package custody.core.zone;
 
+import custody.api.Parcel;
 import custody.core.Committed;
 import custody.core.log.Command;
 import custody.core.log.TakeoverStep;
@@ -14,7 +15,7 @@ final class NeededRows {
   /** On any thread. */
   NeededRows(Committed entry, PendingTakeovers pending) {
     for (PreparedSeals preparedSeals : entry.allPreparedSeals()) {
-      preparedSeals.arrivals.forEach(this::add);
+      preparedSeals.arrivals.forEach(arrival -> add(arrival, preparedSeals.parcel(arrival)));
     }
     for (Command command : entry.commands()) {
       switch (command.getCommandCase()) {
@@ -32,10 +33,9 @@ final class NeededRows {
     }
   }
 
-  private void add(Arrival arrival) {
+  private void add(Arrival arrival, Parcel parcel) {
     pastJobs.add(arrival.sealed().id);
-    Arrival.Admit admit = arrival.admit();
-    if (admit != null && admit.state() == null) {
+    if (arrival.admit() != null && parcel.getFromCopy()) {
       copies.add(arrival.sealed().id);
     }
   }

@@ -5,6 +5,7 @@ import custody.api.CustodyRecord;
 import custody.api.Limits;
 import custody.api.Parcel;
 import custody.lineage.Hashes;
+import custody.lineage.StateCipher;
 import java.util.function.Function;
 
 /** What travels beside a Seal. */
@@ -26,13 +27,22 @@ public final class Parcels {
 
   /** Whether it asks for an Abort. */
   public static boolean isReclaim(Parcel parcel) {
-    return !parcel.hasState() && !parcel.getFromCopy();
+    return !parcel.hasState() && !leavesStateOut(parcel);
   }
 
-  /** Whether a parcel that leaves its state to the receiver's copy is well formed. */
+  /** Whether it counts on the receiver's having the state: as a standby's copy, or sent ahead. */
+  public static boolean leavesStateOut(Parcel parcel) {
+    return parcel.getFromCopy() || parcel.hasAhead();
+  }
+
+  /** Whether a parcel that leaves its state out is well formed. */
   static boolean isBare(Parcel parcel, CustodyRecord seal) {
-    return !parcel.hasState()
-        && parcel.getSalt().isEmpty()
-        && seal.getStateHash().size() == Hashes.BYTES;
+    boolean hasWhatItNeeds =
+        parcel.hasAhead()
+            ? !parcel.getFromCopy()
+                && parcel.getSalt().size() == Hashes.SALT_BYTES
+                && parcel.getAhead().getKey().size() == StateCipher.KEY_BYTES
+            : parcel.getSalt().isEmpty();
+    return !parcel.hasState() && hasWhatItNeeds && seal.getStateHash().size() == Hashes.BYTES;
   }
 }

@@ -6,7 +6,9 @@ import custody.core.log.ReceiveJobs;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /**
@@ -16,6 +18,9 @@ import java.util.function.Function;
 public final class PreparedSeals {
   final ReceiveJobs run;
   final List<Arrival> arrivals = new ArrayList<>();
+
+  /** By offset, the states sent ahead that have been checked already. */
+  final Map<Integer, AheadStates.Opened> opened = new HashMap<>(0);
 
   private final long timeMs;
   private final HopRecords records = new HopRecords();
@@ -33,6 +38,10 @@ public final class PreparedSeals {
     }
   }
 
+  Parcel parcel(Arrival arrival) {
+    return run.getEnvelopes().getParcels(arrival.offset());
+  }
+
   private void add(int offset, HashedRecord seal, Function<Parcel, ByteString> hashOf) {
     if (!Arrival.isSeal(seal.record())) {
       return;
@@ -42,7 +51,7 @@ public final class PreparedSeals {
     Parcel parcel = run.getEnvelopes().getParcels(offset);
     Arrival.Admit admit = null;
     if (run.getRefusals(offset).isEmpty()
-        && (parcel.getFromCopy()
+        && (Parcels.leavesStateOut(parcel)
             ? Parcels.isBare(parcel, seal.record())
             : Parcels.matches(parcel, seal.record(), hashOf))) {
       Arrival.unpack(parcel, seal.record(), job);

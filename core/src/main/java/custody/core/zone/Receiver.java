@@ -1,15 +1,15 @@
 package custody.core.zone;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Head;
+import custody.api.Parcel;
 import custody.api.RecordType;
 import custody.core.Feature;
 import custody.core.Refused;
 import custody.core.log.ReceiveJobs;
 import custody.core.rows.CopyRow;
+import custody.core.rows.StoredState;
 import custody.core.zone.RecordWriter.Inscribed;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The receiving end of a move: one verdict for each seal, kept for ever (R2, R3). */
@@ -51,29 +52,43 @@ final class Receiver {
       throw Refused.invalid("each seal needs one parcel");
     }
     zone.checkDecidedBy(
-        run.getPolicyVersion(), !zone.isClosed() || !run.getRefusalsList().contains(""));
+        run.getPolicyVersion(),
+        (!zone.isClosed() || !run.getRefusalsList().contains("")) && !lacksAny(preparedSeals));
     Archive.Copy copy = zone.archive().new Copy(seals);
     var verdicts = new long[preparedSeals.arrivals.size()];
     int judged = 0;
     for (Arrival arrival : preparedSeals.arrivals) {
-      verdicts[judged] = verdict(arrival, copy, run);
+      verdicts[judged] = verdict(arrival, copy, preparedSeals);
       judged += verdicts[judged] < 0 ? 0 : 1;
     }
     return Arrays.copyOf(verdicts, judged);
   }
 
+  /** A5: a state that was sent ahead may have been erased since the leader looked. */
+  private boolean lacksAny(PreparedSeals seals) {
+    for (Arrival arrival : seals.arrivals) {
+      Parcel parcel = seals.parcel(arrival);
+      if (parcel.hasAhead()
+          && zone.aheadStates().lacks(arrival.seal().record(), parcel.getAhead())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Its leaf, or -1 if the Seal is meant for another zone. */
-  private long verdict(Arrival arrival, Archive.Copy copy, ReceiveJobs run) {
+  private long verdict(Arrival arrival, Archive.Copy copy, PreparedSeals seals) {
     Job sealed = arrival.sealed();
     if (!sealed.peer.equals(zone.name())) {
       return -1;
     }
     Job job = zone.jobs().find(sealed.id);
     long leaf = zone.history().verdictOn(job, arrival.seal(), zone.archive());
-    return leaf >= 0 ? leaf : judge(job, arrival, copy, run);
+    return leaf >= 0 ? leaf : judge(job, arrival, copy, seals);
   }
 
-  private long judge(Job job, Arrival arrival, Archive.Copy copy, ReceiveJobs run) {
+  private long judge(Job job, Arrival arrival, Archive.Copy copy, PreparedSeals seals) {
+    ReceiveJobs run = seals.run;
     var seal = new Foreign(arrival.seal(), copy, arrival.offset());
     Job sealed = arrival.sealed();
     job.judgedEpoch = Math.max(job.judgedEpoch, sealed.epoch);
@@ -89,18 +104,34 @@ final class Receiver {
     expect(
         job, new Unconfirmed(sealed.position, arrival.seal().hash(), copy.number(), seal.offset()));
     Arrival.Admit admit = arrival.admit();
-    CopyRow standbyCopy =
-        admit != null && admit.state() == null
-            ? zone.copies().sealedBy(arrival.seal().record())
-            : null;
-    if (admit != null && (admit.state() != null || standbyCopy != null)) {
-      return admit(job, seal, sealed, admit, standbyCopy, run.getWorkers(seal.offset()));
+    Consumer<Job> giveState = admit == null ? null : claimState(admit, arrival, seals);
+    if (admit != null && giveState != null) {
+      return admit(job, seal, sealed, admit, giveState, run.getWorkers(seal.offset()));
     }
     String refusal = run.getRefusals(seal.offset());
     Inscribed abort = abort(seal, run, refusal.isEmpty() ? run.getIfWrongState() : refusal);
     Confirmations.expect(job, abort.head().getPosition(), abort.head().getHash(), abort.place());
     recordWriter.save(job);
     return abort.place().getIndex();
+  }
+
+  /** Returns what gives the sealed state to the job's new stay, or null if the zone lacks it. */
+  private @Nullable Consumer<Job> claimState(
+      Arrival.Admit admit, Arrival arrival, PreparedSeals seals) {
+    ByteString state = admit.state();
+    if (state != null) {
+      return job -> zone.states().put(job, state);
+    } else if (seals.parcel(arrival).hasAhead()) {
+      StoredState ahead = zone.aheadStates().claim(seals, arrival);
+      return ahead == null ? null : job -> States.give(job, ahead);
+    }
+    CopyRow copy = zone.copies().sealedBy(arrival.seal().record());
+    return copy == null
+        ? null
+        : job -> {
+          job.setSalt(copy.getSalt());
+          zone.copies().giveTo(job, copy);
+        };
   }
 
   private Inscribed abort(Foreign seal, ReceiveJobs run, String reason) {
@@ -122,7 +153,7 @@ final class Receiver {
       Foreign seal,
       Job sealed,
       Arrival.Admit admit,
-      @Nullable CopyRow standbyCopy,
+      Consumer<Job> giveState,
       String worker) {
     long leaf = zone.archive().tree().size();
     recordWriter.leaveDispute(job, leaf);
@@ -139,12 +170,7 @@ final class Receiver {
     if (!zone.history().add(job, hop)) {
       file(seal, hop);
     }
-    if (standbyCopy == null) {
-      zone.states().put(job, requireNonNull(admit.state()));
-    } else {
-      job.setSalt(standbyCopy.getSalt());
-      zone.copies().giveTo(job, standbyCopy);
-    }
+    giveState.accept(job);
     recordWriter.hold(job, worker);
     return leaf;
   }

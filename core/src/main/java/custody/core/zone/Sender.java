@@ -245,6 +245,7 @@ record Sender(ZoneState zone, RecordWriter recordWriter) {
     if (job.standing == Standing.SEALED && job.isStillAwayBy(transfer)) {
       job.standing = Standing.DEPARTED;
       job.setSalt(ByteString.EMPTY);
+      job.stateKey = ByteString.EMPTY;
     }
     zone.drains().onAdmitted(job, transfer);
     close(job, transfer);

@@ -14,6 +14,7 @@ import custody.core.log.Checkpoint;
 import custody.core.rows.StatePage;
 import custody.core.rows.StoredState;
 import custody.lineage.Hashes;
+import custody.lineage.StateCipher;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>From format 7, a large state is a {@linkplain Store#putLarge large value}.
  *   <li>Any other has a row of its own.
  * </ul>
+ *
+ * <p>A state that was {@linkplain AheadStates sent ahead} stays encrypted, and its owner has the
+ * key.
  *
  * <p>Changes to pages and rows are held back, so a leaving job's state is usually erased unwritten.
  */
@@ -43,6 +47,8 @@ final class States {
   private static final int LEAST_HELD_BACK_BYTES = Limits.STATE_BYTES + (1 << 20);
 
   private static final int BYTES_BESIDE_STATES = 512;
+
+  private static final int MOST_DECRYPTED_BYTES = 16 << 20;
 
   /** Above every leaf, and so above every stay's number. */
   private static final long FIRST_WITHOUT_STAY = 1L << 48;
@@ -75,6 +81,10 @@ final class States {
 
   private long storedWithoutStay;
 
+  private final SequencedMap<Long, ByteString> decrypted = new LinkedHashMap<>();
+  private int decryptedBytes;
+  private boolean keepsDecrypted;
+
   States(Store store, Supplier<Format> format) {
     this.store = store;
     this.format = format;
@@ -91,6 +101,7 @@ final class States {
         .setBytes(job.stateBytes)
         .setPaged(job.isPaged)
         .setLarge(job.isLarge)
+        .setKey(job.stateKey)
         .build();
   }
 
@@ -100,6 +111,7 @@ final class States {
     job.stateBytes = stored.getBytes();
     job.isPaged = stored.getPaged();
     job.isLarge = stored.getLarge();
+    job.stateKey = stored.getKey();
   }
 
   /** Stores a state that belongs to no stay, such as a copy of another zone's. Needs format 7. */
@@ -131,7 +143,7 @@ final class States {
 
   ByteString get(Job job) {
     if (job.isLarge) {
-      return requireNonNull(store.getLarge(largeKey(job)));
+      return job.stateKey.isEmpty() ? requireNonNull(store.getLarge(largeKey(job))) : decrypt(job);
     }
     long number = number(job) / STATES_IN_PAGE;
     int offset = (int) (number(job) % STATES_IN_PAGE);
@@ -142,6 +154,36 @@ final class States {
     return job.isPaged
         ? requireNonNull(read(number).states[offset])
         : requireNonNull(store.get(ownKey(number(job)), BytesValue.parser())).getValue();
+  }
+
+  private ByteString decrypt(Job job) {
+    ByteString ready = takeDecrypted(number(job));
+    return ready != null
+        ? ready
+        : StateCipher.decrypt(job.stateKey, requireNonNull(store.getLarge(largeKey(job))));
+  }
+
+  void keepDecrypted(boolean keeps) {
+    keepsDecrypted = keeps;
+    decrypted.clear();
+    decryptedBytes = 0;
+  }
+
+  /** Offers what a ciphertext holds, for its next reader. */
+  void onDecrypted(StoredState ciphertext, ByteString state) {
+    if (keepsDecrypted) {
+      decrypted.put(ciphertext.getNumber(), state);
+      decryptedBytes += state.size();
+    }
+    while (decryptedBytes > MOST_DECRYPTED_BYTES) {
+      var _ = takeDecrypted(decrypted.firstEntry().getKey());
+    }
+  }
+
+  private @Nullable ByteString takeDecrypted(long number) {
+    ByteString state = decrypted.isEmpty() ? null : decrypted.remove(number);
+    decryptedBytes -= size(state);
+    return state;
   }
 
   /** Keeps the first state of the job's stay, which must already have its hash and step. */
@@ -157,6 +199,7 @@ final class States {
 
   private void hold(Job job, ByteString state) {
     job.stateBytes = state.size();
+    job.stateKey = ByteString.EMPTY;
     job.isPaged = isPaged(state);
     job.isLarge = isLarge(state);
     if (job.isLarge) {
@@ -183,6 +226,7 @@ final class States {
   void erase(Job job) {
     if (job.isLarge) {
       store.delete(largeKey(job));
+      var _ = takeDecrypted(number(job));
       return;
     }
     if (!job.isPaged) {

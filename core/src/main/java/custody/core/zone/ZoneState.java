@@ -51,6 +51,7 @@ public final class ZoneState {
   private final Jobs jobs;
   private final Transfers transfers;
   private final Copies copies;
+  private final AheadStates aheadStates;
   private final StandbyPositions standbyPositions;
   private final History history;
   private final Workforce workers;
@@ -94,6 +95,7 @@ public final class ZoneState {
     jobs = new Jobs(store, states, hashSeed);
     transfers = new Transfers(jobs);
     copies = new Copies(this);
+    aheadStates = new AheadStates(this);
     standbyPositions = new StandbyPositions(this);
     history = new History(store);
     Format2Transfers.moveIntoJobs(store, this::adopt);
@@ -169,6 +171,7 @@ public final class ZoneState {
     var needed = new NeededRows(entry, takeovers);
     entry.readAhead().add(jobs.pastRows.readAhead(needed.pastJobs));
     entry.readAhead().add(copies.rows.readAhead(needed.copies));
+    aheadStates.openAhead(entry.allPreparedSeals());
   }
 
   public Pieces pieces() {
@@ -285,6 +288,8 @@ public final class ZoneState {
       case STORE_COPIES -> {
         return new Applied(null, copies.store(command.getStoreCopies()));
       }
+      case STORE_AHEAD -> aheadStates.store(command.getStoreAhead(), entry.timeMs());
+      case ERASE_AHEAD -> aheadStates.eraseThrough(command.getEraseAhead());
       case CHECK_STANDBY -> standbyPositions.apply(command.getCheckStandby());
       case ERASE_COPIES -> copies.erase(command.getEraseCopies());
       case PLACE_COPIES -> holder.placeCopies(command.getPlaceCopies());
@@ -494,6 +499,10 @@ public final class ZoneState {
 
   public Copies copies() {
     return copies;
+  }
+
+  public AheadStates aheadStates() {
+    return aheadStates;
   }
 
   public StandbyPositions standbyPositions() {

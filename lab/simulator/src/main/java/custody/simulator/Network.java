@@ -28,6 +28,7 @@ final class Network {
   private final Map<Way, Integer> delaysMs = new HashMap<>();
   private final Map<Way, Integer> bytesPerSecond = new HashMap<>();
   private final Map<Way, Double> busyUntilMs = new HashMap<>();
+  private final Map<Way, Double> aheadUntilMs = new HashMap<>();
   private final Set<Way> cuts = new HashSet<>();
   private final List<Tap> taps = new ArrayList<>();
   private final Map<Predicate<Packet>, Integer> queuesMs = new LinkedHashMap<>();
@@ -44,7 +45,7 @@ final class Network {
     delaysMs.put(new Way(other, one), roundTripMs / 2);
   }
 
-  /** Makes envelopes cross one after another, at this rate. */
+  /** Makes envelopes cross one after another, at this rate. States that go ahead yield to them. */
   void setRate(String from, String to, int rate) {
     bytesPerSecond.put(new Way(from, to), rate);
   }
@@ -53,6 +54,11 @@ final class Network {
     var way = new Way(from, to);
     int rate = bytesPerSecond.getOrDefault(way, 0);
     return new SendQueue((long) (queuedMs(way) * rate / 1000), rate);
+  }
+
+  /** How long a state that went ahead now would wait. */
+  double aheadQueuedMs(String from, String to) {
+    return Math.max(0, aheadUntilMs.getOrDefault(new Way(from, to), 0.0) - time.nowMs());
   }
 
   private double queuedMs(Way way) {
@@ -121,9 +127,13 @@ final class Network {
     }
     int delayMs = delaysMs.getOrDefault(way, DEFAULT_DELAY_MS);
     Integer rate = bytesPerSecond.get(way);
-    if (rate != null && packet.isEnvelope()) {
-      busyUntilMs.put(way, time.nowMs() + queuedMs(way) + 1e3 * body.getSerializedSize() / rate);
-      delayMs += (int) queuedMs(way);
+    if (rate != null && (packet.isEnvelope() || packet.isAhead())) {
+      double crossingMs = 1e3 * body.getSerializedSize() / rate;
+      aheadUntilMs.put(way, time.nowMs() + aheadQueuedMs(from, to) + crossingMs);
+      if (packet.isEnvelope()) {
+        busyUntilMs.put(way, time.nowMs() + queuedMs(way) + crossingMs);
+      }
+      delayMs += (int) (packet.isEnvelope() ? queuedMs(way) : aheadQueuedMs(from, to));
     }
     for (var queue : queuesMs.entrySet()) {
       delayMs += queue.getKey().test(packet) ? queue.getValue() : 0;

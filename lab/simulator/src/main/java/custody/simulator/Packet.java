@@ -17,9 +17,14 @@ record Packet(String from, String to, Message body, Runnable arrival) {
     return body instanceof PeerCall call && call.hasEnvelopes();
   }
 
+  boolean isAhead() {
+    return body instanceof PeerCall call && call.hasAhead();
+  }
+
   boolean isReclaim() {
     return body instanceof PeerCall call
-        && call.getEnvelopes().getParcelsList().stream().anyMatch(parcel -> !parcel.hasState());
+        && call.getEnvelopes().getParcelsList().stream()
+            .anyMatch(parcel -> !parcel.hasState() && !parcel.hasAhead());
   }
 
   /** Whether it takes records to the sink, directly or through a peer. */

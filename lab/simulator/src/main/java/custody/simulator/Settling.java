@@ -81,6 +81,7 @@ final class Settling {
                     misplaced(),
                     world.copies.misplaced())
                 .flatMap(Function.identity()));
+    await(Promise.RESIDENCY, StatesSentAhead.ERASED_WITHIN_MS, world.ahead::leftovers);
     world.remainingZones().forEach(this::checkAtRest);
     checkVerifiable();
     world.sinks.stream()
@@ -224,6 +225,8 @@ final class Settling {
     // A stranded job's state is kept until it is retired.
     long states =
         PayingJob.countStatesIn(zone.store())
+            + StatesSentAhead.countCiphertextsIn(zone.store())
+            - zone.view().countSentAhead()
             - zone.view().countStranded()
             - zone.view().copies().size();
     Promise.RESIDENCY.require(

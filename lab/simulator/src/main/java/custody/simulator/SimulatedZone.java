@@ -261,6 +261,7 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
     }
     for (Command command : entry.commands()) {
       world.copies.beforeApply(this, command);
+      world.ahead.beforeApply(this, command);
       if (command.hasCreate()) {
         world.books.onCreate(command.getCreate().getSalt(), command.getCreate().getState());
       }
@@ -284,7 +285,7 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
         CustodyRecord seal = seals.records().get(i).record();
         Head job = Succession.headAfter(null, seals.records().get(i));
         Promise.RESIDENCY.require(
-            !envelopes.getParcels(i).hasState()
+            !(envelopes.getParcels(i).hasState() || envelopes.getParcels(i).hasAhead())
                 || rules.objectionToEntry(view().policy(), job, seal.getZone(), name) == null,
             "%s logged the state of %s, which its policy refuses",
             name,

@@ -59,6 +59,7 @@ public final class Simulation {
   /** Whether the sites work at the last release's format first, and are all finalized then. */
   private final boolean upgrades;
 
+  private int bigDrains;
   private boolean isOver;
 
   private Simulation(long seed, Format format, @Nullable Consumer<String> printer) {
@@ -99,7 +100,19 @@ public final class Simulation {
       Format format,
       @Nullable Consumer<String> printer,
       Consumer<SimulatedSite<?>> lastCheck) {
-    var simulation = new Simulation(seed, format, printer);
+    return play(seed, new Simulation(seed, format, printer), lastCheck);
+  }
+
+  /** The same as a usual seed, with several drains of big jobs besides. */
+  static Result runWithBigDrains(
+      long seed, @Nullable Consumer<String> printer, Consumer<World> lastCheck) {
+    var simulation = new Simulation(seed, Format.NEWEST, printer);
+    simulation.bigDrains = 4;
+    return play(seed, simulation, _ -> lastCheck.accept(simulation.world));
+  }
+
+  private static Result play(
+      long seed, Simulation simulation, Consumer<SimulatedSite<?>> lastCheck) {
     Violation violation = null;
     try {
       simulation.run();
@@ -156,6 +169,7 @@ public final class Simulation {
     }
     int durationMs = dice.spread(hasDisasters ? 25_000 : 3000, 70_000);
     scatterWorkAndFaults(crowding, durationMs, workload, faults);
+    scatter(bigDrains, durationMs, List.of(() -> workload.drainBigJobs(faults.kinds())));
     if (hasLiveJobs) {
       for (int jobs = dice.between(1, 4); jobs > 0; jobs--) {
         workload.createLive();

@@ -236,6 +236,36 @@ final class Workload {
     operator.drain(plan).then(_ -> operator.watchDrain(plan.getId()));
   }
 
+  /** Gives a zone some big jobs and drains it, with troubles while their states go ahead. */
+  void drainBigJobs(List<Runnable> troubles) {
+    SimulatedZone zone = anyZone();
+    String region = dice.pick(REGIONS);
+    reopen();
+    for (int count = dice.spread(1, 8); count > 0; count--) {
+      jobs.add("job-" + jobs.size());
+      int periodMs = dice.spread(1000, 20_000);
+      int bytes = dice.spread(9000, 100_000);
+      zone.operator.create(jobs.getLast(), region, periodMs, PayingJob.FOR_EVER, bytes);
+    }
+    var plan = DrainPlan.newBuilder().setId("drain-" + zone.operator.nextRequestId());
+    int startMs = dice.between(1000, 3000);
+    unlessStopped(startMs, () -> zone.operator.drain(plan.putLabels("region", region)));
+    List<Runnable> own = List.of(this::updateDrain, this::setPolicy, this::abort, this::move);
+    for (int count = dice.between(0, 3); count > 0; count--) {
+      unlessStopped(startMs + dice.spread(20, 1500), dice.pick(dice.percent(50) ? own : troubles));
+    }
+  }
+
+  private void unlessStopped(int afterMs, Runnable action) {
+    world.time.after(
+        afterMs,
+        () -> {
+          if (!stopped) {
+            action.run();
+          }
+        });
+  }
+
   private void updateDrain() {
     SimulatedZone zone = anyZone();
     List<DrainInfo> drains = zone.view().drains();

@@ -35,6 +35,7 @@ final class World {
   final Runners runners;
   final Answers answers;
   final RestoredZones restoredZones = new RestoredZones(this);
+  final StatesSentAhead ahead = new StatesSentAhead(this);
   final StandbyCopies copies = new StandbyCopies(this);
   final DataLosses dataLosses = new DataLosses();
   final WriteOffs writeOffs;

@@ -152,6 +152,7 @@ class ZoneTerm extends Term implements ZoneHost {
       world.trace.reachIf(
           call.getEnvelopes().getUnconfirmedCount() > 0, Rarity.UNCONFIRMED_RECORDS_CARRIED);
     }
+    world.ahead.onSent(zone.name, view, name, call);
     world.copies.onSent(zone.name, view, name, call.getCopies());
     world.trace.reachIf(call.hasRelay(), Rarity.ADVANCE_RELAYED);
     world.network.send(

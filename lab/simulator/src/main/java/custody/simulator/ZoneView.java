@@ -1,5 +1,6 @@
 package custody.simulator;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import custody.api.Advert;
 import custody.api.Alarm;
@@ -274,12 +275,24 @@ final class ZoneView {
         .toList();
   }
 
+  /** Whether the rules that it knows let it move the job there. */
+  boolean mayMove(Head job, String to) {
+    Rules rules = RULES.get();
+    return rules.allows(policy().getLeave(), job, state.name(), to)
+        && rules.objectionToEntry(advertOf(to).getPolicy(), job, state.name(), to) == null;
+  }
+
+  /** How many states that were sent ahead wait for an Admit. */
+  long countSentAhead() {
+    return Streams.stream(state.aheadStates().waiting())
+        .flatMap(batch -> batch.getBytesList().stream())
+        .filter(bytes -> bytes > 0)
+        .count();
+  }
+
   /** Whether its note and the rules that it knows let it send the job's copy there. */
   boolean mayCopy(Head job, String to) {
-    Rules rules = RULES.get();
-    return standbysOf(state.name()).contains(to)
-        && rules.allows(policy().getLeave(), job, state.name(), to)
-        && rules.objectionToEntry(advertOf(to).getPolicy(), job, state.name(), to) == null;
+    return standbysOf(state.name()).contains(to) && mayMove(job, to);
   }
 
   @Nullable CopyRow copy(String job) {

@@ -8,11 +8,18 @@ import custody.api.PeerAnswer;
 import custody.api.Pong;
 import custody.api.Refusal;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** States at the size limit. */
 class BigStateTest extends Script {
-  @Test
-  void aDrainOfMoreBigStatesThanFitInFlightEndsThroughALostLeaderAndLostEnvelopes() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDrainOfMoreBigStatesThanFitInFlightEndsThroughALostLeaderAndLostEnvelopes(
+      boolean sendsAhead) {
+    if (!sendsAhead) {
+      stopJobsFirstIn(z2);
+    }
     for (int i = 0; i < 10; i++) {
       assertThat(
               z2.operator

@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When jobs are stopped: they queue while they run, and leave as soon as they are sealed. */
 class PaceTest extends Script {
@@ -52,8 +54,12 @@ class PaceTest extends Script {
     return timeOf(job, RecordType.ADMIT) - timeOf(job, RecordType.SEAL);
   }
 
-  @Test
-  void aDrainFillsANarrowLinkAndNoStoppedJobQueuesForIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDrainFillsANarrowLinkAndNoStoppedJobQueuesForIt(boolean sendsAhead) {
+    if (!sendsAhead) {
+      stopJobsFirstIn(z1);
+    }
     List<String> jobs = create("medium-", 400, 60_000);
     narrowTheLinkToZ2();
     drainIntoZ2(0);
@@ -65,8 +71,12 @@ class PaceTest extends Script {
     assertThat(jobs).allSatisfy(job -> assertThat(stoppedMs(job)).isLessThan(170));
   }
 
-  @Test
-  void allSizesOfStateAreSpreadOverTheDrain() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void allSizesOfStateAreSpreadOverTheDrain(boolean sendsAhead) {
+    if (!sendsAhead) {
+      stopJobsFirstIn(z1);
+    }
     List<String> huge = create("huge-", 3, 1 << 20);
     List<String> medium = create("medium-", 600, 20_000);
     List<String> small = create("small-", 1800, 300);
@@ -90,8 +100,12 @@ class PaceTest extends Script {
     return jobs.stream().map(job -> timeOf(job, RecordType.SEAL)).sorted().toList();
   }
 
-  @Test
-  void aRequestedMoveDoesNotWaitForTheDrainThatFillsItsLink() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRequestedMoveDoesNotWaitForTheDrainThatFillsItsLink(boolean sendsAhead) {
+    if (!sendsAhead) {
+      stopJobsFirstIn(z1);
+    }
     List<String> jobs = create("medium-", 200, 60_000);
     narrowTheLinkToZ2();
     drainIntoZ2(0);
@@ -106,6 +120,7 @@ class PaceTest extends Script {
 
   @Test
   void requestedMovesOfMediumStatesOvertakeADrainInTheLog() {
+    stopJobsFirstIn(z1);
     List<String> jobs = create("medium-", 300, 60_000);
     z1.setQuorumDelay(100);
     z1.operator.drain(DrainPlan.newBuilder().setId("night"));
@@ -169,6 +184,7 @@ class PaceTest extends Script {
 
   @Test
   void aDrainShowsItsBytesItsRateTheTimeLeftAndItsLimit() {
+    stopJobsFirstIn(z1);
     var _ = create("medium-", 400, 60_000);
     narrowTheLinkToZ2();
     drainIntoZ2(0);
@@ -186,8 +202,12 @@ class PaceTest extends Script {
     assertThat(ended.hasProgress()).isFalse();
   }
 
-  @Test
-  void aSlowReceiverIsNamedAsTheLimit() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSlowReceiverIsNamedAsTheLimit(boolean sendsAhead) {
+    if (!sendsAhead) {
+      stopJobsFirstIn(z1);
+    }
     var _ = create("medium-", 200, 60_000);
     z2.setQuorumDelay(400);
     narrowTheLinkToZ2();

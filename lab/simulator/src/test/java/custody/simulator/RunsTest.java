@@ -145,6 +145,7 @@ class RunsTest extends Script {
 
   @Test
   void aFastDrainLeavesNoWideWindowForOneOverALinkThatHasNarrowed() {
+    stopJobsFirstIn(z1);
     createWithStates("fast-", 150, 200_000);
     z1.operator.drain(DrainPlan.newBuilder().setId("fast").addTo("z2"));
     awaitEnd(z1, "fast");
@@ -215,6 +216,7 @@ class RunsTest extends Script {
 
   @Test
   void aDrainOverASlowLinkStopsOneBigJobAtATime() {
+    stopJobsFirstIn(z1);
     int count = createWithStates("big-", 6, 1 << 20).size();
     Network.Tap held = network.hold(Packet::isEnvelope);
     z1.operator.drain(DrainPlan.newBuilder().setId("night").addTo("z2"));

@@ -132,6 +132,18 @@ abstract class Script {
     seconds(1);
   }
 
+  /** Makes the zone's worker one that answers no Peeks, so that drains send nothing ahead. */
+  void stopJobsFirstIn(SimulatedZone zone) {
+    worker(zone)
+        .setMistake(report ->
+            report.hasInventory()
+                ? report.toBuilder()
+                    .setInventory(report.getInventory().toBuilder().clearAnswersPeeks())
+                    .build()
+                : report);
+    seconds(1);
+  }
+
   void moveAndWait(SimulatedZone from, SimulatedZone to) {
     assertThat(from.operator.move(JOB, to.name).outcome()).isEqualTo(MoveReply.Outcome.DONE);
   }

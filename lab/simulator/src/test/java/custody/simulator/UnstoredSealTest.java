@@ -152,6 +152,7 @@ final class UnstoredSealTest extends Script {
   }
 
   private void createBigJob() {
+    stopJobsFirstIn(z2);
     z2.operator.create(BIG, "eu", 2000, PayingJob.FOR_EVER, BYTES).await();
     until(() -> world.books.steps(BIG) >= 3);
   }

@@ -1,0 +1,55 @@
+package custody.core.drains;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import custody.core.zone.Job;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/** The jobs whose states a drain could not send ahead, mostly because they were about to pay. */
+final class MissedAhead {
+  private static final int RETRY_MS = 1500;
+
+  /** A job that is always about to pay is then stopped first. */
+  private static final int MOST_MISSES = 3;
+
+  private record Retry(Job job, long atMs) {}
+
+  private final Queue<Retry> retries = new ArrayDeque<>();
+  private final Multiset<Job> misses = HashMultiset.create();
+
+  void add(Job job, long nowMs) {
+    misses.add(job);
+    retries.add(new Retry(job, nowMs + RETRY_MS));
+  }
+
+  boolean isEmpty() {
+    return retries.isEmpty();
+  }
+
+  private boolean has(Job job) {
+    return !misses.isEmpty() && misses.contains(job);
+  }
+
+  boolean mayTryAgain(Job job) {
+    return !has(job) || misses.count(job) < MOST_MISSES;
+  }
+
+  /** A drain that has nothing else to do waits for none of them, and stops those first too. */
+  void takeDue(long nowMs, boolean isIdle, Consumer<Job> retry) {
+    while (!retries.isEmpty() && (isIdle || retries.element().atMs() <= nowMs)) {
+      Retry next = retries.remove();
+      if (next.atMs() > nowMs) {
+        misses.setCount(next.job(), MOST_MISSES);
+      }
+      retry.accept(next.job());
+    }
+  }
+
+  void forget(Job job) {
+    if (has(job)) {
+      misses.setCount(job, 0);
+    }
+  }
+}
