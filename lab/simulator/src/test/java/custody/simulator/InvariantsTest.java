@@ -117,6 +117,11 @@ class InvariantsTest extends Script {
   }
 
   @Test
+  void ofTheRestoreCheck() {
+    breaks(zone("restores"), "restoredUnder", 1L, "only a recovery ends a zone's restore");
+  }
+
+  @Test
   void ofTransfers() {
     Innards transfers = zone("term.state.transfers");
     breaks(new Innards(job(JOB)), "unsettledAt", 1, "at its place in the list");

@@ -11,6 +11,7 @@ import custody.api.PeerAnswer;
 import custody.api.PeerCall;
 import custody.api.Policy;
 import custody.api.RecordType;
+import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SetSiteRequest;
 import custody.api.WriteOffRequest;
@@ -234,6 +235,31 @@ final class RotationTest extends Script {
 
     assertThat(move.outcome()).isEqualTo(MoveReply.Outcome.DONE);
     assertPaysIn(z2);
+    until(() -> !z2.view().recovery().getSearching());
+  }
+
+  @Test
+  void aRecoveryProvesItselfAgainToTheShardsNextLeader() {
+    seconds(2);
+    SimulatedSite.Backup backup = z2.backUp();
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    z2.operator.move(JOB, "z3");
+    until(() -> holds(z3));
+    z2.restore(backup);
+    until(() -> z2.view().hasLoggedRestore());
+    seconds(2);
+    Network.Tap believed =
+        network.record(
+            it -> it.body() instanceof Reply reply && reply.getAdvance().getBelievesRecovery());
+    z2.operator.recover();
+    awaitPacket(believed);
+
+    world.sinks.getFirst().replaceLeader();
+    advances.remove();
+
+    assertPaysIn(z3);
     until(() -> !z2.view().recovery().getSearching());
   }
 
