@@ -33,3 +33,16 @@ None but the last was built.
 
 - A job whose record both have lost may wait for an operator, even in a sound zone. A move that was done in the log's lost end may be undone.
 - A job whose Create both have lost is gone. So may be one that a zone created on a backup, before it noticed.
+
+## Runs
+
+Each batch used new seeds that have both a recovery and a restore, and followed the fixes for the batch before.
+
+| Seeds | Failed |
+| --- | --- |
+| 500 | 30 |
+| 1,000 | 17 |
+| 1,000 | 6 |
+| 1,500 | 4 |
+
+One of the last four is open, and needs no recovery of the sink. A job from before format 7 was listed as lost, since the only state left was its first, and the sink has no Create to check that against.

@@ -10,3 +10,8 @@ It took their due time too, so it paid early by its own schedule.
 **Fix.** A report is no longer believed once its zone has brought all its records, or has reserved the id again.
 
 **Tests.** `RecoveredSinkTest.anIdThatIsCreatedAgainInheritsNoStepOfTheJobThatWasLost` and `aZoneThatNeverHeldTheJobIsNotBelievedAndNobodyIsOnceTheJobHasPaid`.
+
+## Its standby copy did too
+
+A standby kept the lost job's copy, since the new job's had the same epoch and no later step. It acknowledged the new one all the same, so a takeover would have started from the wrong state.
+A copy with another salt now replaces the old one. `RecoveredSinkTest.norDoesItInheritThatJobsStandbyCopy` failed before that.

@@ -18,5 +18,6 @@ Each needs a record that the sink had taken and then lost, and whose writer was 
 | `Books` | The sink may go on from before that record. If it is the Create, the id may be created again |
 | `RestoredZones.onLostWithSink` | That shard need not show the zone its restore |
 | `SinkRecovery.onLostStep` | A lost step may be paid as new though a zone knew of it. The reader must still get each step once |
+| `RestoredZones.checkKept` | If the record is a done move's Seal, or comes before it, another Seal of that epoch may return |
 | `Settling.checkContainment` | A zone may dispute the job, though it has the recovered sink's head |
 | `RestoredZones.hasLostForGood` | While the record cannot come back, the job may stop and its calls may wait. The operator then [recovers the zones that report it](../../docs/disasters.md#the-sink-is-lost), and every check holds again |

@@ -117,7 +117,8 @@ public final class Copies {
     if (old != null
         && old.getHolder().equals(command.getHolder())
         && old.getEpoch() == copy.getEpoch()
-        && old.getStep() >= copy.getStep()) {
+        && old.getStep() >= copy.getStep()
+        && !isOfAnotherJob(old, copy)) {
       // The new serial voids any erasure that was decided before this acknowledgement.
       put(old.toBuilder());
       return true;
@@ -137,6 +138,11 @@ public final class Copies {
             .setDueMs(copy.getDueMs())
             .setFootprintBytes(copy.getFootprintBytes()));
     return true;
+  }
+
+  /** An id is created again if a recovered sink and its restored zone have both lost its Create. */
+  private boolean isOfAnotherJob(CopyRow old, JobCopy copy) {
+    return !copy.getSalt().isEmpty() && !copy.getSalt().equals(old.getSalt());
   }
 
   /** T2: a late copy never replaces one that a holder sent in a later epoch. */

@@ -445,6 +445,10 @@ final class RestoredZones {
     world.trace.reachIf(areBothRestored, Rarity.BOTH_ENDS_RESTORED);
     Promise.DONE_IS_DURABLE.require(
         areBothRestored
+            || world
+                .books
+                .stillLost(move.job())
+                .anyMatch(it -> it.getType() == RecordType.SEAL && it.getEpoch() == move.epoch())
             || !world.books.hasTaken(
                 move.job(),
                 it ->

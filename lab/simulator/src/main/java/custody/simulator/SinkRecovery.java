@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import custody.api.Caller;
+import custody.api.CustodyRecord;
 import custody.api.GetSinkRequest;
 import custody.api.ListInDoubtRequest;
 import custody.api.Payment;
@@ -72,7 +73,14 @@ final class SinkRecovery {
     MemoryStore rows = offsite.rebuild();
     sink.recoverOn(new SimulatedSite.Backup(rows.rows(), log, 0), this);
     for (String job : jobs()) {
+      CustodyRecord head = world.books.head(job);
       world.books.onRecovery(job, row(job), offsite.hasLostItsEnd());
+      if (head != null
+          && !head.equals(world.books.head(job))
+          && world.restoredZones.cannotBring(head)) {
+        // It was a Takeover, and may have been all that its zone had forgotten.
+        world.restoredZones.onLostWithSink(job);
+      }
     }
     dropWhatBothHaveLost();
   }

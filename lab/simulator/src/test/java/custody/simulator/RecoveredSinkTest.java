@@ -449,6 +449,25 @@ final class RecoveredSinkTest extends Script {
     assertThat(stepsInDoubt("loan")).isEmpty();
   }
 
+  @Test
+  void norDoesItInheritThatJobsStandbyCopy() {
+    z2.operator.setStandbys(0, "z3").await();
+    seconds(2);
+    SimulatedSite.Backup backup = z2.backUp();
+    z2.operator.create("loan", "eu").await();
+    until(() -> z3.view().copy("loan") != null);
+    replaceTheSink();
+    z2.restoreUnnoticed(backup);
+    awaitTheEnd();
+
+    z2.operator.create("loan", "eu").await();
+
+    until(() -> z2.view().standbyOf("loan").equals("z3"));
+    assertThat(requireNonNull(z3.view().copy("loan")).getSalt())
+        .as("the copy's salt")
+        .isEqualTo(z2.view().salt("loan"));
+  }
+
   private void reassignInZ1() {
     worker(z1).kill();
     z1.addWorker();
