@@ -94,10 +94,12 @@ function start(run) {
  * @param {any} error
  */
 function failureOf(failed, error) {
+  // The zone refuses a whole message that has half of a character, or is too long.
+  const text = (/** @type {unknown} */ cause) => wellFormed(`${failed}${cause}`.slice(0, 1024));
   try {
     return {
-      problem: wellFormed(`${failed}${error}`.slice(0, 1024)),
-      publicProblem: `${failed}${error instanceof Refused ? error.message : error?.name}`,
+      problem: text(error),
+      publicProblem: text(error instanceof Refused ? error.message : error?.name),
     };
   } catch {
     const problem = `${failed}it threw a value that cannot be printed`;

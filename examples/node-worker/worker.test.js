@@ -147,4 +147,16 @@ for (const thrown of [Object.create(null), Symbol(), { name: Symbol() }]) {
   assert.deepEqual([job, event], [`odd-${sequence - 1}`, 'FAILED']);
 }
 
+// Half of a character in what it throws would make the zone refuse each list of jobs.
+for (const name of ['\ud83d', '😀'.repeat(1024), ` ${'😀'.repeat(1024)}`]) {
+  reports.length = 0;
+  const parse = mock.method(JSON, 'parse', () => {
+    throw { name };
+  });
+  start(`odd-${sequence}`, 1);
+  parse.mock.restore();
+  const { publicProblem } = await next(reports);
+  assert.ok(!/\p{Surrogate}/u.test(publicProblem) && publicProblem.length <= 1024);
+}
+
 process.exit(0); // A worker never ends.

@@ -4,4 +4,4 @@ A step throws a value whose name has half a surrogate pair. That worker gets no 
 
 The tester of the fixes to workers (a model) saw it in two runs of two. `publicProblem` is not made well formed.
 
-It is open. No fix has landed, and it has no test.
+Both texts now pass through one function, which also cuts them to 1,024 characters: a long name could have overfilled a list of jobs. The test is at the end of `worker.test.js`.
