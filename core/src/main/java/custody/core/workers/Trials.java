@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * trial waits until its worker has outlived the last one, which may have died of itself.
  *
  * <p>A replay may take minutes, and only its end clears a job. Meanwhile it soon gives up its place
- * to the next, unless one more death would have it blamed.
+ * to the next, unless one more death would have it blamed. Each lone trial that is so slow gives
+ * its place to two, so that many slow jobs do not start one by one. A death with many of them on
+ * trial says little, so fewer then go at once.
  */
 final class Trials {
   /**
@@ -38,6 +40,9 @@ final class Trials {
 
   /** A trial keeps its place for this many inventories. */
   private static final int INVENTORIES = 3;
+
+  /** A death casts suspicion on no more lone trials than these, since each must then wait alone. */
+  private static final int MOST_ACCUSED = 8;
 
   /** By how much a worker must have outlived another, not to be dying in the same way. */
   private static final int OUTLIVED_BY_MS = 1000;
@@ -59,6 +64,7 @@ final class Trials {
     private final SequencedSet<String> awaitingAlone = new LinkedHashSet<>();
     private final SequencedSet<String> awaitingLast = new LinkedHashSet<>();
     private Suspicion latest = Suspicion.ONE_OF_ALL;
+    private int lonePlaces = 1;
 
     private SequencedSet<String> line(Suspicion of) {
       return switch (of) {
@@ -76,6 +82,9 @@ final class Trials {
   /** How long the last worker lasted that died with one job on trial. */
   private long fatalAgeMs;
 
+  /** How many lone trials may overlap. It is unlimited until a worker dies amid many. */
+  private int mostOverlapping = Integer.MAX_VALUE;
+
   Trials(Jobs jobs) {
     this.jobs = jobs;
   }
@@ -86,6 +95,7 @@ final class Trials {
 
   void acquit(String job) {
     suspects.remove(job);
+    mostOverlapping = suspects.isEmpty() ? Integer.MAX_VALUE : mostOverlapping;
   }
 
   boolean isSuspect(String job) {
@@ -141,7 +151,11 @@ final class Trials {
   void onInventory(WorkerLink worker) {
     Docket docket = worker.docket;
     docket.places.replaceAll((_, left) -> left - 1);
+    int before = docket.places.size();
     docket.places.values().removeIf(left -> left == 0);
+    if (docket.latest == Suspicion.ONE_OF_A_GROUP) {
+      docket.lonePlaces += before - docket.places.size();
+    }
   }
 
   /** Returns the job that killed it, if that is now known. One that has its stream is not dead. */
@@ -149,10 +163,15 @@ final class Trials {
     Docket docket = worker.docket;
     worker.docket = new Docket();
     String culprit = null;
+    long lone =
+        docket.onTrial.stream().filter(job -> suspicionOf(job) != Suspicion.ONE_OF_ALL).count();
+    if (lone > MOST_ACCUSED && !worker.isAttached()) {
+      mostOverlapping = (int) Math.max(MOST_ACCUSED, lone / MOST_ACCUSED);
+    }
     for (String job : docket.onTrial) {
       if (suspicionOf(job) == Suspicion.ONE_OF_ALL) {
         suspects.replace(job, Suspicion.ONE_OF_A_GROUP);
-      } else if (!worker.isAttached()) {
+      } else if (!worker.isAttached() && lone <= MOST_ACCUSED) {
         fatalAgeMs = worker.ageMs();
         culprit = suspects.replace(job, Suspicion.ALONE) == Suspicion.ALONE ? job : culprit;
       }
@@ -176,7 +195,10 @@ final class Trials {
     }
     return switch (suspicion) {
       case ONE_OF_ALL -> docket.places.size() < (docket.latest == suspicion ? groupJobs() : 1);
-      case ONE_OF_A_GROUP -> docket.places.isEmpty() && docket.awaitingGroup.isEmpty();
+      case ONE_OF_A_GROUP ->
+          docket.places.size() < (docket.latest == suspicion ? docket.lonePlaces : 1)
+              && docket.onTrial.size() < mostOverlapping
+              && docket.awaitingGroup.isEmpty();
       case ALONE ->
           docket.onTrial.isEmpty()
               && docket.awaitingGroup.isEmpty()

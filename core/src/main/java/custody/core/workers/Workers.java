@@ -280,7 +280,8 @@ public final class Workers {
     handovers.onChange(died);
     String culprit = died ? scheduler.trials.onDropped(worker) : null;
     if (culprit != null) {
-      String problem = "four workers died, the last two as they tried this job's next step alone";
+      String problem =
+          "at least four workers died, the last two as they tried this job's next step alone";
       scheduler.quarantine(culprit, problem + QUARANTINED, () -> {});
     }
   }

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs that stop paying are got going again, or else the zone says that they have stopped. */
@@ -95,6 +96,48 @@ final class StalledJobsTest extends Script {
     assertThat(Stream.of(killer, slow))
         .map(job -> z1.operator.getJob(job).await().getGetJob().getStatus())
         .containsExactly(JobInfo.Status.FAILED, JobInfo.Status.RUNNING);
+    jobs.forEach(job -> z1.operator.retire(job).await());
+  }
+
+  /** Each death comes while the jobs' replays, which take 10 s, are under way. */
+  @ParameterizedTest
+  @CsvSource({"2, 30", "3, 100"})
+  void soundJobsWithSlowReplaysDoNotRestartOneByOne(int deaths, int limitSeconds) {
+    List<String> jobs = createJobs(z1, "eu", 60, 2000);
+    for (int death = 0; death < deaths; death++) {
+      worker(z1).kill();
+      z1.addWorker();
+      worker(z1).slowDownAll(10_000);
+      until(() -> worker(z1).jobCount() > 0);
+      seconds(death + 1 < deaths ? 9 : 0);
+    }
+
+    within(limitSeconds * 1000 - 10_000, () -> worker(z1).jobCount() == jobs.size() + 1);
+    worker(z1).slowDownAll(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 59})
+  void aJobThatEndsItsWorkerIsFoundAmongManySlowOnes(int killerIndex) {
+    List<String> jobs = createJobs(z1, "eu", 60, 2000);
+    String killer = jobs.get(killerIndex);
+    int deaths = 0;
+    for (int second = 0; second < 300; second++) {
+      if (z1.workers().isEmpty()) {
+        deaths++;
+        z1.addWorker();
+        worker(z1).slowDownAll(10_000);
+      }
+      worker(z1).dieOf(killer, 5000);
+      seconds(1);
+    }
+
+    assertThat(jobs)
+        .filteredOn(job ->
+            z1.operator.getJob(job).await().getGetJob().getStatus() != JobInfo.Status.RUNNING)
+        .containsExactly(killer);
+    assertThat(deaths).isBetween(4, 5);
+    worker(z1).slowDownAll(0);
     jobs.forEach(job -> z1.operator.retire(job).await());
   }
 
