@@ -240,7 +240,7 @@ final class Session implements LeaderStream.Handler<Replies> {
       Call call = pending.get(reply.getId());
       if (reply.getId() == Unread.MARK.getId()) {
         unread.onMarkRead(now);
-      } else if (reply.getRefusal().getMessage().equals(Calls.ASK_AGAIN)) {
+      } else if (Calls.asksAgain(reply.getRefusal())) {
         onDoubted(reply.getId(), now);
       } else if (call != null && !backOff(call, reply, now)) {
         pending.remove(reply.getId());

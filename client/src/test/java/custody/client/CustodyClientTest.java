@@ -615,9 +615,18 @@ class CustodyClientTest {
             HeadsReply.newBuilder().setGuarded(true).addJobs(SinkJob.newBuilder().setHead(head)));
   }
 
+  @Test
+  void aLeaderOfTheLastReleaseAsksAgainOnlyInWords() {
+    var refusal = Refusal.newBuilder().setCode(Refusal.Code.RESOURCE_EXHAUSTED);
+    assertThat(Calls.asksAgain(refusal.build())).isFalse();
+    refusal.setMessage(
+        "this or an earlier call may be a late copy: add one to `stream`, and send them again");
+    assertThat(Calls.asksAgain(refusal.build())).isTrue();
+  }
+
   private static Reply.Builder doubt() {
     var doubt = refusal(Refusal.Code.RESOURCE_EXHAUSTED);
-    doubt.getRefusalBuilder().setMessage(Calls.ASK_AGAIN);
+    doubt.getRefusalBuilder().setAskAgain(true);
     return doubt;
   }
 

@@ -7,7 +7,6 @@ import custody.api.Replies;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Requests;
-import custody.core.Refused;
 import custody.transport.Origin;
 import io.grpc.Status;
 import java.util.List;
@@ -94,7 +93,7 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
             () -> expiresMs != 0 && clockMs() >= expiresMs,
             leaderTerm.answeredCalls().watch(request, from, replies));
       } else {
-        accept(Refused.unavailable(Calls.ASK_AGAIN).reply().setId(request.getId()).build());
+        accept(Reply.newBuilder().setRefusal(Calls.ASK_AGAIN).setId(request.getId()).build());
       }
     }
   }

@@ -252,7 +252,9 @@ class PlainGrpcIT {
       await(next.client.zone("z02").closeToArrivals());
 
       session.write(reopen.build());
-      assertThat(session.read().getReplies(0).getRefusal().getMessage()).contains("late copy");
+      Refusal doubt = session.read().getReplies(0).getRefusal();
+      assertThat(doubt.getMessage()).contains("late copy");
+      assertThat(doubt.getAskAgain()).isTrue();
       assertThat(isClosed(old)).isTrue();
 
       session.write(reopen.setStream(2).build());

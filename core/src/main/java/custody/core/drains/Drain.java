@@ -51,6 +51,7 @@ final class Drain implements Move.Listener {
    */
   private static final int MOST_PUT_OFF_FOR_CANARIES = 4096;
 
+  /** A later leader finds the names of a lost cancel by this text, so do not reword it. */
   private static final String CANCELLED = "the drain was cancelled";
 
   private enum Stage {

@@ -52,6 +52,9 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   int oldestVersion = 1;
   int newestVersion = 1;
 
+  /** Release 0.4.1 gives none. */
+  boolean givesAbortCauses = true;
+
   /** The fingerprint of the paying job that new workers get. */
   String build = "";
 

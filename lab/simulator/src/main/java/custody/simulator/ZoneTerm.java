@@ -184,7 +184,9 @@ class ZoneTerm extends Term implements ZoneHost {
     leader.onPeerCall(
         caller.zone.name,
         shown(call),
-        answer -> {
+        full -> {
+          PeerAnswer answer =
+              zone.givesAbortCauses ? full : full.toBuilder().clearAbortCauses().build();
           world.copies.onAnswered(view, caller.zone.name, call.getCopies(), answer.getCopies());
           if (answer.hasVerdicts()) {
             checkSigned(answer.getVerdicts());
