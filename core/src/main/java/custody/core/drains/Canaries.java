@@ -1,5 +1,7 @@
 package custody.core.drains;
 
+import static com.google.common.base.Verify.verify;
+
 import custody.core.moves.Loading;
 import custody.core.moves.Move;
 import custody.core.workers.WorkerPool;
@@ -84,5 +86,11 @@ final class Canaries {
   /** Forgets the kinds that have been proved since. */
   void forgetProved() {
     sent.keySet().removeIf(it -> it.zone().route().neighbour().room().hasProved(it.kind()));
+  }
+
+  void checkInvariants() {
+    verify(
+        sent.values().stream().allMatch(some -> some.count >= 0 && some.count <= MOST),
+        "a zone gets only a few canaries of a kind");
   }
 }

@@ -1,5 +1,7 @@
 package custody.core.drains;
 
+import static com.google.common.base.Verify.verify;
+
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.DrainProgress.Limit;
@@ -435,7 +437,7 @@ final class Drain implements Move.Listener {
 
   /** Before a job is left behind, it gets one more look under the destinations' newest adverts. */
   private void conclude() {
-    if (!left.hasBlocked() || lookedAgain) {
+    if (left.countBlocked() == 0 || lookedAgain) {
       finish();
       return;
     }
@@ -494,5 +496,23 @@ final class Drain implements Move.Listener {
   private void finish() {
     stage = Stage.FINISHING;
     left.logAll(/* endsDrain= */ true, () -> stage = Stage.FINISHED);
+  }
+
+  void checkInvariants() {
+    verify(underWay >= 0, "no move of a drain ends twice");
+    verify(
+        awaitingNames.isEmpty() || (stage != Stage.MOVING && stage != Stage.NAMING),
+        "a drain that is being cancelled does not go on");
+    if (stage == Stage.MOVING && Drains.takesEverything(info().getPlan()) && !isOver()) {
+      long toMove =
+          term.state().jobs().activeJobs().stream()
+              .filter(job -> job.standing() == JobRow.Standing.HELD && takes(job))
+              .count();
+      int inHand = todo.size() + later.size() + dueSoon.size() + underWay + left.countBlocked();
+      verify(
+          toMove <= inHand + beingTakenOver.size(),
+          "each job that a drain has yet to move is in line, under way or named");
+    }
+    destinations.checkInvariants();
   }
 }

@@ -277,4 +277,8 @@ final class DrainDestinations {
         ? abort
         : null;
   }
+
+  void checkInvariants() {
+    canaries.checkInvariants();
+  }
 }

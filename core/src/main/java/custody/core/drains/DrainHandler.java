@@ -311,4 +311,8 @@ public final class DrainHandler {
   private DrainInfo info(String id) {
     return term.state().drains().get(id).getInfo();
   }
+
+  public void checkInvariants() {
+    active.values().forEach(Drain::checkInvariants);
+  }
 }

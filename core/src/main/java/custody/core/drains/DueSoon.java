@@ -28,6 +28,10 @@ final class DueSoon {
     return retries.isEmpty();
   }
 
+  int size() {
+    return retries.size();
+  }
+
   boolean wasPutOff(Job job) {
     return !declines.isEmpty() && declines.contains(job);
   }

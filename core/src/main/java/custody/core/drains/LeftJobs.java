@@ -48,8 +48,8 @@ final class LeftJobs {
     return blocked.containsKey(job);
   }
 
-  boolean hasBlocked() {
-    return !blocked.isEmpty();
+  int countBlocked() {
+    return blocked.size();
   }
 
   /** Forgets the blocked jobs, so that they can be tried again. */

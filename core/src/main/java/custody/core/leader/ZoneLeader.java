@@ -546,6 +546,8 @@ public final class ZoneLeader implements Leader {
     moves.checkInvariants();
     requests.checkInvariants();
     calls.checkInvariants();
+    workers.checkInvariants();
+    drains.checkInvariants();
   }
 
   @Override

@@ -1,6 +1,9 @@
 package custody.core.workers;
 
+import static com.google.common.base.Verify.verify;
+
 import custody.api.Inventory;
+import java.util.List;
 
 /** How full one worker is, in bytes of {@link custody.api.Footprint}. */
 final class Load {
@@ -103,5 +106,14 @@ final class Load {
   void onRemoved(long bytes, boolean started) {
     placedBytes -= bytes;
     startedBytes -= started ? bytes : 0;
+  }
+
+  void checkInvariants(List<Placement> own) {
+    verify(
+        placedBytes == own.stream().mapToLong(it -> it.bytes).sum(),
+        "a worker's used room equals the footprints of its jobs");
+    verify(
+        startedBytes == own.stream().filter(Placement::isStarted).mapToLong(it -> it.bytes).sum(),
+        "a worker's started bytes equal the footprints of its started jobs");
   }
 }

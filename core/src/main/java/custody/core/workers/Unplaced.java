@@ -1,5 +1,7 @@
 package custody.core.workers;
 
+import static com.google.common.base.Verify.verify;
+
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,5 +44,12 @@ final class Unplaced {
     return byJob.isEmpty()
         ? 0
         : kinds.stream().mapToLong(kind -> bytesByKind.getOrDefault(kind, 0L)).sum();
+  }
+
+  void checkInvariants() {
+    verify(
+        byJob.values().stream().mapToLong(Need::bytes).sum()
+            == bytesByKind.values().stream().mapToLong(Long::longValue).sum(),
+        "the room that jobs wait for equals their needs");
   }
 }

@@ -1,5 +1,7 @@
 package custody.core.workers;
 
+import static com.google.common.base.Verify.verify;
+
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
@@ -417,5 +419,21 @@ final class WorkerLink {
       unobeyed.add(new Sent(message.getSequence(), bytes, inquiries));
       stream.accept(message.build());
     }
+  }
+
+  void checkInvariants(List<Placement> own) {
+    verify(placed == own.size(), "a worker counts the jobs that are placed on it");
+    verify(
+        jobs == own.stream().filter(Placement::isStarted).count(),
+        "a worker counts the jobs that it has started");
+    verify(
+        failed.size() == own.stream().filter(Placement::hasFailed).count(),
+        "a worker lists the jobs that have failed on it");
+    load.checkInvariants(own);
+    verify(
+        unobeyedBytes
+            == orders.stream().mapToLong(Order::getSerializedSize).sum()
+                + unobeyed.stream().mapToLong(Sent::bytes).sum(),
+        "the unobeyed bytes equal the orders on their way");
   }
 }

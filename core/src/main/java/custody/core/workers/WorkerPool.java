@@ -1,5 +1,9 @@
 package custody.core.workers;
 
+import static com.google.common.base.Verify.verify;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import custody.api.Code;
 import custody.api.Inventory;
 import custody.api.Limits;
@@ -12,6 +16,7 @@ import custody.core.Feature;
 import custody.core.Host;
 import custody.core.Proposals;
 import custody.core.log.Command;
+import custody.core.rows.JobRow;
 import custody.core.zone.Applied;
 import custody.core.zone.Job;
 import custody.core.zone.ZoneState;
@@ -20,6 +25,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -455,5 +461,28 @@ public final class WorkerPool {
             droppedMs = isLive(worker) ? droppedMs : host.monotonicMs();
           });
     }
+  }
+
+  void checkInvariants(Placements placements) {
+    ListMultimap<WorkerLink, Placement> byWorker =
+        Multimaps.index(
+            state.jobs().activeJobs().stream()
+                .map(placements::get)
+                .filter(Objects::nonNull)
+                .iterator(),
+            placement -> placement.worker);
+    links.values().forEach(worker -> worker.checkInvariants(byWorker.get(worker)));
+    verify(
+        state.workers().all().stream().allMatch(logged -> links.containsKey(logged.getId())),
+        "each live worker has a link, so that its silence is noticed");
+    unplaced.checkInvariants();
+    sealed.checkInvariants();
+    verify(
+        sealed.count() == state.jobs().activeJobs().stream().filter(WorkerPool::isSealed).count(),
+        "room is kept for exactly the sealed jobs");
+  }
+
+  private static boolean isSealed(Job job) {
+    return job.standing() == JobRow.Standing.SEALED;
   }
 }

@@ -398,4 +398,8 @@ public final class Workers {
       scheduler.decide(job, Command.newBuilder().setRetire(retire));
     }
   }
+
+  public void checkInvariants() {
+    pool.checkInvariants(placements);
+  }
 }
