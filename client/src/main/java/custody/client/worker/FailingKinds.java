@@ -28,10 +28,10 @@ final class FailingKinds {
     return !confirmed.contains(kind) || doubted.contains(kind);
   }
 
-  /** The sink has taken a step of the kind, or called it early. Returns whether that is news. */
-  boolean onConfirmed(String kind) {
-    boolean isFirst = confirmed.add(kind);
-    return doubted.remove(kind) || isFirst;
+  /** The sink has taken a step of the kind, or called it early. */
+  void onConfirmed(String kind) {
+    confirmed.add(kind);
+    doubted.remove(kind);
   }
 
   /** Returns whether the kind was not failing before, and now is. */

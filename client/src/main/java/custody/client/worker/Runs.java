@@ -29,8 +29,10 @@ import custody.client.worker.WorkerCore.Ready;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The jobs that a worker has. It takes each from one {@link Phase} to the next. */
@@ -45,6 +47,7 @@ final class Runs {
   private final Stalls stalls = new Stalls();
   private final Lateness lateness = new Lateness();
   private final FailingKinds failingKinds = new FailingKinds();
+  private final Set<String> listedToProve = new LinkedHashSet<>();
   private final Checkpoints checkpoints = new Checkpoints();
   private final Map<String, KindVersions> versionsByKind = new HashMap<>();
   private final Shards shards;
@@ -94,9 +97,11 @@ final class Runs {
 
   /** Adds what the zone ranks this worker by. */
   Inventory.Builder describeKinds(Inventory.Builder inventory, long nowMs) {
+    listedToProve.clear();
+    kinds.stream().filter(this::isToProve).forEach(listedToProve::add);
     return inventory
         .addAllFailingKinds(failingKinds.list(nowMs, runs.values()))
-        .addAllKindsToProve(kinds.stream().filter(this::isToProve).toList())
+        .addAllKindsToProve(listedToProve)
         .addAllThreadlessKinds(stalls.threadlessKinds(nowMs))
         .addAllStalledJobs(stalls.nextJobs());
   }
@@ -108,7 +113,8 @@ final class Runs {
 
   /** A drain may be waiting for this news. */
   private void onSucceeded(String kind) {
-    if (failingKinds.onConfirmed(kind)) {
+    failingKinds.onConfirmed(kind);
+    if (listedToProve.remove(kind)) {
       zone.sendInventory();
     }
   }

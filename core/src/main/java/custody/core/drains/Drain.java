@@ -189,7 +189,10 @@ final class Drain implements Move.Listener {
   }
 
   private List<Limit> limits() {
-    if (underWay == 0 && !later.isEmpty() && destinations.isKeptByWorkers(later.getFirst())) {
+    Job next = underWay == 0 && !later.isEmpty() ? later.getFirst() : null;
+    if (next != null
+        && next.standing() == JobRow.Standing.HELD
+        && destinations.isKeptByWorkers(next)) {
       return List.of(Limit.WORKERS);
     }
     return isPacing() && slotMs > term.nowMs() - CATCH_UP_MS / 2.0

@@ -134,7 +134,12 @@ final class DrainDestinations {
 
   /** Whether only the workers of some destination keep the job from going there. */
   boolean isKeptByWorkers(Job job) {
-    return spread.all().stream().anyMatch(to -> isSuspect(job, to));
+    return answering()
+        .map(Route::zone)
+        .anyMatch(to ->
+            zones.suspicion(job, to, 0) != null
+                && objection(job, to) == null
+                && zones.whyNotYetInDrain(job.head(), to) == null);
   }
 
   void stopThoseAhead() {

@@ -21,18 +21,22 @@ final class KindRecord {
   /** The failed jobs of failing kinds that it has given up, or been given to try. */
   private final SetMultimap<String, String> tried = HashMultimap.create();
 
-  /** Returns whether anything has changed. */
-  boolean hear(Inventory inventory) {
-    Set<String> wasFailing = failing;
-    Set<String> wasUnproven = unproven;
+  /** Returns whether they have changed. */
+  boolean hearFailing(Inventory inventory) {
+    Set<String> before = failing;
     failing = Set.copyOf(inventory.getFailingKindsList());
-    unproven =
-        Sets.union(
-            Set.copyOf(inventory.getKindsToProveList()), inventory.getUnprovenKindsMap().keySet());
+    tried.keySet().retainAll(failing);
+    return !failing.equals(before);
+  }
+
+  /** Returns whether they have changed, which on a busy worker may be at every inventory. */
+  boolean hearUnproven(Inventory inventory) {
+    Set<String> before = unproven;
+    unproven = new HashSet<>(inventory.getKindsToProveList());
+    unproven.addAll(inventory.getUnprovenKindsMap().keySet());
     toStartEarly.clear();
     toStartEarly.addAll(unproven);
-    tried.keySet().retainAll(failing);
-    return !failing.equals(wasFailing) || !unproven.equals(wasUnproven);
+    return !unproven.equals(before);
   }
 
   boolean isSuspected(String kind) {

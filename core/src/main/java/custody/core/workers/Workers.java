@@ -307,7 +307,10 @@ public final class Workers {
       sink.onAnswered(worker.id);
     }
     scheduler.trials.onInventory(worker);
-    boolean kindsChanged = worker.record.hear(inventory);
+    if (worker.record.hearUnproven(inventory)) {
+      pool.onRanksChanged();
+    }
+    boolean kindsChanged = worker.record.hearFailing(inventory);
     if (kindsChanged) {
       pool.onRanksChanged();
       worker.failed.values().stream().sorted().forEach(scheduler::review);

@@ -439,6 +439,17 @@ final class CanariesTest extends Script {
   }
 
   @Test
+  void aPausedJobIsAsGoodACanaryAsAny() {
+    List<String> jobs = createJobs(z1, "us", 12, 1000);
+    jobs.forEach(job -> z1.operator.live().setPaused(job, true).await());
+
+    z1.operator.drain(DrainPlan.newBuilder().setId("us").putLabels("region", "us").addTo("z2"));
+
+    within(2000, () -> z2.view().countHeld() == 12);
+    jobs.forEach(job -> z2.operator.live().setPaused(job, false).await());
+  }
+
+  @Test
   void aCanaryGoesToTheSuspectedWorkerAndNotToTheLastRoomOfASoundOne() {
     createJobs(z1, "eu", 60, 3_600_000);
     failFirstJobIn(z2);
