@@ -43,7 +43,7 @@ Nothing waits between an envelope and its verdict, and no rule needs the state.
 ## What it costs
 
 - Up to eight jobs stop on a broken worker, or one if another zone is sound. Rehearsals stopped none. They pay again when the worker is mended, or after `drain undo`.
-- A drain whose only job is such a canary exits with 0. The destination's `status` shows the failure.
+- A drain that leaves no job exits with 0, even if a canary has stopped, since the sender cannot tell a failed step from a slow one. It waits up to 2 s for its last canary, and lists those in doubt.
 - A drain to a zone that has never run the kind begins one move and one step later. The jobs pay meanwhile.
 - A worker that has paid and then breaks is never closed by rule 4. So it gets eight more canaries from each new drain, each new leader of the sender, and each restart of an eviction.
 - One failed live job no longer keeps the others away. It takes eight.

@@ -145,6 +145,14 @@ public record DrainWatch(String zone, ZoneClient source, Output output) {
               .formatted(Text.count(drain.getRuleFailed(), "job")));
     }
     printSome(drain, "RULE FAILED ON", left.stream().filter(LeftJob::getRuleFailed).toList());
+    if (drain.getCanariesInDoubtCount() > 0) {
+      var table = new Table("MAY HAVE STOPPED", "IN");
+      drain.getCanariesInDoubtList().forEach(job -> table.add(job.getJob(), job.getTo()));
+      table.print();
+      System.out.println(
+          "No step of their kind has succeeded on their new workers. See `custody job show JOB`, and"
+              + " mend those workers or run `custody drain undo %s`.".formatted(zone));
+    }
   }
 
   private void printSome(DrainInfo drain, String heading, List<LeftJob> left) {

@@ -77,6 +77,30 @@ class NodeWorkerIT {
   }
 
   @Test
+  void aDrainNamesACanaryThatFailsAndGoesOnAfterOneThatPasses(Cluster cluster) throws IOException {
+    var bad = ByteString.copyFromUtf8("{}");
+    var hourly = ByteString.copyFromUtf8("{\"owed\":9,\"instalment\":1,\"everyMs\":3600000}");
+    List<String> sound = IntStream.range(0, 12).mapToObj(i -> "node-hourly-" + i).toList();
+    try (CustodyClient client = cluster.client();
+        var _ = worker(cluster, "z01");
+        var _ = worker(cluster, "z02")) {
+      await(client.create("z01", "node-canary", "loan", Map.of("set", "bad"), bad));
+      sound.forEach(
+          job -> await(client.create("z01", job, "loan", Map.of("set", "sound"), hourly)));
+      sound.forEach(job -> eventually(() -> assertThat(client.sink().payments(job)).hasSize(1)));
+      eventually(() -> cluster.ok("drain", "z01", "--to=z02", "--dry-run").says("13  to z02"));
+
+      cluster
+          .ok("drain", "z01", "--to=z02", "--label=set=bad")
+          .says("MAY HAVE STOPPED", "node-canary");
+      cluster.ok("drain", "z01", "--to=z02", "--label=set=sound").says("12 of 12");
+
+      cluster.ok("job", "retire", "node-canary");
+      sound.forEach(job -> cluster.ok("job", "retire", job));
+    }
+  }
+
+  @Test
   void netsItsInstructionsThroughAKillAndPaysAtTheCutOff(Cluster cluster) throws IOException {
     String state = "{\"net\":0,\"cutOffMs\":9000000000000}";
     try (CustodyClient client = cluster.client()) {

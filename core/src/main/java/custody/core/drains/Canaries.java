@@ -2,12 +2,19 @@ package custody.core.drains;
 
 import static com.google.common.base.Verify.verify;
 
+import custody.api.DrainedJob;
 import custody.core.moves.Loading;
 import custody.core.moves.Move;
+import custody.core.peers.PeerRoom;
+import custody.core.rows.JobRow;
+import custody.core.term.Term;
 import custody.core.workers.WorkerPool;
-import java.util.HashMap;
+import custody.core.zone.Job;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * The single jobs that one drain has sent to workers which have not shown that they can run a kind.
@@ -22,16 +29,26 @@ final class Canaries {
   /** Time for a move and a step on the longest routes. */
   private static final int WAIT_MS = 2000;
 
-  private record Target(Loading zone, String kind) {}
+  private static final int MOST_LISTED = 100;
 
-  private static final class Sent {
-    int count;
-    int passedOver;
-    long untilMs;
-    @Nullable Move last;
+  private record Target(Loading zone, String kind) {
+    PeerRoom room() {
+      return zone.route().neighbour().room();
+    }
   }
 
-  private final Map<Target, Sent> sent = new HashMap<>();
+  private static final class Sent {
+    final List<Move> moves = new ArrayList<>();
+    int passedOver;
+    long untilMs;
+  }
+
+  private final Term term;
+  private final Map<Target, Sent> sent = new LinkedHashMap<>();
+
+  Canaries(Term term) {
+    this.term = term;
+  }
 
   boolean noneSent(Loading to, String kind) {
     return count(to, kind) == 0;
@@ -43,54 +60,79 @@ final class Canaries {
 
   private int count(Loading to, String kind) {
     Sent some = sent.get(new Target(to, kind));
-    return some == null ? 0 : some.count;
+    return some == null ? 0 : some.moves.size();
   }
 
   /** Whether only one has been sent, and it may yet prove the kind. */
-  boolean awaitsFirst(Loading to, String kind, long nowMs) {
+  boolean awaitsFirst(Loading to, String kind) {
     Sent some = sent.get(new Target(to, kind));
-    return some != null && some.count == 1 && nowMs < some.untilMs;
+    return some != null && some.moves.size() == 1 && term.nowMs() < some.untilMs;
   }
 
   /**
    * Whether the next job in line should be another. Bad jobs are often neighbours, so the second
    * comes from an eighth of the way down the line, the third from two eighths, and so on.
    */
-  boolean takesNext(Loading to, String kind, long jobsLeft, long nowMs) {
+  boolean takesNext(Loading to, String kind, long jobsLeft) {
     Sent some = sent.get(new Target(to, kind));
+    int count = count(to, kind);
     return some != null
-        && nowMs >= some.untilMs
-        && some.count < MOST
-        && some.passedOver++ >= jobsLeft * some.count / (MOST - some.count);
+        && term.nowMs() >= some.untilMs
+        && count < MOST
+        && some.passedOver++ >= jobsLeft * count / (MOST - count);
   }
 
-  void onSent(Loading to, Move move, long nowMs) {
+  void onSent(Loading to, Move move) {
     Sent some = sent.computeIfAbsent(new Target(to, move.job().kind()), _ -> new Sent());
-    some.count++;
+    some.moves.add(move);
     some.passedOver = 0;
-    some.untilMs = nowMs + WAIT_MS;
-    some.last = move;
+    some.untilMs = term.nowMs() + WAIT_MS;
   }
 
   /** The destination has not judged the move, so it was no canary. */
   void onWithdrawn(Move move) {
     for (Sent some : sent.values()) {
-      if (move.equals(some.last)) {
-        some.count--;
-        some.untilMs = Long.MIN_VALUE;
-        some.last = null;
-      }
+      some.untilMs = some.moves.remove(move) ? Long.MIN_VALUE : some.untilMs;
     }
   }
 
   /** Forgets the kinds that have been proved since. */
   void forgetProved() {
-    sent.keySet().removeIf(it -> it.zone().route().neighbour().room().hasProved(it.kind()));
+    sent.keySet().removeIf(it -> it.room().runs(it.kind()) && it.room().hasProved(it.kind()));
+  }
+
+  /** Whether it is too early to say that one has not succeeded. */
+  boolean arePending() {
+    return sent.entrySet().stream()
+        .anyMatch(it ->
+            term.nowMs() < it.getValue().untilMs
+                && inDoubt(it.getKey(), it.getValue()).findAny().isPresent());
+  }
+
+  /** Those that have left, for workers that still have not proved their kind. */
+  List<DrainedJob> inDoubt() {
+    return sent.entrySet().stream()
+        .flatMap(it -> inDoubt(it.getKey(), it.getValue()))
+        .limit(MOST_LISTED)
+        .map(move -> DrainedJob.newBuilder().setJob(move.jobId()).setTo(move.run().to()).build())
+        .toList();
+  }
+
+  private Stream<Move> inDoubt(Target to, Sent some) {
+    return some.moves.stream()
+        .filter(move ->
+            !to.room().runs(to.kind()) || to.room().soundBytes(to.kind()) < move.footprint())
+        .filter(this::hasLeft);
+  }
+
+  private boolean hasLeft(Move move) {
+    Job job = term.state().jobs().findActive(move.jobId());
+    return job == null || job.standing() != JobRow.Standing.HELD;
   }
 
   void checkInvariants() {
     verify(
-        sent.values().stream().allMatch(some -> some.count >= 0 && some.count <= MOST),
+        sent.values().stream().allMatch(some -> some.moves.size() <= MOST),
         "a zone gets only a few canaries of a kind");
   }
 }

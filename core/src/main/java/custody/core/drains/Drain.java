@@ -73,6 +73,7 @@ final class Drain implements Move.Listener {
 
   private final Term term;
   private final Moves moves;
+  private final Canaries canaries;
   private final DrainDestinations destinations;
   private final LeftJobs left;
   private final DrainFeed feed;
@@ -109,7 +110,8 @@ final class Drain implements Move.Listener {
     this.id = plan.getId();
     this.horizon = drain.getHorizon();
     this.cause = new Cause(drain.getInfo().getRequestedBy(), Drains.reasonOf(plan), id);
-    this.destinations = new DrainDestinations(term, moves, cause);
+    this.canaries = new Canaries(term);
+    this.destinations = new DrainDestinations(term, moves, cause, canaries);
     this.left = new LeftJobs(term, id, this::hasGone);
     this.slotMs = (double) term.nowMs();
     this.retriedMs = term.nowMs();
@@ -200,6 +202,10 @@ final class Drain implements Move.Listener {
         : destinations.answering().flatMap(to -> Stream.ofNullable(to.drainLimit())).toList();
   }
 
+  Canaries canaries() {
+    return canaries;
+  }
+
   DrainInfo withProgress(DrainInfo described) {
     return meter.describe(described, term.nowMs());
   }
@@ -262,6 +268,7 @@ final class Drain implements Move.Listener {
     double gapMs = perMinute == 0 ? 0 : 60_000.0 / Integer.toUnsignedLong(perMinute);
     slotMs = Math.clamp(slotMs, (double) nowMs - (perMinute == 0 ? 0 : CATCH_UP_MS), nowMs + gapMs);
     destinations.addNew();
+    canaries.forgetProved();
     if (nowMs - retriedMs >= RETRY_MS && todo.isEmpty()) {
       retriedMs = nowMs;
       todo.addAll(later);
@@ -283,6 +290,7 @@ final class Drain implements Move.Listener {
         && missedAhead.isEmpty()
         && beingTakenOver.isEmpty()
         && underWay == 0
+        && !canaries.arePending()
         && !destinations.isRefreshing()) {
       conclude();
     } else if (nowMs - progressMs > term.setting(Setting.DRAIN_PATIENCE_MS)) {
@@ -422,7 +430,7 @@ final class Drain implements Move.Listener {
     }
     underWay--;
     if (outcome == null) {
-      destinations.onUnsealed(move);
+      canaries.onWithdrawn(move);
     }
     if (move.wasDeclined()) {
       dueSoon.add(move.job(), term.nowMs());
@@ -516,6 +524,6 @@ final class Drain implements Move.Listener {
           toMove <= inHand + beingTakenOver.size(),
           "each job that a drain has yet to move is in line, under way or named");
     }
-    destinations.checkInvariants();
+    canaries.checkInvariants();
   }
 }

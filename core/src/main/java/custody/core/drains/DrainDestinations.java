@@ -35,7 +35,7 @@ final class DrainDestinations {
   private final Cause cause;
   private final boolean toStandbys;
   private final Spread spread = new Spread();
-  private final Canaries canaries = new Canaries();
+  private final Canaries canaries;
 
   /** For this turn, by kind: the zones that answer and want a canary. */
   private final Map<String, List<Loading>> unproven = new HashMap<>();
@@ -46,11 +46,12 @@ final class DrainDestinations {
   private int sitesRevision = -1;
   private int refreshing;
 
-  DrainDestinations(Term term, Moves moves, Cause cause) {
+  DrainDestinations(Term term, Moves moves, Cause cause, Canaries canaries) {
     this.term = term;
     this.moves = moves;
     this.zones = moves.destinations();
     this.cause = cause;
+    this.canaries = canaries;
     this.toStandbys = plan().getToStandbys();
     addNew();
   }
@@ -92,9 +93,7 @@ final class DrainDestinations {
     return isFitAnywhere(job)
         ? spread.offer(move, jobsLeft, isFit)
         : offerAsCanary(
-            move,
-            jobsLeft,
-            isWanted.and(to -> canaries.takesNext(to, job.kind(), jobsLeft, term.nowMs())));
+            move, jobsLeft, isWanted.and(to -> canaries.takesNext(to, job.kind(), jobsLeft)));
   }
 
   private boolean offerAsCanary(Move move, int jobsLeft, Predicate<Loading> isDue) {
@@ -103,7 +102,7 @@ final class DrainDestinations {
         // Once its state had gone ahead, it would be judged unfit to follow.
         move.allowAhead(false);
         if (spread.offer(move, jobsLeft, to::equals)) {
-          canaries.onSent(to, move, term.nowMs());
+          canaries.onSent(to, move);
           return true;
         }
       }
@@ -127,9 +126,7 @@ final class DrainDestinations {
   }
 
   private boolean awaitsCanary(Job job, Loading to) {
-    return canaries.awaitsFirst(to, job.kind(), term.nowMs())
-        && isSuspect(job, to)
-        && mayGo(job, to);
+    return canaries.awaitsFirst(to, job.kind()) && isSuspect(job, to) && mayGo(job, to);
   }
 
   /** Whether only the workers of some destination keep the job from going there. */
@@ -149,7 +146,6 @@ final class DrainDestinations {
   void dispatch() {
     spread.all().forEach(Loading::dispatch);
     unproven.clear();
-    canaries.forgetProved();
   }
 
   Stream<Route> answering() {
@@ -179,10 +175,6 @@ final class DrainDestinations {
     }
     Abort abort = aborted(job, to);
     return abort != null ? abort.reason() : zones.suspicion(job, to, 0);
-  }
-
-  void onUnsealed(Move move) {
-    canaries.onWithdrawn(move);
   }
 
   void onReturned(Move move, String reason) {
@@ -281,9 +273,5 @@ final class DrainDestinations {
     return abort != null && abort.advertVersion() == moves.route(to).neighbour().advertVersion()
         ? abort
         : null;
-  }
-
-  void checkInvariants() {
-    canaries.checkInvariants();
   }
 }

@@ -23,6 +23,7 @@ import custody.core.term.Term;
 import custody.core.zone.Drains;
 import custody.core.zone.Governance;
 import custody.core.zone.Job;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -41,6 +42,9 @@ public final class DrainHandler {
   private final Rota rota;
   private final Map<String, Drain> active = new TreeMap<>();
   private final DrainFeed feed;
+
+  /** By drain. Those of one that has ended are kept while any is in doubt. */
+  private final Map<String, Canaries> canaries = new HashMap<>();
 
   /** Whether a plan has been proposed and not yet applied. */
   private boolean isStarting;
@@ -254,16 +258,23 @@ public final class DrainHandler {
     term.barriers().after(answer, () -> feed.watch(caller, id, request.getCursor(), answer));
   }
 
-  /** Adds what this leader has measured of a running drain, and changes nothing else. */
+  /** Adds what only this leader knows of a drain, and changes nothing else. */
   public DrainInfo withProgress(DrainInfo described) {
     Drain drain = active.get(described.getPlan().getId());
-    return drain == null ? described : drain.withProgress(described);
+    Canaries sent = canaries.get(described.getPlan().getId());
+    DrainInfo measured = drain == null ? described : drain.withProgress(described);
+    return sent == null
+        ? measured
+        : measured.toBuilder().addAllCanariesInDoubt(sent.inDoubt()).build();
   }
 
   public void tick() {
     feed.tick();
     startDrains();
     active.values().forEach(Drain::tick);
+    canaries
+        .entrySet()
+        .removeIf(it -> !active.containsKey(it.getKey()) && it.getValue().inDoubt().isEmpty());
     if (!isNotingEmptied && term.state().hasOutdatedEmptied()) {
       isNotingEmptied = true;
       term.proposals()
@@ -278,7 +289,9 @@ public final class DrainHandler {
     for (DrainRow drain : term.state().drains().recent()) {
       String id = drain.getInfo().getPlan().getId();
       if (!Drains.hasEnded(drain.getInfo()) && !active.containsKey(id)) {
-        active.put(id, new Drain(term, moves, feed, drain, hasEndedDispute));
+        var started = new Drain(term, moves, feed, drain, hasEndedDispute);
+        active.put(id, started);
+        canaries.put(id, started.canaries());
       }
     }
   }

@@ -2,7 +2,6 @@ package custody.core.workers;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
 import custody.api.Inventory;
 import java.util.HashSet;
 import java.util.Set;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import custody.api.DrainPlan;
 import custody.api.DrainProgress;
+import custody.api.DrainedJob;
 import custody.api.Effect;
 import custody.api.Footprint;
 import custody.api.GetDrainReply;
@@ -90,8 +91,30 @@ final class CanariesTest extends Script {
 
     assertThat(awaitEnd(z1, "all").getLeftJobsList()).isEmpty();
     assertThat(z3.view().countHeld()).isEqualTo(21 - canaries);
+    assertThat(canariesInDoubt()).hasSize(canaries).allMatch(z2.view()::holds);
     badJobs(failed).forEach(job -> z2.operator.retire(job).await());
     mendWorkerOfZ2();
+  }
+
+  private List<String> canariesInDoubt() {
+    return awaitEnd(z1, "all").getDrain().getCanariesInDoubtList().stream()
+        .map(DrainedJob::getJob)
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDrainOfOneJobSaysWhetherItMayHaveStopped(boolean isBroken) {
+    z2.addWorker();
+    z2.workers().forEach(worker -> worker.setJob(isBroken ? BROKEN : PICKY));
+    network.setRoundTrip("z2", SINK, 340);
+    seconds(2);
+
+    drainToZ2(0);
+
+    assertThat(canariesInDoubt()).isEqualTo(isBroken ? List.of(JOB) : List.of());
+    mendWorkerOfZ2();
+    until(() -> canariesInDoubt().isEmpty());
   }
 
   @Test
