@@ -33,7 +33,7 @@ It closed two of the three open bugs. But the second, third, fourth and sixth ro
 ## The rule
 
 1. A worker lists the kinds that it has yet to prove: no step has succeeded since it started, or since one last failed. The zone starts one job of such a kind early after each inventory.
-2. A drain counts only on proved room. It sends a zone that lacks it one canary, and holds that kind for up to 2 s.
+2. A drain counts only on proved room. It sends a zone that lacks it one canary, and holds that kind for up to 2 s as it travels, and 2 s once it has arrived.
 3. If no other zone can take the jobs, it sends up to seven more, from further down its line.
 4. A worker that holds eight failed jobs of a kind, and has never succeeded with it, gets none.
 
@@ -52,6 +52,7 @@ Nothing waits between an envelope and its verdict, and no rule needs the state.
 
 - *Close any worker after eight failures in a row.* A drain of sleeping jobs brings its failed ones too. They fail at once, while the sound ones sleep, so they would close a sound worker.
 - *Hold the line while any canary is out.* One zone's eight canaries then kept ten jobs from another zone for over 10 s (`StuckZonesTest`). Only the first holds jobs, and only those that could go there.
+- *Time a canary from when it is sent.* On a slow link, a drain to the standbys then gave up on its standby after 2 s, and sent states elsewhere. It now waits for the canary to arrive, and for 2 s more.
 - *Skip a fixed share of the line between canaries.* Each pass starts at the head, so all eight came from the first 200 jobs, which were bad.
 - *Let failed jobs bypass the canary, since they have nothing to lose.* Eight of them would close a sound new worker. They now bypass it only afterwards.
 

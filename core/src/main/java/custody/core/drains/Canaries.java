@@ -11,6 +11,7 @@ import custody.core.term.Term;
 import custody.core.workers.WorkerPool;
 import custody.core.zone.Job;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
 final class Canaries {
   private static final int MOST = WorkerPool.FAILURES_TO_GIVE_UP;
 
-  /** Time for a move and a step on the longest routes. */
+  /** Time for a move, or for news of a step, on the longest routes. */
   private static final int WAIT_MS = 2000;
 
   private static final int MOST_LISTED = 100;
@@ -45,6 +46,7 @@ final class Canaries {
 
   private final Term term;
   private final Map<Target, Sent> sent = new LinkedHashMap<>();
+  private final Map<Move, Sent> onTheirWay = new HashMap<>();
 
   Canaries(Term term) {
     this.term = term;
@@ -69,6 +71,11 @@ final class Canaries {
     return some != null && some.moves.size() == 1 && term.nowMs() < some.untilMs;
   }
 
+  /** Whether the first has yet to arrive, however long that has taken. */
+  boolean isFirstOnItsWay(Loading to, String kind) {
+    return count(to, kind) == 1 && onTheirWay.containsValue(sent.get(new Target(to, kind)));
+  }
+
   /**
    * Whether the next job in line should be another. Bad jobs are often neighbours, so the second
    * comes from an eighth of the way down the line, the third from two eighths, and so on.
@@ -78,6 +85,7 @@ final class Canaries {
     int count = count(to, kind);
     return some != null
         && term.nowMs() >= some.untilMs
+        && !onTheirWay.containsValue(some)
         && count < MOST
         && some.passedOver++ >= jobsLeft * count / (MOST - count);
   }
@@ -85,14 +93,19 @@ final class Canaries {
   void onSent(Loading to, Move move) {
     Sent some = sent.computeIfAbsent(new Target(to, move.job().kind()), _ -> new Sent());
     some.moves.add(move);
+    onTheirWay.put(move, some);
     some.passedOver = 0;
     some.untilMs = term.nowMs() + WAIT_MS;
   }
 
-  /** The destination has not judged the move, so it was no canary. */
-  void onWithdrawn(Move move) {
-    for (Sent some : sent.values()) {
-      some.untilMs = some.moves.remove(move) ? Long.MIN_VALUE : some.untilMs;
+  /** Call it for every move. One that its destination has not judged does not count as a canary. */
+  void onEnded(Move move, boolean wasJudged) {
+    Sent some = onTheirWay.isEmpty() ? null : onTheirWay.remove(move);
+    if (some != null && wasJudged) {
+      some.untilMs = term.nowMs() + WAIT_MS;
+    } else if (some != null) {
+      some.moves.remove(move);
+      some.untilMs = Long.MIN_VALUE;
     }
   }
 

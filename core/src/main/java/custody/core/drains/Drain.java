@@ -2,6 +2,7 @@ package custody.core.drains;
 
 import static com.google.common.base.Verify.verify;
 
+import custody.api.AbortCause;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.DrainProgress.Limit;
@@ -415,6 +416,7 @@ final class Drain implements Move.Listener {
   @Override
   public void onDone(Move move) {
     underWay--;
+    canaries.onEnded(move, /* wasJudged= */ true);
     hasProgressed = true;
     lookedAgain = false;
     dueSoon.forget(move.job());
@@ -429,9 +431,8 @@ final class Drain implements Move.Listener {
       return;
     }
     underWay--;
-    if (outcome == null) {
-      canaries.onWithdrawn(move);
-    }
+    canaries.onEnded(
+        move, outcome != null && move.abortCause() != AbortCause.ABORT_CAUSE_RECLAIMED);
     if (move.wasDeclined()) {
       dueSoon.add(move.job(), term.nowMs());
     } else if (move.hasMissedAhead()) {

@@ -179,7 +179,7 @@ final class DrainDestinations {
 
   void onReturned(Move move, String reason) {
     switch (move.abortCause()) {
-      case ABORT_CAUSE_RECLAIMED -> canaries.onWithdrawn(move);
+      case ABORT_CAUSE_RECLAIMED -> {}
       case ABORT_CAUSE_REFUSED -> keepAbort(move, reason, /* mayPass= */ false);
       case ABORT_CAUSE_NO_WORKER, ABORT_CAUSE_UNSPECIFIED, UNRECOGNIZED ->
           keepAbort(move, reason, /* mayPass= */ true);
@@ -227,7 +227,9 @@ final class DrainDestinations {
 
   private boolean maySoonProve(Job job, Loading to) {
     return unproven(job.kind()).contains(to)
-        && (canaries.noneSent(to, job.kind()) || awaitsCanary(job, to));
+        && (canaries.noneSent(to, job.kind())
+            || canaries.isFirstOnItsWay(to, job.kind())
+            || awaitsCanary(job, to));
   }
 
   /** If so, the job waits only for a place on the way, as the first job of most turns does. */

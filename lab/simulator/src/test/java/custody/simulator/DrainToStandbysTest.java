@@ -129,6 +129,20 @@ final class DrainToStandbysTest extends Script {
   }
 
   @Test
+  void evenIfItsCanaryIsSlowToArrive() {
+    createJobs(z1, "eu", 20, 1000);
+    protectIn("z2");
+    Network.Tap late = network.hold(packet -> packet.isEnvelope() && packet.goes("z1", "z2"));
+    z1.operator.drain(plan()).await();
+    seconds(5);
+
+    late.deliver();
+
+    assertThat(awaitEnd(z1, "all").getDrain().getMoved()).isEqualTo(21);
+    assertThat(z2.view().countHeld()).isEqualTo(21);
+  }
+
+  @Test
   void aStandbyWhoseWorkerFailsTheKindIsPassedOver() {
     createJobs(z1, "eu", 20, 1000);
     protectIn("z2");
