@@ -40,6 +40,19 @@ It closed two of the three open bugs. But the second, third, fourth and sixth ro
 The receiver keeps nothing but the worker's last inventory and its list of failed jobs. The sender keeps a count for each zone and kind, which ends with the drain.
 Nothing waits between an envelope and its verdict, and no rule needs the state.
 
+## Before and after
+
+| | Rehearsals | Canaries |
+| --- | --- | --- |
+| Rules | 13 | 6 |
+| Timers | 7 | 1 |
+| Lines of the product, with the typed causes, and without invariants | 728 removed | 615 added |
+
+The thirteen were: rehearse before the Admit; return the batch if that is late; suspect the worker after a failure; rest between rehearsals; bar an unanswered job, ever longer; test with a real job if the worker cannot rehearse; pass that test after 3 s with no objection; call the worker broken if it fails; ignore a live job that sleeps; draw the next test's place; let such an Abort expire; charge it no slot; and start a failing kind's jobs with no wait.
+The six are the four above, and two more: a job that has already failed goes once the canaries are used up, and the drain names the canaries in doubt.
+
+The review expected about 350 lines to go. Only 113 did, since a drain of any size must still stop early, and name the jobs that it may have stopped. The counts are sums over commits, so both include lines that were rewritten.
+
 ## What it costs
 
 - Up to eight jobs stop on a broken worker, or one if another zone is sound. Rehearsals stopped none. They pay again when the worker is mended, or after `drain undo`.
@@ -62,3 +75,5 @@ A drain compared the receiver's English to tell a reclaim, a full zone and a bro
 It is not in the record, since released verifiers and replicas must make the same bytes. It need not be signed, since a receiver that lies can already refuse any job.
 
 An Abort with no cause, as from 0.4.1, counts as a lack of room: the job waits for the drain's last look. A drain takes another look only if it has moved a job since, so the tries end.
+
+Two comparisons of text remain, and each has a comment. A client still knows the refusal `ask_again` of a 0.4.1 leader by its words. A drain finds the names of a lost cancel by the text that its own zone logged, perhaps under 0.4.1.

@@ -24,7 +24,7 @@ Rehearsals stopped no job on a broken worker. Canaries stop up to eight, which t
 | Test | Change |
 | --- | --- |
 | `norDoesOneWhoseNextLeaderSendsTheEnvelopes` | The worker fails eight jobs while the envelope is held. Nothing else now makes a receiver return a job |
-| Three in `DrainEndsTest`, `TakeoverTest.aSealThatArrivesAfter…` and `OperatingMovesTest.cancellingADrain…` | They need a whole batch sealed at once, so the receiver's worker lists no kind to prove. No assertion changed |
+| Three in `DrainEndsTest`, `TakeoverTest.aSealThatArrivesAfter…`, `ContainmentTest.norOnAnAnswer…` and `OperatingMovesTest.cancellingADrain…` | They need a whole batch sealed at once, so the receiver's worker lists no kind to prove. No assertion changed |
 | `ZoneReportsTest.countsTwiceASecond…` | It also expects the inventory that reports the first success |
 | `aPacedDrainKeepsItsPace…`, `aDrainOutlastsOneRestart…` | They lost their `@KnownBug` marks |
 

@@ -659,6 +659,7 @@ class ContainmentTest extends Script {
 
   @Test
   void norOnAnAnswerAboutAnEarlierRecord() {
+    skipCanariesTo(z3);
     Network.Tap old = restoreWithACreateUnconfirmed();
     Network.Tap later = network.hold(Packet::isAdvance);
 

@@ -1,11 +1,15 @@
 package custody.simulator;
 
+import static java.util.Collections.nCopies;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.VerifyException;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableMultimap;
 import com.google.protobuf.ByteString;
+import custody.api.DrainPlan;
 import custody.api.RecordType;
 import custody.api.Request;
 import custody.core.Leader;
@@ -155,6 +159,37 @@ class InvariantsTest extends Script {
     breaks(moves.at("routes.z2.admission"), "openByShard", new int[] {2}, "only open calls count");
     breaks(zone("requests.rerunsOfMoves.*"), "open", 2, "reruns count their open calls");
     breaks(zone("calls"), "copiesBytes", 1L, "the copies' bytes equal");
+  }
+
+  @Test
+  void ofTheWorkersPool() {
+    Innards pool = zone("workers.pool");
+    Innards worker = pool.at("links.*");
+    breaks(worker, "placed", 9, "counts the jobs that are placed on it");
+    breaks(worker, "jobs", 9, "counts the jobs that it has started");
+    var failed = HashMultimap.create(ImmutableMultimap.of(PayingJob.KIND, STAYING));
+    breaks(worker, "failed", failed, "lists the jobs that have failed on it");
+    breaks(worker, "unobeyedBytes", -1L, "the unobeyed bytes equal");
+    breaks(worker.at("load"), "placedBytes", 1L, "used room equals the footprints");
+    breaks(worker.at("load"), "startedBytes", 1L, "started bytes equal the footprints");
+    breaks(pool, "links", Map.of(), "each live worker has a link");
+    breaks(pool.at("unplaced"), "bytesByKind", Map.of("kind", 1L), "equals their needs");
+    breaks(pool, "sealed", pool.at("unplaced").root(), "room is kept for exactly the sealed jobs");
+  }
+
+  @Test
+  void ofADrain() {
+    z1.operator.create("waiting", "eu");
+    until(() -> z1.view().holds("waiting"));
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
+    until(() -> count(RecordType.SEAL) == 2);
+    Innards drain = zone("drains.active.all");
+    Runnable cancel = () -> {};
+    breaks(drain, "underWay", -1, "no move of a drain ends twice");
+    breaks(drain, "awaitingNames", queueOf(cancel), "being cancelled does not go on");
+    drain.with(
+        "underWay", 0, () -> breaks(drain, "later", List.of(), "is in line, under way or named"));
+    breaks(drain.at("canaries.sent.*"), "moves", nCopies(9, "a move"), "only a few canaries");
   }
 
   @Test
