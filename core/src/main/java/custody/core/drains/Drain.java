@@ -520,9 +520,9 @@ final class Drain implements Move.Listener {
           term.state().jobs().activeJobs().stream()
               .filter(job -> job.standing() == JobRow.Standing.HELD && takes(job))
               .count();
-      int inHand = todo.size() + later.size() + dueSoon.size() + underWay + left.countBlocked();
+      int inLine = todo.size() + later.size() + dueSoon.size() + missedAhead.size();
       verify(
-          toMove <= inHand + beingTakenOver.size(),
+          toMove <= inLine + beingTakenOver.size() + underWay + left.countBlocked(),
           "each job that a drain has yet to move is in line, under way or named");
     }
     canaries.checkInvariants();

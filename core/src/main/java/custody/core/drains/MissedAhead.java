@@ -28,6 +28,10 @@ final class MissedAhead {
     return retries.isEmpty();
   }
 
+  int size() {
+    return retries.size();
+  }
+
   private boolean has(Job job) {
     return !misses.isEmpty() && misses.contains(job);
   }
