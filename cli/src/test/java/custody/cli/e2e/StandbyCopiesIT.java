@@ -12,8 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.time.Instant;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -21,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +30,9 @@ class StandbyCopiesIT {
 
   /** Random, so that no compression hides it. */
   private static final int NEEDLE_BYTES = 32;
+
+  /** What a replica allows itself, which is a minute less than the manual promises. */
+  private static final Duration LONGEST_ERASURE = Duration.ofMinutes(4);
 
   @AutoClose private final Cluster cluster = Cluster.up();
   private final Map<String, String> needles = new TreeMap<>();
@@ -73,12 +76,14 @@ class StandbyCopiesIT {
     cluster.ok("lineage", "departures", "z01").says("moved");
     cluster.ok("audit");
 
-    eventually(() -> {
-      ageFiles();
-      assertThat(searchDisks())
-          .containsExactlyInAnyOrder(
-              "small in z01", "big in z01", "swiss in z01", "moved in z02", "moved in z03");
-    });
+    Awaitility.await()
+        .pollInSameThread()
+        .pollInterval(Duration.ofSeconds(1))
+        .atMost(LONGEST_ERASURE)
+        .untilAsserted(() ->
+            assertThat(searchDisks())
+                .containsExactlyInAnyOrder(
+                    "small in z01", "big in z01", "swiss in z01", "moved in z02", "moved in z03"));
   }
 
   /** No worker has its kind, so its state never changes. */
@@ -110,17 +115,6 @@ class StandbyCopiesIT {
         .json()
         .getAsJsonObject("stored_copies")
         .keySet();
-  }
-
-  /** Spares the test the minutes for which a replica waits between two purges. */
-  private void ageFiles() throws IOException {
-    for (String zone : SITES.subList(0, 3)) {
-      for (File file : filesOf(zone)) {
-        if (file.getName().equals("purged")) {
-          Files.setLastModifiedTime(file.toPath(), FileTime.from(Instant.EPOCH));
-        }
-      }
-    }
   }
 
   private Set<String> searchDisks() throws IOException {
