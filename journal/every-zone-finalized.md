@@ -19,7 +19,7 @@ No seed could find them, since seeds use these features only after every site is
 | Finalize the sink last | One check would cover everything. But `zone recover` and the sink's own recovery would wait for the slowest zone's operator |
 | A zone refuses standbys, pauses and later versions while it knows of a zone that is not finalized | **Chosen** |
 
-A format never falls, so the check cannot go stale. It has three callers, and no state or timer of its own. A resume and `standby clear` are never refused.
+A format falls only when a zone is restored, and such a zone admits no job. So the check cannot go stale. It has three callers, and no state or timer of its own. A resume and `standby clear` are never refused.
 
 ## What it costs
 
@@ -29,7 +29,7 @@ A zone that has never been heard counts as finalized. Otherwise announcing a zon
 
 ## Changed tests
 
-No second reader has seen these yet.
+A second reader (a model) found these as strict, given the refusal that the manual and the changelog state. The refusals of a later version had no test, so it added `VersionsTest.noJobGetsALaterVersion…` and `norIsOneCreatedAtALaterVersion`. `LiveJobTest` now also checks that a resume is not refused.
 
 | Test | Change |
 | --- | --- |

@@ -27,3 +27,5 @@ Raft trusts its members. So this stops a thief who calls the sink with a replica
 ## Tests
 
 `RetiredKeysTest` tries a bare claim, one under retired keys, one key counted twice, and the true claim of a recovery that has ended. Its known bug keeps its assertions. In `LastCopiesTest`, the helper that plays the zone now signs the challenge, and the assertions are unchanged.
+
+A second reader (a model) found both as strict. It also read `RecoveringZones`, `Claim` and `OfferedRecords` against Z5 and the manual's page on security, and found no difference. A thief of one replica's TLS key can still make the shard forget a true claim, with a probe that claims nothing. That only delays the recovery, until the certificate is revoked.

@@ -336,6 +336,7 @@ class LiveJobTest extends Script {
   void noJobIsPausedUntilEveryZoneIsFinalized() {
     assertThat(z1.operator.live().setPaused(JOB, true).await().getRefusal().getMessage())
         .contains("`custody finalize z2`");
+    setPaused(z1, JOB, false);
     assertPaysIn(z1);
 
     z2.finalizeFormat();

@@ -181,6 +181,9 @@ final class RotationTest extends Script {
         });
 
     until(() -> z2.view().hasLoggedRestore());
+    long size = z2.view().treeSize();
+    seconds(20);
+    assertThat(z2.view().treeSize()).as("the restored zone's tree").isEqualTo(size);
   }
 
   private static SetSiteRequest revokingFirstKeysOf(SimulatedZone zone) {
@@ -394,6 +397,21 @@ final class RotationTest extends Script {
 
   @Test
   void aJobWhoseSealTheSnapshotForgotPaysWhereItWent() {
+    forgetASealAndChangeKeys();
+  }
+
+  @Test
+  @KnownBug(value = "snapshot-with-new-keys-misses-its-restore", failsWith = "z1 has found out")
+  void andTheSnapshotFindsOut() {
+    forgetASealAndChangeKeys();
+    network.heal();
+
+    seconds(60);
+
+    assertThat(z1.view().isRestored()).as("z1 has found out").isTrue();
+  }
+
+  private void forgetASealAndChangeKeys() {
     seconds(2);
     SimulatedSite.Backup backup = z1.backUp();
     Network.Tap advances = network.hold(Packet::isAdvance);
@@ -469,6 +487,8 @@ final class RotationTest extends Script {
   void aSilentPeerCannotKeepRevokedKeysInForce() {
     world.sites().forEach(site -> network.cut("z3", site.name));
     z1.operator.rotateKeys().await();
+    seconds(3);
+    assertThat(rosterAtSink()).as("before the revocation").isEmpty();
 
     callSink("z1", Request.newBuilder().setSetSite(revokingFirstKeysOf(z1)));
     seconds(1);

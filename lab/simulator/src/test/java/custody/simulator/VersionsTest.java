@@ -115,6 +115,35 @@ final class VersionsTest extends Script {
   }
 
   @Test
+  @StartsWithFormat(number = 6, sites = "z2")
+  void noJobGetsALaterVersionUntilEveryZoneIsFinalized() {
+    release(z1);
+    assertThat(z1.operator.live().upgrade(JOB, 2).await().getRefusal().getMessage())
+        .contains("`custody finalize z2`");
+
+    z2.finalizeFormat();
+    seconds(1);
+
+    upgrade(2);
+    assertPaysIn(z1);
+  }
+
+  @Test
+  @StartsWithFormat(number = 6, sites = "z2")
+  void norIsOneCreatedAtALaterVersion() {
+    release(z1);
+    assertThat(drop(1).getSetCode().getChanged()).isTrue();
+    assertThat(z1.operator.create("new", "eu").await().getRefusal().getMessage())
+        .contains("`custody finalize z2`");
+
+    z2.finalizeFormat();
+    seconds(1);
+
+    z1.operator.create("new", "eu").await();
+    awaitPayment("new");
+  }
+
+  @Test
   void aChangedBuildRunsNothingUntilItIsAccepted() {
     restartWith(z1, "first");
     assertPaysIn(z1);
