@@ -5,188 +5,106 @@ Make this table again after each big change. [The benchmarks' page](../lab/bench
 
 ## The table
 
-This is one run of 9e40831e, with only the timing of drained moves added. The promises held in 17.2 million payments.
+Each column is one run on 19 machines, and links to all of its figures. Every run kept its promises. Pairs of times are p50 / p99, in ms over the links' delay.
 
-| Question | Answer |
-| --- | --- |
-| How long it took | **263 s,** which is 522 Mbit/s of states. The floor is 200 s |
-| The limit | **137 s:** 17.15 GB at 1 Gbit/s. So it took 1.9 times the limit. With today's parity, headers and Seals it sent 20.3 GB, which need 162 s. A disk needs 57 s |
-| When half of the machines had finished, 90%, and the last | 262.6, 262.8 and 262.9 s, and within 0.3 s of that in every phase. **There is no tail** |
-| A single job's stop, typical and slowest 1% | 111 and 270 ms over its floor. Crossing is half of it |
-| What the machines did up to the 90% | Every machine was 41 to 83% idle, and its disk at most 19% busy. **One thread was full:** the sending leader's UDP thread ran 88% of the time, and waited for a core or the collector for another 7% |
-| What they waited for | That thread. The drain named the link 100% of the time, but the uplink was 62% full and dropped nothing |
-| Why the last were last | Nobody lagged. All four receivers are fed by that thread, and ended together. The last tenth of the jobs took 50 s and not 26, because they have twice the bytes. The rate stayed the same |
+**The limit is 137 s,** which is 17.15 GB at 1 Gbit/s. With today's parity, headers and Seals the sender puts 20.3 GB on the wire, which need 162 s. A disk needs 57 s.
 
-So one thread is busy, and the cure is to give it less to do. A better pace cannot shorten this drain.
-
-## What to fix, in order
-
-| | Cost | Measured | Full at, by proportion |
+| | [9e40831e](time-tables/drain-9e40831e.md) | [39fb7f83](time-tables/drain-39fb7f83.md) | [034e0e68](time-tables/drain-034e0e68.md) |
 | --- | --- | --- | --- |
-| 1 | The sending leader codes, encrypts and sends every packet on one thread | 13.5 ns a byte, or 16 µs a packet. Its queue is probably most of *cross*, and of the verdict's way back | 0.6 Gbit/s |
-| 2 | Each state passes that leader's machine 3.7 times: from a worker, to two followers, and out | 1,688 Mbit/s out and 365 in. Its loop is 55% busy, and its followers cost 29 ns a byte. The Seal takes 16 ms, and 70 at p99 | 0.95 Gbit/s |
-| 3 | The sender's state thread | 44% busy, which is 116 µs a job | 1.2 Gbit/s |
-| 4 | G1 pauses the sending leader, and marks its heap again and again for big states | 4.4% of the time, for up to 30 ms. Collectors take 53 of all 360 ns a byte | |
-| 5 | A receiver's leader has the same single UDP thread | 50% busy with a quarter of the drain and its other moves | |
+| What is new | | Seals log only a hash; slots for purges; new JVM flags | States go ahead |
+| **Time, s.** The floor is 200 | **263** | **213** | 169 |
+| Over the limit | 1.9 times | 1.6 | 1.2 |
+| Half of the receivers' workers had finished; 90%; the last, s | 262.6; 262.8; 262.9 | 212.2; 212.5; 212.9 | 168.2; 168.7; 168.7 |
+| Half of the jobs had started again; 90%; all, s | 117; 213; 263 | 99; 176; 213 | 73; 133; 169 |
+| A job's *stop* | 11 / 72 | 7 / 71 | 10 / 108 |
+| *seal* | 16 / 70 | 8 / 28 | 7 / 23 |
+| *certify* | 3 / 28 | 1 / 24 | 1 / 9 |
+| *cross* | 55 / 170 | 53 / 143 | 29 / 120 |
+| *start* | 13 / 61 | 13 / 48 | 20 / 98 |
+| *admit*, and *fence*, while the job may already run | 37 / 106, and 42 / 137 | 35 / 89, and 49 / 114 | 26 / 99, and 28 / 83 |
+| **All that a job is stopped.** The floor is 200 at p99 | 111 / **270** | 87 / **204** | 75 / **251** |
+| The same at 4 MiB | 298 / **520** | 243 / **578** | 56 / 174 |
+| Latest payment, s. The floor is 1 | 0.97 | **1.19** | **1.06** |
+| Other moves' p99. The floor is 150 | **152** | 141 | **215** |
+| Up to the 90%, the sending leader's cores: computing; sending UDP; the tunnel and the rest; idle, % | 29; 11; 15; 41 | 22; 12; 14; 51 | 18; 11; 13; 58 |
+| Its disk was busy, % | 19 | 15 | 8 |
+| **Its UDP thread ran;** its loop; its state thread, % | **88;** 55; 44 | **94;** 46; 44 | **87;** 36; 18 |
+| Its collector's pauses, % | 4.4 | 2.0 | 2.7 |
+| The other machines were idle; their disks busy, % | 48 to 83; 9 to 16 | 48 to 91; 7 to 17 | 42 to 90; 7 to 18 |
+| What the drain said that it waited for | The link, always | The same | The link 87%, the receivers 13% |
+| CPU of the sender's three replicas, ns a byte | 73 | 37 | 29 |
+| Bytes that the zones' replicas wrote for each byte, with other moves | 9.3 | 5.5, without one lost follower's | 5.8 |
 
-A profile of 8 s shows no single cause in the UDP thread. Java takes 55% of it (parity 12%), the kernel 22% and quiche 14%. The tunnel's device accounts for 10% at most.
+**There is no tail.** In every phase the four routes end within a second of each other, since one thread feeds them all. The last tenth of the jobs takes about twice its share of the time because it has twice the bytes, and the rate does not fall.
 
-## The run
+**The machines mostly wait, and in the first two runs they waited for one thread:** the one on which the sending leader codes, encrypts and sends every packet. So it must be given less to do, and a better pace cannot shorten this drain.
 
-```sh
-big-zone drain 1 --jobs 1000000 --seed 7001 --seconds 330
-```
+- The uplink's queue dropped nothing, and taking its cap away gained nothing.
+- At 39fb7f83 that thread ran for up to 986 ms of a second, and often slept under 100 times in one.
+- When the host withheld CPU from the leader, the rate fell with it, from 600 Mbit/s to 371.
+- It costs 13.5 ns a byte at 9e40831e, or 16 µs a packet, and 11.7 at 39fb7f83. A profile of the first shows no single cause: Java takes 55% (parity 12%), the kernel 22% and quiche 14%. The tunnel's device accounts for 10% at most.
 
-- There were 19 virtual machines with AMD EPYC cores: one for each replica of five zones and the sink, and one for the drill and the off-site log. A zone's machine also ran a worker. Processes had the launcher's flags, and workers `-Xmx12g`.
-- Round trips from the sender were 10, 35, 87 and 340 ms, and 175 to the sink. Every link lost 1% each way, singly.
-- The uplink was one queue of 50 ms on each of the sender's machines, for all that it sent to other sites. So the payments of two of its three workers did not share the leader's cap. Nothing else was capped.
-- **Links are tunnels, which one thread on each machine serves.** With `iperf3`, the sender's carried 1 Gbit/s of UDP beside 1.8 of TCP, and lost 0.3%. In the drain it was 71% busy, so it may be the next limit on these machines, near 190 s.
-- **These cores are slow to wake, and unequal.** Do not compare their CPU figures with those of one machine. Over half of the CPU goes to payments, other moves and heartbeats.
-- Disks wrote about 300 MB/s with `dd`. Clocks differed by tens of ms, which the tables correct.
+**In the last run the link was the limit:** it was 96% full, and 16% of what it carried was not states. **Do not credit that to sending ahead.** Its leader was on another machine, where the same UDP code cost 8.6 ns a byte. [On equal cores](send-ahead.md#beside-the-old-path), sending ahead made no drain faster.
+So the floor of 200 s holds on the faster of these machines, and was missed on the slower.
 
-The rest of this section is what `time-table` printed, less some rows for the kernel's and the host's threads.
+What sending ahead did change is the stop of large states, which fell to about 50 ms at the median and under 200 at p99. States of up to 2 KiB now set the p99, at 270 to 293 ms.
 
-The outcome:
+### What to fix next
 
-| Measure | Result |
-| --- | --- |
-| Took, s | 263.1 |
-| Jobs; their states, GB | 1,000,000; 17.15 |
-| The states alone on the uplink, s | 137.2 |
-| States' Mbit/s | 522 |
-| The drain waited for, % of its time | link 100 |
-| Payments' lateness: p50, p99, most, ms | 234; 459; 967 |
-| Other moves over their floor: p50, p99, ms | 40; 152 |
-| New leaders meanwhile | None |
-| Payments checked; violations; problems | 17,204,000; 0; 0 |
+1. **The uneven spread** below, which came with sending ahead.
+2. The UDP thread. Only a second carrier or more threads can pass 1 Gbit/s.
+3. Small states' stop. At p99, *stop*, *cross* and *start* each take about 100 ms, and other moves rose with them.
+4. Parity and headers, which keep a full link 25 s over the limit.
 
-When each phase had ended, in seconds:
+## At the limits
 
-| Phase | Half of the jobs | 90% | All | Of | Half had finished | 90% | The last |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| stop | 116.6 | 213.2 | 262.7 | 4 routes | 262.4 | 262.7 | 262.7 |
-| seal | 116.6 | 213.2 | 262.7 | 4 routes | 262.5 | 262.7 | 262.7 |
-| certify | 116.6 | 213.2 | 262.7 | 4 routes | 262.5 | 262.7 | 262.7 |
-| cross | 116.8 | 213.4 | 262.9 | 4 routes | 262.5 | 262.9 | 262.9 |
-| admit | 116.8 | 213.4 | 262.9 | 4 routes | 262.5 | 262.9 | 262.9 |
-| fence | 116.8 | 213.4 | 262.9 | 4 routes | 262.6 | 262.9 | 262.9 |
-| start | 116.8 | 213.4 | 262.9 | 12 workers | 262.6 | 262.8 | 262.9 |
+The table has single runs of 9e40831e on the same machines, and each kept its promises.
 
-The receivers:
+| Run | Result | What limits it |
+| --- | --- | --- |
+| [No cap on the uplink](time-tables/no-cap-9e40831e.md) | 280 s, or 490 Mbit/s. The floor for 10 Gbit/s is 70 s | The same thread, at 13.4 ns a byte. The host withheld a tenth of that machine. For a byte, the sending leader took 45 ns, its followers 30, its workers 15, and the receivers' replicas 171 with their other moves |
+| [Sick](time-tables/sick-9e40831e.md): 150 Mbit/s, 4% loss, a replica down. Cancelled after 180 s and 196,365 jobs | States filled 76% until then. Stops were 156 / **350** ms over, and other moves' p99 **183**. The latest payment was 0.91 s late | The link. *Cross* is 123 / 297 ms, so jobs are probably stopped to stand in a queue |
+| [The zone is destroyed, and taken over](time-tables/takeover-9e40831e.md) | 68.9 s. Half of the jobs had started by 26 s, and 90% by 50. Half of the workers had finished by 63.6 s, and 90% by 68.5 | Each standby leader's state thread: up to 68% running, 12% waiting for a core, 4% on disk, and paused for 7%. The farthest standby had 172,000 jobs to the others' 276,000, and was done in half the time |
 
-| Zone | Round trip, ms | Jobs | GB | Half done, s | 90% | All |
-| --- | --- | --- | --- | --- | --- | --- |
-| z02 | 10 | 272,673 | 4.7 | 115.7 | 212.7 | 262.7 |
-| z03 | 86 | 241,947 | 4.2 | 118.0 | 214.2 | 262.7 |
-| z04 | 34 | 274,494 | 4.8 | 118.0 | 213.9 | 262.7 |
-| z05 | 340 | 210,886 | 3.5 | 116.4 | 212.2 | 263.0 |
+### The hard cases
 
-The course:
+1. **One thread sends 0.5 to a little over 0.8 Gbit/s of states** on these cores, whatever the uplink. The floor for 10 Gbit/s needs 2.
+2. **Since states go ahead, a drain spreads its bytes evenly but not its jobs.** At 034e0e68 the receivers got 453,000, 369,000, 91,000 and 87,000, where each had got 211,000 to 274,000. The small jobs went to the two farthest zones, which now have five times the others' payments. It was not traced.
+3. **A drain blames the link when its own thread is full.** An operator would buy a wider uplink, and gain nothing.
+4. **A takeover stalls the standbys' own moves:** 14 s at p99 and 28 s at most, where the floor is 1. Earlier runs had 7 to 22 s at most. One standby also handed over its lead 2.5 s after the order, because its busy leader did not hear a zone that a follower heard.
+5. **States of 4 MiB stop about twice as long as the rest** when they cross after their Stop, and half of that is *cross*. Sending ahead mends it.
+6. **A machine that vanishes with a worker makes payments 18 s late.** One was lost by accident, 42 s after the drain of 39fb7f83, with about a third of its zone's 280,000 jobs. The floor is 12 s for 500,000. Other moves took up to 6 s. It was not traced, and its logs were lost. That run's figures lack its worker's starts.
+7. Cancelling a drain with 800,000 jobs left took 8.8 s to answer. It stopped sealing at once.
+8. Creating jobs keeps the leader's state thread 77 to 90% busy, at about 4,000 a second. In one set-up the leader judged itself stalled, and handed over to the machine that the host was starving.
+9. The sink's leader keeps an off-site thread 32 to 42% busy, in spells that look like one backup after another.
 
-| From, s | Jobs a second | States' Mbit/s | Mean KiB | Stopped, p50 / p99 | Sender's busiest thread, % | Busiest outside Custody, % | Its disk, % |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| 0 | 5,184 | 486 | 11 | 119 / 380 | udp-5-1 85 | tunnel 66 | 20 |
-| 22 | 4,195 | 510 | 15 | 109 / 262 | udp-5-1 88 | tunnel 70 | 21 |
-| 44 | 4,131 | 511 | 15 | 109 / 248 | udp-5-1 88 | tunnel 70 | 21 |
-| 66 | 4,142 | 531 | 16 | 106 / 364 | udp-5-1 89 | tunnel 73 | 17 |
-| 88 | 3,826 | 543 | 17 | 99 / 251 | udp-5-1 91 | tunnel 76 | 17 |
-| 110 | 4,067 | 580 | 17 | 99 / 252 | udp-5-1 89 | tunnel 75 | 18 |
-| 132 | 3,853 | 549 | 17 | 105 / 244 | udp-5-1 88 | tunnel 72 | 16 |
-| 154 | 4,139 | 515 | 15 | 121 / 282 | udp-5-1 87 | tunnel 71 | 19 |
-| 176 | 4,519 | 562 | 15 | 113 / 233 | udp-5-1 88 | tunnel 73 | 17 |
-| 198 | 3,692 | 493 | 16 | 117 / 247 | udp-5-1 87 | tunnel 68 | 19 |
-| 220 | 1,693 | 504 | 36 | 111 / 262 | udp-5-1 89 | tunnel 71 | 19 |
-| 242 | 2,104 | 472 | 27 | 123 / 251 | udp-5-1 85 | tunnel 68 | 17 |
+### A wrong guess
 
-A single job, in ms over the links' delay, p50 / p99:
+We first took a thread's busy share as proportional to its bytes, and said from it at what rate each would be full. The sick run refutes that: the UDP thread was 86% busy there too, with a fifth of the bytes, and the tunnel 70% as before.
+A thread that has time probably wakes for fewer packets at once. We did not profile it. So a busy share shows a limit only beside the count of wake-ups, which `time-table` now prints.
 
-| Jobs | Count | stop | seal | certify | cross | admit | fence | start | Stopped, over its floor |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| All | 1,000,000 | 11 / 72 | 16 / 70 | 3 / 28 | 55 / 170 | 37 / 106 | 42 / 137 | 13 / 61 | 111 / 270 |
-| 256 B | 232,882 | 12 / 71 | 17 / 73 | 3 / 25 | 48 / 166 | 41 / 111 | 45 / 137 | 14 / 64 | 107 / 274 |
-| 1,024 B | 233,384 | 12 / 74 | 17 / 70 | 4 / 29 | 56 / 172 | 40 / 115 | 44 / 151 | 15 / 61 | 116 / 291 |
-| 2,048 B | 232,884 | 12 / 81 | 17 / 74 | 4 / 28 | 55 / 170 | 37 / 108 | 44 / 138 | 14 / 61 | 114 / 269 |
-| 16,384 B | 199,900 | 10 / 61 | 15 / 63 | 4 / 28 | 57 / 171 | 30 / 94 | 39 / 122 | 11 / 53 | 107 / 251 |
-| 65,536 B | 79,960 | 9 / 60 | 14 / 62 | 3 / 29 | 57 / 167 | 30 / 94 | 38 / 121 | 11 / 64 | 103 / 248 |
-| 262,144 B | 19,990 | 7 / 42 | 14 / 60 | 3 / 23 | 59 / 179 | 30 / 97 | 39 / 118 | 12 / 65 | 105 / 250 |
-| 1,048,576 B | 500 | 16 / 126 | 17 / 100 | 6 / 25 | 68 / 277 | 48 / 107 | 33 / 101 | 29 / 398 | 130 / 289 |
-| 4,194,304 B | 500 | 39 / 84 | 43 / 64 | 9 / 31 | 146 / 337 | 54 / 113 | 44 / 99 | 63 / 127 | 298 / 520 |
-| To z02 | 272,673 | 11 / 74 | 16 / 71 | 3 / 28 | 58 / 161 | 34 / 109 | 42 / 151 | 14 / 65 | 114 / 261 |
-| To z03 | 241,947 | 11 / 81 | 17 / 67 | 4 / 29 | 55 / 178 | 43 / 105 | 43 / 136 | 15 / 65 | 114 / 274 |
-| To z04 | 274,494 | 11 / 66 | 17 / 70 | 3 / 28 | 53 / 181 | 37 / 111 | 42 / 127 | 12 / 53 | 107 / 276 |
-| To z05 | 210,886 | 11 / 74 | 17 / 70 | 4 / 26 | 53 / 164 | 33 / 93 | 43 / 132 | 13 / 56 | 107 / 271 |
-| The slowest 1% of the timed | 625 | 53 / 161 | 40 / 139 | 11 / 85 | 151 / 285 | 49 / 126 | 63 / 188 | 16 / 765 | 330 / 917 |
+## The method
 
-The machines, up to 213.5 s:
-
-| Role | Cores | Computing, % | Sending UDP, % | Other programs, % | Withheld by the host, % | Idle, % | Disk busy, % | Written, MB/s | Read, MB/s | In, Mbit/s | Out, Mbit/s |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| sink's leader | 6 | 28 | 6 | 13 | 2 | 52 | 16 | 50 | 1 | 139 | 189 |
-| sink's follower | 6 | 13 to 14 | 0 | 4 to 5 | 2 to 12 | 72 to 80 | 13 to 15 | 45 to 47 | 1 | 49 to 50 | 0 to 1 |
-| sender's leader | 8 | 29 | 11 | 15 | 3 | 41 | 19 | 87 | 2 | 365 | 1,688 |
-| sender's follower | 8 | 16 to 17 | 0 | 7 to 8 | 1 to 2 | 75 to 76 | 16 | 88 | 2 | 539 | 184 to 186 |
-| receiver's leader | 6 | 18 to 26 | 6 to 9 | 13 to 16 | 0 to 1 | 48 to 63 | 12 to 16 | 26 to 39 | 0 | 150 to 219 | 385 to 566 |
-| receiver's follower | 6 | 11 to 18 | 0 to 1 | 6 to 8 | 0 to 4 | 71 to 83 | 9 to 14 | 25 to 38 | 0 to 1 | 178 to 259 | 6 to 12 |
-
-The busy threads meanwhile, in % of the time. Of threads alike, this is the busiest:
-
-| Role | Thread | Running | Waiting for a core | On disk | Waiting for work or a pause |
-| --- | --- | --- | --- | --- | --- |
-| sink's leader | replica: loop | 31 | 4 | 12 | 53 |
-| sink's leader | other: tunnel | 39 | 2 | 0 | 59 |
-| sink's leader | replica: udp | 36 | 5 | 0 | 59 |
-| sink's leader | replica: offsite | 36 | 2 | 0 | 62 |
-| sink's leader | replica: turns | 25 | 4 | 0 | 71 |
-| sink's leader | replica: rocksdb:low | 21 | 1 | 1 | 77 |
-| sink's leader | replica: decoder | 7 | 1 | 0 | 92 |
-| sink's follower | replica: loop | 36 | 0 | 11 | 53 |
-| sink's follower | replica: rocksdb:low | 23 | 0 | 1 | 76 |
-| sender's leader | replica: udp | 88 | 3 | 0 | 9 |
-| sender's leader | other: tunnel | 71 | 2 | 0 | 27 |
-| sender's leader | replica: loop | 55 | 5 | 0 | 40 |
-| sender's leader | replica: turns | 44 | 4 | 0 | 52 |
-| sender's leader | replica: syncer | 13 | 3 | 9 | 75 |
-| sender's leader | replica: G1 Conc | 15 | 1 | 0 | 84 |
-| sender's leader | worker: network | 13 | 2 | 0 | 85 |
-| sender's leader | replica: rocksdb:low | 12 | 1 | 0 | 87 |
-| sender's leader | replica: background | 6 | 1 | 3 | 90 |
-| sender's leader | replica: helper | 7 | 2 | 0 | 91 |
-| sender's leader | worker: step-settlement | 8 | 1 | 0 | 91 |
-| sender's follower | replica: loop | 29 | 1 | 0 | 70 |
-| sender's follower | other: tunnel | 25 | 0 | 0 | 75 |
-| sender's follower | replica: syncer | 11 | 0 | 9 | 80 |
-| receiver's leader | other: tunnel | 51 | 4 | 0 | 45 |
-| receiver's leader | replica: loop | 43 | 7 | 5 | 45 |
-| receiver's leader | replica: udp | 50 | 5 | 0 | 45 |
-| receiver's leader | replica: turns | 30 | 4 | 0 | 66 |
-| receiver's leader | replica: syncer | 11 | 2 | 5 | 82 |
-| receiver's leader | worker: network | 9 | 2 | 0 | 89 |
-| receiver's leader | replica: decoder | 9 | 1 | 0 | 90 |
-| receiver's leader | replica: G1 Conc | 8 | 1 | 0 | 91 |
-| receiver's follower | replica: loop | 26 | 1 | 4 | 69 |
-| receiver's follower | replica: syncer | 12 | 1 | 6 | 81 |
-| receiver's follower | other: tunnel | 16 | 1 | 0 | 83 |
-
-CPU in ns for a byte of state, over the whole time, with payments and other moves:
-
-| Processes | All | UDP | loop and TLS | state | coding and hashing | steps | log and rows | collector | compiler | other | Bytes written a byte | Collector's pauses, % | Longest, ms |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| sink's leader (1) | 32 | 5.5 | 4.8 | 3.7 | 1.4 | 0.0 | 4.6 | 2.2 | 0.2 | 9.7 | 1.1 | 1.0 | 21 |
-| sink's follower (2) | 24 | 0.1 | 9.0 | 0.4 | 3.2 | 0.0 | 10.2 | 0.8 | 0.2 | 0.1 | 1.6 | 0.3 to 0.5 | 47 |
-| sender's worker (3) | 13.8 | 1.2 | 5.8 | 0.0 | 0.0 | 4.5 | 0.0 | 2.0 | 0.3 | 0.0 | 0.0 | 0.6 to 1.1 | 69 |
-| sender's leader (1) | 44 | 13.5 | 8.4 | 6.8 | 2.0 | 0.0 | 5.8 | 6.8 | 0.4 | 0.1 | 1.3 | 4.4 | 30 |
-| sender's follower (2) | 29 | 0.1 | 8.5 | 0.0 | 2.1 | 0.0 | 10.3 | 7.6 | 0.2 | 0.1 | 2.6 | 1.9 | 47 |
-| receiver's worker (12) | 49 | 5.8 | 16.4 | 0.0 | 0.0 | 12.5 | 0.0 | 11.5 | 1.4 | 1.1 | 0.0 | 0.6 to 2.0 | 254 |
-| receiver's leader (4) | 95 | 27 | 27 | 11.9 | 6.6 | 0.0 | 11.4 | 11.1 | 1.1 | 0.2 | 1.8 | 1.6 to 2.4 | 28 |
-| receiver's follower (8) | 74 | 0.4 | 26 | 0.1 | 11.2 | 0.0 | 24 | 10.6 | 1.3 | 0.2 | 3.6 | 0.9 to 2.0 | 172 |
-| All | 360 | 53 | 106 | 23 | 26 | 17.0 | 66 | 53 | 5.0 | 11.5 | 12.0 |  |  |
-
-In the 10 s before, these processes used 13.3 cores, which would come to 204 ns of that.
-
-## The questions
-
-These were written before the machines were started. One test machine cannot answer them: three copies of 17 GB at each end are over 100 GB, and its replicas share one disk.
+The questions were written before the machines were started. One test machine cannot answer them: three copies of 17 GB at each end are over 100 GB, and its replicas share one disk.
 
 1. How long does the million-job zone take to drain with all 17 GB, and how far is that from the limit? Which phase and which machine hold it up?
 2. With no cap on the uplink, what rate does it reach, and what limits it?
 3. What do a sick zone and a takeover wait for?
+
+```sh
+big-zone drain 1 --jobs 1000000 --seed 7001 --seconds 330    # then 280 and 230
+big-zone no-cap 1 --jobs 1000000 --seed 7001 --seconds 240
+big-zone sick-drain 1 --jobs 1000000 --seed 7001 --seconds 180
+big-zone takeover 1 --jobs 1000000 --seed 7001 --seconds 170
+```
+
+Every run is listed. The runs of 9e40831e had only the timing of drained moves added.
+
+- The virtual machines had AMD EPYC cores: 8 for the sender and the drill, and 6 for the rest. Each replica of five zones and the sink had one, and a zone's machine also ran a worker. The off-site log was on the drill's. Processes had the launcher's flags, and workers `-Xmx12g`.
+- Round trips from the sender were 10, 35, 87 and 340 ms, and 175 to the sink. Every link lost 1% each way. Losses came singly, in the sick run too.
+- The uplink was a queue of 50 ms on each of the sender's machines, for all that it sent to other sites. So the payments of two of its three workers did not share the leader's cap. Nothing else was capped, and nothing at all in the takeover.
+- **Links are tunnels, which one thread on each machine serves.** With `iperf3`, the sender's carried 1 Gbit/s of UDP beside 1.8 of TCP, and lost 0.3%.
+- **Machines differ by up to twofold, and the leaders were not on the same ones in each run.** So the columns do not show each change's own gain. Nor are CPU figures comparable with one machine's: all processes took 360 ns a byte at 9e40831e, and over half of that was there before the drain began.
+- In the sick run we meant to kill a follower, and killed the leader, 11 s before the drain. In the run with no cap, the other moves ended 40 s before the drain did, and a profiler ran on two leaders for 8 s.
+- The last run's sending leader also vanished, after the drain and after its logs had been copied.
+- Disks wrote about 300 MB/s with `dd`. Clocks differed by up to 70 ms, which the tables correct.
