@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import custody.api.JobInfo;
 import custody.api.MoveReply;
@@ -51,7 +52,7 @@ final class OverloadBenchmark {
     startNanos = System.nanoTime();
   }
 
-  /** Takes the cores for this process, which leaves the cluster's; the multiple; and seconds. */
+  /** Takes the cores for this process, which leaves the cluster's; the multiples; and seconds. */
   public static void main(String[] args) throws IOException, InterruptedException {
     try (Cluster cluster = Cluster.up("--zones", 2);
         LocalCluster local = cluster.processes();
@@ -67,12 +68,17 @@ final class OverloadBenchmark {
       long beganNanos = System.nanoTime();
       shuttle.drain();
       long capacity = SECONDS.toNanos(JOBS) / (System.nanoTime() - beganNanos);
-      long perSecond = Math.round(capacity * Double.parseDouble(args[1]));
-      System.out.printf("A drain moves %,d a second. Offering %,d.%n", capacity, perSecond);
+      System.out.printf("A drain moves %,d a second.%n", capacity);
 
       ProcessHandle leader = requireNonNull(servers.get(local.leader("z01"))).process().toHandle();
       long mibBefore = Footprint.rss(leader) >> 20;
-      new OverloadBenchmark(client).run(perSecond, Integer.parseInt(args[2]));
+      for (String multiple : Splitter.on(',').split(args[1])) {
+        long perSecond = Math.round(capacity * Double.parseDouble(multiple));
+        new OverloadBenchmark(client).run(perSecond, Integer.parseInt(args[2]));
+        // This brings every job home again.
+        shuttle.drain();
+        shuttle.drain();
+      }
       System.out.printf(
           "The leader's memory: %d MiB before, %d after%n", mibBefore, Footprint.rss(leader) >> 20);
     }
@@ -103,6 +109,14 @@ final class OverloadBenchmark {
     }
     report(" flood", 0, seconds);
     report("  late", seconds / 2, seconds);
+    // The first second is left out, since it fills the pipeline.
+    long done =
+        samples.stream()
+            .filter(sample -> !sample.isRefused())
+            .mapToLong(sample -> sample.dueUs() + sample.tookUs())
+            .filter(endedUs -> endedUs >= SECONDS.toMicros(1) && endedUs < SECONDS.toMicros(seconds))
+            .count();
+    System.out.printf("Offered %,d a second, and did %,d%n", perSecond, done / Math.max(1, seconds - 1));
     long lastBadUs =
         samples.stream()
             .filter(sample -> sample.isRefused() || sample.tookUs() > PROMISED_US)
@@ -137,7 +151,7 @@ final class OverloadBenchmark {
             .setJob(job.getJob())
             .setEpoch(job.getEpoch())
             .setTo("z02")
-            .setRequestId("flood-" + ++offered);
+            .setRequestId("flood-" + startNanos + "-" + ++offered);
     long lagUs = nowUs() - dueUs;
     var _ =
         client
