@@ -14,7 +14,11 @@ final class Gathering {
   /** A commit takes about this long anyway, so a shorter gap would not repay its alarm. */
   private static final int LEAST_GAP_MS = 5;
 
+  /** Moves have already paused for the election, and need several commits in a row to resume. */
+  static final int FIRST_ENTRIES_OF_TERM = 50;
+
   private final Host host;
+  private long entries;
   private long untilMs = Long.MIN_VALUE;
   private boolean hasAlarm;
 
@@ -23,7 +27,8 @@ final class Gathering {
   }
 
   void onProposed() {
-    long gapMs = Math.round(LONGEST_GAP_MS * host.cpuWaitShare());
+    long gapMs =
+        ++entries < FIRST_ENTRIES_OF_TERM ? 0 : Math.round(LONGEST_GAP_MS * host.cpuWaitShare());
     untilMs = gapMs < LEAST_GAP_MS ? Long.MIN_VALUE : host.monotonicMs() + gapMs;
     hasAlarm = false;
   }

@@ -59,6 +59,28 @@ class ProposalsTest {
   }
 
   @Test
+  void shortOfCpuCommandsGatherButNotForANewLeadersFirstEntriesNorOnceTheyFillOne() {
+    host.cpuWaitShare = 0.5;
+    for (int entry = 0; entry < Gathering.FIRST_ENTRIES_OF_TERM; entry++) {
+      proposals.submit(command("first"));
+      proposals.flush();
+      assertThat(host.proposed).hasSize(entry + 1);
+      proposals.onApplied(List.of("ok"));
+    }
+    host.proposed.clear();
+
+    for (int command = 0; command < 3; command++) {
+      proposals.submit(command("later"));
+      host.nowMs += 20;
+      proposals.flush();
+    }
+    proposals.submit(command("x".repeat(1 << 20)));
+    proposals.flush();
+
+    assertThat(host.proposed).map(entry -> entry.getCommandsCount()).containsExactly(3, 1);
+  }
+
+  @Test
   void anUnhurriedCommandRidesAheadOfTheNextUrgentOne() {
     proposals.submitUnhurried(command("unhurried"), heard::add);
     proposals.flush();

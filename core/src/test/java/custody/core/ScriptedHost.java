@@ -12,8 +12,14 @@ public final class ScriptedHost implements Host {
   final List<Entry> proposed = new ArrayList<>();
   final Queue<Runnable> barriers = new ArrayDeque<>();
   public long nowMs;
+  public double cpuWaitShare;
   public long slewedMs;
   public long suspendedMs;
+
+  @Override
+  public double cpuWaitShare() {
+    return cpuWaitShare;
+  }
 
   @Override
   public ClockAdjustments clockAdjustments() {
