@@ -114,9 +114,11 @@ final class OverloadBenchmark {
         samples.stream()
             .filter(sample -> !sample.isRefused())
             .mapToLong(sample -> sample.dueUs() + sample.tookUs())
-            .filter(endedUs -> endedUs >= SECONDS.toMicros(1) && endedUs < SECONDS.toMicros(seconds))
+            .filter(
+                endedUs -> endedUs >= SECONDS.toMicros(1) && endedUs < SECONDS.toMicros(seconds))
             .count();
-    System.out.printf("Offered %,d a second, and did %,d%n", perSecond, done / Math.max(1, seconds - 1));
+    System.out.printf(
+        "Offered %,d a second, and did %,d%n", perSecond, done / Math.max(1, seconds - 1));
     long lastBadUs =
         samples.stream()
             .filter(sample -> sample.isRefused() || sample.tookUs() > PROMISED_US)
