@@ -109,3 +109,7 @@ Every stage grows with the shortage, so none is a fixed wait. No leader handed o
 The simulator has no cores to run short of, so what remains has no test but the drill.
 
 Shortly before 0.4.0, [two runs on 32 cores](../release-figures.md#faults-and-instructions) had longest stalls of 21.5 and 23.7 s. None ran on 20.
+
+## In 0.5.0
+
+[Restarts crowd out the work that ends restarts](../short-of-cpu.md). That loop is weaker now, and the bug is still open on 20 cores.

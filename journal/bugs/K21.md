@@ -27,3 +27,7 @@ We had suspected signing, which the log shows at up to 2.7 s. By reading, that p
 
 **Test.** `SpeedDrills.newMovesAreQuickSoonAfterAHeal` is marked as a known bug, and is run by name.
 No test shows it, since tests judge no speed, and in simulated time work takes none. `custody scenario uneven` and `drain-storm --per-minute 0` do, and the figures are in [performance.md](../../docs/performance.md) and [figures-of-0.3.md](../figures-of-0.3.md).
+
+## In 0.5.0
+
+A leader that waits for cores now [lets commands gather](../short-of-cpu.md#bursts). One run of `uneven` then had a p99 of 443 ms, against 492. That is too few to close this.

@@ -5,7 +5,7 @@ package custody.core;
  *
  * <p>An entry costs the same messages, syncs and signatures however few commands it has. So the
  * longer the replica waits for a core, the longer commands gather, and the less each one costs.
- * With cores to spare, none waits. journal/overload.md has the measurements.
+ * With cores to spare, none waits. journal/short-of-cpu.md has the measurements.
  */
 final class Gathering {
   /** The gap between entries for a replica that did nothing but wait. */
