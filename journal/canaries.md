@@ -37,7 +37,7 @@ It closed two of the three open bugs. But the second, third, fourth and sixth ro
 3. If no other zone can take the jobs, it sends up to seven more, from further down its line.
 4. A worker that holds eight failed jobs of a kind, and has never succeeded with it, gets none.
 
-The receiver keeps nothing but the worker's last inventory and its list of failed jobs. The sender keeps a count for each zone and kind, which ends with the drain.
+The receiver keeps nothing but the worker's last inventory and its list of failed jobs. The sender keeps a count for each zone and kind, which outlasts the drain only while a canary is in doubt.
 Nothing waits between an envelope and its verdict, and no rule needs the state.
 
 ## Before and after
@@ -58,7 +58,7 @@ The review expected about 350 lines to go. Only 113 did, since a drain of any si
 - Up to eight jobs stop on a broken worker, or one if another zone is sound. Rehearsals stopped none. They pay again when the worker is mended, or after `drain undo`.
 - A drain that leaves no job exits with 0, even if a canary has stopped, since the sender cannot tell a failed step from a slow one. It waits up to 2 s for its last canary, and lists those in doubt.
 - A drain to a zone that has never run the kind begins one move and one step later. The jobs pay meanwhile.
-- A worker that has paid and then breaks is never closed by rule 4. So it gets eight more canaries from each new drain, each new leader of the sender, and each restart of an eviction.
+- A worker that has paid and then breaks is never closed by rule 4. So it gets eight more canaries from each new drain, and each new leader of the sender. An eviction [keeps its count when it starts again](bugs/eviction-stops-its-jobs-eight-at-a-time.md).
 - One failed live job no longer keeps the others away. It takes eight.
 
 ## Wrong guesses

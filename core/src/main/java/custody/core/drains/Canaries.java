@@ -5,6 +5,7 @@ import static com.google.common.base.Verify.verify;
 import custody.api.DrainedJob;
 import custody.core.moves.Loading;
 import custody.core.moves.Move;
+import custody.core.moves.Route;
 import custody.core.peers.PeerRoom;
 import custody.core.rows.JobRow;
 import custody.core.term.Term;
@@ -32,9 +33,9 @@ final class Canaries {
 
   private static final int MOST_LISTED = 100;
 
-  private record Target(Loading zone, String kind) {
+  private record Target(Route route, String kind) {
     PeerRoom room() {
-      return zone.route().neighbour().room();
+      return route.neighbour().room();
     }
   }
 
@@ -61,19 +62,19 @@ final class Canaries {
   }
 
   private int count(Loading to, String kind) {
-    Sent some = sent.get(new Target(to, kind));
+    Sent some = sent.get(new Target(to.route(), kind));
     return some == null ? 0 : some.moves.size();
   }
 
   /** Whether only one has been sent, and it may yet prove the kind. */
   boolean awaitsFirst(Loading to, String kind) {
-    Sent some = sent.get(new Target(to, kind));
+    Sent some = sent.get(new Target(to.route(), kind));
     return some != null && some.moves.size() == 1 && term.nowMs() < some.untilMs;
   }
 
   /** Whether the first has yet to arrive, however long that has taken. */
   boolean isFirstOnItsWay(Loading to, String kind) {
-    return count(to, kind) == 1 && onTheirWay.containsValue(sent.get(new Target(to, kind)));
+    return count(to, kind) == 1 && onTheirWay.containsValue(sent.get(new Target(to.route(), kind)));
   }
 
   /**
@@ -81,7 +82,7 @@ final class Canaries {
    * comes from an eighth of the way down the line, the third from two eighths, and so on.
    */
   boolean takesNext(Loading to, String kind, long jobsLeft) {
-    Sent some = sent.get(new Target(to, kind));
+    Sent some = sent.get(new Target(to.route(), kind));
     int count = count(to, kind);
     return some != null
         && term.nowMs() >= some.untilMs
@@ -91,7 +92,7 @@ final class Canaries {
   }
 
   void onSent(Loading to, Move move) {
-    Sent some = sent.computeIfAbsent(new Target(to, move.job().kind()), _ -> new Sent());
+    Sent some = sent.computeIfAbsent(new Target(to.route(), move.job().kind()), _ -> new Sent());
     some.moves.add(move);
     onTheirWay.put(move, some);
     some.passedOver = 0;

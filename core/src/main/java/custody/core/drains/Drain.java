@@ -103,7 +103,13 @@ final class Drain implements Move.Listener {
   /** Selected jobs that the zone had begun to take over, until the sink has judged that. */
   private final Set<String> beingTakenOver = new LinkedHashSet<>();
 
-  Drain(Term term, Moves moves, DrainFeed feed, DrainRow drain, Predicate<Job> hasEndedDispute) {
+  Drain(
+      Term term,
+      Moves moves,
+      DrainFeed feed,
+      Canaries canaries,
+      DrainRow drain,
+      Predicate<Job> hasEndedDispute) {
     DrainPlan plan = drain.getInfo().getPlan();
     this.term = term;
     this.moves = moves;
@@ -111,7 +117,7 @@ final class Drain implements Move.Listener {
     this.id = plan.getId();
     this.horizon = drain.getHorizon();
     this.cause = new Cause(drain.getInfo().getRequestedBy(), Drains.reasonOf(plan), id);
-    this.canaries = new Canaries(term);
+    this.canaries = canaries;
     this.destinations = new DrainDestinations(term, moves, cause, canaries);
     this.left = new LeftJobs(term, id, this::hasGone);
     this.slotMs = (double) term.nowMs();
@@ -201,10 +207,6 @@ final class Drain implements Move.Listener {
     return isPacing() && slotMs > term.nowMs() - CATCH_UP_MS / 2.0
         ? List.of(Limit.PACE)
         : destinations.answering().flatMap(to -> Stream.ofNullable(to.drainLimit())).toList();
-  }
-
-  Canaries canaries() {
-    return canaries;
   }
 
   DrainInfo withProgress(DrainInfo described) {

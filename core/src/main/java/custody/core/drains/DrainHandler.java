@@ -43,7 +43,10 @@ public final class DrainHandler {
   private final Map<String, Drain> active = new TreeMap<>();
   private final DrainFeed feed;
 
-  /** By drain. Those of one that has ended are kept while any is in doubt. */
+  /**
+   * By drain. Those of one that has ended are kept while any is in doubt, so an eviction that
+   * starts again sends no more.
+   */
   private final Map<String, Canaries> canaries = new HashMap<>();
 
   /** Whether a plan has been proposed and not yet applied. */
@@ -289,9 +292,8 @@ public final class DrainHandler {
     for (DrainRow drain : term.state().drains().recent()) {
       String id = drain.getInfo().getPlan().getId();
       if (!Drains.hasEnded(drain.getInfo()) && !active.containsKey(id)) {
-        var started = new Drain(term, moves, feed, drain, hasEndedDispute);
-        active.put(id, started);
-        canaries.put(id, started.canaries());
+        Canaries sent = canaries.computeIfAbsent(id, _ -> new Canaries(term));
+        active.put(id, new Drain(term, moves, feed, sent, drain, hasEndedDispute));
       }
     }
   }

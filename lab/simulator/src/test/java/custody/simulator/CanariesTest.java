@@ -194,9 +194,10 @@ final class CanariesTest extends Script {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 20})
-  void aCanaryThatEndsItsProcessIsHeldAndTheRestFollow(int soundJobs) {
-    z1.operator.create("fatal", "us", 1000, PayingJob.FOR_EVER).await();
+  @CsvSource({"0, 1000, 4", "20, 1000, 4", "0, 3600000, 4", "20, 3600000, 2"})
+  void aCanaryThatEndsItsProcessIsHeldOrSleepsAndTheRestFollow(
+      int soundJobs, int periodMs, int expectedDeaths) {
+    z1.operator.create("fatal", "us", periodMs, PayingJob.FOR_EVER).await();
     List<String> sound = createJobs(z1, "us", soundJobs, 3_600_000);
     seconds(1);
     worker(z2).dieOf("fatal");
@@ -212,17 +213,22 @@ final class CanariesTest extends Script {
       }
     }
 
-    assertThat(deaths).isEqualTo(4);
-    assertThat(z2.operator.getJob("fatal").await().getGetJob().getProblem()).contains("job retry");
+    assertThat(deaths).isEqualTo(expectedDeaths);
+    assertThat(z2.operator.getJob("fatal").await().getGetJob().getProblem().contains("job retry"))
+        .as("held")
+        .isEqualTo(deaths == 4);
     assertThat(sound).allMatch(z2.view()::holds);
     z2.operator.retire("fatal").await();
     z3.operator.setPolicy(Policy.newBuilder()).await();
   }
 
-  @Test
-  void anEvictionSendsNoMoreCanariesOnceTheyHaveFailed() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void anEvictionSendsNoMoreCanariesOnceTheyHaveFailed(int paidThere) {
     createJobs(z1, "us", 50, 3_600_000);
+    createJobs(z2, "eu", paidThere, 1000);
     worker(z2).setJob(BROKEN);
+    seconds(2);
     z3.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
     z1.operator.setPolicy(Policy.newBuilder().setStay("labels.region == 'eu'")).await();
     seconds(400);
@@ -230,7 +236,7 @@ final class CanariesTest extends Script {
 
     mendWorkerOfZ2();
 
-    until(() -> z2.view().countHeld() == 50);
+    until(() -> z2.view().countHeld() == 50 + paidThere);
     z3.operator.setPolicy(Policy.newBuilder()).await();
   }
 
