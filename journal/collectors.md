@@ -16,7 +16,7 @@ The code had [purge slots](purge-slots.md) and [unstored Seals](unstored-seals.m
 | That, and the sink's deeper inlining | 74 | 239 | 181 | 28; 259; 16 | 8.5; 174 | 3,530 | 471 |
 | ZGC in 1 GiB | 76 | 196 | 110 | None | 7.1; 186 | 1,479 | 599 |
 
-The host withheld some CPU during the first runs, perhaps most in the launcher's row. The three rows with a growing heap show how far single runs differ.
+The launcher's row ran first, and the host withheld some CPU then. A later series also began with runs of 56 and 52%, so trust that row's pauses, and not its share. The three rows with a growing heap show how far single runs differ.
 
 - **ZGC was fastest, and lost.** It fills whatever heap it may have, so receivers took 1,349 MiB, where the floor is 512. On JDK 25 it also cannot load the start-up cache.
 - **A heap that grows for frequent pauses lost too.** G1 has no soft limit, and no heap makes a drain's pauses rare, so it grows for as long as the drain lasts.
@@ -34,7 +34,8 @@ These are single drains of 50,000 jobs of the mix to one zone, on six busy cores
 | Old flags | 126; 1,088; 40 | 25 | 4.2 | 488 | 325 to 386 |
 | New, with a young generation of up to 128 MiB | 31; 257; 18 | 0 | 0.7 | 617 | 435 to 494 |
 
-The price is memory, so the young generation that ships has at most 96 MiB.
+The price is memory, so the young generation that ships has at most 96 MiB. [On 32 cores](unstored-seals.md#measurements), the sender then paused about 100 times for 790 ms in all, and for 20 ms at most.
+It peaked at 788 MiB, and receivers at 586, where the old flags gave 635 and 461. That is in a drain. We did not measure these flags against the floor of 512 MiB for a replica with 50,000 jobs and ordinary moves.
 
 **`LoopOptsCount=5` is gone.** Eight parity shards for 256 KiB took 2.2 to 2.5 ns a byte with it, and 1.0 without, in three alternating runs. [An earlier guess](filling-the-link.md#the-udp-thread) had cleared it. The drills above were too noisy to show that, or any cost in warming up.
 

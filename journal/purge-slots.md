@@ -14,4 +14,4 @@ The site's root key shifts its slots, which spreads the sites of a drill over th
 **Erasure is no later than before.** In its slot a replica first compacts its log, which writes every deletion, unless it has done so in the last 10 s. So a deletion waits about 160 s at most, where the old rule took up to 210.
 The old rule stays for a replica that has missed its slot, by a restart or a wrong clock. So replicas can still purge together once, after a long outage of their whole site.
 
-The figures above are the prototype's. [Unstored Seals](unstored-seals.md) has runs of this code.
+The figures above are the prototype's. This code has not been timed by itself.

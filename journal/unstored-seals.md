@@ -29,3 +29,39 @@ Half of the simulator's jobs now have states of 4 KiB, live jobs and versions in
 ## Measurements
 
 The prototype, on d0b71365, took the sender's writes from 3.6 bytes a byte to 0.6, and its three replicas' CPU from 30 to 34 ns a byte to 20 or 21.
+
+The runs below are of `evacuation --jobs 110000 --seconds 22`, which is 1.9 GB and a little over half of a fifth, on 32 cores of an AMD EPYC. The promises held in all. Each run's check overlapped the next one's set-up.
+Stops and other moves are p99, in ms over their floors. CPU is of the drain's time, in ns a byte, and includes the 30,000 other moves a minute.
+
+**This change and [purge slots](purge-slots.md),** with the same JVM flags, in one run each on seed 6301:
+
+| | Share, % | Stops up to 256 KiB; at 4 MiB | Other moves | Written: the sender; all | CPU: the sender's replicas; all | Disk, MB/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9e40831e | 68 | 388; 660 | 349 | 3.4; 7.4 | 44; 182 | 930 |
+| With both | 72 | 263; 455 | 201 | 0.4; 5.1 | 30; 166 | 609 |
+
+The writes and the sender's CPU are this change's gain. These drains ended before 9e40831e's first purge, so they cannot show the slots' gain.
+
+**With [the new collector flags](collectors.md) too.** These ran in turn, on seeds 6311 to 6313. 9e40831e had its drill's own flags, and 418ff788 those that ship. A local switch kept 418ff788 from sending states ahead.
+
+| | 9e40831e | 418ff788, stopping jobs first | 418ff788, sending ahead | Floor |
+| --- | --- | --- | --- | --- |
+| Share, % | 56, 66, 63 | 52, 69, 69 | 67, 71 | 75 |
+| Stops up to 256 KiB | 382, 270, 271 | 400, 235, 247 | 196, 181 | 200 |
+| Stops at 4 MiB | 422, 417, 543 | 487, 320, 554 | 149, 90 | 200 |
+| The latest payment, ms late | 573, 477, 496 | 499, 495, 522 | 716, 412 | 1,000 |
+| Other moves | 274, 130, 141 | 253, 175, 168 | 186, 130 | 150 |
+| Bytes written for a byte | 7.3, 7.5, 7.4 | 4.9, 4.9, 4.7 | 4.6, 4.8 | 5.5 |
+| CPU of the sender's replicas | 52, 47, 47 | 40, 32, 32 | 33, 32 | |
+| CPU of all processes | 227, 194, 192 | 208, 169, 168 | 176, 168 | 50 |
+| The sender's longest pause, ms | 198, 123, 119 | 34, 20, 19 | 24, 21 | |
+| Its peak memory, MiB | 1,044, 1,046, 1,056 | 787, 788, 784 | 858, 851 | |
+| Disk, MB/s | 796, 573, 494 | 191, 562, 590 | 496, 873 | |
+
+The host withheld 400 s of CPU during the first five runs. By their CPU a byte, the first of each of the first two columns suffered most.
+
+**Stopping jobs first meets the floors for writes and lateness, and misses those for the share, stops, other moves and CPU.** Other moves were slower than on 9e40831e in the two quiet pairs. We suspect G1's more frequent pauses at the receivers, and did not trace it.
+A drain this short understates the share, since its start and its end weigh more. No run was of a whole fifth.
+
+One drill on real processes killed and paused the sending leader in mid-drain. It also killed a receiver's leader and the sender's worker, cut a link and cancelled the drain. The promises held.
+So they did in 500 seeds with extra drains and elections, of which 185 lost an unstored state with its leader.
