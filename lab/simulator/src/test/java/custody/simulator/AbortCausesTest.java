@@ -44,7 +44,7 @@ final class AbortCausesTest extends Script {
     for (int round = 0; round < 3; round++) {
       abortMove(late);
       late = network.hold(packet -> packet.isEnvelope());
-      long seals = round + 2;
+      long seals = round + 2L;
       until(() -> count(RecordType.SEAL) == seals);
     }
     late.deliver();
