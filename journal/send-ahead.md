@@ -11,7 +11,7 @@ Four questions came first.
 **Only with BBR, which a process cannot count on, and only if something else paces it.**
 
 [`tcp-path.cc`](../lab/benchmarks/tcp-path.cc) sends the kernel's own TCP through two TUN devices, since this kernel has no netem. One uplink with a queue of 100 ms feeds four routes of 20, 80, 160 and 340 ms, and packets are lost both ways.
-Each row is one run of 8 to 16 s, after 4 s of warm-up. TCP's headers leave at most 96.5%.
+Each row is one run of 8 to 16 s, after 4 to 6 s of warm-up. TCP's headers leave at most 96.5%.
 
 | 1 Gbit/s, 1% loss | Connections a route | Share, % | Queue at the uplink, p50; p99, ms |
 | --- | --- | --- | --- |
@@ -28,14 +28,17 @@ Each row is one run of 8 to 16 s, after 4 s of warm-up. TCP's headers leave at m
 - With no loss and no pace, CUBIC filled 96.5% and BBR 95.0%, and both kept the queue over 80 ms. A sick uplink of 150 Mbit/s with 3% loss filled 90.3% when paced, with a queue of 12 ms at p99.
 - **A process may choose only what `net.ipv4.tcp_allowed_congestion_control` lists.** Unless an administrator changes it, that is Reno and the kernel's default. This kernel's default is BBR, and the user `nobody` got `EPERM` for CUBIC. Where the default is CUBIC, the same goes for BBR.
 - One connection is too few even with BBR. On the longest route it carried 33 Mbit/s, probably since the default send buffer of 4 MiB must hold about three round trips when packets are lost.
-- **The pace is the hard part.** The rows above were told the rate. We tried two estimates from `TCP_INFO`, each with the least queue that any connection meets:
+- **The pace is the hard part.** The rows above were told the rate. The first two estimates below take the least queue that `TCP_INFO` shows for any connection. The others time datagrams to the nearest peer, and have the kernel pace each connection, by `SO_MAX_PACING_RATE`. Those ran on a machine with a load of about 50.
 
 | Estimate | Share, %, and the queue's p99, ms | With no loss | Sick | All at 340 ms, 16 connections |
 | --- | --- | --- | --- | --- |
-| Slow down by how fast the queue grows | 69.7; 95 | 49.1; 100 | 44.5; 100 | 67.6; 100 |
-| Go just under what was delivered while it stood | 94.1; 27 | 76.7; 100 | 38.8; 75 | 93.0; 84 |
+| [Slow down by how fast the queue grows](patches/tcp-pace-by-queue-growth.patch) | 69.7; 95 | 49.1; 100 | 44.5; 100 | 67.6; 100 |
+| [Go just under what was delivered while it stood](patches/tcp-pace-by-delivered.patch) | 94.1; 27 | 76.7; 100 | 38.8; 75 | 93.0; 84 |
+| **97.5% of the bytes between two queued datagrams, over the time between their arrivals** | 94.3; 37 | 94.9; 89 | 92.3; 27 | 81.2; 100 |
+| The same at 95%, rising half as fast | 42.3; 2 | 39.6; 3 | 73.3; 5 | 23.5; 2 |
 
-Neither is fit to ship. We suspect that BBR sends what waits in a socket at its own pace, so ours acts late, and that the smoothed round trip reports a queue long after it has gone.
+None is fit to ship. The third fills the link, and is the one in `tcp-path.cc`, but it keeps a queue. The fourth probably took an early stall for a queue, and rose too slowly after it.
+For the first two we suspect that BBR sends what waits in a socket at its own pace, so ours acts late, and that the smoothed round trip reports a queue long after it has gone.
 
 **So the protocol does not depend on its carrier.** States go ahead on the [coded link](carrier.md), which needs nothing of the kernel, has a pace that works, and already has a class of messages that yield to all others.
 TCP is what 10 Gbit/s needs, since one UDP thread ends near 1 Gbit/s. It can be a second carrier for the same calls, where the kernel allows BBR.
@@ -120,3 +123,30 @@ Each cell has six drains, three from each of two clusters. Times are in ms over 
 - **Small states gain little, and miss the target of 50 ms.** They still cross after their Stop, in runs of up to 256 KiB. A run is 2.5% of its size class here, so one that needs a second round trip sets the p99. In the second cluster that happened in two drains of three.
 - The CPU of all processes was 160 to 231 ns a byte, and bytes written 5.0 to 7.4. Both fell from drain to drain with the payments of the jobs that were left, and show no difference between the paths.
 - **So this shortens stops, and does not make a drain faster.** The bytes still pass the one UDP thread.
+
+Two more clusters ran two drains by each path. One had clean links and groups of 7,000. The other had 100 Mbit/s and groups of 3,000 that pay every 5 s, so that many are about to pay. Its cores were nearly full.
+
+| | Clean: stop first | Send ahead | Paying often: stop first | Send ahead |
+| --- | --- | --- | --- | --- |
+| Stop, worst p50 at 16 to 256 KiB | 87, 79 | 36, 24 | 156, 136 | 73, 61 |
+| Stop, worst p99 of those sizes | 186, 476 | 72, 71 | 350, 336 | 270, 157 |
+| Stop, worst p99 up to 2 KiB | 150, 189 | **512,** 110 | 336, 755 | 203, 261 |
+| Share, % | 77.8, 79.0 | 76.6, 76.0 | 69.1, 70.0 | 65.5, 70.0 |
+| CPU of all processes, payments included, ns a byte | 262, 189 | 205, 188 | 474, 325 | 436, 348 |
+| Bytes written for a byte, likewise | 5.1, 5.7 | 5.5, 5.2 | 8.0, 7.0 | 6.8, 6.6 |
+
+A run of small states needed a second round trip on the clean links too, so the cause is probably the uplink's queue, which overflows when the pace tries a higher rate.
+We gave such runs the parity of urgent messages, on the transport's simulated wires. That took the late ones from 6 in 458 to 4, for half a point of the share, and was dropped.
+
+## What is left
+
+1. **A carrier over TCP.** [A prototype](patches/ahead-over-tcp.patch) sends the same calls over 16 connections to each zone, on the network threads, from one clock. It must be told its rate. To ship, it needs:
+   - An estimate of the uplink that fills it with no queue. The coded link already times every datagram, so take the queue from there, and the bytes from `TCP_INFO`.
+   - To ask for BBR on each socket, and to stay on the coded link if the kernel refuses.
+   - To close idle connections, to use fewer with 39 receivers, and to lose only the calls of a connection that ends.
+   - A test through real packets, since the drill's proxy flatters it.
+2. **Small states.** They now set a drain's p99. Size their runs by time, about 3 ms of the link, and stop the pace's overflows.
+3. **Limits that follow the rate.** These are still constants, and enough for about 1 Gbit/s: 128 MiB of states at the sender, a window of 64 MiB for each route, 6 MiB of Peeks, and 64 MiB of ciphertext in each replica's memory. Past the last, a replica reads and checks on its state thread.
+4. **The last bytes on the sender's busy threads:** the copy off the heap, the read of a stored state, and the workers' TLS.
+5. **90% may be out of reach even then.** At 7,000 jobs a second, Seals to receivers and the sink take about 45 Mbit/s, and payments up to 25. With TCP's headers and 1% loss, states would fill about 88% (computed).
+6. The Node.js worker answers no Peeks. No test has searched a real disk for a leftover ciphertext after its erasure, and no drill has killed a process while states went ahead.

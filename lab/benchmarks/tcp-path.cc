@@ -23,6 +23,7 @@
 #include <chrono>
 #include <cstring>
 #include <deque>
+#include <optional>
 #include <random>
 #include <string>
 #include <thread>
@@ -30,7 +31,7 @@
 
 constexpr int ROUTES = 4;
 constexpr double QUEUE_S = 0.1;
-constexpr int WARM_UP_S = 4;
+constexpr int WARM_UP_S = 6;
 constexpr int WRITE_BYTES = 64 << 10;
 
 double roundTripMs[ROUTES] = {20, 80, 160, 340};
@@ -122,56 +123,116 @@ void receive(std::vector<pollfd> sockets, int each) {
   }
 }
 
-// Finds the uplink's rate from the kernel's counts. A queue that every connection meets is the
-// uplink's, and what is delivered while it stands is what the uplink carries.
-struct Estimate {
-  static constexpr double QUEUED_S = 0.004, SEGMENT_BYTES = 1448;
-  double bytesPerS = 25e6, carried = 0, judgedAt = now(), rise = 0.25;
-  long written = 0, segmentsBefore = 0;
+sockaddr_in probeAddress() {
+  return addressOf(std::min_element(roundTripMs, roundTripMs + ROUTES) - roundTripMs);
+}
 
-  void judge(const std::vector<pollfd>& sockets) {
-    double tookS = now() - judgedAt, queueS = 1, nearestS = 1;
-    long segments = 0;
-    if (tookS < 0.1) return;
+void echo(int fd) {
+  char bytes[64];
+  sockaddr_in from;
+  socklen_t size = sizeof from;
+  for (pollfd waiting{fd, POLLIN, 0}; !ended;) {
+    if (poll(&waiting, 1, 100) < 1) continue;
+    sendto(fd, bytes, recvfrom(fd, bytes, sizeof bytes, 0, (sockaddr*)&from, &size), 0, (sockaddr*)&from, size);
+  }
+}
+
+// Finds the uplink's rate, and has the kernel pace each connection at its share. Datagrams to the
+// nearest peer measure the queue. While one stands, the uplink's rate is the bytes that were sent
+// between two of them, over the time between their arrivals.
+class Pacer {
+  static constexpr double PROBE_S = 0.005, QUEUED_S = 0.003, SAMPLE_S = 0.04, USED = 0.975;
+
+  struct Probe {
+    double sentAt, bytes, queueS;
+  };
+
+  const std::vector<pollfd>& sockets;
+  int fd = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0);
+  std::deque<Probe> queued;
+  Probe last{}, shared{};
+  double leastS = 1, rate = 6e6, carried = 0, rise = 0.5, slack = 1, changedAt = now(), drainedAt = 0;
+
+  double sentBytes() {
+    double bytes = 0;
     for (pollfd socket : sockets) {
-      tcp_info info;
+      tcp_info info{};
       socklen_t size = sizeof info;
       getsockopt(socket.fd, IPPROTO_TCP, TCP_INFO, &info, &size);
-      segments += info.tcpi_delivered;
-      if (info.tcpi_data_segs_out == 0 || info.tcpi_last_ack_recv > 50) continue;
-      nearestS = std::min(nearestS, info.tcpi_min_rtt / 1e6);
-      queueS = std::min(queueS, (int(info.tcpi_rtt) - int(info.tcpi_min_rtt)) / 1e6);
+      bytes += info.tcpi_bytes_sent;
     }
-    if (nearestS == 1 || tookS < nearestS) return;
-    if (queueS > QUEUED_S) {
-      carried = std::max(0.99 * carried, (segments - segmentsBefore) * SEGMENT_BYTES / tookS);
-      bytesPerS = carried * std::max(0.8, 0.97 - queueS / tookS / 4);
-      rise = 0.0002 / tookS;
-    } else if (bytesPerS < 0.97 * carried) {
-      bytesPerS = 0.97 * carried;
-    } else if (written > 0.9 * bytesPerS * tookS) {
-      bytesPerS *= 1 + rise;
-      rise = std::min(0.25, rise * 1.1);
+    return bytes;
+  }
+
+  void onEcho(Probe probe) {
+    leastS = std::min(leastS, now() - probe.sentAt);
+    probe.queueS = now() - probe.sentAt - leastS;
+    if (probe.queueS < QUEUED_S) return queued.clear();
+    queued.push_back(probe);
+    Probe first = queued.front();
+    if (first.sentAt < drainedAt) return queued.pop_front();
+    if (probe.sentAt - first.sentAt < SAMPLE_S) return;
+    carried = (probe.bytes - first.bytes) / (probe.sentAt + probe.queueS - first.sentAt - first.queueS);
+    // The queue has gone on growing since the probe met it.
+    double queueS = probe.queueS + std::max(0.0, probe.queueS - first.queueS) / SAMPLE_S * leastS;
+    rate = 0.7 * carried, rise = 0.001, queued.clear();
+    changedAt = drainedAt = now() + std::min(queueS, 0.2) / 0.3;
+    share();
+  }
+
+  // Some connections cannot use their shares, so the others get more.
+  void share() {
+    unsigned long each = rate * slack / sockets.size();
+    for (pollfd socket : sockets) setsockopt(socket.fd, SOL_SOCKET, SO_MAX_PACING_RATE, &each, sizeof each);
+  }
+
+  void adjust() {
+    if (now() >= drainedAt && rate < USED * carried) {
+      rate = USED * carried, shared = last;
+      share();
     }
-    judgedAt = now(), segmentsBefore = segments, written = 0;
+    if (last.sentAt - shared.sentAt < 0.1 || now() < drainedAt) return;
+    double sent = (last.bytes - shared.bytes) / (last.sentAt - shared.sentAt);
+    if (carried > 0) slack = std::clamp(slack * (1 + (1 - sent / rate) / 4), 0.9, 2.0);
+    if (queued.empty() && now() - changedAt > leastS + 2 * SAMPLE_S && sent > (carried > 0 ? 0.95 : 0.6) * rate) {
+      rate *= 1 + rise, changedAt = now();
+      rise = std::min(0.5, rise * 1.1);
+    }
+    shared = last;
+    share();
+  }
+
+ public:
+  explicit Pacer(const std::vector<pollfd>& sockets) : sockets(sockets) {
+    sockaddr_in address = probeAddress();
+    must(connect(fd, (sockaddr*)&address, sizeof address), "connect");
+    share();
+  }
+
+  void turn() {
+    for (Probe probe; read(fd, &probe, sizeof probe) > 0;) onEcho(probe);
+    if (now() - last.sentAt < PROBE_S) return;
+    last = {now(), sentBytes(), 0};
+    must(write(fd, &last, sizeof last), "write");
+    adjust();
   }
 };
 
 void offer(std::vector<pollfd> sockets, double toldBytesPerS) {
   static char buffer[WRITE_BYTES];
-  Estimate estimate;
+  std::optional<Pacer> pacer;
+  if (toldBytesPerS < 0) pacer.emplace(sockets);
   double nextAt = now();
   for (size_t turn = 0; !ended; usleep(200)) {
-    poll(sockets.data(), sockets.size(), 100);
-    if (toldBytesPerS < 0) estimate.judge(sockets);
+    poll(sockets.data(), sockets.size(), 0);
+    if (pacer) pacer->turn();
     nextAt = std::max(nextAt, now() - 0.005);
     for (size_t seen = 0; seen < sockets.size() && nextAt <= now(); seen++) {
       // Routes take turns, so that a burst is not all for one.
       size_t each = sockets.size() / ROUTES, i = turn % ROUTES * each + turn / ROUTES % each;
       turn++;
       long bytes = sockets[i].revents ? std::max(0L, write(sockets[i].fd, buffer, sizeof buffer)) : 0;
-      estimate.written += bytes;
-      if (toldBytesPerS != 0) nextAt += bytes / (toldBytesPerS > 0 ? toldBytesPerS : estimate.bytesPerS);
+      if (toldBytesPerS > 0) nextAt += bytes / toldBytesPerS;
     }
   }
 }
@@ -191,6 +252,10 @@ int main(int count, char** args) {
     must(bind(listeners[route], (sockaddr*)&address, sizeof address), "bind");
     listen(listeners[route], 4096);
   }
+  int echoes = socket(AF_INET, SOCK_DGRAM, 0);
+  sockaddr_in probed = probeAddress();
+  must(bind(echoes, (sockaddr*)&probed, sizeof probed), "bind");
+  std::thread echoer(echo, echoes);
   int near = enterNamespace("100");
   Direction out{near, far, 19, uplink, loss}, back{far, near, 15, uplink, loss};
   std::thread outward([&] { out.carry(); }), backward([&] { back.carry(); });
@@ -217,7 +282,7 @@ int main(int count, char** args) {
   double shares[ROUTES], total = 0;
   for (int route = 0; route < ROUTES; route++) total += shares[route] = 100.0 * received[route] / seconds / uplink;
   ended = true;
-  for (auto* thread : {&outward, &backward, &sender, &receiver}) thread->join();
+  for (auto* thread : {&outward, &backward, &sender, &receiver, &echoer}) thread->join();
   auto& waits = out.queuedMs;
   std::sort(waits.begin(), waits.end());
   printf("%s x%d, %s Mbit/s, loss %s%%, offered %s%%: share %.1f%% (%.1f %.1f %.1f %.1f), "

@@ -1,4 +1,4 @@
-// A1 to A7: a drain sends one job's state ahead of its Seal, as ciphertext, to one receiver.
+// A1 to A6: a drain sends one job's state ahead of its Seal, as ciphertext, to one receiver.
 //
 // The job pays on meanwhile, when it is due or an instruction wakes it. The drain may be cancelled,
 // the receiver's policy tightened, either leader replaced, the receiver restored from a backup, and
