@@ -138,6 +138,13 @@ Two more clusters ran two drains by each path. One had clean links and groups of
 A run of small states needed a second round trip on the clean links too, so the cause is probably the uplink's queue, which overflows when the pace tries a higher rate.
 We gave such runs the parity of urgent messages, on the transport's simulated wires. That took the late ones from 6 in 458 to 4, for half a point of the share, and was dropped.
 
+### At full size
+
+One run drained the million jobs and 17 GB on 19 machines, in 169 s. The run before it, without sending ahead, took 213 s, but this one's leader had a faster machine, so that is no gain of this design.
+Large states stopped for 52 ms over at the median and 196 at p99, and small ones for 85 and 280. Before, all sizes together had 87 and 204. Other moves had a p99 of 215 ms over. **So the p99 was no better, and small states and other moves miss their floors.** The link was 96% full. The TCP prototype was not run there.
+
+That run also found a fault. The four receivers got 453,000, 369,000, 91,000 and 87,000 jobs. A drain evens out bytes, and the far zones were behind with large states, so they got nearly all the small ones. `Spread` now evens out the two sizes apart. Only the simulator has tried that.
+
 ## What is left
 
 1. **A carrier over TCP.** [A prototype](patches/ahead-over-tcp.patch) sends the same calls over 16 connections to each zone, on the network threads, from one clock. It must be told its rate. To ship, it needs:

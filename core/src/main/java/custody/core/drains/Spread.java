@@ -3,6 +3,7 @@ package custody.core.drains;
 import custody.core.moves.Loading;
 import custody.core.moves.Move;
 import custody.core.moves.Run;
+import custody.core.moves.Traffic;
 import custody.core.queries.Previews;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,17 +35,26 @@ final class Spread {
     }
   }
 
+  /** The shares of one size of state. */
+  private static final class Turns {
+    /** The one whose stretch it is comes first. */
+    final List<Share> shares = new ArrayList<>();
+
+    int taken;
+    int leftInStretch;
+  }
+
   private final List<Loading> all = new ArrayList<>();
 
-  /** The one whose stretch it is comes first. */
-  private final List<Share> shares = new ArrayList<>();
+  /** Counted together, a zone that large states reach slowly would get all of the small ones. */
+  private final Turns small = new Turns();
 
-  private int taken;
-  private int leftInStretch;
+  private final Turns large = new Turns();
 
   void add(Loading loading) {
     all.add(loading);
-    shares.add(new Share(loading));
+    small.shares.add(new Share(loading));
+    large.shares.add(new Share(loading));
   }
 
   List<Loading> all() {
@@ -53,17 +63,18 @@ final class Spread {
 
   /** Gives the move to the emptiest destination that may have it and has room, if there is one. */
   boolean offer(Move move, int jobsLeft, Predicate<Loading> mayGoTo) {
+    Turns turns = Traffic.of(move.job().stateBytes()) == Traffic.SMALL ? small : large;
     String kind = move.job().kind();
-    if (leftInStretch <= 0) {
-      shares.sort(Comparator.comparingDouble(share -> share.filled(kind)));
-      int stretches = Math.max(1, LEAST_STRETCHES * shares.size());
-      leftInStretch = Math.min(Math.min(taken, jobsLeft) / stretches, Run.MAX_JOBS);
+    if (turns.leftInStretch <= 0) {
+      turns.shares.sort(Comparator.comparingDouble(share -> share.filled(kind)));
+      int stretches = Math.max(1, LEAST_STRETCHES * turns.shares.size());
+      turns.leftInStretch = Math.min(Math.min(turns.taken, jobsLeft) / stretches, Run.MAX_JOBS);
     }
-    for (Share share : shares) {
+    for (Share share : turns.shares) {
       if (mayGoTo.test(share.loading) && share.loading.offer(move)) {
         share.sentBytesByRoom.merge(share.loading.roomName(kind), move.footprint(), Long::sum);
-        taken++;
-        leftInStretch--;
+        turns.taken++;
+        turns.leftInStretch--;
         return true;
       }
     }

@@ -462,6 +462,19 @@ final class SendAheadTest extends Script {
     narrow.deliver();
   }
 
+  @Test
+  void aZoneThatLargeStatesReachSlowlyGetsOnlyItsShareOfTheSmallOnes() {
+    network.setRate("z2", "z1", 10_000_000);
+    network.setRate("z2", "z3", 2_000_000);
+    List<String> small = createJobs(z2, "eu", 1400, 3_600_000);
+    createBigJobs("big-", 400);
+
+    z2.operator.drain(DrainPlan.newBuilder().setId("night"));
+
+    assertThat(awaitEnd(z2, "night").getDrain().getLeft()).isZero();
+    assertThat(small.stream().filter(z3.view()::holds).count()).isBetween(500L, 900L);
+  }
+
   private void createBigJobs(String prefix, int count) {
     for (int i = 0; i < count; i++) {
       z2.operator.create(prefix + i, "eu", 3_600_000, PayingJob.FOR_EVER, BYTES).await();
