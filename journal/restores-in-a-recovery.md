@@ -45,4 +45,4 @@ Each batch used new seeds that have both a recovery and a restore, and followed 
 | 1,000 | 6 |
 | 1,500 | 4 |
 
-One of the last four is open, and needs no recovery of the sink. A job from before format 7 was listed as lost, since the only state left was its first, and the sink has no Create to check that against.
+One of the last four needed no recovery of the sink: [a job's first state was not believed](bugs/first-state-is-not-believed.md).

@@ -15,3 +15,5 @@ It took their due time too, so it paid early by its own schedule.
 
 A standby kept the lost job's copy, since the new job's had the same epoch and no later step. It acknowledged the new one all the same, so a takeover would have started from the wrong state.
 A copy with another salt now replaces the old one. `RecoveredSinkTest.norDoesItInheritThatJobsStandbyCopy` failed before that.
+
+The first fix missed an old copy of a later epoch, which kept every new copy out. A second reader (a model) found that, and the test now has both cases. [One case is open](takeover-from-a-lost-jobs-copy.md).

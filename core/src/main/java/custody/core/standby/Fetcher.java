@@ -2,21 +2,27 @@ package custody.core.standby;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import custody.api.CopyCall;
 import custody.api.GetHeadsRequest;
 import custody.api.GetTakenRecordsRequest;
 import custody.api.JobCopy;
 import custody.api.JobIds;
+import custody.api.Limits;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkJob;
+import custody.api.WantedRecord;
 import custody.core.Committed;
 import custody.core.Feature;
 import custody.core.peers.Neighbours;
+import custody.core.rows.Episode;
 import custody.core.term.Term;
+import custody.core.zone.ZoneState;
 import custody.lineage.HashedRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,18 +39,18 @@ import java.util.stream.Stream;
 
 /**
  * T13: gets the states of jobs that this zone may take over and has no copy of. It asks every zone,
- * and believes only a state whose hash the sink has too.
+ * and believes only a state whose hash is at the sink, or in this zone's own Create.
  */
 final class Fetcher {
   private static final int JOBS_PER_CALL = 128;
   private static final int CALLS_AT_ONCE = 32;
   private static final int MAX_WANTED = 50_000;
 
+  /** The Create and the last two. */
+  private static final int FIRST_RECORDS = 3;
+
   /** {@code unsure} gathers the zones that may have a state which did not come. */
   private record Call(String zone, List<String> jobs, Set<String> unsure, Runnable then) {}
-
-  /** A state that a job has had. */
-  private record Version(String job, long step, ByteString stateHash) {}
 
   private final Term term;
   private final Neighbours neighbours;
@@ -134,7 +140,10 @@ final class Fetcher {
     final Runnable onUnanswered;
     final Runnable then;
     final Map<String, SinkJob> heads = new HashMap<>();
-    final Set<Version> known = new HashSet<>();
+    final Map<String, Long> recordsRead = new HashMap<>();
+
+    /** By job, the hashes that the sink has for the step of its offered state. */
+    final SetMultimap<String, ByteString> hashes = HashMultimap.create();
 
     Check(Map<String, JobCopy> offered, Runnable onUnanswered, Runnable then) {
       this.offered = offered;
@@ -143,7 +152,8 @@ final class Fetcher {
     }
 
     void askLedger() {
-      questions.askShards(offered.keySet(), this::ledgerQuestion, this::onLedger, this::askRecords);
+      questions.askShards(
+          offered.keySet(), this::ledgerQuestion, (_, reply) -> onLedger(reply), this::askRecords);
     }
 
     private Request.Builder ledgerQuestion(List<String> jobs) {
@@ -163,48 +173,90 @@ final class Fetcher {
         onUnanswered.run();
       }
       reply.getGetHeads().getJobsList().forEach(job -> heads.put(job.getJob(), job));
-      reply
-          .getGetHeads()
-          .getStateHashesMap()
-          .forEach((job, hash) -> known.add(new Version(job, stepOf(job), hash)));
+      reply.getGetHeads().getStateHashesMap().forEach((job, hash) -> note(job, stepOf(job), hash));
+    }
+
+    private void note(String job, long step, ByteString stateHash) {
+      if (step == stepOf(job) && !stateHash.isEmpty()) {
+        hashes.put(job, stateHash);
+      }
     }
 
     private void askRecords() {
-      List<String> unknown =
-          offered.values().stream()
-              .filter(copy -> !isKnown(copy))
-              .map(JobCopy::getJob)
-              .filter(heads::containsKey)
-              .toList();
-      questions.askShards(unknown, this::recordsQuestion, this::onRecords, this::store);
+      List<String> unknown = offered.keySet().stream().filter(this::needsRecords).toList();
+      if (unknown.isEmpty()) {
+        store();
+      } else {
+        questions.askShards(unknown, this::recordsQuestion, this::onRecords, this::askRecords);
+      }
     }
 
-    /** The Create has the first state's hash. The last Seal has that of a state salted since. */
+    /**
+     * The Create has the first state's hash, and the last Seal that of a state salted since. Older
+     * Seals are read only while the sink has no hash for the step, as if it keeps no Create.
+     */
+    private boolean needsRecords(String job) {
+      long count = recordsRead.getOrDefault(job, 0L);
+      return heads.containsKey(job)
+          && !isKnown(requireNonNull(offered.get(job)))
+          && count <= headPosition(job)
+          && (count < FIRST_RECORDS || !hashes.containsKey(job));
+    }
+
+    private long headPosition(String job) {
+      return requireNonNull(heads.get(job)).getHead().getPosition();
+    }
+
+    /** It goes back from the head, twice as far each time, after reading the Create. */
     private Request.Builder recordsQuestion(List<String> jobs) {
       var records = GetTakenRecordsRequest.newBuilder();
       for (String job : jobs) {
-        long head = requireNonNull(heads.get(job)).getHead().getPosition();
-        LongStream.of(0, Math.max(0, head - 1), head)
-            .distinct()
+        long count = recordsRead.getOrDefault(job, 0L);
+        long head = headPosition(job);
+        LongStream.rangeClosed(count, head)
+            .limit(Math.clamp(count, FIRST_RECORDS, Limits.PAGE_ITEMS / jobs.size()))
+            .map(nth -> nth == 0 ? 0 : head + 1 - nth)
             .forEach(position -> records.addRecordsBuilder().setJob(job).setPosition(position));
       }
       return Request.newBuilder().setGetTakenRecords(records);
     }
 
-    private void onRecords(Reply reply) {
+    private void onRecords(Request.Builder question, Reply reply) {
+      List<WantedRecord> wanted = question.getGetTakenRecords().getRecordsList();
       if (!reply.hasGetTakenRecords()) {
         onUnanswered.run();
+        wanted.forEach(it -> heads.remove(it.getJob()));
+        return;
       }
+      wanted.stream()
+          .limit(Math.max(1, reply.getGetTakenRecords().getNextIndex()))
+          .forEach(it -> recordsRead.merge(it.getJob(), 1L, Long::sum));
       reply.getGetTakenRecords().getBundlesList().stream()
           .flatMap(bundle -> Stream.ofNullable(Committed.tryOpen(bundle)))
           .flatMap(bundle -> bundle.records().stream())
           .map(HashedRecord::record)
-          .forEach(record ->
-              known.add(new Version(record.getJob(), record.getStep(), record.getStateHash())));
+          .forEach(record -> note(record.getJob(), record.getStep(), record.getStateHash()));
     }
 
     private boolean isKnown(JobCopy copy) {
-      return known.contains(new Version(copy.getJob(), copy.getStep(), copy.getStateHash()));
+      return hashes.containsEntry(copy.getJob(), copy.getStateHash());
+    }
+
+    /** The sink keeps no Create from before format 7, but the zone that wrote it does. */
+    private boolean isInOwnCreate(JobCopy copy, SinkJob job) {
+      ZoneState zone = term.state();
+      if (copy.getStep() > 0
+          || hashes.containsKey(job.getJob())
+          || !job.getReservedBy().equals(zone.name())) {
+        return false;
+      }
+      Episode creation = zone.ending(job.getJob(), 0);
+      return creation != null
+          && !zone.archive().isOverruled(creation.getRecords(0).getIndex())
+          && zone.archive()
+              .record(creation.getRecords(0))
+              .getStateHash()
+              .equals(copy.getStateHash());
     }
 
     /** It keeps nothing that the hash does not cover, but for a due time that the sink has lost. */
@@ -212,7 +264,7 @@ final class Fetcher {
       var checked = new ArrayList<CopyLog.Checked>();
       for (JobCopy copy : offered.values()) {
         SinkJob job = heads.get(copy.getJob());
-        if (job != null && isKnown(copy)) {
+        if (job != null && (isKnown(copy) || isInOwnCreate(copy, job))) {
           long dueMs =
               job.getDueMs() == 0 || copy.getStep() > job.getLastStep() ? copy.getDueMs() : 0;
           checked.add(

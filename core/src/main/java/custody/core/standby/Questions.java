@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -70,23 +71,29 @@ public final class Questions {
     askShards(
         jobs,
         some -> Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addAllJobs(some)),
-        reply -> reply.getGetHeads().getJobsList().forEach(job -> found.put(job.getJob(), job)),
+        (_, reply) -> reply.getGetHeads().getJobsList().forEach(it -> found.put(it.getJob(), it)),
         () -> listener.accept(found));
   }
 
-  /**
-   * Asks each shard about its share of the jobs, passes on each reply, and then runs the action.
-   */
+  /** Asks each shard about its jobs, passes on each question and reply, and runs the action. */
   void askShards(
       Collection<String> jobs,
       Function<List<String>, Request.Builder> question,
-      Consumer<Reply> listener,
+      BiConsumer<Request.Builder, Reply> listener,
       Runnable then) {
     Map<Integer, List<String>> byShard =
         jobs.stream().collect(Collectors.groupingBy(sink.shards()::indexOf));
     var unanswered = new Countdown(byShard.size(), then);
-    byShard.forEach((shard, some) ->
-        askShard(sink.get(shard), question.apply(some), listener.andThen(_ -> unanswered.run())));
+    byShard.forEach((shard, some) -> {
+      Request.Builder asked = question.apply(some);
+      askShard(
+          sink.get(shard),
+          asked,
+          reply -> {
+            listener.accept(asked, reply);
+            unanswered.run();
+          });
+    });
   }
 
   /** The listener gets an empty reply if none comes in time. */

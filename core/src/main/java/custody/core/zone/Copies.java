@@ -68,7 +68,7 @@ public final class Copies {
     CopyRow copy = find(seal.getJob());
     return copy != null
             && copy.getStateHash().equals(seal.getStateHash())
-            && mayReplace(copy, seal.getEpoch())
+            && mayReplace(copy, seal.getEpoch(), copy.getSalt())
         ? copy
         : null;
   }
@@ -111,14 +111,14 @@ public final class Copies {
   private boolean store(StoreCopies command, int place) {
     JobCopy copy = command.getCopies(place);
     CopyRow old = find(copy.getJob());
-    if (old != null && !mayReplace(old, copy.getEpoch())) {
+    if (old != null && !mayReplace(old, copy.getEpoch(), copy.getSalt())) {
       return false;
     }
     if (old != null
         && old.getHolder().equals(command.getHolder())
         && old.getEpoch() == copy.getEpoch()
         && old.getStep() >= copy.getStep()
-        && !isOfAnotherJob(old, copy)) {
+        && !isOfAnotherJob(old, copy.getSalt())) {
       // The new serial voids any erasure that was decided before this acknowledgement.
       put(old.toBuilder());
       return true;
@@ -141,14 +141,16 @@ public final class Copies {
   }
 
   /** An id is created again if a recovered sink and its restored zone have both lost its Create. */
-  private boolean isOfAnotherJob(CopyRow old, JobCopy copy) {
-    return !copy.getSalt().isEmpty() && !copy.getSalt().equals(old.getSalt());
+  private boolean isOfAnotherJob(CopyRow old, ByteString salt) {
+    return !salt.isEmpty() && !salt.equals(old.getSalt());
   }
 
   /** T2: a late copy never replaces one that a holder sent in a later epoch. */
-  private boolean mayReplace(CopyRow old, long epoch) {
+  private boolean mayReplace(CopyRow old, long epoch, ByteString salt) {
     return !isPinned(old.getJob())
-        && (old.getEpoch() <= epoch || old.getHolder().equals(zone.name()));
+        && (old.getEpoch() <= epoch
+            || old.getHolder().equals(zone.name())
+            || isOfAnotherJob(old, salt));
   }
 
   /** Whether the zone relies on the job's present copy. */
@@ -172,7 +174,7 @@ public final class Copies {
 
   private void keep(Job job, StoredState state) {
     CopyRow old = find(job.id);
-    if (old != null && !mayReplace(old, job.epoch)) {
+    if (old != null && !mayReplace(old, job.epoch, job.stay().getSalt())) {
       zone.states().erase(state);
       return;
     }

@@ -146,20 +146,30 @@ final class Books {
     return chainTo(lineages.withHash(job.getHead().getHash())).toList().getLast();
   }
 
-  /** The id's first job is lost, and another has it. That inherits any steps in doubt. */
+  /**
+   * The id's first job is lost, and another has it. Only a repeat of the same request may inherit
+   * the first one's steps, as steps in doubt, and their schedule.
+   */
   private void beginAgain(SinkJob job) {
     var account = new Account();
-    account.lost.addAll(requireNonNull(accounts.put(job.getJob(), account)).lost);
+    Account first = requireNonNull(accounts.put(job.getJob(), account));
+    account.lost.addAll(first.lost);
+    String request = createOf(job).getRequestId();
+    boolean isRepeat =
+        first.lost.stream()
+            .anyMatch(it -> it.getType() == RecordType.CREATE && it.getRequestId().equals(request));
+    Promise.PAID_ONCE.require(
+        job.getLastStep() <= (isRepeat ? first.steps : 0),
+        "%s begins after step %d, which was another job's",
+        job.getJob(),
+        job.getLastStep());
     while (account.steps < job.getLastStep()) {
       account.steps++;
       account.versions.add(1);
       account.stateHashes.add(ByteString.EMPTY);
     }
     extend(account, job.getHead().getHash());
-    // A repeat of the same request keeps the schedule of the steps that it inherits.
-    if (account.steps == 0
-        || account.lost.stream()
-            .noneMatch(it -> it.getRequestId().equals(createOf(job).getRequestId()))) {
+    if (account.steps == 0) {
       timetable.onCreatedAgain(createOf(job));
     }
   }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Checks what must still hold after whole zones have been restored from backups.
@@ -47,8 +48,8 @@ final class RestoredZones {
   private final Set<String> restored = new HashSet<>();
   private final Set<String> soundAgain = new HashSet<>();
 
-  /** For a zone's first restore, the shards that had taken records which it lost. */
-  private final Map<String, Set<String>> exposed = new HashMap<>();
+  /** For a zone's first restore, the records that it lost and that their shards can show it. */
+  private final Map<String, Set<CustodyRecord>> exposed = new HashMap<>();
 
   private final Set<String> jobs = new TreeSet<>();
   private final Set<Link> links = new HashSet<>();
@@ -62,34 +63,40 @@ final class RestoredZones {
   }
 
   void onRestored(SimulatedZone zone, Set<ByteString> forgotten, boolean mustNotice) {
-    var shards = new HashSet<String>();
+    var shown = new HashSet<CustodyRecord>();
     for (ByteString hash : forgotten) {
       CustodyRecord record = requireNonNull(world.lineages.withHash(hash));
       String job = record.getJob();
       world.trace.reachIf(record.getType() == RecordType.ABORT, Rarity.ABORT_FORGOTTEN);
       if (world.books.hasTaken(job, hash)) {
-        shards.add(world.shards.siteOf(job));
+        shown.add(record);
         if (record.getType() == RecordType.CREATE) {
           forgottenCreates.add(job);
         }
       }
     }
     // A shard that is not finalized keeps no checkpoint, and a deposed leader may have an old one.
-    shards.removeAll(world.startingFormats.keySet());
     world.sinks.stream()
-        .filter(SimulatedSite::hasDeposedLeader)
-        .forEach(it -> shards.remove(it.name));
+        .filter(it -> world.startingFormats.containsKey(it.name) || it.hasDeposedLeader())
+        .forEach(shard -> shown.removeIf(it -> shardOf(it).equals(shard.name)));
     exposed.remove(zone.name);
     soundAgain.remove(zone.name);
     if (restored.add(zone.name) && mustNotice) {
-      exposed.put(zone.name, shards);
+      exposed.put(zone.name, shown);
     }
     world.trace.reachIf(hasOldKeys(zone), Rarity.RESTORED_BEFORE_ROTATION);
   }
 
-  /** The job's shard has lost one of its forgotten records, and so cannot show it. */
+  private String shardOf(CustodyRecord record) {
+    return world.shards.siteOf(record.getJob());
+  }
+
+  /** The job's shard has lost the end of its chain, and so cannot show those records. */
   void onLostWithSink(String job) {
-    exposed.values().forEach(shards -> shards.remove(world.shards.siteOf(job)));
+    for (Set<CustodyRecord> shown : exposed.values()) {
+      shown.removeIf(
+          it -> it.getJob().equals(job) && !world.books.hasTaken(job, HashedRecord.of(it).hash()));
+    }
     if (world.books.head(job) == null) {
       forgottenCreates.remove(job);
     }
@@ -134,7 +141,9 @@ final class RestoredZones {
     if (zone.view().recovery().getRosterVersion() > 0) {
       return Set.of();
     }
-    return exposed.getOrDefault(zone.name, Set.of());
+    return exposed.getOrDefault(zone.name, Set.of()).stream()
+        .map(this::shardOf)
+        .collect(Collectors.toSet());
   }
 
   void onCommitted(SimulatedZone zone, HashedRecord hashed) {
@@ -164,8 +173,7 @@ final class RestoredZones {
   /** Z2: not even an Abort. */
   void checkMaySign(SimulatedZone zone, CustodyRecord record) {
     Promise.RESTORE_IS_NOTICED.require(
-        !world.lineages.hasOnlyRestoredZones()
-            || !shardsThatExpose(zone).contains(world.shards.siteOf(record.getJob())),
+        !world.lineages.hasOnlyRestoredZones() || !shardsThatExpose(zone).contains(shardOf(record)),
         "%s wrote a %s of %s, though the sink had records that it had lost",
         zone.name,
         record.getType(),
@@ -448,7 +456,11 @@ final class RestoredZones {
             || world
                 .books
                 .stillLost(move.job())
-                .anyMatch(it -> it.getType() == RecordType.SEAL && it.getEpoch() == move.epoch())
+                .anyMatch(it ->
+                    it.getType() == RecordType.SEAL
+                        && it.getZone().equals(move.from())
+                        && it.getPeer().equals(move.to())
+                        && it.getEpoch() == move.epoch())
             || !world.books.hasTaken(
                 move.job(),
                 it ->

@@ -16,6 +16,7 @@ import custody.core.MemoryStore;
 import custody.core.Store;
 import custody.core.log.Entry;
 import custody.core.log.OffsiteFile;
+import custody.lineage.Succession;
 import custody.promises.Promise;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,6 +34,9 @@ final class SinkRecovery {
 
   /** By job, the last step that each zone had stored when the shard was last replaced. */
   private final Map<String, Map<String, Long>> stored = new HashMap<>();
+
+  /** By job, its holder in the log that the shard was last rebuilt from. */
+  private final Map<String, String> holders = new HashMap<>();
 
   private final Set<String> excused = new HashSet<>();
   private int stepsPaidAgain;
@@ -73,6 +77,7 @@ final class SinkRecovery {
     MemoryStore rows = offsite.rebuild();
     sink.recoverOn(new SimulatedSite.Backup(rows.rows(), log, 0), this);
     for (String job : jobs()) {
+      holders.put(job, Succession.holder(row(job).getHead()));
       CustodyRecord head = world.books.head(job);
       world.books.onRecovery(job, row(job), offsite.hasLostItsEnd());
       if (head != null
@@ -140,14 +145,14 @@ final class SinkRecovery {
       return;
     }
     stepsPaidAgain++;
-    if (world.books.hasLostAny(line.getJob())) {
-      // The shard believes a zone only by a chain of records, which may now have a gap.
-      return;
-    }
+    // The shard believes any other zone only by a chain of records, which may now have a gap.
+    boolean needsOnlyHolder = world.books.hasLostAny(line.getJob());
     for (SimulatedZone zone : world.zones()) {
       long known = stored.getOrDefault(line.getJob(), Map.of()).getOrDefault(zone.name, 0L);
       Promise.PAID_ONCE.require(
-          line.getStep() > known || excused.contains(zone.name),
+          line.getStep() > known
+              || excused.contains(zone.name)
+              || (needsOnlyHolder && !zone.name.equals(holders.get(line.getJob()))),
           "the recovered %s paid step %d of %s again, though %s knew of it",
           sink.name,
           line.getStep(),

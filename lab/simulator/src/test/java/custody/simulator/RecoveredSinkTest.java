@@ -3,6 +3,7 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import custody.api.AcceptClocksRequest;
 import custody.api.Caller;
 import custody.api.Head;
@@ -25,6 +26,7 @@ import custody.api.Write;
 import custody.api.WriteOffRequest;
 import custody.api.WriteRequest;
 import custody.api.Written;
+import custody.knownbug.KnownBug;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.assertj.core.data.Offset;
@@ -449,16 +451,10 @@ final class RecoveredSinkTest extends Script {
     assertThat(stepsInDoubt("loan")).isEmpty();
   }
 
-  @Test
-  void norDoesItInheritThatJobsStandbyCopy() {
-    z2.operator.setStandbys(0, "z3").await();
-    seconds(2);
-    SimulatedSite.Backup backup = z2.backUp();
-    z2.operator.create("loan", "eu").await();
-    until(() -> z3.view().copy("loan") != null);
-    replaceTheSink();
-    z2.restoreUnnoticed(backup);
-    awaitTheEnd();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void norDoesItInheritThatJobsStandbyCopy(int epochOfCopy) {
+    loseAJobWhoseCopyIsInZ3(epochOfCopy);
 
     z2.operator.create("loan", "eu").await();
 
@@ -466,6 +462,46 @@ final class RecoveredSinkTest extends Script {
     assertThat(requireNonNull(z3.view().copy("loan")).getSalt())
         .as("the copy's salt")
         .isEqualTo(z2.view().salt("loan"));
+  }
+
+  @Test
+  @KnownBug(value = "takeover-from-a-lost-jobs-copy", failsWith = "state was taken over")
+  void evenIfTheZoneIsLostBeforeItHasSentItsOwn() {
+    loseAJobWhoseCopyIsInZ3(1);
+    network.cut("z2", "z3");
+    z2.operator.create("loan", "eu").await();
+    awaitPayment("loan");
+    ByteString salt = z2.view().salt("loan");
+
+    network.cut("z2", SINK);
+    orderTakeover("z2");
+    seconds(10);
+
+    boolean isWrong = z3.view().holds("loan") && !z3.view().salt("loan").equals(salt);
+    if (isWrong) {
+      // It would never pay again.
+      z3.operator.retire("loan").await();
+    }
+    assertThat(isWrong).as("the lost job's state was taken over").isFalse();
+  }
+
+  private void loseAJobWhoseCopyIsInZ3(int epochOfCopy) {
+    z2.operator.setStandbys(0, "z3").await();
+    seconds(2);
+    SimulatedSite.Backup backup = z2.backUp();
+    network.cut("z2", "z3");
+    z2.operator.create("loan", "eu").await();
+    if (epochOfCopy == 2) {
+      worker(z2).kill();
+      z2.addWorker();
+      until(() -> row("loan").getHead().getEpoch() == 2);
+    }
+    network.heal();
+    until(() -> z3.view().copy("loan") != null);
+    assertThat(requireNonNull(z3.view().copy("loan")).getEpoch()).isEqualTo(epochOfCopy);
+    replaceTheSink();
+    z2.restoreUnnoticed(backup);
+    awaitTheEnd();
   }
 
   private void reassignInZ1() {

@@ -14,6 +14,7 @@ import custody.api.Request;
 import custody.api.RetireJobRequest;
 import custody.api.UndoDrainRequest;
 import custody.api.ZoneInfo;
+import custody.knownbug.KnownBug;
 import custody.lineage.HashedRecord;
 import custody.lineage.Succession;
 import java.util.List;
@@ -312,6 +313,73 @@ class RecoveredZoneTest extends Script {
     until(() -> !z1.view().recovery().getSearching());
     assertThat(info(z1).getLost()).isZero();
     awaitPayment("later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20})
+  @StartsWithFormat(number = 6, sites = SINK)
+  void aFirstStateFromBeforeFormat7IsCheckedAgainstASealHoweverFarBack(int restarts) {
+    SimulatedSite.Backup backup = z2.backUp();
+    createAJobAndThenFinalizeTheSink();
+    // So that the Seal has the stored state.
+    worker(z1).kill();
+    assertThat(z1.operator.move("old", "z2").outcome()).isEqualTo(Outcome.DONE);
+    for (int i = 0; i < restarts; i++) {
+      long epoch = requireNonNull(world.books.head("old")).getEpoch();
+      restartWorker(z2);
+      until(() -> requireNonNull(world.books.head("old")).getEpoch() > epoch);
+    }
+    restore(z2, backup);
+
+    recover(z2);
+
+    assertThat(info(z2).getLost()).as("the lost jobs").isZero();
+  }
+
+  @Test
+  @StartsWithFormat(number = 6, sites = SINK)
+  void orAgainstTheZonesOwnCreate() {
+    createAJobAndThenFinalizeTheSink();
+    network.cut("z2", "z3");
+    network.cut("z1", "z3");
+    assertThat(z1.operator.move("old", "z2").outcome()).isEqualTo(Outcome.DONE);
+    z1.operator.setStandbys(0).await();
+    within(300_000, () -> !z1.view().hasStateOf("old"));
+    SimulatedSite.Backup backup = z1.backUp();
+    z2.operator.setStandbys(0).await();
+    assertThat(z2.operator.move("old", "z1").outcome()).isEqualTo(Outcome.DONE);
+    within(300_000, () -> !z2.view().hasStateOf("old"));
+    restore(z1, backup);
+    network.heal();
+
+    recover(z1);
+
+    assertThat(info(z1).getLost()).as("the lost jobs").isZero();
+    assertThat(z1.view().holds("old")).isTrue();
+  }
+
+  @Test
+  @StartsWithFormat(number = 6, sites = SINK)
+  @KnownBug(value = "first-state-is-not-believed", failsWith = "the lost jobs")
+  void orStartsItsJobAgainThoughNoRecordSinceHasItsHash() {
+    SimulatedSite.Backup backup = z1.backUp();
+    createAJobAndThenFinalizeTheSink();
+    restore(z1, backup);
+
+    recover(z1);
+
+    assertThat(info(z1).getLost()).as("the lost jobs").isZero();
+  }
+
+  /** The sink keeps neither its Create nor its step's hash. z3 has its first state. */
+  private void createAJobAndThenFinalizeTheSink() {
+    z1.operator.create("old", "eu", 3_600_000, PayingJob.FOR_EVER).await();
+    until(() -> world.books.steps("old") > 0);
+    world.sinks.getFirst().finalizeFormat();
+    seconds(2);
+    z1.operator.setStandbys(0, "z3").await();
+    z2.operator.setStandbys(0, "z3").await();
+    until(() -> z3.view().hasStateOf("old"));
   }
 
   @ParameterizedTest
