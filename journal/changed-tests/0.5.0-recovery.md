@@ -35,7 +35,7 @@ A model that wrote none of the above read it against the code and the promises. 
 | `Books`, going on from an earlier record | Accepted. It drops nothing that the log has, or that comes before the forgotten record. Steps must still be paid in order and once |
 | `Books.beginAgain` | **Tightened.** It believed whatever step the sink gave the new job, so an unrelated job could skip its first payments. Only a repeat of the request may now inherit steps, and no more than were paid |
 | `onLostWithSink`, and the lost Takeover | **Tightened.** One lost record excused every restored zone at that shard, whatever else the shard had. Now the shard must show a restore if it still has any record that the zone forgot |
-| `onLostStep` | **Tightened.** The holder in the rebuilt log needs no chain to be believed. So a step that it knew of may not be paid again |
+| `onLostStep` | **Tightened.** The holder in the rebuilt log needs no chain to be believed. So a step that it knew of may not be paid again. **Also loosened,** after seed 606654: it counted a zone that had given the job away before the log's end, and had heard of a later step from the sink. [S7](../../docs/protocol.md#losing-the-sink) does not believe such a zone, and the promise covers only steps that a reader or the database got. `RecoveredSinkTest.aStepThatOnlyAnEarlierHolder…` shows it |
 | `checkKept` | **Tightened.** Any lost Seal of that epoch excused the move. Now only its own does |
 | `checkContainment` | Accepted. `checkRecovers` later allows no dispute |
 | `hasLostForGood` | Accepted, but it covers more than that job. The run also skips `checkNothingIsSpoiled`, and any drain of a zone with such a record may wait. After the recoveries, all work must end and every job with a state must pay |

@@ -26,7 +26,8 @@ final class SinkAnswers {
   }
 
   /** The first write that the sink did not take decides, or else the last. */
-  void onWritten(Computed.Stepped stepped, List<Written> results, long nowMs) {
+  void onWritten(
+      Computed.Stepped stepped, List<Written> results, boolean wasRecovered, long nowMs) {
     int deciding = 0;
     while (deciding < results.size() - 1 && TAKEN.contains(results.get(deciding).getResult())) {
       deciding++;
@@ -81,13 +82,19 @@ final class SinkAnswers {
         run.notYetWaitMs = Math.max(run.notYetWaitMs, written.getWaitMs());
         writeAgain(run, stepped, nowMs);
       }
-      case OUT_OF_ORDER ->
+      case OUT_OF_ORDER -> {
+        if (skipped && wasRecovered && written.getLastStep() >= run.step) {
+          // S7: the zone knows of lost steps that the sink did not hear of in time. No reader got
+          // them.
+          run.lastStep = written.getLastStep();
+          compareEachStep(run, nowMs);
+        } else {
           runs.fail(
               run,
-              "step "
-                  + write.getStep()
-                  + " cannot follow the sink's last step, "
-                  + written.getLastStep());
+              "step %d cannot follow the sink's last step, %d"
+                  .formatted(write.getStep(), written.getLastStep()));
+        }
+      }
       case STALE -> runs.onFenced(run);
       case INVALID -> {
         String refused = "step " + write.getStep() + " was refused by the sink";

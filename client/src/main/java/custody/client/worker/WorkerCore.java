@@ -182,9 +182,13 @@ public final class WorkerCore {
   private void onReply(int shard, Reply reply, long nowMs) {
     onMark(shard, reply.getMark());
     if (!stepReports.get(shard).onReply(reply, nowMs, runs::giveUpForReplay)) {
+      boolean wasRecovered = Marks.recovery(reply.getMark()) > 0;
       sinks
           .get(shard)
-          .onReply(reply, nowMs, (stepped, results) -> answers.onWritten(stepped, results, nowMs));
+          .onReply(
+              reply,
+              nowMs,
+              (stepped, results) -> answers.onWritten(stepped, results, wasRecovered, nowMs));
       runs.onDate(shard, reply.getWrite().getTimeMs(), nowMs);
     }
   }

@@ -8,6 +8,7 @@ import custody.api.RecordType;
 import custody.lineage.Chain;
 import custody.lineage.HashedRecord;
 import custody.lineage.LineageException;
+import custody.lineage.Succession;
 import custody.promises.Promise;
 import custody.promises.Violation;
 import java.util.Collection;
@@ -172,6 +173,16 @@ final class Lineages {
   List<CustodyRecord> of(String job) {
     Chain chain = chains.get(job);
     return chain == null ? List.of() : chain.records().stream().map(HashedRecord::record).toList();
+  }
+
+  /** The zones that have opened a later epoch of the job, on any branch. */
+  List<String> holdersAfter(String job, long epoch) {
+    return byHash.values().stream()
+        .map(Seen::record)
+        .filter(it -> it.getJob().equals(job) && it.getEpoch() > epoch)
+        .filter(it -> Succession.opensEpoch(it.getType()))
+        .map(CustodyRecord::getZone)
+        .toList();
   }
 
   /** The Seal that ended an epoch, if one did, and all that has followed it. */

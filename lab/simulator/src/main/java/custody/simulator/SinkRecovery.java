@@ -3,9 +3,12 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import custody.api.Caller;
 import custody.api.CustodyRecord;
 import custody.api.GetSinkRequest;
+import custody.api.Head;
 import custody.api.ListInDoubtRequest;
 import custody.api.Payment;
 import custody.api.Reply;
@@ -37,6 +40,9 @@ final class SinkRecovery {
 
   /** By job, its holder in the log that the shard was last rebuilt from. */
   private final Map<String, String> holders = new HashMap<>();
+
+  /** By job, the zones that had held it between that log's end and the recovery. */
+  private final SetMultimap<String, String> laterHolders = HashMultimap.create();
 
   private final Set<String> excused = new HashSet<>();
   private int stepsPaidAgain;
@@ -77,7 +83,7 @@ final class SinkRecovery {
     MemoryStore rows = offsite.rebuild();
     sink.recoverOn(new SimulatedSite.Backup(rows.rows(), log, 0), this);
     for (String job : jobs()) {
-      holders.put(job, Succession.holder(row(job).getHead()));
+      noteHolders(job, row(job).getHead());
       CustodyRecord head = world.books.head(job);
       world.books.onRecovery(job, row(job), offsite.hasLostItsEnd());
       if (head != null
@@ -88,6 +94,18 @@ final class SinkRecovery {
       }
     }
     dropWhatBothHaveLost();
+  }
+
+  private void noteHolders(String job, Head inLog) {
+    holders.put(job, Succession.holder(inLog));
+    laterHolders.replaceValues(job, world.lineages.holdersAfter(job, inLog.getEpoch()));
+  }
+
+  /** S7. A later holder needs a chain of records, so a gap may hide it. */
+  private boolean mustBeBelieved(String zone, String job) {
+    return !excused.contains(zone)
+        && (zone.equals(holders.get(job))
+            || (laterHolders.containsEntry(job, zone) && !world.books.hasLostAny(job)));
   }
 
   /** The zone cannot report what it has forgotten. */
@@ -145,14 +163,10 @@ final class SinkRecovery {
       return;
     }
     stepsPaidAgain++;
-    // The shard believes any other zone only by a chain of records, which may now have a gap.
-    boolean needsOnlyHolder = world.books.hasLostAny(line.getJob());
     for (SimulatedZone zone : world.zones()) {
       long known = stored.getOrDefault(line.getJob(), Map.of()).getOrDefault(zone.name, 0L);
       Promise.PAID_ONCE.require(
-          line.getStep() > known
-              || excused.contains(zone.name)
-              || (needsOnlyHolder && !zone.name.equals(holders.get(line.getJob()))),
+          line.getStep() > known || !mustBeBelieved(zone.name, line.getJob()),
           "the recovered %s paid step %d of %s again, though %s knew of it",
           sink.name,
           line.getStep(),

@@ -403,6 +403,46 @@ final class RecoveredSinkTest extends Script {
     awaitPayment("later");
   }
 
+  @Test
+  void aJobPaysOnThoughThoseDisksKnowOfStepsThatTheSinkNoLongerBelieves() {
+    acceptVersion2In(z1);
+    SimulatedSite.Backup backup = z1.backUp();
+    seconds(5);
+    worker(z1).kill();
+    z1.operator.live().upgrade(JOB, 2);
+    until(() -> z1.view().lastKnownStep(JOB) == world.books.steps(JOB));
+    Runnable putOriginalDisksBack = z1.restoreByMistake(backup);
+    replaceTheSink();
+    awaitTheEnd();
+
+    putOriginalDisksBack.run();
+    z1.addWorker();
+
+    assertPaysIn(z1);
+    assertThat(recovery.stepsPaidAgain()).isGreaterThan(1);
+  }
+
+  /** S7. The sink has told the sender of a step that, in the holder, only a dead worker knew of. */
+  @Test
+  void aStepThatOnlyAnEarlierHolderKnowsOfIsPaidAsNew() {
+    offsite.heal();
+    Network.Tap seal = network.hold(it -> it.from().equals("z1") && it.isAdvance());
+    z1.operator.move(JOB, "z2");
+    until(() -> row(JOB).getHead().getType() == RecordType.ADMIT);
+    seconds(3);
+    offsite.fail(100);
+    seconds(3);
+    worker(z2).kill();
+    seal.remove();
+    until(() -> z1.view().lastKnownStep(JOB) == world.books.steps(JOB));
+
+    replaceTheSink();
+    z2.addWorker();
+
+    assertPaysIn(z2);
+    assertThat(recovery.stepsPaidAgain()).isPositive();
+  }
+
   /** z2 has a copy of the Seal, but nobody has the Reassign before it. */
   @Test
   void aZonesRecoveryGivesUpABranchThatFollowsARecordWhichNobodyHas() {
