@@ -17,3 +17,8 @@ A standby kept the lost job's copy, since the new job's had the same epoch and n
 A copy with another salt now replaces the old one. `RecoveredSinkTest.norDoesItInheritThatJobsStandbyCopy` failed before that.
 
 The first fix missed an old copy of a later epoch, which kept every new copy out. A second reader (a model) found that, and the test now has both cases. [One case is open](takeover-from-a-lost-jobs-copy.md).
+
+## A second recovery revived the report
+
+Seed 510921 lost the sink again, and with it the new reservation. The log still had the old report, and the second recovery believed it. So the new job paid early, or had steps in doubt that nobody had paid.
+A report now counts only in the recovery that it was made for, since each zone reports again in the next. The old one's row stays, unread. `RecoveredSinkTest.evenIfTheSinkIsLostAgainWithTheNewReservation` failed before that.

@@ -326,7 +326,8 @@ final class StepsInDoubt {
     return job.hasHead() && job.type() == RecordType.ABORT ? job.peer() : job.zone();
   }
 
-  private static ByteString unprovenKey(Job job, String zone) {
-    return Key.of(UNPROVEN, job.id()).concat(ByteString.copyFromUtf8(zone));
+  /** A report counts in one recovery only. The log may have lost the reservation that ended it. */
+  private ByteString unprovenKey(Job job, String zone) {
+    return Key.of(UNPROVEN, job.id(), recovery.number()).concat(ByteString.copyFromUtf8(zone));
   }
 }

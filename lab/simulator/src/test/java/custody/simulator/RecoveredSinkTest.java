@@ -468,6 +468,30 @@ final class RecoveredSinkTest extends Script {
 
   @Test
   void anIdThatIsCreatedAgainInheritsNoStepOfTheJobThatWasLost() {
+    loseAJobWhoseStepsAreReported();
+
+    z2.operator.create("loan", "eu", 5000, 3).await();
+
+    until(() -> row("loan").getLastStep() > 0);
+    assertThat(stepsInDoubt("loan")).isEmpty();
+  }
+
+  @Test
+  void evenIfTheSinkIsLostAgainWithTheNewReservation() {
+    loseAJobWhoseStepsAreReported();
+    seconds(3);
+    offsite.fail(100);
+    z2.operator.create("loan", "eu", 60_000, 3).await();
+    until(() -> row("loan").getLastStep() > 0);
+
+    network.heal();
+    replaceTheSink();
+    awaitTheEnd();
+
+    assertThat(stepsInDoubt("loan")).as("the new job's steps in doubt").hasSize(1);
+  }
+
+  private void loseAJobWhoseStepsAreReported() {
     // So that z2 has a record which waits for z3, and never ends its report.
     moveAndWait(z1, z3);
     worker(z3).leave();
@@ -484,11 +508,6 @@ final class RecoveredSinkTest extends Script {
     seconds(2);
     recovery.excuse("z3");
     awaitTheEnd();
-
-    z2.operator.create("loan", "eu", 5000, 3).await();
-
-    until(() -> row("loan").getLastStep() > 0);
-    assertThat(stepsInDoubt("loan")).isEmpty();
   }
 
   @ParameterizedTest
