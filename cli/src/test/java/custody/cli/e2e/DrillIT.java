@@ -48,6 +48,25 @@ class DrillIT {
   }
 
   @Test
+  void anUndoFromOneZoneLeavesTheJobsOfTheOther() throws IOException {
+    Path scenario =
+        write(
+            """
+            {"op":"cluster","zones":3}
+            {"op":"create","zone":"z01","prefix":"j","count":200,"step_ms":1000}
+            {"at_ms":0,"op":"drain","zone":"z01","to":["z03"]}
+            {"at_ms":0,"op":"undo","zone":"z01","from":"z02"}
+            """);
+
+    Report report = report(custody().ok("drill", scenario, "--out", "out", "--json"));
+
+    assertThat(report.problems()).isEmpty();
+    assertThat(report.drains())
+        .extracting(Report.Drain::moved, Report.Drain::undo)
+        .containsExactly(tuple(200L, false), tuple(0L, true));
+  }
+
+  @Test
   void aJobRefusedOnArrivalReturnsAndPaysAtHome() {
     assertThat(drill("refused-on-arrival").moves().returned()).isEqualTo(1);
   }

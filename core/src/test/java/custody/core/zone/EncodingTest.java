@@ -7,6 +7,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import custody.api.CustodyRecord;
 import custody.api.RecordType;
+import custody.core.log.Checkpoint;
 import custody.core.log.SealJobs;
 import custody.core.rows.JobRow;
 import custody.core.rows.Stay;
@@ -77,6 +78,14 @@ class EncodingTest {
                 .setRequestId(text)
                 .build()
                 .toByteString());
+
+    Checkpoint unstored =
+        Checkpoint.newBuilder()
+            .setStateHash(Hashes.sha256(ByteString.copyFromUtf8("a later state")))
+            .setStep(7)
+            .build();
+    assertThat(new HopRecords().seal(job, run, text, unstored))
+        .isEqualTo(next.setStateHash(unstored.getStateHash()).setStep(7).build().toByteString());
   }
 
   /** Every field differs from its neighbours, and each number is as long as it can be. */

@@ -61,14 +61,9 @@ final class JvmFlags {
   private JvmFlags() {}
 
   static List<String> of(Node node, ClusterPlan plan) {
-    var flags = new ArrayList<String>();
-    if (isCrowded(plan)) {
-      flags.addAll(crowdedCollector(node, plan));
-    } else {
-      flags.addAll(collector(node));
-      // Only a limit, which an operator would also raise to fit the jobs.
-      flags.add("-Xmx" + Math.max(roomyHeapMib(node, plan), usualLimitMib(node)) + "m");
-    }
+    var flags =
+        new ArrayList<>(
+            isCrowded(plan) ? crowdedCollector(node, plan) : usualCollector(node, plan));
     flags.addAll(
         List.of(
             "-XX:+UseTransparentHugePages",
@@ -111,6 +106,13 @@ final class JvmFlags {
   static List<String> collector(Node node) {
     String own = node.isOfSink() ? SINK_HEAP : node.isReplica() ? NODE_HEAP : WORKER_HEAP;
     return words(HEAP + own);
+  }
+
+  static List<String> usualCollector(Node node, ClusterPlan plan) {
+    var flags = new ArrayList<>(collector(node));
+    // Only a limit, which an operator would also raise to fit the jobs.
+    flags.add("-Xmx" + Math.max(roomyHeapMib(node, plan), usualLimitMib(node)) + "m");
+    return flags;
   }
 
   private static long usualLimitMib(Node node) {

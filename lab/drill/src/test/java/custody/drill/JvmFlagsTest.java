@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -16,8 +17,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 class JvmFlagsTest {
   private static final Node REPLICA = Node.replica("z01", 1);
 
-  private static long heapLimitMib(Node node, long jobs, long stateMib) {
-    return JvmFlags.crowdedCollector(node, ClusterPlan.ofZones(3).withJobs(jobs, stateMib)).stream()
+  private static ClusterPlan plan(long jobs, long stateMib) {
+    return ClusterPlan.ofZones(3).withJobs(jobs, stateMib);
+  }
+
+  /** The machine's cores decide which of these a process gets. */
+  private static List<List<String>> bothCollectors(Node node, ClusterPlan plan) {
+    return List.of(JvmFlags.usualCollector(node, plan), JvmFlags.crowdedCollector(node, plan));
+  }
+
+  private static long heapLimitMib(List<String> flags) {
+    return flags.stream()
         .filter(flag -> flag.startsWith("-Xmx"))
         .mapToLong(flag -> Long.parseLong(flag.replaceAll("\\D", "")))
         .findFirst()
@@ -26,8 +36,9 @@ class JvmFlagsTest {
 
   @ParameterizedTest
   @CsvSource({"50000, 16", "150000, 37", "40, 160", "50000, 4000"})
-  void aReplicasFullHeapLeavesRoomUnderOneGibibyte(long jobs, long stateMib) {
-    assertThat(heapLimitMib(REPLICA, jobs, stateMib)).isLessThanOrEqualTo(1024 - 300);
+  void aCrowdedReplicasFullHeapLeavesRoomUnderOneGibibyte(long jobs, long stateMib) {
+    assertThat(heapLimitMib(JvmFlags.crowdedCollector(REPLICA, plan(jobs, stateMib))))
+        .isLessThanOrEqualTo(1024 - 300);
   }
 
   @ParameterizedTest
@@ -37,7 +48,10 @@ class JvmFlagsTest {
         Files.readString(Path.of("../../docs/servers.md"))
             + Files.readString(Path.of("../../cli/src/main/sh/custody"));
     for (Node node : List.of(REPLICA, Node.replica("sink", 1), Node.worker("z01", 1))) {
-      assertThat(JvmFlags.of(node, ClusterPlan.ofZones(zones)))
+      ClusterPlan plan = ClusterPlan.ofZones(zones);
+      var flags = new ArrayList<>(JvmFlags.of(node, plan));
+      bothCollectors(node, plan).forEach(flags::addAll);
+      assertThat(flags)
           .allSatisfy(flag -> assertThat(known).contains(flag.replaceAll("\\d+m?$", "")));
     }
   }
@@ -67,7 +81,9 @@ class JvmFlagsTest {
 
   @Test
   void aWorkerStillHasRoomForEveryStateAndAHugeZoneForEveryJob() {
-    assertThat(heapLimitMib(Node.worker("z01", 1), 1000, 4000)).isGreaterThan(4000);
-    assertThat(heapLimitMib(REPLICA, 1_000_000, 16)).isGreaterThan(2000);
+    assertThat(bothCollectors(Node.worker("z01", 1), plan(1000, 4000)))
+        .allSatisfy(flags -> assertThat(heapLimitMib(flags)).isGreaterThan(4000));
+    assertThat(bothCollectors(REPLICA, plan(1_000_000, 16)))
+        .allSatisfy(flags -> assertThat(heapLimitMib(flags)).isGreaterThan(2000));
   }
 }

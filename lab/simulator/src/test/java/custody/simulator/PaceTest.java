@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** When jobs are stopped: they queue while they run, and leave as soon as they are sealed. */
@@ -182,9 +183,14 @@ class PaceTest extends Script {
     within(200, () -> worker(z1).epochOf(JOB) == 0);
   }
 
-  @Test
-  void aDrainShowsItsBytesItsRateTheTimeLeftAndItsLimit() {
-    stopJobsFirstIn(z1);
+  /** A job whose state goes ahead arrives a round trip later, which lowers the average. */
+  @ParameterizedTest
+  @CsvSource({"false, 3500000, 2800", "true, 3400000, 3000"})
+  void aDrainShowsItsBytesItsRateTheTimeLeftAndItsLimit(
+      boolean sendsAhead, long leastRate, long mostLeftMs) {
+    if (!sendsAhead) {
+      stopJobsFirstIn(z1);
+    }
     var _ = create("medium-", 400, 60_000);
     narrowTheLinkToZ2();
     drainIntoZ2(0);
@@ -192,8 +198,8 @@ class PaceTest extends Script {
 
     DrainInfo drain = drain();
     assertThat(drain.getTotalBytes()).isBetween(24_000_000L, 24_001_000L);
-    assertThat(drain.getProgress().getBytesPerSecond()).isBetween(3_500_000L, 4_000_000L);
-    assertThat(drain.getProgress().getLeftMs()).isBetween(2000L, 2800L);
+    assertThat(drain.getProgress().getBytesPerSecond()).isBetween(leastRate, 4_000_000L);
+    assertThat(drain.getProgress().getLeftMs()).isBetween(2000L, mostLeftMs);
     assertThat(drain.getProgress().getLimit()).isEqualTo(Limit.LINK);
 
     z1.replaceLeader();
