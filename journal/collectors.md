@@ -22,10 +22,10 @@ The launcher's row ran first, and the host withheld some CPU then. A later serie
 - **A heap that grows for frequent pauses lost too.** G1 has no soft limit, and no heap makes a drain's pauses rare, so it grows for as long as the drain lasts.
 - **Deeper inlining** took a tenth off the sender's UDP thread, but raised compiling during the drain from 18 to 28 ns a byte. It is left out.
 
-## What ships
+## A roomier heap
 
 The old flags' fault was G1's threshold for marking. G1 computes that as if the heap could not grow, so in a tight heap it was always below the live data. Each log entry of 768 KiB was also a humongous object, and started the next cycle.
-Now the threshold is fixed at 68%, regions have 2 MiB, and the heap starts at 256 MiB. Mixed collections take four steps in place of two, the goal for a pause is 20 ms, and the heap has huge pages where the kernel offers them.
+So 1ddf3e3e fixed the threshold at 68%, had regions of 2 MiB, and started the heap at 256 MiB. Mixed collections took four steps in place of two, the goal for a pause was 20 ms, and the heap had huge pages where the kernel offers them.
 
 These are single drains of 50,000 jobs of the mix to one zone, on six busy cores with the quick compiler. The changes were not measured apart.
 
@@ -34,8 +34,31 @@ These are single drains of 50,000 jobs of the mix to one zone, on six busy cores
 | Old flags | 126; 1,088; 40 | 25 | 4.2 | 488 | 325 to 386 |
 | New, with a young generation of up to 128 MiB | 31; 257; 18 | 0 | 0.7 | 617 | 435 to 494 |
 
-The price is memory, so the young generation that ships has at most 96 MiB. [On 32 cores](unstored-seals.md#measurements), the sender then paused about 100 times for 790 ms in all, and for 20 ms at most.
-It peaked at 788 MiB, and receivers at 586, where the old flags gave 635 and 461. That is in a drain. We did not measure these flags against the floor of 512 MiB for a replica with 50,000 jobs and ordinary moves.
+The price is memory, so that commit gave the young generation at most 96 MiB. [On 32 cores](unstored-seals.md#measurements), the sender then paused about 100 times for 790 ms in all, and for 20 ms at most.
+It peaked at 788 MiB, and receivers at 586, where the old flags gave 635 and 461.
+
+## What ships
+
+**The roomier heap broke the floor** of 512 MiB for a replica with 50,000 jobs. We measured it [as before](job-table.md#memory): `GrowthBenchmark 500000`, on six busy cores. A copy of it gave each zone a launcher of its own, to try two sets of flags at once. Each figure is one run, in MiB resident.
+
+| Flags of a zone's replica | Leader: median, peak | Followers' highest |
+| --- | --- | --- |
+| 9e40831e, its code and flags | 432, 480 | 424 |
+| Its flags, with the code of a9d6a0a1, as in all rows below | 399, 426 | 409 |
+| The roomier heap of 1ddf3e3e | 577, **663** | **569** |
+| With the old sizes: 160 MiB at first, 64 young, 35% free at most | 518, **602** | **520** |
+| That, without huge pages | 472, **531** | 476 |
+| That, with two mixed steps | 487, **571** | 468 |
+| The same with 48 MiB young | 475, **535** | 475 |
+| 64 MiB young and two steps, marking from 50% | 412, 464 | 417 |
+| **The same with G1's own threshold, which ships** (two runs) | 404, 445; 421, 465 | 428; 409 |
+| That, in regions of 1 MiB | 423, 458 | 413 |
+
+No set with marking from 68% held the floor. So a zone's replica has its old flags again, but for regions of 2 MiB and the goal of 20 ms. The sink and workers keep theirs.
+The sink's leader, with a local cluster's flags, peaked at 567 to 641 in three of these runs, and at 612 with 9e40831e.
+
+**The price is unmeasured.** A draining leader may again mark without end. Drains that were timed from 1ddf3e3e to a9d6a0a1 had the roomier heap, and a drill's replicas still have huge pages.
+An operator with memory to spare gets that heap with these in `CUSTODY_JAVA_OPTS`: `-Xms256m -XX:MaxNewSize=96m -XX:MaxHeapFreeRatio=40 -XX:-G1UseAdaptiveIHOP -XX:InitiatingHeapOccupancyPercent=68 -XX:G1MixedGCCountTarget=4 -XX:G1OldCSetRegionThresholdPercent=20 -XX:+UseTransparentHugePages`.
 
 **`LoopOptsCount=5` is gone.** Eight parity shards for 256 KiB took 2.2 to 2.5 ns a byte with it, and 1.0 without, in three alternating runs. [An earlier guess](filling-the-link.md#the-udp-thread) had cleared it. The drills above were too noisy to show that, or any cost in warming up.
 

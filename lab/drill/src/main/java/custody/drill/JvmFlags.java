@@ -25,10 +25,9 @@ final class JvmFlags {
 
   private static final String NODE_HEAP =
       """
-      -Xms256m -XX:G1HeapRegionSize=2m -XX:NewSize=48m -XX:MaxNewSize=96m
-      -XX:MinHeapFreeRatio=25 -XX:MaxHeapFreeRatio=40
-      -XX:-G1UseAdaptiveIHOP -XX:InitiatingHeapOccupancyPercent=68
-      -XX:G1MixedGCCountTarget=4 -XX:G1OldCSetRegionThresholdPercent=20
+      -Xms160m -XX:G1HeapRegionSize=2m -XX:NewSize=48m -XX:MaxNewSize=64m
+      -XX:MinHeapFreeRatio=25 -XX:MaxHeapFreeRatio=35
+      -XX:G1MixedGCCountTarget=2 -XX:G1OldCSetRegionThresholdPercent=40
       """;
 
   private static final String SINK_HEAP =
