@@ -52,9 +52,11 @@ It peaked at 788 MiB, and receivers at 586, where the old flags gave 635 and 461
 | The same with 48 MiB young | 475, **535** | 475 |
 | 64 MiB young and two steps, marking from 50% | 412, 464 | 417 |
 | **The same with G1's own threshold, which ships** (two runs) | 404, 445; 421, 465 | 428; 409 |
-| That, in regions of 1 MiB | 423, 458 | 413 |
+| What ships, in both zones of a cluster that had the six cores to itself | 485, **535**; 515, **554** | 435; 451 |
+| What ships, but in regions of 1 MiB | 423, 458 | 413 |
 
 No set with marking from 68% held the floor. So a zone's replica has its old flags again, but for regions of 2 MiB and the goal of 20 ms. The sink and workers keep theirs.
+**That does not always hold the floor.** Its leaders passed 512 MiB in the last cluster. The first, third and fourth rows also ran one cluster at a time, and the others two.
 The sink's leader, with a local cluster's flags, peaked at 567 to 641 in three of these runs, and at 612 with 9e40831e.
 
 **The price is unmeasured.** A draining leader may again mark without end. Drains that were timed from 1ddf3e3e to a9d6a0a1 had the roomier heap, and a drill's replicas still have huge pages.
