@@ -20,3 +20,8 @@ Restored zones, write-offs, rotations of keys, damaged or full disks, wrong cloc
 ## A lead
 
 A4 says that an Abort logs no key. But `Decisions.judge` strips a repeated parcel only if it has a large state, or is refused again. So a key that comes after its Seal's Abort may be logged while the ciphertext still waits. That Seal did name this zone, and its policy admits the job, so no promise breaks. It was not reproduced.
+
+## A drain that gave up, once
+
+On a link of 1 Mbit/s with 1% loss, a drain of two states of 4 MiB and ten of 20 KB gave up after 147 s, and named three jobs as left. Every payment was right.
+A second run ended in 129 s, and a paced drain beside it, which sends nothing ahead, in 123 s. Such a state needs over 30 s, so it cannot go ahead in time, and that try spends 30 s of the drain's two minutes of patience. That may be the cause, but it was not shown.
