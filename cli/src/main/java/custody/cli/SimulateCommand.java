@@ -2,7 +2,7 @@ package custody.cli;
 
 import custody.cli.input.Times;
 import custody.cli.output.Output;
-import custody.cli.output.Progress;
+import custody.cli.output.ProgressBar;
 import custody.cli.output.Table;
 import custody.promises.Violation;
 import custody.simulator.Campaign;
@@ -84,7 +84,7 @@ final class SimulateCommand implements Callable<Integer> {
     var campaign = new Campaign(first, count);
     long startNanos = System.nanoTime();
     Campaign.Tally tally;
-    try (var progress = new Progress(limit == null ? "Seeds" : "Seconds", 0)) {
+    try (var progress = new ProgressBar(limit == null ? "Seeds" : "Seconds", 0)) {
       tally =
           campaign.run(
               threads,

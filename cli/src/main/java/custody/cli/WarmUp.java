@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
 final class WarmUp {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
-  private static final Watchdog WATCHDOG = new Watchdog();
+  private static final StallWatch WATCHDOG = new StallWatch();
 
   private static final List<Integer> STATE_BYTES = List.of(256, 64 << 10);
   private static final int HOPS = 40;

@@ -63,7 +63,7 @@ public final class CustodyClient implements AutoCloseable {
   private final Map<Way, Dialer> dialers = new ConcurrentHashMap<>();
   private final Map<String, Session> sessions = new ConcurrentHashMap<>();
   private final Set<String> lostBySinksWord = ConcurrentHashMap.newKeySet();
-  private final Replicas replicas = new Replicas();
+  private final ReplicaCalls replicas = new ReplicaCalls();
   private final Locator locator = new Locator(this);
   private final Mover mover = new Mover(this, locator);
   private final Holders holders = new Holders(this);

@@ -39,14 +39,14 @@ final class Mover {
   private final CustodyClient client;
   private final Locator locator;
   private final PastMoves past;
-  private final FalseCopies falseCopies;
+  private final FalseCopySearch falseCopies;
 
   Mover(CustodyClient client, Locator locator) {
     this.client = client;
     this.locator = locator;
     var records = new RecordBatches(client);
     this.past = new PastMoves(client, records);
-    this.falseCopies = new FalseCopies(client, locator, records);
+    this.falseCopies = new FalseCopySearch(client, locator, records);
   }
 
   /** The request as it is sent after a wait. Each leader counts its patience from when it comes. */

@@ -33,7 +33,7 @@ final class RecordBatches {
 
   private Map<String, List<CustodyRecord>> read(Line line, List<String> jobs, Duration timeout) {
     var get = GetRecordsRequest.newBuilder().setWithCopies(line.withCopies()).addAllJobs(jobs);
-    return Pages.of(
+    return PagedStream.of(
             ByteString.EMPTY,
             after ->
                 client

@@ -98,7 +98,7 @@ public final class ShardClient {
 
   private <T> Stream<T> headPages(
       ListHeadsRequest.Builder list, Function<HeadsReply, List<T>> items) {
-    return Pages.of(
+    return PagedStream.of(
         "",
         after -> call(Request.newBuilder().setListHeads(list.setAfter(after)), Reply::getListHeads),
         HeadsReply::getNext,
@@ -157,7 +157,7 @@ public final class ShardClient {
   /** The steps that this shard's recoveries have found in doubt, by job and step. */
   public Stream<Payment> stepsInDoubt() {
     var list = ListInDoubtRequest.newBuilder();
-    return Pages.of(
+    return PagedStream.of(
         ByteString.EMPTY,
         from ->
             call(Request.newBuilder().setListInDoubt(list.setFrom(from)), Reply::getListInDoubt),
@@ -214,7 +214,7 @@ public final class ShardClient {
         };
     LongFunction<CompletableFuture<ListPaymentsReply>> pageAfter =
         after -> call(Request.newBuilder().setListPayments(list.setAfter(after)), read);
-    return Pages.of(
+    return PagedStream.of(
             start,
             allowIncomplete ? pageAfter::apply : new OneHistory(name, pageAfter)::pageAfter,
             // The last page's next is 0, and Pages ends on the cursor that it began with.

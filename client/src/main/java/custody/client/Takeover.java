@@ -53,7 +53,7 @@ public final class Takeover {
 
   /** The jobs that {@link #remaining} gives, each with the reasons that the zones give for it. */
   public List<Left> explainRemaining() {
-    return new LeftJobs(client, zone).explain(remaining().toList());
+    return new TakeoverLeftovers(client, zone).explain(remaining().toList());
   }
 
   /** How many jobs {@link #remaining} would list. It takes far fewer round trips. */

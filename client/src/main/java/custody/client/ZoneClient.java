@@ -82,7 +82,7 @@ public final class ZoneClient {
   /** The jobs held here that carry all of these labels, in order of id. */
   public Stream<JobInfo> jobs(Map<String, String> labels) {
     var list = ListJobsRequest.newBuilder().putAllLabels(labels);
-    return Pages.of(
+    return PagedStream.of(
         "",
         after -> call(request().setListJobs(list.setAfter(after)), Reply::getListJobs),
         ListJobsReply::getNext,
@@ -92,7 +92,7 @@ public final class ZoneClient {
   /** The unsettled transfers and the waiting moves to one zone, or to all if it is empty. */
   public Stream<TransferInfo> transfers(String to) {
     var list = ListTransfersRequest.newBuilder().setTo(to);
-    return Pages.of(
+    return PagedStream.of(
         "",
         after -> call(request().setListTransfers(list.setAfter(after)), Reply::getListTransfers),
         ListTransfersReply::getNext,
@@ -142,7 +142,7 @@ public final class ZoneClient {
    * {@code left}.
    */
   public Stream<LeftJob> leftJobs(String id) {
-    return Pages.of(
+    return PagedStream.of(
         "", after -> drainPage(id, after), GetDrainReply::getNext, GetDrainReply::getLeftJobsList);
   }
 
@@ -152,7 +152,7 @@ public final class ZoneClient {
    */
   public Stream<DrainedJob> movedJobs(String id) {
     var get = GetDrainRequest.newBuilder().setId(id);
-    return Pages.of(
+    return PagedStream.of(
         0L,
         from -> call(request().setGetDrain(get.setMovedFrom(from)), Reply::getGetDrain),
         GetDrainReply::getNextMoved,

@@ -134,8 +134,8 @@ public final class SigningKeys {
     return files(replicaDirectory).next();
   }
 
-  private static NumberedFiles files(Path replicaDirectory) {
-    return new NumberedFiles(replicaDirectory.resolve(DIRECTORY), "", 4, ".key");
+  private static KeyFileNames files(Path replicaDirectory) {
+    return new KeyFileNames(replicaDirectory.resolve(DIRECTORY), "", 4, ".key");
   }
 
   /** For a root key, which an interrupted run may have made already. */

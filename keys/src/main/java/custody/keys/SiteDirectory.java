@@ -112,8 +112,8 @@ public record SiteDirectory(Path path) {
     return authorities().list();
   }
 
-  private NumberedFiles authorities() {
-    return new NumberedFiles(root(), "authority-", 6, ".pem");
+  private KeyFileNames authorities() {
+    return new KeyFileNames(root(), "authority-", 6, ".pem");
   }
 
   /** The newest that the description lists. */

@@ -44,19 +44,19 @@ final class BadSectors {
     Optional<String> error = directory.stillUnreadableIn(directory.replica());
     if (error.isPresent()) {
       var inquiry =
-          new Inquiry(
+          new DiscardCheck(
               config.number(),
               config.members(),
               config.peers(),
               config.thread(),
-              Inquiry.Purpose.SET_ASIDE);
+              DiscardCheck.Purpose.SET_ASIDE);
       if (!inquiry.isGranted()) {
         LOG.error(
             "{}; keeping the data, since another replica is down or being rebuilt too",
             error.get());
         return;
       }
-      Storage.setAside(directory, error.get());
+      ReplicaData.setAside(directory, error.get());
     }
     directory.forgetFailure();
   }

@@ -40,7 +40,7 @@ final class Compactor {
   private boolean isInPurgeSlot;
 
   Compactor(
-      Storage storage,
+      ReplicaData storage,
       Applier<?> applier,
       Threads threads,
       Retention retention,

@@ -49,7 +49,7 @@ final class CopySender {
   /** Changes under this object's lock. A copy that is taken out ends. */
   private final List<Copy> copies = new CopyOnWriteArrayList<>();
 
-  CopySender(Storage storage, Threads threads, Duration longestLag) {
+  CopySender(ReplicaData storage, Threads threads, Duration longestLag) {
     this.longestLag = longestLag;
     this.rows = storage.rows();
     this.disk = storage.disk();

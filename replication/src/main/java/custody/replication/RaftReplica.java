@@ -13,8 +13,8 @@ import custody.replication.proto.Member;
 import custody.replication.proto.Message;
 import custody.replication.proto.Position;
 import custody.replication.proto.Snapshot;
-import custody.replication.raft.Host;
 import custody.replication.raft.Raft;
+import custody.replication.raft.RaftHost;
 import io.grpc.ServerServiceDefinition;
 import io.netty.channel.ChannelHandler;
 import java.io.IOException;
@@ -54,7 +54,7 @@ final class RaftReplica<E> implements Replica {
   private final Duration electionTimeout;
   private final StateMachine<E> machine;
   private final Peers peers;
-  private final Storage storage;
+  private final ReplicaData storage;
   private final SegmentLog log;
   private final Threads threads;
   private final Applier<E> applier;
@@ -79,7 +79,7 @@ final class RaftReplica<E> implements Replica {
   RaftReplica(
       ReplicaConfig config,
       StateMachine<E> machine,
-      Storage storage,
+      ReplicaData storage,
       Retention retention,
       Consumer<Throwable> onFailure) {
     this.machine = machine;
@@ -421,7 +421,7 @@ final class RaftReplica<E> implements Replica {
     }
   }
 
-  private final class Outputs implements Host {
+  private final class Outputs implements RaftHost {
     private @Nullable Future<?> alarm;
 
     @Override

@@ -36,7 +36,8 @@ public final class Replicas {
   public static Optional<String> askIfCounted(
       int number, Path data, boolean purge, Peers peers, EventLoop thread) throws IOException {
     try (var directory = new DataDirectory(data)) {
-      var inquiry = new Inquiry(number, peers.listed(), peers, thread, Inquiry.Purpose.ERASE);
+      var inquiry =
+          new DiscardCheck(number, peers.listed(), peers, thread, DiscardCheck.Purpose.ERASE);
       if (inquiry.isGranted()) {
         if (purge) {
           directory.eraseAll();
@@ -67,7 +68,7 @@ public final class Replicas {
       Retention retention,
       Consumer<Throwable> onFailure) {
     try {
-      Storage storage = Storage.open(config, machine);
+      ReplicaData storage = ReplicaData.open(config, machine);
       return new RaftReplica<>(config, machine, storage, retention, onFailure);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open " + config.directory() + ": " + e, e);

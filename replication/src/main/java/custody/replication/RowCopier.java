@@ -48,7 +48,7 @@ final class RowCopier {
   /** Large values never fill RocksDB's buffer, so without this a restart would lose them all. */
   private static final Duration FLUSH_EVERY = Duration.ofSeconds(10);
 
-  private final Storage storage;
+  private final ReplicaData storage;
   private final DataDirectory directory;
   private final Applier<?> applier;
   private final Threads threads;
@@ -92,7 +92,7 @@ final class RowCopier {
   private volatile @Nullable Line line;
 
   RowCopier(
-      Storage storage,
+      ReplicaData storage,
       Applier<?> applier,
       Threads threads,
       Peers peers,

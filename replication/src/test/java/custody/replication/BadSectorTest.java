@@ -1,7 +1,7 @@
 package custody.replication;
 
 import static custody.replication.Group.await;
-import static custody.replication.StorageTest.awaitCompacted;
+import static custody.replication.ReplicaDataTest.awaitCompacted;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

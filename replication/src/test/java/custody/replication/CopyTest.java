@@ -1,8 +1,8 @@
 package custody.replication;
 
 import static custody.replication.Group.await;
-import static custody.replication.StorageTest.awaitCompacted;
-import static custody.replication.StorageTest.contains;
+import static custody.replication.ReplicaDataTest.awaitCompacted;
+import static custody.replication.ReplicaDataTest.contains;
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -415,7 +415,7 @@ class CopyTest {
       group.start(number);
       await("a part is stored", () -> bytes(group.directory(number), "incoming/rows") > MIB);
       group.crash(number);
-      StorageTest.flipABit(group.directory(number).resolve("incoming/rows"), ".sst");
+      ReplicaDataTest.flipABit(group.directory(number).resolve("incoming/rows"), ".sst");
 
       group.network.lastCallByte = Long.MAX_VALUE;
       group.start(number);

@@ -2,7 +2,7 @@ package custody.replication;
 
 import static custody.replication.Group.await;
 import static custody.replication.Group.holds;
-import static custody.replication.StorageTest.awaitCompacted;
+import static custody.replication.ReplicaDataTest.awaitCompacted;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -15,7 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Finds out which of a replica's keys can sign. A slow token looks like one that hangs, so a key
- * whose trial has not ended is reported as just that, and the caller may ask again.
+ * whose test has not ended is reported as just that, and the caller may ask again.
  */
 final class KeyCheck {
   private static final int PATIENCE_SECONDS = 1;
@@ -23,10 +23,10 @@ final class KeyCheck {
   /** So that a caller who asks again gets the result that it had not waited for. */
   static final Duration RESULT_LIFE = Duration.ofSeconds(5);
 
-  /** By key. A trial that hangs stays, so it is the only one. */
-  private final Map<String, CompletableFuture<Boolean>> trials = new ConcurrentHashMap<>();
+  /** By key. A test that hangs stays, so it is the only one. */
+  private final Map<String, CompletableFuture<Boolean>> tests = new ConcurrentHashMap<>();
 
-  /** By key, what its last trial found wrong, or empty. */
+  /** By key, what its last test found wrong, or empty. */
   private final Cache<String, String> results;
 
   KeyCheck(Ticker clock) {
@@ -35,7 +35,7 @@ final class KeyCheck {
 
   /** The problem is that of the newest key, since a new roster would take that one. */
   void describe(List<NoteSigner> keys, ReplicaInfo.Builder info) {
-    CompletableFuture.allOf(keys.stream().map(this::trial).toArray(CompletableFuture[]::new))
+    CompletableFuture.allOf(keys.stream().map(this::test).toArray(CompletableFuture[]::new))
         .completeOnTimeout(null, PATIENCE_SECONDS, SECONDS)
         .join();
     for (NoteSigner signer : keys) {
@@ -51,9 +51,9 @@ final class KeyCheck {
     }
   }
 
-  private CompletableFuture<Boolean> trial(NoteSigner key) {
-    var trial = new CompletableFuture<Boolean>();
-    CompletableFuture<Boolean> running = trials.putIfAbsent(key.verifierKey(), trial);
+  private CompletableFuture<Boolean> test(NoteSigner key) {
+    var test = new CompletableFuture<Boolean>();
+    CompletableFuture<Boolean> running = tests.putIfAbsent(key.verifierKey(), test);
     if (running != null) {
       return running;
     }
@@ -62,10 +62,10 @@ final class KeyCheck {
         .daemon()
         .start(() -> {
           results.put(key.verifierKey(), problemOf(key));
-          trials.remove(key.verifierKey());
-          trial.complete(true);
+          tests.remove(key.verifierKey());
+          test.complete(true);
         });
-    return trial;
+    return test;
   }
 
   private static String problemOf(NoteSigner key) {

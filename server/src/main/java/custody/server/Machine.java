@@ -3,9 +3,9 @@ package custody.server;
 import com.google.protobuf.ByteString;
 import custody.core.Committed;
 import custody.core.Host;
+import custody.core.KnownSites;
 import custody.core.Leader;
 import custody.core.Store;
-import custody.core.Trust;
 import java.util.concurrent.Executor;
 
 /** What a site replicates: a zone or the sink. Methods are called on the loop, unless they say. */
@@ -13,7 +13,7 @@ public interface Machine {
   /** Drops everything in memory, and reads the state anew. */
   void load(Store store);
 
-  Trust trust();
+  KnownSites trust();
 
   /**
    * May read from the disk what the entry will need. Called on any thread, before it is applied.

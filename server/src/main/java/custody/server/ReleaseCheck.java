@@ -65,10 +65,10 @@ final class ReleaseCheck {
     leader.onRequest(
         caller,
         dryRun.build(),
-        trial -> {
-          FinalizeReply plan = trial.getFinalize();
-          if (trial.hasRefusal() || plan.getFormat() == plan.getFormatBefore()) {
-            answer.caller().accept(trial);
+        planned -> {
+          FinalizeReply plan = planned.getFinalize();
+          if (planned.hasRefusal() || plan.getFormat() == plan.getFormatBefore()) {
+            answer.caller().accept(planned);
             return;
           }
           Site asked = described.get();

@@ -204,7 +204,7 @@ public final class Server implements AutoCloseable {
       undo.push(loop::keepToOneThread);
     }
     stateMachine.replica().start();
-    if (Spread.favours(Shards.sitesIn(federation), site, member.getNumber())) {
+    if (LeaderSpread.favours(Shards.sitesIn(federation), site, member.getNumber())) {
       stateMachine.replica().askForTurn();
     }
     served = front;

@@ -8,10 +8,10 @@ import custody.api.Federation;
 import custody.core.Committed;
 import custody.core.Feature;
 import custody.core.Host;
+import custody.core.KnownSites;
 import custody.core.Leader;
 import custody.core.Setting;
 import custody.core.Store;
-import custody.core.Trust;
 import custody.core.log.ClockReading;
 import custody.core.log.Command;
 import custody.core.log.SinkMessage;
@@ -122,7 +122,7 @@ public final class SinkMachine implements Machine {
   }
 
   @Override
-  public Trust trust() {
+  public KnownSites trust() {
     return requireNonNull(state).trust();
   }
 

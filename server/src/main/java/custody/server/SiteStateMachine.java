@@ -14,7 +14,7 @@ import custody.api.Request;
 import custody.api.Site;
 import custody.core.Committed;
 import custody.core.Format;
-import custody.core.Trust;
+import custody.core.KnownSites;
 import custody.lineage.OpenBundle;
 import custody.replication.Database;
 import custody.replication.Replica;
@@ -56,7 +56,7 @@ final class SiteStateMachine implements StateMachine<Committed>, Siblings {
   private final Set<Runnable> standbys = new LinkedHashSet<>();
   private final ReadAhead readAhead = new ReadAhead();
   private @Nullable LeaderTerm leaderTerm;
-  private volatile @Nullable Trust trust;
+  private volatile @Nullable KnownSites trust;
   private volatile boolean isInLeadersCity;
   private int sitesRevision;
   private long lastTermLed;
@@ -96,7 +96,7 @@ final class SiteStateMachine implements StateMachine<Committed>, Siblings {
 
   /** Adds what this replica knows of each site. From any thread. */
   void describeKnowledge(ReplicaInfo.Builder info) {
-    Trust known = trust;
+    KnownSites known = trust;
     if (known != null) {
       known.describe(info);
     }
@@ -172,7 +172,7 @@ final class SiteStateMachine implements StateMachine<Committed>, Siblings {
   @Override
   public Committed decode(ByteString entry) {
     Committed committed = Committed.parse(entry);
-    Trust known = trust;
+    KnownSites known = trust;
     if (known != null) {
       checkAhead(known, committed.toCertify());
     }
@@ -184,7 +184,7 @@ final class SiteStateMachine implements StateMachine<Committed>, Siblings {
    * Every zone's certificates meet at the sink, and in a burst they are more than one core can
    * check. Each zone's stay on one thread, since they share keys and often repeat.
    */
-  private static void checkAhead(Trust known, List<OpenBundle> bundles) {
+  private static void checkAhead(KnownSites known, List<OpenBundle> bundles) {
     if (bundles.size() < MANY_CERTIFICATES) {
       bundles.forEach(known::checkAhead);
     } else {

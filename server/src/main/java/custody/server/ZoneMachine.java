@@ -7,10 +7,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.Federation;
 import custody.core.Committed;
 import custody.core.Host;
+import custody.core.KnownSites;
 import custody.core.Leader;
 import custody.core.Setting;
 import custody.core.Store;
-import custody.core.Trust;
 import custody.core.leader.ZoneLeader;
 import custody.core.log.Presence;
 import custody.core.log.Signing;
@@ -71,7 +71,7 @@ final class ZoneMachine implements Machine {
   }
 
   @Override
-  public Trust trust() {
+  public KnownSites trust() {
     return requireNonNull(state).trust();
   }
 

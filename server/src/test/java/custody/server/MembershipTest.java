@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import custody.api.Member;
 import custody.api.Site;
-import custody.core.Trust;
+import custody.core.KnownSites;
 import custody.core.rows.TrustRow;
 import custody.replication.Replica;
 import java.util.ArrayList;
@@ -37,7 +37,8 @@ class MembershipTest {
           Reflection.newProxy(
               Machine.class,
               (_, _, _) ->
-                  new Trust(List.of(TrustRow.newBuilder().setSite(described).build()), _ -> {})));
+                  new KnownSites(
+                      List.of(TrustRow.newBuilder().setSite(described).build()), _ -> {})));
 
   @Test
   void aNewLeaderHasRaftDropAnyLearnerThoughTheVotersAreRight() {

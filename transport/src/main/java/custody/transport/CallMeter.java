@@ -37,7 +37,7 @@ final class CallMeter extends ServerStreamTracer {
 
   private long chargedBytes;
   private boolean refused;
-  private volatile @Nullable Receipts<?, ?> receipts;
+  private volatile @Nullable StreamHeartbeats<?, ?> receipts;
 
   CallMeter(Buffers buffers) {
     this.buffers = buffers;
@@ -59,7 +59,7 @@ final class CallMeter extends ServerStreamTracer {
   @SuppressWarnings("NonAtomicVolatileUpdate") // One thread writes it.
   public void inboundWireSize(long bytes) {
     unparsedBytes += bytes;
-    Receipts<?, ?> stream = receipts;
+    StreamHeartbeats<?, ?> stream = receipts;
     if (stream != null && bytes > 0) {
       stream.onBytes(System.nanoTime());
     }
@@ -99,7 +99,7 @@ final class CallMeter extends ServerStreamTracer {
       ServerCall<I, O> raw, Metadata headers, ServerCallHandler<I, O> next) {
     call = raw;
     charged = isSingle(raw) ? Listener.caller() : null;
-    var sending = new Receipts<>(new Sending<>(raw));
+    var sending = new StreamHeartbeats<>(new Sending<>(raw));
     receipts = sending;
     ServerCall.Listener<I> service = next.startCall(sending, headers);
     buffers.add(this);

@@ -11,7 +11,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * QUIC then starts afresh, and must lag as badly again. Confined to its stream's thread.
  */
 final class Detour {
-  /** A trial takes some of a narrow link from the stream, so those that fail grow rare. */
+  /** A speed test takes some of a narrow link from the stream, so those that fail grow rare. */
   private static final long LEAST_PAUSE_NANOS = SECONDS.toNanos(10);
 
   private static final long MOST_PAUSE_NANOS = SECONDS.toNanos(160);
@@ -31,7 +31,7 @@ final class Detour {
 
   private long wonNanos;
   private long beatenBytesPerSecond;
-  private long trialNanos;
+  private long speedTestNanos;
   private long pauseNanos = LEAST_PAUSE_NANOS;
   private long lengthNanos = SHORTEST_NANOS;
   private long endNanos;
@@ -39,18 +39,18 @@ final class Detour {
   private boolean isTaken;
 
   Detour(long now) {
-    trialNanos = now;
+    speedTestNanos = now;
     endNanos = now - 2 * LONGEST_NANOS;
   }
 
-  /** Whether the stream, which lags, is due a trial. */
-  boolean isTrialDue(long now) {
-    return now - trialNanos >= 0;
+  /** Whether the stream, which lags, is due a speed test. */
+  boolean isSpeedTestDue(long now) {
+    return now - speedTestNanos >= 0;
   }
 
-  void onTrial(long now) {
-    pauseNanos = now - trialNanos > pauseNanos ? LEAST_PAUSE_NANOS : pauseNanos;
-    trialNanos = now + pauseNanos;
+  void onSpeedTest(long now) {
+    pauseNanos = now - speedTestNanos > pauseNanos ? LEAST_PAUSE_NANOS : pauseNanos;
+    speedTestNanos = now + pauseNanos;
     pauseNanos = Math.min(2 * pauseNanos, MOST_PAUSE_NANOS);
   }
 

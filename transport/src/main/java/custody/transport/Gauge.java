@@ -12,7 +12,9 @@ import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 
-/** Both ends of a trial, which shows whether gRPC is much faster than a QUIC link that lags. */
+/**
+ * Both ends of a speed test, which shows whether gRPC is much faster than a QUIC link that lags.
+ */
 final class Gauge extends GaugeGrpc.GaugeImplBase {
   private static final int SECONDS_ALLOWED = 4;
 

@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes all of a stream's calls to a site's replicas, on either carrier, until one accepts.
  *
- * <p>Each replica holds a call until it leads ({@link Standbys}). Over QUIC that is enough, since a
- * call there outlasts a cut. A TCP connection may not, so over gRPC a stream that misses its leader
- * also dials afresh ({@link LeaderSearch}). Confined to its stream's thread.
+ * <p>Each replica holds a call until it leads ({@link HeldCalls}). Over QUIC that is enough, since
+ * a call there outlasts a cut. A TCP connection may not, so over gRPC a stream that misses its
+ * leader also dials afresh ({@link LeaderSearch}). Confined to its stream's thread.
  */
 final class LeaderFinder<O extends MessageLite, I extends MessageLite> {
   /** How long the stream has been without a word from its leader. */
@@ -39,8 +39,9 @@ final class LeaderFinder<O extends MessageLite, I extends MessageLite> {
   private final Attempt.Events<O, I> events;
   private final Supplier<List<String>> replicas;
   private final BooleanSupplier isOnDetour;
-  private final Standbys<O, I> quicStandbys = new Standbys<>(address -> callByQuic(address, true));
-  private final Standbys<O, I> grpcStandbys = new Standbys<>(this::holdByGrpc);
+  private final HeldCalls<O, I> quicStandbys =
+      new HeldCalls<>(address -> callByQuic(address, true));
+  private final HeldCalls<O, I> grpcStandbys = new HeldCalls<>(this::holdByGrpc);
   private final FollowerQuestions<O, I> questions =
       new FollowerQuestions<>(address -> callByQuic(address, false));
   private final LeaderSearch<O, I> search;

@@ -309,8 +309,8 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     long rate = health.laggingBytesPerSecond();
     if (detour.isDue(rate, now)) {
       takeDetour(present, now);
-    } else if (detour.isTrialDue(now) && dialer.udp().mayGauge()) {
-      detour.onTrial(now);
+    } else if (detour.isSpeedTestDue(now) && dialer.udp().mayGauge()) {
+      detour.onSpeedTest(now);
       Runnable noteWin = () -> loop.execute(() -> detour.onWon(rate, System.nanoTime()));
       Gauge.race(
           dialer.dial(site, present.address, loop, () -> {}),

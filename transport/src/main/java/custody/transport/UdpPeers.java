@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** The replicas that a process reaches over QUIC. Thread-safe. */
 final class UdpPeers implements AutoCloseable {
   private static final int QUESTIONS_PER_SECOND = 5;
-  private static final int TRIALS_PER_SECOND = 2;
+  private static final int SPEED_TESTS_PER_SECOND = 2;
 
   /** Loaded only where the native libraries are. */
   private static final class Dials {
@@ -42,7 +42,7 @@ final class UdpPeers implements AutoCloseable {
   private final Map<Replica, QuicPeer> peers = new ConcurrentHashMap<>();
   private final Map<String, QuicSslContext> tlsBySite = new ConcurrentHashMap<>();
   private final RateLimiter questions = RateLimiter.create(QUESTIONS_PER_SECOND);
-  private final RateLimiter trials = RateLimiter.create(TRIALS_PER_SECOND);
+  private final RateLimiter speedTests = RateLimiter.create(SPEED_TESTS_PER_SECOND);
   private final Methods served = new Methods();
   private @Nullable QuicDialer socket;
 
@@ -97,7 +97,7 @@ final class UdpPeers implements AutoCloseable {
 
   /** Nor may one whose links all lag make many handshakes to compare them with gRPC. */
   boolean mayGauge() {
-    return trials.tryAcquire();
+    return speedTests.tryAcquire();
   }
 
   /** Drops what is queued for that replica, which would hold up the calls that it makes to us. */

@@ -12,11 +12,11 @@ class DetourTest {
   private long second;
 
   @Test
-  void trialsThatFailGrowRareUntilTheLagIsOver() {
-    assertThat(trialsUntil(500)).containsExactly(0L, 10L, 30L, 70L, 150L, 310L, 470L);
+  void speedTestsThatFailGrowRareUntilTheLagIsOver() {
+    assertThat(speedTestsUntil(500)).containsExactly(0L, 10L, 30L, 70L, 150L, 310L, 470L);
 
     second = 1000;
-    assertThat(trialsUntil(1040)).containsExactly(1000L, 1010L, 1030L);
+    assertThat(speedTestsUntil(1040)).containsExactly(1000L, 1010L, 1030L);
   }
 
   @Test
@@ -46,15 +46,15 @@ class DetourTest {
     assertThat(detour.isDue(1000, SECONDS.toNanos(9))).as("after gRPC has failed").isFalse();
   }
 
-  private List<Long> trialsUntil(long end) {
-    var trials = new ArrayList<Long>();
+  private List<Long> speedTestsUntil(long end) {
+    var speedTests = new ArrayList<Long>();
     for (; second < end; second++) {
-      if (detour.isTrialDue(SECONDS.toNanos(second))) {
-        detour.onTrial(SECONDS.toNanos(second));
-        trials.add(second);
+      if (detour.isSpeedTestDue(SECONDS.toNanos(second))) {
+        detour.onSpeedTest(SECONDS.toNanos(second));
+        speedTests.add(second);
       }
     }
-    return trials;
+    return speedTests;
   }
 
   private long lasts(boolean isWell) {

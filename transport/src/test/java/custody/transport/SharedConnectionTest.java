@@ -222,7 +222,7 @@ class SharedConnectionTest {
     relay.tamper =
         packet -> {
           boolean isOfHandshake = packet[0] < 0;
-          // QUIC's one trial of a large packet leaves with the end of the handshake.
+          // QUIC's one speed test of a large packet leaves with the end of the handshake.
           if (packet.length < CodedLink.LARGE_PACKET_BYTES) {
             events.add(isOfHandshake ? "handshake" : "lost");
           }

@@ -1,7 +1,7 @@
 package custody.cli.console;
 
 import com.google.common.base.Throwables;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.client.CustodyClient;
@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 
 @Command(name = "console", description = "Watch zones, moves, drains and lineages in a browser.")
 public final class ConsoleCommand implements Callable<Integer> {
-  @Mixin Connection connection = new Connection();
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
 
   @Option(
       names = "--port",

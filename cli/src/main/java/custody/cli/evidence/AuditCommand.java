@@ -1,11 +1,11 @@
 package custody.cli.evidence;
 
 import custody.api.Shards;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Exit;
 import custody.cli.Text;
 import custody.cli.output.Output;
-import custody.cli.output.Progress;
+import custody.cli.output.ProgressBar;
 import custody.cli.output.Style;
 import custody.cli.output.Table;
 import custody.client.CustodyClient;
@@ -31,14 +31,14 @@ public final class AuditCommand implements Callable<Integer> {
       description = "Only this zone's tree, and the jobs that were ever there.")
   @Nullable String zone;
 
-  @Mixin Connection connection = new Connection();
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Mixin Output output = new Output();
 
   @Override
   public Integer call() {
     AuditReport report;
     try (CustodyClient client = connection.open();
-        var progress = new Progress("Auditing", 0)) {
+        var progress = new ProgressBar("Auditing", 0)) {
       report = new Auditor(client).audit(zone, (jobs, total) -> progress.update(jobs, total, ""));
     }
     output.show(report, () -> print(report));

@@ -1,7 +1,7 @@
 package custody.cli.evidence;
 
 import custody.api.CustodyRecord;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Errors;
 import custody.cli.Exit;
 import custody.cli.Failure;
@@ -26,7 +26,7 @@ final class DeparturesCommand implements Runnable {
   String zone = "";
 
   @Mixin PeriodOptions period = new PeriodOptions();
-  @Mixin Connection connection = new Connection();
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Mixin Listing listing = new Listing();
 
   private final Set<String> silentDestinations = new TreeSet<>();

@@ -3,7 +3,7 @@ package custody.cli.evidence;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Text;
@@ -40,7 +40,7 @@ final class ExportCommand implements Callable<Integer> {
       description = "Written only if every lineage verifies. Default: standard output.")
   @Nullable Path file;
 
-  @Mixin Connection connection = new Connection();
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
 
   @Override
   public Integer call() throws IOException {

@@ -4,7 +4,7 @@ import static custody.client.CustodyClient.await;
 
 import custody.api.Effect;
 import custody.api.Payment;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.Text;
@@ -31,7 +31,7 @@ public final class PaymentsCommand implements Runnable {
           "List what is there even if the sink has halted or is waiting, and may lack payments.")
   boolean allowIncomplete;
 
-  @Mixin Connection connection = new Connection();
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Mixin Listing listing = new Listing();
 
   private long stepsInDoubt;

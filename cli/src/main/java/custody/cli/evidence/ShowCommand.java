@@ -2,7 +2,7 @@ package custody.cli.evidence;
 
 import custody.api.CustodyRecord;
 import custody.api.Head;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.output.Output;
 import custody.client.CustodyClient;
 import custody.client.audit.Auditor;
@@ -19,7 +19,7 @@ final class ShowCommand implements Runnable {
   @Parameters(paramLabel = "JOB", description = "The job's id.")
   String job = "";
 
-  @Mixin Connection connection = new Connection();
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Mixin Output output = new Output();
 
   record Shown(

@@ -4,7 +4,7 @@ import com.google.common.base.Throwables;
 import custody.api.CustodyRecord;
 import custody.api.Federation;
 import custody.api.SinkJob;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Errors;
 import custody.cli.Exit;
 import custody.cli.Failure;
@@ -43,7 +43,7 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "Also check that each lineage's last record is still the sink's head.")
   boolean askSink;
 
-  @Mixin Connection connection = new Connection();
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Mixin Output output = new Output();
 
   /**

@@ -1,7 +1,7 @@
 package custody.cli.evidence;
 
 import com.google.common.base.Joiner;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Sites;
@@ -45,7 +45,7 @@ final class VisitsCommand implements Runnable {
 
   @Mixin LabelOptions labels = new LabelOptions();
   @Mixin PeriodOptions period = new PeriodOptions();
-  @Mixin Connection connection = new Connection();
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Mixin Listing listing = new Listing();
 
   private final Gaps gaps = new Gaps();

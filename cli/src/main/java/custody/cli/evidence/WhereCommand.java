@@ -1,7 +1,7 @@
 package custody.cli.evidence;
 
 import custody.api.CustodyRecord;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Text;
@@ -50,7 +50,7 @@ final class WhereCommand implements Runnable {
           "Like 2027-03-01T14:30Z, now, or 90m for that long ago. A date, like 2027-03-01, lists every place on that day in UTC.")
   Span span = new Span(Instant.EPOCH, Instant.EPOCH);
 
-  @Mixin Connection connection = new Connection();
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Mixin Listing listing = new Listing();
 
   @Override

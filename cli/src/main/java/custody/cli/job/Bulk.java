@@ -10,7 +10,7 @@ import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Text;
 import custody.cli.output.Output;
-import custody.cli.output.Progress;
+import custody.cli.output.ProgressBar;
 import custody.client.CustodyClient;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -100,7 +100,7 @@ final class Bulk {
         items.isEmpty()
             ? 0
             : Math.clamp(items.getFirst().allWindows() / byZone.size(), LEAST_WINDOW, WINDOW);
-    try (var progress = new Progress(label, items.size())) {
+    try (var progress = new ProgressBar(label, items.size())) {
       byZone.stream()
           .map(some ->
               runAsync(() -> bulk.feed(some, window, call, progress), Thread::startVirtualThread))
@@ -116,7 +116,7 @@ final class Bulk {
    * rows.
    */
   private <T extends Item> void feed(
-      List<T> items, int size, Function<T, CompletableFuture<Outcome>> call, Progress progress) {
+      List<T> items, int size, Function<T, CompletableFuture<Outcome>> call, ProgressBar progress) {
     var window = new Semaphore(size);
     Set<Integer> givenUp = ConcurrentHashMap.newKeySet();
     for (T item : items) {

@@ -6,7 +6,7 @@ import static java.util.Comparator.comparing;
 import custody.api.Code;
 import custody.api.Versions;
 import custody.api.ZoneInfo;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.output.Listing;
@@ -42,7 +42,7 @@ public final class CodeCommand {
   @Command(
       name = "list",
       description = "List the builds that zones accept, or that their workers have.")
-  void list(@Mixin Zones zones, @Mixin Connection connection, @Mixin Listing listing) {
+  void list(@Mixin Zones zones, @Mixin ConnectionOptions connection, @Mixin Listing listing) {
     try (CustodyClient client = connection.open()) {
       listing.print(
           "zone kind version fingerprint accepted workers",
@@ -85,7 +85,7 @@ public final class CodeCommand {
               description = "Only this version. Name one to accept it again after `code drop`.")
           @Nullable Integer version,
       @Mixin Zones zones,
-      @Mixin Connection connection,
+      @Mixin ConnectionOptions connection,
       @Mixin Listing listing) {
     try (CustodyClient client = connection.open()) {
       var found = new ArrayList<Code>();
@@ -125,7 +125,7 @@ public final class CodeCommand {
       @Parameters(paramLabel = "KIND", description = "The kind.") String kind,
       @Parameters(paramLabel = "VERSION", description = "The version.") int version,
       @Mixin Zones zones,
-      @Mixin Connection connection,
+      @Mixin ConnectionOptions connection,
       @Mixin Listing listing) {
     try (CustodyClient client = connection.open()) {
       var drop = new CodeDrop(client, kind, version, connection.timeout());

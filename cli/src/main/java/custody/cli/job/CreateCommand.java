@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import custody.api.CreateJobReply;
 import custody.api.CreateJobRequest;
 import custody.api.Limits;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.input.InputFiles;
@@ -41,7 +41,7 @@ final class CreateCommand implements Runnable {
           "Return once a standby has its copy. Fail if the job was created, but none has.")
   boolean waitForCopy;
 
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
   @Mixin Output output;
 
   @Override

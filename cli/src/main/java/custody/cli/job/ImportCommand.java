@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import custody.api.CreateJobReply;
 import custody.api.CreateJobRequest;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Sites;
 import custody.cli.input.LabelOptions;
 import custody.cli.input.Row;
@@ -43,7 +43,7 @@ final class ImportCommand implements Callable<Integer> {
 
   @Mixin JobDefaults defaults;
   @Mixin RowFile rows;
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
   @Mixin Output output;
 
   /** The request is kept as bytes: millions of parsed ones would keep the collector busy. */

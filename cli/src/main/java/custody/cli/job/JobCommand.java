@@ -7,7 +7,7 @@ import custody.api.LiveState;
 import custody.api.QueryJobReply;
 import custody.api.RetireJobReply;
 import custody.api.RetryJobReply;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.Text;
@@ -40,7 +40,7 @@ public final class JobCommand {
   @Command(name = "show", description = "Find a job, wherever it is.")
   void show(
       @Parameters(paramLabel = "JOB", description = "The job's id.") String job,
-      @Mixin Connection connection,
+      @Mixin ConnectionOptions connection,
       @Mixin Output output) {
     try (CustodyClient client = connection.open()) {
       JobInfo info = await(client.locate(job));
@@ -53,7 +53,7 @@ public final class JobCommand {
       @Option(names = "--zone", paramLabel = "ZONE", description = "Only this zone's.")
           @Nullable String zone,
       @Mixin LabelOptions labels,
-      @Mixin Connection connection,
+      @Mixin ConnectionOptions connection,
       @Mixin Listing listing) {
     try (CustodyClient client = connection.open()) {
       var jobs = new JobList(client, labels.get());
@@ -73,7 +73,7 @@ public final class JobCommand {
               defaultValue = "",
               description = "Any text that the job understands.")
           String question,
-      @Mixin Connection connection,
+      @Mixin ConnectionOptions connection,
       @Mixin Output output) {
     try (CustodyClient client = connection.open()) {
       QueryJobReply reply = await(client.job(job).query(question));
@@ -89,7 +89,7 @@ public final class JobCommand {
   @Command(name = "retry", description = "Start a failed job again, from its stored state.")
   void retry(
       @Parameters(paramLabel = "JOB", description = "The job's id.") String job,
-      @Mixin Connection connection,
+      @Mixin ConnectionOptions connection,
       @Mixin Output output) {
     try (CustodyClient client = connection.open()) {
       RetryJobReply reply = await(client.retry(job));
@@ -114,7 +114,7 @@ public final class JobCommand {
               paramLabel = "ZONE",
               description = "Only if this zone holds it. Needed if another has a false copy.")
           @Nullable String zone,
-      @Mixin Connection connection,
+      @Mixin ConnectionOptions connection,
       @Mixin Output output) {
     try (CustodyClient client = connection.open()) {
       RetireJobReply reply =

@@ -3,7 +3,7 @@ package custody.cli.job;
 import static custody.client.CustodyClient.await;
 
 import custody.api.MoveReply;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Sites;
@@ -49,7 +49,7 @@ public final class MoveCommand implements Callable<Integer> {
   boolean dryRun;
 
   @Mixin RowFile rows;
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
   @Mixin Output output;
 
   record Move(long line, String job, String to, String reason) implements Bulk.Item {

@@ -2,7 +2,7 @@ package custody.cli.job;
 
 import static custody.client.CustodyClient.await;
 
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.input.LabelOptions;
@@ -59,7 +59,7 @@ abstract class PauseCommand implements Callable<Integer> {
 
   @Mixin LabelOptions labels;
   @Mixin RowFile rows;
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
   @Mixin Output output;
 
   private record Chosen(long line, String job) implements Bulk.Item {

@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import custody.api.AcceptedInstruction;
 import custody.api.Limits;
 import custody.api.SendToJobRequest.Item;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.input.InputFiles;
@@ -72,7 +72,7 @@ final class SendCommand implements Callable<Integer> {
   boolean dryRun;
 
   @Mixin RowFile rows;
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
   @Mixin Output output;
 
   private record Line(long line, String job, Item instruction) {}

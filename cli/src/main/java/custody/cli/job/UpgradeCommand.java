@@ -6,7 +6,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import custody.api.JobInfo;
 import custody.api.SinkJob;
 import custody.api.Versions;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Failure;
 import custody.cli.input.LabelOptions;
 import custody.cli.output.Output;
@@ -49,7 +49,7 @@ final class UpgradeCommand implements Callable<Integer> {
   String reason = "";
 
   @Mixin LabelOptions labels;
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
   @Mixin Output output;
 
   private record Chosen(long line, String job, int version) implements Bulk.Item {}

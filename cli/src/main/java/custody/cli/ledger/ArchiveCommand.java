@@ -6,7 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import custody.api.ArchivePaymentsReply;
 import custody.api.ArchivePaymentsReply.Next;
 import custody.api.Caller;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Errors;
 import custody.cli.Exit;
 import custody.cli.Failure;
@@ -61,7 +61,7 @@ final class ArchiveCommand implements Runnable {
               + " A sink of one shard needs no name.")
   @Nullable String lostAt;
 
-  @Mixin Connection connection = new Connection();
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Mixin Output output = new Output();
 
   @Override

@@ -4,7 +4,7 @@ import static custody.client.CustodyClient.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import custody.api.OffsiteInfo;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.Text;
@@ -25,7 +25,7 @@ import picocli.CommandLine.Mixin;
 final class BackupCommand implements Runnable {
   private static final Duration POLL = Duration.ofMillis(200);
 
-  @Mixin Connection connection = new Connection();
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Mixin Output output = new Output();
 
   private record Taken(String shard, long backup, long timeMs) {}

@@ -1,12 +1,12 @@
 package custody.cli.ledger;
 
 import custody.api.OffsiteInfo;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.Text;
 import custody.cli.output.Output;
-import custody.cli.output.Progress;
+import custody.cli.output.ProgressBar;
 import custody.client.CustodyClient;
 import custody.client.ShardClient;
 import custody.core.offsite.LogFiles;
@@ -39,7 +39,7 @@ final class CheckBackupCommand implements Runnable {
       description = "Has room for one replica's data meanwhile. Default: the temporary directory.")
   Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
 
-  @Mixin Connection connection = new Connection();
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Mixin Output output = new Output();
 
   @Override
@@ -55,7 +55,7 @@ final class CheckBackupCommand implements Runnable {
   private void check(ShardClient shard) {
     Storage storage = OffsiteLocation.parse(location).storage(shard.name());
     BackupCheck check;
-    try (var progress = new Progress("Rebuilding " + shard.name(), 0)) {
+    try (var progress = new ProgressBar("Rebuilding " + shard.name(), 0)) {
       var _ = new LogFiles(storage).id(shard.name());
       OffsiteInfo log = BackupCommand.backUp(shard);
       check =

@@ -2,7 +2,7 @@ package custody.cli.ledger;
 
 import custody.api.Effect;
 import custody.api.Payment;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Sites;
 import custody.cli.output.Listing;
 import custody.client.CustodyClient;
@@ -20,7 +20,7 @@ import picocli.CommandLine.Mixin;
             + " `ledger recover --import-database` may a reader have got some. A step's effects are"
             + " known once its job has replayed it, and never if the job's stored state is past it.")
 final class InDoubtCommand implements Runnable {
-  @Mixin Connection connection = new Connection();
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Mixin Listing listing = new Listing();
 
   @Override

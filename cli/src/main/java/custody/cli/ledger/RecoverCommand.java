@@ -7,7 +7,7 @@ import custody.api.RecoveryInfo;
 import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.api.Site;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Failure;
 import custody.cli.Text;
 import custody.cli.output.Output;
@@ -71,7 +71,7 @@ final class RecoverCommand implements Runnable {
           "Take the payments that the log has lost from the database. Read the manual first.")
   boolean importsDatabase;
 
-  @Mixin Connection connection = new Connection();
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Mixin Output output = new Output();
 
   @Override

@@ -12,7 +12,7 @@ import custody.api.Request;
 import custody.api.SetSiteRequest;
 import custody.api.SinkInfo;
 import custody.api.Site;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.Text;
@@ -30,13 +30,13 @@ final class RecoveryWatch {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
   private static final Duration POLL = Duration.ofMillis(200);
 
-  private final Connection connection;
+  private final ConnectionOptions connection;
   private final String shard;
   private final Output output;
   private final Map<String, CompletableFuture<Reply>> announcements = new HashMap<>();
   private String shown = "";
 
-  RecoveryWatch(Connection connection, String shard, Output output) {
+  RecoveryWatch(ConnectionOptions connection, String shard, Output output) {
     this.connection = connection;
     this.shard = shard;
     this.output = output;

@@ -236,7 +236,7 @@ final class Demo {
                         client.sink().payments("").collect(Collectors.groupingBy(Payment::getJob)))
                     .filter(Demo::hasPaidSinceMoving),
             "every job to pay from its new zone");
-    ledger.forEach((job, payments) -> LedgerCheck.check(initialState(job), payments));
+    ledger.forEach((job, payments) -> PaymentCheck.check(initialState(job), payments));
     say(
         "%s: none doubled, none missing, and every job has paid from its new zone."
             .formatted(

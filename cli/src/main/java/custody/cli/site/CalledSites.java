@@ -4,7 +4,7 @@ import custody.api.Shards;
 import custody.api.Site;
 import custody.api.WorkerInfo;
 import custody.api.ZoneInfo;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Sites;
 import custody.cli.zone.SiteReports;
 import custody.client.CustodyClient;
@@ -30,12 +30,12 @@ final class CalledSites implements RunningSites, AutoCloseable {
 
   private static final Duration POLL = Duration.ofMillis(200);
 
-  private final Connection connection;
+  private final ConnectionOptions connection;
   private final String own;
   private final List<Credentials> credentials;
   private final CustodyClient client;
 
-  CalledSites(Connection connection, String own) {
+  CalledSites(ConnectionOptions connection, String own) {
     this.connection = connection;
     this.own = own;
     var directory = new Directory(FederationFile.read(connection.home().federationFile()));

@@ -6,7 +6,7 @@ import custody.api.AcceptClocksReply;
 import custody.api.AcceptClocksRequest;
 import custody.api.AcceptClocksRequest.OverdueSteps;
 import custody.api.Caller;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Sites;
 import custody.cli.Text;
 import custody.cli.output.Output;
@@ -50,7 +50,7 @@ public final class ClocksCommand {
                 + " much time has passed as the shard's clocks and its zones both say.")
     @Nullable Overdue overdue;
 
-    @Mixin Connection connection = new Connection();
+    @Mixin ConnectionOptions connection = new ConnectionOptions();
     @Mixin Output output = new Output();
 
     @Override

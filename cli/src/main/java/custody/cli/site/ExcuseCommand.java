@@ -2,7 +2,7 @@ package custody.cli.site;
 
 import custody.api.ExcuseZonesReply;
 import custody.api.ExcuseZonesRequest;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.output.Output;
@@ -36,7 +36,7 @@ final class ExcuseCommand implements Runnable {
   @Option(names = "--accept-risk", description = "Go ahead.")
   boolean accepted;
 
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
   @Mixin Output output;
 
   record Excused(String shard, List<String> excused, String awaiting) {}

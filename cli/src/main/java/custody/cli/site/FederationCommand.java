@@ -3,7 +3,7 @@ package custody.cli.site;
 import custody.api.Federation;
 import custody.api.Shards;
 import custody.api.Site;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Failure;
 import custody.cli.Home;
 import custody.cli.Sites;
@@ -53,7 +53,7 @@ public final class FederationCommand {
           "Tell the running sites that you operate to trust a site as the file describes it.")
   void announce(
       @Parameters(paramLabel = "SITE", description = "The new or changed site.") String name,
-      @Mixin Connection connection,
+      @Mixin ConnectionOptions connection,
       @Mixin Output output) {
     try (CustodyClient client = connection.open()) {
       Site site = Sites.site(client.directory(), name);

@@ -8,7 +8,7 @@ import custody.api.FinalizeRequest;
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Sites;
@@ -60,7 +60,7 @@ public final class FinalizeCommand implements Runnable {
               + " brought forward.")
   @Nullable DueTimes dueTimes;
 
-  @Mixin Connection connection = new Connection();
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Mixin Output output = new Output();
 
   private record Finalized(String site, int formatBefore, int format, boolean dryRun) {}

@@ -2,7 +2,7 @@ package custody.cli.site;
 
 import custody.api.Shards;
 import custody.api.Site;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Failure;
 import custody.cli.output.Output;
 import custody.keys.SiteChange;
@@ -23,7 +23,7 @@ final class OwnSite {
       description = "A zone, sink, or a shard like sink-1-of-4.")
   String name;
 
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
   @Mixin Output output;
 
   Path directory() {

@@ -6,7 +6,7 @@ import static java.util.stream.Collectors.joining;
 import custody.api.Member;
 import custody.api.ReplicaInfo;
 import custody.api.Site;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.Text;
@@ -138,7 +138,7 @@ public final class ReplicaCommand {
       @Parameters(index = "1", paramLabel = "NUMBER", description = "The waiting replica.")
           int number,
       @Option(names = "--accept-risk", description = "Go ahead.") boolean accepted,
-      @Mixin Connection connection,
+      @Mixin ConnectionOptions connection,
       @Mixin Output output) {
     try (CustodyClient client = connection.open()) {
       String address = member(Sites.site(client.directory(), site), number).getAddress();

@@ -5,14 +5,14 @@ import static custody.client.CustodyClient.await;
 import custody.api.Protection;
 import custody.api.StandbyInfo;
 import custody.api.ZoneInfo;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Errors;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.Text;
 import custody.cli.input.Times;
 import custody.cli.output.Output;
-import custody.cli.output.Progress;
+import custody.cli.output.ProgressBar;
 import custody.cli.zone.ProtectionStatus;
 import custody.client.CustodyClient;
 import custody.client.ZoneClient;
@@ -116,7 +116,7 @@ public final class StandbyCommand {
               description =
                   "First wait until no job is waiting for its copy. It gives up once --timeout passes with no progress.")
           boolean wait,
-      @Mixin Connection connection,
+      @Mixin ConnectionOptions connection,
       @Mixin Output output) {
     try (CustodyClient client = connection.open()) {
       ZoneClient asked = client.zone(Sites.zone(client.directory(), zone));
@@ -129,7 +129,7 @@ public final class StandbyCommand {
 
   private static ZoneInfo awaitCopies(ZoneClient zone, Duration patience) {
     ZoneInfo info = await(zone.info());
-    try (var progress = new Progress("Copying", info.getHeld())) {
+    try (var progress = new ProgressBar("Copying", info.getHeld())) {
       while (info.getProtection().getWaitingJobs() > 0) {
         long waiting = info.getProtection().getWaitingJobs();
         info =

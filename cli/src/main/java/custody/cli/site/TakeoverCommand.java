@@ -2,13 +2,13 @@ package custody.cli.site;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.Text;
 import custody.cli.input.Times;
 import custody.cli.output.Listing;
-import custody.cli.output.Progress;
+import custody.cli.output.ProgressBar;
 import custody.client.CustodyClient;
 import custody.client.Takeover;
 import java.time.Duration;
@@ -36,7 +36,7 @@ public final class TakeoverCommand implements Runnable {
       description = "Stop waiting once no job has been taken over for this long. Default: 30s.")
   Duration patience = Duration.ofSeconds(30);
 
-  @Mixin Connection connection = new Connection();
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Mixin Listing listing = new Listing();
 
   @Override
@@ -70,7 +70,7 @@ public final class TakeoverCommand implements Runnable {
     long total = takeover.countRemaining();
     long left = total;
     var sinceProgress = Stopwatch.createStarted();
-    try (var progress = new Progress("Taking over", 0)) {
+    try (var progress = new ProgressBar("Taking over", 0)) {
       while (left > 0 && sinceProgress.elapsed().compareTo(patience) < 0) {
         Uninterruptibles.sleepUninterruptibly(POLL);
         long before = left;

@@ -3,7 +3,7 @@ package custody.cli.site;
 import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.api.WriteOffReply.Stage;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Errors;
 import custody.cli.Exit;
 import custody.cli.Failure;
@@ -37,7 +37,7 @@ final class WriteOffCommand implements Runnable {
       description = "Do not wait for it to fall silent. For a zone that is hostile.")
   boolean force;
 
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
   @Mixin Listing listing;
 
   @Override

@@ -4,7 +4,7 @@ import static custody.client.CustodyClient.await;
 
 import custody.api.AbortReply;
 import custody.api.JobInfo;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.output.Output;
@@ -32,7 +32,7 @@ public final class AbortCommand implements Runnable {
       description = "The zone that it is leaving. Default: wherever it is found.")
   @Nullable String from;
 
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
   @Mixin Output output;
 
   @Override

@@ -4,7 +4,7 @@ import static custody.client.CustodyClient.await;
 
 import custody.api.DrainInfo;
 import custody.api.UpdateDrainRequest;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.output.Output;
@@ -27,7 +27,7 @@ final class ChosenDrain {
       description = "The drain. Default: the zone's one unfinished drain.")
   @Nullable String id;
 
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
   @Mixin Output output;
 
   int watch() {

@@ -9,7 +9,7 @@ import custody.api.LinkInfo;
 import custody.api.Site;
 import custody.api.UpdateDrainRequest;
 import custody.api.ZoneInfo;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Sites;
@@ -95,7 +95,7 @@ public final class DrainCommand implements Callable<Integer> {
   @Option(names = "--detach", description = "Return once it has started.")
   boolean detach;
 
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
   @Mixin Output output;
 
   @Override
@@ -108,7 +108,7 @@ public final class DrainCommand implements Callable<Integer> {
       DrainPlan plan = plan(client.directory());
       if (dryRun) {
         DrainPreview preview = await(source.previewDrain(plan));
-        output.show(preview, () -> Previews.print(preview, plan.getPerMinute()));
+        output.show(preview, () -> PreviewPrinter.print(preview, plan.getPerMinute()));
         return Exit.OK;
       }
       // The start's own reply cannot tell, since it may answer a repeat after this drain has ended.
@@ -209,7 +209,7 @@ public final class DrainCommand implements Callable<Integer> {
   void list(
       @Parameters(arity = "0..1", paramLabel = "ZONE", description = "Only this zone's.")
           @Nullable String zone,
-      @Mixin Connection connection,
+      @Mixin ConnectionOptions connection,
       @Mixin Listing listing) {
     try (CustodyClient client = connection.open()) {
       String only = zone == null ? null : Sites.zone(client.directory(), zone);
@@ -252,7 +252,7 @@ public final class DrainCommand implements Callable<Integer> {
               names = "--back",
               description = "Give that zone as each job's destination, to undo the drain.")
           boolean back,
-      @Mixin Connection connection,
+      @Mixin ConnectionOptions connection,
       @Mixin Listing listing) {
     try (CustodyClient client = connection.open()) {
       String from = zone == null ? zoneOf(client, id) : Sites.zone(client.directory(), zone);
@@ -352,7 +352,7 @@ public final class DrainCommand implements Callable<Integer> {
   @Command(name = "reopen", description = "The same as `zone open`.")
   void reopen(
       @Parameters(paramLabel = "ZONE", description = "The zone.") String zone,
-      @Mixin Connection connection,
+      @Mixin ConnectionOptions connection,
       @Mixin Output output) {
     new ZoneCommand().open(zone, connection, output);
   }

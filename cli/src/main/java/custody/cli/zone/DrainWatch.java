@@ -10,7 +10,7 @@ import custody.api.ZoneInfo;
 import custody.cli.Exit;
 import custody.cli.Text;
 import custody.cli.output.Output;
-import custody.cli.output.Progress;
+import custody.cli.output.ProgressBar;
 import custody.cli.output.Table;
 import custody.client.Polling;
 import custody.client.ZoneClient;
@@ -71,7 +71,7 @@ public record DrainWatch(String zone, ZoneClient source, Output output) {
   }
 
   private DrainInfo awaitEnd(DrainInfo start) {
-    try (var progress = new Progress("Draining " + zone, start.getTotal())) {
+    try (var progress = new ProgressBar("Draining " + zone, start.getTotal())) {
       var moved = new AtomicLong(-1);
       return Polling.until(
           () -> {

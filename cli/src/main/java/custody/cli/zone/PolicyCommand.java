@@ -3,7 +3,7 @@ package custody.cli.zone;
 import static custody.client.CustodyClient.await;
 
 import custody.api.Policy;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Sites;
 import custody.cli.output.Output;
 import custody.cli.output.Table;
@@ -22,7 +22,7 @@ public final class PolicyCommand {
   @Command(name = "show", description = "Show a zone's rules.")
   void show(
       @Parameters(paramLabel = "ZONE", description = "The zone.") String zone,
-      @Mixin Connection connection,
+      @Mixin ConnectionOptions connection,
       @Mixin Output output) {
     try (CustodyClient client = connection.open()) {
       Policy policy = await(client.zone(Sites.zone(client.directory(), zone)).policy());

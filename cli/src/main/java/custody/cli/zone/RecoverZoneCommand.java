@@ -9,7 +9,7 @@ import custody.api.RecoverZoneRequest;
 import custody.api.SinkJob;
 import custody.api.ZoneInfo;
 import custody.api.ZoneRecovery;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.Text;
@@ -48,7 +48,7 @@ final class RecoverZoneCommand implements Runnable {
       description = "Only tell the zone that it was restored, if it has not found that out.")
   boolean declares;
 
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
   @Mixin Listing listing;
 
   @Override

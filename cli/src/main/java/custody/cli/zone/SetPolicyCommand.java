@@ -7,7 +7,7 @@ import custody.api.JobInfo;
 import custody.api.Policy;
 import custody.api.SetPolicyReply;
 import custody.api.SetPolicyRequest;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Sites;
@@ -58,7 +58,7 @@ final class SetPolicyCommand implements Callable<Integer> {
   @Option(names = "--detach", description = "Do not wait for the jobs to move out.")
   boolean detach;
 
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
   @Mixin Output output;
 
   @Override
@@ -72,7 +72,7 @@ final class SetPolicyCommand implements Callable<Integer> {
       ZoneClient source = client.zone(Sites.zone(client.directory(), zone));
       SetPolicyReply reply = await(source.setPolicy(changeTo(await(source.policy()))));
       if (dryRun) {
-        output.show(reply, () -> Previews.print(reply.getPreview(), /* perMinute= */ 0));
+        output.show(reply, () -> PreviewPrinter.print(reply.getPreview(), /* perMinute= */ 0));
         return Exit.OK;
       }
       output.show(reply, () -> PolicyCommand.describe(reply.getPolicy()).print());

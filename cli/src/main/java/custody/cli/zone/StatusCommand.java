@@ -5,7 +5,7 @@ import custody.api.Caller;
 import custody.api.LinkInfo;
 import custody.api.Shards;
 import custody.api.Site;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Exit;
 import custody.cli.Sites;
 import custody.cli.Text;
@@ -41,7 +41,7 @@ public final class StatusCommand implements Callable<Integer> {
       description = "A zone, sink, or a shard like sink-1-of-4.")
   @Nullable String site;
 
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
   @Mixin Output output;
 
   @Override

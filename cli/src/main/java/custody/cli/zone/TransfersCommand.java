@@ -1,6 +1,6 @@
 package custody.cli.zone;
 
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Sites;
 import custody.cli.output.Listing;
 import custody.client.CustodyClient;
@@ -20,7 +20,7 @@ public final class TransfersCommand implements Runnable {
   @Option(names = "--to", paramLabel = "ZONE", description = "Only those bound for this zone.")
   @Nullable String to;
 
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
   @Mixin Listing listing;
 
   @Override

@@ -8,14 +8,14 @@ import custody.api.DrainInfo;
 import custody.api.DrainName;
 import custody.api.LinkInfo;
 import custody.api.UndoDrainRequest;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.Sites.LeftOut;
 import custody.cli.Text;
 import custody.cli.output.Output;
-import custody.cli.output.Progress;
+import custody.cli.output.ProgressBar;
 import custody.client.CustodyClient;
 import custody.client.CustodyException;
 import custody.client.Polling;
@@ -67,7 +67,7 @@ final class UndoDrainCommand implements Callable<Integer> {
   @Option(names = "--cancel", description = "Bring no more jobs back.")
   boolean cancel;
 
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
   @Mixin Output output;
 
   /** {@code away} has the jobs that are still elsewhere, and that no zone's ending names. */
@@ -247,7 +247,7 @@ final class UndoDrainCommand implements Callable<Integer> {
   }
 
   private Map<String, DrainInfo> awaitEnd(CustodyClient client, Map<String, DrainInfo> drains) {
-    try (var progress = new Progress("Refilling " + zone, 0)) {
+    try (var progress = new ProgressBar("Refilling " + zone, 0)) {
       return Polling.until(
           () -> {
             var now =

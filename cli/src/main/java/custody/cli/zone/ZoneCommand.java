@@ -4,7 +4,7 @@ import static custody.client.CustodyClient.await;
 
 import custody.api.CloseReply;
 import custody.api.ReopenReply;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.Sites;
 import custody.cli.output.Output;
 import custody.client.CustodyClient;
@@ -22,7 +22,7 @@ public final class ZoneCommand {
   @Command(name = "close", description = "Take no more jobs, moved or new. Those that it has stay.")
   void close(
       @Parameters(paramLabel = "ZONE", description = "The zone.") String zone,
-      @Mixin Connection connection,
+      @Mixin ConnectionOptions connection,
       @Mixin Output output) {
     try (CustodyClient client = connection.open()) {
       CloseReply reply = await(client.zone(Sites.zone(client.directory(), zone)).closeToArrivals());
@@ -34,7 +34,7 @@ public final class ZoneCommand {
   @Command(name = "open", description = "Take jobs again, after `zone close` or a drain.")
   void open(
       @Parameters(paramLabel = "ZONE", description = "The zone.") String zone,
-      @Mixin Connection connection,
+      @Mixin ConnectionOptions connection,
       @Mixin Output output) {
     try (CustodyClient client = connection.open()) {
       ReopenReply reply = await(client.zone(Sites.zone(client.directory(), zone)).reopen());

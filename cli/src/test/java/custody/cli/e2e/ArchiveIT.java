@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import custody.api.Payment;
 import custody.api.Shards;
-import custody.cli.local.LedgerCheck;
+import custody.cli.local.PaymentCheck;
 import custody.client.CustodyClient;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
@@ -81,7 +81,7 @@ class ArchiveIT {
           .sink()
           .payments("")
           .collect(groupingBy(Payment::getJob))
-          .forEach((job, payments) -> LedgerCheck.check(state(job), payments));
+          .forEach((job, payments) -> PaymentCheck.check(state(job), payments));
       assertThat(
               cluster.ok("payments", "j7", "--json").jsonLines().getFirst().get("step").getAsLong())
           .isOne();

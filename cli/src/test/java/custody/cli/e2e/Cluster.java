@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import custody.api.Member;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.client.CustodyClient;
 import custody.drill.Launcher;
 import custody.drill.LocalCluster;
@@ -82,7 +82,7 @@ public final class Cluster implements AutoCloseable {
 
   /** A client with every site's operator certificate, which the test must close. */
   public CustodyClient client() {
-    var connection = new Connection();
+    var connection = new ConnectionOptions();
     new CommandLine(connection).parseArgs("--home=" + home(), "--timeout=2m");
     return connection.open();
   }

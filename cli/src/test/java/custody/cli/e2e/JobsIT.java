@@ -20,7 +20,7 @@ import custody.api.Write;
 import custody.api.WriteRequest;
 import custody.api.Written;
 import custody.cli.job.CodeDrop;
-import custody.cli.local.LedgerCheck;
+import custody.cli.local.PaymentCheck;
 import custody.client.CustodyClient;
 import custody.drill.job.SettlementJob;
 import custody.lineage.Hashes;
@@ -136,7 +136,7 @@ class JobsIT {
       eventually(() ->
           assertThat(client.sink().payments("large")).anyMatch(it -> it.getZone().equals("z03")));
       cluster.ok("job", "retire", "large");
-      LedgerCheck.check(state, client.sink().payments("large").toList());
+      PaymentCheck.check(state, client.sink().payments("large").toList());
     }
   }
 

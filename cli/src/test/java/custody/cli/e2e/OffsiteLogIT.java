@@ -9,7 +9,7 @@ import custody.api.ListPaymentsRequest;
 import custody.api.Payment;
 import custody.api.RecordType;
 import custody.api.Request;
-import custody.cli.local.LedgerCheck;
+import custody.cli.local.PaymentCheck;
 import custody.client.CustodyClient;
 import custody.core.MemoryStore;
 import custody.core.sink.Rebuild;
@@ -63,7 +63,7 @@ class OffsiteLogIT {
       cluster.run("payments").exits(3).says("has halted");
       List<Payment> logged = rebuilt(offsite, 0);
       assertThat(logged).hasSizeGreaterThanOrEqualTo((int) seen);
-      LedgerCheck.check(STATE, logged);
+      PaymentCheck.check(STATE, logged);
     }
   }
 
@@ -101,7 +101,7 @@ class OffsiteLogIT {
       awaitPayments(client);
 
       List<Payment> listed = client.sink().payments("").toList();
-      LedgerCheck.check(STATE, listed);
+      PaymentCheck.check(STATE, listed);
       int archived = (int) await(client.sink().info()).getArchived();
       assertThat(archived).isPositive();
       assertThat(rebuilt(offsite, archived))

@@ -9,7 +9,7 @@ import com.google.protobuf.ByteString;
 import custody.api.JobInfo;
 import custody.api.MoveReply;
 import custody.api.Payment;
-import custody.cli.local.LedgerCheck;
+import custody.cli.local.PaymentCheck;
 import custody.client.CustodyClient;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
@@ -70,7 +70,7 @@ class RestartIT {
           .sink()
           .payments("")
           .collect(Collectors.groupingBy(Payment::getJob))
-          .forEach((job, payments) -> LedgerCheck.check(state(job), payments));
+          .forEach((job, payments) -> PaymentCheck.check(state(job), payments));
     }
     cluster.ok("audit");
   }

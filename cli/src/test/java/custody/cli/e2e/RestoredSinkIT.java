@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import custody.api.Effect;
 import custody.api.Shards;
-import custody.cli.local.LedgerCheck;
+import custody.cli.local.PaymentCheck;
 import custody.client.CustodyClient;
 import custody.client.CustodyException;
 import custody.client.worker.Job;
@@ -103,7 +103,7 @@ class RestoredSinkIT {
       eventually(() -> cluster.ok("status"));
       cluster.ok("move", "job", "--to=z02");
       awaitPayments(client);
-      LedgerCheck.check(STATE, client.sink().payments("job").toList());
+      PaymentCheck.check(STATE, client.sink().payments("job").toList());
       cluster.ok("audit");
     }
   }

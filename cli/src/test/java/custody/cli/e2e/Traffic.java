@@ -9,7 +9,7 @@ import com.google.protobuf.ByteString;
 import custody.api.Federation;
 import custody.api.MoveReply;
 import custody.api.Shards;
-import custody.cli.local.LedgerCheck;
+import custody.cli.local.PaymentCheck;
 import custody.client.CustodyClient;
 import custody.drill.job.SettlementJob;
 import custody.transport.FederationFile;
@@ -105,7 +105,7 @@ final class Traffic implements AutoCloseable {
     eventually(() ->
         assertThat(client.sink().payments(job))
             .anyMatch(payment -> payment.getEpoch() >= lastMove.getEpoch()));
-    LedgerCheck.check(state(job), client.sink().payments(job).toList());
+    PaymentCheck.check(state(job), client.sink().payments(job).toList());
   }
 
   private static String zone(long turn) {

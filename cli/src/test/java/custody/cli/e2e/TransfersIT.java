@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.Caller;
 import custody.api.JobInfo;
-import custody.cli.local.LedgerCheck;
+import custody.cli.local.PaymentCheck;
 import custody.client.CustodyClient;
 import custody.drill.ClusterPlan;
 import custody.drill.Launcher;
@@ -80,7 +80,7 @@ class TransfersIT {
     eventually(() ->
         assertThat(client.sink().payments("unwelcome"))
             .anyMatch(it -> it.getEpoch() == 2 && it.getZone().equals("z01")));
-    LedgerCheck.check(
+    PaymentCheck.check(
         SettlementJob.initialState("unwelcome", 256, 200),
         client.sink().payments("unwelcome").toList());
   }

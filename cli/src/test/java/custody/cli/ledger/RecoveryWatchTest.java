@@ -3,12 +3,13 @@ package custody.cli.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.SinkInfo;
-import custody.cli.Connection;
+import custody.cli.ConnectionOptions;
 import custody.cli.output.Output;
 import org.junit.jupiter.api.Test;
 
 final class RecoveryWatchTest {
-  private final RecoveryWatch watch = new RecoveryWatch(new Connection(), "sink", new Output());
+  private final RecoveryWatch watch =
+      new RecoveryWatch(new ConnectionOptions(), "sink", new Output());
 
   @Test
   void itGoesOnUntilTheShardHasItsLedgerAndKnowsTheTime() {

@@ -23,7 +23,7 @@ final class Alarms {
   /** A list, and not a set, so that a sleep allocates nothing that lasts. */
   static final class Slot {
     private long dueMs;
-    private final List<Run> runs = new ArrayList<>();
+    private final List<RunningJob> runs = new ArrayList<>();
 
     private Slot(long dueMs) {
       this.dueMs = dueMs;
@@ -52,7 +52,7 @@ final class Alarms {
     }
   }
 
-  void set(Run run, long nowMs, long waitMs) {
+  void set(RunningJob run, long nowMs, long waitMs) {
     long slotMs = waitMs >= 100 * WIDE_SLOT_MS ? WIDE_SLOT_MS : SLOT_MS;
     if (run.arriving && waitMs < SLOT_MS) {
       // Its move has delayed it already.
@@ -65,24 +65,24 @@ final class Alarms {
   }
 
   /** Has a sleeping run wake after at most this long. */
-  void shorten(Run run, long nowMs, long waitMs) {
+  void shorten(RunningJob run, long nowMs, long waitMs) {
     if (run.alarm != null && run.alarm.dueMs > nowMs + waitMs) {
       cancel(run);
       set(run, nowMs, waitMs);
     }
   }
 
-  static boolean ringsBy(Run run, long timeMs) {
+  static boolean ringsBy(RunningJob run, long timeMs) {
     return run.alarm != null && run.alarm.dueMs <= timeMs;
   }
 
-  void cancel(Run run) {
+  void cancel(RunningJob run) {
     Slot slot = run.alarm;
     if (slot == null) {
       return;
     }
     run.alarm = null;
-    Run last = slot.runs.removeLast();
+    RunningJob last = slot.runs.removeLast();
     if (run.alarmIndex < slot.runs.size()) {
       last.alarmIndex = run.alarmIndex;
       slot.runs.set(run.alarmIndex, last);
@@ -91,9 +91,9 @@ final class Alarms {
     }
   }
 
-  void ring(long nowMs, Consumer<Run> wake) {
+  void ring(long nowMs, Consumer<RunningJob> wake) {
     while (nextMs() <= nowMs) {
-      for (Run run : slots.pollFirstEntry().getValue().runs) {
+      for (RunningJob run : slots.pollFirstEntry().getValue().runs) {
         run.alarm = null;
         wake.accept(run);
       }

@@ -31,7 +31,7 @@ final class Backlog {
       this.mostNewcomers = mostNewcomers;
     }
 
-    static Line of(Run run) {
+    static Line of(RunningJob run) {
       return run.hasPaid
           ? PAID_HERE
           : run.step > 0 || run.lastStep > 0 ? PAID_ELSEWHERE : NEVER_PAID;

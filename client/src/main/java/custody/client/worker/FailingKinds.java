@@ -43,7 +43,7 @@ final class FailingKinds {
   /**
    * A kind is not forgotten while a failed job of it is still here, for want of a better worker.
    */
-  List<String> list(long nowMs, Collection<Run> runs) {
+  List<String> list(long nowMs, Collection<RunningJob> runs) {
     newlyFailed.forEach(kind -> lastFailureMs.put(kind, nowMs));
     newlyFailed.clear();
     lastFailureMs.keySet().removeAll(confirmed);
@@ -53,7 +53,8 @@ final class FailingKinds {
     return List.copyOf(lastFailureMs.keySet());
   }
 
-  private static boolean hasFailedJob(String kind, Collection<Run> runs) {
-    return runs.stream().anyMatch(run -> run.phase == Run.Phase.FAILED && run.kind.equals(kind));
+  private static boolean hasFailedJob(String kind, Collection<RunningJob> runs) {
+    return runs.stream()
+        .anyMatch(run -> run.phase == RunningJob.Phase.FAILED && run.kind.equals(kind));
   }
 }

@@ -21,17 +21,17 @@ final class FirstWaits {
     Arrays.fill(assumedAheadMs, Long.MAX_VALUE);
   }
 
-  void onStart(Run run, long wakeAtMs) {
+  void onStart(RunningJob run, long wakeAtMs) {
     if (isInFirstWait(run)) {
       assumedAheadMs[run.shard] = Math.min(assumedAheadMs[run.shard], run.firstDueMs - wakeAtMs);
     }
   }
 
   /** Cuts each first wait to fit this date, if any was too long. */
-  void onDate(int shard, long dateMs, long nowMs, Iterable<Run> runs) {
+  void onDate(int shard, long dateMs, long nowMs, Iterable<RunningJob> runs) {
     if (dateMs > 0 && dateMs - nowMs - TOLERANCE_MS > assumedAheadMs[shard]) {
       assumedAheadMs[shard] = dateMs - nowMs;
-      for (Run run : runs) {
+      for (RunningJob run : runs) {
         if (run.shard == shard && isInFirstWait(run)) {
           alarms.shorten(run, nowMs, Math.max(0, run.firstDueMs - dateMs));
         }
@@ -40,7 +40,7 @@ final class FirstWaits {
   }
 
   /** Whether the job sleeps until the due time in its Start. */
-  private static boolean isInFirstWait(Run run) {
-    return run.phase == Run.Phase.SLEEPING && run.firstDueMs > 0;
+  private static boolean isInFirstWait(RunningJob run) {
+    return run.phase == RunningJob.Phase.SLEEPING && run.firstDueMs > 0;
   }
 }

@@ -68,7 +68,7 @@ public final class Jobs {
     declared.forEach((jar, own) -> {
       List<Path> order = declared.size() == 1 ? jars : ownFirst(jar, libraries, jars);
       String fingerprint =
-          Fingerprints.of(Stream.concat(Stream.of(jar), libraries.stream()).toList());
+          BuildFingerprints.of(Stream.concat(Stream.of(jar), libraries.stream()).toList());
       var found = new LinkedHashMap<String, Loaded>();
       for (ServiceLoader.Provider<Job> provider : providers(new JobLoader(order, fingerprint))) {
         String name = provider.type().getName();

@@ -11,7 +11,7 @@ final class Lateness {
   private final TreeMultiset<Long> dueMs = TreeMultiset.create();
 
   /** A step that is due already keeps its time. */
-  void onDue(Run run, long sinceMs) {
+  void onDue(RunningJob run, long sinceMs) {
     if (!run.isDue) {
       run.isDue = true;
       run.dueSinceMs = sinceMs;
@@ -20,12 +20,12 @@ final class Lateness {
   }
 
   /** The run's next step is due already. Delays count from due times, so lateness carries over. */
-  void onBehind(Run run, long delayMs, long nowMs) {
+  void onBehind(RunningJob run, long delayMs, long nowMs) {
     clear(run);
     onDue(run, delayMs < SHORTEST_DELAY_MS ? nowMs : Math.min(nowMs, run.dueSinceMs + delayMs));
   }
 
-  void clear(Run run) {
+  void clear(RunningJob run) {
     if (run.isDue) {
       run.isDue = false;
       dueMs.remove(run.dueSinceMs);

@@ -13,7 +13,7 @@ final class Room {
   }
 
   /** Sees that the run has at least this much, if that fits. */
-  synchronized boolean claim(Run run, long bytes) {
+  synchronized boolean claim(RunningJob run, long bytes) {
     long more = bytes - run.roomBytes;
     if (run.hasLeftRoom || (more > 0 && usedBytes + more > limitBytes)) {
       return false;
@@ -23,12 +23,12 @@ final class Room {
   }
 
   /** Gives back what the run has claimed beyond this. */
-  synchronized void resize(Run run, long bytes) {
+  synchronized void resize(RunningJob run, long bytes) {
     usedBytes += bytes - run.roomBytes;
     run.roomBytes = bytes;
   }
 
-  synchronized void leave(Run run) {
+  synchronized void leave(RunningJob run) {
     resize(run, 0);
     run.hasLeftRoom = true;
   }

@@ -19,9 +19,9 @@ final class SinkAnswers {
   private static final String USE_THE_OLD_CODE =
       "restart the worker with the code that paid it, or make the job deterministic";
 
-  private final Runs runs;
+  private final RunningJobs runs;
 
-  SinkAnswers(Runs runs) {
+  SinkAnswers(RunningJobs runs) {
     this.runs = runs;
   }
 
@@ -32,7 +32,7 @@ final class SinkAnswers {
     while (deciding < results.size() - 1 && TAKEN.contains(results.get(deciding).getResult())) {
       deciding++;
     }
-    Run run = stepped.task().run;
+    RunningJob run = stepped.task().run;
     Write write = stepped.writes().get(deciding);
     Written written = results.get(deciding);
     if (written.getResult() == Written.Result.REPEATED
@@ -109,7 +109,7 @@ final class SinkAnswers {
     }
   }
 
-  private void onVersions(Run run, Written written, long nowMs) {
+  private void onVersions(RunningJob run, Written written, long nowMs) {
     OptionalInt lacked = run.code.lackedAfter(run.step, written.getVersions());
     OptionalInt unaccepted =
         Versions.neededAfter(written.getVersions(), run.step)
@@ -132,7 +132,7 @@ final class SinkAnswers {
   }
 
   /** R5: unless it names a wait, the sink has held the write, so the first repeat goes at once. */
-  private void writeAgain(Run run, Computed.Stepped stepped, long nowMs) {
+  private void writeAgain(RunningJob run, Computed.Stepped stepped, long nowMs) {
     if (run.notYetWaitMs == 0) {
       runs.pay(run, stepped);
     } else if (requireNonNull(run.window).hasWaiting()) {
@@ -145,12 +145,12 @@ final class SinkAnswers {
     run.notYetWaitMs = Math.clamp(2 * run.notYetWaitMs, Alarms.SLOT_MS, LONGEST_NOT_YET_WAIT_MS);
   }
 
-  private void compareEachStep(Run run, long nowMs) {
+  private void compareEachStep(RunningJob run, long nowMs) {
     run.comparesEachStep = true;
     runs.compute(run, nowMs);
   }
 
-  private void confirm(Run run, Write write, ByteString state, Written written, long nowMs) {
+  private void confirm(RunningJob run, Write write, ByteString state, Written written, long nowMs) {
     runs.onConfirmed(run, write, state, written, nowMs);
     if (!write.getFinishes()) {
       runs.goOn(run, written.getWaitMs(), nowMs);

@@ -57,9 +57,9 @@ final class SinkWrites {
   static final long GATHER_MS = 500;
 
   /** Computed steps of one job, which the sink has yet to confirm. */
-  private record Unconfirmed(Run run, Computed.Stepped stepped) {
+  private record Unconfirmed(RunningJob run, Computed.Stepped stepped) {
     boolean wanted() {
-      return run.phase == Run.Phase.PAYING;
+      return run.phase == RunningJob.Phase.PAYING;
     }
 
     List<Write> writes() {
@@ -98,7 +98,7 @@ final class SinkWrites {
 
   /** The writes of one {@link StepLine}. */
   private static final class Line {
-    final SequencedMap<Run, Unconfirmed> queued = new LinkedHashMap<>();
+    final SequencedMap<RunningJob, Unconfirmed> queued = new LinkedHashMap<>();
     final SequencedSet<Batch> late = new TreeSet<>(BY_DUE);
     final WriteWindow window = new WriteWindow();
     final SortedMap<Long, Batch> unanswered = new TreeMap<>();
@@ -143,12 +143,12 @@ final class SinkWrites {
     this.worker = worker;
   }
 
-  void add(Run run, Computed.Stepped stepped) {
+  void add(RunningJob run, Computed.Stepped stepped) {
     line(StepLine.of(run)).queued.put(run, new Unconfirmed(run, stepped));
   }
 
-  void cancel(Run run) {
-    if (run.phase == Run.Phase.PAYING) {
+  void cancel(RunningJob run) {
+    if (run.phase == RunningJob.Phase.PAYING) {
       lines.forEach(line -> line.queued.remove(run));
     }
   }

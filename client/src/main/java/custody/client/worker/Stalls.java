@@ -13,7 +13,7 @@ final class Stalls {
 
   private static final int MOST_LISTED = 256;
 
-  private final SequencedMap<Run, Long> lackedBy = new LinkedHashMap<>();
+  private final SequencedMap<RunningJob, Long> lackedBy = new LinkedHashMap<>();
 
   /** When a step of each kind last found no thread. */
   private final Map<String, Long> threadlessMs = new TreeMap<>();
@@ -21,7 +21,7 @@ final class Stalls {
   private long lackedBytes;
 
   /** A run that lacks no room lacks a thread. */
-  void add(Run run, long lacked, long nowMs) {
+  void add(RunningJob run, long lacked, long nowMs) {
     if (lacked == 0) {
       threadlessMs.put(run.kind, nowMs);
     }
@@ -30,7 +30,7 @@ final class Stalls {
     }
   }
 
-  void onStepped(Run run) {
+  void onStepped(RunningJob run) {
     if (!threadlessMs.isEmpty() && lackedBy.containsKey(run)) {
       threadlessMs.remove(run.kind);
     }
@@ -45,12 +45,12 @@ final class Stalls {
 
   /** The ids of those whose turn it is to be listed. */
   List<String> nextJobs() {
-    List<Run> listed = lackedBy.keySet().stream().limit(MOST_LISTED).toList();
+    List<RunningJob> listed = lackedBy.keySet().stream().limit(MOST_LISTED).toList();
     listed.forEach(run -> lackedBy.putLast(run, lackedBy.getOrDefault(run, 0L)));
     return listed.stream().map(run -> run.job).toList();
   }
 
-  void remove(Run run) {
+  void remove(RunningJob run) {
     Long lacked = lackedBy.isEmpty() ? null : lackedBy.remove(run);
     lackedBytes -= lacked == null ? 0 : lacked;
   }

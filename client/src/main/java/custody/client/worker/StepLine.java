@@ -7,7 +7,7 @@ enum StepLine {
   /** Those whose last write heard NOT_YET, which may go on for as long as a zone is down. */
   AWAITING;
 
-  static StepLine of(Run run) {
+  static StepLine of(RunningJob run) {
     return run.notYetWaitMs > 0 ? AWAITING : run.arriving ? ARRIVALS : PERIODIC;
   }
 }

@@ -62,13 +62,13 @@ final class StepReport {
   }
 
   /** The job is remembered until the shard has gone on answering for a while. */
-  void onDropped(Run run) {
+  void onDropped(RunningJob run) {
     if (heardMs != Long.MIN_VALUE && dropped.size() < MOST_DROPPED) {
       dropped.add(known(run));
     }
   }
 
-  private Known known(Run run) {
+  private Known known(RunningJob run) {
     long dueMs = run.step >= run.lastStep ? run.dueMs : 0;
     return new Known(run.job, Math.max(run.step, run.lastStep), dueMs, heardMs);
   }
@@ -76,13 +76,13 @@ final class StepReport {
   /**
    * Call it whenever the worker may have a newer mark, and before it acts on the reply that had it.
    */
-  void onMark(Mark mark, Iterable<Run> runs) {
+  void onMark(Mark mark, Iterable<RunningJob> runs) {
     if (Marks.recovery(mark) <= recovery) {
       return;
     }
     recovery = Marks.recovery(mark);
     var steps = new ArrayList<>(dropped);
-    for (Run run : runs) {
+    for (RunningJob run : runs) {
       if (run.shard == shard && heardMs != Long.MIN_VALUE) {
         steps.add(known(run));
       }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Once a line has lost its threads to steps that hang, its tasks go to a spare runner. That has
  * virtual threads, any number of which may sleep for ever. Only a few, of all kinds together, may
- * compute, or sleep pinned to their {@link Carriers}.
+ * compute, or sleep pinned to their {@link CarrierThreads}.
  */
 final class StepRunner implements AutoCloseable {
   static final long CHECK_EVERY_MS = 50;
@@ -52,7 +52,7 @@ final class StepRunner implements AutoCloseable {
 
   private final Job job;
   private final Duration timeout;
-  private final Carriers carriers;
+  private final CarrierThreads carriers;
   private final Runnable wake;
   private final ExecutorService pool;
   private final Backlog tasks;
@@ -67,14 +67,14 @@ final class StepRunner implements AutoCloseable {
   private long vacancies;
 
   /** {@code wake} is called, on any thread, when it is worth polling. */
-  StepRunner(Job job, Duration timeout, Carriers carriers, Runnable wake) {
+  StepRunner(Job job, Duration timeout, CarrierThreads carriers, Runnable wake) {
     this(job, timeout, carriers, wake, new Results(), /* isSpare= */ false);
   }
 
   private StepRunner(
       Job job,
       Duration timeout,
-      Carriers carriers,
+      CarrierThreads carriers,
       Runnable wake,
       Results results,
       boolean isSpare) {
@@ -247,7 +247,7 @@ final class StepRunner implements AutoCloseable {
   /** Call it once the call that was last seen has ended. */
   private static void noteTime(StepThread thread) {
     if (thread.clock != null && thread.lastSeen != null && !thread.wasPutOff) {
-      Run run = thread.lastSeen.task().run;
+      RunningJob run = thread.lastSeen.task().run;
       run.longestStepMs = Math.max(run.longestStepMs, thread.clock.takenMs());
     }
     thread.clock = null;
@@ -275,7 +275,7 @@ final class StepRunner implements AutoCloseable {
     if (spare == null ? hasLostItsCarriers() : hasLostTheThreadsOf(line.of)) {
       tasks.moveTo(line.of, line.waiting);
       for (Task task = line.waiting.poll(); task != null; task = line.waiting.poll()) {
-        if (spare == null || Carriers.BUDGET == 0) {
+        if (spare == null || CarrierThreads.BUDGET == 0) {
           answer(new Computed.Stalled(task, 0));
         } else {
           answer(new Computed.Slow(task));

@@ -17,8 +17,8 @@ final class StepWindow {
   private static final long STEP_BYTES = 1 << 10;
 
   private final long limitBytes;
-  private final Queue<Run> waiting = new ArrayDeque<>();
-  private final Queue<Run> putBack = new ArrayDeque<>();
+  private final Queue<RunningJob> waiting = new ArrayDeque<>();
+  private final Queue<RunningJob> putBack = new ArrayDeque<>();
   private long bytes;
 
   /** Of the steps that have been computed. Steps' threads read it. */
@@ -30,13 +30,13 @@ final class StepWindow {
     this.limitBytes = limitBytes;
   }
 
-  void add(Run run) {
+  void add(RunningJob run) {
     run.window = this;
     waiting.add(run);
   }
 
   /** The run was let in, and then found the window full of others' results. It goes first. */
-  void putBack(Run run) {
+  void putBack(RunningJob run) {
     release(run);
     putBack.add(run);
   }
@@ -51,17 +51,17 @@ final class StepWindow {
   }
 
   /** Takes over a run that is computing in another window, if there is room. */
-  void takeOver(Run run) {
+  void takeOver(RunningJob run) {
     if (bytes < limitBytes) {
       charge(run, STEP_BYTES + run.state.size(), true);
     }
   }
 
   /** Passes on the runs that may step now. Each is expected to leave a state as big as its last. */
-  void admit(Consumer<Run> step) {
+  void admit(Consumer<RunningJob> step) {
     while (hasWaiting() && bytes < limitBytes && computing < MAX_COMPUTING) {
-      Run run = (putBack.isEmpty() ? waiting : putBack).remove();
-      if (run.phase == Run.Phase.COMPUTING) {
+      RunningJob run = (putBack.isEmpty() ? waiting : putBack).remove();
+      if (run.phase == RunningJob.Phase.COMPUTING) {
         charge(run, STEP_BYTES + run.state.size(), true);
         step.accept(run);
       }
@@ -69,17 +69,17 @@ final class StepWindow {
   }
 
   @SuppressWarnings("ReferenceEquality") // A state that a step hands on takes no more memory.
-  void onStepped(Run run, Computed.Stepped stepped) {
+  void onStepped(RunningJob run, Computed.Stepped stepped) {
     long held =
         STEP_BYTES + (stepped.state() == stepped.task().fromState ? 0 : stepped.state().size());
     charge(run, held + stepped.heapBytesOfWrites(), false);
   }
 
-  void release(Run run) {
+  void release(RunningJob run) {
     charge(run, 0, false);
   }
 
-  private void charge(Run run, long runBytes, boolean isComputing) {
+  private void charge(RunningJob run, long runBytes, boolean isComputing) {
     if (!equals(run.chargedTo)) {
       run.leaveWindow();
       run.chargedTo = this;

@@ -34,7 +34,7 @@ final class StepWindows {
     this.slowSteps = new StepWindow(totalBytes);
   }
 
-  void add(Run run) {
+  void add(RunningJob run) {
     windows
         .computeIfAbsent(
             new WindowKey(run.kind, run.shard, StepLine.of(run)), _ -> new StepWindow(windowBytes))
@@ -45,7 +45,7 @@ final class StepWindows {
    * Passes on the runs that may step now. A step that could not be sent yet would only give the
    * collector more to copy.
    */
-  void admit(List<SinkWrites> sinks, Consumer<Run> step) {
+  void admit(List<SinkWrites> sinks, Consumer<RunningJob> step) {
     windows.forEach((key, window) -> {
       if (!sinks.get(key.shard()).isBackedUp(key.line())) {
         window.admit(step);
@@ -53,7 +53,7 @@ final class StepWindows {
     });
   }
 
-  void onSlow(Run run) {
+  void onSlow(RunningJob run) {
     if (run.state.size() <= totalBytes / StepRunner.MAX_THREADS) {
       run.leaveWindow();
     } else {

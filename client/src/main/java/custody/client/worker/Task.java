@@ -33,7 +33,7 @@ public final class Task {
   /** Longer than any job lives, and short enough that times cannot overflow. */
   private static final Duration LONGEST_DELAY = Duration.ofMillis(1L << 50);
 
-  final Run run;
+  final RunningJob run;
 
   final Backlog.Line line;
 
@@ -62,16 +62,17 @@ public final class Task {
   /** When the new step is due, if the delay before it is not known. Otherwise 0. */
   private final long dueMs;
 
-  Task(Run run, Room room) {
+  Task(RunningJob run, Room room) {
     this(run, room, run.state.get(), run.step, null);
   }
 
-  Task(Run run, Room room, Query query) {
+  Task(RunningJob run, Room room, Query query) {
     this(run, room, run.state.get(), run.step, query);
   }
 
   /** The run does not change while it has a task for a write, but for being dropped. */
-  private Task(Run run, Room room, ByteString fromState, long fromStep, @Nullable Query query) {
+  private Task(
+      RunningJob run, Room room, ByteString fromState, long fromStep, @Nullable Query query) {
     this.query = query;
     this.asksVersions = run.versions == null;
     this.version = run.versionAt(query == null ? fromStep + 1 : Long.MAX_VALUE);
@@ -198,7 +199,7 @@ public final class Task {
   private Step step(Job job, ByteString state, long number) throws Exception {
     return inputs == null
         ? job.step(state, number)
-        : ((LiveJob) job).step(state, Inputs.decrypt(inputOf(number), run));
+        : ((LiveJob) job).step(state, LiveInputs.decrypt(inputOf(number), run));
   }
 
   private StepInput inputOf(long number) {

@@ -51,10 +51,10 @@ public final class WorkerCore {
   private final List<Code> code = new ArrayList<>();
   private final ZoneReports zone = new ZoneReports();
 
-  private final Queries queries;
+  private final JobQueries queries;
   private final List<SinkWrites> sinks;
   private final List<StepReport> stepReports;
-  private final Runs runs;
+  private final RunningJobs runs;
   private final SinkAnswers answers;
   private List<String> kindsWithHungQueries = List.of();
   private List<Long> sinkAuthorities = List.of();
@@ -70,12 +70,12 @@ public final class WorkerCore {
    */
   public WorkerCore(String worker, Collection<String> kinds, Shards shards, long roomBytes) {
     var room = new Room(roomBytes);
-    this.queries = new Queries(zone, room);
+    this.queries = new JobQueries(zone, room);
     this.worker = worker;
     this.kinds = List.copyOf(kinds);
     this.sinks = Stream.generate(() -> new SinkWrites(worker)).limit(shards.count()).toList();
     this.stepReports = IntStream.range(0, shards.count()).mapToObj(StepReport::new).toList();
-    this.runs = new Runs(this.kinds, shards, room, zone, sinks, stepReports);
+    this.runs = new RunningJobs(this.kinds, shards, room, zone, sinks, stepReports);
     this.answers = new SinkAnswers(runs);
   }
 
@@ -245,7 +245,7 @@ public final class WorkerCore {
 
   /** The epoch at which it has the job, or 0. */
   public long epochOf(String job) {
-    Run run = runs.get(job);
+    RunningJob run = runs.get(job);
     return run == null ? 0 : run.epoch;
   }
 

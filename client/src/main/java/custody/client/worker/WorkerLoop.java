@@ -89,14 +89,14 @@ final class WorkerLoop {
   WorkerLoop(String id, Table<String, Integer, Job> jobs, Dialer dialer, WorkerConfig config) {
     this.core =
         new WorkerCore(id, jobs.rowKeySet(), dialer.directory().shards(), config.roomBytes());
-    jobs.values().forEach(job -> core.addCode(job, Fingerprints.of(job)));
+    jobs.values().forEach(job -> core.addCode(job, BuildFingerprints.of(job)));
     this.jobs = jobs;
     this.queries = new QueryRunner(config.stepTimeout(), this::wake, it -> onComputed(it, nowMs()));
     this.status = core.status(0);
     this.dialer = dialer;
     this.federation = new FederationWatch(config.federationFile(), dialer.directory(), _ -> true);
     core.setSinkAuthorities(sinkAuthorities());
-    var carriers = new Carriers();
+    var carriers = new CarrierThreads();
     jobs.values()
         .forEach(job ->
             runners.put(

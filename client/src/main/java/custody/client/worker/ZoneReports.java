@@ -36,7 +36,7 @@ final class ZoneReports {
   private long obeyedBytes;
 
   /** The list that is being sent, if one is. */
-  private @Nullable JobList list;
+  private @Nullable JobListPages list;
 
   void onConnected() {
     connected = true;
@@ -87,7 +87,7 @@ final class ZoneReports {
       long nowMs,
       Supplier<Inventory.Builder> heading,
       Supplier<List<Mark>> marks,
-      Collection<Run> runs) {
+      Collection<RunningJob> runs) {
     var out = new ArrayList<WorkerReport>();
     if (!connected) {
       return out;
@@ -107,7 +107,7 @@ final class ZoneReports {
     if (introduced ? completeWanted : runs.size() <= MOST_UNASKED_JOBS) {
       // A stream's first inventory lists the jobs unasked, if they are few.
       completeWanted = false;
-      list = new JobList(runs);
+      list = new JobListPages(runs);
     }
     if (list != null || !introduced || nowMs >= inventoryAtMs) {
       // A stream opens with an inventory. Later ones follow the reports that explain their count.

@@ -19,15 +19,15 @@ class AlarmsTest {
   })
   void aRunWakesNeverEarlyAndOnlyALongSleepMuchLate(boolean arriving, long dueMs, long wakesMs) {
     var alarms = new Alarms();
-    var run = new Run(Start.getDefaultInstance(), "kind", 0);
+    var run = new RunningJob(Start.getDefaultInstance(), "kind", 0);
     run.arriving = arriving;
-    var cancelled = new Run(Start.getDefaultInstance(), "kind", 0);
+    var cancelled = new RunningJob(Start.getDefaultInstance(), "kind", 0);
     cancelled.arriving = arriving;
     alarms.set(cancelled, 0, dueMs);
     alarms.set(run, 0, dueMs);
     alarms.cancel(cancelled);
 
-    var woken = new ArrayList<Run>();
+    var woken = new ArrayList<RunningJob>();
     alarms.ring(wakesMs - 1, woken::add);
     assertThat(woken).isEmpty();
     alarms.ring(wakesMs, woken::add);

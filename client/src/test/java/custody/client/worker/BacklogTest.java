@@ -22,7 +22,7 @@ final class BacklogTest {
   }
 
   private void add(String job, boolean arriving) {
-    var run = new Run(Start.newBuilder().setJob(job).build(), Counter.KIND, 0);
+    var run = new RunningJob(Start.newBuilder().setJob(job).build(), Counter.KIND, 0);
     run.hasPaid = !arriving;
     backlog.add(new Task(run, new Room(Long.MAX_VALUE)));
   }

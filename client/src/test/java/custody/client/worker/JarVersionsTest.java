@@ -49,7 +49,7 @@ class JarVersionsTest {
   }
 
   private static String fingerprint(Path jar) {
-    return Fingerprints.of(Jobs.load(List.of(jar)).getFirst());
+    return BuildFingerprints.of(Jobs.load(List.of(jar)).getFirst());
   }
 
   /** Each has a manifest of its own. */

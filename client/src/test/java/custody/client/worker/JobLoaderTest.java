@@ -116,8 +116,9 @@ class JobLoaderTest {
     var wakes = new Semaphore(0);
     var results = new ArrayList<Computed>();
 
-    try (var runner = new StepRunner(job, Duration.ofDays(1), new Carriers(), wakes::release)) {
-      runner.add(new Task(new Run(Start.getDefaultInstance(), "fee", 0), new Room(1 << 20)));
+    try (var runner =
+        new StepRunner(job, Duration.ofDays(1), new CarrierThreads(), wakes::release)) {
+      runner.add(new Task(new RunningJob(Start.getDefaultInstance(), "fee", 0), new Room(1 << 20)));
       runner.supervise(0);
       wakes.acquire();
       runner.collect(results::add);

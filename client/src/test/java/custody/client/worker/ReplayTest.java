@@ -85,8 +85,8 @@ class ReplayTest {
         };
     var code = new KindVersions();
     code.add(live);
-    var run = new Run(Orders.start("live", 1, 0, 1).getStart(), Counter.KIND, code, 0);
-    run.inputs = new Inputs();
+    var run = new RunningJob(Orders.start("live", 1, 0, 1).getStart(), Counter.KIND, code, 0);
+    run.inputs = new LiveInputs();
     run.inputs.onAnswer(
         List.of(
             StepInput.newBuilder().setStep(1).build(), StepInput.newBuilder().setStep(2).build()));

@@ -41,7 +41,7 @@ class StepRunnerTest {
   private final CompletableFuture<Step> release = new CompletableFuture<>();
   private final Semaphore hanging = new Semaphore(0);
   private final Semaphore wakes = new Semaphore(0);
-  private final Carriers carriers = new Carriers();
+  private final CarrierThreads carriers = new CarrierThreads();
   private final List<Computed> results = new ArrayList<>();
   private final Job job =
       new ScriptedJob(
@@ -130,7 +130,7 @@ class StepRunnerTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aJobStepsHoweverManyOthersSleepThroughInterrupts(boolean havePaid) throws Exception {
-    assumeTrue(Carriers.BUDGET > 0, "a worker with one core has no spare runner");
+    assumeTrue(CarrierThreads.BUDGET > 0, "a worker with one core has no spare runner");
     runner = new StepRunner(job, Duration.ofMillis(200), carriers, wakes::release);
     retriesStalled = true;
     int hung = 3 * StepRunner.MAX_THREADS;
@@ -194,9 +194,9 @@ class StepRunnerTest {
     retriesStalled = true;
     runner = new StepRunner(dozing, Duration.ofMillis(200), carriers, wakes::release);
     IntStream.range(0, 1000).forEach(i -> add("dozing-" + i, SLEEP));
-    superviseWhile(() -> asleep.availablePermits() <= Carriers.BUDGET);
+    superviseWhile(() -> asleep.availablePermits() <= CarrierThreads.BUDGET);
     awake.complete(null);
-    hanging.acquire(Carriers.BUDGET + 1);
+    hanging.acquire(CarrierThreads.BUDGET + 1);
 
     assertThat(Thread.startVirtualThread(() -> {}).join(Duration.ofSeconds(2)))
         .as("another virtual thread runs")
@@ -213,7 +213,7 @@ class StepRunnerTest {
    * Once its step has begun the clock stands still, or a slow machine could make it seem to hang.
    */
   private Computed outcomeOf(Start.Builder sound) throws InterruptedException {
-    var run = new Run(sound.setJob("sound").setState(SOUND).build(), Counter.KIND, 0);
+    var run = new RunningJob(sound.setJob("sound").setState(SOUND).build(), Counter.KIND, 0);
     results.clear();
     runner.add(new Task(run, new Room(Long.MAX_VALUE)));
     while (results.isEmpty()) {
@@ -395,7 +395,8 @@ class StepRunnerTest {
   }
 
   private void add(String name, ByteString state, boolean hasPaid) {
-    var run = new Run(Start.newBuilder().setJob(name).setState(state).build(), Counter.KIND, 0);
+    var run =
+        new RunningJob(Start.newBuilder().setJob(name).setState(state).build(), Counter.KIND, 0);
     run.hasPaid = hasPaid;
     runner.add(new Task(run, new Room(Long.MAX_VALUE)));
   }

@@ -279,7 +279,7 @@ class WorkerCoreTest {
     brief.create("j");
     brief.runFor(100);
     brief.core.onZoneConnected();
-    brief.runFor(2 * Runs.REPEAT_FINISHED_MS);
+    brief.runFor(2 * RunningJobs.REPEAT_FINISHED_MS);
     brief.order(stop("j", 1));
     brief.runFor(60_000);
     assertThat(brief.reports(FINISHED)).hasSize(2);

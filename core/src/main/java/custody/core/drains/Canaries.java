@@ -5,12 +5,12 @@ import static com.google.common.base.Verify.verify;
 import custody.api.DrainedJob;
 import custody.core.moves.Loading;
 import custody.core.moves.Move;
-import custody.core.moves.Route;
+import custody.core.moves.MoveRoute;
 import custody.core.peers.PeerRoom;
 import custody.core.rows.JobRow;
 import custody.core.term.Term;
 import custody.core.workers.WorkerPool;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -33,7 +33,7 @@ final class Canaries {
 
   private static final int MOST_LISTED = 100;
 
-  private record Target(Route route, String kind) {
+  private record Target(MoveRoute route, String kind) {
     PeerRoom room() {
       return route.neighbour().room();
     }
@@ -140,7 +140,7 @@ final class Canaries {
   }
 
   private boolean hasLeft(Move move) {
-    Job job = term.state().jobs().findActive(move.jobId());
+    ZoneJob job = term.state().jobs().findActive(move.jobId());
     return job == null || job.standing() != JobRow.Standing.HELD;
   }
 

@@ -24,8 +24,8 @@ import custody.core.rows.JobRow;
 import custody.core.term.JobView;
 import custody.core.term.Term;
 import custody.core.zone.Drains;
-import custody.core.zone.Job;
 import custody.core.zone.Restoration;
+import custody.core.zone.ZoneJob;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -80,15 +80,15 @@ final class Drain implements Move.Listener {
   private final DrainFeed feed;
   private final String id;
   private final long horizon;
-  private final Predicate<Job> selector;
-  private final Predicate<Job> hasEndedDispute;
+  private final Predicate<ZoneJob> selector;
+  private final Predicate<ZoneJob> hasEndedDispute;
   private final Function<Head, @Nullable LeftJob> failures;
   private final Cause cause;
   private final DrainQueue todo = new DrainQueue(job -> Traffic.of(job.stateBytes()));
   private final DueSoon dueSoon = new DueSoon();
   private final MissedAhead missedAhead = new MissedAhead();
   private final DrainMeter meter = new DrainMeter();
-  private final List<Job> later = new ArrayList<>();
+  private final List<ZoneJob> later = new ArrayList<>();
   private final Deque<Runnable> awaitingNames = new ArrayDeque<>();
   private Stage stage = Stage.MOVING;
   private int underWay;
@@ -109,7 +109,7 @@ final class Drain implements Move.Listener {
       DrainFeed feed,
       Canaries canaries,
       DrainRow drain,
-      Predicate<Job> hasEndedDispute) {
+      Predicate<ZoneJob> hasEndedDispute) {
     DrainPlan plan = drain.getInfo().getPlan();
     this.term = term;
     this.moves = moves;
@@ -198,7 +198,7 @@ final class Drain implements Move.Listener {
   }
 
   private List<Limit> limits() {
-    Job next = underWay == 0 && !later.isEmpty() ? later.getFirst() : null;
+    ZoneJob next = underWay == 0 && !later.isEmpty() ? later.getFirst() : null;
     if (next != null
         && next.standing() == JobRow.Standing.HELD
         && destinations.isKeptByWorkers(next)) {
@@ -314,10 +314,10 @@ final class Drain implements Move.Listener {
   }
 
   /** Gives the action each job that the drain takes, until it returns false or the turn is over. */
-  private void takeTurn(long startMs, Predicate<Job> action) {
+  private void takeTurn(long startMs, Predicate<ZoneJob> action) {
     String labels = "";
     for (int seen = 0; !todo.isEmpty(); seen++) {
-      Job job = todo.element();
+      ZoneJob job = todo.element();
       // New labels may need every destination's rules evaluated.
       boolean mayBeCostly = !job.labels().equals(labels);
       labels = job.labels();
@@ -335,7 +335,7 @@ final class Drain implements Move.Listener {
     }
   }
 
-  private boolean takes(Job job) {
+  private boolean takes(ZoneJob job) {
     boolean inTime =
         job.hasStay()
             ? job.arrival() < horizon
@@ -346,7 +346,7 @@ final class Drain implements Move.Listener {
   }
 
   /** A job that the drain does not take is named if that is only because its rule failed. */
-  private void passOver(Job job) {
+  private void passOver(ZoneJob job) {
     if (job.isOwedTo(id)) {
       // It has been sent back since, and the drain's own move of it is not over.
       if (stage == Stage.MOVING) {
@@ -360,7 +360,7 @@ final class Drain implements Move.Listener {
   }
 
   /** Returns false if the job should stay at the head of the line. */
-  private boolean dealWith(Job job, double gapMs) {
+  private boolean dealWith(ZoneJob job, double gapMs) {
     switch (job.standing()) {
       case SEALED, DEPARTED -> {
         underWay++;
@@ -385,7 +385,7 @@ final class Drain implements Move.Listener {
     return true;
   }
 
-  private boolean dispatch(Job job, double gapMs) {
+  private boolean dispatch(ZoneJob job, double gapMs) {
     boolean hasHadSlot = dueSoon.wasPutOff(job);
     var move = new Move(job, id, hasHadSlot ? term.nowMs() : (long) slotMs, Long.MAX_VALUE, this);
     if (dueSoon.mayBePutOff(job)) {
@@ -460,7 +460,7 @@ final class Drain implements Move.Listener {
         () -> left.takeBlocked().stream().map(term.state().jobs()::find).forEach(todo::add));
   }
 
-  private boolean name(Job job) {
+  private boolean name(ZoneJob job) {
     String reason = whyUnfinished(job);
     if (reason != null) {
       left.add(job.id(), reason);
@@ -469,7 +469,7 @@ final class Drain implements Move.Listener {
   }
 
   /** R6: a job has not left while its old epoch could pay. */
-  private @Nullable String whyUnfinished(Job job) {
+  private @Nullable String whyUnfinished(ZoneJob job) {
     String unfenced =
         JobView.hasEnded(term.jobs().row(job))
             ? null
@@ -491,7 +491,7 @@ final class Drain implements Move.Listener {
         : "sealed to " + to + ", which has given no verdict";
   }
 
-  private String whyHeld(Job job) {
+  private String whyHeld(ZoneJob job) {
     if (stage == Stage.WINDING_UP) {
       return CANCELLED;
     } else if (!moves.destinations().sink().of(job.id()).isReachable()) {
@@ -503,7 +503,7 @@ final class Drain implements Move.Listener {
   }
 
   /** Whether something else has moved or retired the job since it was noted. */
-  private boolean hasGone(Job job) {
+  private boolean hasGone(ZoneJob job) {
     return job.standing() != JobRow.Standing.HELD && whyUnfinished(job) == null;
   }
 

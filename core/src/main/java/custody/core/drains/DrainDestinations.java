@@ -8,11 +8,11 @@ import custody.core.moves.Cause;
 import custody.core.moves.Destinations;
 import custody.core.moves.Loading;
 import custody.core.moves.Move;
+import custody.core.moves.MoveRoute;
 import custody.core.moves.Moves;
-import custody.core.moves.Route;
 import custody.core.queries.Previews;
 import custody.core.term.Term;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +74,7 @@ final class DrainDestinations {
 
   /** Returns whether a destination has taken the move. Call {@link #dispatch} in the same turn. */
   boolean offer(Move move, int jobsLeft) {
-    Job job = move.job();
+    ZoneJob job = move.job();
     Loading standby = standbyToTake(job);
     if (standby != null && job.isCopiedIn(job.standby())) {
       move.useCopy();
@@ -121,18 +121,18 @@ final class DrainDestinations {
   }
 
   /** The job waits even if another zone could take it, or a small drain would all go there. */
-  boolean awaitsCanary(Job job) {
+  boolean awaitsCanary(ZoneJob job) {
     return Iterables.any(unproven(job.kind()), to -> awaitsCanary(job, to));
   }
 
-  private boolean awaitsCanary(Job job, Loading to) {
+  private boolean awaitsCanary(ZoneJob job, Loading to) {
     return canaries.awaitsFirst(to, job.kind()) && isSuspect(job, to) && mayGo(job, to);
   }
 
   /** Whether only the workers of some destination keep the job from going there. */
-  boolean isKeptByWorkers(Job job) {
+  boolean isKeptByWorkers(ZoneJob job) {
     return answering()
-        .map(Route::zone)
+        .map(MoveRoute::zone)
         .anyMatch(to ->
             zones.suspicion(job, to, 0) != null
                 && objection(job, to) == null
@@ -148,19 +148,19 @@ final class DrainDestinations {
     unproven.clear();
   }
 
-  Stream<Route> answering() {
+  Stream<MoveRoute> answering() {
     return routes().filter(to -> !isSilent(to));
   }
 
   /** Null unless every destination objects to the job. */
-  @Nullable String objectionsOfAll(Job job) {
+  @Nullable String objectionsOfAll(ZoneJob job) {
     return routes().allMatch(to -> objection(job, to.zone()) != null)
         ? Previews.summarize(routes().map(to -> requireNonNull(objection(job, to.zone()))))
         : null;
   }
 
   /** Why the destinations that do not object to the job have not taken it. */
-  String whyNoneTakes(Job job) {
+  String whyNoneTakes(ZoneJob job) {
     return answering()
         .filter(to -> objection(job, to.zone()) == null)
         .flatMap(to -> Stream.ofNullable(whyNotYet(job, to.zone())))
@@ -168,7 +168,7 @@ final class DrainDestinations {
         .orElse("no destination that may admit it is answering");
   }
 
-  private @Nullable String whyNotYet(Job job, String to) {
+  private @Nullable String whyNotYet(ZoneJob job, String to) {
     String objection = zones.objection(job.head(), to, term.state().policy(), 0);
     if (objection != null) {
       return objection;
@@ -211,7 +211,7 @@ final class DrainDestinations {
   }
 
   /** The job's standby, if the drain prefers that and it can take the job. */
-  private @Nullable Loading standbyToTake(Job job) {
+  private @Nullable Loading standbyToTake(ZoneJob job) {
     if (toStandbys) {
       for (Loading to : spread.all()) {
         if (to.route().zone().equals(job.standby())
@@ -225,7 +225,7 @@ final class DrainDestinations {
     return null;
   }
 
-  private boolean maySoonProve(Job job, Loading to) {
+  private boolean maySoonProve(ZoneJob job, Loading to) {
     return unproven(job.kind()).contains(to)
         && (canaries.noneSent(to, job.kind())
             || canaries.isFirstOnItsWay(to, job.kind())
@@ -233,7 +233,7 @@ final class DrainDestinations {
   }
 
   /** If so, the job waits only for a place on the way, as the first job of most turns does. */
-  boolean isFitAnywhere(Job job) {
+  boolean isFitAnywhere(ZoneJob job) {
     for (Loading to : spread.all()) {
       if (!isSilent(to.route()) && isFit(job, to)) {
         return true;
@@ -242,35 +242,35 @@ final class DrainDestinations {
     return false;
   }
 
-  private boolean isFit(Job job, Loading to) {
+  private boolean isFit(ZoneJob job, Loading to) {
     return mayGo(job, to)
         && (!isSuspect(job, to)
             || (canaries.areUsedUp(to, job.kind()) && term.pool().isFailing(job)));
   }
 
-  private boolean mayGo(Job job, Loading to) {
+  private boolean mayGo(ZoneJob job, Loading to) {
     return to.mayTake(job) && aborted(job, to.route().zone()) == null;
   }
 
-  private boolean isSuspect(Job job, Loading to) {
+  private boolean isSuspect(ZoneJob job, Loading to) {
     return zones.suspicion(job, to.route().zone(), 0) != null;
   }
 
-  private Stream<Route> routes() {
+  private Stream<MoveRoute> routes() {
     return spread.all().stream().map(Loading::route);
   }
 
-  private static boolean isSilent(Route route) {
+  private static boolean isSilent(MoveRoute route) {
     return route.neighbour().isSilent();
   }
 
-  private @Nullable String objection(Job job, String to) {
+  private @Nullable String objection(ZoneJob job, String to) {
     String objection = zones.objectionToDrain(job.head(), to);
     Abort abort = aborted(job, to);
     return objection != null || abort == null ? objection : abort.reason();
   }
 
-  private @Nullable Abort aborted(Job job, String to) {
+  private @Nullable Abort aborted(ZoneJob job, String to) {
     Abort abort = aborts.getOrDefault(job.id(), Map.of()).get(to);
     return abort != null && abort.advertVersion() == moves.route(to).neighbour().advertVersion()
         ? abort

@@ -22,7 +22,7 @@ import custody.core.rows.DrainRow;
 import custody.core.term.Term;
 import custody.core.zone.Drains;
 import custody.core.zone.Governance;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -38,7 +38,7 @@ public final class DrainHandler {
   private final Moves moves;
   private final Queries queries;
   private final Evictor evictor;
-  private final Predicate<Job> hasEndedDispute;
+  private final Predicate<ZoneJob> hasEndedDispute;
   private final Rota rota;
   private final Map<String, Drain> active = new TreeMap<>();
   private final DrainFeed feed;
@@ -58,7 +58,11 @@ public final class DrainHandler {
   private final Multiset<String> updating = HashMultiset.create();
 
   public DrainHandler(
-      Term term, Moves moves, Queries queries, Evictor evictor, Predicate<Job> hasEndedDispute) {
+      Term term,
+      Moves moves,
+      Queries queries,
+      Evictor evictor,
+      Predicate<ZoneJob> hasEndedDispute) {
     this.term = term;
     this.rota = new Rota(term.host());
     this.moves = moves;

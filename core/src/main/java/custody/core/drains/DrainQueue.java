@@ -2,7 +2,7 @@ package custody.core.drains;
 
 import com.google.common.collect.Iterables;
 import custody.core.moves.Traffic;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import java.util.AbstractQueue;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * turns, and run out together. A turn is long enough to fill a run. Huge states are spaced as far
  * apart as they can be, since each holds up a log and a link by itself.
  */
-final class DrainQueue extends AbstractQueue<Job> {
+final class DrainQueue extends AbstractQueue<ZoneJob> {
   /** Of a turn of small states and a turn of medium ones together. */
   private static final int ROUND_JOBS = 256;
 
@@ -29,42 +29,42 @@ final class DrainQueue extends AbstractQueue<Job> {
    */
   private static final int SORTED_PER_JOB = 64;
 
-  private final Function<Job, Traffic> sizeOf;
-  private final Queue<Job> unsorted = new ArrayDeque<>();
-  private final Queue<Job> small = new ArrayDeque<>();
-  private final Queue<Job> medium = new ArrayDeque<>();
-  private final Queue<Job> huge = new ArrayDeque<>();
-  private final Deque<Job> round = new ArrayDeque<>();
+  private final Function<ZoneJob, Traffic> sizeOf;
+  private final Queue<ZoneJob> unsorted = new ArrayDeque<>();
+  private final Queue<ZoneJob> small = new ArrayDeque<>();
+  private final Queue<ZoneJob> medium = new ArrayDeque<>();
+  private final Queue<ZoneJob> huge = new ArrayDeque<>();
+  private final Deque<ZoneJob> round = new ArrayDeque<>();
 
   private long taken;
 
   /** The part of a huge state that the rounds since the last one were due to have. */
   private double hugeOwed;
 
-  DrainQueue(Function<Job, Traffic> sizeOf) {
+  DrainQueue(Function<ZoneJob, Traffic> sizeOf) {
     this.sizeOf = sizeOf;
   }
 
   @Override
-  public boolean offer(Job job) {
+  public boolean offer(ZoneJob job) {
     return unsorted.add(job);
   }
 
-  void addFirst(Job job) {
+  void addFirst(ZoneJob job) {
     round.addFirst(job);
   }
 
   @Override
-  public @Nullable Job peek() {
+  public @Nullable ZoneJob peek() {
     return currentRound().peek();
   }
 
   @Override
-  public @Nullable Job poll() {
+  public @Nullable ZoneJob poll() {
     return currentRound().poll();
   }
 
-  private Queue<Job> currentRound() {
+  private Queue<ZoneJob> currentRound() {
     if (round.isEmpty()) {
       sortSome();
       int ordinary = small.size() + medium.size();
@@ -90,13 +90,13 @@ final class DrainQueue extends AbstractQueue<Job> {
 
   private void sortSome() {
     for (int i = 0; i < SORTED_PER_JOB * ROUND_JOBS && !unsorted.isEmpty(); i++) {
-      Job job = unsorted.remove();
+      ZoneJob job = unsorted.remove();
       Traffic size = sizeOf.apply(job);
       (size == Traffic.SMALL ? small : size == Traffic.MEDIUM ? medium : huge).add(job);
     }
   }
 
-  private void take(Queue<Job> from, long count) {
+  private void take(Queue<ZoneJob> from, long count) {
     for (int i = 0; i < count && !from.isEmpty(); i++) {
       round.add(from.remove());
       taken++;
@@ -114,7 +114,7 @@ final class DrainQueue extends AbstractQueue<Job> {
   }
 
   @Override
-  public Iterator<Job> iterator() {
+  public Iterator<ZoneJob> iterator() {
     return Iterables.concat(round, small, medium, huge, unsorted).iterator();
   }
 }

@@ -2,7 +2,7 @@ package custody.core.drains;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -14,12 +14,12 @@ final class DueSoon {
   /** A job that is always paying must leave too. */
   private static final int MOST_DECLINES = 3;
 
-  private record Retry(Job job, long atMs) {}
+  private record Retry(ZoneJob job, long atMs) {}
 
   private final Queue<Retry> retries = new ArrayDeque<>();
-  private final Multiset<Job> declines = HashMultiset.create();
+  private final Multiset<ZoneJob> declines = HashMultiset.create();
 
-  void add(Job job, long nowMs) {
+  void add(ZoneJob job, long nowMs) {
     declines.add(job);
     retries.add(new Retry(job, nowMs + RETRY_MS));
   }
@@ -32,21 +32,21 @@ final class DueSoon {
     return retries.size();
   }
 
-  boolean wasPutOff(Job job) {
+  boolean wasPutOff(ZoneJob job) {
     return !declines.isEmpty() && declines.contains(job);
   }
 
-  boolean mayBePutOff(Job job) {
+  boolean mayBePutOff(ZoneJob job) {
     return !wasPutOff(job) || declines.count(job) < MOST_DECLINES;
   }
 
-  void takeDue(long nowMs, Consumer<Job> retry) {
+  void takeDue(long nowMs, Consumer<ZoneJob> retry) {
     while (!retries.isEmpty() && retries.element().atMs() <= nowMs) {
       retry.accept(retries.remove().job());
     }
   }
 
-  void forget(Job job) {
+  void forget(ZoneJob job) {
     if (wasPutOff(job)) {
       declines.setCount(job, 0);
     }

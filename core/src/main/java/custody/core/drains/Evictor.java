@@ -10,7 +10,7 @@ import custody.core.peers.Outbox;
 import custody.core.rows.JobRow;
 import custody.core.term.Term;
 import custody.core.zone.Drains;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -33,7 +33,7 @@ public final class Evictor {
 
   private final Term term;
   private final Destinations destinations;
-  private final Queue<Job> unjudged = new ArrayDeque<>();
+  private final Queue<ZoneJob> unjudged = new ArrayDeque<>();
   private final SequencedSet<String> outOfPlace = new LinkedHashSet<>();
   private String eviction = "";
   private Predicate<Head> forbidden = _ -> false;
@@ -53,7 +53,7 @@ public final class Evictor {
     return outOfPlace.size();
   }
 
-  public void onChanged(Job job) {
+  public void onChanged(ZoneJob job) {
     if (!isHere(job)) {
       outOfPlace.remove(job.id());
     } else if (job.type() == RecordType.TAKEOVER && !eviction.isEmpty()) {
@@ -62,7 +62,7 @@ public final class Evictor {
   }
 
   /** A sealed job may yet be returned. */
-  private static boolean isHere(Job job) {
+  private static boolean isHere(ZoneJob job) {
     return job.standing() == JobRow.Standing.HELD || job.standing() == JobRow.Standing.SEALED;
   }
 
@@ -73,7 +73,7 @@ public final class Evictor {
     }
     long turnEndsMs = term.nowMs() + Outbox.TURN_MS;
     while (!unjudged.isEmpty() && term.nowMs() < turnEndsMs) {
-      Job job = unjudged.remove();
+      ZoneJob job = unjudged.remove();
       if (isHere(job) && (forbidden.test(job.head()) || failure.apply(job.head()) != null)) {
         outOfPlace.add(job.id());
       }
@@ -117,7 +117,7 @@ public final class Evictor {
   }
 
   /** A job on which the rule fails is out of place too, but is never moved for it. */
-  private boolean couldGo(Job job) {
+  private boolean couldGo(ZoneJob job) {
     return job.standing() == JobRow.Standing.HELD
         && forbidden.test(job.head())
         && term.state().otherZones().stream()

@@ -5,7 +5,7 @@ import custody.api.Limits;
 import custody.core.log.Command;
 import custody.core.log.LeaveBehind;
 import custody.core.term.Term;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -20,7 +20,7 @@ final class LeftJobs {
 
   private final Term term;
   private final String drain;
-  private final Predicate<Job> hasGone;
+  private final Predicate<ZoneJob> hasGone;
 
   /** The jobs that the drain takes, and could not move. */
   private final Map<String, LeftJob> blocked = new LinkedHashMap<>();
@@ -29,7 +29,7 @@ final class LeftJobs {
   private int pagesInFlight;
 
   /** A job that {@code hasGone} by the time of its page is not logged. */
-  LeftJobs(Term term, String drain, Predicate<Job> hasGone) {
+  LeftJobs(Term term, String drain, Predicate<ZoneJob> hasGone) {
     this.term = term;
     this.drain = drain;
     this.hasGone = hasGone;

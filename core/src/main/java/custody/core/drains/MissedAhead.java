@@ -2,7 +2,7 @@ package custody.core.drains;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -14,12 +14,12 @@ final class MissedAhead {
   /** A job that is always about to pay is then stopped first. */
   private static final int MOST_MISSES = 3;
 
-  private record Retry(Job job, long atMs) {}
+  private record Retry(ZoneJob job, long atMs) {}
 
   private final Queue<Retry> retries = new ArrayDeque<>();
-  private final Multiset<Job> misses = HashMultiset.create();
+  private final Multiset<ZoneJob> misses = HashMultiset.create();
 
-  void add(Job job, long nowMs) {
+  void add(ZoneJob job, long nowMs) {
     misses.add(job);
     retries.add(new Retry(job, nowMs + RETRY_MS));
   }
@@ -32,16 +32,16 @@ final class MissedAhead {
     return retries.size();
   }
 
-  private boolean has(Job job) {
+  private boolean has(ZoneJob job) {
     return !misses.isEmpty() && misses.contains(job);
   }
 
-  boolean mayTryAgain(Job job) {
+  boolean mayTryAgain(ZoneJob job) {
     return !has(job) || misses.count(job) < MOST_MISSES;
   }
 
   /** A drain that has nothing else to do waits for none of them, and stops those first too. */
-  void takeDue(long nowMs, boolean isIdle, Consumer<Job> retry) {
+  void takeDue(long nowMs, boolean isIdle, Consumer<ZoneJob> retry) {
     while (!retries.isEmpty() && (isIdle || retries.element().atMs() <= nowMs)) {
       Retry next = retries.remove();
       if (next.atMs() > nowMs) {
@@ -51,7 +51,7 @@ final class MissedAhead {
     }
   }
 
-  void forget(Job job) {
+  void forget(ZoneJob job) {
     if (has(job)) {
       misses.setCount(job, 0);
     }

@@ -8,7 +8,7 @@ import custody.core.queries.Work;
 import custody.core.rows.DrainRow;
 import custody.core.rows.JobRow;
 import custody.core.zone.Drains;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import java.util.Iterator;
 import java.util.List;
@@ -21,7 +21,7 @@ final class Overlap implements Work {
   private final String other;
   private final long horizon;
   private final Predicate<Head> inBoth;
-  private final Iterator<Job> jobs;
+  private final Iterator<ZoneJob> jobs;
   private final Runnable ifNone;
 
   Overlap(ZoneState state, Moves moves, DrainPlan plan, DrainRow rival, Runnable ifNone) {
@@ -47,14 +47,14 @@ final class Overlap implements Work {
       ifNone.run();
       return false;
     }
-    Job job = jobs.next();
+    ZoneJob job = jobs.next();
     if (isHere(job) && job.arrival() < horizon && inBoth.test(job.head())) {
       throw refusal(other, "some of these jobs, such as " + job.id());
     }
     return true;
   }
 
-  private boolean isHere(Job job) {
+  private boolean isHere(ZoneJob job) {
     return job.standing() == JobRow.Standing.HELD
         || (job.standing() == JobRow.Standing.SEALED && !moves.isAdmitted(job.head()));
   }

@@ -1,7 +1,7 @@
 package custody.core.leader;
 
 import custody.core.term.Term;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,9 +15,9 @@ import java.util.function.Predicate;
 final class CatchUp {
   private final List<String> lostZones;
   private final long treeSize;
-  private final Set<Job> jobs = new LinkedHashSet<>();
+  private final Set<ZoneJob> jobs = new LinkedHashSet<>();
 
-  CatchUp(Term term, List<String> lostZones, Predicate<Job> isOfShard) {
+  CatchUp(Term term, List<String> lostZones, Predicate<ZoneJob> isOfShard) {
     this.lostZones = lostZones;
     this.treeSize = term.state().archive().tree().size();
     term.state().jobs().activeJobs().stream()
@@ -30,18 +30,18 @@ final class CatchUp {
   }
 
   /** The shard can never take this job's records, so the write-off will strand it. */
-  void giveUp(Job job) {
+  void giveUp(ZoneJob job) {
     jobs.remove(job);
   }
 
   boolean isDone() {
-    for (Iterator<Job> each = jobs.iterator(); each.hasNext() && !isOwed(each.next()); ) {
+    for (Iterator<ZoneJob> each = jobs.iterator(); each.hasNext() && !isOwed(each.next()); ) {
       each.remove();
     }
     return jobs.isEmpty();
   }
 
-  private boolean isOwed(Job job) {
+  private boolean isOwed(ZoneJob job) {
     return job.unconfirmed().stream().anyMatch(it -> it.isOwn() && it.index() < treeSize);
   }
 }

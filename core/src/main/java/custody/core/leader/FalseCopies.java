@@ -12,8 +12,8 @@ import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
 import custody.core.rows.JobRow.Standing;
 import custody.core.term.Term;
-import custody.core.zone.Job;
 import custody.core.zone.Restoration;
+import custody.core.zone.ZoneJob;
 import custody.lineage.Succession;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -39,7 +39,7 @@ final class FalseCopies {
   }
 
   /** Whether the zone was restored, and has been through all its jobs of this one's shard. */
-  boolean hasChecked(Job job) {
+  boolean hasChecked(ZoneJob job) {
     return term.state().restoration().isRestored()
         && searches.get(sink.shards().indexOf(job.id())).hasEndedOnce;
   }
@@ -87,7 +87,7 @@ final class FalseCopies {
     private List<String> heldJobs() {
       return term.state().jobs().activeJobs().stream()
           .filter(job -> job.standing() == Standing.HELD && sink.of(job.id()).equals(shard))
-          .map(Job::id)
+          .map(ZoneJob::id)
           .toList();
     }
 
@@ -96,7 +96,7 @@ final class FalseCopies {
       pages.remove();
       beginsAtMs = term.nowMs() + PAUSE_MS;
       for (SinkJob atSink : heads) {
-        Job job = term.state().jobs().find(atSink.getJob());
+        ZoneJob job = term.state().jobs().find(atSink.getJob());
         if (Restoration.isFalseCopy(job, atSink.getHead())) {
           pending++;
           term.proposals().submit(commandFor(job, atSink.getHead()), _ -> pending--);
@@ -105,7 +105,7 @@ final class FalseCopies {
     }
 
     /** T9: a job that was taken over is in no dispute. */
-    private Command.Builder commandFor(Job job, Head atSink) {
+    private Command.Builder commandFor(ZoneJob job, Head atSink) {
       long takeover = Succession.lastTakeoverEpoch(atSink.getEpoch());
       if (takeover <= job.epoch() || !term.state().format().has(Feature.TAKEOVERS)) {
         return Command.newBuilder().setDispute(atSink);

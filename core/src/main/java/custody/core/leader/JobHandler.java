@@ -27,7 +27,7 @@ import custody.core.rows.Episode;
 import custody.core.rows.JobRow;
 import custody.core.term.Term;
 import custody.core.zone.Applied;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import custody.lineage.Hashes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,7 @@ final class JobHandler {
 
   private final Term term;
   private final SinkLinks sink;
-  private final List<Reservations> reservations;
+  private final List<ReservationRequests> reservations;
   private final LeaderView leader;
   private final Arrivals arrivals;
 
@@ -50,7 +50,8 @@ final class JobHandler {
     this.arrivals = arrivals;
     this.term = term;
     this.sink = sink;
-    this.reservations = sink.all().stream().map(link -> new Reservations(term, link)).toList();
+    this.reservations =
+        sink.all().stream().map(link -> new ReservationRequests(term, link)).toList();
     this.leader = leader;
   }
 
@@ -97,7 +98,7 @@ final class JobHandler {
 
   private @Nullable Refused refusal(CreateJob command, Answer answer) {
     try {
-      Job job = term.state().jobs().find(command.getJob());
+      ZoneJob job = term.state().jobs().find(command.getJob());
       if (job.hasOnlyVoidRecords()) {
         // A second Create in its tree would be a fork.
         return Refused.notNow(
@@ -162,7 +163,7 @@ final class JobHandler {
   }
 
   /** The state enters the log only for a new job, and only if the policy now in force allows it. */
-  private void propose(CreateJob command, Answer answer, Reservations.Owner owner) {
+  private void propose(CreateJob command, Answer answer, ReservationRequests.Owner owner) {
     String job = command.getJob();
     if (term.state().jobs().find(job).hasHead()) {
       reservationsOf(job).onUsed(job);
@@ -188,9 +189,9 @@ final class JobHandler {
             .formatted(term.state().name(), job));
   }
 
-  private Refused notReserved(Reservations.Owner owner) {
+  private Refused notReserved(ReservationRequests.Owner owner) {
     String zone = owner.zone();
-    if (owner.equals(Reservations.Owner.NONE)) {
+    if (owner.equals(ReservationRequests.Owner.NONE)) {
       return Refused.notNow(
           term.state().name()
               + " is declared lost, so the sink takes nothing from it; create the job in another zone");
@@ -205,7 +206,7 @@ final class JobHandler {
   }
 
   private void onApplied(
-      CreateJob command, Answer answer, Applied applied, Reservations.Owner owner) {
+      CreateJob command, Answer answer, Applied applied, ReservationRequests.Owner owner) {
     String job = command.getJob();
     reservationsOf(job).onUsed(job);
     if (applied.isOutdated()) {
@@ -245,15 +246,15 @@ final class JobHandler {
   }
 
   void flush() {
-    reservations.forEach(Reservations::flush);
+    reservations.forEach(ReservationRequests::flush);
   }
 
-  private Reservations reservationsOf(String job) {
+  private ReservationRequests reservationsOf(String job) {
     return reservations.get(sink.shards().indexOf(job));
   }
 
   /** Compares the request with the Create, since a request id alone says nothing of its content. */
-  private CreateJobReply.Builder repeated(CreateJob command, Reservations.Owner owner) {
+  private CreateJobReply.Builder repeated(CreateJob command, ReservationRequests.Owner owner) {
     Episode creation = term.state().ending(command.getJob(), 0);
     if (creation == null) {
       return ownedBy(owner);
@@ -276,7 +277,7 @@ final class JobHandler {
         .setCreated(same && !requestId.isEmpty() && requestId.equals(create.getRequestId()));
   }
 
-  private static CreateJobReply.Builder ownedBy(Reservations.Owner owner) {
+  private static CreateJobReply.Builder ownedBy(ReservationRequests.Owner owner) {
     return CreateJobReply.newBuilder().setZone(owner.zone()).setEnded(owner.hasRetired());
   }
 

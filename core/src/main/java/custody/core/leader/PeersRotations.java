@@ -1,9 +1,9 @@
 package custody.core.leader;
 
-import custody.core.Trust;
+import custody.core.KnownSites;
 import custody.core.peers.Neighbours;
 import custody.core.term.Term;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import custody.lineage.Roster;
 import java.util.List;
 import java.util.Map;
@@ -27,14 +27,14 @@ final class PeersRotations {
   }
 
   /** The shard has seen all of the job's records, and cannot take them. */
-  void onBehind(Job job) {
+  void onBehind(ZoneJob job) {
     if (catchUp != null) {
       catchUp.giveUp(job);
     }
   }
 
   void tick() {
-    Trust trust = term.state().trust();
+    KnownSites trust = term.state().trust();
     if (revision != trust.revision()) {
       revision = trust.revision();
       Map<String, Long> logged = rotatedPeers();

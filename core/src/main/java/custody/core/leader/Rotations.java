@@ -8,8 +8,8 @@ import custody.core.log.Command;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
 import custody.core.term.Term;
-import custody.core.zone.Job;
 import custody.core.zone.Unconfirmed;
+import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -45,7 +45,7 @@ final class Rotations {
    * The shard lacks an earlier record of the job, which may yet come. Any peer can send such a job,
    * so it holds up the keys only if this zone has chosen to pass it on.
    */
-  void onBehind(Job job) {
+  void onBehind(ZoneJob job) {
     CatchUp catchUp = owed.get(sink.of(job.id()));
     if (catchUp == null) {
       return;

@@ -13,7 +13,7 @@ import custody.core.rows.JobRow;
 import custody.core.term.Certifier;
 import custody.core.term.JobView;
 import custody.core.workers.SinkView;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -38,22 +38,22 @@ final class WorkersSink implements SinkView {
   }
 
   @Override
-  public JobRow row(Job job) {
+  public JobRow row(ZoneJob job) {
     return jobs.row(job);
   }
 
   @Override
-  public boolean hasAllOf(Job job) {
+  public boolean hasAllOf(ZoneJob job) {
     return jobs.unconfirmed(job).isEmpty();
   }
 
   @Override
-  public boolean canConfirm(Job job) {
+  public boolean canConfirm(ZoneJob job) {
     return !certifier.isStuck() && sink.of(job.id()).canAdvance();
   }
 
   @Override
-  public boolean maySign(Job job) {
+  public boolean maySign(ZoneJob job) {
     return sink.maySign(job.id());
   }
 
@@ -63,12 +63,12 @@ final class WorkersSink implements SinkView {
   }
 
   @Override
-  public boolean keepsEpoch(Job job) {
+  public boolean keepsEpoch(ZoneJob job) {
     return falseCopies.hasChecked(job);
   }
 
   @Override
-  public long lastStep(Job job) {
+  public long lastStep(ZoneJob job) {
     return jobs.lastStep(job);
   }
 

@@ -12,8 +12,8 @@ import custody.core.peers.SinkLinks;
 import custody.core.rows.JobRow.Standing;
 import custody.core.takeover.Takeovers;
 import custody.core.term.Term;
-import custody.core.zone.Job;
-import custody.core.zone.Jobs;
+import custody.core.zone.ZoneJob;
+import custody.core.zone.ZoneJobs;
 import custody.lineage.Descriptions;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,13 +48,13 @@ final class WriteOffs {
   }
 
   /** A false branch that came from a zone that is now written off needs nobody's attention. */
-  boolean hasEndedDispute(Job job) {
+  boolean hasEndedDispute(ZoneJob job) {
     return job.standing() == Standing.DISPUTED && isInForce(forkedBy(job));
   }
 
   /** Counts the other disputes, by the zone that began each false branch. */
   Multiset<String> openDisputesByZone() {
-    Jobs jobs = term.state().jobs();
+    ZoneJobs jobs = term.state().jobs();
     Multiset<String> zones = HashMultiset.create();
     if (jobs.countDisputed() > 0) {
       jobs.activeJobs().stream()
@@ -65,7 +65,7 @@ final class WriteOffs {
   }
 
   /** Who began a disputed job's branch. If the row does not say, it is whoever sent it here. */
-  String forkedBy(Job job) {
+  String forkedBy(ZoneJob job) {
     if (!job.forkedBy().isEmpty() || !job.hasStay()) {
       return job.forkedBy();
     }
@@ -89,7 +89,7 @@ final class WriteOffs {
   }
 
   /** The shard has seen all of the job's records, and lacks one that only a lost zone can write. */
-  void onAwaitsLostZone(Job job) {
+  void onAwaitsLostZone(ZoneJob job) {
     CatchUp catchUp = catchUpByShard.get(sink.shards().indexOf(job.id()));
     if (catchUp != null) {
       catchUp.giveUp(job);

@@ -54,8 +54,8 @@ import custody.core.term.ZoneHost;
 import custody.core.workers.Workers;
 import custody.core.zone.Applied;
 import custody.core.zone.Changes;
-import custody.core.zone.Job;
 import custody.core.zone.Transfer;
+import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import java.util.ArrayList;
 import java.util.List;
@@ -378,25 +378,25 @@ public final class ZoneLeader implements Leader {
 
   @Override
   public void apply(Committed entry) {
-    var changed = new ArrayList<Job>();
-    var takenOver = new ArrayList<Job>(0);
+    var changed = new ArrayList<ZoneJob>();
+    var takenOver = new ArrayList<ZoneJob>(0);
     List<Applied> results =
         term.state()
             .apply(
                 entry,
                 new Changes() {
                   @Override
-                  public void onJobChanged(Job job) {
+                  public void onJobChanged(ZoneJob job) {
                     changed.add(job);
                   }
 
                   @Override
-                  public void onTakenOver(Job job) {
+                  public void onTakenOver(ZoneJob job) {
                     takenOver.add(job);
                   }
 
                   @Override
-                  public void onSealed(Job job, Transfer transfer) {
+                  public void onSealed(ZoneJob job, Transfer transfer) {
                     moves.onSealed(transfer);
                   }
 
@@ -406,17 +406,17 @@ public final class ZoneLeader implements Leader {
                   }
 
                   @Override
-                  public void onCheckpointed(Job job) {
+                  public void onCheckpointed(ZoneJob job) {
                     standbys.onCheckpointed(job);
                   }
 
                   @Override
-                  public void onLetGo(Job job, boolean isKept) {
+                  public void onLetGo(ZoneJob job, boolean isKept) {
                     standbys.onLetGo(job, isKept);
                   }
 
                   @Override
-                  public void onSettled(Job job, Transfer transfer) {
+                  public void onSettled(ZoneJob job, Transfer transfer) {
                     moves.onSettled(job, transfer);
                     workers.review(job);
                     evictor.onChanged(job);
@@ -429,7 +429,7 @@ public final class ZoneLeader implements Leader {
     takenOver.forEach(moves::onRefused);
   }
 
-  private void onChanged(Job job, long firstOfBacklog) {
+  private void onChanged(ZoneJob job, long firstOfBacklog) {
     advancers.get(sink.shards().indexOf(job.id())).add(job, firstOfBacklog);
     workers.review(job);
     term.jobs().onChanged(job);
@@ -440,13 +440,13 @@ public final class ZoneLeader implements Leader {
 
   private final class SinkNews implements Advancer.Listener {
     @Override
-    public void onTaken(Job job, long endedEpoch, long nowMs) {
+    public void onTaken(ZoneJob job, long endedEpoch, long nowMs) {
       moves.onTaken(job, endedEpoch, nowMs);
       onSinkAnswer(job);
     }
 
     @Override
-    public void onBehind(Job job, boolean awaitsLostZone) {
+    public void onBehind(ZoneJob job, boolean awaitsLostZone) {
       rotations.onBehind(job);
       peersRotations.onBehind(job);
       retiredCopies.onBehind(job);
@@ -456,19 +456,19 @@ public final class ZoneLeader implements Leader {
     }
 
     @Override
-    public void onStranded(Job job) {
+    public void onStranded(ZoneJob job) {
       moves.onStranded(job);
     }
 
     @Override
-    public void onRefused(Job job) {
+    public void onRefused(ZoneJob job) {
       moves.onRefused(job);
       workers.review(job);
       term.jobs().onChanged(job);
     }
   }
 
-  private void onSinkAnswer(Job job) {
+  private void onSinkAnswer(ZoneJob job) {
     if (job.standing() == JobRow.Standing.HELD || job.standing() == JobRow.Standing.DISPUTED) {
       workers.review(job);
     }

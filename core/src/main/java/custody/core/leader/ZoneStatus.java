@@ -14,9 +14,9 @@ import custody.api.TransferInfo;
 import custody.api.ZoneInfo;
 import custody.core.drains.Evictor;
 import custody.core.moves.MoveRequests;
+import custody.core.moves.MoveRoute;
 import custody.core.moves.Moves;
 import custody.core.moves.Outcomes;
-import custody.core.moves.Route;
 import custody.core.peers.Neighbour;
 import custody.core.peers.SinkLinks;
 import custody.core.queries.LeaderView;
@@ -27,9 +27,9 @@ import custody.core.standby.ProtectionView;
 import custody.core.term.JobView;
 import custody.core.term.Term;
 import custody.core.workers.Workers;
-import custody.core.zone.Job;
 import custody.core.zone.Restoration;
 import custody.core.zone.Transfer;
+import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import custody.lineage.Labels;
 import custody.lineage.Succession;
@@ -64,7 +64,7 @@ record ZoneStatus(
             .setWorker(row.getWorker());
     // R6: a job has neither left nor retired until the sink has ended its epoch.
     // What only this leader has heard does not count, since the next would take it back.
-    Job logged = term.state().jobs().find(job);
+    ZoneJob logged = term.state().jobs().find(job);
     boolean ended = JobView.hasEnded(logged.row());
     if (logged.standing() == JobRow.Standing.HELD) {
       protection.describe(logged, info.setStoredStep(logged.stay().getStep()));
@@ -174,7 +174,7 @@ record ZoneStatus(
             .setOldestUnsettledMs(
                 state.otherZones().stream()
                     .map(moves::route)
-                    .mapToLong(Route::oldestAgeMs)
+                    .mapToLong(MoveRoute::oldestAgeMs)
                     .max()
                     .orElse(0))
             .setUnconfirmed(state.jobs().countUnconfirmed())

@@ -16,7 +16,7 @@ import custody.core.log.Command;
 import custody.core.peers.SinkLinks;
 import custody.core.rows.JobRow.Standing;
 import custody.core.term.Term;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import custody.lineage.Pauses;
 import custody.lineage.Succession;
 import custody.lineage.Upgrades;
@@ -103,7 +103,7 @@ public record ChangeHandler(Term term, SinkLinks sink) {
 
   /** A job that was taken over may have come back, without the record that opened that epoch. */
   private boolean isHeldSince(String id, long epoch) {
-    Job job = term.state().jobs().find(id);
+    ZoneJob job = term.state().jobs().find(id);
     return job.standing() == Standing.HELD && Succession.lastTakeoverEpoch(job.epoch()) <= epoch;
   }
 }

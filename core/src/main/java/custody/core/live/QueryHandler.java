@@ -18,7 +18,7 @@ import custody.core.Refused;
 import custody.core.peers.SinkLinks;
 import custody.core.term.Term;
 import custody.core.workers.Workers;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
@@ -66,7 +66,7 @@ public final class QueryHandler {
     if (atSink.getFinished()) {
       throw Refused.notNow(request.getJob() + " has ended, so it has no state to ask about");
     }
-    Job job = term.state().jobs().findActive(request.getJob());
+    ZoneJob job = term.state().jobs().findActive(request.getJob());
     var query =
         Query.newBuilder()
             .setId(nextId())

@@ -20,7 +20,7 @@ import custody.core.peers.SinkLinks;
 import custody.core.rows.JobRow.Standing;
 import custody.core.term.Term;
 import custody.core.workers.Workers;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import custody.lineage.InboxKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +63,7 @@ public final class SendHandler {
 
   public void onRequest(SendToJobRequest request, Answer answer) {
     check(request);
-    Job job = term.state().jobs().findActive(request.getJob());
+    ZoneJob job = term.state().jobs().findActive(request.getJob());
     if (job == null || job.standing() != Standing.HELD || !job.hasSalt()) {
       answer.send(reply(Added.getDefaultInstance()));
       return;

@@ -22,10 +22,10 @@ import custody.core.log.SealJobs;
 import custody.core.log.SettleJobs;
 import custody.core.policy.Condition;
 import custody.core.rows.JobRow;
-import custody.core.zone.Job;
 import custody.core.zone.Parcels;
 import custody.core.zone.Routing;
 import custody.core.zone.Transfer;
+import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
@@ -189,9 +189,9 @@ public final class Format1 {
     Predicate<Head> taken =
         Routing.labelled(drain.getPlan().getLabelsMap())
             .and(job -> unless.isEmpty() || !allows(unless, job, zone.name(), zone.name()));
-    Stream<Job> held =
+    Stream<ZoneJob> held =
         zone.jobs().activeJobs().stream().filter(job -> job.standing() == JobRow.Standing.HELD);
-    return drain.toBuilder().setTotal(held.map(Job::head).filter(taken).count());
+    return drain.toBuilder().setTotal(held.map(ZoneJob::head).filter(taken).count());
   }
 
   private String refusal(Policy policy, Head job, String from, String to) {

@@ -9,8 +9,8 @@ import custody.api.SinkInfo;
 import custody.api.SinkJob;
 import custody.core.Committed;
 import custody.core.Key;
+import custody.core.KnownSites;
 import custody.core.Store;
-import custody.core.Trust;
 import custody.core.log.Command;
 import custody.core.log.CopiedHash;
 import custody.core.log.CopiedRows;
@@ -31,7 +31,7 @@ public final class LedgerCopy {
   private static final char SITES = 's';
 
   private final Store store;
-  private final Trust trust;
+  private final KnownSites trust;
   private final Supplier<Ledger> ledger;
   private @Nullable LedgerMark floor;
   private List<TrustRow> copiedSites = List.of();
@@ -41,7 +41,7 @@ public final class LedgerCopy {
     floor = store.get(FLOOR, LedgerMark.parser());
     var sites = new ArrayList<TrustRow>();
     store.forEach(Key.of(SITES), TrustRow.parser(), (_, row) -> sites.add(row));
-    trust = new Trust(sites, row -> store.put(Key.of(SITES, row.getSite().getName()), row));
+    trust = new KnownSites(sites, row -> store.put(Key.of(SITES, row.getSite().getName()), row));
     // Most sinks never copy, and a ledger has a big cache.
     ledger =
         Suppliers.memoize(() ->
@@ -67,7 +67,7 @@ public final class LedgerCopy {
     return requireNonNull(floor);
   }
 
-  public Trust trust() {
+  public KnownSites trust() {
     return trust;
   }
 

@@ -23,12 +23,12 @@ import custody.core.peers.SinkLink;
 import custody.core.term.JobView;
 import custody.core.term.Term;
 import custody.core.zone.Applied;
-import custody.core.zone.Archive;
 import custody.core.zone.Confirmations;
-import custody.core.zone.Job;
 import custody.core.zone.Transfer;
 import custody.core.zone.Transfers;
 import custody.core.zone.Unconfirmed;
+import custody.core.zone.ZoneArchive;
+import custody.core.zone.ZoneJob;
 import custody.lineage.Succession;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -78,16 +78,16 @@ public final class Advancer {
   /** Who hears what the sink says. */
   public interface Listener {
     /** The sink has taken records. The log may not say so yet. */
-    void onTaken(Job job, long endedEpoch, long nowMs);
+    void onTaken(ZoneJob job, long endedEpoch, long nowMs);
 
     /** The sink has the job as stranded, and the log is about to say so. */
-    void onStranded(Job job);
+    void onStranded(ZoneJob job);
 
     /** The log says that the sink has the job as forked or stranded. */
-    void onRefused(Job job);
+    void onRefused(ZoneJob job);
 
     /** The sink has seen all of the job's records with their rosters, and lacks an earlier one. */
-    void onBehind(Job job, boolean awaitsLostZone);
+    void onBehind(ZoneJob job, boolean awaitsLostZone);
   }
 
   /**
@@ -100,8 +100,8 @@ public final class Advancer {
   }
 
   /** A job whose records all lie below this size of the tree. */
-  private record Due(Job job, long size, Try attempt) {
-    Due(Job job, long size) {
+  private record Due(ZoneJob job, long size, Try attempt) {
+    Due(ZoneJob job, long size) {
       this(job, size, Try.REPEAT);
     }
   }
@@ -116,7 +116,7 @@ public final class Advancer {
   private final Outbox<Due, Request, SinkLink.Said> backlog;
 
   /** The jobs with lost transfers that it is asking about. It asks again only after the answer. */
-  private final Set<Job> asking = new HashSet<>();
+  private final Set<ZoneJob> asking = new HashSet<>();
 
   private final List<Due> lingering = new ArrayList<>();
   private long lingerUntilMs = Long.MAX_VALUE;
@@ -145,7 +145,7 @@ public final class Advancer {
         .forEach(job -> backlog.addAgain(new Due(job, size)));
   }
 
-  private static long newestCopy(Job job) {
+  private static long newestCopy(ZoneJob job) {
     return job.unconfirmed().stream().mapToLong(Unconfirmed::copy).max().orElse(0);
   }
 
@@ -160,7 +160,7 @@ public final class Advancer {
   }
 
   /** Call it for each job that an entry gave new records. */
-  public void add(Job job, long firstOfBacklog) {
+  public void add(ZoneJob job, long firstOfBacklog) {
     List<Unconfirmed> records = job.unconfirmed();
     if (!records.isEmpty()) {
       boolean isBacklog = records.getLast().index() >= firstOfBacklog;
@@ -175,7 +175,7 @@ public final class Advancer {
   }
 
   /** Nothing waits for the sink to have an Admit until its job is due. */
-  private boolean mayLinger(Job job) {
+  private boolean mayLinger(ZoneJob job) {
     return job.type() == RecordType.ADMIT
         && job.stoppedEpoch() == job.epoch() - 1
         && job.hasStay()
@@ -218,7 +218,7 @@ public final class Advancer {
   }
 
   private void askAbout(Transfer lost) {
-    Job job = term.state().jobs().find(lost.job());
+    ZoneJob job = term.state().jobs().find(lost.job());
     if (asking.add(job)) {
       outbox.addAgain(new Due(job, lost.leaf() + 1));
     }
@@ -228,7 +228,7 @@ public final class Advancer {
     return sink.writtenOff().contains(transfer.peer());
   }
 
-  private List<Transfer> lostTransfersOf(Job job) {
+  private List<Transfer> lostTransfersOf(ZoneJob job) {
     return sink.writtenOff().isEmpty()
         ? List.of()
         : job.transfers().stream().filter(this::isLost).toList();
@@ -317,7 +317,7 @@ public final class Advancer {
         lacksSeals = true;
       }
       for (Unconfirmed record : records) {
-        if (!Archive.covers(certificate, record)) {
+        if (!ZoneArchive.covers(certificate, record)) {
           break;
         }
         places.add(record);
@@ -344,20 +344,20 @@ public final class Advancer {
       for (Due due : jobs) {
         asking.remove(due.job());
         List<Unconfirmed> left = term.jobs().unconfirmed(due.job());
-        done &= left.isEmpty() || !Archive.covers(certificate, left.getFirst());
+        done &= left.isEmpty() || !ZoneArchive.covers(certificate, left.getFirst());
       }
       return done;
     }
   }
 
   private void reportIfBehind(Advanced answer) {
-    Job job = term.state().jobs().findActive(answer.getJob());
+    ZoneJob job = term.state().jobs().findActive(answer.getJob());
     if (job != null && answer.getResult() == Advanced.Result.BEHIND) {
       listener.onBehind(job, answer.getAwaitsLostZone());
     }
   }
 
-  private List<Unconfirmed> firstBranch(Job job) {
+  private List<Unconfirmed> firstBranch(ZoneJob job) {
     return Confirmations.firstBranch(term.jobs().unconfirmed(job), term.state().archive());
   }
 
@@ -369,10 +369,10 @@ public final class Advancer {
     var believed = AdvanceReply.newBuilder();
     var takenOver = TakenOverJobs.newBuilder();
     var taken = new ArrayList<JobView.Taken>();
-    var refused = new ArrayList<Job>();
+    var refused = new ArrayList<ZoneJob>();
     var movedOn = new ArrayList<Transfer>();
     for (Advanced heard : reply.getJobsList()) {
-      Job job = term.state().jobs().findActive(heard.getJob());
+      ZoneJob job = term.state().jobs().findActive(heard.getJob());
       if (job == null) {
         continue;
       }
@@ -418,7 +418,7 @@ public final class Advancer {
   /**
    * The epoch of a Takeover that explains why the sink refused the record, or 0. That is no fork.
    */
-  private long takeoverAfter(Advanced answer, Job job) {
+  private long takeoverAfter(Advanced answer, ZoneJob job) {
     long epoch = Succession.lastTakeoverEpoch(answer.getEndedEpoch() + 1);
     int index = Confirmations.indexOf(job.unconfirmed(), answer.getHash());
     boolean isVoid =
@@ -431,7 +431,7 @@ public final class Advancer {
   }
 
   /** Whether the log has the record as unconfirmed, and no other branch must be judged first. */
-  private boolean isDue(ByteString hash, Job job) {
+  private boolean isDue(ByteString hash, ZoneJob job) {
     int index = Confirmations.indexOf(job.unconfirmed(), hash);
     int taken = job.unconfirmed().size() - term.jobs().unconfirmed(job).size();
     return index >= 0 && index < taken + firstBranch(job).size();
@@ -446,7 +446,7 @@ public final class Advancer {
         Ints.min(heads.getLeavesCount(), heads.getEndedEpochsCount(), heads.getLastStepsCount());
     for (int i = 0; i < count; i++) {
       long leaf = heads.getLeaves(i);
-      Job job = term.state().jobs().atLeaf(leaf);
+      ZoneJob job = term.state().jobs().atLeaf(leaf);
       if (job != null) {
         Unconfirmed record = recordAt(leaf, job);
         logged
@@ -463,7 +463,7 @@ public final class Advancer {
     }
   }
 
-  private static Unconfirmed recordAt(long leaf, Job job) {
+  private static Unconfirmed recordAt(long leaf, ZoneJob job) {
     int index = job.unconfirmed().size() - 1;
     while (!job.unconfirmed().get(index).isOwn() || job.unconfirmed().get(index).index() != leaf) {
       index--;
@@ -486,7 +486,7 @@ public final class Advancer {
   }
 
   /** The transfers to written-off zones whose verdicts the sink's chain has passed. */
-  private List<Transfer> lostBefore(Advanced answer, Job job) {
+  private List<Transfer> lostBefore(Advanced answer, ZoneJob job) {
     return lostTransfersOf(job).stream()
         .filter(lost -> answer.getHeadPosition() > lost.position() + 1)
         .toList();
@@ -496,7 +496,7 @@ public final class Advancer {
    * A relay may lie. It is not believed in what would dispute the job, close the zone to its later
    * epochs or make a worker skip steps. The worker learns the last step from the sink itself.
    */
-  private static Advanced asHearsay(Advanced answer, Job job) {
+  private static Advanced asHearsay(Advanced answer, ZoneJob job) {
     return answer.toBuilder()
         .clearHeadPosition()
         .clearLastStep()
@@ -508,7 +508,7 @@ public final class Advancer {
    * R6: an epoch counts as ended only by a record that this zone has and the sink has taken. A zone
    * that was restored from a backup hears of ends that it has forgotten, and may seal those again.
    */
-  private Advanced ofOwnBranch(Advanced answer, Job job) {
+  private Advanced ofOwnBranch(Advanced answer, ZoneJob job) {
     if (answer.getResult() == Advanced.Result.STRANDED) {
       // The job's later records may be in the sink's chain too, or of another branch.
       int index = Confirmations.indexOf(job.unconfirmed(), answer.getHash());
@@ -538,7 +538,7 @@ public final class Advancer {
     return own.build();
   }
 
-  private void log(Command.Builder command, List<JobView.Taken> taken, List<Job> refused) {
+  private void log(Command.Builder command, List<JobView.Taken> taken, List<ZoneJob> refused) {
     Consumer<Applied> applied =
         _ -> {
           taken.forEach(term.jobs()::onLogged);

@@ -14,9 +14,9 @@ import custody.core.peers.SinkLinks;
 import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
 import custody.core.workers.WorkerPool;
-import custody.core.zone.Job;
 import custody.core.zone.Obstacle;
 import custody.core.zone.Restoration;
+import custody.core.zone.ZoneJob;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +79,7 @@ public record Destinations(
    * Why the job might fail there. One that is failing here has nothing to lose, but waits for the
    * canaries, or enough such jobs would make a sound worker seem broken.
    */
-  public @Nullable String suspicion(Job job, String to, long aheadBytes) {
+  public @Nullable String suspicion(ZoneJob job, String to, long aheadBytes) {
     PeerRoom room = neighbours.get(to).room();
     return room.soundBytes(job.kind()) - aheadBytes >= term.pool().footprints().of(job)
             || (!room.wantsCanary(job.kind()) && term.pool().isFailing(job))
@@ -217,7 +217,7 @@ public record Destinations(
         || term.state().otherZones().stream().map(neighbours::get).anyMatch(elsewhere);
   }
 
-  private Job find(Head job) {
+  private ZoneJob find(Head job) {
     return term.state().jobs().find(job.getJob());
   }
 

@@ -14,9 +14,9 @@ import custody.api.Refusal;
 import custody.core.peers.Outbox;
 import custody.core.peers.PeerRoom;
 import custody.core.term.Term;
-import custody.core.zone.Archive;
 import custody.core.zone.Transfer;
 import custody.core.zone.Unconfirmed;
+import custody.core.zone.ZoneArchive;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -51,7 +51,7 @@ record EnvelopePacker(Term term, String zone, PeerRoom room)
       leaves[i] = transfer(moves.get(i)).leaf();
       envelopes.addParcels(ship(moves.get(i), shipment, refused.contains(moves.get(i))));
     }
-    Archive archive = term.state().archive();
+    ZoneArchive archive = term.state().archive();
     envelopes
         .setPaying(ByteString.copyFrom(paying.toByteArray()))
         .setSeals(archive.prove(certificate, leaves))
@@ -144,7 +144,8 @@ record EnvelopePacker(Term term, String zone, PeerRoom room)
   private void addUnconfirmed(Move move, Certificate certificate, Places earlier) {
     for (Unconfirmed record :
         Iterables.concat(transfer(move).refusedBefore(), term.jobs().unconfirmed(move.job))) {
-      if (record.position() < transfer(move).position() && Archive.covers(certificate, record)) {
+      if (record.position() < transfer(move).position()
+          && ZoneArchive.covers(certificate, record)) {
         earlier.add(record);
       }
     }

@@ -2,7 +2,7 @@ package custody.core.moves;
 
 import custody.api.Head;
 import custody.core.term.Term;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class Loading {
   private final Term term;
   private final Moves all;
-  private final Route route;
+  private final MoveRoute route;
   private final Cause cause;
   private final List<Run> filling = new ArrayList<>(2);
 
@@ -28,7 +28,7 @@ public final class Loading {
     this.cause = cause;
   }
 
-  public Route route() {
+  public MoveRoute route() {
     return route;
   }
 
@@ -43,7 +43,7 @@ public final class Loading {
   }
 
   /** Whether the job may be sealed there, and could pay. Jobs that are alike are judged once. */
-  public boolean mayTake(Job job) {
+  public boolean mayTake(ZoneJob job) {
     if (spareBytes > 0
         && job.kind().equals(cleared.getKind())
         && job.labels().equals(cleared.getLabels())) {
@@ -88,7 +88,7 @@ public final class Loading {
   }
 
   /** Stops the jobs whose states the destination has stored, if they are still fit to go there. */
-  public void stopThoseAhead(Predicate<Job> isFit) {
+  public void stopThoseAhead(Predicate<ZoneJob> isFit) {
     route
         .ahead()
         .takeStored(

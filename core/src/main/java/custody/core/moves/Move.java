@@ -10,8 +10,8 @@ import custody.api.Parcel;
 import custody.api.RecordType;
 import custody.core.log.Checkpoint;
 import custody.core.workers.Footprints;
-import custody.core.zone.Job;
 import custody.core.zone.Transfer;
+import custody.core.zone.ZoneJob;
 import org.jspecify.annotations.Nullable;
 
 /** One job's place in a {@link Run}. */
@@ -35,7 +35,7 @@ public final class Move {
     }
   }
 
-  final Job job;
+  final ZoneJob job;
   final String jobId;
   final long epoch;
   final String requestId;
@@ -129,13 +129,13 @@ public final class Move {
   private @Nullable Run run;
 
   /** A request's move may wait unsealed until its deadline. */
-  public Move(Job job, String requestId, long askedMs, long deadlineMs, Listener listener) {
+  public Move(ZoneJob job, String requestId, long askedMs, long deadlineMs, Listener listener) {
     this(job, job.epoch(), job.stateBytes(), requestId, askedMs, deadlineMs);
     this.listener = listener;
     this.followsUnconfirmed = !job.unconfirmed().isEmpty();
   }
 
-  Move(Job job, long epoch, int stateBytes, String requestId, long askedMs, long deadlineMs) {
+  Move(ZoneJob job, long epoch, int stateBytes, String requestId, long askedMs, long deadlineMs) {
     this.job = job;
     this.jobId = job.id();
     this.epoch = epoch;
@@ -204,7 +204,7 @@ public final class Move {
     return abortCause;
   }
 
-  public Job job() {
+  public ZoneJob job() {
     return job;
   }
 

@@ -26,9 +26,9 @@ import custody.core.log.RefuseMove;
 import custody.core.peers.Neighbour;
 import custody.core.rows.JobRow;
 import custody.core.term.Term;
-import custody.core.zone.Job;
 import custody.core.zone.Obstacle;
 import custody.core.zone.Restoration;
+import custody.core.zone.ZoneJob;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -216,7 +216,7 @@ public final class MoveRequests {
       throw Refused.overloaded("commands are waiting");
     }
     String job = Inputs.name("the job's id", request.getJob());
-    Job found = term.state().jobs().find(job);
+    ZoneJob found = term.state().jobs().find(job);
     if (request.getEpoch() == 0 || found.holdsOrSeals(request.getEpoch())) {
       abort(job, 0, /* endedOne= */ false, answer);
     } else {
@@ -240,7 +240,7 @@ public final class MoveRequests {
               List<Call> waiting = calls(job).filter(Call::isWaiting).toList();
               waiting.forEach(this::callOff);
               boolean ended = endedOne || !waiting.isEmpty();
-              Job found = term.state().jobs().find(job);
+              ZoneJob found = term.state().jobs().find(job);
               boolean reclaiming = moves.reclaim(found);
               if (moves.isLeaving(found)) {
                 abort(job, found.epoch(), ended, answer);
@@ -267,7 +267,7 @@ public final class MoveRequests {
   }
 
   private MoveReply calledOff(Call call) {
-    Job job = term.state().jobs().find(call.identity.job());
+    ZoneJob job = term.state().jobs().find(call.identity.job());
     return here(job, Outcome.GAVE_UP, CALLED_OFF);
   }
 
@@ -392,7 +392,7 @@ public final class MoveRequests {
   }
 
   /** The true branch may have come here since, at the same epoch. */
-  private boolean hasRefusedSeal(Identity move, Job job) {
+  private boolean hasRefusedSeal(Identity move, ZoneJob job) {
     return Iterables.any(
         job.refusedLeaves(), leaf -> isSealOf(move, term.state().archive().record(leaf)));
   }
@@ -411,7 +411,7 @@ public final class MoveRequests {
     }
     call.displaced = false;
     Identity move = call.identity;
-    Job job = term.state().jobs().find(move.job());
+    ZoneJob job = term.state().jobs().find(move.job());
     if (hasSealed(move)) {
       moves.follow(move.job(), move.epoch(), move.to(), call);
     } else if (term.state().restoration().isRestored()) {
@@ -428,7 +428,7 @@ public final class MoveRequests {
     }
   }
 
-  private void decideHeld(Call call, Job job, boolean hasFreshAdvert) {
+  private void decideHeld(Call call, ZoneJob job, boolean hasFreshAdvert) {
     Identity move = call.identity;
     if (term.ruleTime().isUp()) {
       call.displaced = true;
@@ -473,7 +473,7 @@ public final class MoveRequests {
 
   /** Running out of patience is noted at once, since a drain may take the job the next moment. */
   private void onUnsealed(Call call, Move move) {
-    Job job = move.job;
+    ZoneJob job = move.job;
     if (job.holds(move.epoch) && (move.reclaiming || term.nowMs() >= call.deadlineMs)) {
       refuse(call, move.reclaiming ? calledOff(call) : gaveUp(call.identity, job));
     } else {
@@ -483,7 +483,7 @@ public final class MoveRequests {
     }
   }
 
-  private MoveReply gaveUp(Identity move, Job job) {
+  private MoveReply gaveUp(Identity move, ZoneJob job) {
     String awaited = moves.route(move.to()).waiting().reason(job);
     return here(job, Outcome.GAVE_UP, "it was waiting for " + awaited + "; the job has not moved");
   }
@@ -500,7 +500,7 @@ public final class MoveRequests {
               call.refreshing = false;
               aside.remove(call.identity.to());
               boolean isFresh = neighbour.isFreshSince(askedMs);
-              Job job = term.state().jobs().find(call.identity.job());
+              ZoneJob job = term.state().jobs().find(call.identity.job());
               if (isFresh || term.nowMs() < call.deadlineMs || !job.holds(call.identity.epoch())) {
                 decide(call, isFresh);
               } else {
@@ -514,7 +514,7 @@ public final class MoveRequests {
             }));
   }
 
-  private MoveReply whyNotHeld(Job job, long epoch) {
+  private MoveReply whyNotHeld(ZoneJob job, long epoch) {
     Head head = job.head();
     var elsewhere = MoveReply.newBuilder().setZone(head.getPeer()).setEpoch(head.getEpoch() + 1);
     var atOtherEpoch = here(job, Outcome.EPOCH_NOT_HELD, "the job is at epoch " + head.getEpoch());
@@ -537,7 +537,7 @@ public final class MoveRequests {
     };
   }
 
-  private MoveReply here(Job job, Outcome outcome, String detail) {
+  private MoveReply here(ZoneJob job, Outcome outcome, String detail) {
     return MoveReply.newBuilder()
         .setOutcome(outcome)
         .setZone(term.state().name())
@@ -561,7 +561,7 @@ public final class MoveRequests {
             });
   }
 
-  private void awaitRetirement(Call call, Job job) {
+  private void awaitRetirement(Call call, ZoneJob job) {
     term.jobs()
         .awaitEnd(
             call.identity.job(),

@@ -13,8 +13,8 @@ import custody.api.DrainInfo;
 import custody.api.Head;
 import custody.api.MoveReply;
 import custody.api.RecordType;
+import custody.core.KnownSites;
 import custody.core.Rota;
-import custody.core.Trust;
 import custody.core.log.Command;
 import custody.core.peers.Neighbours;
 import custody.core.peers.SinkLink;
@@ -24,9 +24,9 @@ import custody.core.workers.Peeks;
 import custody.core.workers.Stops;
 import custody.core.workers.Workers;
 import custody.core.zone.Applied;
-import custody.core.zone.Job;
-import custody.core.zone.Notes;
+import custody.core.zone.JobNotes;
 import custody.core.zone.Transfer;
+import custody.core.zone.ZoneJob;
 import custody.lineage.HashedRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * for, the destination's and the sink's, and says "done" when both are in (R6).
  */
 public final class Moves {
-  private record Settled(Job job, Transfer transfer) {}
+  private record Settled(ZoneJob job, Transfer transfer) {}
 
   final Sealing sealing = new Sealing();
   final UnstoredStates unstored = new UnstoredStates();
@@ -57,15 +57,15 @@ public final class Moves {
   private final Workers workers;
   private final Outcomes outcomes;
   private final Handoffs handoffs;
-  private final Map<String, Route> routes = new TreeMap<>();
+  private final Map<String, MoveRoute> routes = new TreeMap<>();
   private final Rota ticks;
   private final Rota flushes;
 
   /** Every route that is not idle. Only these are ticked and flushed. */
-  private final Set<Route> busy = new LinkedHashSet<>();
+  private final Set<MoveRoute> busy = new LinkedHashSet<>();
 
   /** Each job's latest move, until it has been answered and settled. */
-  private final Notes.Column<Move> byJob;
+  private final JobNotes.Column<Move> byJob;
 
   /** The Seals in the entry that is being applied, until their runs have taken them. */
   private final Queue<Transfer> sealed = new ArrayDeque<>();
@@ -111,12 +111,12 @@ public final class Moves {
     busy.add(move.run().route);
   }
 
-  private Job find(String id) {
+  private ZoneJob find(String id) {
     return term.state().jobs().find(id);
   }
 
   private Move inherit(
-      Job job, Head seal, @Nullable Transfer transfer, Cause cause, long sealedMs) {
+      ZoneJob job, Head seal, @Nullable Transfer transfer, Cause cause, long sealedMs) {
     int stateBytes = transfer == null ? 0 : transfer.stateBytes();
     var move = new Move(job, seal.getEpoch(), stateBytes, "", sealedMs, sealedMs);
     move.transfer = transfer;
@@ -128,13 +128,13 @@ public final class Moves {
     return move;
   }
 
-  public Route route(String zone) {
-    return routes.computeIfAbsent(zone, _ -> new Route(term, this, neighbours.get(zone)));
+  public MoveRoute route(String zone) {
+    return routes.computeIfAbsent(zone, _ -> new MoveRoute(term, this, neighbours.get(zone)));
   }
 
   /** Takes the number of moves to that zone that wait outside its line. */
   boolean isFull(String job, String to, int alsoWaiting) {
-    Route route = routes.get(to);
+    MoveRoute route = routes.get(to);
     return route != null
         && (route.admission().isFull()
             || route.waiting().isFullFor(job)
@@ -152,7 +152,7 @@ public final class Moves {
   /** Takes a requested move of a held job that {@linkplain #isLeaving is not leaving} already. */
   void request(String to, Cause cause, Move move) {
     remember(move);
-    Route route = route(to);
+    MoveRoute route = route(to);
     route.admission().onRequested(move);
     route.waiting().add(cause, move);
     busy.add(route);
@@ -168,7 +168,7 @@ public final class Moves {
   }
 
   /** Returns false if the route has no room for the move's state. */
-  boolean sendAhead(Route route, Cause cause, Move move) {
+  boolean sendAhead(MoveRoute route, Cause cause, Move move) {
     busy.add(route);
     return route.ahead().offer(cause, move);
   }
@@ -182,7 +182,7 @@ public final class Moves {
   }
 
   /** Whether a move of the job is under way that has no Seal yet. */
-  public boolean isLeaving(Job job) {
+  public boolean isLeaving(ZoneJob job) {
     Move move = byJob.get(job);
     while (move != null && move.run().isSealed()) {
       move = move.earlier;
@@ -191,7 +191,7 @@ public final class Moves {
   }
 
   /** The move that this zone's Seal of that epoch began, if it is still under way. */
-  private @Nullable Move sealed(Job job, long epoch) {
+  private @Nullable Move sealed(ZoneJob job, long epoch) {
     Move move = byJob.get(job);
     while (move != null
         && (move.epoch != epoch || (move.transfer == null && !move.run().isSealed()))) {
@@ -205,7 +205,7 @@ public final class Moves {
     return carrying(term.state().jobs().findActive(seal.getJob()), seal.getHash());
   }
 
-  private @Nullable Move carrying(@Nullable Job job, ByteString sealHash) {
+  private @Nullable Move carrying(@Nullable ZoneJob job, ByteString sealHash) {
     Move move = byJob.get(job);
     while (move != null && (move.transfer == null || !move.transfer.hash().equals(sealHash))) {
       move = move.earlier;
@@ -215,7 +215,7 @@ public final class Moves {
 
   /** Tells the listener, now or later, the outcome of this zone's Seal of that epoch. */
   public void follow(String id, long epoch, String to, Move.Listener listener) {
-    Job job = find(id);
+    ZoneJob job = find(id);
     Move move = sealed(job, epoch);
     if (move == null) {
       Head seal = Head.newBuilder().setJob(id).setEpoch(epoch).setPeer(to).build();
@@ -264,7 +264,7 @@ public final class Moves {
   }
 
   /** Asks for the job back from wherever it is going. Returns whether it is going anywhere. */
-  boolean reclaim(Job job) {
+  boolean reclaim(ZoneJob job) {
     boolean any = false;
     for (Move move = byJob.get(job); move != null; move = move.earlier) {
       if (move.transfer != null) {
@@ -285,7 +285,7 @@ public final class Moves {
 
   /** Asks for the sealed jobs of cancelled drains back. */
   public void reclaimCancelled() {
-    busy.forEach(Route::reclaimCancelled);
+    busy.forEach(MoveRoute::reclaimCancelled);
   }
 
   /** How many of a drain's jobs are sealed, with no verdict. */
@@ -319,7 +319,7 @@ public final class Moves {
   /** Takes verdicts by what they say, whichever call they answer, and then goes on. */
   public void onVerdicts(String zone, Bundle verdicts, Runnable then) {
     Shipment likely = shipmentAnsweredBy(verdicts);
-    Trust trust = term.state().trust();
+    KnownSites trust = term.state().trust();
     term.sidework()
         .run(
             verdicts.getRecordsCount(),
@@ -439,7 +439,7 @@ public final class Moves {
   }
 
   private @Nullable Move decidedBy(HashedRecord verdict) {
-    Job job = term.state().jobs().findActive(verdict.record().getJob());
+    ZoneJob job = term.state().jobs().findActive(verdict.record().getJob());
     for (Move move = byJob.get(job); move != null; move = move.earlier) {
       if (move.transfer != null && move.verdict == null && move.transfer.isDecidedBy(verdict)) {
         return move;
@@ -468,7 +468,7 @@ public final class Moves {
   }
 
   /** The sink has taken some of the job's records. */
-  public void onTaken(Job job, long endedEpoch, long nowMs) {
+  public void onTaken(ZoneJob job, long endedEpoch, long nowMs) {
     for (Move move = byJob.get(job); move != null; move = move.earlier) {
       if (!move.fenced && endedEpoch >= move.epoch) {
         move.fenced = true;
@@ -479,21 +479,21 @@ public final class Moves {
   }
 
   /** The sink's word that the job is stranded is on its way to the log. */
-  public void onStranded(Job job) {
+  public void onStranded(ZoneJob job) {
     for (Move move = byJob.get(job); move != null; move = move.earlier) {
       move.stranded = true;
     }
   }
 
   /** The log has the sink's word that the job is forked or stranded. */
-  public void onRefused(Job job) {
+  public void onRefused(ZoneJob job) {
     for (Move move = byJob.get(job); move != null; move = move.earlier) {
       review(move);
     }
   }
 
   /** Call it while the entry is being applied. */
-  public void onSettled(Job job, Transfer transfer) {
+  public void onSettled(ZoneJob job, Transfer transfer) {
     settled.add(new Settled(job, transfer));
   }
 
@@ -578,19 +578,19 @@ public final class Moves {
   }
 
   public void tick() {
-    ticks.serve(busy, Route::tick);
-    busy.removeIf(Route::isIdle);
+    ticks.serve(busy, MoveRoute::tick);
+    busy.removeIf(MoveRoute::isIdle);
     unstored.tick(term.nowMs());
   }
 
   public void flush() {
-    flushes.serve(busy, Route::flush);
+    flushes.serve(busy, MoveRoute::flush);
   }
 
   /** How many moves count against the limits of {@link Admission}. */
   int countAdmitted() {
     int count = 0;
-    for (Route route : routes.values()) {
+    for (MoveRoute route : routes.values()) {
       count += route.admission().countAll();
     }
     return count;
@@ -598,7 +598,7 @@ public final class Moves {
 
   public void checkInvariants() {
     long stoppingBytes = 0;
-    for (Route route : routes.values()) {
+    for (MoveRoute route : routes.values()) {
       route.checkInvariants();
       stoppingBytes += route.stoppingBytes();
       verify(route.isIdle() || busy.contains(route), "a route with work is served");

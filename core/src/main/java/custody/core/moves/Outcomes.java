@@ -11,9 +11,9 @@ import custody.core.rows.JobRow;
 import custody.core.rows.Place;
 import custody.core.term.Term;
 import custody.core.zone.Drains;
-import custody.core.zone.Job;
 import custody.core.zone.Transfer;
 import custody.core.zone.Unconfirmed;
+import custody.core.zone.ZoneJob;
 import custody.lineage.Succession;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Outcomes(Term term) {
   /** The outcome of this zone's Seal of that epoch, or null if it has none yet. */
-  @Nullable MoveReply of(Job job, long epoch, String to, boolean admitHeard) {
+  @Nullable MoveReply of(ZoneJob job, long epoch, String to, boolean admitHeard) {
     if (job.standing() == JobRow.Standing.STRANDED && job.epoch() == epoch) {
       return stranded();
     }
@@ -74,12 +74,12 @@ public record Outcomes(Term term) {
     };
   }
 
-  boolean isFenced(Job job, long epoch) {
+  boolean isFenced(ZoneJob job, long epoch) {
     return term.jobs().endedEpoch(job) >= epoch;
   }
 
   /** Whether the sink has yet to confirm that the job came here, so its last zone may still pay. */
-  public boolean isArriving(Job job) {
+  public boolean isArriving(ZoneJob job) {
     return job.standing() == JobRow.Standing.HELD
         && term.jobs().unconfirmed(job).stream()
             .filter(Unconfirmed::isOwn)

@@ -42,11 +42,11 @@ final class Pace {
   private final Window window = newWindow();
 
   /** The moves that have been stopped and not yet sent, and those that have no verdict. */
-  private final Load unsent = new Load();
+  private final MoveBytes unsent = new MoveBytes();
 
-  private final Load undecided = new Load();
-  private final Load[] undecidedByShard =
-      Stream.generate(Load::new).limit(Shards.MOST).toArray(Load[]::new);
+  private final MoveBytes undecided = new MoveBytes();
+  private final MoveBytes[] undecidedByShard =
+      Stream.generate(MoveBytes::new).limit(Shards.MOST).toArray(MoveBytes[]::new);
 
   private long windowMeasuredMs;
 
@@ -131,11 +131,11 @@ final class Pace {
     return unsent.of(run.traffic) <= run.bytes();
   }
 
-  Load undecided() {
+  MoveBytes undecided() {
     return undecided;
   }
 
-  Load unsent() {
+  MoveBytes unsent() {
     return unsent;
   }
 

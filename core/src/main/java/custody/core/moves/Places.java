@@ -4,8 +4,8 @@ import com.google.common.primitives.Longs;
 import custody.api.Bundle;
 import custody.api.Certificate;
 import custody.core.rows.Place;
-import custody.core.zone.Archive;
 import custody.core.zone.Unconfirmed;
+import custody.core.zone.ZoneArchive;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -56,7 +56,7 @@ final class Places {
     return copies.size() >= MAX_COPIES;
   }
 
-  List<Bundle> prove(Archive archive, Certificate certificate) {
+  List<Bundle> prove(ZoneArchive archive, Certificate certificate) {
     var bundles = new ArrayList<Bundle>();
     if (leafCount > 0) {
       bundles.add(archive.prove(certificate, ascending(leaves, leafCount)));

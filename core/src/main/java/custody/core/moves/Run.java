@@ -50,7 +50,7 @@ public final class Run {
     DONE
   }
 
-  final Route route;
+  final MoveRoute route;
   final Cause cause;
   final Traffic traffic;
   final boolean hasSmallStates;
@@ -71,7 +71,7 @@ public final class Run {
   /** Its moves that have a transfer. */
   private int unsettled;
 
-  Run(Term term, Route route, Cause cause, Traffic traffic, boolean hasSmallStates) {
+  Run(Term term, MoveRoute route, Cause cause, Traffic traffic, boolean hasSmallStates) {
     this.term = term;
     this.route = route;
     this.cause = cause;

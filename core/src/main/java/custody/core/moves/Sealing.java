@@ -12,7 +12,7 @@ final class Sealing {
   private static final int RUNS_AVERAGED = 16;
 
   private final Window window = new Window(LEAST_BYTES, LEAST_BYTES, QUEUE_MS);
-  private final Load load = new Load();
+  private final MoveBytes load = new MoveBytes();
   private double usualMs;
 
   boolean hasRoom(Traffic traffic) {

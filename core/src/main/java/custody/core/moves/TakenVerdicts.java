@@ -20,8 +20,8 @@ import custody.core.log.TakenOverJobs;
 import custody.core.log.TakeoverStep;
 import custody.core.peers.SinkLink;
 import custody.core.term.Term;
-import custody.core.zone.Job;
 import custody.core.zone.Transfer;
+import custody.core.zone.ZoneJob;
 import custody.lineage.OpenBundle;
 import custody.lineage.Succession;
 import java.util.ArrayList;
@@ -170,7 +170,7 @@ record TakenVerdicts(Term term, SinkLink shard) {
   }
 
   private boolean isOpen(Transfer transfer) {
-    Job job = jobOf(transfer);
+    ZoneJob job = jobOf(transfer);
     return job.transfers().contains(transfer) && !job.wasRefusedAt(transfer.leaf());
   }
 
@@ -181,7 +181,7 @@ record TakenVerdicts(Term term, SinkLink shard) {
     }
   }
 
-  private Job jobOf(Transfer transfer) {
+  private ZoneJob jobOf(Transfer transfer) {
     return term.state().jobs().find(transfer.job());
   }
 }

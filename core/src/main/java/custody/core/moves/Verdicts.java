@@ -4,7 +4,7 @@ import custody.api.Bundle;
 import custody.api.CustodyRecord;
 import custody.api.RecordType;
 import custody.core.Committed;
-import custody.core.Trust;
+import custody.core.KnownSites;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
 import java.util.Arrays;
@@ -32,7 +32,7 @@ final class Verdicts {
   }
 
   /** Null if their proof fails. */
-  static @Nullable Verdicts open(Bundle verdicts, Shipment likely, Trust trust) {
+  static @Nullable Verdicts open(Bundle verdicts, Shipment likely, KnownSites trust) {
     OpenBundle bundle = Committed.tryOpen(verdicts);
     if (bundle == null) {
       return null;

@@ -8,7 +8,7 @@ import custody.core.peers.Outbox;
 import custody.core.peers.SinkLinks;
 import custody.core.term.Term;
 import custody.core.zone.Confirmations;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.EnumMap;
@@ -32,7 +32,7 @@ final class Waiting {
 
   private final Term term;
   private final Moves all;
-  private final Route route;
+  private final MoveRoute route;
   private final Map<Traffic, Deque<Run>> lines = new EnumMap<>(Traffic.class);
 
   /** Runs that the sink holds up, which must not hold up the rest. */
@@ -47,7 +47,7 @@ final class Waiting {
   /** By shard, the moves that are no part of a backlog. */
   private final int[] prompt = new int[Shards.MOST];
 
-  Waiting(Term term, Moves all, Route route) {
+  Waiting(Term term, Moves all, MoveRoute route) {
     this.term = term;
     this.all = all;
     this.route = route;
@@ -113,7 +113,7 @@ final class Waiting {
   }
 
   /** What a waiting move waits for. */
-  String reason(Job job) {
+  String reason(ZoneJob job) {
     String zone = route.zone();
     if (route.neighbour().isSilent()) {
       return zone + ", which is silent";
@@ -129,7 +129,7 @@ final class Waiting {
     return "earlier moves to " + zone;
   }
 
-  private @Nullable String awaitedToPay(Job job) {
+  private @Nullable String awaitedToPay(ZoneJob job) {
     if (!job.hasRoom() && !Confirmations.hasRoom(term.jobs().row(job))) {
       return "the sink, which has not confirmed the job's last records";
     }

@@ -5,8 +5,8 @@ import custody.api.KnownStep;
 import custody.api.ReportStepsRequest;
 import custody.api.Request;
 import custody.core.rows.Stay;
-import custody.core.zone.Job;
 import custody.core.zone.JobCursor;
+import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -78,7 +78,7 @@ final class KnownSteps {
       }
     } else {
       for (int i = 0; i < JOBS_IN_CALL && !active.isDone(); i++) {
-        Job job = active.next();
+        ZoneJob job = active.next();
         if (job != null) {
           add(job, 0, report);
         }
@@ -87,7 +87,7 @@ final class KnownSteps {
     return Request.newBuilder().setReportSteps(report).build();
   }
 
-  private void add(Job job, long sealedStep, ReportStepsRequest.Builder report) {
+  private void add(ZoneJob job, long sealedStep, ReportStepsRequest.Builder report) {
     if (!job.hasHead() || !isOfShard.test(job.id())) {
       return;
     }

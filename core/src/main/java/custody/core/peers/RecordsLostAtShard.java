@@ -17,8 +17,8 @@ import custody.api.ReportStepsRequest;
 import custody.api.Request;
 import custody.core.rows.Place;
 import custody.core.term.Term;
-import custody.core.zone.Archive;
 import custody.core.zone.History;
+import custody.core.zone.ZoneArchive;
 import custody.lineage.HashedRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -51,7 +51,7 @@ final class RecordsLostAtShard {
   private record Own(long leaf, String job, long epoch) {}
 
   private final Term term;
-  private final Archive archive;
+  private final ZoneArchive archive;
   private final SinkLink sink;
   private final Predicate<String> isOfShard;
   private final Queue<Own> thisRound = new ArrayDeque<>();

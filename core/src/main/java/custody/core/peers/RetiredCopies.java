@@ -6,8 +6,8 @@ import custody.api.PeerCall;
 import custody.core.rows.Place;
 import custody.core.term.Lane;
 import custody.core.term.Term;
-import custody.core.zone.Job;
 import custody.core.zone.Unconfirmed;
+import custody.core.zone.ZoneJob;
 import custody.lineage.Roster;
 import java.util.HashSet;
 import java.util.List;
@@ -29,7 +29,7 @@ public final class RetiredCopies {
   }
 
   /** The shard has seen all of the job's records, and cannot take them. */
-  public void onBehind(Job job) {
+  public void onBehind(ZoneJob job) {
     if (term.nowMs() >= showAgainAtMs) {
       showAgainAtMs = term.nowMs() + SHOW_AGAIN_MS;
       shown.clear();
@@ -40,7 +40,7 @@ public final class RetiredCopies {
     }
   }
 
-  private void showToWriters(Job job, Certificate certificate) {
+  private void showToWriters(ZoneJob job, Certificate certificate) {
     List<Place> copies =
         term.jobs().unconfirmed(job).stream()
             .filter(it -> !it.isOwn())

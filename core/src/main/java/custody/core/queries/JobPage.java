@@ -9,8 +9,8 @@ import custody.api.Reply;
 import custody.core.Answer;
 import custody.core.Inputs;
 import custody.core.rows.JobRow;
-import custody.core.zone.Jobs;
 import custody.core.zone.Routing;
+import custody.core.zone.ZoneJobs;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class JobPage implements Work {
   private static final int JOBS_PER_STEP = 64;
 
-  private final Jobs jobs;
+  private final ZoneJobs jobs;
   private final LabelIndex index;
   private final ListJobsRequest request;
   private final Function<String, JobInfo> describe;
@@ -32,7 +32,7 @@ final class JobPage implements Work {
   private int bytes;
 
   JobPage(
-      Jobs jobs,
+      ZoneJobs jobs,
       LabelIndex index,
       ListJobsRequest request,
       Function<String, JobInfo> describe,

@@ -3,7 +3,7 @@ package custody.core.queries;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import custody.core.rows.JobRow;
-import custody.core.zone.Jobs;
+import custody.core.zone.ZoneJobs;
 import custody.lineage.Labels;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,10 +31,10 @@ final class LabelIndex {
   private static final Comparator<Entry> ORDER =
       Comparator.comparingInt(Entry::valueHash).thenComparing(Entry::job, Arrays::compareUnsigned);
 
-  private final Jobs jobs;
+  private final ZoneJobs jobs;
   private final SequencedMap<String, Column> columns = new LinkedHashMap<>(16, 0.75f, true);
 
-  LabelIndex(Jobs jobs) {
+  LabelIndex(ZoneJobs jobs) {
     this.jobs = jobs;
   }
 

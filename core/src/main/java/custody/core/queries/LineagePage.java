@@ -13,9 +13,9 @@ import custody.core.Refused;
 import custody.core.Store;
 import custody.core.rows.JobRow;
 import custody.core.rows.Place;
-import custody.core.zone.Archive;
 import custody.core.zone.History;
-import custody.core.zone.Jobs;
+import custody.core.zone.ZoneArchive;
+import custody.core.zone.ZoneJobs;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,7 @@ final class LineagePage {
 
   /** On any thread. */
   Reply.Builder read(Store rows) {
-    var page = new ProvenRecords(new Archive(rows, certificate), certificate);
+    var page = new ProvenRecords(new ZoneArchive(rows, certificate), certificate);
     ByteString next = fill(page, rows);
     return Reply.newBuilder().setGetRecords(page.finish().setNext(next));
   }
@@ -50,7 +50,7 @@ final class LineagePage {
     for (String id : new LinkedHashSet<>(request.getJobsList())) {
       ByteString first = History.episodesOf(id);
       if (after.isEmpty() || after.startsWith(first)) {
-        JobRow row = Jobs.storedRow(rows, id);
+        JobRow row = ZoneJobs.storedRow(rows, id);
         for (ByteString at = after.isEmpty() ? first : after; at != null; ) {
           if (page.isFull()) {
             return at;

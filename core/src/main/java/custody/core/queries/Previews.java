@@ -10,9 +10,9 @@ import custody.api.Policy;
 import custody.core.Feature;
 import custody.core.Inputs;
 import custody.core.rows.JobRow;
-import custody.core.zone.Job;
 import custody.core.zone.Routing;
 import custody.core.zone.Rules;
+import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -151,7 +151,7 @@ public final class Previews {
     if (emptiest != null) {
       preview.putDestinations(emptiest, preview.getDestinationsOrDefault(emptiest, 0) + 1);
       plannedBytes.merge(roomFor(job, emptiest), leader.footprint(job.getJob()), Long::sum);
-      Job held = state.jobs().find(job.getJob());
+      ZoneJob held = state.jobs().find(job.getJob());
       if (!usesCopies || !held.isCopiedIn(emptiest)) {
         preview.setStateBytes(preview.getStateBytes() + held.stateBytes());
       }
@@ -174,7 +174,7 @@ public final class Previews {
   /** Visits the jobs that are held both at its first step and when their turn comes. */
   private Work scan(Consumer<Head> visitor, Runnable onDone) {
     return new Work() {
-      private @Nullable Iterator<Job> jobs;
+      private @Nullable Iterator<ZoneJob> jobs;
 
       @Override
       public boolean step() {
@@ -185,7 +185,7 @@ public final class Previews {
           onDone.run();
           return false;
         }
-        Job job = jobs.next();
+        ZoneJob job = jobs.next();
         if (job.standing() == JobRow.Standing.HELD) {
           visitor.accept(job.head());
         }

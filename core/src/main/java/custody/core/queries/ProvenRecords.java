@@ -5,7 +5,7 @@ import custody.api.Certificate;
 import custody.api.Limits;
 import custody.api.RecordsReply;
 import custody.core.rows.Place;
-import custody.core.zone.Archive;
+import custody.core.zone.ZoneArchive;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -18,7 +18,7 @@ final class ProvenRecords {
   /** The page's size is known only as its records are proven. */
   private static final int PROVEN_TOGETHER = 128;
 
-  private final Archive archive;
+  private final ZoneArchive archive;
   private final Certificate certificate;
   private final RecordsReply.Builder page = RecordsReply.newBuilder();
   private final Set<Certificate> certificates = new LinkedHashSet<>();
@@ -27,14 +27,14 @@ final class ProvenRecords {
   private int bytes;
 
   /** The certificate is for the zone's own records. */
-  ProvenRecords(Archive archive, Certificate certificate) {
+  ProvenRecords(ZoneArchive archive, Certificate certificate) {
     this.archive = archive;
     this.certificate = certificate;
   }
 
   /** A record that the certificate does not cover was written after the call, and is left out. */
   void add(Place place) {
-    if (Archive.covers(certificate, place) && found.add(place)) {
+    if (ZoneArchive.covers(certificate, place) && found.add(place)) {
       unproven.add(place);
       if (unproven.size() == PROVEN_TOGETHER) {
         prove();
@@ -44,7 +44,7 @@ final class ProvenRecords {
 
   /** Z4: it gets a bundle of its own, whose certificate says so. */
   void addSignedAgain(Place place) {
-    if (Archive.covers(certificate, place) && found.add(place)) {
+    if (ZoneArchive.covers(certificate, place) && found.add(place)) {
       prove(certificate.toBuilder().setSignedAgain(true).build(), List.of(place));
     }
   }

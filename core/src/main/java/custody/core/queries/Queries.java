@@ -44,7 +44,7 @@ public final class Queries {
   private final Turns turns;
   private final LabelIndex labels;
   private final Previews previews;
-  private final Evidence evidence;
+  private final TreeQueries evidence;
 
   public Queries(ZoneState state, Host host, Barriers barriers, LeaderView leader) {
     this.state = state;
@@ -54,7 +54,7 @@ public final class Queries {
     this.turns = new Turns(host, barriers, state.store());
     this.labels = new LabelIndex(state.jobs());
     this.previews = new Previews(state, leader);
-    this.evidence = new Evidence(state);
+    this.evidence = new TreeQueries(state);
   }
 
   /** Throws {@link Refused} if the request is bad, or its caller has too many. */

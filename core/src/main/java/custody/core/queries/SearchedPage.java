@@ -13,7 +13,7 @@ import custody.core.rows.DrainRow;
 import custody.core.rows.Episode;
 import custody.core.zone.Drains;
 import custody.core.zone.Governance;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import custody.lineage.HashedRecord;
 
@@ -67,7 +67,7 @@ final class SearchedPage implements Work {
         || isSpared(seal)) {
       return;
     }
-    Job job = state.jobs().find(seal.getJob());
+    ZoneJob job = state.jobs().find(seal.getJob());
     Episode ending = state.ending(seal.getJob(), seal.getEpoch());
     if (ending != null
         && ending.getOutcome() == RecordType.ADMIT

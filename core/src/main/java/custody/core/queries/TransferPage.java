@@ -12,7 +12,7 @@ import custody.core.Answer;
 import custody.core.Inputs;
 import custody.core.rows.JobRow;
 import custody.core.zone.Confirmations;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import java.util.Comparator;
 import java.util.List;
@@ -80,7 +80,7 @@ final class TransferPage implements Work {
     return false;
   }
 
-  private void addSealed(Job job, List<TransferInfo> moves) {
+  private void addSealed(ZoneJob job, List<TransferInfo> moves) {
     job.transfers().forEach(transfer -> moves.add(leader.describe(transfer)));
     int seal = Confirmations.indexOf(job.unconfirmed(), job.hash());
     if (job.standing() == JobRow.Standing.DEPARTED

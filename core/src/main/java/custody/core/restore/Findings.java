@@ -4,7 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** What one {@link Round} has found. */
+/** What one {@link RepairRound} has found. */
 final class Findings {
   /** The jobs to look at again. */
   final Set<String> unsettled = new LinkedHashSet<>();

@@ -6,7 +6,7 @@ import custody.api.WantedRecord;
 import custody.core.log.Command;
 import custody.core.rows.JobRow.Standing;
 import custody.core.term.Term;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
 import java.util.HashSet;
@@ -31,7 +31,7 @@ final class ForgottenRecords {
   }
 
   /** What to ask the sink for, of a job whose chain it has up to this position. */
-  List<WantedRecord> through(long position, Job job) {
+  List<WantedRecord> through(long position, ZoneJob job) {
     long known = job.standing() == Standing.DISPUTED ? 0 : job.head().getPosition();
     List<WantedRecord> records =
         LongStream.rangeClosed(Math.max(known, position - MOST_OF_ONE_JOB), position)

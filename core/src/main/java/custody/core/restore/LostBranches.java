@@ -6,7 +6,7 @@ import custody.api.HeadsReply;
 import custody.api.SinkJob;
 import custody.core.rows.JobRow.Standing;
 import custody.core.term.Term;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import custody.lineage.Succession;
 import java.util.HashMap;
 import java.util.Map;
@@ -58,7 +58,7 @@ final class LostBranches {
     return behind != null && behind.lastMs() - behind.firstMs() >= PATIENCE_MS;
   }
 
-  private boolean isBehind(SinkJob atSink, Job job) {
+  private boolean isBehind(SinkJob atSink, ZoneJob job) {
     Head head = atSink.getHead();
     boolean isHere = atSink.hasHead() && Succession.holder(head).equals(term.state().name());
     if (!atSink.getStrandedBy().isEmpty() || !(isHere || isOpen(job))) {
@@ -69,7 +69,7 @@ final class LostBranches {
         || (atSink.hasHead() && Succession.endedEpoch(head) < job.endedEpoch());
   }
 
-  private static boolean isOpen(Job job) {
+  private static boolean isOpen(ZoneJob job) {
     return job.awaitsSink()
         || !job.transfers().isEmpty()
         || job.hasState()
@@ -78,7 +78,7 @@ final class LostBranches {
   }
 
   /** A position before which the shard has confirmed every record of the zone's branch. */
-  private static long confirmedBelow(Job job) {
+  private static long confirmedBelow(ZoneJob job) {
     if (!job.unconfirmed().isEmpty()) {
       return job.unconfirmed().getFirst().position();
     }

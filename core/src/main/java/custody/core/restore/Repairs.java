@@ -21,8 +21,8 @@ import custody.core.rows.JobRow.Standing;
 import custody.core.term.Lane;
 import custody.core.workers.Footprints;
 import custody.core.zone.Confirmations;
-import custody.core.zone.Job;
 import custody.core.zone.Unconfirmed;
+import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
@@ -71,7 +71,7 @@ final class Repairs {
 
   /** On other disks the job's first zone refused that create, and gave the id back. */
   private void dropIfRefused(SinkJob unknown) {
-    Job job = zone.jobs().find(unknown.getJob());
+    ZoneJob job = zone.jobs().find(unknown.getJob());
     if (job.standing() == Standing.DISPUTED) {
       repair(job).setDropCreate(true);
     } else if (shard.lostBranches().isLost(job.id())) {
@@ -91,11 +91,11 @@ final class Repairs {
     if (isMoving(head) && Succession.holder(head).equals(zone.name())) {
       wanted.add(sealOf(head));
     }
-    Job job = zone.jobs().findActive(head.getJob());
+    ZoneJob job = zone.jobs().findActive(head.getJob());
     if (job != null && job.step() == 0 && !job.mayRun() && job.hasState()) {
       wanted.add(createOf(head.getJob()));
     }
-    Job known = zone.jobs().find(head.getJob());
+    ZoneJob known = zone.jobs().find(head.getJob());
     if (isHere(atSink) && !isAwaited(known) && isStale(known, head, /* isHere= */ true)) {
       // A Seal at the chain's end is signed again when it is reclaimed.
       long last = isMoving(head) ? sealOf(head).getPosition() - 1 : head.getPosition();
@@ -112,7 +112,7 @@ final class Repairs {
     return !isOver(atSink) && Succession.holder(atSink.getHead()).equals(zone.name());
   }
 
-  private boolean isAwaited(Job job) {
+  private boolean isAwaited(ZoneJob job) {
     return job.awaitsSink() || zone.takeovers().isPending(job.id());
   }
 
@@ -176,7 +176,7 @@ final class Repairs {
 
   private void decide(SinkJob atSink) {
     Head head = atSink.getHead();
-    Job job = zone.jobs().find(head.getJob());
+    ZoneJob job = zone.jobs().find(head.getJob());
     boolean isOver = isOver(atSink);
     boolean isHere = isHere(atSink);
     if (!isOver && isMoving(head) && !lacksOwnSeal(job, head)) {
@@ -217,7 +217,7 @@ final class Repairs {
    * The sink cannot judge a branch that passes through keys which have since been replaced. But a
    * record in the place of its head is refused for certain, unless that head is an Abort (Z1).
    */
-  private void refuseRivalOf(Head head, Job job) {
+  private void refuseRivalOf(Head head, ZoneJob job) {
     for (Unconfirmed rival : Confirmations.firstBranch(job.unconfirmed(), zone.archive())) {
       if (rival.position() == head.getPosition()
           && !rival.hash().equals(head.getHash())
@@ -241,18 +241,18 @@ final class Repairs {
    * The sink keeps no Seal that it took before format 7, and one under revoked keys proves nothing.
    * Such a job stays lost unless its receiver admits it, and the recovery does not wait for that.
    */
-  private boolean lacksOwnSeal(Job job, Head moving) {
+  private boolean lacksOwnSeal(ZoneJob job, Head moving) {
     return job.standing() == Standing.LOST
         && job.type() == RecordType.SEAL
         && !records.containsKey(sealOf(moving));
   }
 
-  private static boolean isStuck(Job job) {
+  private static boolean isStuck(ZoneJob job) {
     return job.standing() == Standing.LOST || job.standing() == Standing.DISPUTED;
   }
 
   /** The head was read a moment ago, so the zone may rightly be ahead of it. */
-  private boolean isStale(Job job, Head head, boolean isHere) {
+  private boolean isStale(ZoneJob job, Head head, boolean isHere) {
     if (Succession.endedEpoch(head) < job.endedEpoch()) {
       return false;
     }
@@ -270,14 +270,14 @@ final class Repairs {
   }
 
   /** An Abort is not past its Seal, since the sender will hear it as usual. */
-  private static boolean isPast(Head head, Job job) {
+  private static boolean isPast(Head head, ZoneJob job) {
     return head.getEpoch() > job.epoch()
         || (head.getEpoch() == job.epoch()
             && Succession.opensEpoch(job.type())
             && !Succession.opensEpoch(head.getType()));
   }
 
-  private void catchUp(Job job, Head head, boolean isHere) {
+  private void catchUp(ZoneJob job, Head head, boolean isHere) {
     Head next = head;
     if (isHere && head.getType() == RecordType.ABORT) {
       HashedRecord seal = records.get(sealOf(head));
@@ -296,7 +296,7 @@ final class Repairs {
                 && !create.record().getStateHash().equals(job.stay().getStateHash()));
   }
 
-  private void recoverLost(Job job, Head head) {
+  private void recoverLost(ZoneJob job, Head head) {
     if (job.type() == RecordType.SEAL) {
       HashedRecord seal = records.get(sealOf(head));
       if (seal != null && seal.hash().equals(job.hash())) {
@@ -317,7 +317,7 @@ final class Repairs {
     }
   }
 
-  private RepairJobs.Item.Builder repair(Job job) {
+  private RepairJobs.Item.Builder repair(ZoneJob job) {
     findings.hasRepaired = true;
     findings.unsettled.add(job.id());
     return repairs.addJobsBuilder().setJob(job.id()).setIfHead(job.hash());
@@ -348,7 +348,7 @@ final class Repairs {
   }
 
   private boolean wasVoid(RepairJobs.Item item) {
-    Job job = zone.jobs().findActive(item.getJob());
+    ZoneJob job = zone.jobs().findActive(item.getJob());
     return item.hasCatchUp() && job != null && job.hasState();
   }
 }

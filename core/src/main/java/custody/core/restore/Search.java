@@ -3,7 +3,7 @@ package custody.core.restore;
 import custody.core.Feature;
 import custody.core.peers.Neighbours;
 import custody.core.rows.JobRow.Standing;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a {@link Round} compares the zone's jobs with one shard, and which jobs.
+ * Decides when a {@link RepairRound} compares the zone's jobs with one shard, and which jobs.
  *
  * <p>A recovery begins with a full round, and then follows the jobs that were unsettled. Other
  * zones may still be bringing the sink records that this zone has forgotten. So the recovery ends
@@ -28,7 +28,7 @@ final class Search {
   private final AtShard shard;
   private final ZoneState zone;
   private final Neighbours neighbours;
-  private @Nullable Round round;
+  private @Nullable RepairRound round;
   private Findings last = new Findings();
   private long lastRoundMs = Long.MIN_VALUE;
   private int pauseMs;
@@ -123,22 +123,22 @@ final class Search {
             && zone.trust().sites().stream().anyMatch(site -> isRecovered(site.getName())));
   }
 
-  private Round nextRound() {
+  private RepairRound nextRound() {
     isLastFullRound =
         isRecovering()
             && hasCaughtUp
             && !hasFoundAll
             && shard.term().nowMs() - quietSinceMs >= QUIET_MS;
     return isLastFullRound || (isRecovering() && !hasCaughtUp)
-        ? Round.full(shard)
-        : Round.of(shard, isRecovering() ? last.unsettled : Set.of(), needingRepair());
+        ? RepairRound.full(shard)
+        : RepairRound.of(shard, isRecovering() ? last.unsettled : Set.of(), needingRepair());
   }
 
   /**
    * A dispute can name the wrong zone, or be beyond the sink to judge. So during a recovery, every
    * job that the sink has not confirmed is looked at.
    */
-  private Predicate<Job> needingRepair() {
+  private Predicate<ZoneJob> needingRepair() {
     boolean settlesAll = isAnyZoneRecovering();
     return job ->
         job.standing() == Standing.LOST
@@ -152,7 +152,7 @@ final class Search {
         : zone.peers().isRecovered(name);
   }
 
-  private void onOver(Round over) {
+  private void onOver(RepairRound over) {
     last = over.findings;
     hasCaughtUp |= over.isFull() && !last.hasStaleJob;
     hasFoundAll |= isLastFullRound;

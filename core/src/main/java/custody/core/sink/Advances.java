@@ -19,8 +19,8 @@ import custody.api.SinkJob;
 import custody.api.Site;
 import custody.core.Committed;
 import custody.core.Feature;
+import custody.core.KnownSites;
 import custody.core.TakeoverRule;
-import custody.core.Trust;
 import custody.core.log.ShardNote;
 import custody.core.log.SinkCall;
 import custody.core.sink.OfferedRecords.Offered;
@@ -37,7 +37,7 @@ import java.util.Map;
 
 /** The rules of `advance`: which records extend their jobs' chains. */
 record Advances(
-    Shard shard, Ledger ledger, Trust trust, SinkInfo.Builder totals, StepsInDoubt inDoubt) {
+    Shard shard, Ledger ledger, KnownSites trust, SinkInfo.Builder totals, StepsInDoubt inDoubt) {
   /** The reply to an advance with no records, which tells the zone of the others. */
   AdvanceReply.Builder emptyReply(AdvanceRequest request) {
     var view = ShardView.newBuilder();
@@ -128,7 +128,7 @@ record Advances(
 
   private void extend(
       String id, List<Offered> records, SinkCall call, long timeMs, AdvanceReply.Builder reply) {
-    Job job = ledger.find(id);
+    LedgerJob job = ledger.find(id);
     records.removeIf(it -> it.source().weight() == Weight.RETIRED && !isBesideOpenAbort(job, it));
     if (records.isEmpty()) {
       return;
@@ -203,7 +203,7 @@ record Advances(
   }
 
   /** Its Create did not count, as under revoked keys, and its zone can never sign that again. */
-  private boolean awaitsALostCreate(Job job) {
+  private boolean awaitsALostCreate(LedgerJob job) {
     return !job.hasHead()
         && trust.isWrittenOff(job.reservedBy())
         && ledger.has(Feature.GROWN_LISTS);
@@ -214,7 +214,7 @@ record Advances(
     return request.getByLeaf() && record.source().roster().zone().equals(request.getZone());
   }
 
-  private void append(String id, Job job, Offered offered, long previousNumber) {
+  private void append(String id, LedgerJob job, Offered offered, long previousNumber) {
     HashedRecord record = offered.record();
     long bundle = ledger.has(Feature.RECORDS_AT_SINK) ? offered.storeIn(ledger) : 0;
     job.extend(
@@ -239,7 +239,7 @@ record Advances(
     return new AbortsOnBackups(ledger.store());
   }
 
-  private boolean isBesideOpenAbort(Job job, Offered offered) {
+  private boolean isBesideOpenAbort(LedgerJob job, Offered offered) {
     return endsInOpenAbort(job) && offered.position() == job.position();
   }
 
@@ -247,11 +247,11 @@ record Advances(
    * Z1: an Abort is final only with its Return. Until then another verdict on the same Seal takes
    * its place, since the sender may have heard only that one. A sound zone never writes two.
    */
-  private boolean replacesAbort(Job job, HashedRecord record) {
+  private boolean replacesAbort(LedgerJob job, HashedRecord record) {
     return followsAbortedSeal(job, record) && permission(job, record) == Result.TAKEN;
   }
 
-  private boolean followsAbortedSeal(Job job, HashedRecord record) {
+  private boolean followsAbortedSeal(LedgerJob job, HashedRecord record) {
     if (!endsInOpenAbort(job)
         || record.record().getPosition() != job.position()
         || job.hasHash(record.hash())
@@ -264,26 +264,26 @@ record Advances(
   }
 
   /** Z1: only its writer may forget such an Abort. The others must bring it with its Return. */
-  private boolean lacksReturn(Job job, Offered last, SinkCall call) {
+  private boolean lacksReturn(LedgerJob job, Offered last, SinkCall call) {
     return isBesideOpenAbort(job, last)
         && !job.zone().equals(call.getRequest().getAdvance().getZone());
   }
 
-  private boolean endsInOpenAbort(Job job) {
+  private boolean endsInOpenAbort(LedgerJob job) {
     return job.hasHead() && job.type() == RecordType.ABORT && ledger.has(Feature.RESTORE_CHECK);
   }
 
   /** Whether an honest zone may have written this refused record, because of a takeover. */
-  private static boolean isVoid(Job job, HashedRecord refused) {
+  private static boolean isVoid(LedgerJob job, HashedRecord refused) {
     return refused.record().getType() == RecordType.TAKEOVER || isBeforeTakeover(job, refused);
   }
 
-  private static boolean isBeforeTakeover(Job job, HashedRecord record) {
+  private static boolean isBeforeTakeover(LedgerJob job, HashedRecord record) {
     return record.record().getEpoch() < Succession.lastTakeoverEpoch(job.epoch());
   }
 
   /** T7: a Takeover needs its absence. It is refused for good only if that can never permit it. */
-  private Result permission(Job job, HashedRecord hashed) {
+  private Result permission(LedgerJob job, HashedRecord hashed) {
     CustodyRecord record = hashed.record();
     if (record.getType() != RecordType.TAKEOVER) {
       return Result.TAKEN;
@@ -306,7 +306,7 @@ record Advances(
     return lasts ? Result.BEHIND : Result.FORKED;
   }
 
-  private Result judge(Job job, HashedRecord record) {
+  private Result judge(LedgerJob job, HashedRecord record) {
     long position = record.record().getPosition();
     long next = job.hasHead() ? job.position() + 1 : 0;
     if (position >= next && isBeforeTakeover(job, record)) {
@@ -342,7 +342,7 @@ record Advances(
   }
 
   /** Only 0.3.1 logs whom it awaits, and its entries must apply as they did. */
-  private boolean leavesAwaitedZone(Job job, HashedRecord record) {
+  private boolean leavesAwaitedZone(LedgerJob job, HashedRecord record) {
     ShardNote note = ledger.note();
     return note != null
         && record.record().getType() == RecordType.ADMIT

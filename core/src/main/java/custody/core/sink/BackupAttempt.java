@@ -79,13 +79,13 @@ final class BackupAttempt {
     rows.forEach((key, value) -> {
       if (cancelled) {
         throw new IOException("the term has ended, or the log has been replaced");
-      } else if (key.equals(History.END)) {
+      } else if (key.equals(MarkChain.END)) {
         HistoryRow history = HistoryRow.parseFrom(value);
         manifest.setPosition(history.getPosition());
         if (format.has(Feature.SINK_RECOVERY)) {
           manifest.setMarksKey(history.getKey()).setShard(site);
         }
-      } else if (key.equals(Outbox.STATE)) {
+      } else if (key.equals(UnshippedEntries.STATE)) {
         OffsiteEnd shipped = OffsiteRow.parseFrom(value).getShipped();
         manifest.setNextFile(shipped.getFile() + 1).setLogBytes(shipped.getBytes());
       }

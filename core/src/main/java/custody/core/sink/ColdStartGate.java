@@ -14,8 +14,8 @@ import custody.api.Site;
 import custody.core.Feature;
 import custody.core.Host;
 import custody.core.Inputs;
+import custody.core.KnownSites;
 import custody.core.Refused;
-import custody.core.Trust;
 import custody.core.log.Awaited;
 import custody.core.sink.OutsideCopy.State;
 import custody.lineage.Hashes;
@@ -49,8 +49,8 @@ final class ColdStartGate {
   private static final int MOST_NAMED = 8;
 
   private final SinkState state;
-  private final Trust trust;
-  private final History history;
+  private final KnownSites trust;
+  private final MarkChain history;
   private final Federation federation;
   private final ShardMetadata metadata;
   private final Processes processes;

@@ -16,7 +16,7 @@ record DatabaseImport(Ledger ledger, SinkInfo.Builder totals, StepsInDoubt inDou
   /** Stops at the first that does not continue the ledger and its job. */
   void apply(List<Payment> payments) {
     for (Payment payment : payments) {
-      Job job = ledger.find(payment.getJob());
+      LedgerJob job = ledger.find(payment.getJob());
       if (payment.getSequence() != totals.getPayments() + 1
           || payment.getStep() != job.lastStep() + 1
           || payment.getPreviousSequence() != job.lastSequence()) {
@@ -43,7 +43,7 @@ record DatabaseImport(Ledger ledger, SinkInfo.Builder totals, StepsInDoubt inDou
    * J4: if a zone has just brought back a lost upgrade, that version began with the first payment
    * since. A later start would convert the job's state a second time.
    */
-  void onRecord(Job job) {
+  void onRecord(LedgerJob job) {
     if (!job.awaitsVersion() || !ledger.history().wasRecovered()) {
       return;
     }
@@ -70,7 +70,7 @@ record DatabaseImport(Ledger ledger, SinkInfo.Builder totals, StepsInDoubt inDou
   }
 
   /** The lost replicas had fixed this step, so later steps of the version may be in doubt. */
-  private void startVersion(Job job, long firstStep) {
+  private void startVersion(LedgerJob job, long firstStep) {
     job.startVersion(firstStep, ledger.history().position() + 1, /* recoveries= */ 0);
   }
 }

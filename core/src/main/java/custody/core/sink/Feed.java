@@ -79,7 +79,7 @@ public final class Feed {
 
   /** Whether the cursor is of replicas whose payments were imported, though its mark is lost. */
   private boolean wasImported(Cursor cursor) {
-    History history = ledger.history();
+    MarkChain history = ledger.history();
     return history.predatesRecovery(cursor.mark())
         && history.gave(cursor.mark())
         && recovery.hasImportedThrough(cursor.sequence());

@@ -5,7 +5,7 @@ import custody.api.SinkInfo;
 import custody.api.WriteOffRequest;
 import custody.core.Feature;
 import custody.core.Format;
-import custody.core.Trust;
+import custody.core.KnownSites;
 import java.util.List;
 
 /**
@@ -19,7 +19,7 @@ final class GrownLists {
   private GrownLists() {}
 
   /** The job has just taken a record. A stranded job takes none, so it was not stranded before. */
-  static void onExtended(Job job, Trust trust, SinkInfo.Builder totals) {
+  static void onExtended(LedgerJob job, KnownSites trust, SinkInfo.Builder totals) {
     if (!job.isStranded(trust)
         || job.isFinished()
         || !Format.orV4(totals.getFormat()).has(Feature.GROWN_LISTS)) {

@@ -42,7 +42,7 @@ final class Inboxes {
   }
 
   /** Call it whenever a live job changes. */
-  void onChanged(Job job) {
+  void onChanged(LedgerJob job) {
     String id = job.id();
     if (job.isWoken() && woken.add(id)) {
       store.put(Key.of(WOKEN, id), LiveState.newBuilder().setWakes(true).build());

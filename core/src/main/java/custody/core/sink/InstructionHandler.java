@@ -83,7 +83,7 @@ final class InstructionHandler {
     for (int i = 0; reply.hasAddInstructions() && i < additions.size(); i++) {
       Added.Builder added = reply.getAddInstructionsBuilder().getResultsBuilder(i);
       if (added.hasWoken()) {
-        Job job = state.ledger().find(additions.get(i).getJob());
+        LedgerJob job = state.ledger().find(additions.get(i).getJob());
         if (job.isWoken() && budget.hasRoom()) {
           LiveStep step = state.steps().liveStep(job, calendar.offsetMs());
           added.setWoken(budget.spend(step.offer(calendar)));
@@ -105,7 +105,7 @@ final class InstructionHandler {
       if (id == null) {
         return;
       }
-      Job job = state.ledger().find(id);
+      LedgerJob job = state.ledger().find(id);
       Set<String> reminders = remindersByZone.get(job.zone());
       // The date may have been set back since.
       long ageMs = Math.abs(calendar.estimateMs() - job.live().getOldestMs());

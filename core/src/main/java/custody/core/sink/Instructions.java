@@ -8,14 +8,14 @@ import custody.api.EncryptedInstruction;
 import custody.api.Limits;
 import custody.api.LiveState;
 import custody.api.StepInput;
-import custody.core.Trust;
+import custody.core.KnownSites;
 import custody.core.log.InstructionKey;
 import custody.core.log.SinkCall;
 import java.util.HashSet;
 import java.util.List;
 
 /** J1: the rules by which the sink accepts instructions. */
-record Instructions(Ledger ledger, Trust trust) {
+record Instructions(Ledger ledger, KnownSites trust) {
   AddInstructionsReply.Builder apply(SinkCall call) {
     var reply = AddInstructionsReply.newBuilder();
     for (Addition addition : call.getRequest().getAddInstructions().getAdditionsList()) {
@@ -26,7 +26,7 @@ record Instructions(Ledger ledger, Trust trust) {
 
   private Added.Builder apply(SinkCall call, Addition addition) {
     String id = addition.getJob();
-    Job job = ledger.find(id);
+    LedgerJob job = ledger.find(id);
     var added = Added.newBuilder().setResult(judge(call.getSite(), job, addition));
     if (added.getResult() != Added.Result.ACCEPTED) {
       return added;
@@ -52,7 +52,7 @@ record Instructions(Ledger ledger, Trust trust) {
     return job.isWoken() && !wasWoken ? added.setWoken(StepInput.getDefaultInstance()) : added;
   }
 
-  private Added.Result judge(String zone, Job job, Addition addition) {
+  private Added.Result judge(String zone, LedgerJob job, Addition addition) {
     if (job.isRetired() || job.isStranded(trust)) {
       return Added.Result.ENDED;
     } else if (!job.isOpenTo(zone, addition.getOpening()) || job.lastStep() == 0) {
@@ -83,7 +83,7 @@ record Instructions(Ledger ledger, Trust trust) {
    * A job's time never goes back. Nor does it reach the instant that the job waits for until that
    * wait has been counted, or fast clocks and any instruction would bring a cut-off forward.
    */
-  private long timeOfArrivalMs(Job job, SinkCall call) {
+  private long timeOfArrivalMs(LedgerJob job, SinkCall call) {
     LiveState live = job.live();
     long nowMs = call.getCalendarMs();
     if (live.getUntilMs() > 0 && nowMs < job.dueMs(ledger.offset(call.getOffsetMs()))) {

@@ -39,10 +39,10 @@ final class JobTable {
 
   private final Store store;
   private final long capacityBytes;
-  private final @Nullable Job[] buckets;
+  private final @Nullable LedgerJob[] buckets;
 
   /** It may still list some that have since been written. */
-  private final List<Job> heldBack = new ArrayList<>();
+  private final List<LedgerJob> heldBack = new ArrayList<>();
 
   private final Fields rowFields = new Fields();
   private final Fields headFields = new Fields();
@@ -63,7 +63,7 @@ final class JobTable {
     this.store = store;
     this.capacityBytes = capacityBytes;
     buckets =
-        new Job
+        new LedgerJob
             [IntMath.ceilingPowerOfTwo(
                 Math.toIntExact(Math.ceilDiv(capacityBytes, BYTES_PER_BUCKET)))];
     rowsToWarm = 4L * buckets.length;
@@ -74,8 +74,8 @@ final class JobTable {
   }
 
   /** The result is good until the next call, which may forget it. */
-  Job find(String id) {
-    Job job = cached(id);
+  LedgerJob find(String id) {
+    LedgerJob job = cached(id);
     if (job != null) {
       return job;
     }
@@ -96,22 +96,22 @@ final class JobTable {
     for (int i = 0; i < places.length; i++) {
       places[i] = bucketOf(ids.get(i));
     }
-    @Nullable Job[] chains = new Job[places.length];
+    @Nullable LedgerJob[] chains = new LedgerJob[places.length];
     for (int i = 0; i < places.length; i++) {
       chains[i] = buckets[places[i]];
     }
-    for (Job first : chains) {
-      for (Job job = first; job != null; job = job.next) {
+    for (LedgerJob first : chains) {
+      for (LedgerJob job = first; job != null; job = job.next) {
         touched += job.touch();
       }
     }
   }
 
-  private @Nullable Job cached(String id) {
+  private @Nullable LedgerJob cached(String id) {
     byte[] name = id.getBytes(UTF_8);
     int bucket = bucketOf(id);
     int length = 0;
-    for (Job job = buckets[bucket]; job != null; job = job.next, length++) {
+    for (LedgerJob job = buckets[bucket]; job != null; job = job.next, length++) {
       if (job.hasId(name)) {
         return job;
       }
@@ -122,11 +122,11 @@ final class JobTable {
     return null;
   }
 
-  private Job cache(String id, @Nullable SinkJob row) {
+  private LedgerJob cache(String id, @Nullable SinkJob row) {
     for (int left = buckets.length; bytes > capacityBytes && left > 0; left--) {
       forget(nextToForget++ & (buckets.length - 1));
     }
-    var job = new Job(id.getBytes(UTF_8));
+    var job = new LedgerJob(id.getBytes(UTF_8));
     if (row != null) {
       job.load(row);
     }
@@ -160,11 +160,11 @@ final class JobTable {
     return rowsToWarm <= 0 || bytes >= capacityBytes;
   }
 
-  void savePayment(Job job, Payment payment, Offset offset) {
+  void savePayment(LedgerJob job, Payment payment, Offset offset) {
     store.put(Key.of(LAST_PAYMENTS, payment.getJob()), job.onPayment(payment, offset));
   }
 
-  void save(Job job) {
+  void save(LedgerJob job) {
     charge(job);
     if (!job.awaitsRecord()
         || heldBackBytes > Math.min(capacityBytes / 2, MOST_HELD_BACK_BYTES)
@@ -178,9 +178,9 @@ final class JobTable {
   }
 
   /** A job that is held back is never forgotten, so only the last few of a chain may be. */
-  private static boolean isCrowded(Job job) {
+  private static boolean isCrowded(LedgerJob job) {
     int following = 0;
-    for (Job next = job.next; next != null; next = next.next) {
+    for (LedgerJob next = job.next; next != null; next = next.next) {
       following++;
     }
     return following >= LONGEST_CHAIN / 2;
@@ -237,13 +237,13 @@ final class JobTable {
             .build();
   }
 
-  private void write(Job job) {
+  private void write(LedgerJob job) {
     store.put(Key.of(TABLE, job.id()), job.encode(rowFields, headFields).toByteArray());
     heldBackBytes -= job.heldBack ? job.chargedBytes : 0;
     job.heldBack = false;
   }
 
-  private void charge(Job job) {
+  private void charge(LedgerJob job) {
     int more = job.footprint() - job.chargedBytes;
     job.chargedBytes += more;
     bytes += more;
@@ -252,8 +252,8 @@ final class JobTable {
 
   /** Keeps only the jobs whose rows are held back. */
   private void forget(int bucket) {
-    Job kept = null;
-    for (Job job = buckets[bucket], next; job != null; job = next) {
+    LedgerJob kept = null;
+    for (LedgerJob job = buckets[bucket], next; job != null; job = next) {
       next = job.next;
       job.next = job.heldBack ? kept : null;
       if (job.heldBack) {

@@ -33,9 +33,9 @@ public class Ledger {
   private final Absences absences;
   private final ZoneCheckpoints checkpoints;
   private final Payments payments;
-  private final History history;
+  private final MarkChain history;
   private final LostZones lostZones;
-  private final Outbox outbox;
+  private final UnshippedEntries outbox;
   private final SetBack setBack;
   private final Inboxes inboxes;
   private final HeldRow<SinkInfo> storedTotals;
@@ -58,10 +58,10 @@ public class Ledger {
     absences = new Absences(store);
     checkpoints = new ZoneCheckpoints(store);
     payments = new Payments(store, totals.getPayments());
-    history = new History(store);
+    history = new MarkChain(store);
     lostZones = new LostZones(store);
     inboxes = new Inboxes(store);
-    outbox = new Outbox(store, history, payments, this::countKeptRecords);
+    outbox = new UnshippedEntries(store, history, payments, this::countKeptRecords);
     setBack = new SetBack(store);
     note = store.get(NOTE, ShardNote.parser());
   }
@@ -70,7 +70,7 @@ public class Ledger {
     return store;
   }
 
-  public History history() {
+  public MarkChain history() {
     return history;
   }
 
@@ -82,7 +82,7 @@ public class Ledger {
     return inboxes;
   }
 
-  Outbox outbox() {
+  UnshippedEntries outbox() {
     return outbox;
   }
 
@@ -141,12 +141,12 @@ public class Ledger {
   }
 
   public @Nullable SinkJob job(String id) {
-    Job job = find(id);
+    LedgerJob job = find(id);
     return job.isKnown() ? job.row() : null;
   }
 
   /** The result is good until another job is read. */
-  Job find(String id) {
+  LedgerJob find(String id) {
     return jobs.find(id);
   }
 
@@ -156,12 +156,12 @@ public class Ledger {
   }
 
   public void putJob(SinkJob row) {
-    Job job = find(row.getJob());
+    LedgerJob job = find(row.getJob());
     job.load(row);
     save(job);
   }
 
-  public void save(Job job) {
+  public void save(LedgerJob job) {
     jobs.save(job);
     if (job.isLive()) {
       inboxes.onChanged(job);
@@ -238,7 +238,7 @@ public class Ledger {
     return payments;
   }
 
-  void pay(Job job, Payment payment, Offset offset) {
+  void pay(LedgerJob job, Payment payment, Offset offset) {
     if (job.isLive() && !payment.hasInput()) {
       // Only a recovery enters such a step, and its caller saves the job.
       job.setLive(job.live().toBuilder().setInboxInDoubt(true).build());

@@ -9,8 +9,8 @@ import custody.api.ListPaymentsRequest;
 import custody.api.Payment;
 import custody.api.SinkJob;
 import custody.core.Inputs;
+import custody.core.KnownSites;
 import custody.core.Refused;
-import custody.core.Trust;
 import custody.lineage.Succession;
 import java.util.List;
 import java.util.Set;
@@ -27,7 +27,7 @@ final class Listings {
 
   private Listings() {}
 
-  static HeadsReply.Builder heads(Ledger ledger, Trust trust, GetHeadsRequest request) {
+  static HeadsReply.Builder heads(Ledger ledger, KnownSites trust, GetHeadsRequest request) {
     var reply = HeadsReply.newBuilder().setGuarded(true);
     List<String> writtenOff = trust.writtenOff();
     for (String id : request.getJobsList()) {

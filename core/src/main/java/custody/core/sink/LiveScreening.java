@@ -34,7 +34,7 @@ final class LiveScreening {
   }
 
   /** Answers a write that only asks. {@link #addNextInput} completes it if the step is new. */
-  Written.Builder answer(Job job, String zone, Write question) {
+  Written.Builder answer(LedgerJob job, String zone, Write question) {
     Written.Builder refusal = steps.refusalOfEpoch(job, zone, question);
     if (refusal != null) {
       return refusal;
@@ -63,7 +63,7 @@ final class LiveScreening {
   }
 
   /** Why the sink would never pay this new step, worded to follow "the step", or null. */
-  @Nullable String objection(Job job, Write write) {
+  @Nullable String objection(LedgerJob job, Write write) {
     if (!write.hasInput()) {
       return job.isLive() || write.getUntilMs() != 0
           ? "does not say what time it saw: run the job as a LiveJob"
@@ -79,7 +79,7 @@ final class LiveScreening {
   }
 
   /** When the job's next step is due with this write's input, or 0 if that input is refused. */
-  long dueMs(Job job, Write write) {
+  long dueMs(LedgerJob job, Write write) {
     StepInput input = next(job).accept(write);
     return input == null ? 0 : next(job).dueMs(input);
   }
@@ -89,7 +89,7 @@ final class LiveScreening {
    * step saw, so a recovery must never find a state that depends on a step which it lacks.
    */
   Written.Builder onceShipped(Write write, Written.Builder written) {
-    Job job = steps.job(write.getJob());
+    LedgerJob job = steps.job(write.getJob());
     if (!job.isLive() || job.lastSequence() <= shipper.lastPayment()) {
       return written;
     }
@@ -101,7 +101,7 @@ final class LiveScreening {
 
   /** Adds the input of the job's next step and the wait for it, if the worker has got that far. */
   void addNextInput(Write write, Written.Builder written) {
-    Job job = steps.job(write.getJob());
+    LedgerJob job = steps.job(write.getJob());
     long wanted =
         switch (written.getResult()) {
           case PAID, REPEATED -> write.getStep() + 1;
@@ -132,7 +132,7 @@ final class LiveScreening {
         .setWaitMs(staysEarly && waitMs == 0 ? written.getWaitMs() : waitMs);
   }
 
-  private LiveStep next(Job job) {
+  private LiveStep next(LedgerJob job) {
     return steps.liveStep(job, calendar.offsetMs());
   }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * it. It has then consumed every instruction with an earlier time. Several inputs can meet that
  * rule. The first that is paid is recorded, and every replay must use it.
  */
-record LiveStep(Inboxes inboxes, Job job, Offset offset) {
+record LiveStep(Inboxes inboxes, LedgerJob job, Offset offset) {
   /** The time that the step sees unless it is woken, or 0 if the job has no schedule yet. */
   private long deadlineMs() {
     LiveState live = job.live();

@@ -159,7 +159,7 @@ public final class LogClaim {
     OffsiteEnd end = last.getEnd();
     return OffsiteFile.newBuilder()
         .setEnd(end.toBuilder().setFile(end.getFile() + 1).setPosition(end.getPosition() + 1))
-        .setMark(History.markOfClaim(backup.manifest().getMarksKey(), last.getMark(), entry))
+        .setMark(MarkChain.markOfClaim(backup.manifest().getMarksKey(), last.getMark(), entry))
         .setLogId(backup.manifest().getLogId())
         .addEntries(entry.bytes())
         .build();

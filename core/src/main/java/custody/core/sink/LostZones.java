@@ -53,7 +53,7 @@ final class LostZones {
   }
 
   /** Whether only a lost zone could write the job's next record. */
-  boolean writeNextRecordOf(Job job) {
+  boolean writeNextRecordOf(LedgerJob job) {
     return contains(job.hasHead() ? Succession.nextWriter(job.row().getHead()) : job.reservedBy());
   }
 }

@@ -22,7 +22,7 @@ final class MarkHandler {
   private static final int MAX_STRANGERS = 32;
   private static final String JUDGING = "the sink is looking for a caller's mark in its log";
 
-  private final History history;
+  private final MarkChain history;
   private final Proposals<Reply.Builder> proposals;
   private final Host host;
   private final ByteString secret;
@@ -32,7 +32,7 @@ final class MarkHandler {
 
   /** The secret becomes the key of the shard's marks, if it has none. */
   MarkHandler(
-      History history,
+      MarkChain history,
       Proposals<Reply.Builder> proposals,
       Host host,
       ByteString secret,

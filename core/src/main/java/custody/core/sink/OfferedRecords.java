@@ -9,7 +9,7 @@ import custody.api.CustodyRecord;
 import custody.api.RecordType;
 import custody.core.Checkpoints;
 import custody.core.Feature;
-import custody.core.Trust;
+import custody.core.KnownSites;
 import custody.core.log.SinkCall;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
@@ -94,13 +94,13 @@ final class OfferedRecords {
 
   private final Shard shard;
   private final Ledger ledger;
-  private final Trust trust;
+  private final KnownSites trust;
   private final SinkCall call;
   private final OfferedRosters rosters;
   private final Map<String, List<Offered>> byJob;
   private boolean areAllBelieved = true;
 
-  OfferedRecords(Shard shard, Ledger ledger, Trust trust, SinkCall call) {
+  OfferedRecords(Shard shard, Ledger ledger, KnownSites trust, SinkCall call) {
     this.shard = shard;
     this.ledger = ledger;
     this.trust = trust;

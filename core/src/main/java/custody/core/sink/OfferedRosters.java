@@ -5,7 +5,7 @@ import custody.api.Certificate;
 import custody.api.CustodyRecord;
 import custody.api.Shards;
 import custody.api.Site;
-import custody.core.Trust;
+import custody.core.KnownSites;
 import custody.core.log.SinkCall;
 import custody.lineage.LineageException;
 import custody.lineage.RevokedKeys;
@@ -16,12 +16,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What counts under the rosters that come with an advance, if the shard has adopted others. */
-record OfferedRosters(Trust trust, SinkCall call, boolean revokesByKeyId) {
+record OfferedRosters(KnownSites trust, SinkCall call, boolean revokesByKeyId) {
   /**
    * R17: a shard retires a zone's roster only once the zone has brought all that it signed under
    * it. If the zone died before that, its peers would have the only copies, under the old keys.
    */
-  static boolean mayAdoptCallers(Trust trust, AdvanceRequest request) {
+  static boolean mayAdoptCallers(KnownSites trust, AdvanceRequest request) {
     Site zone = trust.site(request.getZone());
     Roster adopted = trust.roster(request.getZone());
     return !request.getOwesEarlierRecords()

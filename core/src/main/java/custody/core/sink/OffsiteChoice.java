@@ -11,12 +11,12 @@ final class OffsiteChoice {
           + " `--set offsite=DIR`. To accept that a restore may pay steps twice, start each with"
           + " `--set offsite=none` instead";
 
-  private final Outbox outbox;
+  private final UnshippedEntries outbox;
   private final Processes processes;
   private boolean namesDirectory;
   private boolean saysNone;
 
-  OffsiteChoice(Outbox outbox, Processes processes) {
+  OffsiteChoice(UnshippedEntries outbox, Processes processes) {
     this.outbox = outbox;
     this.processes = processes;
   }

@@ -117,7 +117,7 @@ public final class Rebuild {
   }
 
   private void replay(Decoded decoded, SinkState state, long through) throws IOException {
-    History history = state.ledger().history();
+    MarkChain history = state.ledger().history();
     OffsiteFile file = decoded.file();
     target.write(() -> {
       long position = file.getEnd().getPosition() - file.getEntriesCount();

@@ -11,7 +11,7 @@ import custody.api.Site;
 import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Key;
-import custody.core.Trust;
+import custody.core.KnownSites;
 import custody.core.log.LowestOffset;
 import custody.core.log.RecoveryChange;
 import custody.core.log.RecoveryRow;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Recovery {
   private final Ledger ledger;
-  private final Trust trust;
+  private final KnownSites trust;
   private final HeldRow<RecoveryRow> stored;
 
   /** By zone, a leaf below which the shard has judged every record. */
@@ -43,7 +43,7 @@ final class Recovery {
   private RecoveryInfo latest;
   private long unprovenSteps;
 
-  Recovery(Ledger ledger, Trust trust) {
+  Recovery(Ledger ledger, KnownSites trust) {
     this.ledger = ledger;
     this.trust = trust;
     stored = new HeldRow<>(ledger.store(), Key.of(Tables.RECOVERY), this::row);

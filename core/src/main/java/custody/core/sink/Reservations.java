@@ -14,7 +14,7 @@ import custody.lineage.Succession;
 record Reservations(Ledger ledger, SinkInfo.Builder totals) {
   ReserveReply.Builder apply(String zone, ReserveRequest request, long timeMs) {
     for (String id : request.getReleasedList()) {
-      Job job = ledger.find(id);
+      LedgerJob job = ledger.find(id);
       if (supersedes(zone, request, job)) {
         job.reserve(zone, request.getSerial(), true);
         ledger.save(job);
@@ -22,7 +22,7 @@ record Reservations(Ledger ledger, SinkInfo.Builder totals) {
     }
     var reply = ReserveReply.newBuilder();
     for (String id : request.getJobsList()) {
-      Job job = ledger.find(id);
+      LedgerJob job = ledger.find(id);
       if (!job.isKnown()) {
         totals.setJobs(totals.getJobs() + 1);
       }
@@ -47,7 +47,7 @@ record Reservations(Ledger ledger, SinkInfo.Builder totals) {
    * A recovery may have lost an id's reservation, so a Create stands for it. One that is brought
    * for the recovery also replaces another zone's reservation, whose release may have been lost.
    */
-  void restore(Job job, HashedRecord create, AdvanceRequest advance) {
+  void restore(LedgerJob job, HashedRecord create, AdvanceRequest advance) {
     boolean isFree = !job.isKnown() || job.isReleased() || advance.getRecovery() > 0;
     if (isFree && Succession.objection(null, create) == null) {
       totals.setJobs(totals.getJobs() + (job.isKnown() ? 0 : 1));
@@ -55,7 +55,7 @@ record Reservations(Ledger ledger, SinkInfo.Builder totals) {
     }
   }
 
-  private static boolean supersedes(String zone, ReserveRequest request, Job job) {
+  private static boolean supersedes(String zone, ReserveRequest request, LedgerJob job) {
     return !job.hasHead()
         && job.reservedBy().equals(zone)
         && job.reserveSerial() < request.getSerial();

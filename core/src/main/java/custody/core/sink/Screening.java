@@ -93,7 +93,7 @@ final class Screening {
   private boolean screenRest() {
     while (items.size() < request.getWrite().getWritesCount()) {
       var item = new Item(request.getWrite().getWrites(items.size()));
-      Job job = steps.job(item.write.getJob());
+      LedgerJob job = steps.job(item.write.getJob());
       try {
         screen(item, job);
       } catch (InArchive missing) {
@@ -123,7 +123,7 @@ final class Screening {
     var dueAfter = new HashMap<Long, Long>();
     for (Item item : items) {
       if (wantsRound && item.isNext) {
-        Job job = steps.job(item.write.getJob());
+        LedgerJob job = steps.job(item.write.getJob());
         long dueMs = dueMs(item, job);
         if (dueMs > calendar.reachedMs() || (item.needsAnchor && anchorMs == 0)) {
           item.answer = Written.newBuilder().setResult(Result.EARLY);
@@ -179,11 +179,11 @@ final class Screening {
     if (written.getResult() != Result.EARLY && written.getResult() != Result.OTHER_INPUT) {
       return false;
     }
-    Job job = steps.job(write.getJob());
+    LedgerJob job = steps.job(write.getJob());
     return job.isPaused() && write.getStep() > job.lastStep();
   }
 
-  private void screen(Item item, Job job) {
+  private void screen(Item item, LedgerJob job) {
     Write write = item.write;
     if (write.getAsksVersions()) {
       item.answer = versionsFor(job, write);
@@ -218,7 +218,7 @@ final class Screening {
    * J4: null if the question must be logged, to fix a version's first step. A worker hears of that
    * step only once it is shipped, so no recovery can fix another.
    */
-  private Written.@Nullable Builder versionsFor(Job job, Write question) {
+  private Written.@Nullable Builder versionsFor(LedgerJob job, Write question) {
     Written.Builder refusal = steps.refusalOfEpoch(job, zone, question);
     if (refusal == null && steps.mayHaveLostVersionStart(job, question)) {
       return Written.newBuilder()
@@ -238,7 +238,7 @@ final class Screening {
         .setVersions(job.versions());
   }
 
-  private @Nullable String objection(Job job, Write write) {
+  private @Nullable String objection(LedgerJob job, Write write) {
     String ofLiveJob = live.objection(job, write);
     if (ofLiveJob != null) {
       return ofLiveJob;
@@ -254,7 +254,7 @@ final class Screening {
   }
 
   /** When the item's step is due by the present date, or 0 if it waits for nothing. */
-  private long dueMs(Item item, Job job) {
+  private long dueMs(Item item, LedgerJob job) {
     Offset offset = steps.offset(calendar.offsetMs());
     if (item.write.getStep() <= job.lastStep()) {
       return 0;
@@ -274,7 +274,7 @@ final class Screening {
       long waitMs = calendar.waitMs(written.getDueMs());
       written.setWaitMs(calendar.isAgreed() ? Math.max(1, waitMs) : RETRY_IN_DOUBT_MS);
     } else if (written.getDueMs() > 0) {
-      Job job = steps.job(write.getJob());
+      LedgerJob job = steps.job(write.getJob());
       Offset offset = steps.offset(calendar.offsetMs());
       boolean isHashed = written.getResult() == Result.PAID || !written.getReceipt().isEmpty();
       if (write.getStep() == job.lastStep()) {

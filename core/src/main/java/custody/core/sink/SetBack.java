@@ -61,7 +61,7 @@ final class SetBack {
 
   void apply(DueTimesChecked page, Ledger ledger) {
     for (DueTimesChecked.Delay delay : page.getDelaysList()) {
-      Job job = ledger.find(delay.getJob());
+      LedgerJob job = ledger.find(delay.getJob());
       if (job.lastStep() == delay.getLastStep()) {
         job.delay(delay.getByMs());
         ledger.save(job);

@@ -66,8 +66,8 @@ final class Shipper implements OutsideCopy {
   private record Waiter(long position, Runnable action) {}
 
   private final SinkState shard;
-  private final History history;
-  private final Outbox outbox;
+  private final MarkChain history;
+  private final UnshippedEntries outbox;
   private final Proposals<Reply.Builder> proposals;
   private final Host host;
   private final MarkHandler marks;

@@ -9,8 +9,8 @@ import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.core.Committed;
 import custody.core.Format;
+import custody.core.KnownSites;
 import custody.core.Refused;
-import custody.core.Trust;
 import custody.core.log.Command;
 import custody.core.log.SinkCall;
 import custody.core.migration.Format1Writes;
@@ -21,7 +21,7 @@ import java.util.List;
 public final class SinkState {
   private final Shard shard;
   private final Ledger ledger;
-  private final Trust trust;
+  private final KnownSites trust;
   private final SinkInfo.Builder totals;
   private final Reservations reservations;
   private final Advances advances;
@@ -35,7 +35,7 @@ public final class SinkState {
   public SinkState(Shard shard, Ledger ledger) {
     this.shard = shard;
     this.ledger = ledger;
-    this.trust = new Trust(ledger.trust(), ledger::putTrust);
+    this.trust = new KnownSites(ledger.trust(), ledger::putTrust);
     this.totals = ledger.totals().toBuilder();
     this.recovery = new Recovery(ledger, trust);
     this.inDoubt = new StepsInDoubt(ledger, trust, recovery, totals);
@@ -75,7 +75,7 @@ public final class SinkState {
     return ledger;
   }
 
-  public Trust trust() {
+  public KnownSites trust() {
     return trust;
   }
 

@@ -14,7 +14,7 @@ import custody.api.Written;
 import custody.api.Written.Result;
 import custody.core.Durations;
 import custody.core.Feature;
-import custody.core.Trust;
+import custody.core.KnownSites;
 import custody.core.log.ShardNote;
 import custody.core.log.SinkCall;
 import custody.lineage.Hashes;
@@ -40,13 +40,13 @@ final class Steps {
   private static final int CHECKPOINT_STEPS = 100;
 
   private final Ledger ledger;
-  private final Trust trust;
+  private final KnownSites trust;
   private final StepsInDoubt inDoubt;
   private final SinkInfo.Builder totals;
   private final Durations lateness = new Durations(50, 250, 1000, 5000, 30_000, 300_000);
   private List<Payment> readAhead = List.of();
 
-  Steps(Ledger ledger, Trust trust, SinkInfo.Builder totals, StepsInDoubt inDoubt) {
+  Steps(Ledger ledger, KnownSites trust, SinkInfo.Builder totals, StepsInDoubt inDoubt) {
     this.inDoubt = inDoubt;
     this.ledger = ledger;
     this.trust = trust;
@@ -76,7 +76,7 @@ final class Steps {
     return ledger.offset(offsetMs);
   }
 
-  Job job(String id) {
+  LedgerJob job(String id) {
     return ledger.find(id);
   }
 
@@ -88,7 +88,7 @@ final class Steps {
     return ledger.has(Feature.SINK_RECOVERY);
   }
 
-  LiveStep liveStep(Job job, long offsetMs) {
+  LiveStep liveStep(LedgerJob job, long offsetMs) {
     return new LiveStep(ledger.inboxes(), job, offset(offsetMs));
   }
 
@@ -115,7 +115,7 @@ final class Steps {
   }
 
   private Written.Builder apply(SinkCall call, Write write, long timeMs) {
-    Job job = job(write.getJob());
+    LedgerJob job = job(write.getJob());
     if (write.getAsksVersions()) {
       startVersion(job, call.getSite(), write);
       return notYet(job);
@@ -142,7 +142,7 @@ final class Steps {
   }
 
   /** J4: the first worker that asks after an upgrade fixes the new version's first step. */
-  private void startVersion(Job job, String zone, Write question) {
+  private void startVersion(LedgerJob job, String zone, Write question) {
     if (refusalOfEpoch(job, zone, question) == null
         && job.awaitsVersion()
         && !mayHaveLostVersionStart(job, question)) {
@@ -159,7 +159,7 @@ final class Steps {
    * Says PAID of a write that lacks nothing but, perhaps, its time. The epoch is checked before the
    * step, so a stale writer never hears that it was right.
    */
-  Written.Builder judge(Job job, String zone, Write write) {
+  Written.Builder judge(LedgerJob job, String zone, Write write) {
     Written.Builder refusal = refusalOfEpoch(job, zone, write);
     if (refusal != null) {
       return refusal;
@@ -189,7 +189,7 @@ final class Steps {
    * The parts of the job's last payment that a repeat is compared with, if the write has exactly
    * those. Otherwise null, and the payment must be read.
    */
-  @Nullable Payment recall(Job job, Write write) {
+  @Nullable Payment recall(LedgerJob job, Write write) {
     if (write.getStep() != job.lastStep() || !isHashed(write)) {
       return null;
     }
@@ -206,7 +206,7 @@ final class Steps {
   }
 
   /** Null if the write's epoch is open to that zone. */
-  Written.@Nullable Builder refusalOfEpoch(Job job, String zone, Write write) {
+  Written.@Nullable Builder refusalOfEpoch(LedgerJob job, String zone, Write write) {
     if (job.isOpenTo(zone, write) && !job.isStranded(trust)) {
       return null;
     }
@@ -221,7 +221,7 @@ final class Steps {
   }
 
   /** Whether a recovery lost the due time of the write's step, and the write does not give it. */
-  boolean lacksDueTime(Job job, Write write) {
+  boolean lacksDueTime(LedgerJob job, Write write) {
     return followsUnhashed(job, write)
         && !write.hasPreviousDelayMs()
         && write.getDueMs() == 0
@@ -231,19 +231,19 @@ final class Steps {
   /**
    * The new version may have begun at any step in doubt, so a guess could convert a state twice.
    */
-  boolean mayHaveLostVersionStart(Job job, Write question) {
+  boolean mayHaveLostVersionStart(LedgerJob job, Write question) {
     return job.awaitsVersion() && inDoubt.mayLackShippedSteps(job, question.getStep());
   }
 
-  boolean mayHaveLostInput(Job job, Write ofLiveJob) {
+  boolean mayHaveLostInput(LedgerJob job, Write ofLiveJob) {
     return inDoubt.mayHaveLostInput(job, ofLiveJob.getStep());
   }
 
-  private boolean endsInDoubt(Job job) {
+  private boolean endsInDoubt(LedgerJob job) {
     return inDoubt.endsInDoubtOrImported(job);
   }
 
-  static Written.Builder notYet(Job job) {
+  static Written.Builder notYet(LedgerJob job) {
     return Written.newBuilder().setResult(Result.NOT_YET).setLastStep(job.lastStepToTell());
   }
 
@@ -253,7 +253,7 @@ final class Steps {
    * that 0.2.0 paid. This then errs late: the longest of the write's own delay and of the recent
    * gaps between payments, even if an outage made that gap.
    */
-  long dueAfterUnhashedMs(Job job, Write write) {
+  long dueAfterUnhashedMs(LedgerJob job, Write write) {
     if (write.hasPreviousDelayMs()) {
       return inDoubt.delayBeginsMs(payment(job, job.lastStep()))
           + bounded(write.getPreviousDelayMs());
@@ -271,28 +271,28 @@ final class Steps {
   }
 
   /** Where a time that counts from the job's last step, which has no hash, falls by this offset. */
-  long dateAfterUnhashed(Job job, long dueMs, Offset offset) {
+  long dateAfterUnhashed(LedgerJob job, long dueMs, Offset offset) {
     return endsInDoubt(job)
         ? inDoubt.dateAfter(job, dueMs, offset)
         : offset.dateAfterUnhashed(dueMs);
   }
 
   /** The same for an earlier step with no hash, whose line the next recovery may lose again. */
-  long dateAfterEarlierUnhashed(Job job, long dueMs, Offset offset) {
+  long dateAfterEarlierUnhashed(LedgerJob job, long dueMs, Offset offset) {
     return inDoubt.hasLinesSinceRecovery(job) ? inDoubt.dateAfter(job, dueMs, offset) : dueMs;
   }
 
   /** Whether the write's delay has no due time to count from. */
-  static boolean needsAnchor(Job job, Write write) {
+  static boolean needsAnchor(LedgerJob job, Write write) {
     return isHashed(write) && !job.hasSchedule();
   }
 
-  static boolean followsUnhashed(Job job, Write write) {
+  static boolean followsUnhashed(LedgerJob job, Write write) {
     return needsAnchor(job, write) && job.lastStep() > 0;
   }
 
   /** The job's payments from a step on: at least one, and fewer than the limit if they are big. */
-  List<Payment> payments(Job job, long fromStep, int limit) {
+  List<Payment> payments(LedgerJob job, long fromStep, int limit) {
     var payments = new ArrayList<Payment>();
     try {
       ledger
@@ -312,7 +312,7 @@ final class Steps {
     return payments;
   }
 
-  boolean mayOpen(Job job, long epoch) {
+  boolean mayOpen(LedgerJob job, long epoch) {
     return epoch > job.epoch() && !job.isRetired() && !job.isStranded(trust);
   }
 
@@ -367,7 +367,8 @@ final class Steps {
   }
 
   /** R12, J2 and J3. */
-  private void payIfDue(SinkCall call, Job job, Write write, long timeMs, Written.Builder written) {
+  private void payIfDue(
+      SinkCall call, LedgerJob job, Write write, long timeMs, Written.Builder written) {
     Offset offset = offset(call.getOffsetMs());
     LiveStep live = write.hasInput() ? liveStep(job, call.getOffsetMs()) : null;
     StepInput input = live == null ? null : live.accept(write);
@@ -411,11 +412,12 @@ final class Steps {
   }
 
   /** What the next step waits for. A first one waits for nothing, however the clocks differ. */
-  static long nextDueMs(Job job, Offset offset) {
+  static long nextDueMs(LedgerJob job, Offset offset) {
     return job.lastStep() == 0 ? 0 : job.dueMs(offset);
   }
 
-  private Payment newPayment(SinkCall call, Job job, Write write, long timeMs, long nextDueMs) {
+  private Payment newPayment(
+      SinkCall call, LedgerJob job, Write write, long timeMs, long nextDueMs) {
     boolean finishes = isHashed(write) && write.getFinishes();
     totals.setPayments(totals.getPayments() + 1);
     return Payment.newBuilder()
@@ -435,7 +437,7 @@ final class Steps {
         .build();
   }
 
-  private Payment payment(Job job, long step) {
+  private Payment payment(LedgerJob job, long step) {
     if (step == job.lastStep()) {
       // Most replays write only this one.
       return ledger.payments().readInSlice(job.lastSequence(), step);

@@ -17,8 +17,8 @@ import custody.api.SinkJob;
 import custody.api.Versions;
 import custody.api.Write;
 import custody.core.Key;
+import custody.core.KnownSites;
 import custody.core.Store;
-import custody.core.Trust;
 import custody.core.log.ShardNote;
 import custody.core.log.UnprovenStep;
 import org.jspecify.annotations.Nullable;
@@ -44,11 +44,11 @@ final class StepsInDoubt {
 
   private final Ledger ledger;
   private final Store store;
-  private final Trust trust;
+  private final KnownSites trust;
   private final Recovery recovery;
   private final SinkInfo.Builder totals;
 
-  StepsInDoubt(Ledger ledger, Trust trust, Recovery recovery, SinkInfo.Builder totals) {
+  StepsInDoubt(Ledger ledger, KnownSites trust, Recovery recovery, SinkInfo.Builder totals) {
     this.ledger = ledger;
     this.store = ledger.store();
     this.trust = trust;
@@ -58,13 +58,13 @@ final class StepsInDoubt {
 
   /** Whether the ledger lacks this step, and may have lost it. */
   boolean isLost(KnownStep known) {
-    Job job = ledger.find(known.getJob());
+    LedgerJob job = ledger.find(known.getJob());
     return believed(job, known).getStep() > job.lastStep() && mayHaveLostSteps(job);
   }
 
   /** Whether the job's holder knows when the step after an imported one falls due. */
   boolean givesDueTimeOfImported(String zone, KnownStep known) {
-    Job job = ledger.find(known.getJob());
+    LedgerJob job = ledger.find(known.getJob());
     return known.getDueMs() != 0
         && known.getStep() == job.lastStep()
         && !job.hasSchedule()
@@ -78,7 +78,7 @@ final class StepsInDoubt {
   }
 
   /** A job that has paid since the recovery has not, nor has one that was created since. */
-  private boolean mayHaveLostSteps(Job job) {
+  private boolean mayHaveLostSteps(LedgerJob job) {
     if (recovery.number() == 0 || job.isFinished() || job.isRetired() || job.isStranded(trust)) {
       return false;
     }
@@ -101,7 +101,7 @@ final class StepsInDoubt {
    * a later report counts only up to that step. The rest are paid as new, as if nobody knew of
    * them.
    */
-  private KnownStep believed(Job job, KnownStep known) {
+  private KnownStep believed(LedgerJob job, KnownStep known) {
     JobVersions versions = job.versions();
     if (versions.getRecoveries() == 0 || versions.getRecoveries() < recovery.number()) {
       return known;
@@ -123,7 +123,7 @@ final class StepsInDoubt {
     long room = MOST_IN_REPORT;
     for (KnownStep known : report.getStepsList()) {
       if (givesDueTimeOfImported(zone, known)) {
-        Job job = ledger.find(known.getJob());
+        LedgerJob job = ledger.find(known.getJob());
         job.beginSchedule(dateOfGiven(known, job.lastSequence()), ledger.offset());
         ledger.save(job);
       }
@@ -135,7 +135,7 @@ final class StepsInDoubt {
 
   /** Takes at most so many of the steps, and returns how many. */
   private long take(String zone, KnownStep known, long room, long timeMs) {
-    Job job = ledger.find(known.getJob());
+    LedgerJob job = ledger.find(known.getJob());
     boolean isHolder = zone.equals(holderOf(job));
     UnprovenStep kept = isHolder ? null : store.get(unprovenKey(job, zone), UnprovenStep.parser());
     long from = Math.max(job.lastStep(), kept == null ? 0 : kept.getKnown().getStep());
@@ -156,7 +156,7 @@ final class StepsInDoubt {
    * Call it when a job's chain has grown. Only a zone that held the job is believed. Once it has
    * brought all its records, a new one shows nothing of the past.
    */
-  void onRecord(Job job) {
+  void onRecord(LedgerJob job) {
     UnprovenStep kept = recovery.hasUnprovenSteps() ? removeUnproven(job, holderOf(job)) : null;
     if (kept != null && !recovery.hasAllOf(holderOf(job))) {
       enter(job, kept.getKnown(), kept.getReportedMs());
@@ -168,14 +168,14 @@ final class StepsInDoubt {
    */
   void onReserve(String zone, ReserveRequest request) {
     for (int i = 0; i < request.getJobsCount() && recovery.hasUnprovenSteps(); i++) {
-      Job job = ledger.find(request.getJobs(i));
+      LedgerJob job = ledger.find(request.getJobs(i));
       if (!job.hasHead()) {
         var _ = removeUnproven(job, zone);
       }
     }
   }
 
-  private @Nullable UnprovenStep removeUnproven(Job job, String zone) {
+  private @Nullable UnprovenStep removeUnproven(LedgerJob job, String zone) {
     UnprovenStep kept = store.get(unprovenKey(job, zone), UnprovenStep.parser());
     if (kept != null) {
       store.delete(unprovenKey(job, zone));
@@ -188,7 +188,7 @@ final class StepsInDoubt {
    * A worker writes a step only once the one before it is confirmed. So a write that skips steps,
    * in the open epoch, also reports them. Returns whether it did.
    */
-  boolean fillGapBefore(Job job, Write write, long timeMs) {
+  boolean fillGapBefore(LedgerJob job, Write write, long timeMs) {
     long gap = write.getStep() - 1 - job.lastStep();
     KnownStep known = KnownStep.newBuilder().setJob(job.id()).setStep(write.getStep() - 1).build();
     boolean fills = gap <= MOST_IN_WRITE && isLost(known);
@@ -198,7 +198,7 @@ final class StepsInDoubt {
     return fills;
   }
 
-  private void enter(Job job, KnownStep reported, long timeMs) {
+  private void enter(LedgerJob job, KnownStep reported, long timeMs) {
     KnownStep last = believed(job, reported);
     recovery.countStepsInDoubt(Math.max(0, last.getStep() - job.lastStep()));
     while (job.lastStep() < last.getStep()) {
@@ -228,7 +228,7 @@ final class StepsInDoubt {
   }
 
   /** Whether a recovery has lost the hash and the input of the job's last step. */
-  boolean endsInDoubtOrImported(Job job) {
+  boolean endsInDoubtOrImported(LedgerJob job) {
     return has(job.id(), job.lastStep()) || recovery.wasImported(job.lastSequence());
   }
 
@@ -236,7 +236,7 @@ final class StepsInDoubt {
    * Whether a recovery may have lost what a step of this live job saw. A job that has become live
    * with a version that follows its steps in doubt has lost nothing.
    */
-  boolean mayHaveLostInput(Job job, long liveStep) {
+  boolean mayHaveLostInput(LedgerJob job, long liveStep) {
     long last = job.lastStep();
     return recovery.wasImported(job.lastSequence())
         || (has(job.id(), last)
@@ -250,18 +250,18 @@ final class StepsInDoubt {
   }
 
   /** The due time that a write gives for the step after such a one, for {@link #dateAfter}. */
-  long dueMsGivenBy(Job job, Write write) {
+  long dueMsGivenBy(LedgerJob job, Write write) {
     long sequence = job.lastSequence();
     return recovery.dateOfGiven(write.getDueMs(), sequence, recovery.offsetMsFor(sequence));
   }
 
   /** Whether the job has a line that a recovery entered or imported, or a later one. */
-  boolean hasLinesSinceRecovery(Job job) {
+  boolean hasLinesSinceRecovery(LedgerJob job) {
     return recovery.hasBegunBefore(job.lastSequence());
   }
 
   /** Where a date that counts from such a step falls under this offset. */
-  long dateAfter(Job job, long dateMs, Offset offset) {
+  long dateAfter(LedgerJob job, long dateMs, Offset offset) {
     return dateMs + Math.max(0, offset.ms() - recovery.offsetMsFor(job.lastSequence()));
   }
 
@@ -269,7 +269,7 @@ final class StepsInDoubt {
    * Whether steps before this one may have been shipped, and lost from both the log and the
    * database.
    */
-  boolean mayLackShippedSteps(Job job, long nextStep) {
+  boolean mayLackShippedSteps(LedgerJob job, long nextStep) {
     return recovery.hasImported()
         && (has(job.id(), job.lastStep()) || nextStep > job.lastStep() + 1);
   }
@@ -322,12 +322,12 @@ final class StepsInDoubt {
   }
 
   /** The zone whose epoch is open, or was last. */
-  private static String holderOf(Job job) {
+  private static String holderOf(LedgerJob job) {
     return job.hasHead() && job.type() == RecordType.ABORT ? job.peer() : job.zone();
   }
 
   /** A report counts in one recovery only. The log may have lost the reservation that ended it. */
-  private ByteString unprovenKey(Job job, String zone) {
+  private ByteString unprovenKey(LedgerJob job, String zone) {
     return Key.of(UNPROVEN, job.id(), recovery.number()).concat(ByteString.copyFromUtf8(zone));
   }
 }

@@ -17,10 +17,10 @@ import custody.core.Answer;
 import custody.core.Feature;
 import custody.core.Host;
 import custody.core.Inputs;
+import custody.core.KnownSites;
 import custody.core.Proposals;
 import custody.core.Refused;
 import custody.core.Setting;
-import custody.core.Trust;
 import custody.core.log.Command;
 import custody.lineage.Descriptions;
 import custody.lineage.StandbyNote;
@@ -50,7 +50,7 @@ final class WriteOffHandler {
   private record Waiter(String zone, Answer answer) {}
 
   private final SinkState state;
-  private final Trust trust;
+  private final KnownSites trust;
   private final LostZones lost;
   private final Proposals<Reply.Builder> proposals;
   private final Consumer<Runnable> afterShipped;

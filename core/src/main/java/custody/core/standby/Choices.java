@@ -8,15 +8,19 @@ import custody.core.peers.SinkLinks;
 import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
 import custody.core.zone.Copies;
-import custody.core.zone.Job;
-import custody.core.zone.Jobs;
+import custody.core.zone.ZoneJob;
+import custody.core.zone.ZoneJobs;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
 /** Which of the zone's standbys may have a job's copy, and which can take one now. */
 record Choices(
-    Term term, Neighbours neighbours, SinkLinks sink, RestoreCheck restores, RollCall rollCall) {
+    Term term,
+    Neighbours neighbours,
+    SinkLinks sink,
+    RestoreCheck restores,
+    CopyRollCall rollCall) {
   /** Longer than an election at either end. */
   private static final int STOPS_COUNTING_MS = 10_000;
 
@@ -43,7 +47,7 @@ record Choices(
   }
 
   /** Whether the job has an acknowledged copy that still counts. */
-  boolean isProtected(Job job) {
+  boolean isProtected(ZoneJob job) {
     return hasCopy(job) && answers(job.standby()) && !isRestored() && !rollCall.doubts(job);
   }
 
@@ -62,12 +66,12 @@ record Choices(
   }
 
   /** Whether the job's copy stays where it is. One in a silent standby is better than none. */
-  boolean keepsCopy(Job job) {
+  boolean keepsCopy(ZoneJob job) {
     return hasCopy(job)
         && (!isLongSilent(job.standby()) || Collections.disjoint(allowedFor(job.head()), ready()));
   }
 
-  private boolean hasCopy(Job job) {
+  private boolean hasCopy(ZoneJob job) {
     return allows(job.head(), job.standby()) && couldTakeOver(job.standby());
   }
 
@@ -146,7 +150,7 @@ record Choices(
   }
 
   long countForbidden() {
-    Jobs jobs = term.state().jobs();
+    ZoneJobs jobs = term.state().jobs();
     return named().isEmpty() ? jobs.countHeld() : jobs.countHeldWithStandby(Copies.FORBIDDEN);
   }
 

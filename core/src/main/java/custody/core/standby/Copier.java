@@ -9,7 +9,7 @@ import custody.core.peers.Neighbours;
 import custody.core.rows.JobRow;
 import custody.core.term.Term;
 import custody.core.zone.Copies;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -40,13 +40,13 @@ final class Copier implements CopyStream.Listener {
   private final Map<String, CopyStream> streams = new TreeMap<>();
 
   /** A job has one placement at a time. */
-  private final Map<String, Placement> placing = new HashMap<>();
+  private final Map<String, CopyPlacement> placing = new HashMap<>();
 
   private final SlotQueue gathering = new SlotQueue();
   private final SlotQueue arrived = new SlotQueue();
   private final SlotQueue resting = new SlotQueue();
   private final SlotQueue backlog = new SlotQueue();
-  private final Map<String, List<Placement>> withdrawals = new TreeMap<>();
+  private final Map<String, List<CopyPlacement>> withdrawals = new TreeMap<>();
   private List<Object> rules = List.of();
   private List<String> ready = List.of();
   private List<String> longSilent = List.of();
@@ -64,19 +64,19 @@ final class Copier implements CopyStream.Listener {
   }
 
   /** The held job may be new here. */
-  void onChanged(Job job) {
+  void onChanged(ZoneJob job) {
     gathering.add(job.slot());
     choices.rollCall().onChanged(job);
   }
 
-  void onCheckpointed(Job job) {
+  void onCheckpointed(ZoneJob job) {
     resting.add(job.slot());
   }
 
   /** T4: what this zone says of the asker's copy. Only a leader that is current may say it. */
   CopyReport report(String id, String asker) {
-    Job job = term.state().jobs().findActive(id);
-    Placement placement = placing.get(id);
+    ZoneJob job = term.state().jobs().findActive(id);
+    CopyPlacement placement = placing.get(id);
     if (job == null || job.standing() != JobRow.Standing.HELD) {
       return CopyReport.NOT_HELD;
     } else if ((placement != null && placement.standby.equals(asker)) || !isConfirmed(job)) {
@@ -92,7 +92,7 @@ final class Copier implements CopyStream.Listener {
   }
 
   /** Whether a job that has no copy should have one soon. */
-  boolean expectsCopy(Job job) {
+  boolean expectsCopy(ZoneJob job) {
     return !deadline.hasPassedFor(job)
         && !choices.allowedFor(job.head()).stream().allMatch(choices::hasLostCopies);
   }
@@ -110,7 +110,7 @@ final class Copier implements CopyStream.Listener {
         : term.nowMs() - Math.max(progressedMs, choices.rollCall().progressedMs());
   }
 
-  private boolean isConfirmed(Job job) {
+  private boolean isConfirmed(ZoneJob job) {
     return term.jobs().unconfirmed(job).isEmpty();
   }
 
@@ -170,7 +170,7 @@ final class Copier implements CopyStream.Listener {
             && !term.proposals().isBulkBacklogged()
             && (ready.isEmpty() || Iterables.any(ready, takesMore::test));
         looked++) {
-      Job job = term.state().jobs().atSlot(queue.remove());
+      ZoneJob job = term.state().jobs().atSlot(queue.remove());
       if (job != null
           && job.standing() == JobRow.Standing.HELD
           && isConfirmed(job)
@@ -180,7 +180,7 @@ final class Copier implements CopyStream.Listener {
     }
   }
 
-  private void lookAt(Job job, Predicate<String> takesMore) {
+  private void lookAt(ZoneJob job, Predicate<String> takesMore) {
     boolean keepsCopy = choices.keepsCopy(job);
     if (keepsCopy && !job.isCopyOutdated()) {
       return;
@@ -203,13 +203,13 @@ final class Copier implements CopyStream.Listener {
     }
   }
 
-  private void onMissing(Job job) {
+  private void onMissing(ZoneJob job) {
     if (!placing.containsKey(job.id())) {
       withdraw(job, "");
     }
   }
 
-  private void withdraw(Job job, String without) {
+  private void withdraw(ZoneJob job, String without) {
     if (choices.rollCall().doubts(job)) {
       // Another zone may have the last copy, and must keep it while a new one is made.
       deadline.restart();
@@ -217,8 +217,8 @@ final class Copier implements CopyStream.Listener {
     withdrawals.computeIfAbsent(without, _ -> new ArrayList<>()).add(begin(job, without));
   }
 
-  private Placement begin(Job job, String standby) {
-    var placement = new Placement(job, standby);
+  private CopyPlacement begin(ZoneJob job, String standby) {
+    var placement = new CopyPlacement(job, standby);
     placing.put(job.id(), placement);
     return placement;
   }
@@ -229,18 +229,18 @@ final class Copier implements CopyStream.Listener {
   }
 
   @Override
-  public void onStored(List<Placement> placements, CopyPosition position) {
+  public void onStored(List<CopyPlacement> placements, CopyPosition position) {
     progressedMs = term.nowMs();
     log(placements, PlaceCopies.newBuilder().setPosition(position));
   }
 
   @Override
-  public void onGivenUp(Placement placement) {
+  public void onGivenUp(CopyPlacement placement) {
     end(placement, resting);
   }
 
   /** They all have the same standby. */
-  private void log(List<Placement> placements, PlaceCopies.Builder command) {
+  private void log(List<CopyPlacement> placements, PlaceCopies.Builder command) {
     command.setStandby(placements.getFirst().standby);
     placements.forEach(
         it -> command.addJobs(it.job.id()).addArrivals(it.arrival).addSteps(it.step));
@@ -251,10 +251,10 @@ final class Copier implements CopyStream.Listener {
   }
 
   /** The job may have changed while it was being placed, so it joins a queue again. */
-  private void end(Placement placement, SlotQueue queue) {
+  private void end(CopyPlacement placement, SlotQueue queue) {
     String id = placement.job.id();
     placing.remove(id);
-    Job job = term.state().jobs().findActive(id);
+    ZoneJob job = term.state().jobs().findActive(id);
     String inUse = "";
     if (job != null && job.standing() == JobRow.Standing.HELD) {
       queue.add(job.slot());

@@ -14,7 +14,7 @@ import custody.core.peers.Outbox;
 import custody.core.rows.Stay;
 import custody.core.term.Lane;
 import custody.core.term.Term;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,16 +33,16 @@ final class CopyStream {
 
   /** Hears how each placement ends. */
   interface Listener {
-    void onStored(List<Placement> placements, CopyPosition position);
+    void onStored(List<CopyPlacement> placements, CopyPosition position);
 
-    void onGivenUp(Placement placement);
+    void onGivenUp(CopyPlacement placement);
   }
 
   private final Term term;
   private final Choices choices;
   private final Listener listener;
-  private final Outbox<Placement, PeerCall, PeerAnswer> outbox;
-  private final Set<Placement> open = new LinkedHashSet<>();
+  private final Outbox<CopyPlacement, PeerCall, PeerAnswer> outbox;
+  private final Set<CopyPlacement> open = new LinkedHashSet<>();
   private long bytes;
   private String problem = "";
   private long pausedUntilMs = Long.MIN_VALUE;
@@ -68,7 +68,7 @@ final class CopyStream {
     return term.nowMs() - PAUSE_MS < pausedUntilMs ? problem : "";
   }
 
-  void add(Placement placement) {
+  void add(CopyPlacement placement) {
     open.add(placement);
     bytes += placement.bytes;
     outbox.add(placement);
@@ -83,26 +83,26 @@ final class CopyStream {
     List.copyOf(open).forEach(this::giveUp);
   }
 
-  private void giveUp(Placement placement) {
+  private void giveUp(CopyPlacement placement) {
     if (close(placement)) {
       listener.onGivenUp(placement);
     }
   }
 
-  private boolean close(Placement placement) {
+  private boolean close(CopyPlacement placement) {
     boolean wasOpen = open.remove(placement);
     bytes -= wasOpen ? placement.bytes : 0;
     return wasOpen;
   }
 
-  private Outbox.@Nullable Letter<Placement, PeerCall, PeerAnswer> pack(
-      SequencedCollection<Placement> line) {
-    var sent = new ArrayList<Placement>();
+  private Outbox.@Nullable Letter<CopyPlacement, PeerCall, PeerAnswer> pack(
+      SequencedCollection<CopyPlacement> line) {
+    var sent = new ArrayList<CopyPlacement>();
     var copies = JobCopies.newBuilder();
     long turnEndsMs = term.nowMs() + Outbox.TURN_MS;
     int packed = 0;
     while (!line.isEmpty() && packed < CALL_BYTES && term.nowMs() < turnEndsMs) {
-      Placement next = line.removeFirst();
+      CopyPlacement next = line.removeFirst();
       // The rules may have changed while it waited.
       if (open.contains(next)
           && next.isCurrent()
@@ -111,7 +111,7 @@ final class CopyStream {
         next.step = copy.getStep();
         copies.addCopies(copy);
         sent.add(next);
-        packed += Placement.bytesOf(next.job);
+        packed += CopyPlacement.bytesOf(next.job);
       } else {
         giveUp(next);
       }
@@ -124,7 +124,7 @@ final class CopyStream {
   }
 
   /** Of the job's stored state, which the sink has always confirmed. */
-  static JobCopy copyOf(Term term, Job job) {
+  static JobCopy copyOf(Term term, ZoneJob job) {
     Stay stay = job.stay();
     return JobCopy.newBuilder()
         .setJob(job.id())
@@ -138,13 +138,13 @@ final class CopyStream {
         .build();
   }
 
-  private boolean onAnswer(List<Placement> sent, CopyAnswer answer) {
+  private boolean onAnswer(List<CopyPlacement> sent, CopyAnswer answer) {
     problem = Ascii.truncate(answer.getProblem(), Limits.NAME_CHARS, "");
     if (!problem.isEmpty()) {
       pausedUntilMs = term.nowMs() + PAUSE_MS;
     }
     Set<Integer> places = Set.copyOf(answer.getStoredList());
-    var stored = new ArrayList<Placement>();
+    var stored = new ArrayList<CopyPlacement>();
     for (int i = 0; i < sent.size(); i++) {
       if (!places.contains(i)) {
         giveUp(sent.get(i));

@@ -1,7 +1,7 @@
 package custody.core.standby;
 
 import custody.core.term.Term;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -40,7 +40,7 @@ final class Deadline {
     overdueLeaves = 0;
   }
 
-  boolean hasPassedFor(Job job) {
+  boolean hasPassedFor(ZoneJob job) {
     return job.arrival() < overdueLeaves;
   }
 }

@@ -8,7 +8,7 @@ import custody.api.CopyAnswer;
 import custody.api.CopyReport;
 import custody.api.RecordType;
 import custody.api.SinkJob;
-import custody.core.Trust;
+import custody.core.KnownSites;
 import custody.core.log.Command;
 import custody.core.log.EraseCopies;
 import custody.core.peers.Outbox;
@@ -35,7 +35,7 @@ import java.util.TreeMap;
  * </ol>
  *
  * <p>A copy is reviewed like this when the zone keeps it, when its holder sends a reminder, and
- * when a {@link Sweep} finds that its holder does not use it.
+ * when a {@link CopySweep} finds that its holder does not use it.
  */
 final class Eraser {
   /** Jobs gather for this long, so that each holder gets few calls, and has had time to copy. */
@@ -72,8 +72,9 @@ final class Eraser {
   }
 
   /**
-   * Answers a {@link RollCall}. It says nothing of a copy that is under review, which may be about
-   * to go on the word of the holder's earlier leader. Only a leader that is current may answer.
+   * Answers a {@link CopyRollCall}. It says nothing of a copy that is under review, which may be
+   * about to go on the word of the holder's earlier leader. Only a leader that is current may
+   * answer.
    */
   CopyAnswer.Builder answerRollCall(String holder, List<String> jobs) {
     var answer = CopyAnswer.newBuilder();
@@ -141,7 +142,7 @@ final class Eraser {
 
     /** A zone that is written off can report nothing. */
     private boolean hasEndedWithItsZone(SinkJob job) {
-      Trust trust = term.state().trust();
+      KnownSites trust = term.state().trust();
       return trust.isWrittenOff(job.getStrandedBy())
           || (!job.hasHead() && sink.of(job.getJob()).writtenOff().contains(job.getReservedBy()))
           || (isRetired(job) && trust.isWrittenOff(job.getHead().getZone()));

@@ -8,7 +8,7 @@ import custody.api.SinkJob;
 import custody.core.peers.Outbox;
 import custody.core.rows.CopyRow;
 import custody.core.term.Term;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import custody.lineage.Succession;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +86,7 @@ final class Giver {
   private @Nullable JobCopy stateOf(String id) {
     CopyRow copy = term.state().copies().find(id);
     if (copy == null) {
-      Job job = withState(id);
+      ZoneJob job = withState(id);
       return job == null ? null : CopyStream.copyOf(term, job);
     }
     return JobCopy.newBuilder()
@@ -99,8 +99,8 @@ final class Giver {
   }
 
   /** The job, if the zone has the state of a stay of it. */
-  private @Nullable Job withState(String id) {
-    Job job = term.state().jobs().findActive(id);
+  private @Nullable ZoneJob withState(String id) {
+    ZoneJob job = term.state().jobs().findActive(id);
     return job != null && job.hasState() ? job : null;
   }
 }

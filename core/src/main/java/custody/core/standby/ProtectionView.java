@@ -11,7 +11,7 @@ import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
 import custody.core.rows.JobRow;
 import custody.core.term.Term;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -72,7 +72,7 @@ public final class ProtectionView {
   }
 
   /** For a held job. */
-  public void describe(Job job, JobInfo.Builder info) {
+  public void describe(ZoneJob job, JobInfo.Builder info) {
     if (choices.named().contains(job.standby()) && job.isCopyOutdated()) {
       info.setStoredStep(job.stay().getCopiedStep());
     }
@@ -83,7 +83,7 @@ public final class ProtectionView {
     }
   }
 
-  private String whyUnprotected(Job job) {
+  private String whyUnprotected(ZoneJob job) {
     if (choices.isRestored()) {
       return term.state().restoration().objection();
     } else if (choices.named().contains(job.standby()) && !choices.answers(job.standby())) {
@@ -133,7 +133,7 @@ public final class ProtectionView {
 
   /** Returns false if there is none yet. */
   private boolean addOutcome(String id, CreateJobReply.Builder reply) {
-    Job job = term.state().jobs().findActive(id);
+    ZoneJob job = term.state().jobs().findActive(id);
     if (job == null || job.standing() != JobRow.Standing.HELD) {
       reply.setUnprotected(term.state().name() + " does not hold it now");
     } else if (choices.isProtected(job)) {

@@ -4,7 +4,7 @@ import static java.util.function.Predicate.not;
 
 import custody.core.peers.PeerRoom;
 import custody.core.zone.Copies;
-import custody.core.zone.Jobs;
+import custody.core.zone.ZoneJobs;
 import custody.core.zone.ZoneState;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +46,7 @@ record Shortfalls(Choices choices) {
 
   /** By kind: the jobs whose copies it has, and an even part of those that wait for one. */
   private SortedMap<String, Long> shareOf(String standby) {
-    Jobs jobs = choices.term().state().jobs();
+    ZoneJobs jobs = choices.term().state().jobs();
     List<String> named = choices.named();
     SortedMap<String, Long> share = jobs.footprints(standby::equals);
     jobs.footprints(other -> !named.contains(other) && !other.equals(Copies.FORBIDDEN))

@@ -12,7 +12,7 @@ import custody.core.peers.SinkLinks;
 import custody.core.rows.JobRow;
 import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -25,10 +25,10 @@ public final class Standbys {
   private final Reminders reminders;
   private final Copier copier;
   private final CopyLog log;
-  private final Intake intake;
+  private final CopyReceiver intake;
   private final Reports reports;
   private final Eraser eraser;
-  private final Sweep sweep;
+  private final CopySweep sweep;
   private final LossCheck losses;
   private final Fetcher fetcher;
   private final Giver giver;
@@ -39,14 +39,14 @@ public final class Standbys {
     this.term = term;
     this.restores = restores;
     questions = new Questions(term, sink);
-    var choices = new Choices(term, neighbours, sink, restores, new RollCall(term, questions));
+    var choices = new Choices(term, neighbours, sink, restores, new CopyRollCall(term, questions));
     reminders = new Reminders(term);
     copier = new Copier(term, neighbours, choices, reminders);
     log = new CopyLog(term, arrivals);
-    intake = new Intake(term, neighbours, questions, log);
+    intake = new CopyReceiver(term, neighbours, questions, log);
     reports = new Reports(term, neighbours, questions, copier);
     eraser = new Eraser(term, sink, questions, reports);
-    sweep = new Sweep(term, reports, eraser);
+    sweep = new CopySweep(term, reports, eraser);
     losses = new LossCheck(term, choices, questions);
     fetcher = new Fetcher(term, neighbours, questions, log);
     giver = new Giver(term, questions);
@@ -124,19 +124,19 @@ public final class Standbys {
   }
 
   /** The job has a new record, or the sink has answered about it. */
-  public void onChanged(Job job) {
+  public void onChanged(ZoneJob job) {
     if (job.standing() == JobRow.Standing.HELD && hasNote()) {
       copier.onChanged(job);
     }
   }
 
-  public void onCheckpointed(Job job) {
+  public void onCheckpointed(ZoneJob job) {
     if (hasNote()) {
       copier.onCheckpointed(job);
     }
   }
 
-  public void onLetGo(Job job, boolean isKept) {
+  public void onLetGo(ZoneJob job, boolean isKept) {
     reminders.add(job.standby(), job.id());
     if (isKept) {
       eraser.add(job.id());

@@ -6,8 +6,8 @@ import custody.core.log.Command;
 import custody.core.log.TakeoverStep;
 import custody.core.peers.SinkLink;
 import custody.core.term.Term;
-import custody.core.zone.Job;
 import custody.core.zone.JobCursor;
+import custody.core.zone.ZoneJob;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -59,7 +59,7 @@ final class Comeback {
   private List<String> nextJobs() {
     var jobs = new ArrayList<String>();
     for (int i = 0; i < Reviews.BATCH_JOBS && !cursor.isDone(); i++) {
-      Job job = cursor.next();
+      ZoneJob job = cursor.next();
       if (job != null && isOfShard.test(job.id())) {
         jobs.add(job.id());
       }

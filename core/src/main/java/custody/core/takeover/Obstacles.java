@@ -16,8 +16,8 @@ import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
 import custody.core.queries.Work;
 import custody.core.term.Term;
-import custody.core.zone.Job;
 import custody.core.zone.Taker;
+import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import custody.lineage.ChainEnd;
 import custody.lineage.Labels;
@@ -43,7 +43,7 @@ public final class Obstacles implements Work {
    * Why the zone writes no Takeover after this record, though the sink would permit one. It is null
    * if the zone needs nothing more than the job's state.
    */
-  static @Nullable String objection(ZoneState zone, Head cited, @Nullable Job job) {
+  static @Nullable String objection(ZoneState zone, Head cited, @Nullable ZoneJob job) {
     if (zone.restoration().isRestored()) {
       return zone.restoration().objection();
     } else if (job != null && !Taker.isFreeToTakeOver(job, cited)) {

@@ -30,8 +30,8 @@ import custody.core.rows.JobRow;
 import custody.core.rows.Place;
 import custody.core.term.Term;
 import custody.core.workers.Footprints;
-import custody.core.zone.Job;
 import custody.core.zone.Transfer;
+import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import custody.lineage.ChainEnd;
 import custody.lineage.HashedRecord;
@@ -158,7 +158,7 @@ final class Review {
     }
     // A pending Takeover may need a verdict that has since been lost with the sink.
     boolean isPending = zone.takeovers().isPending(id);
-    Job job = zone.jobs().findActive(id);
+    ZoneJob job = zone.jobs().findActive(id);
     long lastTakeover = Succession.lastTakeoverEpoch(head.getEpoch());
     if (!isPending && job != null && hasWorkBefore(lastTakeover, job)) {
       if (job.standing() == JobRow.Standing.SEALED && !zone.restoration().isRestored()) {
@@ -187,12 +187,12 @@ final class Review {
     }
   }
 
-  private static boolean hasWorkBefore(long epoch, Job job) {
+  private static boolean hasWorkBefore(long epoch, ZoneJob job) {
     return (job.hasHead() && job.epoch() < epoch && job.standing() != JobRow.Standing.TAKEN_OVER)
         || job.transfers().stream().anyMatch(transfer -> transfer.epoch() < epoch);
   }
 
-  private void takeOver(Head cited, Absence absence, @Nullable Job job) {
+  private void takeOver(Head cited, Absence absence, @Nullable ZoneJob job) {
     if (zone.takeovers().isPending(cited.getJob())
         || Obstacles.objection(zone, cited, job) != null) {
       return;

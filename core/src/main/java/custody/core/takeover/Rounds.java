@@ -8,8 +8,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Repeats the {@link Round} for as long as a shard has absent zones, less often once nothing
- * changes.
+ * Repeats the {@link TakeoverRound} for as long as a shard has absent zones, less often once
+ * nothing changes.
  */
 final class Rounds {
   private static final int LEAST_PAUSE_MS = 500;
@@ -27,7 +27,7 @@ final class Rounds {
   private final Consumer<List<String>> fetch;
   private List<Absence> absences = List.of();
   private List<String> lost = List.of();
-  private @Nullable Round round;
+  private @Nullable TakeoverRound round;
   private long nextRoundMs;
   private long mostFetches;
   private long waitingJobs;
@@ -54,7 +54,7 @@ final class Rounds {
     restartIfChanged();
     long nowMs = context.term().nowMs();
     if (round == null && !absences.isEmpty() && nowMs >= nextRoundMs) {
-      round = new Round(context, reviews, isOfShard, fetch, absences, mostFetches);
+      round = new TakeoverRound(context, reviews, isOfShard, fetch, absences, mostFetches);
     }
     if (round != null && round.tick()) {
       idleRounds = round.hasActed() || round.waitingJobs() != waitingJobs ? 0 : idleRounds + 1;

@@ -1,8 +1,8 @@
 package custody.core.term;
 
 import com.google.protobuf.ByteString;
-import custody.core.zone.Job;
-import custody.core.zone.Jobs;
+import custody.core.zone.ZoneJob;
+import custody.core.zone.ZoneJobs;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Queue;
@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
 final class ConfirmationWatch {
   private static final int LEAST_SWEPT = 1024;
 
-  private record Wait(Job job, ByteString hash, long sinceMs) {
+  private record Wait(ZoneJob job, ByteString hash, long sinceMs) {
     boolean isOver() {
       return job.unconfirmed().isEmpty() || !job.unconfirmed().getFirst().hash().equals(hash);
     }
@@ -25,18 +25,18 @@ final class ConfirmationWatch {
 
   private int sweepAt = LEAST_SWEPT;
 
-  ConfirmationWatch(Jobs jobs, LongSupplier clock) {
+  ConfirmationWatch(ZoneJobs jobs, LongSupplier clock) {
     this.clock = clock;
     jobs.activeJobs().forEach(this::onChanged);
   }
 
-  void onChanged(Job job) {
+  void onChanged(ZoneJob job) {
     dropThoseOver();
     if (!job.unconfirmed().isEmpty()) {
       waits.add(new Wait(job, job.unconfirmed().getFirst().hash(), clock.getAsLong()));
     }
     if (waits.size() >= sweepAt) {
-      var seen = new HashSet<Job>();
+      var seen = new HashSet<ZoneJob>();
       for (int left = waits.size(); left > 0; left--) {
         Wait wait = waits.remove();
         if (!wait.isOver() && seen.add(wait.job())) {

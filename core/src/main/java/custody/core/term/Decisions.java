@@ -27,8 +27,8 @@ import custody.core.workers.Footprints;
 import custody.core.workers.FreeCapacity;
 import custody.core.workers.WorkerPool;
 import custody.core.zone.Governance;
-import custody.core.zone.Job;
 import custody.core.zone.Transfer;
+import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import custody.lineage.HashedRecord;
 import custody.lineage.LineageException;
@@ -175,7 +175,7 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
 
   private boolean hasVerdict(ByteString sealBytes) {
     HashedRecord seal = HashedRecord.parse(sealBytes);
-    Job job = zone.jobs().findActive(seal.record().getJob());
+    ZoneJob job = zone.jobs().findActive(seal.record().getJob());
     return job != null && zone.history().verdictOn(job, seal, zone.archive()) >= 0;
   }
 
@@ -186,7 +186,7 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
       if (footprint != 0) {
         CustodyRecord seal =
             Store.parse(envelopes.getSeals().getRecords(offset), CustodyRecord.parser());
-        Job job = zone.jobs().find(seal.getJob());
+        ZoneJob job = zone.jobs().find(seal.getJob());
         if (job.holds(seal.getEpoch() + 1)) {
           workers.footprints().onArrived(job, footprint);
         }
@@ -207,7 +207,7 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
       CustodyRecord verdict = verdicts.records().get(offset).record();
       if (verdict.getType() == RecordType.ABORT) {
         Transfer transfer = zone.transfers().get(verdict.getJob(), verdict.getEpoch());
-        Job job = zone.jobs().find(verdict.getJob());
+        ZoneJob job = zone.jobs().find(verdict.getJob());
         run.putWorkers(
             offset,
             transfer == null

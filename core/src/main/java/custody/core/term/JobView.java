@@ -3,10 +3,10 @@ package custody.core.term;
 import com.google.protobuf.ByteString;
 import custody.core.rows.JobRow;
 import custody.core.zone.Confirmations;
-import custody.core.zone.Job;
-import custody.core.zone.Jobs;
-import custody.core.zone.Notes;
+import custody.core.zone.JobNotes;
 import custody.core.zone.Unconfirmed;
+import custody.core.zone.ZoneJob;
+import custody.core.zone.ZoneJobs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,14 +18,14 @@ import java.util.function.LongSupplier;
 /** Jobs as the log has them, plus what the sink has confirmed since, and a way to wait on them. */
 public final class JobView {
   /** The sink's word that it has a job's record, and so all before it. */
-  public record Taken(Job job, ByteString hash, long endedEpoch, long lastStep) {}
+  public record Taken(ZoneJob job, ByteString hash, long endedEpoch, long lastStep) {}
 
-  private final Jobs jobs;
+  private final ZoneJobs jobs;
   private final ConfirmationWatch confirmations;
-  private final Notes.Column<Taken> unlogged;
+  private final JobNotes.Column<Taken> unlogged;
   private final Map<String, List<BooleanSupplier>> watches = new HashMap<>();
 
-  JobView(Jobs jobs, Notes notes, LongSupplier clock) {
+  JobView(ZoneJobs jobs, JobNotes notes, LongSupplier clock) {
     this.jobs = jobs;
     this.unlogged = notes.newColumn();
     this.confirmations = new ConfirmationWatch(jobs, clock);
@@ -36,14 +36,14 @@ public final class JobView {
   }
 
   /** The job's logged row, with what the sink has confirmed since. */
-  public JobRow row(Job job) {
+  public JobRow row(ZoneJob job) {
     JobRow.Builder row = job.row().toBuilder().clearUnconfirmed();
     unconfirmed(job).forEach(record -> row.addUnconfirmed(record.row()));
     return row.setEndedEpoch(endedEpoch(job)).setLastStep(lastStep(job)).build();
   }
 
   /** The records that the sink is not known to have. */
-  public List<Unconfirmed> unconfirmed(Job job) {
+  public List<Unconfirmed> unconfirmed(ZoneJob job) {
     List<Unconfirmed> records = job.unconfirmed();
     Taken taken = unlogged.get(job);
     for (int i = records.size() - 1; taken != null && i >= 0; i--) {
@@ -55,17 +55,17 @@ public final class JobView {
   }
 
   /** Whether the sink has yet to judge the zone's record at this leaf. */
-  public boolean awaits(Job job, long leaf) {
+  public boolean awaits(ZoneJob job, long leaf) {
     return Confirmations.hasLeaf(unconfirmed(job), leaf);
   }
 
   /** The highest epoch that the sink is known to have ended. */
-  public long endedEpoch(Job job) {
+  public long endedEpoch(ZoneJob job) {
     Taken taken = unlogged.get(job);
     return Math.max(job.endedEpoch(), taken == null ? 0 : taken.endedEpoch());
   }
 
-  public long lastStep(Job job) {
+  public long lastStep(ZoneJob job) {
     Taken taken = unlogged.get(job);
     return Math.max(job.lastStep(), taken == null ? 0 : taken.lastStep());
   }
@@ -116,7 +116,7 @@ public final class JobView {
     return confirmations.waitedMs();
   }
 
-  public void onChanged(Job job) {
+  public void onChanged(ZoneJob job) {
     confirmations.onChanged(job);
     List<BooleanSupplier> checks = watches.isEmpty() ? null : watches.remove(job.id());
     if (checks != null) {

@@ -10,7 +10,7 @@ import custody.core.Sidework;
 import custody.core.log.Command;
 import custody.core.workers.WorkerPool;
 import custody.core.zone.Applied;
-import custody.core.zone.Notes;
+import custody.core.zone.JobNotes;
 import custody.core.zone.ZoneState;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -27,12 +27,12 @@ public record Term(
     RuleTime ruleTime,
     Sidework sidework,
     Certifier certifier,
-    Notes notes,
+    JobNotes notes,
     JobView jobs,
     WorkerPool pool) {
 
   public Term(long number, ZoneState state, ZoneHost host, Map<Setting, Integer> settings) {
-    this(number, state, host, settings, new Proposals<>(host, state::format), new Notes());
+    this(number, state, host, settings, new Proposals<>(host, state::format), new JobNotes());
   }
 
   private Term(
@@ -41,7 +41,7 @@ public record Term(
       ZoneHost host,
       Map<Setting, Integer> settings,
       Proposals<Applied> proposals,
-      Notes notes) {
+      JobNotes notes) {
     this(
         number,
         state,

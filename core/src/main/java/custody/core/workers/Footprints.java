@@ -8,7 +8,7 @@ import custody.core.log.JobSize;
 import custody.core.log.NoteSizes;
 import custody.core.rows.JobRow.Standing;
 import custody.core.zone.Applied;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -42,17 +42,17 @@ public final class Footprints {
   }
 
   /** A job that is sealed may come back. */
-  static boolean isKept(@Nullable Job job) {
+  static boolean isKept(@Nullable ZoneJob job) {
     return job != null && (job.standing() == Standing.HELD || job.standing() == Standing.SEALED);
   }
 
-  public long of(Job job) {
+  public long of(ZoneJob job) {
     Long bytes = heard.isEmpty() ? null : heard.get(job.id());
     return bytes == null ? Footprint.of(job.stateBytes()) : bytes;
   }
 
   /** What it takes on a worker that starts it from its stored state. */
-  public long toStart(Job job) {
+  public long toStart(ZoneJob job) {
     return toStart(job.stateBytes(), of(job));
   }
 
@@ -61,7 +61,7 @@ public final class Footprints {
   }
 
   /** 0 says nothing. A figure that replaces another is kept, as the stored size may yet change. */
-  void hear(Job job, long bytes) {
+  void hear(ZoneJob job, long bytes) {
     if (bytes == 0) {
       forget(job);
     } else if (bytes != Footprint.of(job.stateBytes()) || heard.containsKey(job.id())) {
@@ -70,19 +70,19 @@ public final class Footprints {
   }
 
   /** A copy of an envelope may come after the job's worker has spoken. */
-  public void onArrived(Job job, long bytes) {
+  public void onArrived(ZoneJob job, long bytes) {
     if (!heard.containsKey(job.id())) {
       set(job, bounded(bytes));
     }
   }
 
-  void forget(Job job) {
+  void forget(ZoneJob job) {
     if (heard.remove(job.id()) != null) {
       unlogged.add(job.id());
     }
   }
 
-  private void set(Job job, long bytes) {
+  private void set(ZoneJob job, long bytes) {
     if (!Objects.equals(heard.put(job.id(), bytes), bytes)) {
       unlogged.add(job.id());
     }

@@ -11,8 +11,8 @@ import custody.core.Sidework;
 import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.rows.JobRow;
-import custody.core.zone.Job;
 import custody.core.zone.JobCursor;
+import custody.core.zone.ZoneJob;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -78,7 +78,7 @@ final class Handovers {
       return named.isEmpty() && all.isDone();
     }
 
-    @Nullable Job next() {
+    @Nullable ZoneJob next() {
       return named.isEmpty() ? all.next() : pool.state.jobs().findActive(named.remove());
     }
 
@@ -241,13 +241,13 @@ final class Handovers {
   }
 
   private void startRun(WorkerLink from, Pass pass) {
-    var jobs = new ArrayList<Job>();
+    var jobs = new ArrayList<ZoneJob>();
     var rows = new ArrayList<JobRow>();
     var heirs = new ArrayList<String>();
     long bytes = 0;
     int seen = 0;
     for (int slots = Sweep.SLICE_JOBS; slots > 0 && seen < RUN_JOBS && bytes < RUN_BYTES; slots--) {
-      Job job = pass.isDone() ? null : pass.next();
+      ZoneJob job = pass.isDone() ? null : pass.next();
       Placement placement = scheduler.placements.get(job);
       if (job == null || placement == null || !placement.worker.equals(from)) {
         continue;

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import custody.api.HeldJob;
 import custody.api.Inventory;
 import custody.api.WorkerOrders;
-import custody.core.zone.Job;
-import custody.core.zone.Jobs;
+import custody.core.zone.ZoneJob;
+import custody.core.zone.ZoneJobs;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -20,7 +20,7 @@ final class JobLists {
   private final WorkerPool pool;
   private final Scheduler scheduler;
   private final Placements placements;
-  private final Jobs jobs;
+  private final ZoneJobs jobs;
 
   JobLists(WorkerPool pool, Scheduler scheduler) {
     this.pool = pool;
@@ -53,7 +53,7 @@ final class JobLists {
       // Its report may have been lost with a stream.
       scheduler.trials.onTried(held.getJob(), worker);
     }
-    Job job = jobs.findActive(held.getJob());
+    ZoneJob job = jobs.findActive(held.getJob());
     if (job == null
         || !Scheduler.isRightful(job, worker, held.getEpoch())
         || scheduler.stops.has(job)

@@ -4,8 +4,8 @@ import custody.api.HeadsReply;
 import custody.api.SinkJob;
 import custody.api.WorkerInfo;
 import custody.api.ZoneInfo;
-import custody.core.zone.Job;
 import custody.core.zone.JobCursor;
+import custody.core.zone.ZoneJob;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -67,13 +67,13 @@ final class OverdueJobs {
 
   private final WorkerPool pool;
   private final SinkView sink;
-  private final Predicate<Job> shouldPay;
+  private final Predicate<ZoneJob> shouldPay;
   private final Map<String, Sighting> late = new LinkedHashMap<>();
   private final JobCursor round;
   private long askAtMs;
   private boolean isFirstRound = true;
 
-  OverdueJobs(WorkerPool pool, SinkView sink, Predicate<Job> shouldPay) {
+  OverdueJobs(WorkerPool pool, SinkView sink, Predicate<ZoneJob> shouldPay) {
     this.pool = pool;
     this.sink = sink;
     this.round = new JobCursor(pool.state.jobs());
@@ -94,7 +94,7 @@ final class OverdueJobs {
     keepTheLatest();
     var page = new LinkedHashSet<>(late.keySet());
     while (page.size() < late.size() + PAGE_JOBS && !round.isDone()) {
-      Job job = round.next();
+      ZoneJob job = round.next();
       if (job != null && shouldPay.test(job)) {
         page.add(job.id());
       }
@@ -133,21 +133,21 @@ final class OverdueJobs {
     }
   }
 
-  private @Nullable Job watched(SinkJob head) {
-    Job job = pool.state.jobs().findActive(head.getJob());
+  private @Nullable ZoneJob watched(SinkJob head) {
+    ZoneJob job = pool.state.jobs().findActive(head.getJob());
     return job != null && shouldPay.test(job) ? job : null;
   }
 
   void onOverdue(HeadsReply reply) {
     for (SinkJob head : reply.getJobsList()) {
-      Job job = watched(head);
+      ZoneJob job = watched(head);
       if (job != null) {
         onOverdue(job, head, head.getDueMs() == 0 ? 0 : reply.getTimeMs() - head.getDueMs());
       }
     }
   }
 
-  private void onOverdue(Job job, SinkJob head, long behindMs) {
+  private void onOverdue(ZoneJob job, SinkJob head, long behindMs) {
     long nowMs = pool.host.monotonicMs();
     Sighting seen = late.computeIfAbsent(job.id(), _ -> new Sighting(head, behindMs, nowMs));
     seen.heardMs = nowMs;
@@ -176,7 +176,7 @@ final class OverdueJobs {
     var workers = new LinkedHashMap<String, WorkerInfo.Builder>();
     zone.getWorkersBuilderList().forEach(worker -> workers.put(worker.getId(), worker));
     for (Sighting seen : late.values()) {
-      Job job = watched(seen.head);
+      ZoneJob job = watched(seen.head);
       WorkerInfo.Builder worker = workers.get(seen.worker);
       if (job != null && worker != null && seen.blames(job.worker()) && isWorse(seen, worker)) {
         worker

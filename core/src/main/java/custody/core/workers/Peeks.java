@@ -7,7 +7,7 @@ import custody.api.JobReport;
 import custody.api.Order;
 import custody.api.Peek;
 import custody.core.log.Checkpoint;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
@@ -38,16 +38,16 @@ public final class Peeks {
   private record Asked(long epoch, int bytes, long untilMs, Consumer<@Nullable Peeked> then) {}
 
   private final WorkerPool pool;
-  private final Function<Job, @Nullable WorkerLink> runnerOf;
-  private final SequencedMap<Job, Asked> asked = new LinkedHashMap<>();
+  private final Function<ZoneJob, @Nullable WorkerLink> runnerOf;
+  private final SequencedMap<ZoneJob, Asked> asked = new LinkedHashMap<>();
   private long askedBytes;
 
-  Peeks(WorkerPool pool, Function<Job, @Nullable WorkerLink> runnerOf) {
+  Peeks(WorkerPool pool, Function<ZoneJob, @Nullable WorkerLink> runnerOf) {
     this.pool = pool;
     this.runnerOf = runnerOf;
   }
 
-  public boolean canAsk(Job job) {
+  public boolean canAsk(ZoneJob job) {
     WorkerLink worker = runnerOf.apply(job);
     return worker != null && worker.answersPeeks && job.hasSalt() && !asked.containsKey(job);
   }
@@ -60,7 +60,7 @@ public final class Peeks {
    * The listener hears once, later. It hears null if the state may change within that time, or the
    * worker does not answer. Call {@link #canAsk} first, in the same turn.
    */
-  public void ask(Job job, int bytes, int withinMs, Consumer<@Nullable Peeked> then) {
+  public void ask(ZoneJob job, int bytes, int withinMs, Consumer<@Nullable Peeked> then) {
     asked.put(job, new Asked(job.epoch(), bytes, pool.host.monotonicMs() + TIMEOUT_MS, then));
     askedBytes += bytes;
     var peek =
@@ -72,7 +72,7 @@ public final class Peeks {
     requireNonNull(runnerOf.apply(job)).order(Order.newBuilder().setPeek(peek));
   }
 
-  void onAnswer(Job job, JobReport report) {
+  void onAnswer(ZoneJob job, JobReport report) {
     Asked peek = asked.get(job);
     if (peek != null && peek.epoch() == report.getEpoch()) {
       end(job, report.getMayChange() ? null : new Peeked(report, job.salt()));
@@ -85,7 +85,7 @@ public final class Peeks {
     }
   }
 
-  private void end(Job job, @Nullable Peeked answer) {
+  private void end(ZoneJob job, @Nullable Peeked answer) {
     Asked peek = requireNonNull(asked.remove(job));
     askedBytes -= peek.bytes();
     peek.then().accept(answer);

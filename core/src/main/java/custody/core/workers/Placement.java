@@ -1,6 +1,6 @@
 package custody.core.workers;
 
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 
 /** A job that the log gives to a live worker, whose room it takes whether or not it has started. */
 final class Placement {
@@ -23,7 +23,7 @@ final class Placement {
 
   String publicProblem = "";
 
-  Placement(Job job, WorkerLink worker, long bytes) {
+  Placement(ZoneJob job, WorkerLink worker, long bytes) {
     this.job = job.id();
     this.kind = job.kind();
     this.worker = worker;

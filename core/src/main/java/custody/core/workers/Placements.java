@@ -1,35 +1,35 @@
 package custody.core.workers;
 
-import custody.core.zone.Job;
-import custody.core.zone.Notes;
+import custody.core.zone.JobNotes;
+import custody.core.zone.ZoneJob;
 import org.jspecify.annotations.Nullable;
 
 /** Which job is on which worker. It keeps each worker's counts. */
 final class Placements {
-  private final Notes.Column<Placement> byJob;
+  private final JobNotes.Column<Placement> byJob;
 
-  Placements(Notes notes) {
+  Placements(JobNotes notes) {
     this.byJob = notes.newColumn();
   }
 
-  @Nullable Placement get(@Nullable Job job) {
+  @Nullable Placement get(@Nullable ZoneJob job) {
     return byJob.get(job);
   }
 
   /** The job's placement, if this worker has started that epoch of it. */
-  @Nullable Placement startedAt(Job job, WorkerLink worker, long epoch) {
+  @Nullable Placement startedAt(ZoneJob job, WorkerLink worker, long epoch) {
     Placement at = byJob.get(job);
     return at != null && at.isStarted() && at.worker.equals(worker) && at.epoch == epoch
         ? at
         : null;
   }
 
-  boolean isStarted(@Nullable Job job) {
+  boolean isStarted(@Nullable ZoneJob job) {
     Placement placement = byJob.get(job);
     return placement != null && placement.isStarted();
   }
 
-  Placement add(Job job, WorkerLink worker, long bytes) {
+  Placement add(ZoneJob job, WorkerLink worker, long bytes) {
     var placement = new Placement(job, worker, bytes);
     uncount(byJob.get(job));
     byJob.set(job, placement);
@@ -55,7 +55,7 @@ final class Placements {
     placement.publicProblem = publicProblem;
   }
 
-  @Nullable Placement remove(Job job) {
+  @Nullable Placement remove(ZoneJob job) {
     Placement placement = byJob.get(job);
     byJob.set(job, null);
     uncount(placement);

@@ -13,8 +13,8 @@ import custody.core.log.SaltJob;
 import custody.core.rows.JobRow;
 import custody.core.rows.Stay;
 import custody.core.zone.Confirmations;
-import custody.core.zone.Job;
-import custody.core.zone.Notes;
+import custody.core.zone.JobNotes;
+import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import custody.lineage.Hashes;
 import java.util.ArrayDeque;
@@ -63,7 +63,7 @@ final class Scheduler {
   /**
    * Jobs are first reviewed when a worker reports or is dropped: until then nothing can be done.
    */
-  private final Queue<Job> toReview = new ArrayDeque<>();
+  private final Queue<ZoneJob> toReview = new ArrayDeque<>();
 
   /** Jobs to leave alone until a command about them has been applied. */
   private final Set<String> setAside = new HashSet<>();
@@ -90,7 +90,11 @@ final class Scheduler {
   private long signedForShards;
 
   Scheduler(
-      long term, WorkerPool pool, Notes notes, SinkView sink, IntFunction<ByteString> randomBytes) {
+      long term,
+      WorkerPool pool,
+      JobNotes notes,
+      SinkView sink,
+      IntFunction<ByteString> randomBytes) {
     this.term = term;
     this.pool = pool;
     this.state = pool.state;
@@ -109,7 +113,7 @@ final class Scheduler {
         .forEach(transfer -> keepRoomIfSealed(state.jobs().find(transfer.job())));
   }
 
-  void review(Job job) {
+  void review(ZoneJob job) {
     toReview.add(job);
   }
 
@@ -134,26 +138,26 @@ final class Scheduler {
     return pool.unplaced.count();
   }
 
-  static boolean isRightful(Job job, WorkerLink worker, long epoch) {
+  static boolean isRightful(ZoneJob job, WorkerLink worker, long epoch) {
     return job.holds(epoch) && job.worker().equals(worker.id);
   }
 
   /** Whether the job may get another worker: by Z2, and by R10 and what the sink has confirmed. */
-  boolean mayReassign(Job job) {
+  boolean mayReassign(ZoneJob job) {
     return sink.maySign(job)
         ? job.hasRoom() || Confirmations.hasRoom(sink.row(job))
         : sink.keepsEpoch(job);
   }
 
-  boolean isBusy(Job job) {
+  boolean isBusy(ZoneJob job) {
     return stops.has(job) || setAside.contains(job.id());
   }
 
   StoppedRun stop(
-      List<Job> jobs, IntFunction<Stop.Builder> options, Consumer<StoppedRun> onStopped) {
+      List<ZoneJob> jobs, IntFunction<Stop.Builder> options, Consumer<StoppedRun> onStopped) {
     ByteString token = ByteString.copyFromUtf8(term + "." + ++runs);
     var run = new StoppedRun(jobs, token, pool.host.monotonicMs() + STOP_TIMEOUT_MS, onStopped);
-    for (Job job : run.jobs()) {
+    for (ZoneJob job : run.jobs()) {
       if (!job.hasSalt()) {
         run.unsalted++;
         pool.proposals.submit(salting(job), _ -> stops.onSalted(run));
@@ -168,7 +172,7 @@ final class Scheduler {
   /**
    * The worker has kept a job that it was asked to stop. It may keep it only if that is in time.
    */
-  void onDeclined(WorkerLink worker, @Nullable Job job, JobReport report) {
+  void onDeclined(WorkerLink worker, @Nullable ZoneJob job, JobReport report) {
     if (job != null
         && isRightful(job, worker, report.getEpoch())
         && worker.isReady()
@@ -182,7 +186,7 @@ final class Scheduler {
 
   void release(StoppedRun run) {
     stops.remove(run);
-    for (Job job : run.jobs()) {
+    for (ZoneJob job : run.jobs()) {
       if (job.standing() == JobRow.Standing.HELD) {
         review(job);
       }
@@ -190,11 +194,11 @@ final class Scheduler {
   }
 
   /** Returns whether a worker was told. One that is not ready is told when its inventory comes. */
-  boolean takeAway(Job job, ByteString token) {
+  boolean takeAway(ZoneJob job, ByteString token) {
     return takeAway(job, token, Stop.newBuilder());
   }
 
-  private boolean takeAway(Job job, ByteString token, Stop.Builder options) {
+  private boolean takeAway(ZoneJob job, ByteString token, Stop.Builder options) {
     Placement placement = placements.remove(job);
     boolean told = placement != null && placement.isStarted() && placement.worker.takesStops();
     if (placement != null && told) {
@@ -205,7 +209,7 @@ final class Scheduler {
   }
 
   /** Opens a new epoch on the best worker, if any can have the job. */
-  void reassign(Job job, String why) {
+  void reassign(ZoneJob job, String why) {
     long bytes = pool.footprints().toStart(job);
     String chosen = pool.choose(job, bytes);
     if (chosen.isEmpty()) {
@@ -216,7 +220,7 @@ final class Scheduler {
   }
 
   /** Gives a failed job to another worker that ranks no worse. False if there is none. */
-  boolean tryElsewhere(Job job, Placement failed) {
+  boolean tryElsewhere(ZoneJob job, Placement failed) {
     long shard = pool.shardBitOf(job.id());
     WorkerLink other =
         pool.best(
@@ -240,7 +244,7 @@ final class Scheduler {
   }
 
   /** A suspected worker gets each once, since it may only have met bad jobs. */
-  private boolean mayTry(WorkerLink worker, Job job) {
+  private boolean mayTry(WorkerLink worker, ZoneJob job) {
     Set<String> tried = worker.record.tried(job.kind());
     return (tried.size() < FIRST_TRIES || triesLeft > 0) && !tried.contains(job.id());
   }
@@ -250,7 +254,7 @@ final class Scheduler {
     toTryElsewhere.forEach(this::review);
   }
 
-  private void assign(Job job, String chosen, String why) {
+  private void assign(ZoneJob job, String chosen, String why) {
     if (trySetAside(job)) {
       assignments.add(job.id(), job.epoch(), job.worker(), chosen, why);
       assigned.add(job.id());
@@ -281,11 +285,11 @@ final class Scheduler {
         });
   }
 
-  private boolean trySetAside(Job job) {
+  private boolean trySetAside(ZoneJob job) {
     return !stops.has(job) && setAside.add(job.id());
   }
 
-  void decide(Job job, Command.Builder command) {
+  void decide(ZoneJob job, Command.Builder command) {
     if (trySetAside(job)) {
       pool.proposals.submit(command, _ -> onDecided(job.id()));
     }
@@ -356,7 +360,7 @@ final class Scheduler {
     return stateBytesThisTurn >= STATE_BYTES_PER_TURN;
   }
 
-  private boolean reassignsOnReview(Job job) {
+  private boolean reassignsOnReview(ZoneJob job) {
     int before = assigned.size();
     bringInLine(job);
     return assigned.size() > before;
@@ -366,7 +370,7 @@ final class Scheduler {
    * R5: either the sink has fenced every earlier epoch, or it has fenced all but the sender's,
    * whose worker has stopped.
    */
-  private boolean mayStart(Job job) {
+  private boolean mayStart(ZoneJob job) {
     return sink.hasAllOf(job)
         || (job.type() == RecordType.ADMIT && job.stoppedEpoch() == job.epoch() - 1);
   }
@@ -376,7 +380,7 @@ final class Scheduler {
     review(job);
   }
 
-  private void keepRoomIfSealed(Job job) {
+  private void keepRoomIfSealed(ZoneJob job) {
     if (job.standing() == JobRow.Standing.SEALED) {
       pool.sealed.add(
           job.id(), job.kind(), pool.footprints().toStart(job), /* lacksOnlyRoom= */ false);
@@ -385,7 +389,7 @@ final class Scheduler {
     }
   }
 
-  private void bringInLine(Job job) {
+  private void bringInLine(ZoneJob job) {
     String id = job.id();
     boolean quarantined = quarantineOf(id) != null;
     Placement placement = placements.get(job);
@@ -409,7 +413,7 @@ final class Scheduler {
   }
 
   /** Drops a placement that its worker's list lacked, or whose worker has been forgotten. */
-  private @Nullable Placement validPlacement(Job job, @Nullable WorkerLink worker) {
+  private @Nullable Placement validPlacement(ZoneJob job, @Nullable WorkerLink worker) {
     Placement placement = placements.get(job);
     if (placement != null
         && (!placement.worker.equals(worker)
@@ -420,14 +424,14 @@ final class Scheduler {
     return placement;
   }
 
-  private void restartIfCodeChanged(Job job) {
+  private void restartIfCodeChanged(ZoneJob job) {
     Placement placement = placements.get(job);
     if (placement != null && placement.hasFailed() && placement.codeChanges != pool.codeChanges()) {
       takeAway(job, ByteString.EMPTY);
     }
   }
 
-  private void place(Job job) {
+  private void place(ZoneJob job) {
     WorkerLink worker = pool.get(job.worker());
     restartIfCodeChanged(job);
     Placement placement = validPlacement(job, worker);
@@ -462,11 +466,11 @@ final class Scheduler {
     }
   }
 
-  private static boolean endsMove(Job job) {
+  private static boolean endsMove(ZoneJob job) {
     return job.type() == RecordType.ADMIT || job.type() == RecordType.RETURN;
   }
 
-  private void start(Job job, Placement placement) {
+  private void start(ZoneJob job, Placement placement) {
     WorkerLink worker = placement.worker;
     if (!worker.isReady() || !mayStart(job)) {
       return;
@@ -517,14 +521,14 @@ final class Scheduler {
    * A worker may have as much on its way as is still free, so a slow one leaves some for all. If
    * dropped workers hold it all, Starts go one at a time.
    */
-  private boolean isBehind(WorkerLink worker, Job job) {
+  private boolean isBehind(WorkerLink worker, ZoneJob job) {
     return unobeyedBytes > abandonedBytes
         && worker.unobeyedBytes() >= UNOBEYED_BYTES - unobeyedBytes
         && worker.unobeyedBytes() + job.stateBytes() > LEAST_UNOBEYED_BYTES;
   }
 
   /** A job from 0.2.0 has no salt. It gets one before another hash of its state leaves the zone. */
-  private Command.Builder salting(Job job) {
+  private Command.Builder salting(ZoneJob job) {
     return Command.newBuilder()
         .setSalt(
             SaltJob.newBuilder()

@@ -3,7 +3,7 @@ package custody.core.workers;
 import custody.api.Mark;
 import custody.api.SinkJob;
 import custody.core.rows.JobRow;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -11,24 +11,24 @@ import java.util.function.Consumer;
 /** What the leader knows of the sink, as far as workers need it. */
 public interface SinkView {
   /** The job's logged row, with what the sink has confirmed since. */
-  JobRow row(Job job);
+  JobRow row(ZoneJob job);
 
   /** Whether the sink is known to have all of the job's records. */
-  boolean hasAllOf(Job job);
+  boolean hasAllOf(ZoneJob job);
 
   /** Whether a new record of the job could be signed and taken to the sink now. */
-  boolean canConfirm(Job job);
+  boolean canConfirm(ZoneJob job);
 
   /** Z2: whether the zone has compared with the job's shard, and was not restored. */
-  boolean maySign(Job job);
+  boolean maySign(ZoneJob job);
 
   /** A bit for each shard for whose jobs it may sign. */
   long shardsItMaySignFor();
 
   /** Z2: whether the zone was restored, and may give the job's epoch to another worker. */
-  boolean keepsEpoch(Job job);
+  boolean keepsEpoch(ZoneJob job);
 
-  long lastStep(Job job);
+  long lastStep(ZoneJob job);
 
   /** R12: how long until a due time of this job. */
   long waitMs(String job, long dueMs);

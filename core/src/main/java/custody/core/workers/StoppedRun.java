@@ -2,7 +2,7 @@ package custody.core.workers;
 
 import com.google.protobuf.ByteString;
 import custody.core.log.Checkpoint;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,9 +23,10 @@ public final class StoppedRun {
 
   boolean told;
 
-  private final List<Job> jobs;
+  private final List<ZoneJob> jobs;
 
-  StoppedRun(List<Job> jobs, ByteString token, long deadlineMs, Consumer<StoppedRun> onStopped) {
+  StoppedRun(
+      List<ZoneJob> jobs, ByteString token, long deadlineMs, Consumer<StoppedRun> onStopped) {
     this.jobs = List.copyOf(jobs);
     this.token = token;
     this.deadlineMs = deadlineMs;
@@ -33,7 +34,7 @@ public final class StoppedRun {
     this.slots = new ArrayList<>(jobs.size());
   }
 
-  public List<Job> jobs() {
+  public List<ZoneJob> jobs() {
     return jobs;
   }
 

@@ -6,8 +6,8 @@ import custody.api.Limits;
 import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.log.StoreCheckpoint;
-import custody.core.zone.Job;
-import custody.core.zone.Notes;
+import custody.core.zone.JobNotes;
+import custody.core.zone.ZoneJob;
 import custody.lineage.Hashes;
 import custody.lineage.Receipts;
 import java.util.ArrayDeque;
@@ -42,19 +42,19 @@ public final class Stops {
     }
   }
 
-  private final Notes.Column<Slot> slots;
+  private final JobNotes.Column<Slot> slots;
   private final Queue<StoppedRun> byDeadline = new ArrayDeque<>();
   private final Queue<StoppedRun> over = new ArrayDeque<>();
 
-  Stops(Notes notes) {
+  Stops(JobNotes notes) {
     slots = notes.newColumn();
   }
 
-  boolean has(Job job) {
+  boolean has(ZoneJob job) {
     return slots.get(job) != null;
   }
 
-  boolean isIn(Job job, StoppedRun run) {
+  boolean isIn(ZoneJob job, StoppedRun run) {
     Slot slot = slots.get(job);
     return slot != null && slot.run.equals(run);
   }
@@ -64,7 +64,7 @@ public final class Stops {
    *
    * @param opened whether the sink has its opening record
    */
-  void add(StoppedRun run, Job job, boolean asked, boolean opened) {
+  void add(StoppedRun run, ZoneJob job, boolean asked, boolean opened) {
     var slot = new Slot(run);
     run.slots.add(slot);
     slots.set(job, slot);
@@ -82,7 +82,7 @@ public final class Stops {
     (run.unanswered == 0 ? over : byDeadline).add(run);
   }
 
-  void onAnswer(WorkerLink from, Job job, JobReport report) {
+  void onAnswer(WorkerLink from, ZoneJob job, JobReport report) {
     Slot slot = slots.get(job);
     if (slot == null
         || slot.run.told
@@ -97,7 +97,7 @@ public final class Stops {
   }
 
   /** Takes the job out of its run. Returns false if the run no longer waits for this answer. */
-  boolean decline(Job job, JobReport report) {
+  boolean decline(ZoneJob job, JobReport report) {
     Slot slot = slots.get(job);
     if (slot == null
         || slot.run.told
@@ -174,7 +174,7 @@ public final class Stops {
 
   void remove(StoppedRun run) {
     run.told = true;
-    for (Job job : run.jobs()) {
+    for (ZoneJob job : run.jobs()) {
       if (isIn(job, run)) {
         slots.set(job, null);
       }

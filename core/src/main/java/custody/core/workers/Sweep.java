@@ -1,7 +1,7 @@
 package custody.core.workers;
 
-import custody.core.zone.Job;
 import custody.core.zone.JobCursor;
+import custody.core.zone.ZoneJob;
 import java.util.function.Predicate;
 
 /**
@@ -42,14 +42,14 @@ final class Sweep {
    * @param starting how many jobs are on their way to a worker that is ready for them
    * @param review returns whether it has reassigned the job
    */
-  void takeTurn(int starting, Predicate<Job> review) {
+  void takeTurn(int starting, Predicate<ZoneJob> review) {
     long nowMs = pool.host.monotonicMs();
     if (starting >= MOST_STARTING_JOBS && nowMs < pausedUntilMs) {
       return;
     }
     int reassigned = 0;
     for (int seen = 0; seen < SLICE_JOBS && reassigned < GROUP_JOBS && !isDone(); seen++) {
-      Job job = cursor.next();
+      ZoneJob job = cursor.next();
       reassigned += job != null && review.test(job) ? 1 : 0;
     }
     pausedUntilMs = nowMs + (long) LONGEST_PAUSE_MS * reassigned / GROUP_JOBS;

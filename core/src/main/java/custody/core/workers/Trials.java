@@ -1,6 +1,6 @@
 package custody.core.workers;
 
-import custody.core.zone.Jobs;
+import custody.core.zone.ZoneJobs;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -77,7 +77,7 @@ final class Trials {
 
   private final Map<String, Suspicion> suspects = new HashMap<>();
 
-  private final Jobs jobs;
+  private final ZoneJobs jobs;
 
   /** How long the last worker lasted that died with one job on trial. */
   private long fatalAgeMs;
@@ -85,7 +85,7 @@ final class Trials {
   /** How many lone trials may overlap. It is unlimited until a worker dies amid many. */
   private int mostOverlapping = Integer.MAX_VALUE;
 
-  Trials(Jobs jobs) {
+  Trials(ZoneJobs jobs) {
     this.jobs = jobs;
   }
 

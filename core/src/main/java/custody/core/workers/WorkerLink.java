@@ -47,7 +47,7 @@ final class WorkerLink {
 
   final DeferredStarts deferredOthers = new DeferredStarts();
 
-  final Load load = new Load();
+  final WorkerLoad load = new WorkerLoad();
   final OrderNumbers numbers = new OrderNumbers();
   Trials.Docket docket = new Trials.Docket();
   List<String> kinds = List.of();

@@ -18,7 +18,7 @@ import custody.core.Proposals;
 import custody.core.log.Command;
 import custody.core.rows.JobRow;
 import custody.core.zone.Applied;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -122,13 +122,13 @@ public final class WorkerPool {
     return needsSealedRoom(kind, bytes) ? "" : choose(job, kind, bytes);
   }
 
-  String choose(Job job, long bytes) {
+  String choose(ZoneJob job, long bytes) {
     return isNew(job)
         ? chooseForNew(job.id(), job.kind(), bytes)
         : choose(job.id(), job.kind(), bytes);
   }
 
-  private static boolean isNew(Job job) {
+  private static boolean isNew(ZoneJob job) {
     return job.type() == RecordType.CREATE && job.worker().isEmpty();
   }
 
@@ -146,7 +146,7 @@ public final class WorkerPool {
   }
 
   /** Whether workers have the job's kind and none has room for it. */
-  boolean isFull(Job job) {
+  boolean isFull(ZoneJob job) {
     long bytes = footprints.toStart(job);
     return has(job.kind())
         && (best(job.kind(), 0, bytes, _ -> true) == null
@@ -203,19 +203,19 @@ public final class WorkerPool {
     return links.values().stream().allMatch(worker -> worker.isHeard() || !isLive(worker));
   }
 
-  public boolean knowsSizeOf(Job job) {
+  public boolean knowsSizeOf(ZoneJob job) {
     WorkerLink worker = links.get(job.worker());
     return worker == null || worker.isHeard() || !isLive(worker);
   }
 
   /** Whether the job itself has failed. Its kind may be suspected only because of another job. */
-  public boolean isFailing(Job job) {
+  public boolean isFailing(ZoneJob job) {
     WorkerLink worker = links.get(job.worker());
     return worker != null && worker.failed.containsEntry(job.kind(), job.id());
   }
 
   /** Whether a worker here has the job's kind, or had it so lately that it may be restarting. */
-  public boolean runs(Job job) {
+  public boolean runs(ZoneJob job) {
     return !state.workers().having(job.kind()).isEmpty()
         || (!job.worker().isEmpty() && host.monotonicMs() - droppedMs < REMEMBER_LEFT_MS);
   }
@@ -482,7 +482,7 @@ public final class WorkerPool {
         "room is kept for exactly the sealed jobs");
   }
 
-  private static boolean isSealed(Job job) {
+  private static boolean isSealed(ZoneJob job) {
     return job.standing() == JobRow.Standing.SEALED;
   }
 }

@@ -25,8 +25,8 @@ import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.log.RetireJob;
 import custody.core.rows.JobRow;
-import custody.core.zone.Job;
-import custody.core.zone.Notes;
+import custody.core.zone.JobNotes;
+import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import java.util.List;
 import java.util.function.Consumer;
@@ -64,7 +64,7 @@ public final class Workers {
       long term,
       Barriers barriers,
       WorkerPool pool,
-      Notes notes,
+      JobNotes notes,
       SinkView sink,
       IntFunction<ByteString> randomBytes) {
     this.term = term;
@@ -87,7 +87,7 @@ public final class Workers {
   }
 
   /** Call this when the job's row changes, and when the sink confirms a record of it. */
-  public void review(Job job) {
+  public void review(ZoneJob job) {
     scheduler.review(job);
   }
 
@@ -103,7 +103,7 @@ public final class Workers {
    * @param options by a job's index, a new Stop that has only its optional fields
    */
   public StoppedRun stop(
-      List<Job> jobs, IntFunction<Stop.Builder> options, Consumer<StoppedRun> onStopped) {
+      List<ZoneJob> jobs, IntFunction<Stop.Builder> options, Consumer<StoppedRun> onStopped) {
     return scheduler.stop(jobs, options, onStopped);
   }
 
@@ -114,7 +114,7 @@ public final class Workers {
 
   /** Starts a failed job again from its stored state, on another worker if one can have it. */
   public void retry(RetryJobRequest request, Answer answer) {
-    Job job = state.jobs().find(Inputs.name("the job's id", request.getJob()));
+    ZoneJob job = state.jobs().find(Inputs.name("the job's id", request.getJob()));
     if (request.getEpoch() != 0 && !job.holds(request.getEpoch())) {
       answer.send(Reply.newBuilder().setRetryJob(RetryJobReply.getDefaultInstance()));
       return;
@@ -143,7 +143,7 @@ public final class Workers {
   }
 
   /** Passes a query on to the job's worker. Returns false if none can take it now. */
-  public boolean ask(Job job, Query.Builder query) {
+  public boolean ask(ZoneJob job, Query.Builder query) {
     WorkerLink worker = runnerOf(job);
     if (worker == null || worker.unobeyedBytes() >= MOST_UNOBEYED_BYTES) {
       return false;
@@ -154,7 +154,7 @@ public final class Workers {
     return true;
   }
 
-  private @Nullable WorkerLink runnerOf(@Nullable Job job) {
+  private @Nullable WorkerLink runnerOf(@Nullable ZoneJob job) {
     Placement placement = placements.get(job);
     return placement != null && placement.isStarted() && placement.worker.isAttached()
         ? placement.worker
@@ -197,7 +197,7 @@ public final class Workers {
   }
 
   /** A job that has failed is reported as that. */
-  private boolean shouldPay(Job job) {
+  private boolean shouldPay(ZoneJob job) {
     Placement placement = placements.get(job);
     return job.standing() == JobRow.Standing.HELD
         && scheduler.quarantineOf(job.id()) == null
@@ -234,7 +234,7 @@ public final class Workers {
           .setProblem(placement.problemFor(ownSite));
     }
     String awaited = "waiting for its worker";
-    Job job = state.jobs().find(info.getJob());
+    ZoneJob job = state.jobs().find(info.getJob());
     if (state.restoration().isRestored() && !sink.keepsEpoch(job)) {
       awaited = state.restoration().objection();
     } else if (!pool.has(info.getKind())) {
@@ -323,7 +323,7 @@ public final class Workers {
   }
 
   private void onReport(WorkerLink worker, JobReport report) {
-    Job job = state.jobs().findActive(report.getJob());
+    ZoneJob job = state.jobs().findActive(report.getJob());
     if (report.getEvent() == JobReport.Event.TRIED) {
       scheduler.trials.onTried(report.getJob(), worker);
     } else if (report.getEvent() == JobReport.Event.DECLINED) {
@@ -340,7 +340,7 @@ public final class Workers {
     }
   }
 
-  private void onReport(Placement placement, Job job, JobReport report) {
+  private void onReport(Placement placement, ZoneJob job, JobReport report) {
     switch (report.getEvent()) {
       case CHECKPOINT -> store(job, report);
       case RESIZED -> {
@@ -373,7 +373,7 @@ public final class Workers {
     }
   }
 
-  private void store(Job job, JobReport report) {
+  private void store(ZoneJob job, JobReport report) {
     if (checkpointBytes > CHECKPOINT_BYTES_IN_FLIGHT || pool.proposals.isBulkBacklogged()) {
       return;
     }
@@ -387,7 +387,7 @@ public final class Workers {
   }
 
   private void onFinished(String id, Placement claimed, boolean finished) {
-    Job job = state.jobs().find(id);
+    ZoneJob job = state.jobs().find(id);
     if (!finished && claimed.equals(placements.get(job))) {
       placements.fail(claimed, NOT_FINISHED, NOT_FINISHED);
     } else if (finished

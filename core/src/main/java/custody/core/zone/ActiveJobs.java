@@ -16,14 +16,14 @@ import org.jspecify.annotations.Nullable;
  * <p>All of this is in a few arrays. A linked map would add an object for each job, and a chain
  * through them all that the collector must follow with one thread.
  */
-final class ActiveJobs extends AbstractCollection<Job> {
+final class ActiveJobs extends AbstractCollection<ZoneJob> {
   private static final int NONE = -1;
 
   /** So that nobody can choose ids that collide. No result or order depends on it. */
   private final long seed;
 
   // By slot. A free slot's next is the next free one.
-  private @Nullable Job[] jobs = new Job[16];
+  private @Nullable ZoneJob[] jobs = new ZoneJob[16];
   private int[] next = new int[jobs.length];
   private int[] previous = new int[jobs.length];
 
@@ -51,15 +51,15 @@ final class ActiveJobs extends AbstractCollection<Job> {
     return slots;
   }
 
-  @Nullable Job at(int slot) {
+  @Nullable ZoneJob at(int slot) {
     return jobs[slot];
   }
 
-  @Nullable Job get(String id) {
+  @Nullable ZoneJob get(String id) {
     int hash = hash(id);
     for (int place = wrap(hash); index[place] != 0; place = wrap(place + 1)) {
       if (hashIn(index[place]) == hash) {
-        Job job = requireNonNull(jobs[slotIn(index[place])]);
+        ZoneJob job = requireNonNull(jobs[slotIn(index[place])]);
         if (job.id.equals(id)) {
           return job;
         }
@@ -69,7 +69,7 @@ final class ActiveJobs extends AbstractCollection<Job> {
   }
 
   /** No job with its id may be here. */
-  void insert(Job job) {
+  void insert(ZoneJob job) {
     int slot = takeSlot();
     job.slot = slot;
     jobs[slot] = job;
@@ -89,7 +89,7 @@ final class ActiveJobs extends AbstractCollection<Job> {
   }
 
   /** The job must be here. */
-  void delete(Job job) {
+  void delete(ZoneJob job) {
     int place = wrap(hash(job.id));
     while (slotIn(index[place]) != job.slot) {
       place = wrap(place + 1);
@@ -104,7 +104,7 @@ final class ActiveJobs extends AbstractCollection<Job> {
   }
 
   @Override
-  public Iterator<Job> iterator() {
+  public Iterator<ZoneJob> iterator() {
     return new Iterator<>() {
       private final int changesSeen = changes;
       private int slot = first;
@@ -115,13 +115,13 @@ final class ActiveJobs extends AbstractCollection<Job> {
       }
 
       @Override
-      public Job next() {
+      public ZoneJob next() {
         if (changes != changesSeen) {
           throw new ConcurrentModificationException();
         } else if (slot == NONE) {
           throw new NoSuchElementException();
         }
-        Job job = requireNonNull(jobs[slot]);
+        ZoneJob job = requireNonNull(jobs[slot]);
         slot = next[slot];
         return job;
       }

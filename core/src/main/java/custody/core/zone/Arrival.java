@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param admit null unless the leader allows it, and its parcel holds the very state that was
  *     sealed
  */
-record Arrival(int offset, HashedRecord seal, Job sealed, @Nullable Admit admit) {
+record Arrival(int offset, HashedRecord seal, ZoneJob sealed, @Nullable Admit admit) {
   /** The record that would admit the job, and its state unless the zone should have that. */
   record Admit(ByteString record, ByteString hash, @Nullable ByteString state) {
     static Admit of(ByteString record, Parcel parcel) {
@@ -39,9 +39,9 @@ record Arrival(int offset, HashedRecord seal, Job sealed, @Nullable Admit admit)
   }
 
   /** A job with the Seal for its head, and with its neighbour's text wherever that is the same. */
-  static Job sealedBy(HashedRecord hashed, Job neighbour) {
+  static ZoneJob sealedBy(HashedRecord hashed, ZoneJob neighbour) {
     CustodyRecord seal = hashed.record();
-    var job = new Job(seal.getJob());
+    var job = new ZoneJob(seal.getJob());
     job.type = RecordType.SEAL;
     job.position = seal.getPosition();
     job.epoch = seal.getEpoch();
@@ -49,15 +49,15 @@ record Arrival(int offset, HashedRecord seal, Job sealed, @Nullable Admit admit)
     job.peer = same(neighbour.peer, seal.getPeer());
     job.kind = same(neighbour.kind, seal.getKind());
     job.labels = same(neighbour.labels, seal.getLabels());
-    hashed.hash().copyTo(job.hashes, Job.HASH);
+    hashed.hash().copyTo(job.hashes, ZoneJob.HASH);
     return job;
   }
 
   /** The parcel must match the Seal. */
-  static void unpack(Parcel parcel, CustodyRecord seal, Job job) {
+  static void unpack(Parcel parcel, CustodyRecord seal, ZoneJob job) {
     job.hasStay = true;
     job.step = seal.getStep();
-    seal.getStateHash().copyTo(job.hashes, Job.STATE_HASH);
+    seal.getStateHash().copyTo(job.hashes, ZoneJob.STATE_HASH);
     job.setSalt(parcel.getSalt());
     job.dueMs = parcel.getDueMs();
     job.stoppedEpoch = parcel.getStoppedEpoch();

@@ -16,7 +16,7 @@ final class Awaited {
   private static final int LEAVES_IN_BLOCK = 32;
 
   private static final class Block {
-    final @Nullable Job[] jobs = new Job[LEAVES_IN_BLOCK];
+    final @Nullable ZoneJob[] jobs = new ZoneJob[LEAVES_IN_BLOCK];
     int count;
   }
 
@@ -25,7 +25,7 @@ final class Awaited {
   private @Nullable Block last;
 
   /** The leaf may be any number. */
-  @Nullable Job get(long leaf) {
+  @Nullable ZoneJob get(long leaf) {
     Block block = block(leaf);
     return block == null ? null : block.jobs[offset(leaf)];
   }
@@ -43,7 +43,7 @@ final class Awaited {
   }
 
   /** A job comes once for each of its leaves. */
-  Stream<Job> jobs() {
+  Stream<ZoneJob> jobs() {
     return blocks.values().stream()
         .flatMap(block -> Arrays.stream(block.jobs))
         .filter(Objects::nonNull);
@@ -57,7 +57,7 @@ final class Awaited {
     return size;
   }
 
-  void put(long leaf, Job job) {
+  void put(long leaf, ZoneJob job) {
     Block block = block(leaf);
     if (block == null) {
       block = new Block();

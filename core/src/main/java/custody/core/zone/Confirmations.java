@@ -33,12 +33,12 @@ public final class Confirmations {
   }
 
   /** Adds a record for the sink, in place of any that were at or after its position. */
-  static void expect(Job job, Unconfirmed record) {
+  static void expect(ZoneJob job, Unconfirmed record) {
     expect(job, record, _ -> false);
   }
 
   /** The same, but it takes the place of no record that stays, nor of any before that. */
-  static void expect(Job job, Unconfirmed record, Predicate<Unconfirmed> stays) {
+  static void expect(ZoneJob job, Unconfirmed record, Predicate<Unconfirmed> stays) {
     int kept = job.unconfirmed.size();
     while (kept > 0
         && job.unconfirmed.get(kept - 1).position() >= record.position()
@@ -48,16 +48,16 @@ public final class Confirmations {
     job.unconfirmed = Few.with(Few.without(job.unconfirmed, kept, job.unconfirmed.size()), record);
   }
 
-  static void expect(Job job, long position, ByteString hash, Place place) {
+  static void expect(ZoneJob job, long position, ByteString hash, Place place) {
     expect(job, new Unconfirmed(position, hash, place));
   }
 
-  static void expect(Job job, HashedRecord record, Place place) {
+  static void expect(ZoneJob job, HashedRecord record, Place place) {
     expect(job, record.record().getPosition(), record.hash(), place);
   }
 
   /** Whether a move's outcome depends on what the sink makes of the record. */
-  static boolean decidesAMove(Unconfirmed record, Archive archive) {
+  static boolean decidesAMove(Unconfirmed record, ZoneArchive archive) {
     return record.isOwn() && MOVES.contains(archive.record(record.index()).getType());
   }
 
@@ -65,7 +65,7 @@ public final class Confirmations {
    * The records that the sink should judge next. They have one of the zone's own if any is, since
    * the sink says nothing of copies that it cannot check.
    */
-  public static List<Unconfirmed> firstBranch(List<Unconfirmed> records, Archive archive) {
+  public static List<Unconfirmed> firstBranch(List<Unconfirmed> records, ZoneArchive archive) {
     for (int i = 0; i < records.size(); i++) {
       if (records.get(i).isOwn()) {
         return records.subList(0, endOfBranch(records, i, archive));
@@ -75,7 +75,7 @@ public final class Confirmations {
   }
 
   /** The index of the first record after this one that does not descend from it. */
-  private static int endOfBranch(List<Unconfirmed> records, int from, Archive archive) {
+  private static int endOfBranch(List<Unconfirmed> records, int from, ZoneArchive archive) {
     int end = from + 1;
     while (end < records.size()
         && archive
@@ -88,7 +88,7 @@ public final class Confirmations {
   }
 
   /** The sink has the job's unconfirmed record at this leaf, and so all before it. */
-  static void takeIn(Job job, long leaf, long endedEpoch, long lastStep) {
+  static void takeIn(ZoneJob job, long leaf, long endedEpoch, long lastStep) {
     learn(job, endedEpoch, lastStep);
     int about = job.unconfirmed.size() - 1;
     while (!job.unconfirmed.get(about).isOwn() || job.unconfirmed.get(about).index() != leaf) {
@@ -98,7 +98,7 @@ public final class Confirmations {
   }
 
   /** As of format 4, in which a record leaves only once the sink has judged it or an ancestor. */
-  static void takeIn(Job job, Advanced answer, Archive archive) {
+  static void takeIn(ZoneJob job, Advanced answer, ZoneArchive archive) {
     if (answer.getResult() == Advanced.Result.FORKED) {
       refuse(job, answer, archive);
     } else {
@@ -108,7 +108,7 @@ public final class Confirmations {
   }
 
   /** Answers may be late, repeated or out of order. */
-  static void takeIn(Job job, Advanced answer) {
+  static void takeIn(ZoneJob job, Advanced answer) {
     learn(job, answer.getEndedEpoch(), answer.getLastStep());
     List<Unconfirmed> records = job.unconfirmed;
     int about = indexOf(records, answer.getHash());
@@ -145,7 +145,7 @@ public final class Confirmations {
     return Iterables.any(records, record -> record.isOwn() && record.index() == leaf);
   }
 
-  private static void refuse(Job job, Advanced answer, Archive archive) {
+  private static void refuse(ZoneJob job, Advanced answer, ZoneArchive archive) {
     learn(job, answer.getEndedEpoch(), answer.getLastStep());
     List<Unconfirmed> records = job.unconfirmed;
     int about = indexOf(records, answer.getHash());
@@ -161,7 +161,7 @@ public final class Confirmations {
   }
 
   /** The sink has gone past the copies that lead to a refused record, and may never judge them. */
-  static void dropCopiesBefore(ByteString refused, Job job) {
+  static void dropCopiesBefore(ByteString refused, ZoneJob job) {
     int end = indexOf(job.unconfirmed, refused);
     int first = end;
     while (first > 0 && !job.unconfirmed.get(first - 1).isOwn()) {
@@ -173,7 +173,7 @@ public final class Confirmations {
   }
 
   /** T9: the sink takes no more records from before a Takeover, so their moves count as refused. */
-  static void dropBefore(long takeoverEpoch, Job job, Archive archive) {
+  static void dropBefore(long takeoverEpoch, ZoneJob job, ZoneArchive archive) {
     List<Unconfirmed> dropped =
         job.unconfirmed.stream()
             .filter(it -> archive.record(it.place()).getEpoch() < takeoverEpoch)
@@ -183,7 +183,7 @@ public final class Confirmations {
   }
 
   /** A stranded job's chain ends at the sink's head. */
-  static void onStranded(Job job, Advanced answer, Archive archive) {
+  static void onStranded(ZoneJob job, Advanced answer, ZoneArchive archive) {
     onRefused(
         job,
         job.unconfirmed.stream().filter(it -> it.position() > answer.getHeadPosition()).toList(),
@@ -192,11 +192,11 @@ public final class Confirmations {
 
   /** Formats before 4 noted no refused Seal, but a disputed job's head is one if it is a Seal. */
   static void noteEarlierRefusals(ZoneState zone) {
-    List<Job> sealed =
+    List<ZoneJob> sealed =
         zone.jobs().activeJobs().stream()
             .filter(job -> job.standing == Standing.DISPUTED && job.type == RecordType.SEAL)
             .toList();
-    for (Job job : sealed) {
+    for (ZoneJob job : sealed) {
       Transfer transfer = job.transfer(job.epoch);
       long leaf =
           transfer != null
@@ -207,13 +207,13 @@ public final class Confirmations {
     }
   }
 
-  private static void dispute(Job job, Advanced answer) {
+  private static void dispute(ZoneJob job, Advanced answer) {
     job.standing = Standing.DISPUTED;
     job.forkedBy = answer.getWriter();
   }
 
   /** A refused Seal is no move, even once the true branch has come here and ended its epoch. */
-  private static void onRefused(Job job, List<Unconfirmed> branch, Archive archive) {
+  private static void onRefused(ZoneJob job, List<Unconfirmed> branch, ZoneArchive archive) {
     for (int i = 0; i < branch.size(); i++) {
       Unconfirmed record = branch.get(i);
       if (decidesAMove(record, archive)) {
@@ -230,7 +230,7 @@ public final class Confirmations {
     }
   }
 
-  private static void learn(Job job, long endedEpoch, long lastStep) {
+  private static void learn(ZoneJob job, long endedEpoch, long lastStep) {
     job.endedEpoch = Math.max(job.endedEpoch, endedEpoch);
     job.lastStep = Math.max(job.lastStep, lastStep);
   }

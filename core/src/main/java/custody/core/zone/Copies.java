@@ -155,24 +155,24 @@ public final class Copies {
 
   /** Whether the zone relies on the job's present copy. */
   private boolean isPinned(String job) {
-    Job active = zone.jobs().findActive(job);
+    ZoneJob active = zone.jobs().findActive(job);
     return zone.takeovers().isPending(job)
         || (active != null && active.standing == JobRow.Standing.HELD && !active.mayRun());
   }
 
   /** Turns the state of a stay that is ending into a copy. It rewrites no state. */
-  void keep(Job job) {
+  void keep(ZoneJob job) {
     if (job.hasStay) {
       keep(job, States.of(job));
     }
   }
 
   /** The same for a state that a transfer still needs, which is therefore stored twice. */
-  void keepBesideTransfer(Job job) {
+  void keepBesideTransfer(ZoneJob job) {
     keep(job, zone.states().put(zone.states().get(job)));
   }
 
-  private void keep(Job job, StoredState state) {
+  private void keep(ZoneJob job, StoredState state) {
     CopyRow old = find(job.id);
     if (old != null && !mayReplace(old, job.epoch, job.stay().getSalt())) {
       zone.states().erase(state);
@@ -195,7 +195,7 @@ public final class Copies {
   }
 
   /** Gives the job a stay that starts from the copy, and forgets the copy. */
-  void beginStay(Job job, CopyRow copy, long arrival) {
+  void beginStay(ZoneJob job, CopyRow copy, long arrival) {
     job.setStay(
         Stay.newBuilder()
             .setArrival(arrival)
@@ -208,7 +208,7 @@ public final class Copies {
   }
 
   /** Makes the copy's state that of the job's new stay, and forgets the copy. */
-  void giveTo(Job job, CopyRow copy) {
+  void giveTo(ZoneJob job, CopyRow copy) {
     States.give(job, copy.getState());
     forget(copy);
   }

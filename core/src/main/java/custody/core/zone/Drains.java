@@ -257,7 +257,7 @@ public final class Drains {
         drain.toBuilder().setState(State.RUNNING).clearLeft().clearRuleFailed().clearEndedMs());
   }
 
-  void onAdmitted(Job job, Transfer transfer) {
+  void onAdmitted(ZoneJob job, Transfer transfer) {
     long epoch = transfer.epoch();
     if (transfer.drain().isEmpty()) {
       return;
@@ -271,7 +271,7 @@ public final class Drains {
   }
 
   /** The job's uncounted moves. One that it has come back from was admitted, settled or not. */
-  static List<UncountedMove> admitted(Job job) {
+  static List<UncountedMove> admitted(ZoneJob job) {
     Stream<UncountedMove> unsettled =
         job.transfers.stream()
             .filter(transfer -> transfer.epoch() < job.epoch && !transfer.drain().isEmpty())
@@ -288,7 +288,7 @@ public final class Drains {
   }
 
   /** R6: counts the job's admitted moves whose epochs the sink has ended. */
-  void countEnded(Job job) {
+  void countEnded(ZoneJob job) {
     for (int i = job.uncounted.size() - 1; i >= 0; i--) {
       UncountedMove move = job.uncounted.get(i);
       if (isFenced(job, move.getEpoch(), move.getLeaf())) {
@@ -302,7 +302,7 @@ public final class Drains {
    * Counts the moves whose Seals the sink has taken, and names the job for the others. No leader
    * would find it later, if its state has gone or it has arrived again.
    */
-  void onStranded(Job job, List<UncountedMove> admitted, long timeMs) {
+  void onStranded(ZoneJob job, List<UncountedMove> admitted, long timeMs) {
     countEnded(job);
     for (UncountedMove move : admitted) {
       if (move.getEpoch() > job.endedEpoch) {
@@ -312,7 +312,7 @@ public final class Drains {
   }
 
   /** Likewise names the job for the moves whose Seals the sink has just refused as a fork. */
-  void onForked(Job job, List<UncountedMove> admitted, long timeMs) {
+  void onForked(ZoneJob job, List<UncountedMove> admitted, long timeMs) {
     for (UncountedMove move : admitted) {
       if (job.wasRefusedAt(move.getLeaf())) {
         name(job, move, DISPUTED, timeMs);
@@ -324,24 +324,24 @@ public final class Drains {
    * Names a job that is back by this zone's Takeover before these moves of it have settled. It has
    * arrived anew, so their drains would pass over it.
    */
-  void onBackByTakeover(Job job, List<Transfer> unsettled, long timeMs) {
+  void onBackByTakeover(ZoneJob job, List<Transfer> unsettled, long timeMs) {
     unsettled.stream()
         .filter(transfer -> !transfer.drain().isEmpty())
         .forEach(transfer -> name(job, moveOf(transfer), TAKEN_OVER, timeMs));
   }
 
-  private void name(Job job, UncountedMove move, String reason, long timeMs) {
+  private void name(ZoneJob job, UncountedMove move, String reason, long timeMs) {
     var left = LeftJob.newBuilder().setJob(job.id).setReason(reason);
     leaveBehind(LeaveBehind.newBuilder().setDrain(move.getDrain()).addJobs(left).build(), timeMs);
   }
 
   /** Until the sink has judged this very Seal, another branch may be what ended its epoch. */
-  private boolean isFenced(Job job, long epoch, long leaf) {
+  private boolean isFenced(ZoneJob job, long epoch, long leaf) {
     return epoch <= job.endedEpoch
         && !(usesFormat4.getAsBoolean() && Confirmations.hasLeaf(job.unconfirmed, leaf));
   }
 
-  private void count(String drain, Job job, long leaf) {
+  private void count(String drain, ZoneJob job, long leaf) {
     Counted counted =
         moved.computeIfAbsent(
             drain, _ -> new Counted(new ArrayList<>(), CountedMoves.newBuilder()));

@@ -38,7 +38,7 @@ public final class History {
   }
 
   /** Returns false, having kept nothing, unless the hop is the job's latest. */
-  boolean add(Job job, Hop hop) {
+  boolean add(ZoneJob job, Hop hop) {
     long latest = Hop.firstRank(job.hops);
     if (hop.rank() <= latest) {
       return false;
@@ -52,12 +52,12 @@ public final class History {
     return true;
   }
 
-  void putEnding(Job job, long epoch, Episode episode) {
+  void putEnding(ZoneJob job, long epoch, Episode episode) {
     store.put(Keys.ending(job.id, epoch), episode);
   }
 
   /** How an epoch that this zone held was ended. Null while its transfer is unsettled. */
-  public @Nullable Episode ending(Job job, long epoch) {
+  public @Nullable Episode ending(ZoneJob job, long epoch) {
     Episode other = store.get(Keys.ending(job.id, epoch), Episode.parser());
     Hop hop = hop(job, Hop.rank(epoch, true));
     // A peer that lies can make the zone end one epoch twice.
@@ -67,7 +67,7 @@ public final class History {
   }
 
   /** The leaf of the zone's verdict on the job's Seal, or -1 if it has given none. */
-  public long verdictOn(Job job, HashedRecord seal, Archive archive) {
+  public long verdictOn(ZoneJob job, HashedRecord seal, ZoneArchive archive) {
     // This is the usual case, and needs no read from the disk.
     if (seal.record().getEpoch() > job.judgedEpoch) {
       return -1;
@@ -81,7 +81,7 @@ public final class History {
   }
 
   /** Whether the stay in which the job had this epoch began at or after the leaf. */
-  boolean arrivedSince(Job job, long epoch, long leaf) {
+  boolean arrivedSince(ZoneJob job, long epoch, long leaf) {
     long opening = epoch - 1;
     while (opening > 0 && ending(job, opening) != null) {
       opening--;
@@ -92,7 +92,7 @@ public final class History {
   }
 
   /** The Create or Admit after an epoch. A peer that lies can make the zone judge one twice. */
-  private List<Episode> openings(Job job, long epoch) {
+  private List<Episode> openings(ZoneJob job, long epoch) {
     var openings = new ArrayList<Episode>();
     store.forEach(Keys.ending(job.id, epoch), Episode.parser(), (_, it) -> openings.add(it));
     Stream.ofNullable(hop(job, Hop.rank(epoch, false))).map(Hop::episode).forEach(openings::add);
@@ -100,7 +100,7 @@ public final class History {
   }
 
   /** The Admit by which the job's stay began and its Seal, or null if it began otherwise. */
-  @Nullable Episode arrivalOf(Job job, Archive archive) {
+  @Nullable Episode arrivalOf(ZoneJob job, ZoneArchive archive) {
     for (Hop hop : Hop.unpack(ByteString.copyFrom(job.hops))) {
       if (hop.leaf() == job.arrival) {
         return hop.episode();
@@ -117,7 +117,7 @@ public final class History {
         .orElse(null);
   }
 
-  @Nullable Hop hop(Job job, long rank) {
+  @Nullable Hop hop(ZoneJob job, long rank) {
     List<Hop> hops = Hop.unpack(ByteString.copyFrom(job.hops));
     if (!hops.isEmpty() && rank < hops.getLast().rank()) {
       hops = paged(job.id, Key.of(Keys.HOPS, job.id, rank / 2), 1);

@@ -29,7 +29,7 @@ import java.util.stream.LongStream;
 record Holder(ZoneState zone, RecordWriter recordWriter) {
   /** The leader has reserved the id at the sink (R8). Returns the leaf, unless it exists. */
   long[] create(CreateJob command) {
-    Job job = zone.jobs().find(command.getJob());
+    ZoneJob job = zone.jobs().find(command.getJob());
     if (job.hasHead()) {
       return new long[0];
     }
@@ -76,7 +76,7 @@ record Holder(ZoneState zone, RecordWriter recordWriter) {
   }
 
   void checkpoint(StoreCheckpoint command) {
-    Job job = zone.jobs().findActive(command.getJob());
+    ZoneJob job = zone.jobs().findActive(command.getJob());
     if (job == null || !isSealedUnstored(job, command.getEpoch())) {
       job = held(command.getJob(), command.getEpoch());
     }
@@ -95,7 +95,7 @@ record Holder(ZoneState zone, RecordWriter recordWriter) {
   }
 
   /** R18: the leader stores such a job's state after all, once it has heard an Abort. */
-  private static boolean isSealedUnstored(Job job, long epoch) {
+  private static boolean isSealedUnstored(ZoneJob job, long epoch) {
     Transfer transfer = job.transfer(epoch);
     return job.holdsOrSeals(epoch) && job.hasStay && transfer != null && transfer.isUnstored();
   }
@@ -109,7 +109,7 @@ record Holder(ZoneState zone, RecordWriter recordWriter) {
       zone.standbyPositions().add(command.getStandby(), command.getPosition());
     }
     for (int i = 0; i < command.getJobsCount(); i++) {
-      Job job = zone.jobs().findActive(command.getJobs(i));
+      ZoneJob job = zone.jobs().findActive(command.getJobs(i));
       if (job != null && job.standing == Standing.HELD && job.arrival == command.getArrivals(i)) {
         job.standby = zone.jobs().shared(command.getStandby());
         job.copiedStep = command.getSteps(i);
@@ -119,11 +119,11 @@ record Holder(ZoneState zone, RecordWriter recordWriter) {
   }
 
   void salt(SaltJob command) {
-    Job job = held(command.getJob(), command.getEpoch());
+    ZoneJob job = held(command.getJob(), command.getEpoch());
     if (!job.hasSalt()) {
       ByteString hash = Hashes.state(command.getSalt(), zone.jobs().state(job));
       job.setSalt(command.getSalt());
-      hash.copyTo(job.hashes, Job.STATE_HASH);
+      hash.copyTo(job.hashes, ZoneJob.STATE_HASH);
       zone.jobs().save(job);
     }
   }
@@ -136,7 +136,7 @@ record Holder(ZoneState zone, RecordWriter recordWriter) {
   long[] assign(AssignJobs group) {
     long first = zone.archive().tree().size();
     for (int i = 0; i < group.getJobsCount(); i++) {
-      Job job = zone.jobs().findActive(group.getJobs(i));
+      ZoneJob job = zone.jobs().findActive(group.getJobs(i));
       if (job != null && job.holds(group.getEpochs(i))) {
         assign(job, group.getEach());
       }
@@ -145,7 +145,7 @@ record Holder(ZoneState zone, RecordWriter recordWriter) {
   }
 
   /** R7: a sound zone writes a Reassign, unless no worker ever had the epoch. */
-  private void assign(Job job, AssignJob command) {
+  private void assign(ZoneJob job, AssignJob command) {
     String chosen = zone.workers().ifLive(command.getWorker());
     if (chosen.isEmpty() || (zone.workers().isLive(job.worker) && !command.getFenced())) {
       return;
@@ -161,7 +161,7 @@ record Holder(ZoneState zone, RecordWriter recordWriter) {
 
   /** Z2: the job has gone on by records that the zone has lost, so this is a false copy. */
   void dispute(Head atSink) {
-    Job job = zone.jobs().find(atSink.getJob());
+    ZoneJob job = zone.jobs().find(atSink.getJob());
     if (Restoration.isFalseCopy(job, atSink)) {
       job.standing = Standing.DISPUTED;
       job.forkedBy = zone.name();
@@ -171,7 +171,7 @@ record Holder(ZoneState zone, RecordWriter recordWriter) {
 
   /** J3 and J4. Returns the Reassign's leaf, unless the zone cannot end that epoch now. */
   long[] change(ChangeJob command) {
-    Job job = zone.jobs().findActive(command.getJob());
+    ZoneJob job = zone.jobs().findActive(command.getJob());
     if (job == null || !job.holds(command.getEpoch()) || !job.hasRoom()) {
       return new long[0];
     }
@@ -186,7 +186,7 @@ record Holder(ZoneState zone, RecordWriter recordWriter) {
   }
 
   /** Z4: opens a new epoch of a lost job. Its worker replays the steps since the copy. */
-  void resume(Job job, CopyRow copy, String worker) {
+  void resume(ZoneJob job, CopyRow copy, String worker) {
     String requestedBy = zone.restoration().recovery().getRequestedBy();
     job.setHead(end(job, RecordType.REASSIGN, requestedBy, "recovered after a restore"));
     zone.copies().beginStay(job, copy, zone.restoration().recoveryLeaf());
@@ -194,7 +194,7 @@ record Holder(ZoneState zone, RecordWriter recordWriter) {
   }
 
   void retire(RetireJob command) {
-    Job job = zone.jobs().find(command.getJob());
+    ZoneJob job = zone.jobs().find(command.getJob());
     if (job.canBeRetired()) {
       job.setHead(end(job, RecordType.RETIRE, command.getRequestedBy(), command.getReason()));
       job.standing = Standing.RETIRED;
@@ -208,19 +208,19 @@ record Holder(ZoneState zone, RecordWriter recordWriter) {
     recordWriter.save(job);
   }
 
-  private Head end(Job job, RecordType type, String requestedBy, String reason) {
+  private Head end(ZoneJob job, RecordType type, String requestedBy, String reason) {
     return end(job, ending(job, type, requestedBy, reason));
   }
 
   private CustodyRecord.Builder ending(
-      Job job, RecordType type, String requestedBy, String reason) {
+      ZoneJob job, RecordType type, String requestedBy, String reason) {
     return recordWriter
         .draft(type, job.id, job.head())
         .setRequestedBy(requestedBy)
         .setReason(reason);
   }
 
-  private Head end(Job job, CustodyRecord.Builder ending) {
+  private Head end(ZoneJob job, CustodyRecord.Builder ending) {
     Inscribed written = recordWriter.write(job, job.head(), ending);
     Hop hop = Hop.withoutPeer(job.epoch, written.place().getIndex());
     if (!zone.format().has(Feature.BULK_ASSIGNMENT) || !zone.history().add(job, hop)) {
@@ -229,8 +229,8 @@ record Holder(ZoneState zone, RecordWriter recordWriter) {
     return written.head();
   }
 
-  private Job held(String id, long epoch) {
-    Job job = zone.jobs().findActive(id);
+  private ZoneJob held(String id, long epoch) {
+    ZoneJob job = zone.jobs().findActive(id);
     if (job == null || !job.holds(epoch)) {
       throw Refused.notNow("the zone does not hold that epoch");
     }

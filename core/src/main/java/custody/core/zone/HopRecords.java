@@ -15,9 +15,9 @@ final class HopRecords {
   private final Fields fields = new Fields();
 
   /** Follows the job's head, and names the unstored state, or else its stay's. */
-  ByteString seal(Job job, SealJobs run, String requestId, @Nullable Checkpoint unstored) {
+  ByteString seal(ZoneJob job, SealJobs run, String requestId, @Nullable Checkpoint unstored) {
     byte[] hashes = unstored == null ? job.hashes : unstored.getStateHash().toByteArray();
-    int hashAt = unstored == null ? Job.STATE_HASH : 0;
+    int hashAt = unstored == null ? ZoneJob.STATE_HASH : 0;
     return after(job, RecordType.SEAL, job.epoch, job.zone)
         .number(CustodyRecord.TIME_MS_FIELD_NUMBER, run.getStoppedMs())
         .text(CustodyRecord.PEER_FIELD_NUMBER, run.getTo())
@@ -33,7 +33,7 @@ final class HopRecords {
   }
 
   /** Follows the job's head, which is a peer's Seal. */
-  ByteString admit(Job job, long timeMs, long policyVersion) {
+  ByteString admit(ZoneJob job, long timeMs, long policyVersion) {
     return after(job, RecordType.ADMIT, job.epoch + 1, job.peer)
         .number(CustodyRecord.TIME_MS_FIELD_NUMBER, timeMs)
         .text(CustodyRecord.PEER_FIELD_NUMBER, job.zone)
@@ -41,7 +41,7 @@ final class HopRecords {
         .toByteString();
   }
 
-  private Fields after(Job job, RecordType type, long epoch, String writer) {
+  private Fields after(ZoneJob job, RecordType type, long epoch, String writer) {
     return fields
         .clear()
         .number(CustodyRecord.FORMAT_FIELD_NUMBER, HashedRecord.FORMAT)
@@ -50,6 +50,6 @@ final class HopRecords {
         .number(CustodyRecord.POSITION_FIELD_NUMBER, job.position + 1)
         .number(CustodyRecord.EPOCH_FIELD_NUMBER, epoch)
         .text(CustodyRecord.ZONE_FIELD_NUMBER, writer)
-        .bytes(CustodyRecord.PREVIOUS_FIELD_NUMBER, job.hashes, Job.HASH, Hashes.BYTES);
+        .bytes(CustodyRecord.PREVIOUS_FIELD_NUMBER, job.hashes, ZoneJob.HASH, Hashes.BYTES);
   }
 }

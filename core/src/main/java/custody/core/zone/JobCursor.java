@@ -7,13 +7,13 @@ import org.jspecify.annotations.Nullable;
  * is active throughout. It may miss a job that arrives meanwhile.
  */
 public final class JobCursor {
-  private final Jobs jobs;
+  private final ZoneJobs jobs;
   private int nextSlot;
   private int slotsLeft;
   private int end;
 
   /** It has nothing to visit until {@link #restart}. */
-  public JobCursor(Jobs jobs) {
+  public JobCursor(ZoneJobs jobs) {
     this.jobs = jobs;
   }
 
@@ -33,7 +33,7 @@ public final class JobCursor {
   }
 
   /** The job in the next slot, or null if that slot is free. */
-  public @Nullable Job next() {
+  public @Nullable ZoneJob next() {
     int slot = nextSlot < end ? nextSlot : 0;
     nextSlot = slot + 1;
     slotsLeft--;

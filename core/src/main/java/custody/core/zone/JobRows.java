@@ -10,7 +10,7 @@ import custody.core.rows.UnconfirmedRow;
 import custody.lineage.Hashes;
 import java.util.List;
 
-/** A {@link Job} as its row, and back. */
+/** A {@link ZoneJob} as its row, and back. */
 final class JobRows {
   private static final ThreadLocal<JobRows> ENCODERS = ThreadLocal.withInitial(JobRows::new);
 
@@ -20,8 +20,8 @@ final class JobRows {
 
   private JobRows() {}
 
-  static Job decode(String id, JobRow row) {
-    var job = new Job(id);
+  static ZoneJob decode(String id, JobRow row) {
+    var job = new ZoneJob(id);
     job.standing = row.getStanding();
     job.setHead(row.getHead());
     if (row.hasStay()) {
@@ -44,11 +44,11 @@ final class JobRows {
     return job;
   }
 
-  static byte[] encode(Job job) {
+  static byte[] encode(ZoneJob job) {
     return ENCODERS.get().row(job);
   }
 
-  private byte[] row(Job job) {
+  private byte[] row(ZoneJob job) {
     row.clear()
         .number(JobRow.STANDING_FIELD_NUMBER, job.standing.getNumber())
         .message(JobRow.HEAD_FIELD_NUMBER, job.hasHead() ? head(job) : inner.clear())
@@ -86,7 +86,7 @@ final class JobRows {
         .message(UnconfirmedRow.PLACE_FIELD_NUMBER, place);
   }
 
-  private Fields transfer(Job job, Transfer transfer) {
+  private Fields transfer(ZoneJob job, Transfer transfer) {
     inner
         .clear()
         .number(TransferRow.LEAF_FIELD_NUMBER, transfer.leaf())
@@ -104,7 +104,7 @@ final class JobRows {
             .message(TransferRow.STAY_FIELD_NUMBER, transfer.stay());
   }
 
-  private Fields head(Job job) {
+  private Fields head(ZoneJob job) {
     return inner
         .clear()
         .text(Head.JOB_FIELD_NUMBER, job.id)
@@ -113,19 +113,19 @@ final class JobRows {
         .number(Head.EPOCH_FIELD_NUMBER, job.epoch)
         .text(Head.ZONE_FIELD_NUMBER, job.zone)
         .text(Head.PEER_FIELD_NUMBER, job.peer)
-        .bytes(Head.HASH_FIELD_NUMBER, job.hashes, Job.HASH, Hashes.BYTES)
+        .bytes(Head.HASH_FIELD_NUMBER, job.hashes, ZoneJob.HASH, Hashes.BYTES)
         .text(Head.KIND_FIELD_NUMBER, job.kind)
         .text(Head.LABELS_FIELD_NUMBER, job.labels);
   }
 
-  private Fields stay(Job job) {
+  private Fields stay(ZoneJob job) {
     return inner
         .clear()
         .number(Stay.ARRIVAL_FIELD_NUMBER, job.arrival)
         .number(Stay.STEP_FIELD_NUMBER, job.step)
-        .bytes(Stay.STATE_HASH_FIELD_NUMBER, job.hashes, Job.STATE_HASH, Hashes.BYTES)
+        .bytes(Stay.STATE_HASH_FIELD_NUMBER, job.hashes, ZoneJob.STATE_HASH, Hashes.BYTES)
         .number(Stay.STATE_BYTES_FIELD_NUMBER, job.stateBytes)
-        .bytes(Stay.SALT_FIELD_NUMBER, job.hashes, Job.SALT, job.saltBytes)
+        .bytes(Stay.SALT_FIELD_NUMBER, job.hashes, ZoneJob.SALT, job.saltBytes)
         .number(Stay.DUE_MS_FIELD_NUMBER, job.dueMs)
         .text(Stay.STANDBY_FIELD_NUMBER, job.standby)
         .number(Stay.COPIED_STEP_FIELD_NUMBER, job.copiedStep)

@@ -46,8 +46,8 @@ public final class PreparedSeals {
     if (!Arrival.isSeal(seal.record())) {
       return;
     }
-    Job job =
-        Arrival.sealedBy(seal, arrivals.isEmpty() ? new Job("") : arrivals.getLast().sealed());
+    ZoneJob job =
+        Arrival.sealedBy(seal, arrivals.isEmpty() ? new ZoneJob("") : arrivals.getLast().sealed());
     Parcel parcel = run.getEnvelopes().getParcels(offset);
     Arrival.Admit admit = null;
     if (run.getRefusals(offset).isEmpty()

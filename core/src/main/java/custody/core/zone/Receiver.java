@@ -29,7 +29,7 @@ final class Receiver {
   private static final int MAX_CARRIED = Confirmations.MAX_UNCONFIRMED + 2;
 
   /** A peer's record in the envelopes. */
-  private record Foreign(HashedRecord record, Archive.Copy copy, int offset) {}
+  private record Foreign(HashedRecord record, ZoneArchive.Copy copy, int offset) {}
 
   private final ZoneState zone;
   private final RecordWriter recordWriter;
@@ -54,7 +54,7 @@ final class Receiver {
     zone.checkDecidedBy(
         run.getPolicyVersion(),
         (!zone.isClosed() || !run.getRefusalsList().contains("")) && !lacksAny(preparedSeals));
-    Archive.Copy copy = zone.archive().new Copy(seals);
+    ZoneArchive.Copy copy = zone.archive().new Copy(seals);
     var verdicts = new long[preparedSeals.arrivals.size()];
     int judged = 0;
     for (Arrival arrival : preparedSeals.arrivals) {
@@ -77,20 +77,20 @@ final class Receiver {
   }
 
   /** Its leaf, or -1 if the Seal is meant for another zone. */
-  private long verdict(Arrival arrival, Archive.Copy copy, PreparedSeals seals) {
-    Job sealed = arrival.sealed();
+  private long verdict(Arrival arrival, ZoneArchive.Copy copy, PreparedSeals seals) {
+    ZoneJob sealed = arrival.sealed();
     if (!sealed.peer.equals(zone.name())) {
       return -1;
     }
-    Job job = zone.jobs().find(sealed.id);
+    ZoneJob job = zone.jobs().find(sealed.id);
     long leaf = zone.history().verdictOn(job, arrival.seal(), zone.archive());
     return leaf >= 0 ? leaf : judge(job, arrival, copy, seals);
   }
 
-  private long judge(Job job, Arrival arrival, Archive.Copy copy, PreparedSeals seals) {
+  private long judge(ZoneJob job, Arrival arrival, ZoneArchive.Copy copy, PreparedSeals seals) {
     ReceiveJobs run = seals.run;
     var seal = new Foreign(arrival.seal(), copy, arrival.offset());
-    Job sealed = arrival.sealed();
+    ZoneJob sealed = arrival.sealed();
     job.judgedEpoch = Math.max(job.judgedEpoch, sealed.epoch);
     if (!follows(job, sealed) || zone.takeovers().isPending(job.id)) {
       // The sink is not told, since that would displace the branch that this zone has.
@@ -104,7 +104,7 @@ final class Receiver {
     expect(
         job, new Unconfirmed(sealed.position, arrival.seal().hash(), copy.number(), seal.offset()));
     Arrival.Admit admit = arrival.admit();
-    Consumer<Job> giveState = admit == null ? null : claimState(admit, arrival, seals);
+    Consumer<ZoneJob> giveState = admit == null ? null : claimState(admit, arrival, seals);
     if (admit != null && giveState != null) {
       return admit(job, seal, sealed, admit, giveState, run.getWorkers(seal.offset()));
     }
@@ -116,7 +116,7 @@ final class Receiver {
   }
 
   /** Returns what gives the sealed state to the job's new stay, or null if the zone lacks it. */
-  private @Nullable Consumer<Job> claimState(
+  private @Nullable Consumer<ZoneJob> claimState(
       Arrival.Admit admit, Arrival arrival, PreparedSeals seals) {
     ByteString state = admit.state();
     if (state != null) {
@@ -149,11 +149,11 @@ final class Receiver {
   }
 
   private long admit(
-      Job job,
+      ZoneJob job,
       Foreign seal,
-      Job sealed,
+      ZoneJob sealed,
       Arrival.Admit admit,
-      Consumer<Job> giveState,
+      Consumer<ZoneJob> giveState,
       String worker) {
     long leaf = zone.archive().tree().size();
     recordWriter.leaveDispute(job, leaf);
@@ -176,7 +176,7 @@ final class Receiver {
   }
 
   /** Gives the job the head and the stay that a Seal makes, with text that other jobs share. */
-  private void takeOver(Job job, Job sealed, long arrival) {
+  private void takeOver(ZoneJob job, ZoneJob sealed, long arrival) {
     job.leaveTransfers();
     job.type = RecordType.SEAL;
     job.position = sealed.position;
@@ -205,7 +205,7 @@ final class Receiver {
   }
 
   /** Whether the seal can come after all that this zone knows of the job. */
-  private static boolean follows(Job job, Job sealed) {
+  private static boolean follows(ZoneJob job, ZoneJob sealed) {
     return sealed.epoch >= job.endedEpoch
         && switch (job.standing) {
           case STRANGER, DISPUTED, TAKEN_OVER -> true;
@@ -218,7 +218,7 @@ final class Receiver {
    * Stops at a record that the job already has. It may be this zone's own, which it can sign again
    * once its keys have changed, as it cannot a peer's copy.
    */
-  private void expectCarried(Job job, CustodyRecord seal) {
+  private void expectCarried(ZoneJob job, CustodyRecord seal) {
     var earlier = new ArrayDeque<Foreign>(0);
     for (Foreign record = carriedByHash.get(seal.getPrevious());
         record != null && earlier.size() < MAX_CARRIED && !expects(job, record.record());
@@ -239,17 +239,17 @@ final class Receiver {
   }
 
   /** Only the sink knows which of two branches is true, so it must still judge this zone's move. */
-  private void expect(Job job, Unconfirmed foreign) {
+  private void expect(ZoneJob job, Unconfirmed foreign) {
     Confirmations.expect(
         job, foreign, own -> zone.usesFormat4() && Confirmations.decidesAMove(own, zone.archive()));
   }
 
-  private static boolean expects(Job job, HashedRecord record) {
+  private static boolean expects(ZoneJob job, HashedRecord record) {
     return Confirmations.indexOf(job.unconfirmed, record.hash()) >= 0;
   }
 
   private List<Foreign> foreign(OpenBundle bundle) {
-    Archive.Copy copy = zone.archive().new Copy(bundle);
+    ZoneArchive.Copy copy = zone.archive().new Copy(bundle);
     var records = new ArrayList<Foreign>(bundle.records().size());
     for (HashedRecord record : bundle.records()) {
       records.add(new Foreign(record, copy, records.size()));

@@ -49,14 +49,14 @@ record RecordWriter(ZoneState zone, long timeMs, Changes changes) {
    * Call it with a run's first record of {@link HopRecords}, before that is appended. The others
    * differ only in what each job's head gave them, so they are not checked.
    */
-  void beginHops(Job job, ByteString first, long recordMs) {
+  void beginHops(ZoneJob job, ByteString first, long recordMs) {
     check(job.head(), HashedRecord.parse(first));
     zone.onDated(recordMs);
   }
 
   /** Appends such a record, and gives the job its hash and position. */
-  Unconfirmed writeHop(Job job, ByteString record, ByteString hash) {
-    hash.copyTo(job.hashes, Job.HASH);
+  Unconfirmed writeHop(ZoneJob job, ByteString record, ByteString hash) {
+    hash.copyTo(job.hashes, ZoneJob.HASH);
     var written = new Unconfirmed(++job.position, hash, 0, zone.archive().append(record, hash));
     Confirmations.expect(job, written);
     return written;
@@ -70,7 +70,7 @@ record RecordWriter(ZoneState zone, long timeMs, Changes changes) {
   }
 
   /** The same, and to the job's records for the sink. */
-  Inscribed write(Job job, @Nullable Head head, CustodyRecord.Builder draft) {
+  Inscribed write(ZoneJob job, @Nullable Head head, CustodyRecord.Builder draft) {
     Inscribed written = write(head, draft);
     Confirmations.expect(
         job, written.head().getPosition(), written.head().getHash(), written.place());
@@ -78,14 +78,14 @@ record RecordWriter(ZoneState zone, long timeMs, Changes changes) {
   }
 
   /** Makes the zone the job's holder, from a record that opens an epoch. */
-  void open(Job job, Head opening, Stay stay, String worker) {
+  void open(ZoneJob job, Head opening, Stay stay, String worker) {
     leaveDispute(job, stay.getArrival());
     job.setHead(opening);
     job.setStay(stay);
     hold(job, worker);
   }
 
-  void hold(Job job, String worker) {
+  void hold(ZoneJob job, String worker) {
     job.standing = JobRow.Standing.HELD;
     job.forkedBy = "";
     job.worker = zone.workers().ifLive(worker);
@@ -93,7 +93,7 @@ record RecordWriter(ZoneState zone, long timeMs, Changes changes) {
   }
 
   /** The state of a branch that the sink refused goes when another branch takes its place. */
-  void leaveDispute(Job job, long nextArrival) {
+  void leaveDispute(ZoneJob job, long nextArrival) {
     if (job.standing == JobRow.Standing.DISPUTED
         && (job.hasState() || !zone.format().has(Feature.STANDBYS))
         && job.arrival != nextArrival
@@ -106,7 +106,7 @@ record RecordWriter(ZoneState zone, long timeMs, Changes changes) {
    * Ends a stay. A zone that names standbys keeps the state as a copy, if it is told that it may,
    * since the job may have no other until its next holder has made one (T13).
    */
-  void letGo(Job job, boolean mayKeep) {
+  void letGo(ZoneJob job, boolean mayKeep) {
     boolean keeps = mayKeep && !zone.trust().standbysOf(zone.name()).isEmpty();
     if (keeps) {
       zone.copies().keep(job);
@@ -116,7 +116,7 @@ record RecordWriter(ZoneState zone, long timeMs, Changes changes) {
     changes.onLetGo(job, keeps);
   }
 
-  void save(Job job) {
+  void save(ZoneJob job) {
     zone.jobs().save(job);
     changes.onJobChanged(job);
   }

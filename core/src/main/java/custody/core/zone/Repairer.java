@@ -30,7 +30,7 @@ record Repairer(ZoneState zone, RecordWriter recordWriter) {
   }
 
   private void repair(RepairJobs.Item item) {
-    Job job = zone.jobs().find(item.getJob());
+    ZoneJob job = zone.jobs().find(item.getJob());
     if (!job.hash().equals(item.getIfHead())
         || (job.awaitsSink() && !item.getCatchUp().getGoesBack())
         || zone.takeovers().isPending(job.id)) {
@@ -47,7 +47,7 @@ record Repairer(ZoneState zone, RecordWriter recordWriter) {
     }
   }
 
-  private void dropCreate(Job job) {
+  private void dropCreate(ZoneJob job) {
     if (job.standing == Standing.DISPUTED) {
       ByteString after = ByteString.EMPTY;
       while (after != null) {
@@ -65,7 +65,7 @@ record Repairer(ZoneState zone, RecordWriter recordWriter) {
         .forEach(own -> zone.archive().noteOverruled(own.getIndex()));
   }
 
-  private void catchUp(Job job, RepairJobs.CatchUp command) {
+  private void catchUp(ZoneJob job, RepairJobs.CatchUp command) {
     Head head = command.getHead();
     if (command.getGoesBack()) {
       giveUpBranch(job);
@@ -93,14 +93,14 @@ record Repairer(ZoneState zone, RecordWriter recordWriter) {
   }
 
   /** It counts as refused, and what the sink had said of it no longer holds. */
-  private void giveUpBranch(Job job) {
+  private void giveUpBranch(ZoneJob job) {
     Confirmations.dropBefore(Long.MAX_VALUE, job, zone.archive());
     job.endedEpoch = 0;
     job.lastStep = 0;
   }
 
   /** The state becomes a copy. The job starts again from that, or else T4 erases it. */
-  private void endStay(Job job, boolean hasFalseState) {
+  private void endStay(ZoneJob job, boolean hasFalseState) {
     if (job.hasState()) {
       boolean isSealed = job.transfers.stream().anyMatch(it -> it.sealed.arrival == job.arrival);
       if (!hasFalseState && isSealed) {
@@ -119,8 +119,8 @@ record Repairer(ZoneState zone, RecordWriter recordWriter) {
     job.setSalt(ByteString.EMPTY);
   }
 
-  private void setHead(Job job, Head head, Standing standing) {
-    Jobs jobs = zone.jobs();
+  private void setHead(ZoneJob job, Head head, Standing standing) {
+    ZoneJobs jobs = zone.jobs();
     job.setHead(
         head.toBuilder()
             .setKind(jobs.shared(head.getKind()))
@@ -132,7 +132,7 @@ record Repairer(ZoneState zone, RecordWriter recordWriter) {
   }
 
   /** The same Seal goes into the new tree, so the zone can ask for a verdict as usual (R2). */
-  private void reclaim(Job job, HashedRecord seal) {
+  private void reclaim(ZoneJob job, HashedRecord seal) {
     zone.onDated(seal.record().getTimeMs());
     long leaf = zone.archive().append(seal.bytes(), seal.hash());
     job.standing = Standing.SEALED;
@@ -143,7 +143,7 @@ record Repairer(ZoneState zone, RecordWriter recordWriter) {
     recordWriter.changes().onSealRecovered(transfer);
   }
 
-  private void resume(Job job, String worker) {
+  private void resume(ZoneJob job, String worker) {
     CopyRow copy = zone.copies().find(job.id);
     if (copy != null) {
       new Holder(zone, recordWriter).resume(job, copy, worker);

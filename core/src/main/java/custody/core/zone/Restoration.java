@@ -106,7 +106,7 @@ public final class Restoration {
   }
 
   /** Whether the zone holds an epoch of the job that the sink has ended. */
-  public static boolean isFalseCopy(Job job, Head atSink) {
+  public static boolean isFalseCopy(ZoneJob job, Head atSink) {
     return job.standing == Standing.HELD && Succession.endedEpoch(atSink) >= job.epoch;
   }
 

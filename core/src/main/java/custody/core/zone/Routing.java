@@ -191,7 +191,7 @@ public final class Routing {
   }
 
   /** Whether the job's present stay began with a Seal of that drain, which has the drain's id. */
-  private boolean cameBy(DrainName drain, Job job) {
+  private boolean cameBy(DrainName drain, ZoneJob job) {
     Episode arrival = zone.history().arrivalOf(job, zone.archive());
     if (arrival == null) {
       return false;

@@ -43,7 +43,7 @@ record Sender(ZoneState zone, RecordWriter recordWriter) {
   }
 
   private void seal(SealJobs run, int number, long firstLeaf) {
-    Job job = zone.jobs().findActive(run.getJobs(number));
+    ZoneJob job = zone.jobs().findActive(run.getJobs(number));
     long epoch = run.getEpochs(number);
     if (job == null || !job.holds(epoch) || !job.hasRoom() || job.transfer(epoch) != null) {
       return;
@@ -77,7 +77,7 @@ record Sender(ZoneState zone, RecordWriter recordWriter) {
   }
 
   void reclaim(String id) {
-    Job job = zone.jobs().findActive(id);
+    ZoneJob job = zone.jobs().findActive(id);
     if (job != null) {
       job.transfers.forEach(transfer -> transfer.isReclaimed = true);
       zone.jobs().save(job);
@@ -86,7 +86,7 @@ record Sender(ZoneState zone, RecordWriter recordWriter) {
 
   /** A verdict with no unsettled transfer is a repeat, and changes nothing. */
   void settle(OpenBundle verdicts, Map<Integer, String> workers) {
-    Archive.Copy copy = zone.archive().new Copy(verdicts);
+    ZoneArchive.Copy copy = zone.archive().new Copy(verdicts);
     var settled = new int[RecordType.values().length];
     for (int offset = 0; offset < verdicts.records().size(); offset++) {
       settled[settle(verdicts, copy, offset, workers).getNumber()]++;
@@ -100,9 +100,9 @@ record Sender(ZoneState zone, RecordWriter recordWriter) {
 
   /** Returns the verdict's type, if it has settled a transfer. */
   private RecordType settle(
-      OpenBundle verdicts, Archive.Copy copy, int offset, Map<Integer, String> workers) {
+      OpenBundle verdicts, ZoneArchive.Copy copy, int offset, Map<Integer, String> workers) {
     HashedRecord verdict = verdicts.records().get(offset);
-    Job job = zone.jobs().findActive(verdict.record().getJob());
+    ZoneJob job = zone.jobs().findActive(verdict.record().getJob());
     // T9: a zone takes no verdict while the sink has yet to judge its Takeover.
     Transfer transfer =
         job == null || zone.takeovers().isPending(job.id)
@@ -128,10 +128,10 @@ record Sender(ZoneState zone, RecordWriter recordWriter) {
 
   /** Returns whether that settles the transfer. */
   private boolean takeAbort(
-      Job job,
+      ZoneJob job,
       Transfer transfer,
       OpenBundle verdicts,
-      Archive.Copy copy,
+      ZoneArchive.Copy copy,
       int offset,
       Map<Integer, String> workers) {
     boolean stillAway = job.isStillAwayBy(transfer);
@@ -157,7 +157,7 @@ record Sender(ZoneState zone, RecordWriter recordWriter) {
    * Stands in for the verdict of a written-off zone, which the sink has and this zone never gets.
    */
   void closeAsAdmitted(Head seal) {
-    Job job = zone.jobs().find(seal.getJob());
+    ZoneJob job = zone.jobs().find(seal.getJob());
     Transfer transfer = job.transfer(seal.getEpoch());
     if (transfer != null) {
       file(job, transfer, RecordType.ADMIT);
@@ -166,21 +166,21 @@ record Sender(ZoneState zone, RecordWriter recordWriter) {
   }
 
   /** Closes a transfer of a branch that the sink has refused. */
-  void closeAsFalse(Job job, Transfer transfer, Place... abort) {
+  void closeAsFalse(ZoneJob job, Transfer transfer, Place... abort) {
     zone.states().erase(transfer.sealed);
     file(job, transfer, RecordType.ABORT, abort);
     close(job, transfer);
   }
 
   /** The caller deals with the transfer's state. */
-  void closeAsTakenOver(Job job, Transfer transfer) {
+  void closeAsTakenOver(ZoneJob job, Transfer transfer) {
     file(job, transfer, RecordType.TAKEOVER);
     close(job, transfer);
   }
 
   /** The job never pays again, so nothing about it is awaited any more. Its state is kept. */
   void strand(Advanced answer) {
-    Job job = zone.jobs().find(answer.getJob());
+    ZoneJob job = zone.jobs().find(answer.getJob());
     long epoch = job.epoch;
     List<UncountedMove> admitted = Drains.admitted(job);
     if (zone.usesFormat4()) {
@@ -216,7 +216,7 @@ record Sender(ZoneState zone, RecordWriter recordWriter) {
    * Z6: a zone gave one verdict on a backup and another on its true disks, and this copy follows
    * from the one that the sink has refused. The job goes on elsewhere, so nothing of it is kept.
    */
-  void dropOverruled(Job job) {
+  void dropOverruled(ZoneJob job) {
     // The state of a stay that has ended may have become a standby copy, which T4 erases.
     boolean ownsState = job.hasState() || !zone.format().has(Feature.STANDBYS);
     for (Transfer transfer : job.transfers) {
@@ -234,12 +234,12 @@ record Sender(ZoneState zone, RecordWriter recordWriter) {
   }
 
   /** Whether the job's last record here is a Seal or a Retire, after which no state is kept. */
-  private boolean hasLetGo(Job job) {
+  private boolean hasLetGo(ZoneJob job) {
     return job.standing == Standing.DEPARTED
         || (job.standing == Standing.RETIRED && zone.usesFormat4());
   }
 
-  private void depart(Job job, Transfer transfer) {
+  private void depart(ZoneJob job, Transfer transfer) {
     boolean willBeCopied = !zone.trust().standbysOf(transfer.peer()).isEmpty();
     recordWriter.letGo(transfer.sealed, willBeCopied && !Governance.isEviction(transfer.drain()));
     if (job.standing == Standing.SEALED && job.isStillAwayBy(transfer)) {
@@ -253,7 +253,7 @@ record Sender(ZoneState zone, RecordWriter recordWriter) {
   }
 
   private void bringBack(
-      Job job, Transfer transfer, HashedRecord abort, Place abortPlace, String worker) {
+      ZoneJob job, Transfer transfer, HashedRecord abort, Place abortPlace, String worker) {
     Head seal = transfer.seal();
     if (job.standing == Standing.DISPUTED) {
       Confirmations.expect(job, seal.getPosition(), seal.getHash(), sealPlace(transfer));
@@ -277,13 +277,13 @@ record Sender(ZoneState zone, RecordWriter recordWriter) {
     }
   }
 
-  private void file(Job job, Transfer transfer, RecordType outcome, Place... afterSeal) {
+  private void file(ZoneJob job, Transfer transfer, RecordType outcome, Place... afterSeal) {
     var episode = Episode.newBuilder().setOutcome(outcome).addRecords(sealPlace(transfer));
     zone.history()
         .putEnding(job, transfer.epoch(), episode.addAllRecords(List.of(afterSeal)).build());
   }
 
-  private void close(Job job, Transfer transfer) {
+  private void close(ZoneJob job, Transfer transfer) {
     zone.transfers().remove(job, transfer);
     recordWriter.changes().onSettled(job, transfer);
   }

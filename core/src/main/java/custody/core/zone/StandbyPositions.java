@@ -58,7 +58,7 @@ public final class StandbyPositions {
     for (Transfer transfer : zone.transfers().all().toList()) {
       if (transfer.sealed.standby.equals(standby)) {
         transfer.sealed.standby = "";
-        Job job = zone.jobs().find(transfer.job());
+        ZoneJob job = zone.jobs().find(transfer.job());
         // A disputed job and its transfer share a stay only until the replica restarts.
         job.standby = job.isStillAwayBy(transfer) ? "" : job.standby;
         zone.jobs().save(job);

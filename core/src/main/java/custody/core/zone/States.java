@@ -95,7 +95,7 @@ final class States {
   }
 
   /** The state of the job's stay. Keep this, in place of erasing it, to keep it after the stay. */
-  static StoredState of(Job job) {
+  static StoredState of(ZoneJob job) {
     return StoredState.newBuilder()
         .setNumber(number(job))
         .setBytes(job.stateBytes)
@@ -106,7 +106,7 @@ final class States {
   }
 
   /** Makes a stored state that of the job's stay, which must have none. It writes nothing. */
-  static void give(Job job, StoredState stored) {
+  static void give(ZoneJob job, StoredState stored) {
     job.stateNumber = stored.getNumber();
     job.stateBytes = stored.getBytes();
     job.isPaged = stored.getPaged();
@@ -116,7 +116,7 @@ final class States {
 
   /** Stores a state that belongs to no stay, such as a copy of another zone's. Needs format 7. */
   StoredState put(ByteString state) {
-    var owner = new Job("");
+    var owner = new ZoneJob("");
     owner.arrival = FIRST_WITHOUT_STAY + storedWithoutStay++;
     store.put(Keys.STATE_COUNT, UInt64Value.of(storedWithoutStay));
     put(owner, state);
@@ -131,17 +131,17 @@ final class States {
     erase(ownerOf(stored));
   }
 
-  private static Job ownerOf(StoredState stored) {
-    var owner = new Job("");
+  private static ZoneJob ownerOf(StoredState stored) {
+    var owner = new ZoneJob("");
     give(owner, stored);
     return owner;
   }
 
-  private static long number(Job job) {
+  private static long number(ZoneJob job) {
     return job.stateNumber == 0 ? job.arrival : job.stateNumber;
   }
 
-  ByteString get(Job job) {
+  ByteString get(ZoneJob job) {
     if (job.isLarge) {
       return job.stateKey.isEmpty() ? requireNonNull(store.getLarge(largeKey(job))) : decrypt(job);
     }
@@ -156,7 +156,7 @@ final class States {
         : requireNonNull(store.get(ownKey(number(job)), BytesValue.parser())).getValue();
   }
 
-  private ByteString decrypt(Job job) {
+  private ByteString decrypt(ZoneJob job) {
     ByteString ready = takeDecrypted(number(job));
     return ready != null
         ? ready
@@ -187,7 +187,7 @@ final class States {
   }
 
   /** Keeps the first state of the job's stay, which must already have its hash and step. */
-  void put(Job job, ByteString state) {
+  void put(ZoneJob job, ByteString state) {
     job.stateNumber = 0;
     hold(job, state);
     // No more can arrive in this page, and the collector would only copy it.
@@ -197,7 +197,7 @@ final class States {
     }
   }
 
-  private void hold(Job job, ByteString state) {
+  private void hold(ZoneJob job, ByteString state) {
     job.stateBytes = state.size();
     job.stateKey = ByteString.EMPTY;
     job.isPaged = isPaged(state);
@@ -210,20 +210,20 @@ final class States {
   }
 
   /** Gives the job's stay a later state. */
-  void replace(Job job, Checkpoint next) {
+  void replace(ZoneJob job, Checkpoint next) {
     if (job.isPaged != isPaged(next.getState()) || job.isLarge != isLarge(next.getState())) {
       erase(job);
     }
     ByteString hash = next.getStateHash();
     (hash.isEmpty() ? Hashes.state(job.salt(), next.getState()) : hash)
-        .copyTo(job.hashes, Job.STATE_HASH);
+        .copyTo(job.hashes, ZoneJob.STATE_HASH);
     job.step = next.getStep();
     job.dueMs = next.getDueMs();
     hold(job, next.getState());
   }
 
   /** Residency rules apply to a job's state, so it goes when the job does. */
-  void erase(Job job) {
+  void erase(ZoneJob job) {
     if (job.isLarge) {
       store.delete(largeKey(job));
       var _ = takeDecrypted(number(job));
@@ -235,7 +235,7 @@ final class States {
     change(job, null);
   }
 
-  private void change(Job job, @Nullable ByteString state) {
+  private void change(ZoneJob job, @Nullable ByteString state) {
     Page page = heldBack.get(number(job) / STATES_IN_PAGE);
     if (page == null) {
       page = new Page();
@@ -328,7 +328,7 @@ final class States {
     return state.size() >= Store.LEAST_LARGE_BYTES && format.get().has(Feature.LARGE_STATES);
   }
 
-  private static ByteString largeKey(Job job) {
+  private static ByteString largeKey(ZoneJob job) {
     return Key.of(Store.LARGE_VALUES, number(job));
   }
 

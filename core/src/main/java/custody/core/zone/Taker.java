@@ -19,7 +19,7 @@ import java.util.Map;
 /** Applies the steps of takeovers: of other zones' jobs by this one, and of its own by others. */
 public record Taker(ZoneState zone, RecordWriter recordWriter) {
   /** T9: whether nothing that the zone has of the job must be dealt with before a Takeover. */
-  public static boolean isFreeToTakeOver(Job job, Head cited) {
+  public static boolean isFreeToTakeOver(ZoneJob job, Head cited) {
     boolean isElsewhere =
         switch (job.standing) {
           case STRANGER, SEALED, DEPARTED, TAKEN_OVER, LOST -> true;
@@ -43,7 +43,7 @@ public record Taker(ZoneState zone, RecordWriter recordWriter) {
     var batch = TakeoverBatch.newBuilder().setNumber(zone.archive().tree().size());
     for (WriteTakeovers.Item item : command.getJobsList()) {
       Head cited = item.getCited();
-      Job job = zone.jobs().find(cited.getJob());
+      ZoneJob job = zone.jobs().find(cited.getJob());
       if (zone.takeovers().isPending(job.id)
           || !isFreeToTakeOver(job, cited)
           || !hasState(job, cited)) {
@@ -73,7 +73,7 @@ public record Taker(ZoneState zone, RecordWriter recordWriter) {
   }
 
   /** A sender whose transfer has settled must bring the verdict instead, whatever copy it has. */
-  private boolean hasState(Job job, Head cited) {
+  private boolean hasState(ZoneJob job, Head cited) {
     return job.standing == Standing.SEALED
         || (!cited.getZone().equals(zone.name()) && zone.copies().find(job.id) != null);
   }
@@ -96,7 +96,7 @@ public record Taker(ZoneState zone, RecordWriter recordWriter) {
 
   /** T8: the job starts from the copy, and its worker replays the steps since then. */
   private void open(Head takeover, SettleTakeovers.Item answer) {
-    Job job = zone.jobs().find(takeover.getJob());
+    ZoneJob job = zone.jobs().find(takeover.getJob());
     // A sender goes on with its stay, as after a Return, so that a drain still selects the job.
     boolean isTakenBack = takeover.getPeer().equals(zone.name());
     long arrival = isTakenBack ? job.arrival : answer.getLeaf();
@@ -125,7 +125,7 @@ public record Taker(ZoneState zone, RecordWriter recordWriter) {
 
   private void noteTakenOver(TakenOverJobs command) {
     for (int i = 0; i < command.getJobsCount(); i++) {
-      Job job = zone.jobs().findActive(command.getJobs(i));
+      ZoneJob job = zone.jobs().findActive(command.getJobs(i));
       if (job != null && !zone.takeovers().isPending(job.id)) {
         dropBefore(command.getEpochs(i), job, /* isOwn= */ false);
         recordWriter.save(job);
@@ -137,7 +137,7 @@ public record Taker(ZoneState zone, RecordWriter recordWriter) {
    * T9: ends all that the zone was doing with the job before a Takeover that the sink has taken.
    * The sink has every true record from before that, so the rest are void.
    */
-  void dropBefore(long epoch, Job job, boolean isOwn) {
+  void dropBefore(long epoch, ZoneJob job, boolean isOwn) {
     Confirmations.dropBefore(epoch, job, zone.archive());
     boolean hasStay = job.hasState();
     for (Transfer transfer : job.transfers) {

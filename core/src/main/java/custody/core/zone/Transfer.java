@@ -29,14 +29,14 @@ public final class Transfer implements ChainEnd {
   private final String peer;
 
   /** The job as it was sealed. */
-  Job sealed;
+  ZoneJob sealed;
 
   String drain;
   boolean isReclaimed;
   int unstoredBytes;
   List<Unconfirmed> refusedBefore = List.of();
 
-  Transfer(Job sealed, ByteString hash, long leaf, long sealedMs, String drain) {
+  Transfer(ZoneJob sealed, ByteString hash, long leaf, long sealedMs, String drain) {
     this.sealed = sealed;
     this.hash = hash;
     this.leaf = leaf;
@@ -52,8 +52,8 @@ public final class Transfer implements ChainEnd {
   }
 
   /** A row with no Seal means the job's head and stay. */
-  static Transfer of(TransferRow row, Job job) {
-    Job sealed = row.hasSeal() ? Job.of(row.getSeal(), row.getStay()) : job;
+  static Transfer of(TransferRow row, ZoneJob job) {
+    ZoneJob sealed = row.hasSeal() ? ZoneJob.of(row.getSeal(), row.getStay()) : job;
     var transfer =
         new Transfer(sealed, sealed.hash(), row.getLeaf(), row.getSealedMs(), row.getDrain());
     transfer.isReclaimed = row.getReclaim();

@@ -19,17 +19,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Unsettled transfers. Each is in its job's row, with its own Seal and stay (R3). */
 public final class Transfers {
-  private final Jobs jobs;
+  private final ZoneJobs jobs;
 
-  /** Exactly the active jobs that have transfers, each at its {@link Job#unsettledAt}. */
-  private final List<Job> unsettled = new ArrayList<>();
+  /** Exactly the active jobs that have transfers, each at its {@link ZoneJob#unsettledAt}. */
+  private final List<ZoneJob> unsettled = new ArrayList<>();
 
   /** How many of their transfers go to each zone. */
   private final Map<String, int[]> countByDestination = new HashMap<>();
 
-  Transfers(Jobs jobs) {
+  Transfers(ZoneJobs jobs) {
     this.jobs = jobs;
-    for (Job job : jobs.activeJobs()) {
+    for (ZoneJob job : jobs.activeJobs()) {
       List<Transfer> stored = job.transfers;
       job.transfers = List.of();
       stored.forEach(transfer -> add(job, transfer));
@@ -37,12 +37,12 @@ public final class Transfers {
   }
 
   public List<Transfer> of(String id) {
-    Job job = jobs.findActive(id);
+    ZoneJob job = jobs.findActive(id);
     return job == null ? List.of() : job.transfers;
   }
 
   public @Nullable Transfer get(String id, long epoch) {
-    Job job = jobs.findActive(id);
+    ZoneJob job = jobs.findActive(id);
     return job == null ? null : job.transfer(epoch);
   }
 
@@ -70,8 +70,8 @@ public final class Transfers {
   }
 
   /** The jobs with a move from this zone that awaits its verdict, or the sink's word (R6). */
-  public Stream<Job> jobsOnTheMove() {
-    Stream<Job> admitted =
+  public Stream<ZoneJob> jobsOnTheMove() {
+    Stream<ZoneJob> admitted =
         jobs.awaitingSink()
             .filter(job -> job.transfers.isEmpty())
             .filter(job -> job.standing == Standing.DEPARTED || !job.uncounted.isEmpty());
@@ -79,11 +79,11 @@ public final class Transfers {
   }
 
   /** Visits a page of those in order. Returns the job to go on after, or "". */
-  public String page(String after, int limit, Consumer<Job> visitor) {
-    List<Job> next =
+  public String page(String after, int limit, Consumer<ZoneJob> visitor) {
+    List<ZoneJob> next =
         jobsOnTheMove()
             .filter(job -> job.id.compareTo(after) > 0)
-            .collect(Comparators.least(limit + 1, Comparator.comparing(Job::id)));
+            .collect(Comparators.least(limit + 1, Comparator.comparing(ZoneJob::id)));
     next.stream().limit(limit).forEach(visitor);
     return next.size() > limit ? next.get(limit - 1).id : "";
   }
@@ -114,7 +114,7 @@ public final class Transfers {
     return drain.getState() == DrainInfo.State.RUNNING;
   }
 
-  void add(Job job, Transfer transfer) {
+  void add(ZoneJob job, Transfer transfer) {
     if (job.transfers.isEmpty()) {
       job.unsettledAt = unsettled.size();
       unsettled.add(job);
@@ -123,11 +123,11 @@ public final class Transfers {
     count(transfer, 1);
   }
 
-  void remove(Job job, Transfer transfer) {
+  void remove(ZoneJob job, Transfer transfer) {
     int index = job.transfers.indexOf(transfer);
     job.transfers = Few.without(job.transfers, index, index + 1);
     if (job.transfers.isEmpty()) {
-      Job last = unsettled.getLast();
+      ZoneJob last = unsettled.getLast();
       last.unsettledAt = job.unsettledAt;
       unsettled.set(job.unsettledAt, last);
       unsettled.removeLast();
@@ -142,7 +142,7 @@ public final class Transfers {
   public void checkInvariants() {
     int withTransfers = 0;
     int uncounted = 0;
-    for (Job job : jobs.activeJobs()) {
+    for (ZoneJob job : jobs.activeJobs()) {
       if (!job.transfers.isEmpty()) {
         withTransfers++;
         uncounted += job.transfers.size();

@@ -10,9 +10,9 @@ import custody.core.Committed;
 import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Key;
+import custody.core.KnownSites;
 import custody.core.Refused;
 import custody.core.Store;
-import custody.core.Trust;
 import custody.core.log.Command;
 import custody.core.log.ReceiveJobs;
 import custody.core.log.TakenLeaves;
@@ -45,19 +45,19 @@ public final class ZoneState {
   private final String name;
   private final Store store;
   private final ZoneRow.Builder row;
-  private final Trust trust;
-  private final Archive archive;
+  private final KnownSites trust;
+  private final ZoneArchive archive;
   private final States states;
-  private final Jobs jobs;
+  private final ZoneJobs jobs;
   private final Transfers transfers;
   private final Copies copies;
   private final AheadStates aheadStates;
   private final StandbyPositions standbyPositions;
   private final History history;
   private final Workforce workers;
-  private final Peers peers;
+  private final KnownPeers peers;
   private final Drains drains;
-  private final Dates dates;
+  private final LeafDates dates;
   private final Pieces pieces;
   private final PendingTakeovers takeovers;
   private final RefusedMoves refusedMoves;
@@ -89,10 +89,12 @@ public final class ZoneState {
     store.forEach(Key.of(Keys.TRUST), TrustRow.parser(), (_, site) -> sites.add(site));
     Committed.checkFormat(stored.getFormat());
     row = stored.toBuilder();
-    trust = new Trust(sites, site -> store.put(Key.of(Keys.TRUST, site.getSite().getName()), site));
-    archive = new Archive(store, stored);
+    trust =
+        new KnownSites(
+            sites, site -> store.put(Key.of(Keys.TRUST, site.getSite().getName()), site));
+    archive = new ZoneArchive(store, stored);
     states = new States(store, this::format);
-    jobs = new Jobs(store, states, hashSeed);
+    jobs = new ZoneJobs(store, states, hashSeed);
     transfers = new Transfers(jobs);
     copies = new Copies(this);
     aheadStates = new AheadStates(this);
@@ -100,9 +102,9 @@ public final class ZoneState {
     history = new History(store);
     Format2Transfers.moveIntoJobs(store, this::adopt);
     workers = new Workforce(store, stored);
-    peers = new Peers(store, this::format);
+    peers = new KnownPeers(store, this::format);
     drains = new Drains(store, this::usesFormat4);
-    dates = new Dates(store);
+    dates = new LeafDates(store);
     pieces = new Pieces(store);
     takeovers = new PendingTakeovers(store);
     refusedMoves = new RefusedMoves(store, row);
@@ -112,7 +114,7 @@ public final class ZoneState {
   }
 
   private void adopt(TransferRow stored) {
-    Job job = jobs.find(stored.getSeal().getJob());
+    ZoneJob job = jobs.find(stored.getSeal().getJob());
     transfers.add(job, Transfer.of(stored, job));
     jobs.adopt(job);
   }
@@ -353,7 +355,7 @@ public final class ZoneState {
   }
 
   private void confirm(Advanced answer, Sender sender) {
-    Job job = jobs.findActive(answer.getJob());
+    ZoneJob job = jobs.findActive(answer.getJob());
     if (answer.getResult() == Advanced.Result.STRANDED) {
       sender.strand(answer);
     } else if (job != null && !job.unconfirmed.isEmpty()) {
@@ -394,7 +396,7 @@ public final class ZoneState {
   }
 
   private void confirm(long leaf, long endedEpoch, long lastStep) {
-    Job job = jobs.atLeaf(leaf);
+    ZoneJob job = jobs.atLeaf(leaf);
     if (job != null) {
       Confirmations.takeIn(job, leaf, endedEpoch, lastStep);
       drains.countEnded(job);
@@ -459,7 +461,7 @@ public final class ZoneState {
     return name;
   }
 
-  Dates dates() {
+  LeafDates dates() {
     return dates;
   }
 
@@ -485,15 +487,15 @@ public final class ZoneState {
     return row.getAdvertVersion();
   }
 
-  public Trust trust() {
+  public KnownSites trust() {
     return trust;
   }
 
-  public Archive archive() {
+  public ZoneArchive archive() {
     return archive;
   }
 
-  public Jobs jobs() {
+  public ZoneJobs jobs() {
     return jobs;
   }
 
@@ -531,7 +533,7 @@ public final class ZoneState {
     return workers;
   }
 
-  public Peers peers() {
+  public KnownPeers peers() {
     return peers;
   }
 

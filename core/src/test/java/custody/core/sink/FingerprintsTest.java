@@ -58,7 +58,7 @@ final class FingerprintsTest {
 
   @Test
   void aStaleWriterNeverHearsThatItWasRight() {
-    Job job = sink.ledger.find("job");
+    LedgerJob job = sink.ledger.find("job");
     long fingerprint = job.lastFingerprint;
     sink.setHead("job", RecordType.REASSIGN, 2);
     job.lastFingerprint = fingerprint;

@@ -11,8 +11,8 @@ import custody.api.RecordType;
 import custody.api.SinkInfo;
 import custody.api.SinkJob;
 import custody.core.Format;
+import custody.core.KnownSites;
 import custody.core.MemoryStore;
-import custody.core.Trust;
 import custody.core.log.ShardNote;
 import custody.core.log.SinkCall;
 import java.util.List;
@@ -44,7 +44,7 @@ final class InstructionsTest {
         .setJob("a")
         .addInstructions(EncryptedInstruction.newBuilder().setKeyHash(PayingSink.hash("key")));
 
-    var _ = new Instructions(ledger, new Trust(List.of(), _ -> {})).apply(call.build());
+    var _ = new Instructions(ledger, new KnownSites(List.of(), _ -> {})).apply(call.build());
 
     assertThat(ledger.find("a").live().getNewestMs()).isEqualTo(START_MS - 1);
   }

@@ -47,7 +47,7 @@ final class JobTableTest {
   @Test
   void rowsThatFitStayInMemoryAndTheRestAreForgotten() {
     assertThat(keptOfAThousand(1 << 20)).isEqualTo(1000);
-    assertThat(keptOfAThousand(138L * new Job(new byte[4]).footprint())).isBetween(45L, 125L);
+    assertThat(keptOfAThousand(138L * new LedgerJob(new byte[4]).footprint())).isBetween(45L, 125L);
   }
 
   private long keptOfAThousand(long cacheBytes) {

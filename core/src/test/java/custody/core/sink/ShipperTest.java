@@ -920,7 +920,7 @@ final class ShipperTest {
     assertThat(archived.getArchived()).isEqualTo(10);
     assertThat(archived.getNext()).isEqualTo(ArchivePaymentsReply.Next.UNDELIVERED);
     storage.failWhen(() -> false);
-    History rebuilt = Rebuild.from(storage, Shard.WHOLE, new MemoryStore()).ledger().history();
+    MarkChain rebuilt = Rebuild.from(storage, Shard.WHOLE, new MemoryStore()).ledger().history();
     assertThat(rebuilt.contains(page.next().mark()))
         .as("the database's mark is in the log")
         .isTrue();

@@ -10,7 +10,7 @@ import custody.core.log.Command;
 import custody.core.log.CreateJob;
 import custody.core.log.StoreCheckpoint;
 import custody.core.zone.Changes;
-import custody.core.zone.Job;
+import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,7 +24,7 @@ final class FootprintsTest {
     apply(
         Command.newBuilder()
             .setCreate(CreateJob.newBuilder().setJob("j").setKind("k").setState(big)));
-    Job job = state.jobs().find("j");
+    ZoneJob job = state.jobs().find("j");
     var footprints = new Footprints(state);
     footprints.hear(job, Footprint.of(0));
     footprints.hear(job, Footprint.of(big.size()));

@@ -14,14 +14,14 @@ class ActiveJobsTest {
   void itAgreesWithALinkedMapAndReusesItsSlots(int ids) {
     var random = new Random(ids);
     var jobs = new ActiveJobs(ids);
-    var expected = new LinkedHashMap<String, Job>();
+    var expected = new LinkedHashMap<String, ZoneJob>();
     int most = 0;
     for (int step = 0; step < 50_000; step++) {
       String id = "job-" + random.nextInt(ids);
-      Job job = expected.remove(id);
+      ZoneJob job = expected.remove(id);
       assertThat(jobs.get(id)).isSameAs(job);
       if (job == null) {
-        jobs.insert(expected.computeIfAbsent(id, Job::new));
+        jobs.insert(expected.computeIfAbsent(id, ZoneJob::new));
       } else {
         assertThat(jobs.at(job.slot())).isSameAs(job);
         jobs.delete(job);

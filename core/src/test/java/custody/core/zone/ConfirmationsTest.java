@@ -28,7 +28,7 @@ class ConfirmationsTest {
           .build();
 
   private static JobRow after(JobRow row, Advanced answer) {
-    Job job = JobRows.decode("job", row);
+    ZoneJob job = JobRows.decode("job", row);
     Confirmations.takeIn(job, answer);
     return job.row();
   }

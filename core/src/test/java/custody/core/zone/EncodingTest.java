@@ -23,17 +23,17 @@ class EncodingTest {
     JobRow row = (JobRow) filled(JobRow.newBuilder(), "\u20ac".repeat(128));
 
     assertThat(JobRows.decode(row.getHead().getJob(), row).row()).isEqualTo(row);
-    assertThat(new Job("stranger").row()).isEqualTo(JobRow.getDefaultInstance());
+    assertThat(new ZoneJob("stranger").row()).isEqualTo(JobRow.getDefaultInstance());
   }
 
   @Test
   void theTransferOfAJobThatIsAwayIsStoredWithoutItsSealAndStay() {
     JobRow.Builder row = ((JobRow) filled(JobRow.newBuilder(), "a")).toBuilder();
     row.setStanding(JobRow.Standing.SEALED);
-    Job job = JobRows.decode(row.getHead().getJob(), row.build());
+    ZoneJob job = JobRows.decode(row.getHead().getJob(), row.build());
 
     assertThat(job.row().getTransfers(0).hasSeal()).isFalse();
-    Job loaded = JobRows.decode(job.id, job.row());
+    ZoneJob loaded = JobRows.decode(job.id, job.row());
     loaded.setHead(row.getHead().toBuilder().setEpoch(1).build());
     loaded.setStay(Stay.getDefaultInstance());
     loaded.standing = JobRow.Standing.HELD;
@@ -45,7 +45,7 @@ class EncodingTest {
   void aSealAndAnAdmitHaveTheirUsualBytes(String text) {
     JobRow row = (JobRow) filled(JobRow.newBuilder(), text.repeat(25));
     SealJobs run = (SealJobs) filled(SealJobs.newBuilder(), text.repeat(25));
-    Job job = JobRows.decode("job", row);
+    ZoneJob job = JobRows.decode("job", row);
     var next =
         CustodyRecord.newBuilder()
             .setFormat(1)

@@ -17,12 +17,12 @@ class HistoryTest {
 
   private final MemoryStore store = new MemoryStore();
   private final History history = new History(store);
-  private final Job job = new Job("job");
+  private final ZoneJob job = new ZoneJob("job");
   private final List<Episode> endings = new ArrayList<>();
 
   /** Every seventh epoch ends with an episode that is no hop. */
   HistoryTest() {
-    history.add(new Job("job-2"), new Hop(3, 1, 1, 0));
+    history.add(new ZoneJob("job-2"), new Hop(3, 1, 1, 0));
     for (long epoch = 0; epoch < EPOCHS; epoch++) {
       var hop = new Hop(Hop.rank(epoch, true), 1000 * epoch, epoch + 1, epoch % 5);
       if (epoch % 7 == 0) {

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class JobCursorTest {
-  private final Jobs jobs = new ZoneState("z", new MemoryStore()).jobs();
+  private final ZoneJobs jobs = new ZoneState("z", new MemoryStore()).jobs();
   private final JobCursor cursor = new JobCursor(jobs);
 
   @Test
@@ -30,7 +30,7 @@ final class JobCursorTest {
   }
 
   private void add(String id) {
-    var job = new Job(id);
+    var job = new ZoneJob(id);
     job.standing = JobRow.Standing.HELD;
     jobs.save(job);
   }

@@ -43,9 +43,9 @@ class StatesTest {
       StoredState other = states.put(ByteString.copyFromUtf8("o".repeat(bytes)));
       var before = Map.copyOf(store.rows());
 
-      Job job = arrived(7);
+      ZoneJob job = arrived(7);
       States.give(job, copy);
-      Job loaded = JobRows.decode(job.id, job.row());
+      ZoneJob loaded = JobRows.decode(job.id, job.row());
 
       assertThat(store.rows()).isEqualTo(before);
       assertThat(states.get(loaded)).isEqualTo(state);
@@ -59,7 +59,7 @@ class StatesTest {
   @Test
   void aLargeStateHasAnOrdinaryRowUntilTheZoneIsFinalizedAndItChanges() {
     var store = new MemoryStore();
-    Job job = arrived(7);
+    ZoneJob job = arrived(7);
     ByteString old = ByteString.copyFromUtf8("o".repeat(70_000));
     ByteString next = ByteString.copyFromUtf8("n".repeat(70_000));
 
@@ -82,7 +82,7 @@ class StatesTest {
     var store = new MemoryStore();
     var format = new AtomicReference<>(Format.V4);
     var states = new States(store, format::get);
-    Map<Long, Job> jobs = new HashMap<>();
+    Map<Long, ZoneJob> jobs = new HashMap<>();
     Map<Long, ByteString> expected = new HashMap<>();
     long next = 0;
     for (; next < OLD_STAYS; next++) {
@@ -93,7 +93,7 @@ class StatesTest {
     for (int change = 1; change <= 3000; change++) {
       format.set(change < 1500 ? Format.V4 : Format.NEWEST);
       long arrival = Math.max(0, next - 1 - random.nextInt(40));
-      Job job = jobs.get(arrival);
+      ZoneJob job = jobs.get(arrival);
       ByteString state = state(random);
       if (job == null) {
         expected.put(next, state);
@@ -120,8 +120,8 @@ class StatesTest {
     return store;
   }
 
-  private static Job arrived(long arrival) {
-    var job = new Job("job");
+  private static ZoneJob arrived(long arrival) {
+    var job = new ZoneJob("job");
     job.hasStay = true;
     job.arrival = arrival;
     return job;

@@ -21,8 +21,8 @@ import custody.core.MemoryStore;
 import custody.core.log.Command;
 import custody.core.log.ShardNote;
 import custody.core.sink.Clocks;
-import custody.core.sink.Job;
 import custody.core.sink.Ledger;
+import custody.core.sink.LedgerJob;
 import custody.core.sink.Shard;
 import custody.core.sink.SinkState;
 import custody.promises.Promise;
@@ -90,7 +90,7 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
             shard,
             new Ledger(rows) {
               @Override
-              public void save(Job changed) {
+              public void save(LedgerJob changed) {
                 SinkJob job = changed.row();
                 Promise.ONE_CHAIN.require(
                     world.shards.siteOf(job.getJob()).equals(name),

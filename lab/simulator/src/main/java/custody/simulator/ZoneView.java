@@ -20,9 +20,9 @@ import custody.core.rows.Episode;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.PeerRow;
 import custody.core.zone.Copies;
-import custody.core.zone.Job;
 import custody.core.zone.Rules;
 import custody.core.zone.Transfer;
+import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import custody.lineage.Roster;
 import java.util.ArrayList;
@@ -60,7 +60,7 @@ final class ZoneView {
   }
 
   long lastKnownStep(String job) {
-    Job known = find(job);
+    ZoneJob known = find(job);
     return known.hasHead() ? Math.max(known.lastStep(), known.stay().getStep()) : 0;
   }
 
@@ -106,7 +106,7 @@ final class ZoneView {
 
   /** Of the jobs that the zone has not finished with. */
   List<Head> heads() {
-    return state.jobs().activeJobs().stream().filter(Job::hasHead).map(Job::head).toList();
+    return state.jobs().activeJobs().stream().filter(ZoneJob::hasHead).map(ZoneJob::head).toList();
   }
 
   int countHeld() {
@@ -180,7 +180,7 @@ final class ZoneView {
     Predicate<Head> selector = state.routing().selector(started.getInfo().getPlan());
     return state.jobs().activeJobs().stream()
         .filter(job -> job.arrival() < started.getHorizon() && selector.test(job.head()))
-        .map(Job::id)
+        .map(ZoneJob::id)
         .toList();
   }
 
@@ -343,7 +343,7 @@ final class ZoneView {
     return state.archive().leaf(leaf);
   }
 
-  private Job find(String job) {
+  private ZoneJob find(String job) {
     return state.jobs().find(job);
   }
 }

@@ -15,9 +15,9 @@ import custody.api.Request;
 import custody.core.Leader;
 import custody.core.log.Command;
 import custody.core.rows.JobRow.Standing;
-import custody.core.zone.Job;
-import custody.core.zone.Jobs;
 import custody.core.zone.Unconfirmed;
+import custody.core.zone.ZoneJob;
+import custody.core.zone.ZoneJobs;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -69,8 +69,8 @@ class InvariantsTest extends Script {
     return new Innards(leaders().getLast()).at(path);
   }
 
-  private Job job(String id) {
-    return ((Jobs) zone("term.state.jobs").root()).find(id);
+  private ZoneJob job(String id) {
+    return ((ZoneJobs) zone("term.state.jobs").root()).find(id);
   }
 
   private void breaks(Innards owner, String field, @Nullable Object value, String invariant) {

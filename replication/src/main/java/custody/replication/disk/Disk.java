@@ -4,7 +4,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import custody.replication.proto.HardState;
 import custody.replication.proto.Position;
-import custody.replication.raft.Store;
+import custody.replication.raft.StableStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -13,7 +13,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's log and hard state. */
-public final class Disk implements Store, AutoCloseable {
+public final class Disk implements StableStore, AutoCloseable {
   /**
    * The oldest format that is written. Data keeps it until an entry or a copy needs a newer one.
    */

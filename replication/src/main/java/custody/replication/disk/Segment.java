@@ -109,7 +109,7 @@ final class Segment {
     long synced = end;
     for (LogRecord record : records) {
       if (record.getSerializedSize() <= JOINED_BYTES) {
-        Transfers.write(channel, frameJoined(record, synced), end);
+        BufferIo.write(channel, frameJoined(record, synced), end);
       } else {
         writePieces(frame(encode(record), synced), end);
       }
@@ -121,7 +121,7 @@ final class Segment {
     }
     if (end + HEADER_BYTES > allocated) {
       int ahead = end < unpaddedUntil ? HEADER_BYTES : STRIDE_BYTES;
-      Transfers.write(channel, ByteBuffer.allocate(ahead), end);
+      BufferIo.write(channel, ByteBuffer.allocate(ahead), end);
       allocated = end + ahead;
     }
     channel.force(false);
@@ -130,7 +130,7 @@ final class Segment {
 
   /** It needs no sync: without it, damage to the last batch is only taken for a tear. */
   private void writeReceipt() throws IOException {
-    Transfers.write(channel, receipt(end), end);
+    BufferIo.write(channel, receipt(end), end);
     allocated = Math.max(allocated, end + HEADER_BYTES);
   }
 
@@ -203,7 +203,7 @@ final class Segment {
   private boolean wasSynced(long bad) throws IOException {
     for (long at = bad + extentOf(bad); at + HEADER_BYTES <= allocated; ) {
       long from = at;
-      var window = ByteBuffer.wrap(read(from, (int) Math.min(Transfers.BYTES, allocated - from)));
+      var window = ByteBuffer.wrap(read(from, (int) Math.min(BufferIo.BYTES, allocated - from)));
       while (at + HEADER_BYTES <= from + window.limit()) {
         long synced = window.getLong((int) (at - from) + 8);
         if (synced == at && at > bad && isReceipt(at)) {
@@ -268,7 +268,7 @@ final class Segment {
   private byte[] read(long offset, int length) throws IOException {
     byte[] bytes = new byte[length];
     try {
-      Transfers.read(channel, ByteBuffer.wrap(bytes), offset);
+      BufferIo.read(channel, ByteBuffer.wrap(bytes), offset);
     } catch (EOFException _) {
       throw new CorruptionException(file + " has been cut short");
     } catch (IOException e) {
@@ -304,7 +304,7 @@ final class Segment {
     long at = offset;
     for (ByteBuffer piece : bytes.asReadOnlyByteBufferList()) {
       int length = piece.remaining();
-      Transfers.write(channel, piece, at);
+      BufferIo.write(channel, piece, at);
       at += length;
     }
   }

@@ -38,7 +38,7 @@ final class Link {
     this.peer = peer;
   }
 
-  @Nullable Connection connection() {
+  @Nullable ReplicaSocket connection() {
     Call current = greeted;
     return current == null || current.isClosed() ? null : current;
   }
@@ -51,7 +51,7 @@ final class Link {
     if (silentTicks >= (down ? REDIAL_TICKS : Math.max(patienceTicks, graceTicks))) {
       dial();
     } else if (call != null && silentTicks % PING_TICKS == PING_TICKS - 1) {
-      call.send(Connection.PING);
+      call.send(ReplicaSocket.PING);
     }
   }
 
@@ -62,7 +62,7 @@ final class Link {
 
   /** The peer has just called, so it is up: there is no need to wait for a tick. */
   void onCalled(long peerStart) {
-    Connection current = connection();
+    ReplicaSocket current = connection();
     if (call == null || call.isClosed() || (current != null && current.peerStart() != peerStart)) {
       dial();
     }
@@ -106,7 +106,7 @@ final class Link {
     }
   }
 
-  private final class Call extends Connection {
+  private final class Call extends ReplicaSocket {
     @Override
     public void channelActive(ChannelHandlerContext context) {
       send(mesh.hello(peer));

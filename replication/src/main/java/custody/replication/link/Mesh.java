@@ -51,7 +51,7 @@ public final class Mesh {
   private final Executor raftThread;
   private final Listener listener;
   private final Map<Member, Link> links = new HashMap<>();
-  private final Map<Member, Connection> callers = new HashMap<>();
+  private final Map<Member, ReplicaSocket> callers = new HashMap<>();
   private Set<Member> linked = Set.of();
   private boolean open;
 
@@ -125,7 +125,7 @@ public final class Mesh {
     List.copyOf(callers.values()).forEach(caller -> caller.close("this replica is stopping"));
   }
 
-  void connect(Member member, Connection connection, Runnable onReached) {
+  void connect(Member member, ReplicaSocket connection, Runnable onReached) {
     peers.connect(member.getNumber(), member.getAddress(), connection, onReached);
   }
 
@@ -142,7 +142,7 @@ public final class Mesh {
     raftThread.execute(task);
   }
 
-  void deliver(Connection from, Frame frame) {
+  void deliver(ReplicaSocket from, Frame frame) {
     execute(() -> {
       if (!isCurrent(from)) {
         return;
@@ -158,19 +158,19 @@ public final class Mesh {
   }
 
   /** A caller's last words count even once it has hung up, since they may hand over leadership. */
-  private boolean isCurrent(Connection connection) {
+  private boolean isCurrent(ReplicaSocket connection) {
     return connection instanceof Answer
         ? connection.equals(callers.get(connection.peer()))
         : !connection.isClosed();
   }
 
-  private static void send(@Nullable Connection connection, Frame frame) {
+  private static void send(@Nullable ReplicaSocket connection, Frame frame) {
     if (connection != null) {
       connection.send(frame);
     }
   }
 
-  private final class Answer extends Connection {
+  private final class Answer extends ReplicaSocket {
     private final IntPredicate isCaller;
 
     Answer(IntPredicate isCaller) {
@@ -187,7 +187,7 @@ public final class Mesh {
       }
       send(hello(peer()));
       execute(() -> {
-        Connection earlier = callers.put(peer(), this);
+        ReplicaSocket earlier = callers.put(peer(), this);
         if (earlier != null) {
           earlier.close("it has dialled again");
         }

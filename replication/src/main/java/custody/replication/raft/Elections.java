@@ -12,15 +12,15 @@ import io.microraft.impl.task.LeaderElectionTimeoutTask;
  * ends candidacies and adopts later terms, all of which Raft allows at any time.
  */
 final class Elections {
-  /** Long enough for a trial's winner to sync its vote and ask for this replica's. */
-  private static final int TRIAL_TICKS = 3;
+  /** Long enough for a pre-vote's winner to sync its vote and ask for this replica's. */
+  private static final int PRE_VOTE_TICKS = 3;
 
   private final Node node;
   private final RaftNodeImpl library;
   private final ElectionTimeout timeout;
   private int candidateTicks;
   private int holdOffTicks;
-  private boolean skipsNextTrial;
+  private boolean skipsNextPreVote;
   private boolean awaitsGrants;
 
   Elections(Node node, RaftNodeImpl library, ElectionTimeout timeout) {
@@ -29,7 +29,7 @@ final class Elections {
     this.timeout = timeout;
   }
 
-  /** That timer would raise the term again without a trial. {@link #tick} takes its place. */
+  /** That timer would raise the term again without a pre-vote. {@link #tick} takes its place. */
   static boolean replaces(Runnable task) {
     return task instanceof LeaderElectionTimeoutTask;
   }
@@ -42,7 +42,7 @@ final class Elections {
     }
   }
 
-  /** The leader has probably died, so the trial does not wait for a tick. */
+  /** The leader has probably died, so the pre-vote does not wait for a tick. */
   void onLeaderHungUp() {
     timeout.expectTerm();
     if (library.state().role() == RaftRole.FOLLOWER) {
@@ -54,14 +54,14 @@ final class Elections {
   /** One who has just voted gives its candidate time to win, and does not stand against it. */
   boolean maySend(Message message) {
     if (message.getVote().getGranted()) {
-      boolean trial = message.getVote().getTrial();
-      holdOffTicks = Math.max(holdOffTicks, trial ? TRIAL_TICKS : allowanceTicks());
+      boolean preVote = message.getVote().getTrial();
+      holdOffTicks = Math.max(holdOffTicks, preVote ? PRE_VOTE_TICKS : allowanceTicks());
     }
-    if (message.getCanvass().getTrial() && skipsNextTrial) {
+    if (message.getCanvass().getTrial() && skipsNextPreVote) {
       // It is ill, or would have to apply its backlog before serving, so another gets the first
       // chance.
-      skipsNextTrial = false;
-      holdOffTicks = Math.max(holdOffTicks, TRIAL_TICKS);
+      skipsNextPreVote = false;
+      holdOffTicks = Math.max(holdOffTicks, PRE_VOTE_TICKS);
     }
     if (!message.getCanvass().getTrial()) {
       return true;
@@ -77,7 +77,7 @@ final class Elections {
     }
     if (message.hasAppend() && message.getTerm() >= node.term()) {
       holdOffTicks = 0;
-      skipsNextTrial = node.host.isBehind() || node.replicaHealth.isIll();
+      skipsNextPreVote = node.host.isBehind() || node.replicaHealth.isIll();
     } else if (message.getCanvass().getTrial() && isStandingIn(message.getTerm())) {
       // The library would encourage the rival, and so split the vote.
       return false;
@@ -85,25 +85,27 @@ final class Elections {
       standDown(node.term());
     } else if (message.getVote().getTrial()) {
       if (message.getTerm() > node.term() + 1) {
-        // The library learns no term from a trial, so the best log could be refused for ever.
+        // The library learns no term from a pre-vote, so the best log could be refused for ever.
         standDown(message.getTerm());
       }
-      // It would also count an answer to a trial that was given up, or of an earlier term.
+      // It would also count an answer to a pre-vote that was given up, or of an earlier term.
       return awaitsGrants && message.getTerm() == node.term() + 1;
     }
     return true;
   }
 
-  /** A rival with a shorter log has no leader now, though it may have had at this one's trial. */
+  /**
+   * A rival with a shorter log has no leader now, though it may have had at this one's pre-vote.
+   */
   boolean shouldAskAgain(Message rival) {
     return rival.getCanvass().getTrial()
         && library.state().preCandidateState() != null
         && Node.POSITIONS.compare(rival.getCanvass().getLast(), node.log.last()) < 0;
   }
 
-  /** Two trials that cross would both succeed and then split the vote, so one is given up. */
-  private boolean givesWayTo(Member rival, Canvass trial) {
-    int lead = Node.POSITIONS.compare(trial.getLast(), node.log.last());
+  /** Two pre-votes that cross would both succeed and then split the vote, so one is given up. */
+  private boolean givesWayTo(Member rival, Canvass preVote) {
+    int lead = Node.POSITIONS.compare(preVote.getLast(), node.log.last());
     return library.state().preCandidateState() != null
         && (lead > 0 || (lead == 0 && rival.getNumber() < node.self.getNumber()));
   }

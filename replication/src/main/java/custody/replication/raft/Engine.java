@@ -143,7 +143,7 @@ final class Engine {
   }
 
   void onHeard(Member member) {
-    Feed feed = leadership == null ? null : leadership.feed(member);
+    FollowerFeed feed = leadership == null ? null : leadership.feed(member);
     if (feed != null) {
       feed.onHeard(timers.millis());
     } else if (member.equals(leader())) {
@@ -165,8 +165,8 @@ final class Engine {
       node.silences.onTold(message.getAppend());
     }
     if (elections.shouldAskAgain(message)) {
-      var trial = Canvass.newBuilder().setTrial(true).setLast(node.log.last());
-      send(from, Message.newBuilder().setTerm(node.term() + 1).setCanvass(trial));
+      var preVote = Canvass.newBuilder().setTrial(true).setLast(node.log.last());
+      send(from, Message.newBuilder().setTerm(node.term() + 1).setCanvass(preVote));
     }
     if (elections.admit(from, message)) {
       library.handle(Messages.decode(from, noteProgress(from, message)));
@@ -219,7 +219,7 @@ final class Engine {
 
   /** Returns the message as the library should see it. */
   private Message noteProgress(Member from, Message message) {
-    Feed feed =
+    FollowerFeed feed =
         leadership == null || message.getTerm() != node.term() ? null : leadership.feed(from);
     if (feed == null || !message.hasAppended()) {
       return message;
@@ -343,7 +343,7 @@ final class Engine {
     }
   }
 
-  private Feed feed(Member follower) {
+  private FollowerFeed feed(Member follower) {
     return requireNonNull(requireNonNull(leadership).feed(follower));
   }
 

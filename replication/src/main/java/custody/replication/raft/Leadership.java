@@ -50,7 +50,7 @@ final class Leadership {
   private final Node node;
   private final RaftNodeImpl library;
   private final Timers timers;
-  private final Map<Member, Feed> feeds = new HashMap<>();
+  private final Map<Member, FollowerFeed> feeds = new HashMap<>();
   private final Suspensions suspensions;
   private final Queue<Barrier> confirmed = new ArrayDeque<>();
   private final List<Runnable> unasked = new ArrayList<>();
@@ -97,19 +97,20 @@ final class Leadership {
   }
 
   /** Null for this replica, and for one that is not a member. */
-  @Nullable Feed feed(Member member) {
+  @Nullable FollowerFeed feed(Member member) {
     FollowerState progress = library.state().leaderState().getFollowerStateOrNull(new Peer(member));
     if (progress == null) {
       return null;
     }
     return feeds.compute(
         member,
-        (_, feed) -> feed != null && feed.tracks(progress) ? feed : new Feed(node, progress));
+        (_, feed) ->
+            feed != null && feed.tracks(progress) ? feed : new FollowerFeed(node, progress));
   }
 
   /** For how many election timeouts the member has been silent. */
   long silence(Member member) {
-    Feed feed = feed(member);
+    FollowerFeed feed = feed(member);
     long millis = feed == null ? 0 : timers.millis() - feed.heardMillis();
     return millis * Engine.LEADER_PATIENCE / (electionTicks * Timers.TICK_MILLIS);
   }
@@ -119,7 +120,7 @@ final class Leadership {
   }
 
   long stored(Member member) {
-    Feed feed = feed(member);
+    FollowerFeed feed = feed(member);
     return feed == null ? node.log.last().getIndex() : feed.stored();
   }
 
@@ -245,7 +246,10 @@ final class Leadership {
         () -> {
           reconfiguring = false;
           // The library has been backing off from requests that were never sent.
-          suspended.stream().map(this::feed).filter(Objects::nonNull).forEach(Feed::stopBackingOff);
+          suspended.stream()
+              .map(this::feed)
+              .filter(Objects::nonNull)
+              .forEach(FollowerFeed::stopBackingOff);
         });
   }
 
@@ -258,7 +262,7 @@ final class Leadership {
 
   /** Of two followers, the one that stores an entry first is relied on for the next. */
   void onStored(Member member) {
-    Feed feed = isCurrent() ? feed(member) : null;
+    FollowerFeed feed = isCurrent() ? feed(member) : null;
     if (feed == null) {
       return;
     }
@@ -267,7 +271,7 @@ final class Leadership {
     reserve.onAnswer(feed);
     if (reserve.isVacant() && mayReconfigure() && !feed.behind && committedIfStoredBy(member) > 0) {
       for (Member other : otherVoters().toList()) {
-        Feed slower = requireNonNull(feed(other));
+        FollowerFeed slower = requireNonNull(feed(other));
         if (slower.stored() < feed.stored()) {
           reserve.hold(other, slower, feed);
         }
@@ -277,7 +281,7 @@ final class Leadership {
 
   /** Has the library offer the member a request now. */
   void sendAgain(Member to) {
-    Feed feed = isCurrent() ? feed(to) : null;
+    FollowerFeed feed = isCurrent() ? feed(to) : null;
     if (feed != null) {
       feed.stopBackingOff();
       library.sendAppendEntriesRequest(new Peer(to));
@@ -296,7 +300,7 @@ final class Leadership {
   }
 
   void tick() {
-    feeds.values().forEach(Feed::tick);
+    feeds.values().forEach(FollowerFeed::tick);
     spareThrough = Entries.all(node.membership()).stream().mapToLong(this::stored).min().orElse(0);
     if (!hearsAMajority() || ticks > confirmByTick || (leaving && ++leavingTicks > electionTicks)) {
       library.toFollower(library.state().term());
@@ -325,7 +329,7 @@ final class Leadership {
 
   void onStarted(Member member) {
     feeds.remove(member);
-    Feed feed = feed(member);
+    FollowerFeed feed = feed(member);
     if (feed != null) {
       feed.forget();
       library.sendAppendEntriesRequest(new Peer(member));
@@ -335,7 +339,7 @@ final class Leadership {
 
   /** R11, way 2. */
   void onWaiting(Member member) {
-    Feed feed = feed(member);
+    FollowerFeed feed = feed(member);
     if (feed != null && !leaving && feed.wantFloor()) {
       var fresh = Messages.position(term, node.log.last().getIndex() + 1);
       var floor = Floor.newBuilder().setTerm(term).setPosition(fresh).setFounders(node.founders());
@@ -407,7 +411,7 @@ final class Leadership {
   }
 
   private boolean isBehind(Member member) {
-    Feed feed = feed(member);
+    FollowerFeed feed = feed(member);
     return feed != null && feed.behind;
   }
 

@@ -21,7 +21,10 @@ import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import java.util.ArrayList;
 
-/** Converts messages between the library's types and the wire's. {@link Feed} encodes appends. */
+/**
+ * Converts messages between the library's types and the wire's. {@link FollowerFeed} encodes
+ * appends.
+ */
 final class Messages {
   static final String GROUP = "custody";
 

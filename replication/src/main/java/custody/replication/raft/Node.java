@@ -24,13 +24,13 @@ final class Node {
 
   final Member self;
   final Log log;
-  final Host host;
+  final RaftHost host;
   final ReplicaHealth replicaHealth = new ReplicaHealth();
   final Silences silences = new Silences();
   final Recall recall = new Recall(this);
   final TermTags tags;
   final Past past;
-  private final Store store;
+  private final StableStore store;
   private final int lot;
   private final Membership configured;
   private long committed;
@@ -39,7 +39,7 @@ final class Node {
   private @Nullable Membership listedMembership;
   private Set<Member> listedMembers = Set.of();
 
-  Node(Member self, Set<Member> configured, Store store, Host host, int drawn) {
+  Node(Member self, Set<Member> configured, StableStore store, RaftHost host, int drawn) {
     lot = drawn >>> (Integer.SIZE - Integer.numberOfTrailingZeros(Survey.MOST_SKIPPED));
     tags = new TermTags(store, drawn);
     past = new Past(store);

@@ -18,10 +18,10 @@ public final class Past {
   /** Standings are sent often, and a fork that they miss only goes unnamed. */
   private static final int SURVEYED_TERMS = 64;
 
-  private final Store store;
+  private final StableStore store;
   private final Log log;
 
-  Past(Store store) {
+  Past(StableStore store) {
     this.store = store;
     log = store.log();
   }

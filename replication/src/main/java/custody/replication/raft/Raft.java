@@ -50,8 +50,8 @@ public final class Raft {
   public Raft(
       Member self,
       Set<Member> configured,
-      Store store,
-      Host host,
+      StableStore store,
+      RaftHost host,
       int electionTicks,
       int suspendTicks,
       Random random) {
@@ -78,8 +78,8 @@ public final class Raft {
   }
 
   /**
-   * Call before the log is dropped in place of {@link Host#copyRows}. Returns what {@link #resume}
-   * must be given.
+   * Call before the log is dropped in place of {@link RaftHost#copyRows}. Returns what {@link
+   * #resume} must be given.
    */
   public Position prepareToDrop() {
     node.prepareToDrop();
@@ -206,7 +206,7 @@ public final class Raft {
     node.replicaHealth.askForTurn();
   }
 
-  /** The time that {@link Host#setAlarm} was given has passed. */
+  /** The time that {@link RaftHost#setAlarm} was given has passed. */
   public void onAlarm() {
     feedAll();
   }
@@ -216,7 +216,7 @@ public final class Raft {
     ifLeading(term(), leadership -> leadership.reserve.release());
   }
 
-  /** The log has been synced, as {@link Host#onUnsynced} asked. */
+  /** The log has been synced, as {@link RaftHost#onUnsynced} asked. */
   public void onSynced() {
     drive(Engine::onSynced);
   }
@@ -352,7 +352,9 @@ public final class Raft {
     return known != null && known == startId;
   }
 
-  /** After a stall, the heartbeat that makes a trial needless may be waiting on another socket. */
+  /**
+   * After a stall, the heartbeat that makes a pre-vote needless may be waiting on another socket.
+   */
   private void onVote(Member from, Message message) {
     Runnable count = () -> passIf(restartCheck.hasFloor(), from, message);
     if (message.getVote().getTrial()) {

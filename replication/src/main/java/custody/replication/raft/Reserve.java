@@ -27,7 +27,7 @@ final class Reserve {
    */
   private static final int HEARTBEAT_TICKS = 4;
 
-  private record Roles(Feed prompt, Member member, Feed held) {}
+  private record Roles(FollowerFeed prompt, Member member, FollowerFeed held) {}
 
   private final Node node;
   private final int heartbeatTicks;
@@ -48,12 +48,12 @@ final class Reserve {
   }
 
   /** Holds the member back, for as long as the prompt follower answers in time. */
-  void hold(Member member, Feed held, Feed prompt) {
+  void hold(Member member, FollowerFeed held, FollowerFeed prompt) {
     roles = new Roles(prompt, member, held);
   }
 
   /** Whether the next request to this follower is to be left out. */
-  boolean holdsBack(Feed feed) {
+  boolean holdsBack(FollowerFeed feed) {
     return roles != null
         && roles.held.equals(feed)
         && feed.hasBeenSent(lastBigIndex)
@@ -74,7 +74,7 @@ final class Reserve {
     }
   }
 
-  void onAnswer(Feed from) {
+  void onAnswer(FollowerFeed from) {
     if (roles != null && roles.prompt.equals(from)) {
       setAlarm(false);
     }

@@ -13,10 +13,10 @@ final class TermTags {
   private static final int FORMAT = 6;
   private static final int MOST_KEPT = 64;
 
-  private final Store store;
+  private final StableStore store;
   private final int own;
 
-  TermTags(Store store, int own) {
+  TermTags(StableStore store, int own) {
     this.store = store;
     this.own = own;
   }

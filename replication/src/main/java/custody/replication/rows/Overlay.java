@@ -152,7 +152,7 @@ final class Overlay {
    * were put in that order already, which the sort makes use of. Earlier deletions are given too,
    * so that what they erased is purged.
    */
-  void encode(RowSink sink) {
+  void encode(RowWriter sink) {
     record Keyed(@SuppressWarnings("ArrayRecordComponent") byte[] key, int write) {}
     for (Table table : tables) {
       if (table != null) {
@@ -170,7 +170,7 @@ final class Overlay {
     }
   }
 
-  private void give(RowSink sink, byte[] key, int write) {
+  private void give(RowWriter sink, byte[] key, int write) {
     if (encoder(write) instanceof Large(ByteString value)) {
       sink.acceptLarge(key, value);
     } else {

@@ -320,7 +320,7 @@ final class Rocks implements AutoCloseable {
   }
 
   /** Gathers the rows of one write. */
-  final class Batch implements RowSink {
+  final class Batch implements RowWriter {
     private final WriteBatch writes;
     private final Erasures.Span[] deleted = new Erasures.Span[256];
     private final WrittenKeys[] watching = watchers.toArray(WrittenKeys[]::new);

@@ -6,11 +6,11 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.collect.Lists;
+import custody.replication.disk.BufferIo;
 import custody.replication.disk.Durable;
 import custody.replication.disk.SegmentLog;
 import custody.replication.disk.SparseFiles;
 import custody.replication.disk.SparseFiles.Range;
-import custody.replication.disk.Transfers;
 import custody.replication.proto.Extent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -233,7 +233,7 @@ final class Sweeper {
   }
 
   private static boolean areZeros(Path file, List<Range> ranges) throws IOException {
-    var zeros = ByteBuffer.allocate(Transfers.BYTES);
+    var zeros = ByteBuffer.allocate(BufferIo.BYTES);
     return read(file, ranges, (part, _) -> part.equals(zeros.limit(part.limit())));
   }
 
@@ -247,7 +247,7 @@ final class Sweeper {
               file,
               kept,
               (part, offset) -> {
-                Transfers.write(out, part, offset);
+                BufferIo.write(out, part, offset);
                 return true;
               });
       out.force(false);
@@ -263,12 +263,12 @@ final class Sweeper {
   /** Returns whether the visitor took every part. */
   private static boolean read(Path file, List<Range> ranges, PartVisitor visitor)
       throws IOException {
-    var part = ByteBuffer.allocate(Transfers.BYTES);
+    var part = ByteBuffer.allocate(BufferIo.BYTES);
     try (var in = FileChannel.open(file)) {
       for (Range range : ranges) {
         for (long at = range.from(); at < range.to(); at += part.capacity()) {
           part.clear().limit((int) Math.min(part.capacity(), range.to() - at));
-          Transfers.read(in, part, at);
+          BufferIo.read(in, part, at);
           if (!visitor.visit(part.flip(), at)) {
             return false;
           }

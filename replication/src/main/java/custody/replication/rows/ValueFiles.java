@@ -5,10 +5,10 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.Closeables;
 import com.google.protobuf.ByteString;
+import custody.replication.disk.BufferIo;
 import custody.replication.disk.CorruptionException;
 import custody.replication.disk.Durable;
 import custody.replication.disk.SegmentLog;
-import custody.replication.disk.Transfers;
 import custody.replication.proto.Extent;
 import custody.replication.proto.LogRecord;
 import custody.replication.proto.ValuePointer;
@@ -144,7 +144,7 @@ final class ValueFiles {
       hasUnsyncedNames = true;
     }
     long offset = appendedBytes;
-    Transfers.write(appended, ByteBuffer.wrap(slice.array(), slice.from(), slice.bytes()), offset);
+    BufferIo.write(appended, ByteBuffer.wrap(slice.array(), slice.from(), slice.bytes()), offset);
     appendedBytes += slice.bytes();
     hasUnsyncedBytes = true;
     return Extent.newBuilder().setFile(appendedId).setOffset(offset);
@@ -189,7 +189,7 @@ final class ValueFiles {
     for (Extent extent : pointer.getExtentsList()) {
       Path file = file(extent.getFile());
       try (var channel = FileChannel.open(file)) {
-        Transfers.read(
+        BufferIo.read(
             channel, ByteBuffer.wrap(value, filled, extent.getBytes()), extent.getOffset());
       } catch (NoSuchFileException | EOFException _) {
         throw lacking(file);

@@ -23,7 +23,7 @@ public interface Application {
 
   default void onDeposed() {}
 
-  /** See {@link Host#condemns}. */
+  /** See {@link RaftHost#condemns}. */
   default boolean condemns(ByteString command) {
     return false;
   }

@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated disk. */
-final class MemoryStore implements Store, Log {
+final class MemoryStore implements StableStore, Log {
   Snapshot rows = Snapshot.getDefaultInstance();
 
   /** What the {@link Application} had in its rows at that snapshot. */

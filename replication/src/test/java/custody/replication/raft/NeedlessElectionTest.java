@@ -17,7 +17,7 @@ class NeedlessElectionTest {
 
   @Test
   void aStalledFollowerReadsItsLeadersHeartbeatsBeforeItActsOnAnOldGrant() {
-    stallTheLeaderUntilATrialBegins();
+    stallTheLeaderUntilAPreVoteBegins();
     world.stall(hasty);
     world.settle();
     world.wake(leader);
@@ -33,7 +33,7 @@ class NeedlessElectionTest {
   /** The majority had lost its leader for a whole timeout, and a term cannot be taken back. */
   @Test
   void aLeaderThatWakesOnlyOnceATermHasBegunIsSoonSucceeded() {
-    stallTheLeaderUntilATrialBegins();
+    stallTheLeaderUntilAPreVoteBegins();
     while (hasty.raft.term() == term) {
       world.deliver(world.packets.removeFirst());
     }
@@ -73,7 +73,7 @@ class NeedlessElectionTest {
     assertThat(world.runs()).extracting(it -> it.raft.term()).containsOnly(term);
   }
 
-  private void stallTheLeaderUntilATrialBegins() {
+  private void stallTheLeaderUntilAPreVoteBegins() {
     world.stall(leader);
     while (world.packets.stream().noneMatch(it -> it.from().equals(hasty))) {
       other.raft.tick();

@@ -476,14 +476,14 @@ class RaftTest {
   }
 
   @Test
-  void aTrialThatWasGivenUpIsNotWonByALateGrant() {
+  void aPreVoteThatWasGivenUpIsNotWonByALateGrant() {
     Run leader = world.awaitLeader();
     world.crash(leader.number);
     world.runs().forEach(run -> run.raft.onHungUp(leader.self));
-    var trials = List.copyOf(world.packets);
+    var preVotes = List.copyOf(world.packets);
     world.packets.clear();
-    trials.forEach(world::deliver);
-    // The one that gave way has no leader, so the library begins another trial.
+    preVotes.forEach(world::deliver);
+    // The one that gave way has no leader, so the library begins another pre-vote.
     starve(2);
     world.settle();
     assertThat(world.hasLeader()).isTrue();

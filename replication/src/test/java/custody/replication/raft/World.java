@@ -342,7 +342,7 @@ final class World {
   }
 
   /** One start of one replica. */
-  final class Run implements Host {
+  final class Run implements RaftHost {
     final int number;
     final Member self;
     final Raft raft;

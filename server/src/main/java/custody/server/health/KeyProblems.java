@@ -113,7 +113,7 @@ final class KeyProblems {
     }
   }
 
-  /** A key that is still on trial counts, since its token may only be slow. */
+  /** A key that is still being tested counts, since its token may only be slow. */
   private static boolean holdsKeyOf(Roster roster, ReplicaInfo replica) {
     return !Collections.disjoint(roster.keys(), replica.getSigningKeysList())
         || !Collections.disjoint(roster.keys(), replica.getKeysOnTrialList());

@@ -23,7 +23,7 @@ final class CopyingLeader implements Leader {
   private final Consumer<Committed> state;
   private final Supplier<Leader> newSuccessor;
   private final Proposals<Command> proposals;
-  private final @Nullable Copier copier;
+  private final @Nullable DatabaseCopier copier;
   private final Host host;
   private volatile @Nullable Leader successor;
 
@@ -39,7 +39,7 @@ final class CopyingLeader implements Leader {
     this.host = host;
     this.newSuccessor = newSuccessor;
     proposals = new Proposals<>(host, () -> Format.V4);
-    copier = connector == null ? null : new Copier(copy, proposals, connector, loop);
+    copier = connector == null ? null : new DatabaseCopier(copy, proposals, connector, loop);
   }
 
   @Override

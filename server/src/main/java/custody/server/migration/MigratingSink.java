@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import custody.core.Committed;
 import custody.core.Host;
+import custody.core.KnownSites;
 import custody.core.Leader;
 import custody.core.Store;
-import custody.core.Trust;
 import custody.core.migration.LedgerCopy;
 import custody.server.Machine;
 import custody.server.SinkMachine;
@@ -31,7 +31,7 @@ public final class MigratingSink implements Machine {
   }
 
   @Override
-  public Trust trust() {
+  public KnownSites trust() {
     return copy().isUnfinished() ? copy().trust() : sink.trust();
   }
 

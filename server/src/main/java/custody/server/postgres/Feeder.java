@@ -8,7 +8,7 @@ import custody.core.sink.Feed;
 import custody.core.sink.Feed.Cursor;
 import custody.core.sink.Feed.Page;
 import custody.core.sink.SinkLeader;
-import custody.server.postgres.Tables.Ends;
+import custody.server.postgres.SqlTables.Ends;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -30,7 +30,7 @@ final class Feeder implements AutoCloseable {
   private static final int IDLE_MS = 50;
 
   private interface Turn {
-    void take(Tables tables, long fed) throws InterruptedException;
+    void take(SqlTables tables, long fed) throws InterruptedException;
   }
 
   private final Feed feed;
@@ -66,7 +66,7 @@ final class Feeder implements AutoCloseable {
 
   private void run(Sql sql) throws InterruptedException {
     configure(sql);
-    var tables = new Tables(sql);
+    var tables = new SqlTables(sql);
     tables.createIfAbsent();
     importLaterPayments(sql, tables);
     for (boolean first = true; ; first = false) {
@@ -108,7 +108,8 @@ final class Feeder implements AutoCloseable {
   }
 
   /** It has a transaction of its own, so that its failure keeps no new payment out. */
-  private void mend(Sql sql, Tables tables, Ends expected, Turn turn) throws InterruptedException {
+  private void mend(Sql sql, SqlTables tables, Ends expected, Turn turn)
+      throws InterruptedException {
     configure(sql);
     tables.hold();
     tables.holdForWriting();
@@ -118,7 +119,7 @@ final class Feeder implements AutoCloseable {
     sql.commit();
   }
 
-  private void importLaterPayments(Sql sql, Tables tables) throws InterruptedException {
+  private void importLaterPayments(Sql sql, SqlTables tables) throws InterruptedException {
     while (true) {
       OptionalLong after = task.onLoop(done -> done.accept(feed.importsAfter()));
       if (after.isEmpty()) {
@@ -137,7 +138,7 @@ final class Feeder implements AutoCloseable {
   }
 
   /** Refuses another sink's database, before any of its connections is ended. */
-  private void requireOwn(Tables tables, Ends found) throws InterruptedException {
+  private void requireOwn(SqlTables tables, Ends found) throws InterruptedException {
     Cursor cursor = found.cursor();
     task.<Boolean>onLoop(done -> {
       feed.requireOwn(cursor);
@@ -152,7 +153,7 @@ final class Feeder implements AutoCloseable {
     });
   }
 
-  private Ends append(Tables tables, Cursor stored, List<Payment> payments, Cursor to) {
+  private Ends append(SqlTables tables, Cursor stored, List<Payment> payments, Cursor to) {
     size.measure(payments, () -> tables.append(stored, payments, to));
     return tables.ends();
   }

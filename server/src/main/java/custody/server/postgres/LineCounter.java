@@ -48,7 +48,7 @@ final class LineCounter {
   }
 
   /** {@code fed} is the last payment that the tables should have. */
-  void takeTurn(Tables tables, long fed) throws InterruptedException {
+  void takeTurn(SqlTables tables, long fed) throws InterruptedException {
     sinceTurn.reset().start();
     if (!tables.tryToAddLines(turns++ % TURNS_PER_LONG_WAIT == 0 ? LONG_WAIT_MS : WAIT_MS)) {
       isBusy = false;
@@ -64,7 +64,7 @@ final class LineCounter {
   }
 
   /** Returns how far it got. It passes over what the archive cannot give, until the next round. */
-  private long countPage(Tables tables, long after, long through) throws InterruptedException {
+  private long countPage(SqlTables tables, long after, long through) throws InterruptedException {
     List<Payment> page = task.onLoop(done -> done.accept(feed.atHand(after, through)));
     if (page.isEmpty()) {
       return task.<Long>onLoop(done -> done.accept(feed.skipUnreadable(after)));

@@ -47,7 +47,7 @@ final class Mender {
   }
 
   /** {@code fed} is the last payment that the tables should have. */
-  void takeTurn(Tables tables, long fed) throws InterruptedException {
+  void takeTurn(SqlTables tables, long fed) throws InterruptedException {
     sinceTurn.reset().start();
     hasJustMended = false;
     if (counted < 0) {
@@ -75,7 +75,7 @@ final class Mender {
   }
 
   /** Returns how far it got. It passes over what the archive cannot give, until the next round. */
-  private long mendPage(Tables tables, long after, long fed) throws InterruptedException {
+  private long mendPage(SqlTables tables, long after, long fed) throws InterruptedException {
     List<Payment> page = task.onLoop(done -> done.accept(feed.atHand(after, fed)));
     if (page.isEmpty()) {
       return task.<Long>onLoop(done -> done.accept(feed.skipUnreadable(after)));

@@ -49,7 +49,7 @@ final class Databases implements AutoCloseable {
           assertThat(sink.info().getDatabase())
               .isEqualTo(DatabaseInfo.newBuilder().setSequence(ledger.size()).build());
           try (Sql sql = new Connector(url).connect()) {
-            assertThat(new Tables(sql).paymentsAfter(0, Integer.MAX_VALUE)).isEqualTo(ledger);
+            assertThat(new SqlTables(sql).paymentsAfter(0, Integer.MAX_VALUE)).isEqualTo(ledger);
           }
         });
   }

@@ -86,7 +86,7 @@ final class OldDatabaseTest {
   void itIsCopiedWholeAndThenFed() {
     List<Payment> old;
     try (Sql sql = new Connector(url).connect()) {
-      old = new Tables(sql).paymentsAfter(0, Integer.MAX_VALUE);
+      old = new SqlTables(sql).paymentsAfter(0, Integer.MAX_VALUE);
     }
     Calls calls = startCold(url);
 

@@ -209,7 +209,7 @@ final class PostgresFaultTest {
   void twoLeadersThatFeedAtOnceInsertEachRowOnce() {
     payAndCatchUp(1);
     try (Sql sql = new Connector(url).connect()) {
-      var deposed = new Tables(sql);
+      var deposed = new SqlTables(sql);
       var cursor = deposed.ends().cursor();
       payAndCatchUp(1);
 
@@ -467,7 +467,7 @@ final class PostgresFaultTest {
       for (String counted : List.of("{4,5}", "{2,3,4,5}", "{1,2,3,4,5}")) {
         assertThat(counter.isDue()).isTrue();
         sql.begin("test");
-        counter.takeTurn(new Tables(sql), 5);
+        counter.takeTurn(new SqlTables(sql), 5);
         sql.commit();
         assertThat(
                 sql(
@@ -573,7 +573,7 @@ final class PostgresFaultTest {
     try (Sql sql = database.connect()) {
       for (int turn = 0; turn < 4; turn++) {
         sql.begin("test");
-        mender.takeTurn(new Tables(sql), 9990 + turn);
+        mender.takeTurn(new SqlTables(sql), 9990 + turn);
         sql.commit();
         if (turn == 0) {
           sql("DELETE FROM custody.steps WHERE sequence IN (500, 4000, 8000)");

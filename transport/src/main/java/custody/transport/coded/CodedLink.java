@@ -46,8 +46,8 @@ public final class CodedLink {
   }
 
   private final Crowd crowd;
-  private final Sender sender;
-  private final Receiver receiver;
+  private final CodedSender sender;
+  private final CodedReceiver receiver;
   private long heardAt;
   private long dueAt = Long.MAX_VALUE;
 
@@ -56,8 +56,8 @@ public final class CodedLink {
 
   public CodedLink(Crowd crowd, Consumer<Datagram> out) {
     this.crowd = crowd;
-    receiver = new Receiver(crowd);
-    sender = new Sender(crowd, receiver, out);
+    receiver = new CodedReceiver(crowd);
+    sender = new CodedSender(crowd, receiver, out);
   }
 
   /** Leaves it to the other end to find the end of a silence, since that end may have gone. */
@@ -111,7 +111,8 @@ public final class CodedLink {
     sender.onHeard(datagram, now);
     noteStall(now);
     // Neither a cut nor a wait for a core is lag.
-    long heardUs = isSilent(now) ? 0 : Math.clamp(now - heardAt - stalledUs, 0, Sender.SILENT_US);
+    long heardUs =
+        isSilent(now) ? 0 : Math.clamp(now - heardAt - stalledUs, 0, CodedSender.SILENT_US);
     heardAt = now;
     stalledUs = 0;
     sender.noteLag(heardUs);
@@ -172,7 +173,7 @@ public final class CodedLink {
     return new Health(
         path.leastTripUs(),
         path.lostShare(),
-        path.rate(now) / Pace.MBIT,
+        path.rate(now) / CongestionControl.MBIT,
         Math.max(sender.lag.bytesPerSecond(), receiver.lag.bytesPerSecond()));
   }
 

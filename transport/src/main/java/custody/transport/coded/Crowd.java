@@ -12,12 +12,12 @@ import java.util.Set;
 /** What the links of one process share: the backlogs that leave and enter it, losses and memory. */
 public final class Crowd {
   /** For what all receivers hold. Each may have as much as is still free, so none gets it all. */
-  static final long ROOM = 3L * Receiver.ROOM;
+  static final long ROOM = 3L * CodedReceiver.ROOM;
 
   /** With four links, a huge message then has 70% of the uplink. */
   private static final double LENT_SHARE = 0.6;
 
-  private static final double FAST_RATE = 200 * Pace.MBIT;
+  private static final double FAST_RATE = 200 * CongestionControl.MBIT;
   private static final long BURSTS_REMEMBERED_US = 10_000_000;
 
   private static final long REMEMBERED_US = 500_000;
@@ -38,7 +38,7 @@ public final class Crowd {
 
   private record Measured(double rate, long at) {
     boolean isStale(long now) {
-      return now - at > Pace.SAMPLE_US;
+      return now - at > CongestionControl.SAMPLE_US;
     }
   }
 
@@ -49,15 +49,15 @@ public final class Crowd {
   /** Messages in the background wait until then, since others have lately waited for the pace. */
   long busyUntil;
 
-  private final Set<Sender> leaving = new HashSet<>();
-  private final Map<Receiver, Spell> entering = new HashMap<>();
+  private final Set<CodedSender> leaving = new HashSet<>();
+  private final Map<CodedReceiver, Spell> entering = new HashMap<>();
   private final RecentLeast negatedSliceBytes = new RecentLeast(REMEMBERED_US, 0);
   private long sliceEndsAt;
   private long sliceBytes;
   private final Set<Path> sending = new LinkedHashSet<>();
-  private final Map<Pace, Measured> arrivals = new LinkedHashMap<>();
+  private final Map<CongestionControl, Measured> arrivals = new LinkedHashMap<>();
   private Measured allArrivals = new Measured(0, 0);
-  private Measured nearest = new Measured(0, -Pace.SAMPLE_US);
+  private Measured nearest = new Measured(0, -CongestionControl.SAMPLE_US);
   private long nearestFeedbackUs;
   private long burstyAt = -BURSTS_REMEMBERED_US;
   private long freeWeight = ROOM;
@@ -109,7 +109,7 @@ public final class Crowd {
     return count / (path.borrows(now) ? 1 + lentRate / borrowersRate : 1 - lentRate / lendersRate);
   }
 
-  void onArrivals(Pace link, double rate, long now) {
+  void onArrivals(CongestionControl link, double rate, long now) {
     if (losses.lasting().burst(1, 3) > 2) {
       burstyAt = now;
     }
@@ -140,7 +140,7 @@ public final class Crowd {
     return allArrivals.rate / Math.max(1, arrivals.size());
   }
 
-  void setLeaving(Sender sender, boolean hasBacklog) {
+  void setLeaving(CodedSender sender, boolean hasBacklog) {
     if (hasBacklog) {
       leaving.add(sender);
     } else {
@@ -152,7 +152,7 @@ public final class Crowd {
     return leaving.size();
   }
 
-  void onEntering(Receiver receiver, int bytes, long now) {
+  void onEntering(CodedReceiver receiver, int bytes, long now) {
     Spell earlier = entering.get(receiver);
     entering.put(receiver, new Spell(earlier == null ? now : earlier.beganAt, now));
     if (now >= sliceEndsAt) {
@@ -164,7 +164,7 @@ public final class Crowd {
   }
 
   /** It has sent a shard with no backlog behind it, so the next one begins a new spell. */
-  void onCaughtUp(Receiver receiver) {
+  void onCaughtUp(CodedReceiver receiver) {
     entering.remove(receiver);
   }
 

@@ -14,7 +14,7 @@ final class Delivery {
   private long smallAheadBytes;
 
   void add(byte[] message) {
-    (message.length <= Waiting.URGENT_BYTES ? small : big).add(message);
+    (message.length <= WaitingPieces.URGENT_BYTES ? small : big).add(message);
   }
 
   byte @Nullable [] take() {

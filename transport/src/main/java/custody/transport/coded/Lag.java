@@ -8,7 +8,7 @@ final class Lag {
   static final long PERIOD_US = 5_000_000;
 
   /** At this rate the biggest state crosses well within promise 4. */
-  private static final double ENOUGH_BYTES = 2 * Pace.MBIT * PERIOD_US;
+  private static final double ENOUGH_BYTES = 2 * CongestionControl.MBIT * PERIOD_US;
 
   /** A fresh start needs only a few round trips to show a wider link. */
   private static final long FRESH_PERIOD_US = 2_000_000;

@@ -47,7 +47,7 @@ final class Path {
    * Below this rate, small messages get no extra parity beside a backlog. It would take most of the
    * link, and so keep alive the backlog that it guards against.
    */
-  private static final double SPARING_RATE = 5 * Pace.MBIT;
+  private static final double SPARING_RATE = 5 * CongestionControl.MBIT;
 
   final LossModel losses;
 
@@ -58,7 +58,7 @@ final class Path {
   boolean hasHuge;
 
   private final Crowd crowd;
-  private final Pace pace;
+  private final CongestionControl pace;
   private final QueueDelay queue = new QueueDelay();
   private final ArrayDeque<Sent> flight = new ArrayDeque<>();
   private final RecentLeast leastTripUs = new RecentLeast(2_000_000, 500_000);
@@ -81,7 +81,7 @@ final class Path {
   Path(Crowd crowd) {
     this.crowd = crowd;
     losses = new LossModel(crowd.losses);
-    pace = new Pace(crowd, losses);
+    pace = new CongestionControl(crowd, losses);
   }
 
   /** The odds for a piece of which the receiver needs so many shards. */
@@ -181,7 +181,8 @@ final class Path {
     freeAt = Math.max(freeAt, now - catchUpUs) + busyUs;
     if (isPaced) {
       crowd.onSending(this);
-      usualSharers += (sharers() - usualSharers) * Math.min(1, 2 * busyUs / Pace.SAMPLE_US);
+      usualSharers +=
+          (sharers() - usualSharers) * Math.min(1, 2 * busyUs / CongestionControl.SAMPLE_US);
       freeAtLatest = freeAt + busyUs * (1 / LEAST_PACED_SHARE - 1);
     }
     freeAt = Math.min(freeAt, Math.max(freeAtLatest, now - catchUpUs));

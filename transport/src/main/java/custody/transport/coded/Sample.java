@@ -38,12 +38,14 @@ record Sample(Progress start, Progress end) {
   double arrivalRate() {
     return Math.clamp(arrivedShareOfBytes(), 0, 1)
         * sentBytes()
-        / Math.max(Pace.SAMPLE_US, sentUs() * Math.max(1, stretch()));
+        / Math.max(CongestionControl.SAMPLE_US, sentUs() * Math.max(1, stretch()));
   }
 
   /** The link's whole rate while they were sent, or more if urgent messages exceeded it. */
   double rate() {
-    return sentBytes() / aloneUs() * Math.max(1, busyUs() / Math.max(Pace.SAMPLE_US, sentUs()));
+    return sentBytes()
+        / aloneUs()
+        * Math.max(1, busyUs() / Math.max(CongestionControl.SAMPLE_US, sentUs()));
   }
 
   /** Among how many links that rate was divided, on average. */

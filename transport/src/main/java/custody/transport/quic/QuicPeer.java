@@ -62,7 +62,7 @@ public final class QuicPeer extends Channel {
   private static final long TWINS_US = 1_000_000;
 
   /** An old connection that leaves a probe unanswered is silent by then. */
-  private static final long TRIAL_US = 1_200_000;
+  private static final long SPEED_TEST_US = 1_200_000;
 
   /** A silence takes a second to notice, and the probes of standbys come seconds apart. */
   private static final long NOTICE_LIFE_US = 3_000_000;
@@ -143,7 +143,7 @@ public final class QuicPeer extends Channel {
       for (QuicConnection old : List.copyOf(present)) {
         old.madeCalls().stream().filter(call -> !call.isAccepted()).forEach(moving::add);
         old.wire.keepAlive(0);
-        Udp.LOOP.schedule(() -> judge(old), TRIAL_US, MICROSECONDS);
+        Udp.LOOP.schedule(() -> judge(old), SPEED_TEST_US, MICROSECONDS);
       }
       present.clear();
     }

@@ -35,7 +35,7 @@ class HostilePeerTest {
             .setData(ByteString.copyFrom(new byte[Cut.of(1 << 20, false, 0).sizeOf(0)]));
     assertThatIllegalArgumentException()
         .isThrownBy(() -> {
-          for (int piece = 0; piece <= Receiver.ROOM >> 20; piece++) {
+          for (int piece = 0; piece <= CodedReceiver.ROOM >> 20; piece++) {
             link.receive(
                 Datagram.newBuilder()
                     .setSequence(piece + 1)

@@ -181,12 +181,12 @@ class RecoveryTest {
   }
 
   /**
-   * Once gRPC has won a trial the link starts afresh, and a stream leaves it if it lags again. On a
-   * link that has just healed, the trial takes about twelve round trips.
+   * Once gRPC has won a speed test the link starts afresh, and a stream leaves it if it lags again.
+   * On a link that has just healed, the speed test takes about twelve round trips.
    */
   @ParameterizedTest
   @CsvSource({"20,true", "20,false", "340,true", "340,false"})
-  void aLinkThatHealsAsATrialBeginsNeverLagsAfterIt(int tripMs, boolean atSender) {
+  void aLinkThatHealsAsASpeedTestBeginsNeverLagsAfterIt(int tripMs, boolean atSender) {
     CodedLink link = laggingLink(tripMs, atSender);
 
     out.mbit = 100;

@@ -1,0 +1,67 @@
+package custody.client.worker;
+
+import com.google.common.base.Ascii;
+import custody.api.Limits;
+import custody.api.Query;
+import custody.api.QueryAnswer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** J5: holds each query until its job has caught up with the ledger, and reports the answer. */
+final class JobQueries {
+  private record Waiting(Query query, RunningJob run) {}
+
+  private final ZoneReports zone;
+  private final Room room;
+  private final List<Waiting> waiting = new ArrayList<>();
+
+  JobQueries(ZoneReports zone, Room room) {
+    this.zone = zone;
+    this.room = room;
+  }
+
+  void add(Query query, @Nullable RunningJob run) {
+    if (run == null || run.epoch != query.getEpoch()) {
+      zone.add(answerTo(query));
+    } else {
+      waiting.add(new Waiting(query, run));
+    }
+  }
+
+  /** Passes on those that can be computed now. */
+  void poll(Consumer<Task> compute) {
+    waiting.removeIf(it -> isDealtWith(it.query(), it.run(), compute));
+  }
+
+  private boolean isDealtWith(Query query, RunningJob run, Consumer<Task> compute) {
+    if (run.phase == RunningJob.Phase.DROPPED) {
+      zone.add(answerTo(query));
+    } else if (run.versions != null && run.step >= query.getStep()) {
+      compute.accept(new Task(run, room, query));
+    } else if (run.phase == RunningJob.Phase.FAILED) {
+      zone.add(answerTo(query).setProblem("the job has failed: " + run.problem));
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  void onComputed(Query query, Computed computed) {
+    switch (computed) {
+      case Computed.Answered(_, long step, String answer) ->
+          zone.add(answerTo(query).setStep(step).setAnswer(answer));
+      case Computed.Failed(_, String problem, _) -> refuse(query, problem);
+      default -> zone.add(answerTo(query));
+    }
+  }
+
+  private void refuse(Query query, String problem) {
+    zone.add(answerTo(query).setProblem(Ascii.truncate(problem, Limits.REASON_CHARS, "")));
+  }
+
+  private static QueryAnswer.Builder answerTo(Query query) {
+    return QueryAnswer.newBuilder().setId(query.getId());
+  }
+}

@@ -1,0 +1,60 @@
+package custody.client.worker;
+
+import custody.api.StepInput;
+import custody.lineage.InboxKey;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** J2: what a live job's next steps see, as far as the sink has told the worker. */
+final class LiveInputs {
+  private List<StepInput> known = List.of();
+
+  /** From the zone. It may overtake the sink's answer to the step before. */
+  private @Nullable StepInput wake;
+
+  /** The inputs of the steps after this one. If there are none, the worker must ask. */
+  List<StepInput> after(long step) {
+    return !known.isEmpty() && known.getFirst().getStep() == step + 1 ? known : List.of();
+  }
+
+  void onAnswer(List<StepInput> inputs) {
+    known = inputs;
+  }
+
+  void onWake(StepInput input) {
+    wake = input;
+  }
+
+  /** Whether an instruction has woken the job since that step. It says so once. */
+  boolean takeWake(long step) {
+    StepInput input = wake;
+    wake = null;
+    if (input == null || (input.getStep() > 0 && input.getStep() <= step)) {
+      return false;
+    }
+    known = List.of(input);
+    return true;
+  }
+
+  /** A job may sleep for long, and its inbox is not counted in the worker's room. */
+  void onSleep() {
+    if (known.stream().anyMatch(input -> input.getInstructionsCount() > 0)) {
+      known = List.of();
+    }
+  }
+
+  static StepContext decrypt(StepInput input, RunningJob run) {
+    var instructions = new ArrayList<Instruction>();
+    if (input.getInstructionsCount() > 0) {
+      var key = new InboxKey(run.salt());
+      long number = input.getConsumed() - input.getInstructionsCount();
+      for (var each : input.getInstructionsList()) {
+        instructions.add(
+            new Instruction(++number, Instant.ofEpochMilli(each.getTimeMs()), key.decrypt(each)));
+      }
+    }
+    return new StepContext(input.getStep(), Instant.ofEpochMilli(input.getTimeMs()), instructions);
+  }
+}

@@ -1,0 +1,187 @@
+package custody.core.takeover;
+
+import com.google.common.collect.Lists;
+import custody.api.Absence;
+import custody.api.HeadsReply;
+import custody.api.Limits;
+import custody.api.ListHeadsRequest;
+import custody.api.PeerCall;
+import custody.api.Request;
+import custody.core.peers.Neighbour;
+import custody.core.term.Lane;
+import custody.core.zone.Transfer;
+import custody.core.zone.ZoneState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One search for the jobs of one shard that absent zones have left behind.
+ *
+ * <ol>
+ *   <li>The zone looks up its transfers to them, and its copies from them. That is nearly all.
+ *   <li>A standby then lists what still waits at the shard. It fetches the states that it lacks,
+ *       and tells other zones of the moves that wait for them.
+ * </ol>
+ */
+final class TakeoverRound {
+  private final Review.Context context;
+  private final Reviews reviews;
+  private final Predicate<String> isOfShard;
+  private final Consumer<List<String>> fetch;
+  private final Iterator<List<String>> transfers;
+
+  /** The absent zones whose standby this one is, until each has been listed. */
+  private final Deque<String> toList = new ArrayDeque<>();
+
+  private @Nullable String copiesAfter;
+  private String listedAfter = "";
+  private boolean isListing;
+  private boolean awaitsPage;
+  private long fetchesLeft;
+  private boolean hasActed;
+  private long waitingJobs;
+
+  TakeoverRound(
+      Review.Context context,
+      Reviews reviews,
+      Predicate<String> isOfShard,
+      Consumer<List<String>> fetch,
+      List<Absence> absences,
+      long mostFetches) {
+    this.context = context;
+    this.reviews = reviews;
+    this.isOfShard = isOfShard;
+    this.fetch = fetch;
+    this.fetchesLeft = mostFetches;
+    ZoneState zone = context.term().state();
+    absences.stream()
+        .filter(it -> it.getStandbysList().contains(zone.name()))
+        .forEach(it -> toList.add(it.getZone()));
+    copiesAfter = toList.isEmpty() ? null : "";
+    List<String> sealed =
+        zone.transfers()
+            .all()
+            .filter(it -> context.shard().absenceOf(it.peer()) != null)
+            .map(Transfer::job)
+            .filter(isOfShard)
+            .distinct()
+            .toList();
+    transfers = Lists.partition(sealed, Reviews.BATCH_JOBS).iterator();
+  }
+
+  boolean hasActed() {
+    return hasActed;
+  }
+
+  /** How many jobs its lists had. */
+  long waitingJobs() {
+    return waitingJobs;
+  }
+
+  /** Does a little, and returns whether the round is over. */
+  boolean tick() {
+    if (!reviews.hasRoom() || awaitsPage) {
+      return false;
+    } else if (transfers.hasNext()) {
+      reviews.lookUp(transfers.next(), this::onReviewed);
+    } else if (copiesAfter != null) {
+      lookUpCopies(copiesAfter);
+    } else if (toList.isEmpty()) {
+      return reviews.isIdle();
+    } else if (isListing || reviews.isIdle()) {
+      listPage();
+    }
+    return false;
+  }
+
+  private void lookUpCopies(String after) {
+    var jobs = new ArrayList<String>();
+    String next =
+        context
+            .term()
+            .state()
+            .copies()
+            .page(
+                after,
+                2 * Reviews.BATCH_JOBS,
+                copy -> {
+                  if (toList.contains(copy.getHolder()) && isOfShard.test(copy.getJob())) {
+                    jobs.add(copy.getJob());
+                  }
+                });
+    copiesAfter = next.isEmpty() ? null : next;
+    Lists.partition(jobs, Reviews.BATCH_JOBS)
+        .forEach(batch -> reviews.lookUp(batch, this::onReviewed));
+  }
+
+  private void listPage() {
+    isListing = true;
+    awaitsPage = true;
+    var list =
+        ListHeadsRequest.newBuilder()
+            .setWaitingFor(toList.element())
+            .setAfter(listedAfter)
+            .setLimit(Limits.PAGE_HEADS);
+    context
+        .calls()
+        .ask(
+            Request.newBuilder().setListHeads(list),
+            reply -> {
+              awaitsPage = false;
+              if (reply.hasListHeads()) {
+                onPage(reply.getListHeads());
+              }
+            });
+  }
+
+  private void onPage(HeadsReply page) {
+    waitingJobs += page.getJobsCount();
+    listedAfter = page.getNext();
+    if (listedAfter.isEmpty()) {
+      toList.remove();
+    }
+    Lists.partition(page.getJobsList(), Reviews.BATCH_JOBS)
+        .forEach(batch -> reviews.review(batch, this::onReviewed));
+  }
+
+  private void onReviewed(Review review) {
+    hasActed |= review.hasActed;
+    if (!review.lacking.isEmpty()) {
+      // Work that is put off to the next round counts too.
+      hasActed |= fetchesLeft <= 0 || writeOffAwaitsAFetch();
+      if (fetchesLeft > 0) {
+        fetchesLeft -= review.lacking.size();
+        fetch.accept(review.lacking);
+      }
+    }
+    review.ofOthers.forEach((zone, moves) -> {
+      // T10: a write-off that became final before that zone has answered would strand these jobs.
+      hasActed |= !context.shard().declaredLost().isEmpty() && cannotAnswer(zone);
+      var _ =
+          context
+              .term()
+              .host()
+              .toPeer(zone, Lane.BULK, PeerCall.newBuilder().setReviewMoves(moves).build());
+    });
+  }
+
+  /** T10: any zone may have the only state of a job, and gives none without asking the shard. */
+  private boolean writeOffAwaitsAFetch() {
+    ZoneState state = context.term().state();
+    return !context.shard().declaredLost().isEmpty()
+        && state.otherZones().stream()
+            .filter(it -> context.shard().absenceOf(it) == null && !state.trust().isWrittenOff(it))
+            .anyMatch(it -> !context.neighbours().get(it).reaches(context.shard().shard()));
+  }
+
+  private boolean cannotAnswer(String zone) {
+    Neighbour neighbour = context.neighbours().get(zone);
+    return !neighbour.reaches(context.shard().shard()) || neighbour.room().isRestored();
+  }
+}

@@ -1,0 +1,343 @@
+package custody.transport.coded;
+
+import custody.api.carrier.Datagram;
+import custody.api.carrier.Report;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Sends messages as shards and parity, and tops up each piece until it is reported whole.
+ *
+ * <p>An end is <em>asking</em> from when it sends something until it has no piece unconfirmed and
+ * lacks none of its peer's. It then probes if reports are late. So a reply that goes before the
+ * report of its request need not ask: were it lost, the peer would probe.
+ */
+final class CodedSender {
+  private static final long FIRST_PROBE_US = 30_000;
+  private static final long PROBE_US = 100_000;
+
+  /** After this long a silence only probes and urgent messages are sent. */
+  static final long SILENT_US = 1_000_000;
+
+  /** Sending without a break for this long is a backlog, and so is having this much to send. */
+  private static final long BACKLOG_US = 60_000;
+
+  private static final int BACKLOG_BYTES = 3 << 19;
+
+  /** A link that is behind its pace must not keep its thread from reading the sockets. */
+  private static final int SHARDS_AT_ONCE = 128;
+
+  /** Late messages have one turn in so many, so that nothing starves them. */
+  private static final int TURNS = 4;
+
+  /** A backlog's sender keeps its queue short, so an empty one does not show that it has ended. */
+  private static final long BACKGROUND_WAITS_US = 50_000;
+
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Deferred(byte[] bytes, long topic) {}
+
+  private record Resting(Piece piece, long until) {}
+
+  final Path path;
+  final Undelivered undelivered = new Undelivered();
+  final Lag lag = new Lag();
+  boolean waitsForPeer;
+  boolean hasLargePackets;
+
+  private final Crowd crowd;
+  private final CodedReceiver receiver;
+  private final Consumer<Datagram> out;
+  private final WaitingPieces waiting = new WaitingPieces();
+  private final Queue<Deferred> background = new ArrayDeque<>();
+  private final Blockage blockage = new Blockage();
+  private final Queue<Resting> resting =
+      new PriorityQueue<>(Comparator.comparingLong(Resting::until));
+  private final TreeMap<Long, Piece> unconfirmed = new TreeMap<>();
+  private long messages;
+  private long pieces;
+  private long unsentBytes;
+  private long unsentHugeBytes;
+  private long begunWeight;
+  private long takenWeight;
+  private long turn;
+  private int peersFreshStarts;
+  private long heldBackSince = Long.MAX_VALUE;
+  private long pacedUntil = Long.MAX_VALUE;
+  private long probeAt = Long.MAX_VALUE;
+  private long askingSince = Long.MAX_VALUE;
+  private boolean isProbeUnanswered;
+
+  /** The receiver is this end's own, whose reports ride on what is sent. */
+  CodedSender(Crowd crowd, CodedReceiver receiver, Consumer<Datagram> out) {
+    this.crowd = crowd;
+    this.receiver = receiver;
+    this.out = out;
+    path = new Path(crowd);
+  }
+
+  void add(byte[] bytes, long topic, long now) {
+    add(new Piece.Message(bytes, topic, messages++, now, false), now);
+  }
+
+  private void add(Piece.Message message, long now) {
+    undelivered.add(message);
+    boolean isLarge = hasLargePackets && message.bytes.length > CodedLink.LARGE_MESSAGE_BYTES;
+    waiting.add(new Piece(message, isLarge, 0), now);
+    countUnsent(message, message.bytes.length);
+    probeIfSilent(now + FIRST_PROBE_US, now);
+  }
+
+  private void countUnsent(Piece.Message message, int change) {
+    unsentBytes += change;
+    if (message.isHuge()) {
+      unsentHugeBytes += change;
+      path.hasHuge = unsentHugeBytes > 0;
+    }
+  }
+
+  void addInBackground(byte[] bytes, long topic) {
+    background.add(new Deferred(bytes, topic));
+  }
+
+  void withdraw(long topic) {
+    background.removeIf(message -> message.topic == topic);
+    for (Piece.Message message : waiting.withdraw(topic)) {
+      countUnsent(message, -message.bytes.length);
+      undelivered.remove(message);
+    }
+  }
+
+  /** Sends what is due, and returns when more will be. */
+  long send(long now) {
+    while (restedAt() <= now) {
+      waiting.add(resting.remove().piece(), now);
+    }
+    long dueAt = sendShards(now);
+    path.isWaiting = pacedUntil != Long.MAX_VALUE;
+    crowd.setLeaving(this, hasBacklog(now) && !isSilent(now));
+    if ((unsentBytes > 0 || undelivered.isAwaited()) && !isAsking()) {
+      ask(FIRST_PROBE_US, now);
+    }
+    if (now >= probeAt) {
+      probe(now);
+    } else if (now >= receiver.reportAt()) {
+      out.accept(blockage.finish(withReport(Datagram.newBuilder(), now)));
+    }
+    return Math.min(Math.min(dueAt, probeAt), Math.min(restedAt(), receiver.reportAt()));
+  }
+
+  private long restedAt() {
+    return resting.isEmpty() ? Long.MAX_VALUE : resting.element().until();
+  }
+
+  private long sendShards(long now) {
+    path.onWoken(now - pacedUntil, now);
+    pacedUntil = Long.MAX_VALUE;
+    long lastTurn = turn + SHARDS_AT_ONCE;
+    while (true) {
+      boolean isUrgent = path.hasRoomForUrgent(now) && waiting.hasUrgent(room(), now);
+      Piece piece = isUrgent ? waiting.chosen() : waiting.choose(turn % TURNS == 0, room(), now);
+      if (piece == null && !background.isEmpty() && now >= crowd.busyUntil) {
+        Deferred next = background.remove();
+        add(new Piece.Message(next.bytes, next.topic, messages++, now, true), now);
+        continue;
+      }
+      if (piece == null) {
+        heldBackSince = Long.MAX_VALUE;
+        return background.isEmpty() ? Long.MAX_VALUE : crowd.busyUntil;
+      }
+      long dueAt = isUrgent ? now : isSilent(now) ? Long.MAX_VALUE : path.nextSendAt(now);
+      if (dueAt > now || (!isUrgent && turn == lastTurn)) {
+        heldBackSince = Math.min(heldBackSince, now);
+        pacedUntil = dueAt;
+        return Math.max(dueAt, now);
+      }
+      turn += isUrgent ? 0 : 1;
+      if (!isUrgent && !piece.message.inBackground) {
+        long twiceUs = (long) (2 * Cut.SHARD_BYTES / path.rate(now));
+        crowd.busyUntil =
+            Math.min(now + BACKGROUND_WAITS_US, Math.max(now, crowd.busyUntil) + twiceUs);
+      }
+      sendShard(piece, isUrgent, now);
+    }
+  }
+
+  /** The weight that the receiver can still take. */
+  private long room() {
+    return takenWeight + CodedReceiver.ROOM - begunWeight;
+  }
+
+  private void sendShard(Piece piece, boolean isUrgent, long now) {
+    if (!piece.isBegun()) {
+      piece.isReply = isUrgent && receiver.isAwaited();
+      begin(piece, now);
+    }
+    if (!piece.isReply || isAsking()) {
+      // On a quiet link parity guards the tail, and a probe would only wake both ends for nothing.
+      long reportUs =
+          path.flightBytes() > 32 << 10 ? 0 : path.leastTripUs() + CodedReceiver.RIDE_US;
+      ask(reportUs + FIRST_PROBE_US, now);
+    }
+    var datagram = Datagram.newBuilder().setShard(piece.nextShard()).setReply(!isAsking());
+    long restUs = piece.onSent(path.nextSequence(), path, isUrgent, now);
+    blockage.onSent(piece);
+    boolean hasRider = receiver.canRideWith(datagram.getShard().getData().size());
+    write(hasRider ? withReport(datagram, now) : datagram, !isUrgent, now);
+    if (piece.isRoundOver() || restUs > 0) {
+      waiting.removeChosen();
+    }
+    if (restUs > 0) {
+      resting.add(new Resting(piece, now + restUs));
+    }
+  }
+
+  private void begin(Piece piece, long now) {
+    piece.begin(pieces, now);
+    unconfirmed.put(pieces++, piece);
+    begunWeight += piece.weight();
+    countUnsent(piece.message, -piece.bytes());
+    Piece next = piece.next();
+    if (next != null) {
+      waiting.add(next, now);
+    }
+  }
+
+  private void ask(long probeAfterUs, long now) {
+    askingSince = Math.min(askingSince, now);
+    probeAt = now + probeAfterUs;
+  }
+
+  private boolean isAsking() {
+    return askingSince != Long.MAX_VALUE;
+  }
+
+  /** Draws a report, which exposes a lost tail, the end of a cut, or a peer that has gone. */
+  void probe(long now) {
+    // A peer that is only slow must not be sent more the slower it gets.
+    ask(
+        isAsking() && !isSilent(now) ? Math.max(PROBE_US, (now - askingSince) * 2 / 3) : PROBE_US,
+        now);
+    isProbeUnanswered = true;
+    write(withReport(Datagram.newBuilder(), now), false, now);
+    if (waitsForPeer && isSilent(now)) {
+      probeAt = Long.MAX_VALUE;
+    }
+  }
+
+  private void probeIfSilent(long at, long now) {
+    if (probeAt == Long.MAX_VALUE && isSilent(now)) {
+      probeAt = at;
+    }
+  }
+
+  private Datagram.Builder withReport(Datagram.Builder datagram, long now) {
+    return datagram.setReport(receiver.report(now)).setPieces(pieces);
+  }
+
+  private void write(Datagram.Builder content, boolean isPaced, long now) {
+    Datagram datagram =
+        blockage.finish(content.setSequence(path.nextSequence()).setBacklog(hasBacklog(now)));
+    path.onSent(CodedLink.wireBytes(datagram), isPaced, now);
+    out.accept(datagram);
+  }
+
+  /** Call it once the receiver has had the datagram. */
+  void onHeard(Datagram datagram, long now) {
+    if (datagram.hasReport()) {
+      onReport(datagram.getReport(), now);
+    }
+    if (unconfirmed.isEmpty()
+        && unsentBytes == 0
+        && !isProbeUnanswered
+        && !receiver.lacksPieces()) {
+      askingSince = Long.MAX_VALUE;
+      probeAt = Long.MAX_VALUE;
+    } else if (!isAsking() && CodedLink.isProbe(datagram) && !unconfirmed.isEmpty()) {
+      ask(0, now);
+    }
+    probeIfSilent(now, now);
+  }
+
+  private void onReport(Report report, long now) {
+    CodedLink.require(
+        report.getShortPiecesAgoCount() == report.getShardsHeldCount(), "a report is uneven");
+    // Reports also ride on what the peer sends unasked, so only news shows that it hears us.
+    boolean wasCut = isSilent(now);
+    boolean isNews = path.onReport(report, wasCut, now);
+    if (isNews) {
+      isProbeUnanswered = false;
+      if (isAsking()) {
+        askingSince = now;
+        probeAt = probeAt == Long.MAX_VALUE ? now + PROBE_US : probeAt;
+      }
+    }
+    if (report.getFreshStarts() > peersFreshStarts) {
+      peersFreshStarts = report.getFreshStarts();
+      path.forgetRate(now);
+    }
+    takenWeight = Math.max(takenWeight, report.getTaken());
+    var entries = unconfirmed.headMap(report.getPieces()).entrySet().iterator();
+    for (int listed = 0; entries.hasNext(); ) {
+      var entry = entries.next();
+      long ago = report.getPieces() - entry.getKey();
+      while (listed < report.getShardsHeldCount() && report.getShortPiecesAgo(listed) > ago) {
+        listed++;
+      }
+      Piece piece = entry.getValue();
+      if (listed == report.getShardsHeldCount() || report.getShortPiecesAgo(listed) != ago) {
+        piece.confirm();
+        blockage.onConfirmed(piece);
+        undelivered.onConfirmed(piece);
+        entries.remove();
+      } else if (piece.isRoundOver() && piece.lastSequence() <= report.getSequence()) {
+        if (piece.message.isHuge() && piece.hasOverflowed(report.getShardsHeld(listed))) {
+          path.onHugeOverflowed(now);
+        }
+        piece.topUp(report.getShardsHeld(listed));
+        waiting.add(piece, now);
+      }
+    }
+    if (isNews) {
+      Piece oldest = unconfirmed.isEmpty() ? null : unconfirmed.firstEntry().getValue();
+      int held = report.getShardsHeldCount() == 0 ? 0 : report.getShardsHeld(0);
+      blockage.onReport(oldest, held, wasCut, now);
+    }
+  }
+
+  /** What waits for a slow reader would be no faster by another way. */
+  void noteLag(long heardUs) {
+    boolean hasRoom = room() >= Cut.weight(CodedLink.MESSAGE_BYTES);
+    lag.note(
+        hasRoom ? undelivered.oldestOr(messages) : messages,
+        messages,
+        path.arrivedBytes(),
+        heardUs);
+  }
+
+  void startAfresh(long now) {
+    path.forgetRate(now);
+    lag.startAfresh(messages, path.arrivedBytes());
+  }
+
+  /** Whether it has sent a reply that is unconfirmed, and has left it to the peer to ask. */
+  boolean reliesOnPeer() {
+    return !isAsking() && !unconfirmed.isEmpty();
+  }
+
+  boolean isSilent(long now) {
+    return now - askingSince > SILENT_US;
+  }
+
+  long unsentBytes() {
+    return unsentBytes;
+  }
+
+  /** Drains that begin together must learn of each other from their first flights. */
+  private boolean hasBacklog(long now) {
+    return now - heldBackSince > BACKLOG_US || unsentBytes > BACKLOG_BYTES || path.isBlind(now);
+  }
+}
