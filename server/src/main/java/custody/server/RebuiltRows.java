@@ -2,7 +2,7 @@ package custody.server;
 
 import custody.core.Store;
 import custody.core.offsite.InOrder;
-import custody.core.sink.Rebuild;
+import custody.core.sink.restore.Rebuild;
 import custody.replication.rows.OfflineRows;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;

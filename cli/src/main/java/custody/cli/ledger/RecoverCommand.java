@@ -17,7 +17,7 @@ import custody.client.CustodyClient;
 import custody.client.CustodyException;
 import custody.core.offsite.Offsite;
 import custody.core.offsite.Storage;
-import custody.core.sink.LogClaim;
+import custody.core.sink.restore.LogClaim;
 import custody.keys.SiteDirectory;
 import custody.keys.SiteKeys;
 import custody.server.offsite.OffsiteLocation;

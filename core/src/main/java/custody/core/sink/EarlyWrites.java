@@ -7,6 +7,7 @@ import com.google.common.collect.Multiset;
 import custody.api.Write;
 import custody.api.WriteRequest;
 import custody.core.Host;
+import custody.core.sink.ledger.Steps;
 import java.util.ArrayList;
 import java.util.List;
 

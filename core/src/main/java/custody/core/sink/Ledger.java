@@ -10,6 +10,22 @@ import custody.core.Key;
 import custody.core.Store;
 import custody.core.log.ShardNote;
 import custody.core.rows.TrustRow;
+import custody.core.sink.absence.Absences;
+import custody.core.sink.absence.LostZones;
+import custody.core.sink.ledger.Bundles;
+import custody.core.sink.ledger.HeldRow;
+import custody.core.sink.ledger.JobTable;
+import custody.core.sink.ledger.LedgerJob;
+import custody.core.sink.ledger.Payments;
+import custody.core.sink.ledger.RecordHashes;
+import custody.core.sink.ledger.Tables;
+import custody.core.sink.live.Inboxes;
+import custody.core.sink.restore.MarkChain;
+import custody.core.sink.restore.Processes;
+import custody.core.sink.restore.ZoneCheckpoints;
+import custody.core.sink.shipping.UnshippedEntries;
+import custody.core.sink.time.Offset;
+import custody.core.sink.time.SetBack;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +82,7 @@ public class Ledger {
     note = store.get(NOTE, ShardNote.parser());
   }
 
-  Store store() {
+  public Store store() {
     return store;
   }
 
@@ -74,15 +90,15 @@ public class Ledger {
     return history;
   }
 
-  LostZones lostZones() {
+  public LostZones lostZones() {
     return lostZones;
   }
 
-  Inboxes inboxes() {
+  public Inboxes inboxes() {
     return inboxes;
   }
 
-  UnshippedEntries outbox() {
+  public UnshippedEntries outbox() {
     return outbox;
   }
 
@@ -97,7 +113,7 @@ public class Ledger {
   }
 
   /** Null until the shard has first resumed, and in data from before 0.3.1. */
-  @Nullable ShardNote note() {
+  public @Nullable ShardNote note() {
     return note;
   }
 
@@ -106,22 +122,22 @@ public class Ledger {
     return note == null || note.getProcessesList().stream().noneMatch(it -> it.getId() == id);
   }
 
-  void putNote(ShardNote newNote) {
+  public void putNote(ShardNote newNote) {
     note = newNote;
     store.put(NOTE, newNote);
   }
 
   /** For showing due times. */
-  Offset offset() {
+  public Offset offset() {
     return offset(note == null ? 0 : note.getOffsetMs());
   }
 
   /** An offset of the date, as the shard's format applies it. */
-  Offset offset(long ms) {
+  public Offset offset(long ms) {
     return setBack.offset(format(), ms);
   }
 
-  SetBack setBack() {
+  public SetBack setBack() {
     return setBack;
   }
 
@@ -146,12 +162,12 @@ public class Ledger {
   }
 
   /** The result is good until another job is read. */
-  LedgerJob find(String id) {
+  public LedgerJob find(String id) {
     return jobs.find(id);
   }
 
   /** Makes finding these jobs quicker, if that follows soon. It changes no decision. */
-  void expect(List<String> ids) {
+  public void expect(List<String> ids) {
     jobs.touch(ids);
   }
 
@@ -170,11 +186,11 @@ public class Ledger {
   }
 
   /** Counts as a change, so that the entry is shipped and gets a mark. */
-  void onDecided() {
+  public void onDecided() {
     changes++;
   }
 
-  long countRecords() {
+  public long countRecords() {
     return hashes.count();
   }
 
@@ -184,16 +200,16 @@ public class Ledger {
   }
 
   /** Whether the shard's logged format has the feature. */
-  boolean has(Feature feature) {
+  public boolean has(Feature feature) {
     return format().has(feature);
   }
 
-  Format format() {
+  public Format format() {
     return Format.orV4(totals.getFormat());
   }
 
   /** The number of the job's first record, or 0 if that is from before records had numbers. */
-  long createNumber(SinkJob job) {
+  public long createNumber(SinkJob job) {
     return hashes.numberOf(job, 0);
   }
 
@@ -213,24 +229,25 @@ public class Ledger {
   }
 
   /** The same for a record that is kept in this bundle. */
-  long addRecordHash(String job, long position, ByteString hash, long previous, long bundle) {
+  public long addRecordHash(
+      String job, long position, ByteString hash, long previous, long bundle) {
     return hashes.add(job, position, hash, previous, bundle);
   }
 
-  Absences absences() {
+  public Absences absences() {
     return absences;
   }
 
-  Bundles bundles() {
+  public Bundles bundles() {
     return bundles;
   }
 
   /** Takes a job's {@code head_number}, and returns the one that it had before. */
-  long previousRecordNumber(long number) {
+  public long previousRecordNumber(long number) {
     return hashes.previous(number);
   }
 
-  ZoneCheckpoints checkpoints() {
+  public ZoneCheckpoints checkpoints() {
     return checkpoints;
   }
 
@@ -238,7 +255,7 @@ public class Ledger {
     return payments;
   }
 
-  void pay(LedgerJob job, Payment payment, Offset offset) {
+  public void pay(LedgerJob job, Payment payment, Offset offset) {
     if (job.isLive() && !payment.hasInput()) {
       // Only a recovery enters such a step, and its caller saves the job.
       job.setLive(job.live().toBuilder().setInboxInDoubt(true).build());
@@ -253,7 +270,7 @@ public class Ledger {
     jobs.warmUp();
   }
 
-  boolean isWarm() {
+  public boolean isWarm() {
     return jobs.isWarm();
   }
 

@@ -12,12 +12,12 @@ public record Shard(String site, Shards among, int index) {
     return new Shard(site, among, among.sites().indexOf(site));
   }
 
-  boolean owns(String job) {
+  public boolean owns(String job) {
     return among.indexOf(job) == index;
   }
 
   /** A job with a second home could be created twice (R8), and paid twice. */
-  void requireOwn(String job) {
+  public void requireOwn(String job) {
     if (!owns(job)) {
       throw Refused.invalid(
           "the request names a job of %s, not of %s; send it there"

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The leader's copy of the shard's note, which is logged whenever it changes. The leader acts on a
  * change at once, since whatever it decides by it follows it in the log.
  */
-final class ShardMetadata {
-  final ShardNote.Builder note;
+public final class ShardMetadata {
+  public final ShardNote.Builder note;
 
   private final Proposals<Reply.Builder> proposals;
   private final Supplier<Format> format;
@@ -23,14 +23,14 @@ final class ShardMetadata {
   /** Whether the last note was logged without the fields of format 6. */
   private boolean abridged;
 
-  ShardMetadata(
+  public ShardMetadata(
       @Nullable ShardNote logged, Proposals<Reply.Builder> proposals, Supplier<Format> format) {
     this.format = format;
     this.note = logged == null ? ShardNote.newBuilder() : logged.toBuilder();
     this.proposals = proposals;
   }
 
-  ShardNote.Process.@Nullable Builder process(long id) {
+  public ShardNote.Process.@Nullable Builder process(long id) {
     for (ShardNote.Process.Builder process : note.getProcessesBuilderList()) {
       if (process.getId() == id) {
         return process;
@@ -39,13 +39,13 @@ final class ShardMetadata {
     return null;
   }
 
-  ShardNote.Builder edit() {
+  public ShardNote.Builder edit() {
     changed = true;
     return note;
   }
 
   /** Call it before any write or record is decided. */
-  void flush() {
+  public void flush() {
     if (changed || (abridged && format.get().has(Feature.CLOCK_NOTES))) {
       changed = false;
       abridged = !format.get().has(Feature.CLOCK_NOTES);

@@ -86,7 +86,7 @@ public final class SinkRequests {
   }
 
   /** Whether a shard takes the request even while it waits after a cold start, or has halted. */
-  static boolean passesShutGate(Request request) {
+  public static boolean passesShutGate(Request request) {
     return switch (request.getCallCase()) {
       case GET_SINK, SET_SITE, EXCUSE_ZONES -> true;
       case GET_HEADS -> request.getGetHeads().getAllowIncomplete();

@@ -14,6 +14,15 @@ import custody.core.Refused;
 import custody.core.log.Command;
 import custody.core.log.SinkCall;
 import custody.core.migration.Format1Writes;
+import custody.core.sink.absence.GrownLists;
+import custody.core.sink.ledger.Advances;
+import custody.core.sink.ledger.Reservations;
+import custody.core.sink.ledger.Steps;
+import custody.core.sink.live.Instructions;
+import custody.core.sink.reads.Listings;
+import custody.core.sink.restore.DatabaseImport;
+import custody.core.sink.restore.Recovery;
+import custody.core.sink.restore.StepsInDoubt;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -55,19 +64,19 @@ public final class SinkState {
     return advances;
   }
 
-  Steps steps() {
+  public Steps steps() {
     return steps;
   }
 
-  Recovery recovery() {
+  public Recovery recovery() {
     return recovery;
   }
 
-  StepsInDoubt inDoubt() {
+  public StepsInDoubt inDoubt() {
     return inDoubt;
   }
 
-  Shard shard() {
+  public Shard shard() {
     return shard;
   }
 

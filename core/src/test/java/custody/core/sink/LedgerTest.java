@@ -16,6 +16,8 @@ import custody.api.SinkInfo;
 import custody.api.SinkJob;
 import custody.core.Key;
 import custody.core.MemoryStore;
+import custody.core.sink.reads.HeadPage;
+import custody.core.sink.time.Offset;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -2,9 +2,9 @@ package custody.core.sink;
 
 import static custody.api.Written.Result.PAID;
 import static custody.api.Written.Result.REPEATED;
-import static custody.core.sink.DueTimesTest.results;
 import static custody.core.sink.PayingSink.effect;
 import static custody.core.sink.PayingSink.step;
+import static custody.core.sink.time.DueTimesTest.results;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 

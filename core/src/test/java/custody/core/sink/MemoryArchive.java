@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import custody.core.Refused;
 import custody.core.log.ArchiveFile;
+import custody.core.sink.archive.ArchiveFiles;
 import custody.lineage.Hashes;
 import java.util.List;
 import java.util.Map;

@@ -21,6 +21,7 @@ import custody.core.log.ArchiveFile;
 import custody.core.log.ClockAdjustments;
 import custody.core.log.ClockReading;
 import custody.core.log.Entry;
+import custody.core.sink.time.Clocks;
 import custody.lineage.Hashes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,49 +33,49 @@ import java.util.Queue;
 import java.util.Set;
 
 /** A sink of three replicas whose clocks a test sets. Replica 0 leads. */
-final class PayingSink implements Host, Clocks {
-  static final long START_MS = 1_800_000_000_000L;
-  static final long DAY_MS = 86_400_000;
-  static final String ZONE = "z01";
+public final class PayingSink implements Host, Clocks {
+  public static final long START_MS = 1_800_000_000_000L;
+  public static final long DAY_MS = 86_400_000;
+  public static final String ZONE = "z01";
 
-  final long[] skewMs;
-  final long[] monotonicSkewMs;
+  public final long[] skewMs;
+  public final long[] monotonicSkewMs;
 
   /** What every replica's kernel tells of its monotonic clock. */
-  final ClockAdjustments.Builder adjusted;
+  public final ClockAdjustments.Builder adjusted;
 
   /** Those of one hundred, from 100 on, share a boot. */
-  final long[] processes;
+  public final long[] processes;
 
-  final Set<Integer> down = new HashSet<>();
+  public final Set<Integer> down = new HashSet<>();
 
   /** The followers that have the setting ledger. */
-  final Set<Integer> fedBy = new HashSet<>();
+  public final Set<Integer> fedBy = new HashSet<>();
 
   /** The followers whose setting ledger is "none", unless they are in fedBy. */
-  final Set<Integer> givenUpBy = new HashSet<>(Set.of(1, 2));
+  public final Set<Integer> givenUpBy = new HashSet<>(Set.of(1, 2));
 
   /** The followers that have the setting offsite. A new leader's have none. */
-  final Set<Integer> shippedBy = new HashSet<>();
+  public final Set<Integer> shippedBy = new HashSet<>();
 
   /**
    * The followers whose setting offsite is "none", unless they are in shippedBy. A new leader's
    * both have it.
    */
-  final Set<Integer> waivedBy = new HashSet<>(Set.of(1, 2));
+  public final Set<Integer> waivedBy = new HashSet<>(Set.of(1, 2));
 
   /** The off-site log that each follower sees. The others do not say, like those of 0.4.0. */
-  final Map<Integer, String> logSeenBy = new HashMap<>();
+  public final Map<Integer, String> logSeenBy = new HashMap<>();
 
   /** What followers have in place of the leader's archive. A new leader's all share it. */
-  final List<Map<ArchiveFile, List<ByteString>>> otherArchives = new ArrayList<>();
+  public final List<Map<ArchiveFile, List<ByteString>>> otherArchives = new ArrayList<>();
 
-  final List<Entry> log = new ArrayList<>();
-  final MemoryStore rows;
-  final Map<ArchiveFile, List<ByteString>> archived;
-  final Ledger ledger;
-  final SinkState state;
-  final SinkLeader leader;
+  public final List<Entry> log = new ArrayList<>();
+  public final MemoryStore rows;
+  public final Map<ArchiveFile, List<ByteString>> archived;
+  public final Ledger ledger;
+  public final SinkState state;
+  public final SinkLeader leader;
 
   /** Commits, barriers and readings that have yet to reach the leader. */
   private final Queue<Runnable> pending = new ArrayDeque<>();
@@ -85,15 +86,15 @@ final class PayingSink implements Host, Clocks {
   private long elapsedMs;
   private long lastId;
 
-  PayingSink() {
+  public PayingSink() {
     this(new MemoryStore(), new HashMap<>(), 0);
   }
 
-  PayingSink(MemoryStore rows, Map<ArchiveFile, List<ByteString>> archived, long elapsedMs) {
+  public PayingSink(MemoryStore rows, Map<ArchiveFile, List<ByteString>> archived, long elapsedMs) {
     this(rows, archived, elapsedMs, new long[3], new long[3], Set.of(), Set.of(), 1, 2, 3);
   }
 
-  PayingSink(
+  public PayingSink(
       MemoryStore rows,
       Map<ArchiveFile, List<ByteString>> archived,
       long elapsedMs,
@@ -149,11 +150,11 @@ final class PayingSink implements Host, Clocks {
   }
 
   /** A new leader, with a copy of the rows and the same archive. What was pending is lost. */
-  PayingSink restarted() {
+  public PayingSink restarted() {
     return restartedAs(processes);
   }
 
-  PayingSink restartedAs(long... newProcesses) {
+  public PayingSink restartedAs(long... newProcesses) {
     var copy = new MemoryStore();
     copy.rows().putAll(rows.rows());
     return new PayingSink(
@@ -168,54 +169,54 @@ final class PayingSink implements Host, Clocks {
         newProcesses.clone());
   }
 
-  static Effect.Builder effect(long amount) {
+  public static Effect.Builder effect(long amount) {
     return Effect.newBuilder().setPayer("a").setPayee("b").setCurrency("EUR").setAmount(amount);
   }
 
   /** A step in epoch 1 as a worker that sends no hashes writes it. */
-  static Write.Builder unhashed(String job, long step) {
+  public static Write.Builder unhashed(String job, long step) {
     return Write.newBuilder().setJob(job).setEpoch(1).setStep(step).addEffects(effect(step));
   }
 
-  static Write.Builder step(String job, long step, long delayMs) {
+  public static Write.Builder step(String job, long step, long delayMs) {
     return unhashed(job, step).setStateHash(hash("after " + step)).setDelayMs(delayMs);
   }
 
-  static ByteString hash(String state) {
+  public static ByteString hash(String state) {
     return Hashes.sha256(ByteString.copyFromUtf8(state));
   }
 
-  static Request request(Write.Builder... writes) {
+  public static Request request(Write.Builder... writes) {
     var request = WriteRequest.newBuilder().setWorker("w");
     List.of(writes).forEach(request::addWrites);
     return Request.newBuilder().setWrite(request).build();
   }
 
-  void setHead(String job, RecordType type, long epoch) {
+  public void setHead(String job, RecordType type, long epoch) {
     SinkJob known = ledger.job(job);
     var row = known == null ? SinkJob.newBuilder().setJob(job) : known.toBuilder();
     ledger.putJob(
         row.setHead(Head.newBuilder().setType(type).setEpoch(epoch).setZone(ZONE)).build());
   }
 
-  Payment payment(String job, long step) {
+  public Payment payment(String job, long step) {
     return state.steps().payments(state.steps().job(job), step, 1).getFirst();
   }
 
-  void open(String... jobs) {
+  public void open(String... jobs) {
     List.of(jobs).forEach(job -> setHead(job, RecordType.CREATE, 1));
   }
 
-  long nowMs() {
+  public long nowMs() {
     return START_MS + elapsedMs;
   }
 
-  void pass(long ms) {
+  public void pass(long ms) {
     elapsedMs += ms;
   }
 
   /** Returns the list that will hold the reply. Nothing is committed until {@link #settle}. */
-  List<Reply> send(Write.Builder... writes) {
+  public List<Reply> send(Write.Builder... writes) {
     var replies = new ArrayList<Reply>();
     Request request = request(writes).toBuilder().setId(++lastId).build();
     leader.onRequest(new Caller(ZONE, Caller.Role.WORKER, "w"), request, replies::add);
@@ -224,7 +225,7 @@ final class PayingSink implements Host, Clocks {
   }
 
   /** The same, for a call of the sink's operator. */
-  List<Reply> ask(Request.Builder request) {
+  public List<Reply> ask(Request.Builder request) {
     var replies = new ArrayList<Reply>();
     var operator = new Caller(Caller.SINK, Caller.Role.OPERATOR, "admin");
     leader.onRequest(operator, request.setId(++lastId).build(), replies::add);
@@ -233,7 +234,7 @@ final class PayingSink implements Host, Clocks {
   }
 
   /** Lets a second pass at most, and only if the reply waits for a silent replica. */
-  Reply call(Write.Builder... writes) {
+  public Reply call(Write.Builder... writes) {
     List<Reply> replies = send(writes);
     settle();
     for (int i = 0; i < 100 && replies.isEmpty(); i++) {
@@ -244,24 +245,24 @@ final class PayingSink implements Host, Clocks {
   }
 
   /** Pays a step with no hash, as the log of an earlier release does. */
-  void payUnhashed(String job, long step) {
+  public void payUnhashed(String job, long step) {
     var command = SinkRequests.command(ZONE, request(unhashed(job, step)));
     command.getSinkCallBuilder().setCalendarMs(nowMs());
     var _ = state.apply(new Committed(Committed.entry(nowMs(), List.of(command.build()))));
   }
 
-  Written write(Write.Builder write) {
+  public Written write(Write.Builder write) {
     return call(write).getWrite().getResults(0);
   }
 
-  void settle() {
+  public void settle() {
     leader.flush();
     while (!pending.isEmpty()) {
       step();
     }
   }
 
-  void step() {
+  public void step() {
     pending.remove().run();
     leader.flush();
   }

@@ -19,6 +19,8 @@ import custody.core.Committed;
 import custody.core.Host;
 import custody.core.MemoryStore;
 import custody.core.log.Entry;
+import custody.core.sink.archive.ArchiveFiles;
+import custody.core.sink.time.Clocks;
 import custody.lineage.Descriptions;
 import custody.lineage.Ed25519;
 import custody.lineage.NoteSigner;

@@ -26,6 +26,8 @@ import custody.core.Format;
 import custody.core.Key;
 import custody.core.log.ArchiveFile;
 import custody.core.log.Command;
+import custody.core.sink.ledger.Bundles;
+import custody.core.sink.ledger.Tables;
 import custody.lineage.CertifiedRecord;
 import custody.lineage.Ed25519;
 import custody.lineage.HashedRecord;

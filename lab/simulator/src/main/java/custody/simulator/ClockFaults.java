@@ -8,7 +8,7 @@ import custody.api.Request;
 import custody.core.Key;
 import custody.core.log.ShardNote;
 import custody.core.log.ZoneClock;
-import custody.core.sink.Clocks;
+import custody.core.sink.time.Clocks;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

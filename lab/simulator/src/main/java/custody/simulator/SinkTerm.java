@@ -5,10 +5,10 @@ import custody.api.HeadsConfirmation;
 import custody.core.Setting;
 import custody.core.log.ClockAdjustments;
 import custody.core.log.ClockReading;
-import custody.core.sink.ArchiveFiles;
-import custody.core.sink.Clocks;
 import custody.core.sink.SinkLeader;
 import custody.core.sink.SinkState;
+import custody.core.sink.archive.ArchiveFiles;
+import custody.core.sink.time.Clocks;
 import java.util.List;
 import java.util.Set;
 

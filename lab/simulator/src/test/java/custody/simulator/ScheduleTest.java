@@ -11,7 +11,7 @@ import custody.api.MoveReply;
 import custody.api.PeerAnswer;
 import custody.api.Reply;
 import custody.api.Request;
-import custody.core.sink.Clocks;
+import custody.core.sink.time.Clocks;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -13,7 +13,7 @@ import custody.core.Refused;
 import custody.core.log.ArchiveCheck;
 import custody.core.log.ArchiveFile;
 import custody.core.log.SinkMessage;
-import custody.core.sink.ArchiveFiles;
+import custody.core.sink.archive.ArchiveFiles;
 import custody.server.Siblings;
 import java.io.IOException;
 import java.time.Duration;

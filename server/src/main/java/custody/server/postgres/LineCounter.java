@@ -2,7 +2,7 @@ package custody.server.postgres;
 
 import com.google.common.base.Stopwatch;
 import custody.api.Payment;
-import custody.core.sink.Feed;
+import custody.core.sink.shipping.Feed;
 import java.util.List;
 
 /**

@@ -6,7 +6,7 @@ import com.google.common.io.Resources;
 import custody.api.Effect;
 import custody.api.Mark;
 import custody.api.Payment;
-import custody.core.sink.Feed.Cursor;
+import custody.core.sink.shipping.Feed.Cursor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.ResultSet;

@@ -10,7 +10,7 @@ import custody.api.ListPaymentsReply;
 import custody.api.Payment;
 import custody.core.log.ArchiveFile;
 import custody.core.log.SinkMessage;
-import custody.core.sink.ArchiveFiles;
+import custody.core.sink.archive.ArchiveFiles;
 import custody.lineage.Hashes;
 import custody.server.Siblings;
 import custody.server.offsite.OffsiteLocation;

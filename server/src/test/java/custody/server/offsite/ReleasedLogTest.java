@@ -10,7 +10,7 @@ import custody.core.log.Command;
 import custody.core.offsite.BackupFiles;
 import custody.core.offsite.LogFiles;
 import custody.core.offsite.Storage;
-import custody.core.sink.LogClaim;
+import custody.core.sink.restore.LogClaim;
 import custody.lineage.OpenBundle;
 import custody.server.RevivedSite;
 import java.io.IOException;

@@ -1,0 +1,146 @@
+package custody.core.sink.absence;
+
+import custody.api.Absence;
+import custody.api.Caller;
+import custody.api.OrderTakeoverReply;
+import custody.api.OrderTakeoverRequest;
+import custody.api.Reply;
+import custody.api.Site;
+import custody.core.Allowance;
+import custody.core.Answer;
+import custody.core.Host;
+import custody.core.Proposals;
+import custody.core.Refused;
+import custody.core.log.Command;
+import custody.core.sink.SinkState;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * T5 and T6: begins a zone's absence on an order or after long silence, and ends it on hearing the
+ * zone.
+ */
+public final class AbsenceHandler {
+  /** A zone calls twice a second. One that has called within this time is in touch. */
+  private static final int IN_TOUCH_MS = 3000;
+
+  private final SinkState state;
+  private final Absences absences;
+  private final Proposals<Reply.Builder> proposals;
+  private final Consumer<Runnable> afterShipped;
+  private final WriteOffHandler writeOffs;
+  private final Host host;
+  private final long ledSinceMs;
+  private final Map<String, Long> calledMs = new HashMap<>();
+  private final Set<String> beingLogged = new HashSet<>();
+  private final Allowance<String> openCalls =
+      new Allowance<>(32 << 20, "calls are waiting for the off-site log");
+
+  public AbsenceHandler(
+      SinkState state,
+      Proposals<Reply.Builder> proposals,
+      Consumer<Runnable> afterShipped,
+      WriteOffHandler writeOffs,
+      Host host) {
+    this.state = state;
+    this.absences = state.ledger().absences();
+    this.proposals = proposals;
+    this.afterShipped = afterShipped;
+    this.writeOffs = writeOffs;
+    this.host = host;
+    this.ledSinceMs = host.monotonicMs();
+  }
+
+  /** Only a zone's own replica counts. Its workers outlive it, and a relay could lie. */
+  public void hear(Caller caller) {
+    if (caller.role() == Caller.Role.PEER) {
+      calledMs.put(caller.site(), host.monotonicMs());
+    }
+  }
+
+  public void onOrder(Caller caller, OrderTakeoverRequest request, Answer answer) {
+    String zone = writeOffs.knownZone(request.getZone());
+    requirePossible(zone);
+    long waitMs = calledMs.getOrDefault(zone, ledSinceMs) + IN_TOUCH_MS - host.monotonicMs();
+    if (waitMs > 0 && !absences.isAbsent(zone) && !isLost(zone)) {
+      answer.send(
+          Reply.newBuilder().setOrderTakeover(OrderTakeoverReply.newBuilder().setWaitMs(waitMs)));
+      return;
+    }
+    Answer shipped = onceShipped(caller, 0, answer);
+    proposals.submit(
+        Command.newBuilder()
+            .setNoteAbsence(Absence.newBuilder().setZone(zone).setRequestedBy(caller.toString())),
+        _ -> {
+          var reply = OrderTakeoverReply.newBuilder();
+          Optional.ofNullable(absences.of(zone)).ifPresent(reply::setAbsence);
+          shipped.send(Reply.newBuilder().setOrderTakeover(reply));
+        });
+  }
+
+  /** S2: an answer that leaves only once all that came before it is in the off-site log. */
+  public Answer onceShipped(Caller caller, int bytes, Answer answer) {
+    Answer counted = openCalls.take(caller.site(), bytes, answer);
+    return answer.through(reply -> afterShipped.accept(() -> counted.send(reply.toBuilder())));
+  }
+
+  private void requirePossible(String zone) {
+    if (state.trust().isWrittenOff(zone)) {
+      throw Refused.notNow(zone + " is written off, so the jobs that it still had are stranded");
+    } else if (state.trust().standbysOf(zone).isEmpty()) {
+      throw Refused.notNow(
+          zone
+              + " has named no standbys, so no zone may take over its jobs. If it is lost, write it off");
+    } else if (!state.ledger().outbox().hasLog()) {
+      throw Refused.notNow(
+          state.shard().site()
+              + " needs an off-site log for takeovers. See `custody ledger init-offsite`");
+    }
+  }
+
+  /** The absences that have not ended. */
+  public List<Absence> describe() {
+    return absences.latest().stream()
+        .filter(it -> !it.getEnded() && !state.trust().isWrittenOff(it.getZone()))
+        .toList();
+  }
+
+  /** Call it only while the shard serves. */
+  public void tick() {
+    List<String> zones =
+        state.trust().sites().stream()
+            .map(Site::getName)
+            .filter(it -> state.trust().isZone(it) && !isLost(it))
+            .toList();
+    for (String zone : zones) {
+      if (absences.isAbsent(zone) ? isInTouch(zone) : hasBeenSilentTooLong(zone)) {
+        log(Absence.newBuilder().setZone(zone).setEnded(absences.isAbsent(zone)));
+      }
+    }
+  }
+
+  private boolean hasBeenSilentTooLong(String zone) {
+    return writeOffs.consentsToTakeover(zone) && state.ledger().outbox().hasLog();
+  }
+
+  private boolean isInTouch(String zone) {
+    Long lastMs = calledMs.get(zone);
+    return lastMs != null && host.monotonicMs() - lastMs < IN_TOUCH_MS;
+  }
+
+  private boolean isLost(String zone) {
+    return state.ledger().lostZones().contains(zone) || state.trust().isWrittenOff(zone);
+  }
+
+  private void log(Absence.Builder change) {
+    if (beingLogged.add(change.getZone())) {
+      proposals.submit(
+          Command.newBuilder().setNoteAbsence(change), _ -> beingLogged.remove(change.getZone()));
+    }
+  }
+}

@@ -1,0 +1,256 @@
+package custody.core.sink.absence;
+
+import static java.util.Objects.requireNonNull;
+
+import custody.api.AdvanceRequest;
+import custody.api.Caller;
+import custody.api.LostZone;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SetSiteRequest;
+import custody.api.Site;
+import custody.api.WriteOffReply;
+import custody.api.WriteOffReply.Stage;
+import custody.api.WriteOffRequest;
+import custody.core.Allowance;
+import custody.core.Answer;
+import custody.core.Feature;
+import custody.core.Host;
+import custody.core.Inputs;
+import custody.core.KnownSites;
+import custody.core.Proposals;
+import custody.core.Refused;
+import custody.core.Setting;
+import custody.core.log.Command;
+import custody.core.sink.SinkRequests;
+import custody.core.sink.SinkState;
+import custody.lineage.Descriptions;
+import custody.lineage.StandbyNote;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Takes a write-off through its two stages, neither of which can be undone.
+ *
+ * <ol>
+ *   <li>On an operator's call, a zone that has long been silent is <b>declared lost</b>.
+ *   <li>Once every remaining zone has caught up with that, the write-off becomes <b>final</b>. Only
+ *       then are the jobs stranded and listed, since until then those zones can change the list.
+ * </ol>
+ */
+public final class WriteOffHandler {
+  /**
+   * What some callers wait for. A caller that has gone is not noticed, so each such group has its
+   * own share, and calls that wait for one write-off never keep out another that it needs.
+   */
+  private record Wait(String site, String zone, boolean forOtherZones) {}
+
+  private record Waiter(String zone, Answer answer) {}
+
+  private final SinkState state;
+  private final KnownSites trust;
+  private final LostZones lost;
+  private final Proposals<Reply.Builder> proposals;
+  private final Consumer<Runnable> afterShipped;
+  private final Predicate<String> owesLostRecords;
+  private final Silence silence;
+
+  /** By zone, the lost zones that it has caught up with. Every probe repeats them. */
+  private final Map<String, List<String>> caughtUp = new HashMap<>();
+
+  private final Allowance<Wait> openCalls = new Allowance<>(2 << 20, "write-offs are waiting");
+  private final List<Waiter> awaitingFinal = new ArrayList<>();
+  private int silenceMs = Setting.WRITE_OFF_SILENCE_MS.in(Map.of());
+  private boolean isFinishing;
+
+  public WriteOffHandler(
+      SinkState state,
+      Proposals<Reply.Builder> proposals,
+      Consumer<Runnable> afterShipped,
+      Predicate<String> owesLostRecords,
+      Host host,
+      Silence.Log silences) {
+    this.state = state;
+    this.trust = state.trust();
+    this.lost = state.ledger().lostZones();
+    this.proposals = proposals;
+    this.afterShipped = afterShipped;
+    this.owesLostRecords = owesLostRecords;
+    this.silence = new Silence(state.shard().site(), this::zonesInService, host, silences);
+  }
+
+  public void setSilenceMs(int ms) {
+    silenceMs = ms;
+  }
+
+  /** A lost zone's workers go on calling, so only a replica shows that its zone runs. */
+  public void hear(Caller caller, Request request) {
+    if (caller.role() != Caller.Role.PEER || !trust.isZone(caller.site())) {
+      return;
+    }
+    AdvanceRequest advance = request.getAdvance();
+    silence.onCall(caller.site());
+    for (String zone : advance.getHeardList()) {
+      if (trust.isZone(zone)) {
+        silence.onHeard(zone, caller.site());
+      }
+    }
+    // A relay could make such a report up.
+    if (advance.getCaughtUpWithCount() > 0 && advance.getZone().equals(caller.site())) {
+      caughtUp.put(caller.site(), advance.getCaughtUpWithList());
+    }
+  }
+
+  /** Every refusal comes before the first change. */
+  public void onRequest(Caller caller, WriteOffRequest request, Answer answer) {
+    String zone = knownZone(request.getZone());
+    WriteOffReply.Builder reply = replyAbout(zone);
+    if (reply.getStage() == Stage.IN_SERVICE) {
+      requireFinalized();
+      if (!request.getForce()) {
+        silence.addWhatIsLeft(zone, silenceMs, reply);
+      }
+    }
+    if (request.getDryRun()) {
+      answer.send(Reply.newBuilder().setWriteOff(reply));
+      return;
+    }
+    if (reply.getWaitMs() > 0) {
+      throw Refused.notNow(reply.getObstacle());
+    }
+    var wait =
+        new Wait(caller.site(), zone, !request.getNoWait() && reply.getStage() != Stage.FINAL);
+    var waiter = new Waiter(zone, openCalls.take(wait, 0, answer));
+    Runnable onceDeclared =
+        request.getNoWait() ? () -> acknowledge(waiter) : () -> awaitingFinal.add(waiter);
+    if (reply.getStage() == Stage.IN_SERVICE) {
+      proposals.submit(Command.newBuilder().setDeclareLost(zone), _ -> onceDeclared.run());
+    } else if (request.getNoted() > 0 && state.format().has(Feature.GROWN_LISTS)) {
+      Request noted = Request.newBuilder().setWriteOff(request).build();
+      proposals.submit(SinkRequests.command(caller.site(), noted), _ -> onceDeclared.run());
+    } else {
+      onceDeclared.run();
+    }
+  }
+
+  /** The refusal of a shard that waits, after a cold start, for the very zone that is lost. */
+  public static Refused mustExcuseFirst(String zone, String awaiting) {
+    return Refused.unavailable(
+        """
+        the sink %2$s. To stop waiting for %1$s, \
+        run `custody federation excuse %1$s --accept-risk`. If the sink was restored from a backup, \
+        the list will then lack payments that only %1$s knew of, and you would pay those again\
+        """
+            .formatted(zone, awaiting));
+  }
+
+  private void requireFinalized() {
+    if (!state.format().has(Feature.STAGED_WRITE_OFFS)) {
+      throw Refused.notNow(
+          "%1$s cannot write off a zone until its upgrade is finished with `custody finalize %1$s`"
+              .formatted(state.shard().site()));
+    }
+  }
+
+  /** Runs the listing of a zone's stranded jobs, or throws {@link Refused} if it may yet change. */
+  public void onceListIsFinal(Caller caller, String zone, Answer answer, Consumer<Answer> listing) {
+    if (!trust.isWrittenOff(knownZone(zone))) {
+      throw Refused.notNow("the write-off of " + zone + " is not final, so it has no list yet");
+    }
+    Answer counted = openCalls.take(new Wait(caller.site(), zone, false), 0, answer);
+    afterShipped.accept(() -> counted.attempt(() -> listing.accept(counted)));
+  }
+
+  /** Call it only while the shard serves, since the last steps must be the true ones. */
+  public void tick() {
+    if (state.format().has(Feature.LOGGED_SILENCE)) {
+      long longestMs = zonesInService().stream().mapToLong(this::consentedMs).max().orElse(0);
+      silence.log(Math.clamp(longestMs, silenceMs, Integer.MAX_VALUE));
+    }
+    List<String> declared = state.declaredLost();
+    if (!declared.isEmpty() && !isFinishing && zonesBehind(declared).isEmpty()) {
+      isFinishing = true;
+      declared.forEach(zone -> proposals.submit(makeFinal(zone), _ -> isFinishing = false));
+    }
+    List<Waiter> done = awaitingFinal.stream().filter(it -> trust.isWrittenOff(it.zone())).toList();
+    awaitingFinal.removeAll(done);
+    done.forEach(this::acknowledge);
+  }
+
+  /** The write-offs that are not final yet. */
+  public List<LostZone> describe() {
+    List<String> declared = state.declaredLost();
+    return declared.stream()
+        .map(zone ->
+            LostZone.newBuilder().setZone(zone).addAllWaitingFor(zonesBehind(declared)).build())
+        .toList();
+  }
+
+  /**
+   * A zone must have caught up with every lost zone. Otherwise it could still get, from a second
+   * one, a job with a Seal to the first. After a recovery it must also have brought what the shard
+   * lost.
+   */
+  private List<String> zonesBehind(List<String> declared) {
+    return zonesInService().stream()
+        .filter(zone ->
+            !caughtUp.getOrDefault(zone, List.of()).containsAll(declared)
+                || owesLostRecords.test(zone))
+        .toList();
+  }
+
+  private List<String> zonesInService() {
+    return trust.sites().stream()
+        .map(Site::getName)
+        .filter(zone -> trust.isZone(zone) && stageOf(zone) == Stage.IN_SERVICE)
+        .toList();
+  }
+
+  private Command.Builder makeFinal(String zone) {
+    Site writtenOff = Descriptions.writtenOff(requireNonNull(trust.site(zone)));
+    return SinkRequests.command(
+        state.shard().site(),
+        Request.newBuilder().setSetSite(SetSiteRequest.newBuilder().setSite(writtenOff)).build());
+  }
+
+  private void acknowledge(Waiter waiter) {
+    Reply.Builder reply = Reply.newBuilder().setWriteOff(replyAbout(waiter.zone()));
+    afterShipped.accept(() -> waiter.answer().send(reply));
+  }
+
+  String knownZone(String name) {
+    if (!trust.isZone(Inputs.name("the zone's name", name))) {
+      throw Refused.notFound("zone " + name + " is unknown here; check its name");
+    }
+    return name;
+  }
+
+  private WriteOffReply.Builder replyAbout(String zone) {
+    return WriteOffReply.newBuilder().setStage(stageOf(zone));
+  }
+
+  private Stage stageOf(String zone) {
+    if (trust.isWrittenOff(zone)) {
+      return Stage.FINAL;
+    }
+    return lost.contains(zone) ? Stage.DECLARED_LOST : Stage.IN_SERVICE;
+  }
+
+  /** T6: whether the zone has been silent for so long that it consents to a takeover. */
+  boolean consentsToTakeover(String zone) {
+    long consentedMs = consentedMs(zone);
+    return consentedMs > 0 && silence.hasLasted(zone, consentedMs);
+  }
+
+  /** The silence that its note names, or 0. */
+  private long consentedMs(String zone) {
+    StandbyNote note = trust.standbyNote(zone);
+    return note == null || note.takeoverAfterMs() == 0 || note.standbys().isEmpty()
+        ? 0
+        : Math.max(note.takeoverAfterMs(), StandbyNote.LEAST_SILENCE_MS);
+  }
+}

@@ -1,0 +1,96 @@
+package custody.core.sink.live;
+
+import custody.api.AcceptedInstruction;
+import custody.api.AddInstructionsReply;
+import custody.api.AddInstructionsRequest.Addition;
+import custody.api.Added;
+import custody.api.EncryptedInstruction;
+import custody.api.Limits;
+import custody.api.LiveState;
+import custody.api.StepInput;
+import custody.core.KnownSites;
+import custody.core.log.InstructionKey;
+import custody.core.log.SinkCall;
+import custody.core.sink.Ledger;
+import custody.core.sink.ledger.LedgerJob;
+import java.util.HashSet;
+import java.util.List;
+
+/** J1: the rules by which the sink accepts instructions. */
+public record Instructions(Ledger ledger, KnownSites trust) {
+  public AddInstructionsReply.Builder apply(SinkCall call) {
+    var reply = AddInstructionsReply.newBuilder();
+    for (Addition addition : call.getRequest().getAddInstructions().getAdditionsList()) {
+      reply.addResults(apply(call, addition));
+    }
+    return reply;
+  }
+
+  private Added.Builder apply(SinkCall call, Addition addition) {
+    String id = addition.getJob();
+    LedgerJob job = ledger.find(id);
+    var added = Added.newBuilder().setResult(judge(call.getSite(), job, addition));
+    if (added.getResult() != Added.Result.ACCEPTED) {
+      return added;
+    }
+    LiveState.Builder live = job.live().toBuilder();
+    long timeMs = timeOfArrivalMs(job, call);
+    long callId = addition.getCallId();
+    var answered = new HashSet<Long>();
+    for (EncryptedInstruction each : addition.getInstructionsList()) {
+      InstructionKey earlier = ledger.inboxes().findKey(id, each);
+      long number =
+          earlier != null
+              ? earlier.getNumber()
+              : ledger.inboxes().add(id, live, each.toBuilder().setTimeMs(timeMs).build(), callId);
+      boolean isRepeated =
+          !answered.add(number) || (earlier != null && earlier.getCallId() != callId);
+      added.addAccepted(AcceptedInstruction.newBuilder().setNumber(number).setRepeated(isRepeated));
+    }
+    boolean wasWoken = job.isWoken();
+    job.setLive(live.build());
+    ledger.save(job);
+    // The leader fills in the input, which the followers need not read.
+    return job.isWoken() && !wasWoken ? added.setWoken(StepInput.getDefaultInstance()) : added;
+  }
+
+  private Added.Result judge(String zone, LedgerJob job, Addition addition) {
+    if (job.isRetired() || job.isStranded(trust)) {
+      return Added.Result.ENDED;
+    } else if (!job.isOpenTo(zone, addition.getOpening()) || job.lastStep() == 0) {
+      return Added.Result.NOT_NOW;
+    } else if (!job.isLive()) {
+      return Added.Result.NOT_LIVE;
+    } else if (!job.isFinished() && fits(job.live(), addition.getInstructionsList())) {
+      return Added.Result.ACCEPTED;
+    }
+    // A repeat hears its first answer, whatever has happened since.
+    List<EncryptedInstruction> unknown =
+        addition.getInstructionsList().stream()
+            .filter(each -> ledger.inboxes().findKey(addition.getJob(), each) == null)
+            .toList();
+    if (job.isFinished() && !unknown.isEmpty()) {
+      return Added.Result.ENDED;
+    }
+    return fits(job.live(), unknown) ? Added.Result.ACCEPTED : Added.Result.INBOX_FULL;
+  }
+
+  private static boolean fits(LiveState live, List<EncryptedInstruction> more) {
+    long bytes = more.stream().mapToLong(each -> each.getCiphertext().size()).sum();
+    return live.getAccepted() - live.getConsumed() + more.size() <= Limits.INBOX_INSTRUCTIONS
+        && live.getInboxBytes() + bytes <= Limits.INBOX_BYTES;
+  }
+
+  /**
+   * A job's time never goes back. Nor does it reach the instant that the job waits for until that
+   * wait has been counted, or fast clocks and any instruction would bring a cut-off forward.
+   */
+  private long timeOfArrivalMs(LedgerJob job, SinkCall call) {
+    LiveState live = job.live();
+    long nowMs = call.getCalendarMs();
+    if (live.getUntilMs() > 0 && nowMs < job.dueMs(ledger.offset(call.getOffsetMs()))) {
+      nowMs = Math.min(nowMs, live.getUntilMs() - 1);
+    }
+    return Math.max(nowMs, Math.max(live.getTimeMs(), live.getNewestMs()));
+  }
+}

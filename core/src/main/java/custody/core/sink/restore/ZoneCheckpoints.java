@@ -1,0 +1,85 @@
+package custody.core.sink.restore;
+
+import com.google.protobuf.StringValue;
+import custody.api.AdvanceRequest;
+import custody.api.AdvertNews;
+import custody.api.Certificate;
+import custody.core.Checkpoints;
+import custody.core.Key;
+import custody.core.Store;
+import custody.core.sink.ledger.Tables;
+import custody.lineage.Roster;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Each zone's largest checkpoint and its advert, by which it finds out that it was restored (Z2).
+ */
+public final class ZoneCheckpoints {
+  private static final char TABLE = Tables.CHECKPOINTS;
+
+  /** By zone and version: a roster that certified records before the shard had adopted it. */
+  private static final char ROSTERS_AHEAD = Tables.ROSTERS_AHEAD;
+
+  private static final char ADVERTS = Tables.ADVERTS;
+
+  private final Store store;
+  private final Map<String, Certificate> largest = new HashMap<>();
+
+  /** Nearly every advance brings a larger one, so rows are written once for each batch. */
+  private final Set<String> changed = new HashSet<>();
+
+  public ZoneCheckpoints(Store store) {
+    this.store = store;
+    store.forEach(Key.of(TABLE), Certificate.parser(), (_, row) -> largest.put(row.getZone(), row));
+    store.holdBack(() -> {
+      changed.forEach(zone -> store.put(Key.of(TABLE, zone), of(zone)));
+      changed.clear();
+    });
+  }
+
+  /** Empty if the shard has none. */
+  public Certificate of(String zone) {
+    return largest.getOrDefault(zone, Certificate.getDefaultInstance());
+  }
+
+  /** The roster of that checkpoint, if the shard had not adopted it, or "". */
+  public String rosterAhead(String zone) {
+    StringValue note =
+        store.get(Key.of(ROSTERS_AHEAD, zone, of(zone).getRosterVersion()), StringValue.parser());
+    return note == null ? "" : note.getValue();
+  }
+
+  /** A zone that has lost this roster could not check the checkpoint. */
+  public void keepRosterAhead(Roster roster) {
+    store.put(
+        Key.of(ROSTERS_AHEAD, roster.zone(), roster.version()), StringValue.of(roster.note()));
+  }
+
+  /** Empty if the shard has none. */
+  public AdvertNews advertOf(String zone) {
+    return Objects.requireNonNullElse(
+        store.get(Key.of(ADVERTS, zone), AdvertNews.parser()), AdvertNews.getDefaultInstance());
+  }
+
+  /** Only a zone that has seen the kept advert may replace it, since that may prove a restore. */
+  public boolean takesAdvertIn(AdvanceRequest request) {
+    return request.hasAdvert()
+        && request.getAdvert().getReplaces() == advertOf(request.getZone()).getVersion();
+  }
+
+  public void keepAdvertIn(AdvanceRequest request) {
+    store.put(Key.of(ADVERTS, request.getZone()), request.getAdvert());
+  }
+
+  /** The caller has checked its signatures. */
+  public void keep(Certificate checkpoint) {
+    if (Checkpoints.isLarger(checkpoint, of(checkpoint.getZone()))) {
+      largest.put(checkpoint.getZone(), checkpoint);
+      changed.add(checkpoint.getZone());
+    }
+  }
+}
