@@ -5,6 +5,8 @@ public final class InArchive extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   /**
+   * The payment that a read lacks.
+   *
    * @param downToStep the read goes back along the job's payments to this step. If it is 0, the
    *     read goes forward along the ledger.
    */

@@ -123,6 +123,8 @@ public final class Shipper implements OutsideCopy {
   private volatile boolean keepsFailing;
 
   /**
+   * Ships to the log that the host names.
+   *
    * @param hasPassed whether the shard has passed the gate's check. Until then it may be a restored
    *     copy, whose entries would spoil the log for the true data
    */
