@@ -123,7 +123,7 @@ public final class Shipper implements OutsideCopy {
   private volatile boolean keepsFailing;
 
   /**
-   * Ships to the log that the host names.
+   * Goes on from the last entry that the rows count as shipped.
    *
    * @param hasPassed whether the shard has passed the gate's check. Until then it may be a restored
    *     copy, whose entries would spoil the log for the true data
