@@ -55,6 +55,7 @@ final class SiteStreams implements AutoCloseable {
 
   private final Dialer dialer;
   private final Siblings siblings;
+  final AheadOverTcp overTcp;
   private final List<LeaderStream<Requests, Replies>> shards;
   private final Map<String, LeaderStream<PeerCall, PeerAnswer>> peers = new HashMap<>();
 
@@ -70,6 +71,7 @@ final class SiteStreams implements AutoCloseable {
   SiteStreams(Dialer dialer, Siblings siblings) {
     this.dialer = dialer;
     this.siblings = siblings;
+    this.overTcp = new AheadOverTcp(dialer, this::tell);
     shards =
         IntStream.range(0, dialer.directory().shards().count()).mapToObj(this::openShard).toList();
   }
@@ -147,6 +149,7 @@ final class SiteStreams implements AutoCloseable {
 
   @Override
   public void close() {
+    overTcp.close();
     if (owner != null) {
       owner.telling.cancel(false);
     }

@@ -82,6 +82,10 @@ final class ZoneWiring implements ZoneHost {
 
   @Override
   public boolean toPeer(String zone, Lane lane, PeerCall call) {
+    if (lane == Lane.AHEAD
+        && streams.overTcp.send(zone, streams.lane(zone, Lane.EXPRESS).address(), call)) {
+      return true;
+    }
     var stream = streams.lane(zone, lane);
     boolean yields = lane == Lane.AHEAD || lane == Lane.BACKGROUND;
     boolean sent = yields ? stream.sendInBackground(call) : stream.send(call);
@@ -92,6 +96,11 @@ final class ZoneWiring implements ZoneHost {
       }
     }
     return sent;
+  }
+
+  @Override
+  public long aheadInFlight(String zone) {
+    return streams.overTcp.unansweredBytes(zone);
   }
 
   @Override

@@ -90,8 +90,19 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       MethodDescriptor<O, I> method,
       Timing timing,
       Handler<I> handler) {
+    this(dialer, site, method, timing, handler, dialer.loopFor(site));
+  }
+
+  /** On a thread of the caller's choice. */
+  public LeaderStream(
+      Dialer dialer,
+      String site,
+      MethodDescriptor<O, I> method,
+      Timing timing,
+      Handler<I> handler,
+      EventLoop loop) {
     this.dialer = dialer;
-    this.loop = dialer.loopFor(site);
+    this.loop = loop;
     this.site = site;
     this.handler = handler;
     this.heartbeat = method.parseRequest(InputStream.nullInputStream());

@@ -115,6 +115,11 @@ final class AheadStream {
 
   /** The window hears of a queue a round trip late, and would grow fourfold meanwhile. */
   private long limitBytes() {
+    long inFlight = term.host().aheadInFlight(neighbour.zone());
+    if (inFlight >= 0) {
+      // The carrier takes a call only when it can send it, so only what waits for that is bounded.
+      return Math.min(inFlight + (4 << 20), Window.MOST_BYTES);
+    }
     SendQueue link = neighbour.sendQueue();
     long forMs = neighbour.liveness().leastRoundTripMs() + 2L * QUEUE_MS;
     return link.isKnown()
@@ -140,7 +145,10 @@ final class AheadStream {
       dropIfJudgedByOldPolicies();
       filling = new AheadBatch(term, cause);
       open.add(filling);
-      batchBytes = Math.min(MOST_BATCH_BYTES, limitBytes() / BATCHES_IN_WINDOW);
+      batchBytes =
+          term.host().aheadInFlight(neighbour.zone()) >= 0
+              ? MOST_BATCH_BYTES / 2
+              : Math.min(MOST_BATCH_BYTES, limitBytes() / BATCHES_IN_WINDOW);
     }
     AheadBatch batch = filling;
     batch.add(move);

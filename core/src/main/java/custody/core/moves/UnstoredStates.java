@@ -16,7 +16,7 @@ import java.util.List;
  */
 final class UnstoredStates {
   /** A second of 1 Gbit/s. Once this much waits, as behind a cut, drains log their states. */
-  static final int MOST_BYTES = 128 << 20;
+  static final int MOST_BYTES = 320 << 20;
 
   private static final int PAGE_BYTES = 8 << 10;
   private static final int PAGES_ALLOCATED_AT_ONCE = 32;

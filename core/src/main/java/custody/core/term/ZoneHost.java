@@ -24,6 +24,11 @@ public interface ZoneHost extends Host {
     return SendQueue.UNKNOWN;
   }
 
+  /** The bytes of states that TCP is taking to that zone, or -1 if they go another way. */
+  default long aheadInFlight(String zone) {
+    return -1;
+  }
+
   /** Runs the action once later messages on this lane can overtake none that it has taken. */
   default void afterDelivery(String zone, Lane lane, Runnable action) {
     action.run();
