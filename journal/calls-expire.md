@@ -13,6 +13,7 @@ A leader begins no change once its caller has stopped waiting.
 Three handlers keep lines of their own, and check as a call leaves the line: creates, instructions and moves.
 
 - Copies that have joined one call keep it alive until the last of them expires.
+- A call also expires when its stream ends. A client that has only dialled again repeats it, and a command that was killed does not.
 - An expired move stays in its line, and is dropped only when it would start. So a caller that repeats with short timeouts keeps its place, and its patience still ends.
 - An expiry is not logged as the move's outcome. If it were, a program with a deadline of 5 s and a patience of two minutes would hear `GAVE_UP` after 5 s.
 - The answer is `DEADLINE_EXCEEDED`, and not a refusal that says "nothing changed". An instruction may have been sent once already.
@@ -35,7 +36,7 @@ The deadlines are in `Requests`, beside the calls. Inside `Request`, a leader of
 
 ## Wrong guesses
 
-- I expected to delete `AnsweredCalls`, `RerunCalls` and `ClientStreams`. They stay. A client dials again after a second, so a repeat is usually answered long before the first copy expires, and a killed command leaves a call that has not expired either.
+- I expected to delete `AnsweredCalls`, `RerunCalls` and `ClientStreams`. They stay. A client dials again after a second, so a repeat is usually answered long before the first copy expires, and the end of its old stream may be held up behind that copy.
 - The first draft needed no readings, and counted from the stream's acceptance for ever. At 100 ppm that is 8.6 s wrong after a day. So the client asks every 5 s.
 
 ## What is left
@@ -43,5 +44,5 @@ The deadlines are in `Requests`, beside the calls. Inside `Request`, a leader of
 - A change that is already on its way into the log is finished. A read does not wait for it, so under overload a look can be ahead of it by the log's backlog.
 - An instruction that the zone sent in the 1.5 s before it noticed a cut can still arrive at the heal. Closing that needs a deadline by the sink's clock.
 - A unary caller can give up while its answer to the ping is on its way. That is bounded by 2 s.
-- A session that sets no `expires_ms`, such as one of 0.4.1's Java client, is as it was.
+- A session that sets no `expires_ms`, such as one of 0.4.1's Java client, has only the end of its stream. So a call of its that the network holds up can still act late.
 - A leader's clock stands still while its machine is suspended. If the whole site is, its calls live that much longer.

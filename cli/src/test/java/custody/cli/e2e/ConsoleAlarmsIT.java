@@ -22,7 +22,7 @@ class ConsoleAlarmsIT {
     try (var cluster = Cluster.up("--zones=2", "--set=witness_every_ms=200");
         var client = cluster.client();
         var processes = cluster.processes();
-        var console = cluster.custody().start("console", "--no-browser", "--timeout=5s");
+        var console = cluster.custody().start("console", "--no-browser", "--timeout=1h");
         var browser = new Browser()) {
       List<Node> replicas = processes.nodes("z01").stream().filter(Node::isReplica).toList();
       cluster.ok("job", "create", "twice", "--zone=z01", "--every=1h");
