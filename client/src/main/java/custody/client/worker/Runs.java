@@ -250,6 +250,10 @@ final class Runs {
     Run run = computed.task().run;
     if (rehearsals.has(run)) {
       rehearsals.onComputed(computed);
+      if (!rehearsals.has(run)) {
+        boolean hasPassed = failingKinds.unproven(List.of(run.kind)).isEmpty();
+        zone.add(run.report(hasPassed ? TRIED : FAILED).build());
+      }
       zone.sendInventory();
       return;
     }

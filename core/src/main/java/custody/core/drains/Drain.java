@@ -388,6 +388,7 @@ final class Drain implements Move.Listener {
   @Override
   public void onDone(Move move) {
     underWay--;
+    destinations.onOver(move, true);
     hasProgressed = true;
     lookedAgain = false;
     dueSoon.forget(move.job());
@@ -401,6 +402,7 @@ final class Drain implements Move.Listener {
       return;
     }
     underWay--;
+    destinations.onOver(move, false);
     if (move.wasDeclined()) {
       dueSoon.add(move.job(), term.nowMs());
     } else if (outcome == null) {

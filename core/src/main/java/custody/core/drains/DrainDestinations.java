@@ -44,6 +44,14 @@ final class DrainDestinations {
   private int sitesRevision = -1;
   private int refreshing;
 
+  /** By zone and kind, after a step threw there: whether the one job is on its way. */
+  private final Map<String, Boolean> singly = new HashMap<>();
+
+  void onOver(Move move, boolean isAdmitted) {
+    singly.computeIfPresent(
+        move.run().to() + " " + move.job().kind(), (_, _) -> isAdmitted ? null : false);
+  }
+
   /** The next trial's place among the jobs that could be it, and how many this pass has met. */
   private int placeOfTrial;
 
@@ -81,8 +89,12 @@ final class DrainDestinations {
     if (standby != null && job.isCopiedIn(job.standby())) {
       move.useCopy();
     }
-    return spread.offer(
-        move, jobsLeft, to -> standby == null ? isFit(job, to) : to.equals(standby));
+    boolean isSent =
+        spread.offer(move, jobsLeft, to -> standby == null ? isFit(job, to) : to.equals(standby));
+    if (isSent) {
+      singly.replace(move.run().to() + " " + job.kind(), true);
+    }
+    return isSent;
   }
 
   /**
@@ -157,9 +169,12 @@ final class DrainDestinations {
     if (!reason.equals(Routing.reclaimedMessage(term.state().name()))) {
       String to = move.run().to();
       boolean isBrief = reason.equals(WorkerPool.unsoundMessage(to, move.job().kind()));
+      if (isBrief) {
+        singly.put(to + " " + move.job().kind(), false);
+      }
       aborts
           .computeIfAbsent(move.job().id(), _ -> new HashMap<>())
-          .put(to, new Abort(reason, move.run().advertVersion(), term.nowMs(), isBrief));
+          .put(to, new Abort(reason, move.run().advertVersion(), term.nowMs(), false));
     }
   }
 
@@ -179,7 +194,7 @@ final class DrainDestinations {
       for (Map<String, Abort> byZone : aborts.values()) {
         byZone
             .entrySet()
-            .removeIf(it -> it.getValue().reason().equals(WorkerPool.fullMessage(it.getKey())));
+            .removeIf(it -> it.getValue().reason().contains("worker"));
       }
       then.run();
     }
@@ -208,7 +223,7 @@ final class DrainDestinations {
   }
 
   private boolean isFit(Job job, Loading to) {
-    return mayGo(job, to) && !isSuspect(job, to);
+    return mayGo(job, to) && !singly.getOrDefault(to.route().zone() + " " + job.kind(), false);
   }
 
   private boolean mayGo(Job job, Loading to) {

@@ -136,8 +136,6 @@ final class PeerCallHandler {
             .setCannotSign(term.certifier().isStuck())
             .addAllCode(term.state().workers().code().all())
             .putAllKindsUnpayable(term.pool().unpayableKinds())
-            .putAllSoundRoom(freeCapacity.soundRoom())
-            .addAllKindsToTest(freeCapacity.kindsToTest())
             .setShardsUnpayable(term.pool().unpayableShards());
     if (pong.getRestored()) {
       pong.setAdvert(underKnownVersion(listener.ping())).setMarksVerdicts(true);

@@ -138,7 +138,7 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
       String refusal = byRule;
       if (byRule == null && worker.isEmpty() && (isPaying || workers.has(kind))) {
         // A rehearsal with no answer may have ended its worker, and a repeat would end the next.
-        if (!rehearsals.areGivenUp()
+        if (!rehearsals.threw(seal.getJob())
             && !rehearsals.arePending()
             && freeCapacity.areWorthWaitingFor()) {
           freeCapacity.cancel();
@@ -146,7 +146,7 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
               zone.name() + " has yet to hear how much room its workers have");
         }
         refusal =
-            isPaying && freeCapacity.includeUnsound(kind, footprint)
+            rehearsals.threw(seal.getJob())
                 ? WorkerPool.unsoundMessage(zone.name(), kind)
                 : WorkerPool.fullMessage(zone.name());
       }

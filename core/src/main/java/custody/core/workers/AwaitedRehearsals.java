@@ -1,50 +1,50 @@
 package custody.core.workers;
 
+import custody.api.JobReport;
 import custody.api.Order;
 import custody.api.Rehearse;
-import custody.core.workers.KindRecord.Rehearsal;
 import java.util.HashSet;
 import java.util.Set;
 
-/**
- * The rehearsals that one call of envelopes waits for. A job that was paying is admitted only to a
- * worker which has shown that it can run the kind.
- */
+/** The steps that one call of envelopes waits for: until one succeeds, all throw, or 3 s pass. */
 public final class AwaitedRehearsals {
-  /** The jobs run nowhere meanwhile, so after this long they are returned. */
   private static final int PATIENCE_MS = 3000;
 
   private final WorkerPool pool;
-  private final Set<Rehearsal> awaited = new HashSet<>();
+  private final Set<String> awaited = new HashSet<>();
+  private final Set<String> threw = new HashSet<>();
   private long deadlineMs = Long.MAX_VALUE;
-  private boolean areGivenUp;
+  private boolean isOver;
   private Runnable onOver = () -> {};
 
   public AwaitedRehearsals(WorkerPool pool) {
     this.pool = pool;
   }
 
-  /** Whether the call may wait for a rehearsal of this job's step. */
-  boolean mayAdd(String job) {
-    return !areGivenUp && !pool.unanswered.bar(job, pool.host.monotonicMs());
+  void add(WorkerLink worker, Rehearse.Builder step) {
+    if (!isOver) {
+      deadlineMs = pool.host.monotonicMs() + PATIENCE_MS;
+      awaited.add(step.getJob());
+      worker.order(Order.newBuilder().setRehearse(step));
+    }
   }
 
-  void add(WorkerLink worker, Rehearse.Builder step) {
-    deadlineMs = Math.min(deadlineMs, pool.host.monotonicMs() + PATIENCE_MS);
-    awaited.add(
-        worker.record.rehearsal(
-            step.getKind(),
-            step.getJob(),
-            () -> worker.order(Order.newBuilder().setRehearse(step))));
+  void onReport(JobReport report) {
+    if (awaited.remove(report.getJob())) {
+      if (report.getEvent() == JobReport.Event.FAILED) {
+        threw.add(report.getJob());
+      } else {
+        awaited.clear();
+      }
+    }
+  }
+
+  public boolean threw(String job) {
+    return threw.contains(job);
   }
 
   public boolean arePending() {
     return !awaited.isEmpty();
-  }
-
-  /** Whether the call has waited for as long as it may. */
-  public boolean areGivenUp() {
-    return areGivenUp;
   }
 
   public void whenOver(Runnable action) {
@@ -52,26 +52,13 @@ public final class AwaitedRehearsals {
     pool.rehearsing.add(this);
   }
 
-  /** Runs that action, or else goes on waiting. */
   void poll() {
-    awaited.removeIf(it -> it.isAnswered);
-    if (arePending() && pool.host.monotonicMs() >= deadlineMs) {
-      areGivenUp = true;
-      awaited.forEach(this::onLate);
-      awaited.clear();
-      pool.onRanksChanged();
-    }
-    if (arePending()) {
+    if (arePending() && pool.host.monotonicMs() < deadlineMs) {
       pool.rehearsing.add(this);
     } else {
+      isOver = true;
+      awaited.clear();
       onOver.run();
-    }
-  }
-
-  private void onLate(Rehearsal rehearsal) {
-    if (!rehearsal.isLate) {
-      rehearsal.isLate = true;
-      pool.unanswered.add(rehearsal.job, pool.host.monotonicMs());
     }
   }
 }

@@ -146,11 +146,7 @@ public final class FreeCapacity {
     String job = seal.getJob();
     String kind = seal.getKind();
     long shard = pool.shardBitOf(job);
-    Predicate<WorkerLink> eligible = it -> !it.record.isUnproven(kind) || rehearsals.mayAdd(job);
-    WorkerLink best = pool.best(kind, shard, bytes, eligible);
-    if (best != null && (best.rank(kind, shard) > 0 || !offers(best, bytes))) {
-      best = bestForPayingJob(kind, shard, bytes, eligible);
-    }
+    WorkerLink best = rehearsals.threw(job) ? null : pool.best(kind, shard, bytes, _ -> true);
     if (best == null || !promise(best, job, kind, bytes)) {
       return "";
     }
@@ -162,9 +158,6 @@ public final class FreeCapacity {
               .setKind(kind)
               .setState(state.get())
               .setStep(seal.getStep()));
-    } else if (best.needsTest(kind)) {
-      best.record.beginTest(kind, job);
-      pool.onRanksChanged();
     }
     return best.id;
   }

@@ -313,7 +313,9 @@ public final class Workers {
 
   private void onReport(WorkerLink worker, JobReport report) {
     Job job = state.jobs().findActive(report.getJob());
-    if (report.getEvent() == JobReport.Event.TRIED) {
+    if (report.getEpoch() == 0) {
+      pool.rehearsing.forEach(it -> it.onReport(report));
+    } else if (report.getEvent() == JobReport.Event.TRIED) {
       scheduler.trials.onTried(report.getJob(), worker);
       if (!report.getNoneDue()) {
         worker.record.onComputed(report.getJob());

@@ -433,6 +433,18 @@ final class WorkerRanksTest extends Script {
   }
 
   @Test
+  void aSlowJobPaysOnWhileADrainFails() {
+    z1.operator.retire(JOB).await();
+    createJobs(z1, "eu", 1000, 3_600_000);
+    z1.operator.create("slow", "eu").await();
+    worker(z1).slowDown("slow", 4000);
+    breakWorkerOfZ2();
+    z1.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
+    seconds(45);
+    assertThat("steps " + world.books.steps("slow") + " returns " + count(RecordType.RETURN)).isEmpty();
+  }
+
+  @Test
   void aDrainFindsTheOneSoundWorkerAmongNewOnes() {
     List<String> jobs = createJobs(z1, "eu", 20, 3_600_000);
     for (int broken = 0; broken < 3; broken++) {
