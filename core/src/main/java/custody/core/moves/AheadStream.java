@@ -86,6 +86,7 @@ final class AheadStream {
         && move.ahead == null
         && term.nowMs() >= starvedUntilMs
         && !Traffic.isSmall(move.stateBytes)
+        && !Boolean.getBoolean("ahead.off")
         && term.state().format().has(Feature.STATES_AHEAD)
         && new Format(term.state().peers().get(neighbour.zone()).getAdvert().getFormat())
             .has(Feature.STATES_AHEAD)
