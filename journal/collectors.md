@@ -51,16 +51,22 @@ It peaked at 788 MiB, and receivers at 586, where the old flags gave 635 and 461
 | That, with two mixed steps | 487, **571** | 468 |
 | The same with 48 MiB young | 475, **535** | 475 |
 | 64 MiB young and two steps, marking from 50% | 412, 464 | 417 |
-| **The same with G1's own threshold, which ships** (two runs) | 404, 445; 421, 465 | 428; 409 |
-| What ships, in both zones of a cluster that had the six cores to itself | 485, **535**; 515, **554** | 435; 451 |
-| What ships, but in regions of 1 MiB | 423, 458 | 413 |
+| The same with G1's own threshold (two runs) | 404, 445; 421, 465 | 428; 409 |
+| That, in regions of 1 MiB | 423, 458 | 413 |
 
-No set with marking from 68% held the floor. So a zone's replica has its old flags again, but for regions of 2 MiB and the goal of 20 ms. The sink and workers keep theirs.
-**That does not always hold the floor.** Its leaders passed 512 MiB in the last cluster. The first, third and fourth rows also ran one cluster at a time, and the others two.
-The sink's leader, with a local cluster's flags, peaked at 567 to 641 in three of these runs, and at 612 with 9e40831e.
+The first, third and fourth rows ran one cluster at a time, and the others two. **Busy cores flatter the figures.** These ran one cluster at a time, as the machine grew calm:
+
+| Flags of a zone's replica | Leader: median, peak | Followers' highest |
+| --- | --- | --- |
+| 9e40831e, its code and flags, but on a machine that was busy again | 433, 480 | 430 |
+| The old flags, but with regions of 2 MiB and a goal of 20 ms | 485, **535**; 515, **554**; 490, **545** | 435; 451; 463 |
+| The old flags, **which ship** | 460, **515**; 476, **525**; 455, 506 | 439; 451; 462 |
+
+So a zone's replica has its old heap flags again, and the sink and workers keep their new ones. **Even so, a leader's peak passed the floor in two runs of three,** by up to 13 MiB. Its median and the followers stayed under it.
+The sink's leader, with a local cluster's flags, peaked at 567 to 656 in five of these runs, and at 612 with 9e40831e.
 
 **The price is unmeasured.** A draining leader may again mark without end. Drains that were timed from 1ddf3e3e to a9d6a0a1 had the roomier heap, and a drill's replicas still have huge pages.
-An operator with memory to spare gets that heap with these in `CUSTODY_JAVA_OPTS`: `-Xms256m -XX:MaxNewSize=96m -XX:MaxHeapFreeRatio=40 -XX:-G1UseAdaptiveIHOP -XX:InitiatingHeapOccupancyPercent=68 -XX:G1MixedGCCountTarget=4 -XX:G1OldCSetRegionThresholdPercent=20 -XX:+UseTransparentHugePages`.
+An operator with memory to spare gets that heap with these in `CUSTODY_JAVA_OPTS`: `-Xms256m -XX:G1HeapRegionSize=2m -XX:MaxGCPauseMillis=20 -XX:MaxNewSize=96m -XX:MaxHeapFreeRatio=40 -XX:-G1UseAdaptiveIHOP -XX:InitiatingHeapOccupancyPercent=68 -XX:G1MixedGCCountTarget=4 -XX:G1OldCSetRegionThresholdPercent=20 -XX:+UseTransparentHugePages`.
 
 **`LoopOptsCount=5` is gone.** Eight parity shards for 256 KiB took 2.2 to 2.5 ns a byte with it, and 1.0 without, in three alternating runs. [An earlier guess](filling-the-link.md#the-udp-thread) had cleared it. The drills above were too noisy to show that, or any cost in warming up.
 
