@@ -43,3 +43,7 @@ A second model compared each test with its old form. Each is as strict, or weake
 - **The eviction's test** had only a worker that had never paid. With one that had, [it failed](../bugs/eviction-stops-its-jobs-eight-at-a-time.md).
 - `norDoesOneWhoseNextLeaderSendsTheEnvelopes` is weaker, and not as strict: it needs eight failed jobs where it needed none. That is the stated cost.
 - The mock in `CustodyClientTest` was missing from the list. `Session` has one check for both forms, so the two tests together are as strict.
+
+## Found by the whole run
+
+`ConsoleAlarmsIT.aDrainSaysWhatItWaitsFor…` drains two jobs to a restarted worker while the sink is down. It expected two sealed transfers, and failed with one. That one is the canary, and a drain sends no second until the first has arrived. The test now expects exactly one, in the console and from `transfers`.

@@ -113,7 +113,11 @@ export const operating: Check[] = [
         .filter((call) => call.refusal && !call.expect && !mayBeRefused(view, call))
         .map(quote),
     doctor(view) {
-      view.answered('move')[0].refusal = { code: 'INVALID_ARGUMENT', message: 'no' };
+      view.answered('move')[0].refusal = {
+        code: 'INVALID_ARGUMENT',
+        message: 'no',
+        askAgain: false,
+      };
     },
   },
   {

@@ -91,11 +91,12 @@ class ConsoleAlarmsIT {
         workers.forEach(processes::start);
         browser.awaitText(".drain", "z01 cannot reach the sink, which each move waits for");
         browser.awaitText(".transfers", "z01 → z02", "the sink");
+        // Only the canary is sealed, since it cannot prove the new worker without the sink.
         eventually(() ->
             assertThat(browser.texts(".transfers tbody tr"))
-                .hasSize(2)
+                .hasSize(1)
                 .noneMatch(row -> row.contains("not sealed")));
-        assertThat(cluster.ok("transfers", "--json").jsonLines()).hasSize(2);
+        assertThat(cluster.ok("transfers", "--json").jsonLines()).hasSize(1);
       }
 
       Signals.pause(console.process().toHandle());
