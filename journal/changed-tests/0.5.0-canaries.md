@@ -47,3 +47,5 @@ A second model compared each test with its old form. Each is as strict, or weake
 ## Found by the whole run
 
 `ConsoleAlarmsIT.aDrainSaysWhatItWaitsFor…` drains two jobs to a restarted worker while the sink is down. It expected two sealed transfers, and failed with one. That one is the canary, and a drain sends no second until the first has arrived. The test now expects exactly one, in the console and from `transfers`.
+
+A second reader (a model) accepted that. The test no longer shows a table of several rows.

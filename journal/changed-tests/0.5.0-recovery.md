@@ -49,3 +49,5 @@ The same model checked, by reading alone, that neither rule makes a step early. 
 - **[An overtaken probe is ignored](../bugs/stale-probe-delays-every-step.md).** To the shard that is a lost probe, and the one that it keeps still expires after 2 s. The model lets a zone go unheard for any time. The zone is still told the count, which can only leave too much taken off its time.
 - **[One fast wall clock at a boot is not charged](../bugs/one-fast-clock-holds-up-the-next-boot.md).** The time at which that outage ends is chosen as before. The model has one wall clock for most machines, so its proof never used a lone one, and the charges that it does use are unchanged.
   One safeguard is gone. Suppose that the lone clock was right, and that the other clocks and most answering zones were behind. A zone that was silent is then not charged, and may overstate a second outage that comes before it is in touch. That was already so if every wall clock was behind, and is the [first exception](../../docs/promises.md#the-five-promises) to promise 1.
+
+Another model read the changes of this reading. It found `onLostStep` weaker only as S7 states, and the other checks stricter.

@@ -23,3 +23,5 @@ The same model read these. None removes or loosens a line of an older test.
 | 2690f7a0 | `CpuBudgetTest`, the simulator's shared core | One new test. The core is free unless a test gives it a cost, so older tests keep their timing. So no seed plays a leader that is short of CPU |
 | e209c97a | `IllLeaderTest` | One new test, which also demands an election when the stall lasts |
 | 32d70220 | Two planted bugs | New |
+
+Another model read the four tests that this reading changed. It found that an undo with `from` which did nothing would pass, so `DrillIT` now also has one that must bring back all 200 jobs.

@@ -48,22 +48,32 @@ class DrillIT {
   }
 
   @Test
+  void anUndoFromOneZoneBringsBackItsJobs() throws IOException {
+    undoFromZ02AfterADrainTo("z02", /* broughtBack= */ 200);
+  }
+
+  @Test
   void anUndoFromOneZoneLeavesTheJobsOfTheOther() throws IOException {
+    undoFromZ02AfterADrainTo("z03", /* broughtBack= */ 0);
+  }
+
+  private void undoFromZ02AfterADrainTo(String destination, long broughtBack) throws IOException {
     Path scenario =
         write(
             """
             {"op":"cluster","zones":3}
             {"op":"create","zone":"z01","prefix":"j","count":200,"step_ms":1000}
-            {"at_ms":0,"op":"drain","zone":"z01","to":["z03"]}
+            {"at_ms":0,"op":"drain","zone":"z01","to":["%s"]}
             {"at_ms":0,"op":"undo","zone":"z01","from":"z02"}
-            """);
+            """
+                .formatted(destination));
 
     Report report = report(custody().ok("drill", scenario, "--out", "out", "--json"));
 
     assertThat(report.problems()).isEmpty();
     assertThat(report.drains())
         .extracting(Report.Drain::moved, Report.Drain::undo)
-        .containsExactly(tuple(200L, false), tuple(0L, true));
+        .containsExactly(tuple(200L, false), tuple(broughtBack, true));
   }
 
   @Test
