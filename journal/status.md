@@ -1,59 +1,69 @@
 # Status of 0.5.0
 
-0.4.1 and the unreleased work of d0b71365 are one tree, and format 7 is open. [join/](join) has each choice. All testers and second readers are models.
+Format 7 is open. [Where the time goes](where-the-time-goes.md) has the main job at full size. All testers and second readers are models.
 
-## Open: money or answers
+## Open: money, answers or data
 
 The README's known issues have every open bug. These come first.
 
 | Bug | Shown by | Harm |
 | --- | --- | --- |
-| [upgrade-reaches-back-over-steps-in-doubt](bugs/upgrade-reaches-back-over-steps-in-doubt.md) | Two seeds | After an excused zone's late report, steps in doubt replay under a newer version |
-| [repeat-gives-an-early-due-time](bugs/repeat-gives-an-early-due-time.md) | Reading | An early schedule, after two settings of the date and two losses |
+| [takeover-from-a-lost-jobs-copy](bugs/takeover-from-a-lost-jobs-copy.md) | A script | After a zone and the sink both lose a Create, a new job with that id can make the old one's payments |
+| [first-state-is-not-believed](bugs/first-state-is-not-believed.md) | One seed in 6,000 | `zone recover` lists a job from before format 7 as lost, though a zone has its first state |
+| [revocation-breaks-a-recovered-zones-lineages](bugs/revocation-breaks-a-recovered-zones-lineages.md) | Real processes. It has no test | Lineages stop verifying, which breaks promise 3 |
+| [snapshot-with-new-keys-misses-its-restore](bugs/snapshot-with-new-keys-misses-its-restore.md) | A script. It came with [the rule for retiring keys](retiring-keys.md) | The zone never finds out, and keeps its old policy |
+| [old-leader-trusts-a-new-worker](bugs/old-leader-trusts-a-new-worker.md) | Real processes. It came with [canaries](canaries.md) | In mid-upgrade, a drain stops all its jobs on a broken worker, and exits with 0 |
+| "Revoked hop" and "Forgotten Seal" | Scripts | A job stops for good, or cannot be retired |
 | [import-pays-a-lettered-trailer](bugs/import-pays-a-lettered-trailer.md) | Generated files | With no `--count`, a plausible row that is no job still pays |
-| "Unfinalized receiver" and "Void move, old zone" in the README | Real processes | A stranded job, and a wrong row of `departures`, while some zone lacks format 7 |
-| "Claimed recovery" | A script | A zone's claim to be recovering rests on a TLS key, and not on its signing keys |
+
+Four of these are records under revoked or replaced keys that a restored zone forgot. Look for one rule.
+
+## What stands
+
+| Work | State |
+| --- | --- |
+| [A restored zone signs nothing](silent-zones.md), [canaries](canaries.md), typed causes, invariants, [names](names.md) | Landed. Together the first two removed about 460 lines, where we wanted 1,000, and fixes have added more. Canaries can stop eight jobs on a broken worker, or all live ones |
+| [Purge slots](purge-slots.md), [Seals that log only a hash](unstored-seals.md) | Landed. Replicas write 4.8 bytes a byte, from 7.4 |
+| [Sending states ahead](send-ahead.md) | Landed, over the UDP link. Large states stop less, and no drain is faster. Its list says what is left |
+| [The collector's flags](collectors.md) | A roomier heap broke the floor for memory, so zones' replicas have their old flags. Drills now use those, and **no drain has been timed with them and the new code** |
+| One estimate for the uplink; a cheaper job; takeovers' floors | Not begun |
+| [Overload](short-of-cpu.md) | The loop is named and weakened. `bad-day` stalled for 9.0 s on 32 cores, in one run, and still collapses on 20. A flood at three times capacity got 71% of the peak |
+| Delivery to the bank; the operator's features; the short manual | Not begun |
+
+The million-job drain took 263 s before this work, and 213 and 169 s after it, on machines of different speeds. The limit is 137 s. One UDP thread at the sender stands in the way, at 87 to 94% busy.
+It misses the floors for stops (251 ms over), other moves (215) and the latest payment (1.06 s). A takeover stalls its standbys' moves for 14 s.
 
 ## Next
 
-1. Those above, and a `@KnownBug` test for each README row that says "None yet".
-2. **A restored zone signs nothing.** That is built, in this history but not in this tree: `git cherry-pick 67d378c2..27e845a4`. It is 349 lines shorter. But "Lost records" stays open and gets wider, so decide first: its `journal/silent-zones.md` has the case for it. It needs a tester and a second reader.
-3. Seeds 14846, 15016 and 27056 failed at c0513cbf. They are the rows "Stale probe" and "Stuck after restores". Then run 20,000 on one commit.
-4. A call must die with its caller's timeout ("Late retirement").
-5. Nobody has looked for why 0.1% of payments are over 30 s late at full size. A job that keeps moving, one suspect, is fixed.
-6. The rest of the simpler rules, and then the drain's speed.
+1. The bugs above. Then 20,000 seeds on one commit.
+2. The scripts of known and earlier bugs, with their controls, and `drain-storm`. drain-sends-jobs-to-a-broken-worker now fails, since a canary stops. Four need `ledger init-archive DIR`: hung-archive-is-never-read-again, replay-from-archive-stalls-upgraded-jobs, future-payment-blocks-archive and archive-ignores-its-limit-after-a-failed-run.
+3. The check of promises from a record of requests. It has not run with format 7.
+4. A second carrier, or more threads, for states. Then small states' stops.
+
+## In this history, but not in this tree
+
+| Commit | What |
+| --- | --- |
+| d5016d56 | States go ahead over TCP, at a rate that it is told. Unmeasured |
+| e93f1769 | A killed command's waiting changes are dropped at once. Untested |
+| 2cbce440 | Rehearsals with no memory, which lost to canaries |
+| 1af35371, 1d1fe2fd | Scripts that measure overload and drains |
 
 ## Where we differ from the plan
 
-- The sink takes retired keys from a zone only while its recovery is *searching*, and not whenever it is restored. A thief can make a zone believe that, and `RotationTest` failed.
-- 0.4.1's scripts ran at format 6 in parts, with two of the simulator's checks left out, since those need format 7. No process test ran at format 6 but `RollingUpgradeIT`.
-- Seeds still keep a zone's restore apart from a recovery of the sink. Of 400 that did not, 17 failed, and 15 of those are unread.
-- Seeds in which a clock jumps and the sink is recovered hardly check lateness. An excused zone ends the checks that every job settles. No seed finds "Lost records" any more. [The second reading](changed-tests/0.5.0-second-reading.md) has these.
-- Four scripts of earlier bugs need `ledger init-archive DIR`: hung-archive-is-never-read-again, replay-from-archive-stalls-upgraded-jobs, future-payment-blocks-archive and archive-ignores-its-limit-after-a-failed-run.
+- The sink takes retired keys from a zone only while its recovery is *searching*, and not whenever it is restored.
+- Two fixes to the clocks, df634b08 and a03a9d3c, are in no model. They were only read.
+- When a zone and the sink both lose a record, seeds excuse what [the promises](../docs/promises.md#after-a-zone-is-restored) now list for that case.
+- The late payments of uneven traffic did not show in `uneven`. Jobs that step faster than their round trip to the sink give the same pattern, but that is not confirmed as the cause.
 
-## Runs
+## Leads
 
-All but the last row are of 67d378c2. Later commits change only Markdown and the order of the tests.
-
-| Run | Result |
-| --- | --- |
-| `.ci/run`, on 32 quiet cores | All 4,434 tests passed in 859 s, and each planted bug was caught |
-| The 25 scripts of known bugs | 23 pass. late-retire-ends-a-job-after-nothing-was-sent fails. visits-says-never-for-a-move-that-a-takeover-voided stopped in its set-up, and passed when repeated. A copy of that set-up stopped in 1 run of 11. Its cut goes by ports, so a Seal can probably pass on a connection that the far end dialled, but that is not shown |
-| Seeds 100001 to 104000 | One failed: 102298, which looks like the first bug above |
-| Not run | Those scripts' controls, which passed where their fixes were made. The scripts of earlier releases. `drain-storm`, `bad-day` and the tests on two cores |
-| A drain of 200,000 jobs, beside d0b71365 | [No difference that three runs can show](join/moves.md). That was before the last fix to the transport |
-
-## Tests that failed on starved cores
-
-These ran beside other work, at a load of 400 to 650. None has a fix in the product.
-
-| Test | What happened |
-| --- | --- |
-| `ImportIT`, twice | The import fell from 2,000 jobs a second to under 200, and calls timed out. That looks like the collapse of K20 |
-| `RollingUpgradeIT`, twice | Jobs fell behind, and a step was late by 2,516 ms of its clock, where 2,000 are allowed. [It can do that on two shared cores](join/clients.md) |
-| The outside check | It passed its 15 minutes. It now gets four cores on a big machine |
-| `ManualIT`, `DistributionIT` | A JVM took too long to start |
+- At 1 Mbit/s, a drain with states of 4 MiB gave up once in two runs. Going ahead may waste its patience.
+- A machine that vanished with a worker made payments 18 s late.
+- A drain blames the link when its own UDP thread is full.
+- On starved cores, `ImportIT`'s import once fell from 2,000 jobs a second to 200, and `RollingUpgradeIT` had a step 2.5 s late. Neither has been repeated or traced.
+- The planted bug sink-serves-with-no-log rests on few seeds, and was missed once as seeds changed.
 
 ## No tester has tried
 
-The fixes for clocks, imports and `visits`, beyond their scripts. The fixes for the two testers' finds, of which eight were run against the tester's script. Trimming's markers in a bucket. Amazon's S3. Takeovers under load with a checker of payments, with several shards, or without an order.
+[The testers' notes](testers) have each list. The main gaps: drains of live jobs, versions and the Node worker to a broken worker; sending ahead beside restores, full disks or its limits; the sink's newest fixes on real processes; gathering commands when short of CPU; takeovers with several shards, or without an order; Amazon's S3.
