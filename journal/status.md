@@ -27,7 +27,7 @@ Four of these are records under revoked or replaced keys that a restored zone fo
 | [Sending states ahead](send-ahead.md) | Landed, over the UDP link. Large states stop less, and no drain is faster. Its list says what is left |
 | [The collector's flags](collectors.md) | A roomier heap broke the floor for memory, so zones' replicas have their old flags. Drills now use those, and **no drain has been timed with them and the new code** |
 | One estimate for the uplink; a cheaper job; takeovers' floors | Not begun |
-| [Overload](short-of-cpu.md) | The loop is named and weakened. `bad-day` stalled for 9.0 s on 32 cores, in one run, and still collapses on 20. A flood at three times capacity got 71% of the peak |
+| [Overload](short-of-cpu.md) | The loop is named and weakened. `bad-day` stalled for 9.0 s on 32 cores, in one run, and still collapses on 20. A flood at three times capacity got 70% of the peak, in one run |
 | Delivery to the bank; the operator's features; the short manual | Not begun |
 
 The million-job drain took 263 s before this work, and 213 and 169 s after it, on machines of different speeds. The limit is 137 s. One UDP thread at the sender stands in the way, at 87 to 94% busy.
