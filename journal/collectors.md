@@ -71,3 +71,16 @@ An operator with memory to spare gets that heap with these in `CUSTODY_JAVA_OPTS
 **`LoopOptsCount=5` is gone.** Eight parity shards for 256 KiB took 2.2 to 2.5 ns a byte with it, and 1.0 without, in three alternating runs. [An earlier guess](filling-the-link.md#the-udp-thread) had cleared it. The drills above were too noisy to show that, or any cost in warming up.
 
 **Drills now use the launcher's flags** if each site has three cores or more, and a test compares the two lists. On a crowded machine, as with 40 zones, they keep the Serial collector, since [G1 lost there](move-cost.md#full-size).
+
+## The cold drain, and a leader's death
+
+9e40831e and 1b917289 ran in turn on 32 quiet cores, each with its own drill, and every run kept its promises. 1b917289 has the roomier heap, canaries and [gathering](short-of-cpu.md).
+
+| Measure | 9e40831e | 1b917289 |
+| --- | --- | --- |
+| A cold drain of 155,000 small jobs, s | 2.61, 2.77, and 5.58 when the host starved it | **3.42, 3.73** |
+| Its CPU for a move, ms | 0.36 to 0.37 | 0.44 to 0.50 |
+| Pause as a zone's leader dies at peak, of 12 kills: median, longest, ms | 345, 453 | 363, 433 |
+| p99 handoff in those runs, ms | 488, 426, and **593** when starved | **511**, 453, 472 |
+
+**The cold drain is a third slower, and we have not found why.** The old drill had the Parallel collector in a fixed heap, which never shipped, so its figure may have flattered. The canary is the other suspect. Running each build under the other's drill, with `--build`, would tell them apart.

@@ -26,6 +26,7 @@ Four of these are records under revoked or replaced keys that a restored zone fo
 | [Purge slots](purge-slots.md), [Seals that log only a hash](unstored-seals.md) | Landed. Replicas write 4.8 bytes a byte, from 7.4 |
 | [Sending states ahead](send-ahead.md) | Landed, over the UDP link. Large states stop less, and no drain is faster. Its list says what is left |
 | [The collector's flags](collectors.md) | A roomier heap broke the floor for memory, so zones' replicas have their old flags. Drills now use those, and **no drain has been timed with them and the new code** |
+| The cold drain of small jobs | [A third slower](collectors.md#the-cold-drain-and-a-leaders-death), at 3.4 to 3.7 s. The drill's change of collector may be why |
 | One estimate for the uplink; a cheaper job; takeovers' floors | Not begun |
 | [Overload](short-of-cpu.md) | The loop is named and weakened. `bad-day` stalled for 9.0 s on 32 cores, in one run, and still collapses on 20. A flood at three times capacity got 70% of the peak, in one run |
 | Delivery to the bank; the operator's features; the short manual | Not begun |
