@@ -237,6 +237,19 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     return attempt == null ? null : attempt.unsent();
   }
 
+  /**
+   * As {@link QuicCall#afterTurn}. Returns false, and never runs the action, unless the stream is
+   * open, and over QUIC.
+   */
+  public boolean afterTurn(int bytes, Runnable write) {
+    var attempt = current;
+    QuicCall quic = attempt == null ? null : attempt.quic();
+    if (quic != null) {
+      quic.afterTurn(bytes, write);
+    }
+    return quic != null;
+  }
+
   /** The thread that calls the handler. */
   public Executor executor() {
     return loop;

@@ -89,6 +89,15 @@ public final class CodedLink {
     sender.addInBackground(message, topic);
   }
 
+  /**
+   * Runs the action once the pace lets so many bytes go to the peer over TCP, or the link is
+   * closed. They take their turn as a message in the background does. The action must not call this
+   * link itself.
+   */
+  public void afterTurn(int bytes, Runnable write) {
+    sender.addTurn(bytes, write);
+  }
+
   /** Drops the queued messages on this topic, but for those that have begun to leave. */
   public void withdraw(long topic) {
     sender.withdraw(topic);
@@ -181,6 +190,7 @@ public final class CodedLink {
     crowd.setLeaving(sender, false);
     sender.path.isWaiting = false;
     sender.undelivered.clear();
+    sender.giveAllTurns();
     receiver.close();
   }
 

@@ -40,6 +40,8 @@ final class CodedSender {
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   private record Deferred(byte[] bytes, long topic) {}
 
+  private record TcpTurn(int bytes, Runnable write) {}
+
   private record Resting(Piece piece, long until) {}
 
   final Path path;
@@ -53,6 +55,7 @@ final class CodedSender {
   private final Consumer<Datagram> out;
   private final WaitingPieces waiting = new WaitingPieces();
   private final Queue<Deferred> background = new ArrayDeque<>();
+  private final Queue<TcpTurn> tcpTurns = new ArrayDeque<>();
   private final Blockage blockage = new Blockage();
   private final Queue<Resting> resting =
       new PriorityQueue<>(Comparator.comparingLong(Resting::until));
@@ -103,6 +106,16 @@ final class CodedSender {
     background.add(new Deferred(bytes, topic));
   }
 
+  void addTurn(int bytes, Runnable write) {
+    tcpTurns.add(new TcpTurn(bytes, write));
+  }
+
+  void giveAllTurns() {
+    while (!tcpTurns.isEmpty()) {
+      tcpTurns.remove().write.run();
+    }
+  }
+
   void withdraw(long topic) {
     background.removeIf(message -> message.topic == topic);
     for (Piece.Message message : waiting.withdraw(topic)) {
@@ -144,6 +157,15 @@ final class CodedSender {
       if (piece == null && !background.isEmpty() && now >= crowd.busyUntil) {
         Deferred next = background.remove();
         add(new Piece.Message(next.bytes, next.topic, messages++, now, true), now);
+        continue;
+      }
+      if (piece == null && !tcpTurns.isEmpty()) {
+        long turnAt = Math.max(crowd.busyUntil, path.nextSendAt(now));
+        if (turnAt > now) {
+          return turnAt;
+        }
+        path.onSentOverTcp(tcpTurns.element().bytes, now);
+        tcpTurns.remove().write.run();
         continue;
       }
       if (piece == null) {

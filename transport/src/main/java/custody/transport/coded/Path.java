@@ -188,6 +188,12 @@ final class Path {
     freeAt = Math.min(freeAt, Math.max(freeAtLatest, now - catchUpUs));
   }
 
+  void onSentOverTcp(int bytes, long now) {
+    freeAt = Math.max(freeAt, (double) now) + bytes / rate(now);
+    freeAtLatest = freeAt;
+    crowd.onSending(this);
+  }
+
   /** Returns whether the report covers anything new. */
   boolean onReport(Report report, boolean wasCut, long now) {
     backlogsThere = report.getBacklogs();

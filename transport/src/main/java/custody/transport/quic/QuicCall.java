@@ -42,6 +42,11 @@ public final class QuicCall {
     wire.afterDelivery(action);
   }
 
+  /** As {@link CodedLink#afterTurn}. The action runs on the UDP thread. */
+  public void afterTurn(int bytes, Runnable write) {
+    wire.afterTurn(bytes, write);
+  }
+
   /** Has the link {@linkplain CodedLink#startAfresh start afresh}, and then runs the action. */
   public void afterFreshStart(Runnable action) {
     wire.afterFreshStart(action);

@@ -120,6 +120,18 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     });
   }
 
+  /** As {@link CodedLink#afterTurn}. Any thread may call this. */
+  void afterTurn(int bytes, Runnable write) {
+    Udp.LOOP.execute(() -> {
+      if (connection == null) {
+        write.run();
+      } else {
+        link.afterTurn(bytes, write);
+        workSoon();
+      }
+    });
+  }
+
   private byte[] encode(Frame heading, @Nullable MessageLite message) {
     byte[] bytes = Frames.encode(heading, message);
     if (!hasLargePackets
