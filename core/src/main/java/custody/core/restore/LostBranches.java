@@ -3,6 +3,7 @@ package custody.core.restore;
 import com.google.protobuf.ByteString;
 import custody.api.Head;
 import custody.api.HeadsReply;
+import custody.api.RecordType;
 import custody.api.SinkJob;
 import custody.core.rows.JobRow.Standing;
 import custody.core.term.Term;
@@ -64,7 +65,9 @@ final class LostBranches {
     if (!atSink.getStrandedBy().isEmpty() || !(isHere || isOpen(job))) {
       return false;
     }
-    long nextAtSink = atSink.hasHead() ? head.getPosition() + 1 : 0;
+    // Z1: another verdict may replace an Abort, so the shard still waits for its position.
+    boolean isFirm = atSink.hasHead() && head.getType() != RecordType.ABORT;
+    long nextAtSink = head.getPosition() + (isFirm ? 1 : 0);
     return nextAtSink < confirmedBelow(job)
         || (atSink.hasHead() && Succession.endedEpoch(head) < job.endedEpoch());
   }

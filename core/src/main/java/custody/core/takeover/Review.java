@@ -183,6 +183,7 @@ final class Review {
     } else if (head.getType() == RecordType.SEAL) {
       Stream.of(head.getZone(), head.getPeer())
           .filter(end -> !end.equals(zone.name()) && context.shard().absenceOf(end) == null)
+          .filter(end -> !context.shard().hasGivenUp(end))
           .forEach(end -> ofOthers.computeIfAbsent(end, _ -> ReviewMoves.newBuilder()).addJobs(id));
     }
   }

@@ -81,7 +81,9 @@ record Repairer(ZoneState zone, RecordWriter recordWriter) {
         .dropBefore(Succession.lastTakeoverEpoch(head.getEpoch()), job, /* isOwn= */ false);
     job.endedEpoch = Math.max(job.endedEpoch, Succession.endedEpoch(head));
     if (command.getIsHere()) {
-      setHead(job, head, Standing.LOST);
+      // A Seal that is still unsettled here has its state, and gets its verdict as usual.
+      boolean isUnsettled = job.transfers.stream().anyMatch(it -> it.hasHash(head.getHash()));
+      setHead(job, head, isUnsettled ? Standing.SEALED : Standing.LOST);
     } else {
       zone.restoration().count(/* resumedJobs= */ 0, /* departedJobs= */ 1);
       if (head.getType() == RecordType.RETIRE && head.getZone().equals(zone.name())) {

@@ -416,7 +416,9 @@ public final class ZoneJob {
     } else if (standing == Standing.SEALED) {
       verify(type == RecordType.SEAL, "a sealed job's head is a Seal");
       Transfer transfer = verifyNotNull(transfer(epoch), "a sealed job has a transfer");
-      verify(hasStay || transfer.isReclaimed(), "a Seal with no state is only reclaimed");
+      verify(
+          transfer.sealed.hasStay || transfer.isReclaimed(),
+          "a Seal with no state is only reclaimed");
     }
   }
 }

@@ -466,6 +466,33 @@ final class RecoveredSinkTest extends Script {
     assertPaysIn(z2);
   }
 
+  /** z1 has the Seal that brought the job back, but nobody has the Admit before it. */
+  @Test
+  void soItDoesIfAnAbortHasTakenThatRecordsPlace() {
+    SimulatedSite.Backup backup = z2.backUp();
+    Network.Tap verdicts = network.hold(it -> it.isVerdict() && it.goes("z2", "z1"));
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    assertPaysIn(z2);
+    Network.Tap advances = network.hold(Packet::isAdvance);
+    z2.operator.move(JOB, "z1");
+    until(() -> holds(z1));
+    restore(z2, backup);
+    // It loses nothing, but may now sign a second record at a position.
+    z1.restore(z1.backUp());
+    verdicts.remove();
+    replaceTheSink();
+    advances.remove();
+    awaitTheEnd();
+    z2.operator.recover();
+    within(60_000, () -> row(JOB).getHead().getType() == RecordType.ABORT);
+
+    z1.operator.recover();
+
+    within(60_000, () -> !z1.view().recovery().getSearching());
+    assertPaysIn(z1);
+  }
+
   @Test
   void anIdThatIsCreatedAgainInheritsNoStepOfTheJobThatWasLost() {
     loseAJobWhoseStepsAreReported();

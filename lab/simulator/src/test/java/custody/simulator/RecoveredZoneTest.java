@@ -402,6 +402,36 @@ class RecoveredZoneTest extends Script {
     assertThat(world.books.hasTaken(JOB, it -> it.getType() == RecordType.RETURN)).isTrue();
   }
 
+  /** The job comes back on the branch of the forgotten Seal, but the sink takes the second. */
+  @Test
+  void aSealThatItStillHasIsNotSealedTwice() {
+    SimulatedSite.Backup backup = z1.backUp();
+    Network.Tap forgotten = network.hold(Packet::isAdvance);
+    z1.operator.move(JOB, "z2");
+    until(() -> holds(z2));
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    z2.operator.move(JOB, "z1");
+    until(() -> z2.view().isUnsettled(JOB));
+    Network.Tap ofZ2 = network.hold(it -> it.isAdvance() && !it.from().equals("z1"));
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    z1.restoreUnnoticed(backup);
+    forgotten.remove();
+    z1.operator.move(JOB, "z3");
+    until(() -> headAtSink() == RecordType.SEAL);
+    Network.Tap toZ3 = network.hold(it -> it.isEnvelope() && it.from().equals("z1"));
+    envelopes.remove();
+    until(() -> z1.view().disputes(JOB));
+    ofZ2.remove();
+
+    z1.operator.recover();
+    seconds(5);
+    toZ3.remove();
+    verdicts.remove();
+
+    until(() -> !z1.view().recovery().getSearching());
+    awaitPayment(JOB);
+  }
+
   /** The second verdict puts the job in dispute at its sender, which has its only state. */
   @Test
   void aForgottenAdmitEndsWithTheJobPayingAndNoDispute() {

@@ -667,6 +667,23 @@ class TakeoverTest extends Script {
     world.expectForks();
   }
 
+  /** With no standby, z1 is lost without ever being absent. */
+  @Test
+  void norDoesASealFromASecondLostZone() {
+    z1.operator.setStandbys(0).await();
+    seconds(5);
+    sealUndelivered();
+
+    declareLost(z1);
+    declareLost(z2);
+    seconds(30);
+
+    assertThat(isWrittenOff(z1)).isTrue();
+    assertThat(isWrittenOff(z2)).isTrue();
+    // The job is stranded, so it never settles.
+    world.expectForks();
+  }
+
   @Test
   void aWriteOffWaitsWhileAStandbyCannotReadTheSealThatItMustCite() {
     Network.Tap reads =
