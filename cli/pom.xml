@@ -170,6 +170,27 @@
             </configuration>
           </execution>
           <execution>
+            <id>javadoc</id>
+            <phase>package</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <skip>${assembly.skipAssembly}</skip>
+              <executable>bash</executable>
+              <arguments>
+                <argument>-c</argument>
+                <argument>. src/main/sh/find-jdk.sh; find_jdk; "$JAVA_HOME/bin/javadoc" -quiet -Xdoclint:none -d target/javadoc "$@"</argument>
+                <argument>javadoc</argument>
+                <argument>-cp</argument>
+                <classpath/>
+                <argument>--source-path=../job/src/main/java:../client/src/main/java</argument>
+                <argument>custody.client.worker</argument>
+                <argument>custody.client</argument>
+              </arguments>
+            </configuration>
+          </execution>
+          <execution>
             <id>shell-completion</id>
             <phase>package</phase>
             <goals>
@@ -185,6 +206,27 @@
               </environmentVariables>
               <commandlineArgs>completion</commandlineArgs>
               <outputFile>${project.build.directory}/completion/custody.bash</outputFile>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>license-maven-plugin</artifactId>
+        <version>2.7.0</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>add-third-party</goal>
+            </goals>
+            <configuration>
+              <skipAddThirdParty>${assembly.skipAssembly}</skipAddThirdParty>
+              <force>true</force>
+              <includedScopes>compile,runtime</includedScopes>
+              <excludedGroups>custody</excludedGroups>
+              <failOnMissing>true</failOnMissing>
+              <outputDirectory>${project.build.directory}/licences</outputDirectory>
             </configuration>
           </execution>
         </executions>

@@ -22,6 +22,11 @@ needs=(
   "curl curl curl"
   "node nodejs node"
   "npm npm node"
+  "mmdebstrap mmdebstrap image"
+  "umoci umoci image"
+  "bwrap bubblewrap image"
+  "openssl openssl image"
+  "systemd-analyze systemd systemd"
 )
 
 # Sets `packages` and `tags` to those of the needs that are not met.
@@ -51,13 +56,17 @@ install_missing() {
   find_missing
   [ ${#packages[@]} = 0 ] || install "${packages[@]}" || true
   find_missing
-  find_s3_server || { packages+=(minio-server) tags+=(s3); }
+  find_in_conda minio minio minio-server=2025.01.20.14.49.07 || { packages+=(minio-server) tags+=(s3); }
+  find_in_conda kubernetes kube-apiserver kubernetes-{server,client}=1.34.3 kubernetes-helm=4.2.0 etcd=3.4.16 ||
+    { packages+=(kubernetes) tags+=(image); }
+  [ "$(id -u)" = 0 ] || [[ " ${tags[*]} " == *" image "* ]] || { packages+=("(root)") tags+=(image); }
 }
 
-# Debian has no S3 server, so this one comes from conda-forge.
-find_s3_server() {
-  local prefix=${XDG_CACHE_HOME:-$HOME/.cache}/custody/minio
+# Debian has no S3 server and no Kubernetes, so these come from conda-forge.
+#   find_in_conda NAME PROGRAM PACKAGE...
+find_in_conda() {
+  local prefix=${XDG_CACHE_HOME:-$HOME/.cache}/custody/$1
   PATH=$PATH:$prefix/bin
-  command -v minio >/dev/null ||
-    { command -v micromamba >/dev/null && micromamba create -qy -p "$prefix" -c conda-forge minio-server=2025.01.20.14.49.07; }
+  command -v "$2" >/dev/null ||
+    { command -v micromamba >/dev/null && micromamba create -qy -p "$prefix" -c conda-forge "${@:3}"; }
 }

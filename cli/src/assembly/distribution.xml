@@ -23,6 +23,15 @@
       <outputDirectory>completion</outputDirectory>
     </fileSet>
     <fileSet>
+      <directory>${project.build.directory}</directory>
+      <outputDirectory/>
+      <includes>
+        <include>javadoc/**</include>
+        <include>licences/**</include>
+      </includes>
+    </fileSet>
+    <!-- The manual links to the source, which has the API's .proto files. -->
+    <fileSet>
       <directory>${project.basedir}/..</directory>
       <outputDirectory/>
       <includes>
@@ -31,8 +40,19 @@
         <include>LICENSE</include>
         <include>deploy/**</include>
         <include>docs/**</include>
-        <include>lab/scenarios/**</include>
+        <include>examples/**</include>
+        <include>journal/**</include>
+        <include>lab/**</include>
+        <include>verifier-go/**</include>
+        <include>*/src/**</include>
       </includes>
+      <excludes>
+        <exclude>**/.custody/**</exclude>
+        <exclude>.releases/**</exclude>
+        <exclude>**/node_modules/**</exclude>
+        <exclude>**/target/**</exclude>
+        <exclude>lab/outside-check/build/**</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
 </assembly>

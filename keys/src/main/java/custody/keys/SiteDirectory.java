@@ -98,6 +98,11 @@ public record SiteDirectory(Path path) {
     return path.resolve(replicaName(number));
   }
 
+  /** Says that the replica has never had data. It is deleted when the site is founded. */
+  public Path foundingMark(int number) {
+    return replica(number).resolve("data", "founding");
+  }
+
   /** Named for a version of the site, so that the newest comes last. */
   Path authorityFile(long version) {
     return authorities().file(version);

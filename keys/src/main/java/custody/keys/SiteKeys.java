@@ -68,8 +68,8 @@ public final class SiteKeys {
     for (var replica : site.getReplicasList()) {
       keys.certifyReplica(authority, name, replica);
       // The only thing that lets a replica with no data start a site.
-      Path data = KeyFiles.createDirectory(keys.replica(replica.getNumber()).resolve("data"));
-      KeyFiles.writeSecret(data.resolve("founding"), "");
+      KeyFiles.createDirectory(keys.replica(replica.getNumber()).resolve("data"));
+      KeyFiles.writeSecret(keys.foundingMark(replica.getNumber()), "");
     }
     if (!Shards.isSink(name)) {
       createSigningKeys(keys, name, addresses.size(), root);

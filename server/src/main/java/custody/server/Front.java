@@ -44,19 +44,19 @@ final class Front implements Backend {
 
   Front(
       int number,
-      Path directory,
+      ServerConfig config,
       SiteStateMachine stateMachine,
       Notary notary,
       Dialer dialer,
       Cities cities) {
     this.cities = cities;
     this.number = number;
-    this.directory = directory;
+    this.directory = config.directory();
     this.stateMachine = stateMachine;
     this.notary = notary;
     this.dialer = dialer;
     this.self = dialer.credentials().caller();
-    this.disk = new DiskUse(directory.resolve("data"));
+    this.disk = new DiskUse(config.data());
   }
 
   void reportWarmingUntil(Future<?> then) {

@@ -131,8 +131,7 @@ public final class Server implements AutoCloseable {
     members.putIfAbsent(member.getNumber(), Addresses.first(member));
 
     if (self.isOfSink()) {
-      RecoveredData.loadIfNew(
-          config.directory().resolve("data"), site, SinkSettings.of(config.settings()));
+      RecoveredData.loadIfNew(config.data(), site, SinkSettings.of(config.settings()));
     }
     var loop = new Loop(failure::complete);
     undo.push(loop::close);
@@ -145,7 +144,7 @@ public final class Server implements AutoCloseable {
         new ReplicaConfig(
             member.getNumber(),
             members,
-            config.directory().resolve("data"),
+            config.data(),
             requireNonNull(directory.site(site)).getRootKey(),
             peers,
             loop.thread(),
@@ -178,15 +177,15 @@ public final class Server implements AutoCloseable {
                         dialer,
                         notary,
                         siblings));
-    var front =
-        new Front(member.getNumber(), config.directory(), stateMachine, notary, dialer, cities);
+    var front = new Front(member.getNumber(), config, stateMachine, notary, dialer, cities);
     if (cities.shouldLead()) {
       stateMachine.preferAsLeader();
     }
+    String address = config.listeningAddress(member);
     try {
       Listener listener =
           Listener.start(
-              member.getAddress(),
+              address,
               credentials,
               directory,
               new Services(site, stateMachine, front::replicaInFull).all(),
@@ -197,7 +196,7 @@ public final class Server implements AutoCloseable {
                   dialer));
       undo.push(listener::close);
       front.onListening(listener);
-      undo.push(HttpFront.start(member.getAddress(), credentials, directory, front)::close);
+      undo.push(HttpFront.start(address, credentials, directory, front)::close);
     } finally {
       // First to close, since it needs the listener to hand over.
       undo.push(stateMachine.replica()::close);
@@ -208,7 +207,7 @@ public final class Server implements AutoCloseable {
       stateMachine.replica().askForTurn();
     }
     served = front;
-    LOG.info("Replica {} of {} listens on {}", member.getNumber(), site, member.getAddress());
+    LOG.info("Replica {} of {} listens on {}", member.getNumber(), site, address);
     failBesideAnOldRelease(new SiteSurvey(dialer, requireNonNull(directory.site(site))));
     refreshWhileLeaderless(
         stateMachine, new FederationWatch(config.federationFile(), directory, site::equals));

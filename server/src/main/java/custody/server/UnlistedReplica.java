@@ -11,7 +11,6 @@ import custody.transport.Dialer;
 import custody.transport.Directory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -44,9 +43,9 @@ final class UnlistedReplica {
     try (var loop = new Loop(_ -> {});
         var dialer = new Dialer(credentials, directory, config.route(), loop.thread())) {
       var peers = new CertifiedPeers(self.site(), dialer);
-      Path data = config.directory().resolve("data");
       String address =
-          Replicas.askIfCounted(number, data, /* purge= */ !self.isOfSink(), peers, loop.thread())
+          Replicas.askIfCounted(
+                  number, config.data(), /* purge= */ !self.isOfSink(), peers, loop.thread())
               .orElseThrow(() ->
                   new IllegalArgumentException(
                       "%s, which was removed. %s its directory"

@@ -34,11 +34,17 @@ public final class KeyFiles {
     }
   }
 
-  /** Refuses a file that anyone but its owner may use. */
+  /**
+   * Refuses a file that anyone but its owner may use. A mounted secret belongs to root, which gives
+   * it to this process through a group, so that group may read it.
+   */
   public static String readSecret(Path file) {
     String text = read(file);
     try {
-      if (!PosixFilePermissions.toString(Files.getPosixFilePermissions(file)).endsWith("------")) {
+      String mode = PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
+      boolean isMounted =
+          mode.endsWith("r-----") && isRoots(file) && !isRoots(Path.of("/proc/self"));
+      if (!mode.endsWith("------") && !isMounted) {
         throw new IllegalArgumentException(
             "%s is secret, but other users may open it: run `chmod 600 %s`".formatted(file, file));
       }
@@ -46,6 +52,10 @@ public final class KeyFiles {
       throw new UncheckedIOException("cannot read " + file + ": " + e, e);
     }
     return text;
+  }
+
+  private static boolean isRoots(Path file) throws IOException {
+    return Files.getAttribute(file, "unix:uid").equals(0);
   }
 
   public static void write(Path file, String text) {

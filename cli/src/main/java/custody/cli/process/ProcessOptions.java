@@ -26,7 +26,7 @@ final class ProcessOptions {
       names = "--dir",
       required = true,
       paramLabel = "DIR",
-      description = "This process's keys and data, as made by `custody init`.")
+      description = "This process's keys, as made by `custody init`.")
   Path directory;
 
   @Option(

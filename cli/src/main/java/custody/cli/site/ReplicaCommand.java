@@ -28,6 +28,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "replica",
     description = "Add, remove, readdress and vouch for a site's replicas.",
+    subcommands = {FoundCommand.class, MayStopCommand.class},
     synopsisSubcommandLabel = "COMMAND")
 public final class ReplicaCommand {
   private static final String RISK =
@@ -163,7 +164,7 @@ public final class ReplicaCommand {
     return replica.getRole() == ReplicaInfo.Role.WAITING || replica.getLeader().isEmpty();
   }
 
-  private static Member member(Site site, int number) {
+  static Member member(Site site, int number) {
     return site.getReplicasList().stream()
         .filter(member -> member.getNumber() == number)
         .findFirst()

@@ -4,14 +4,18 @@ import static custody.cli.e2e.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
+import custody.cli.Manual;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DistributionIT {
   private static final String NAME = "custody-" + System.getProperty("custody.version");
@@ -97,16 +101,33 @@ class DistributionIT {
   }
 
   @Test
-  void itHasTheManualAndTheUnits() {
+  void itHasTheManualAndTheUnits() throws IOException {
     for (String file :
         List.of(
             "README.md",
             "LICENSE",
             "docs/deploying.md",
             "deploy/alerts.yml",
-            "deploy/systemd/custody-node@.service")) {
+            "deploy/systemd/custody-node@.service",
+            "api/src/main/protobuf/custody/v1/federation.proto",
+            "javadoc/custody/client/worker/Job.html",
+            "javadoc/custody/client/CustodyClient.html")) {
       assertThat(unpacked.resolve(file)).isNotEmptyFile();
     }
+    assertThat(unpacked.resolve("licences/THIRD-PARTY.txt"))
+        .content()
+        .contains("rocksdbjni", "picocli");
+    assertThat(Manual.brokenLinks(unpacked, "docs")).isEmpty();
+  }
+
+  /** On systemd's scale, a unit with no restrictions has 9.6. */
+  @Tag("systemd")
+  @ParameterizedTest
+  @ValueSource(strings = {"node@", "sink@", "worker@", "targets"})
+  void itsUnitsHaveAnExposureOfAtMostTwo(String name) throws IOException {
+    Path unit = unpacked.resolve("deploy/systemd/custody-" + name + ".service");
+    Programs.run(directory, "systemd-analyze", "security", "--offline=true", "--threshold=20", unit)
+        .exits(0);
   }
 
   private static List<ProcessHandle> processes() {

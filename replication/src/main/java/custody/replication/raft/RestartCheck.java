@@ -224,7 +224,8 @@ final class RestartCheck {
     }
     if (survey.missing().isEmpty()) {
       return "its group's data: most replicas have none, and init did not make their directories;"
-          + " restore the disks, or accept the loss by vouching for each replica";
+          + " restore the disks, or accept the loss by vouching for each replica."
+          + " For a new site, run `custody replica found`";
     }
     return survey.missing().stream()
             .map(member -> "replica " + member.getNumber() + " at " + member.getAddress())

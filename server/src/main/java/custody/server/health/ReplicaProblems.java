@@ -11,10 +11,11 @@ import static custody.server.health.Problem.Kind.REPLICA_WAITING;
 import custody.api.ExpiringCertificate;
 import custody.api.ReplicaInfo;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Finds replicas that do not serve, or soon may not, and what that leaves of their site. */
-final class ReplicaProblems {
+public final class ReplicaProblems {
   private static final long LEAST_FREE_BYTES = 1L << 30;
 
   private ReplicaProblems() {}
@@ -39,6 +40,15 @@ final class ReplicaProblems {
           NO_SPARE.saying(
               "%d of its %d replicas serve, so one more failure stops it", serving, all));
     }
+  }
+
+  /** What is wrong with the site's replicas, but for one of them. */
+  public static List<Problem> ofOthersThan(int number, SiteReport site) {
+    var problems = new ArrayList<Problem>();
+    site.replicas().stream()
+        .filter(replica -> replica.number() != number)
+        .forEach(replica -> checkServes(site, replica, problems));
+    return problems;
   }
 
   private static boolean checkServes(
