@@ -159,7 +159,7 @@ Each note records one design decision: the problem, the options with their numbe
 | [changed-tests](changed-tests.md) | A second reading of the tests that changed after 0.3.0 |
 | [names](names.md) | One package for each subject, and one name for each class |
 
-## Measurements
+## Measurements and releases
 
 | Note | Subject |
 | --- | --- |
@@ -169,6 +169,7 @@ Each note records one design decision: the problem, the options with their numbe
 | [interfaces](interfaces.md) | What each interface costs |
 | [figures-of-0.3](figures-of-0.3.md) | The figures of 0.3.0 and 0.3.1. **Superseded** in part by [release-figures](release-figures.md) |
 | [release-figures](release-figures.md) | The figures of 0.4.0 |
+| [earlier-changes](earlier-changes.md) | Every change of the releases up to 0.4.1 |
 
 ## Folders
 
