@@ -11,7 +11,20 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.site }} has no leader that answers. See `custody status {{ $labels.site }}`."
+          summary: >-
+            {{ $labels.site }} has no leader that answers.
+            {{ if match "^sink(-.*-of-.*)?$" $labels.site -}}
+            None of its jobs pays. If most of its disks are lost, restart no worker and see `custody ledger recover --help`.
+            {{- else -}}
+            {{ with printf "last_over_time(max(custody_jobs_held{site='%s'})[1d:1m])" $labels.site | query -}}
+            It held {{ . | first | value | printf "%.0f" }} jobs. {{ end -}}
+            {{ with printf "sum(custody_copies_stored{of='%s',site!='%s'}) > 0" $labels.site $labels.site | query -}}
+            Other zones have {{ . | first | value | printf "%.0f" }} copies. Unless it can start at once, run `custody takeover {{ $labels.site }}`.
+            {{- else -}}
+            No other zone reports a copy of its jobs.
+            {{- end }}
+            {{- end }}
+            `custody status {{ $labels.site }}` says what is unpaid, and what to do.
       - alert: CustodyFailing
         expr: max by (site, problem) (custody_problem{level="failing"}) > 0
         for: 1m

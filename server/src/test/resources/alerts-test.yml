@@ -13,6 +13,8 @@ tests:
       - {series: 'up{job="custody",site="z03",instance="d"}', values: 1x25}
       - {series: 'custody_replica_leading{site="z03",instance="d"}', values: 1x5 0x20}
       - {series: 'custody_link_emptied{site="z01",peer="z02"}', values: 0x25}
+      - {series: 'custody_jobs_held{site="z02",instance="c"}', values: 201x5 stale}
+      - {series: 'custody_copies_stored{site="z01",of="z02"}', values: 200x25}
       # z05 is emptied, and then stopped on purpose.
       - {series: 'custody_link_emptied{site="z01",peer="z05"}', values: 0x3 1x22}
       - {series: 'up{job="custody",site="z05",instance="g"}', values: 1x5 0x20}
@@ -34,6 +36,16 @@ tests:
       - {series: 'custody_payment_lateness_seconds_bucket{site="sink",le="5.0"}', values: 0+100x5 590+90x20}
       - {series: 'custody_payment_lateness_seconds_bucket{site="sink",le="30.0"}', values: 0+100x26}
       - {series: 'custody_payment_lateness_seconds_bucket{site="sink",le="+Inf"}', values: 0+100x26}
+    alert_rule_test:
+      - alertname: CustodySiteDown
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {site: z02, severity: page}
+            exp_annotations:
+              summary: z02 has no leader that answers. It held 201 jobs. Other zones have 200 copies. Unless it can start at once, run `custody takeover z02`. `custody status z02` says what is unpaid, and what to do.
+          - exp_labels: {site: z03, severity: page}
+            exp_annotations:
+              summary: z03 has no leader that answers. No other zone reports a copy of its jobs. `custody status z03` says what is unpaid, and what to do.
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 5m

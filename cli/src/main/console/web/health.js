@@ -26,7 +26,7 @@ export function condition({ zone, drains, write_off, stopped, absences, problems
 }
 
 /**
- * Every problem, the worst first, and the sink's before those that it causes in zones.
+ * Every problem. A site that is down comes first, then the worst, and the sink's before zones'.
  * One that many sites share is said once.
  * @type {(sites: Reading[]) => Child}
  */
@@ -35,6 +35,7 @@ export function attention(sites) {
     .flatMap((site) => site.problems.map((problem) => ({ site: site.name, ...problem })))
     .sort(
       (a, b) =>
+        Number(b.kind === "NO_LEADER") - Number(a.kind === "NO_LEADER") ||
         a.severity.localeCompare(b.severity) ||
         Number(SINK.test(b.site)) - Number(SINK.test(a.site)),
     );

@@ -11,6 +11,7 @@ import custody.api.ExcuseZonesRequest;
 import custody.api.GetHeadsRequest;
 import custody.api.GetSinkRequest;
 import custody.api.HeadsReply;
+import custody.api.JobCount;
 import custody.api.Limits;
 import custody.api.ListHeadsRequest;
 import custody.api.ListInDoubtReply;
@@ -81,14 +82,19 @@ public final class ShardClient {
   }
 
   /** How many jobs {@link #waitingFor} would list. */
-  public long countWaitingFor(String zone) {
+  public JobCount countWaitingFor(String zone) {
     var count = ListHeadsRequest.newBuilder().setWaitingFor(zone).setCountOnly(true);
-    return headPages(count, page -> List.of(page.getCount())).mapToLong(it -> it).sum();
+    return headPages(
+            count,
+            page ->
+                List.of(
+                    new JobCount(page.getCount(), page.getOverdue(), page.getLongestOverdueMs())))
+        .reduce(JobCount.NONE, JobCount::plus);
   }
 
   /** At this shard alone. {@link SinkClient#takeover} asks them all. */
-  public CompletableFuture<OrderTakeoverReply> orderTakeover(String zone) {
-    var order = OrderTakeoverRequest.newBuilder().setZone(zone);
+  public CompletableFuture<OrderTakeoverReply> orderTakeover(String zone, String reason) {
+    var order = OrderTakeoverRequest.newBuilder().setZone(zone).setReason(reason);
     return call(Request.newBuilder().setOrderTakeover(order), Reply::getOrderTakeover);
   }
 
@@ -194,6 +200,14 @@ public final class ShardClient {
   CompletableFuture<SinkJob> shippedHead(String job) {
     var get = GetHeadsRequest.newBuilder().addJobs(job).setOnceShipped(true);
     return call(Request.newBuilder().setGetHeads(get), reply -> reply.getGetHeads().getJobs(0));
+  }
+
+  /** Up to so many of the job's payments after this step, as far as one page has them. */
+  CompletableFuture<List<Payment>> somePayments(String job, long after, int limit) {
+    var list = ListPaymentsRequest.newBuilder().setJob(job).setAfter(after).setLimit(limit);
+    return call(
+        Request.newBuilder().setListPayments(list),
+        reply -> reply.getListPayments().getPaymentsList());
   }
 
   Stream<Payment> payments(String job, long start) {

@@ -8,6 +8,7 @@ import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor.JavaType;
 import com.google.protobuf.Message;
+import custody.api.JobCount;
 import custody.api.OffsiteInfo;
 import custody.api.Payment;
 import custody.api.SetSiteReply;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -113,6 +115,13 @@ public final class SinkClient {
     return merge(shard -> shard.stranded(zone), BY_ID);
   }
 
+  /** Counts the jobs that a zone holds, or that are on their way to or from it. It blocks. */
+  public JobCount countWaitingFor(String zone) {
+    return shards().stream()
+        .gather(Gatherers.mapConcurrent(shards().size(), shard -> shard.countWaitingFor(zone)))
+        .reduce(JobCount.NONE, JobCount::plus);
+  }
+
   /** Prepares the write-off of a lost zone. {@code progress} is told what it waits for. */
   public WriteOff writeOff(String zone, Consumer<String> progress) {
     return new WriteOff(client, zone, progress);
@@ -142,6 +151,9 @@ public final class SinkClient {
           .addAllDeclaredLost(shard.getDeclaredLostList())
           .addAllGrownLists(shard.getGrownListsList())
           .addAllAbsences(shard.getAbsencesList())
+          .addAllEndedAbsences(shard.getEndedAbsencesList())
+          .clearZoneSilenceMs()
+          .putAllWriteOffReasons(shard.getWriteOffReasonsMap())
           .clearLateness();
       total.setFormat(Math.min(total.getFormat(), shard.getFormat()));
       addProblems(total, shard);

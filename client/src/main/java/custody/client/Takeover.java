@@ -34,8 +34,15 @@ public final class Takeover {
    * Has every shard log that the zone is absent. If one fails, the others have still been asked.
    */
   public void order() {
+    order("");
+  }
+
+  /** The same, with a reason for each job's lineage. */
+  public void order(String reason) {
     client.sink().shards().stream()
-        .gather(Gatherers.mapConcurrent(client.sink().shards().size(), this::tryOrder))
+        .gather(
+            Gatherers.mapConcurrent(
+                client.sink().shards().size(), shard -> tryOrder(shard, reason)))
         .flatMap(Optional::stream)
         .toList()
         .forEach(failure -> {
@@ -58,14 +65,27 @@ public final class Takeover {
 
   /** How many jobs {@link #remaining} would list. It takes far fewer round trips. */
   public long countRemaining() {
-    return client.sink().shards().stream().mapToLong(shard -> shard.countWaitingFor(zone)).sum();
+    return client.sink().countWaitingFor(zone).jobs();
   }
 
-  private Optional<CustodyException> tryOrder(ShardClient shard) {
+  /**
+   * Finds out what an order would do, and changes nothing. It asks only the sink and the standbys,
+   * so the zone may be up or down.
+   *
+   * @param sample how many jobs of each kind each standby replays. Unless it is 0, this needs the
+   *     sink's operator
+   */
+  public TakeoverForecast rehearse(int sample) {
+    return new TakeoverRehearsal(client, zone, sample).run(remaining());
+  }
+
+  private Optional<CustodyException> tryOrder(ShardClient shard, String reason) {
     try {
       OrderTakeoverReply reply =
           Polling.until(
-              () -> await(shard.orderTakeover(zone)), OrderTakeoverReply::hasAbsence, PATIENCE);
+              () -> await(shard.orderTakeover(zone, reason)),
+              OrderTakeoverReply::hasAbsence,
+              PATIENCE);
       if (!reply.hasAbsence()) {
         return Optional.of(
             CustodyException.refused(

@@ -58,10 +58,18 @@ public final class WriteOff {
   /** By shard, how many jobs had been added to its list before that was read, if some are news. */
   private final Map<String, Long> added = new LinkedHashMap<>();
 
+  private String reason = "";
+
   WriteOff(CustodyClient client, String zone, Consumer<String> progress) {
     this.client = client;
     this.zone = zone;
     this.progress = progress;
+  }
+
+  /** Gives the reason that each shard keeps as it declares the zone lost. */
+  public WriteOff because(String why) {
+    reason = why;
+    return this;
   }
 
   /** How far one shard has come with a zone's write-off. */
@@ -156,13 +164,19 @@ public final class WriteOff {
       awaitSilence(lacking, silence);
       requireNoSignOfLife(otherZones());
     }
-    var declare = WriteOffRequest.newBuilder().setZone(zone).setForce(isDecided).setNoWait(true);
+    var declare =
+        WriteOffRequest.newBuilder()
+            .setZone(zone)
+            .setForce(isDecided)
+            .setReason(reason)
+            .setNoWait(true);
     ask(lacking, shard -> shard.writeOff(declare.build()), (name, _) -> declared.add(name));
   }
 
   /** A dry run, so that no shard begins what another would refuse. Returns the longest wait. */
   private WriteOffReply tryAt(List<String> shards) {
-    var dryRun = WriteOffRequest.newBuilder().setZone(zone).setDryRun(true).build();
+    var dryRun =
+        WriteOffRequest.newBuilder().setZone(zone).setDryRun(true).setReason(reason).build();
     var replies = new LinkedHashMap<String, WriteOffReply>();
     ask(shards, shard -> shard.writeOff(dryRun), replies::put);
     return Collections.max(replies.values(), Comparator.comparingLong(WriteOffReply::getWaitMs));

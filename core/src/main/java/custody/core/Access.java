@@ -50,9 +50,12 @@ public final class Access {
               LIST_RECORDS,
               GET_CONSISTENCY,
               GET_TAKEOVER_OBSTACLES,
+              PREVIEW_TAKEOVER,
               GET_ZONE ->
               servedIf(!sink, site) && reader;
           case FINALIZE -> operator;
+          case REPLAY_COPY ->
+              servedIf(!sink, site) && (own || caller.isOfSink()) && caller.role() == Role.OPERATOR;
           case SET_SITE -> caller.role() == Role.OPERATOR;
           case UNDO_DRAIN -> servedIf(!sink, site) && caller.role() == Role.OPERATOR;
           case RESERVE, ADVANCE, ADD_INSTRUCTIONS ->

@@ -102,6 +102,11 @@ public final class Rotation {
     var renewed = new ArrayList<Caller>();
     for (var replica : site.getReplicasList()) {
       keys.certifyReplica(authority, site.getName(), replica);
+      Path founding = keys.replica(replica.getNumber()).resolve(SiteKeys.ROSTER);
+      if (Files.exists(keys.roster()) && !Files.exists(founding)) {
+        // A zone that is rebuilt with no data begins its log with this.
+        KeyFiles.write(founding, KeyFiles.read(keys.roster()));
+      }
       renewed.add(Credentials.load(keys.replica(replica.getNumber())).caller());
     }
     for (Path credentials : holders(keys, site)) {

@@ -70,6 +70,18 @@ public final class StandbyNote {
   }
 
   /**
+   * The standbys that the zone's note names, if one of these is its note. It checks no signature.
+   */
+  public static List<String> standbysAmong(List<String> notes, String zone) {
+    return notes.stream()
+        .map(StandbyNote::new)
+        .filter(it -> it.zone.equals(zone))
+        .findFirst()
+        .map(StandbyNote::standbys)
+        .orElse(List.of());
+  }
+
+  /**
    * Writes and signs a note.
    *
    * @throws LineageException if {@link #open} would refuse it

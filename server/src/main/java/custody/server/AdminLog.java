@@ -74,12 +74,14 @@ public final class AdminLog {
           LIST_HEADS,
           LIST_PAYMENTS,
           PREVIEW_DRAIN,
+          PREVIEW_TAKEOVER,
           WATCH_DRAIN ->
           null;
       case SET_POLICY -> request.getSetPolicy().getDryRun() ? null : json(request.getSetPolicy());
       // Instructions and questions are as secret as states, and no log is erased with a job.
       case SEND_TO_JOB -> "for " + request.getSendToJob().getJob();
       case QUERY_JOB -> "for " + request.getQueryJob().getJob();
+      case REPLAY_COPY -> "for " + request.getReplayCopy().getJob();
       case SET_SITE -> json(withoutPem(request.getSetSite().getSite()));
       default -> {
         var call = Request.getDescriptor().findFieldByNumber(request.getCallCase().getNumber());

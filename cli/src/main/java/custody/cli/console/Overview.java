@@ -6,6 +6,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import custody.api.Absence;
+import custody.api.JobCount;
 import custody.api.ListTransfersRequest;
 import custody.api.Request;
 import custody.api.SinkInfo;
@@ -21,6 +22,7 @@ import custody.server.health.Problem;
 import custody.server.health.ReplicaReport;
 import custody.server.health.SiteReport;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +73,7 @@ final class Overview {
   private final KnownDrains drains;
   private final KnownWriteOffs writeOffs;
   private final ForgottenJobs forgotten;
+  private final Searches<JobCount> counts;
   private final LoadingCache<String, Sample> samples;
 
   Overview(CustodyClient client) {
@@ -78,6 +81,8 @@ final class Overview {
     this.drains = new KnownDrains(client);
     this.writeOffs = new KnownWriteOffs(client);
     this.forgotten = new ForgottenJobs(client);
+    this.counts =
+        new Searches<>(Duration.ofSeconds(5), zone -> client.sink().countWaitingFor(zone));
     this.samples =
         CacheBuilder.newBuilder()
             .refreshAfterWrite(RENEW_AFTER)
@@ -96,14 +101,23 @@ final class Overview {
             .toList();
     List<SiteReport> reports = all.stream().map(Sample::report).toList();
     var readings = new LinkedHashMap<String, Reading>();
-    readings(all, inDetail).forEach(reading -> readings.put(reading.name(), reading));
+    readings(all, countJobs(reports), inDetail)
+        .forEach(reading -> readings.put(reading.name(), reading));
     writeOffs.among(reports).forEach(writeOff -> readings.put(writeOff.zone(), reading(writeOff)));
     return List.copyOf(readings.values());
   }
 
+  private Map<String, JobCount> countJobs(List<SiteReport> reports) {
+    List<String> down = Health.zonesToCount(reports);
+    var found = new HashMap<String, JobCount>();
+    reports.forEach(
+        it -> found.compute(it.name(), (zone, _) -> counts.latest(zone, down.contains(zone))));
+    return found;
+  }
+
   /** Judges the samples together, since one site's answer may explain another's silence. */
-  static List<Reading> readings(List<Sample> all, String inDetail) {
-    var health = new Health(all.stream().map(Sample::report).toList());
+  static List<Reading> readings(List<Sample> all, Map<String, JobCount> counts, String inDetail) {
+    var health = new Health(all.stream().map(Sample::report).toList(), counts);
     return all.stream()
         .map(sample -> reading(sample, health, absencesOf(sample.report().name(), all), inDetail))
         .toList();

@@ -1,5 +1,6 @@
 package custody.cli.local;
 
+import com.google.common.collect.Maps;
 import custody.api.Caller.Role;
 import custody.api.Shards;
 import custody.api.Site;
@@ -32,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -74,7 +76,14 @@ public final class UpCommand implements Runnable {
     boolean existed = LocalCluster.exists(home.directory());
     try (LocalCluster cluster = existed ? reopen() : create()) {
       List<Node> wereDown = cluster.nodes().stream().filter(it -> !cluster.isRunning(it)).toList();
+      List<String> emptied = sitesWithoutData(cluster);
       cluster.startAll();
+      if (!emptied.isEmpty()) {
+        cluster.detach();
+        throw Failure.failed(
+            "every process is started, but most replicas of %s have no data, so they wait. `custody status` says what to do",
+            String.join(", ", emptied));
+      }
       cluster.awaitReady();
       for (String zone : cluster.zonesGivenUp()) {
         cluster.nodes(zone).stream().filter(wereDown::contains).forEach(cluster::kill);
@@ -101,6 +110,17 @@ public final class UpCommand implements Runnable {
         offerToFinalize(cluster);
       }
     }
+  }
+
+  /** Such a site never becomes ready by itself, and its operator needs its replicas to run. */
+  private static List<String> sitesWithoutData(LocalCluster cluster) {
+    var balance = new TreeMap<String, Integer>();
+    cluster.remainingNodes().stream()
+        .filter(Node::isReplica)
+        .forEach(it ->
+            balance.merge(
+                it.site(), Files.exists(cluster.layout().data(it)) ? 1 : -1, Integer::sum));
+    return List.copyOf(Maps.filterValues(balance, it -> it < 0).keySet());
   }
 
   /** Finalizing cannot be undone, so it is left to the user. */

@@ -7,6 +7,7 @@ import custody.api.StandbyInfo;
 import custody.api.ZoneInfo;
 import custody.cli.ConnectionOptions;
 import custody.cli.Errors;
+import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.Text;
@@ -14,12 +15,14 @@ import custody.cli.input.Times;
 import custody.cli.output.Output;
 import custody.cli.output.ProgressBar;
 import custody.cli.zone.ProtectionStatus;
+import custody.cli.zone.SiteReports;
 import custody.client.CustodyClient;
 import custody.client.ZoneClient;
 import custody.drill.Await;
 import custody.keys.Rotation;
 import custody.lineage.LineageException;
 import custody.lineage.StandbyNote;
+import custody.server.health.SiteReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -120,6 +123,15 @@ public final class StandbyCommand {
       @Mixin Output output) {
     try (CustodyClient client = connection.open()) {
       ZoneClient asked = client.zone(Sites.zone(client.directory(), zone));
+      if (!wait
+          && !SiteReport.mayHaveLeader(
+              SiteReports.askReplicas(
+                  client, Sites.site(client.directory(), zone), connection.timeout()))) {
+        throw new Failure(
+            Exit.NO_ANSWER,
+            "%1$s has no leader. `custody takeover %1$s --dry-run` asks its standbys what they have"
+                .formatted(zone));
+      }
       ZoneInfo info = wait ? awaitCopies(asked, connection.timeout()) : await(asked.info());
       output.show(
           Map.of("protection", info.getProtection(), "stored_copies", info.getStoredCopiesMap()),

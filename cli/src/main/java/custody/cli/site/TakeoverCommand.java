@@ -9,10 +9,13 @@ import custody.cli.Text;
 import custody.cli.input.Times;
 import custody.cli.output.Listing;
 import custody.cli.output.ProgressBar;
+import custody.cli.zone.UndoTakeoverCommand;
 import custody.client.CustodyClient;
 import custody.client.Takeover;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,12 +25,32 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "takeover",
     description = "Have a silent zone's standbys take over its jobs, and list those that are left.",
+    subcommands = UndoTakeoverCommand.class,
+    synopsisSubcommandLabel = "[COMMAND]",
     footer = "%nThe standbys go on if you stop this. It is safe to run it again.")
 public final class TakeoverCommand implements Runnable {
   private static final Duration POLL = Duration.ofSeconds(1);
 
-  @Parameters(paramLabel = "ZONE", description = "The zone that is destroyed or cut off.")
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "ZONE",
+      description = "The zone that is destroyed or cut off.")
   String zone = "";
+
+  @Option(names = "--reason", paramLabel = "TEXT", description = "Why, for each job's lineage.")
+  String reason = "";
+
+  @Option(
+      names = "--dry-run",
+      description =
+          "Only say what each standby would get, and whether it could run that. The zone may be up.")
+  boolean dryRun;
+
+  @Option(
+      names = "--sample",
+      paramLabel = "N",
+      description = "With --dry-run: how many jobs of each kind each standby replays. Default: 10.")
+  @Nullable Integer sample;
 
   @Option(
       names = "--patience",
@@ -41,10 +64,20 @@ public final class TakeoverCommand implements Runnable {
 
   @Override
   public void run() {
+    if (zone.isEmpty()) {
+      throw Failure.badInput("name the zone to take over, or see `custody takeover --help`");
+    } else if (sample != null && (!dryRun || sample < 0)) {
+      throw Failure.badInput("--sample goes only with --dry-run, and cannot be negative");
+    }
     try (CustodyClient client = connection.open()) {
       Takeover takeover =
           client.sink().takeover(Sites.zone(client.directory(), zone), System.err::println);
-      takeover.order();
+      if (dryRun) {
+        new ForecastPrinter(zone, listing)
+            .print(takeover.rehearse(Objects.requireNonNullElse(sample, 10)));
+        return;
+      }
+      takeover.order(reason);
       List<Takeover.Left> left = awaitEnd(takeover) ? List.of() : takeover.explainRemaining();
       listing.print(
           "job kind labels last_step why",
@@ -62,6 +95,7 @@ public final class TakeoverCommand implements Runnable {
             "%s could not be taken over. See \"Jobs that are left\" in docs/takeovers.md",
             Text.count(left.size(), "job"));
       }
+      System.err.printf("To bring the jobs home later, see `custody status %s`.%n", zone);
     }
   }
 

@@ -37,13 +37,19 @@ final class WriteOffCommand implements Runnable {
       description = "Do not wait for it to fall silent. For a zone that is hostile.")
   boolean force;
 
+  @Option(
+      names = "--reason",
+      paramLabel = "TEXT",
+      description = "Why. The sink keeps it, and `status` shows it.")
+  String reason = "";
+
   @Mixin ConnectionOptions connection;
   @Mixin Listing listing;
 
   @Override
   public void run() {
     try (CustodyClient client = connection.open()) {
-      WriteOff writeOff = client.sink().writeOff(zone, System.err::println);
+      WriteOff writeOff = client.sink().writeOff(zone, System.err::println).because(reason);
       List<SinkInfo> shards = List.copyOf(writeOff.shards().values());
       Directory known = Sites.newestIn(shards);
       Site site = Sites.site(known, Sites.zone(known, zone));

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     problem
  * @param format its logged format, or 0 if its leader did not answer
  * @param problems the worst first
+ * @param startWith those of them that stop the whole site
  */
 record SiteStatus(
     String site,
@@ -27,7 +28,9 @@ record SiteStatus(
     List<ReplicaReport> replicas,
     @Nullable ZoneInfo zone,
     @Nullable SinkInfo sink,
-    List<String> problems) {
+    List<String> problems,
+    List<String> startWith,
+    boolean awaitsItsJobs) {
   static SiteStatus of(SiteReport report, Health health) {
     List<Problem> problems = health.of(report);
     String sound = health.isStopped(report) ? "stopped" : "well";
@@ -39,7 +42,9 @@ record SiteStatus(
         report.replicas(),
         report.zone(),
         report.sink(),
-        problems.stream().map(Problem::text).toList());
+        problems.stream().map(Problem::text).toList(),
+        problems.stream().filter(it -> it.kind().comesFirst()).map(Problem::text).toList(),
+        health.awaitsItsJobs(report));
   }
 
   boolean answered() {

@@ -2,6 +2,7 @@ package custody.cli.zone;
 
 import com.google.common.collect.ImmutableMap;
 import custody.api.Caller;
+import custody.api.JobCount;
 import custody.api.LinkInfo;
 import custody.api.Shards;
 import custody.api.Site;
@@ -17,7 +18,10 @@ import custody.server.health.Health;
 import custody.server.health.SiteReport;
 import custody.transport.Directory;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
@@ -48,11 +52,8 @@ public final class StatusCommand implements Callable<Integer> {
   public Integer call() {
     try (CustodyClient client = connection.open(TIMEOUT)) {
       List<SiteReport> answers = askAll(client, names(client.directory()));
-      var health =
-          new Health(
-              needsPeers(answers)
-                  ? askAll(client, Sites.zones(client.directory(), null))
-                  : answers);
+      List<SiteReport> all = withWitnesses(client, answers);
+      var health = new Health(all, countJobs(client, Health.zonesToCount(all), answers));
       List<SiteStatus> sites = answers.stream().map(it -> SiteStatus.of(it, health)).toList();
       if (site == null || sites.size() > 1) {
         int exitCode = showAll(sites, WriteOffStatus.findAll(client.directory(), answers));
@@ -65,9 +66,35 @@ public final class StatusCommand implements Callable<Integer> {
     }
   }
 
-  /** Only the other zones can say whether one that is down was emptied first. */
-  private boolean needsPeers(List<SiteReport> answers) {
-    return site != null && !Shards.isSink(site) && !answers.getFirst().answered();
+  /** Only the other sites can say what became of one that is down, or was restored. */
+  private static List<SiteReport> withWitnesses(CustodyClient client, List<SiteReport> answers) {
+    var others = new ArrayList<>(Sites.names(client.directory()));
+    answers.forEach(it -> others.remove(it.name()));
+    return others.isEmpty()
+            || answers.stream()
+                .allMatch(
+                    it -> it.answered() && (it.zone() == null || it.zone().getRestored().isEmpty()))
+        ? answers
+        : Stream.concat(answers.stream(), askAll(client, others).stream()).toList();
+  }
+
+  /** A count that fails is left out, since the advice holds without it. */
+  private static Map<String, JobCount> countJobs(
+      CustodyClient client, List<String> down, List<SiteReport> shown) {
+    var counts = new HashMap<String, JobCount>();
+    for (SiteReport zone : shown) {
+      try {
+        if (down.contains(zone.name())) {
+          counts.put(zone.name(), client.sink().countWaitingFor(zone.name()));
+        }
+      } catch (CustodyException e) {
+        System.err.println(
+            Text.printable(
+                "The sink cannot count the jobs of %s: %s".formatted(zone.name(), e.getMessage())));
+        break;
+      }
+    }
+    return counts;
   }
 
   /** A zone that the sink has given up is shown as that, whatever its replicas say. */

@@ -59,6 +59,7 @@ final class StatusView {
     ReleaseView.printAll(sites);
     writeOffs.forEach(it -> System.out.println(it.text()));
     printDelays(sites);
+    printReturns(sites);
     printProblems(sites);
   }
 
@@ -104,6 +105,7 @@ final class StatusView {
       printSection(workers(zone));
     }
     printDelays(List.of(site));
+    printReturns(List.of(site));
     printProblems(List.of(site));
   }
 
@@ -226,13 +228,40 @@ final class StatusView {
     }
   }
 
+  /** A zone that is back after a takeover. That is no fault, since its jobs pay elsewhere. */
+  private static void printReturns(List<SiteStatus> sites) {
+    for (SiteStatus site : sites) {
+      if (site.awaitsItsJobs()) {
+        System.out.printf(
+            "%n%1$s is back after a takeover, and holds no job. `custody takeover undo %1$s` brings its jobs home.%n",
+            site.site());
+      }
+    }
+  }
+
+  /**
+   * What stops a whole site comes last, where a terminal shows it, and the sink's before zones'.
+   */
   private static void printProblems(List<SiteStatus> sites) {
-    List<String> lines =
-        sites.stream()
-            .flatMap(site -> site.problems().stream().map(problem -> site.site() + ": " + problem))
-            .toList();
+    var first = new ArrayList<String>();
+    var others = new ArrayList<String>();
+    for (SiteStatus site : sites) {
+      for (String problem : site.problems()) {
+        String line = site.site() + ": " + problem;
+        if (site.startWith().contains(problem)) {
+          first.add(Shards.isSink(site.site()) ? 0 : first.size(), line);
+        } else {
+          others.add(line);
+        }
+      }
+    }
+    printLines("Needs attention:", others);
+    printLines(others.isEmpty() ? "Needs attention:" : "Start here:", first);
+  }
+
+  private static void printLines(String heading, List<String> lines) {
     if (!lines.isEmpty()) {
-      System.out.println("\n" + Style.RED.on("Needs attention:"));
+      System.out.println("\n" + Style.RED.on(heading));
       lines.forEach(line -> System.out.println("  " + Text.printable(line)));
     }
   }

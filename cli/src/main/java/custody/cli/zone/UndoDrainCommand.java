@@ -1,13 +1,11 @@
 package custody.cli.zone;
 
 import static custody.client.CustodyClient.await;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import custody.api.DrainInfo;
 import custody.api.DrainName;
 import custody.api.LinkInfo;
-import custody.api.UndoDrainRequest;
 import custody.cli.ConnectionOptions;
 import custody.cli.Exit;
 import custody.cli.Failure;
@@ -15,25 +13,18 @@ import custody.cli.Sites;
 import custody.cli.Sites.LeftOut;
 import custody.cli.Text;
 import custody.cli.output.Output;
-import custody.cli.output.ProgressBar;
 import custody.client.CustodyClient;
 import custody.client.CustodyException;
-import custody.client.Polling;
 import custody.client.ZoneClient;
 import custody.core.zone.Drains;
 import custody.core.zone.Governance;
-import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -95,19 +86,13 @@ final class UndoDrainCommand implements Callable<Integer> {
   }
 
   private int run(CustodyClient client, ZoneClient home) {
-    DrainInfo undone = cancel ? chosenDrain(home) : onceSettled(home, chosenDrain(home));
-    UndoDrainRequest request = requestFor(undone);
     if (cancel) {
-      var drains =
-          ask(
-              peers(home, undone),
-              it -> client.zone(it).undoDrain(request.toBuilder().setCancel(true).build()));
-      drains.values().removeIf(drain -> !drain.hasPlan());
-      output.say(drains, "Cancelled in %s.".formatted(Text.count(drains.size(), "zone")));
+      returnsOf(client, chosenDrain(home)).cancel(output);
       return Exit.OK;
     }
-    Map<String, DrainInfo> counts = count(client, undone);
-    long total = total(counts);
+    DrainInfo undone = ReturnDrains.onceSettled(home, chosenDrain(home), connection.timeout());
+    ReturnDrains returns = returnsOf(client, undone);
+    Map<String, DrainInfo> counts = returns.count();
     if (dryRun) {
       output.say(
           Maps.transformValues(counts, DrainInfo::getTotal),
@@ -115,55 +100,20 @@ final class UndoDrainCommand implements Callable<Integer> {
               .formatted(
                   Text.count(undone.getMoved(), "job"),
                   undone.getPlan().getId(),
-                  Text.number(total)));
+                  Text.number(ReturnDrains.total(counts))));
       requireSettled(undone);
       return Exit.OK;
     }
     var _ = await(home.reopen());
-    var started =
-        ask(
-            List.copyOf(counts.keySet()),
-            it ->
-                client
-                    .zone(it)
-                    .undoDrain(paced(request, requireNonNull(counts.get(it)).getTotal(), total)));
-    Map<String, DrainInfo> ended = awaitEnd(client, started);
-    int exit = report(client, undone, ended);
+    int exit = report(returns, undone, returns.endings(returns.run(counts, perMinute), output));
     mentionEarlierDrain(client, undone);
     requireSettled(undone);
     return exit;
   }
 
-  private UndoDrainRequest requestFor(DrainInfo undone) {
-    return UndoDrainRequest.newBuilder()
-        .setDrain(DrainName.newBuilder().setZone(zone).setId(undone.getPlan().getId()))
-        .setId("undo-" + UUID.randomUUID().toString().substring(0, 8))
-        .build();
-  }
-
-  /** What each zone would send back, if that is anything or the zone is still sending. */
-  private Map<String, DrainInfo> count(CustodyClient client, DrainInfo undone) {
-    UndoDrainRequest dry = requestFor(undone).toBuilder().setDryRun(true).build();
-    var counts = ask(peers(client.zone(zone), undone), it -> client.zone(it).undoDrain(dry));
-    counts
-        .values()
-        .removeIf(drain ->
-            drain.getTotal() == 0 && drain.getState() == DrainInfo.State.STATE_UNSPECIFIED);
-    return counts;
-  }
-
-  private static long total(Map<String, DrainInfo> drains) {
-    return drains.values().stream().mapToLong(DrainInfo::getTotal).sum();
-  }
-
-  /** A job that was sealed when its drain ended may yet move. It waits no longer than --timeout. */
-  private DrainInfo onceSettled(ZoneClient source, DrainInfo ended) {
-    return ended.getUnsettled() == 0
-        ? ended
-        : Polling.until(
-            () -> await(source.drain(ended.getPlan().getId())),
-            drain -> drain.getUnsettled() == 0,
-            connection.timeout());
+  private ReturnDrains returnsOf(CustodyClient client, DrainInfo undone) {
+    var name = DrainName.newBuilder().setZone(zone).setId(undone.getPlan().getId());
+    return new ReturnDrains(client, name.build(), peers(client.zone(zone), undone), leftOut);
   }
 
   private void requireSettled(DrainInfo undone) {
@@ -180,7 +130,7 @@ final class UndoDrainCommand implements Callable<Integer> {
   private void mentionEarlierDrain(CustodyClient client, DrainInfo undone) {
     latestDrain(client.zone(zone), undone.getStartedMs())
         .ifPresent(earlier -> {
-          long away = total(count(client, earlier));
+          long away = ReturnDrains.total(returnsOf(client, earlier).count());
           if (away > 0) {
             System.err.println(
                 Text.printable(
@@ -225,63 +175,14 @@ final class UndoDrainCommand implements Callable<Integer> {
         .toList();
   }
 
-  /** Each zone gets the share of the pace that it has of the jobs, so all end together. */
-  private UndoDrainRequest paced(UndoDrainRequest request, long jobs, long total) {
-    return perMinute == null || jobs == 0
-        ? request
-        : request.toBuilder().setPerMinute((int) Math.ceilDiv(perMinute * jobs, total)).build();
-  }
-
-  private Map<String, DrainInfo> ask(
-      List<String> zones, Function<String, CompletableFuture<DrainInfo>> call) {
-    var answers = new TreeMap<String, DrainInfo>();
-    Maps.toMap(zones, call::apply)
-        .forEach((name, answer) -> {
-          try {
-            answers.put(name, await(answer));
-          } catch (CustodyException e) {
-            leftOut.add(name, e);
-          }
-        });
-    return answers;
-  }
-
-  private Map<String, DrainInfo> awaitEnd(CustodyClient client, Map<String, DrainInfo> drains) {
-    try (var progress = new ProgressBar("Refilling " + zone, 0)) {
-      return Polling.until(
-          () -> {
-            var now =
-                ask(
-                    List.copyOf(drains.keySet()),
-                    it -> client.zone(it).drain(requireNonNull(drains.get(it)).getPlan().getId()));
-            drains.clear();
-            drains.putAll(now);
-            progress.update(
-                now.values().stream().mapToLong(DrainInfo::getMoved).sum(),
-                now.values().stream().mapToLong(DrainInfo::getTotal).sum(),
-                Maps.filterValues(now, it -> it.getState() == DrainInfo.State.PAUSED)
-                    .keySet()
-                    .stream()
-                    .map(it -> "paused in " + it)
-                    .collect(Collectors.joining(", ")));
-            return now;
-          },
-          now -> now.values().stream().allMatch(Drains::hasEnded),
-          ChronoUnit.FOREVER.getDuration());
-    }
-  }
-
-  private int report(CustodyClient client, DrainInfo undone, Map<String, DrainInfo> ended) {
-    Function<String, DrainWatch> watch = it -> new DrainWatch(it, client.zone(it), output);
-    var endings = new TreeMap<String, DrainWatch.Ending>();
-    ended.forEach((name, drain) ->
-        endings.put(name, watch.apply(name).ending(onceSettled(client.zone(name), drain))));
+  private int report(
+      ReturnDrains returns, DrainInfo undone, Map<String, DrainWatch.Ending> endings) {
     long back = endings.values().stream().mapToLong(it -> it.drain().getMoved()).sum();
     var jobsAway = new JobsAway(zone, undone.getPlan().getId());
     var away = new TreeMap<String, String>();
     if (undone.getUnsettled() == 0 && back != undone.getMoved()) {
       try {
-        away.putAll(jobsAway.find(client));
+        away.putAll(jobsAway.find(returns.client()));
       } catch (CustodyException e) {
         leftOut.add("the search for jobs that are still away", e);
       }
@@ -290,7 +191,7 @@ final class UndoDrainCommand implements Callable<Integer> {
     output.show(
         new Result(undone.getPlan().getId(), undone.getMoved(), back, endings, away),
         () -> {
-          endings.forEach((name, ending) -> watch.apply(name).print(ending));
+          returns.print(endings, output);
           System.out.println(
               Text.printable(
                   "%s is open. This brought back %s of the %s that %s moved."

@@ -6,6 +6,7 @@ import custody.api.LinkInfo;
 import custody.api.SinkJob;
 import custody.api.Site;
 import custody.api.WriteOffReply.Stage;
+import custody.cli.Text;
 import custody.client.CustodyClient;
 import custody.client.WriteOff;
 import custody.server.health.SiteReport;
@@ -13,6 +14,7 @@ import custody.transport.Directory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,7 +97,14 @@ public record WriteOffStatus(
         late.isEmpty()
             ? "%1$s is written off, and its stranded jobs never pay again. `custody federation write-off %1$s` lists them."
             : "%1$s is declared lost, but its write-off is not known to be final at %2$s. Create none of its jobs again until `custody federation write-off %1$s` has listed them.";
+    String reason =
+        reports.stream()
+            .flatMap(it -> Stream.ofNullable(it.sink()))
+            .flatMap(it -> Stream.ofNullable(it.getWriteOffReasonsMap().get(zone)))
+            .findFirst()
+            .map(it -> " It was given up by " + Text.printable(it))
+            .orElse("");
     return new WriteOffStatus(
-        zone, late.isEmpty(), text.formatted(zone, String.join(", ", late)), null);
+        zone, late.isEmpty(), text.formatted(zone, String.join(", ", late)) + reason, null);
   }
 }

@@ -40,7 +40,8 @@ final class FakeFederation {
       throw new IllegalStateException(failure);
     }
     clockMs++;
-    return Overview.readings(reports.values().stream().map(this::sample).toList(), inDetail);
+    return Overview.readings(
+        reports.values().stream().map(this::sample).toList(), Map.of(), inDetail);
   }
 
   synchronized void editZone(String name, Consumer<ZoneInfo.Builder> edit) {

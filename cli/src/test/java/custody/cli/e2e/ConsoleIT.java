@@ -161,7 +161,8 @@ class ConsoleIT {
     browser.awaitText(".drains", "slow-z01", "slow-z02");
     try (var processes = CLUSTER.processes()) {
       List.of(1, 2).forEach(number -> processes.kill(Node.replica("z02", number)));
-      browser.awaitText(".attention", "it has no leader", "replica 2 is down", "Start it");
+      browser.awaitText(
+          ".attention", "it has no leader", "replica 2 is down", "start its replicas");
       browser.awaitText("[data-key='z02 slow-z02']", "unknown", "z02 does not answer");
       browser.awaitText("[data-key='z01 slow-z01']", "stalled", "z02 is down");
       browser.screenshot("dead-zone");

@@ -32,13 +32,13 @@ class RolesIT {
           entry(
               "Zone/(CreateJob|RetireJob|RetryJob|PauseJob|UpgradeJob|SetCode|QueryJob|SendToJob|Move|Abort|SetPolicy|StartDrain|UndoDrain|UpdateDrain|Close|Reopen|SetRoster|SetStandbys|RecoverZone|SetSite|Finalize)|Replica/Vouch",
               "z01/operator"),
-          entry(
-              "Zone/(Get.*|List.*|PreviewDrain|WatchDrain)|Sink/GetSink", ".*/(operator|auditor)"),
+          entry("Zone/(Get.*|List.*|Preview.*|WatchDrain)|Sink/GetSink", ".*/(operator|auditor)"),
           entry("Sink/(GetHeads|ListHeads|GetTakenRecords)", ".*/(operator|auditor)|z0./peer"),
           entry("Sink/(ListPayments|ListInDoubt)", "sink/(operator|auditor)"),
           entry(
               "Sink/(SetSite|AcceptClocks|BackUp|ExcuseZones|Finalize|ArchivePayments|WriteOff|OrderTakeover)",
               "sink/operator"),
+          entry("Zone/ReplayCopy", "(z01|sink)/operator"),
           entry("Sink/(Reserve|Advance|AddInstructions)", "z0./peer"),
           entry("Sink/ReportSteps", "z0./(worker|peer)"),
           entry("Sink/Write", "z0./worker"),

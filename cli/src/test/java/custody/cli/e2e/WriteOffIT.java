@@ -60,13 +60,20 @@ class WriteOffIT {
               "write-off",
               "z02",
               "--accept-risk",
+              "--reason=site closed",
               "--credentials=.custody/sink/operator",
               "--timeout=10s");
       unfinished.exits(3).says("z02 is declared lost at sink", "waits for the records of z03");
       assertThat(unfinished.out()).isEmpty();
       assertThatThrownBy(() -> client.sink().stranded("z02").toList())
           .hasMessageContaining("not final");
-      cluster.run("status", "z02").exits(1).says("declared lost", "Create none of its jobs again");
+      cluster
+          .run("status", "z02")
+          .exits(1)
+          .says(
+              "declared lost",
+              "Create none of its jobs again",
+              "by sink/operator/operator: site closed");
       cluster.run("status", "sink").exits(1).says("its write-off of z02 is not final");
       processes.nodes("z03").forEach(processes::resume);
       List<JsonObject> stranded =

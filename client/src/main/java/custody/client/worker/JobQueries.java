@@ -1,9 +1,11 @@
 package custody.client.worker;
 
 import com.google.common.base.Ascii;
+import custody.api.CopyToReplay;
 import custody.api.Limits;
 import custody.api.Query;
 import custody.api.QueryAnswer;
+import custody.api.Start;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,6 +24,27 @@ final class JobQueries {
     this.room = room;
   }
 
+  /** The copy's job is not among the worker's, so nothing that it computes reaches the sink. */
+  void addReplay(Query query, @Nullable KindVersions code) {
+    CopyToReplay copy = query.getReplay();
+    if (code == null || code.lackedAfter(copy.getStep(), copy.getVersions()).isPresent()) {
+      refuse(query, "the worker lacks a version of " + copy.getKind() + " that the job needs");
+      return;
+    }
+    var start =
+        Start.newBuilder()
+            .setJob(query.getJob())
+            .setState(copy.getState())
+            .setStep(copy.getStep())
+            .setSalt(copy.getSalt())
+            .setLastStep(Math.min(query.getStep(), copy.getStep() + Task.REPLAY_STEPS));
+    var run = new RunningJob(start.build(), copy.getKind(), code, 0);
+    run.versions = copy.getVersions();
+    run.inputs = new LiveInputs();
+    run.inputs.onAnswer(copy.getInputsList());
+    waiting.add(new Waiting(query, run));
+  }
+
   void add(Query query, @Nullable RunningJob run) {
     if (run == null || run.epoch != query.getEpoch()) {
       zone.add(answerTo(query));
@@ -38,7 +61,7 @@ final class JobQueries {
   private boolean isDealtWith(Query query, RunningJob run, Consumer<Task> compute) {
     if (run.phase == RunningJob.Phase.DROPPED) {
       zone.add(answerTo(query));
-    } else if (run.versions != null && run.step >= query.getStep()) {
+    } else if (query.hasReplay() || (run.versions != null && run.step >= query.getStep())) {
       compute.accept(new Task(run, room, query));
     } else if (run.phase == RunningJob.Phase.FAILED) {
       zone.add(answerTo(query).setProblem("the job has failed: " + run.problem));
@@ -52,7 +75,9 @@ final class JobQueries {
     switch (computed) {
       case Computed.Answered(_, long step, String answer) ->
           zone.add(answerTo(query).setStep(step).setAnswer(answer));
-      case Computed.Failed(_, String problem, _) -> refuse(query, problem);
+      // R16: another site asks for a replay.
+      case Computed.Failed(_, String problem, String publicProblem) ->
+          refuse(query, query.hasReplay() ? publicProblem : problem);
       default -> zone.add(answerTo(query));
     }
   }

@@ -15,6 +15,7 @@ import custody.lineage.Hashes;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +76,8 @@ public final class Task {
       RunningJob run, Room room, ByteString fromState, long fromStep, @Nullable Query query) {
     this.query = query;
     this.asksVersions = run.versions == null;
-    this.version = run.versionAt(query == null ? fromStep + 1 : Long.MAX_VALUE);
+    this.version =
+        run.versionAt(query == null || query.hasReplay() ? fromStep + 1 : Long.MAX_VALUE);
     this.stateVersion = run.versionAt(fromStep);
     this.inputs =
         run.inputs == null || !run.code.isLive(version) ? null : run.inputs.after(fromStep);
@@ -134,7 +136,7 @@ public final class Task {
   /** Calls the step function. Whatever it throws or returns, this returns an answer. */
   public Computed compute(Job job) {
     if (query != null) {
-      return answer(job, query);
+      return query.hasReplay() ? replayCopy(job) : answer(job, query);
     } else if (window != null && window.isFullOfResults()) {
       return new Computed.PutBack(this);
     } else if (asksVersions) {
@@ -214,6 +216,23 @@ public final class Task {
           : new Computed.Failed(this, "the answer is over " + Limits.JOB_MESSAGE_BYTES + " bytes");
     } catch (Throwable e) {
       return new Computed.Failed(this, "the query threw " + e);
+    }
+  }
+
+  /** Answers with the hash of the state after the last paid step that this version can reach. */
+  private Computed replayCopy(Job job) {
+    long number = fromStep;
+    ByteString state = fromState;
+    try {
+      while (number < Math.min(toStep, lastPaidStep)) {
+        number++;
+        state =
+            stateAfter(checked(step(job, number == fromStep + 1 ? converted(job) : state, number)));
+      }
+      return new Computed.Answered(
+          this, number, HexFormat.of().formatHex(Hashes.state(run.salt(), state).toByteArray()));
+    } catch (Throwable e) {
+      return new Computed.Failed(this, "step " + number + " threw " + e.getClass().getName());
     }
   }
 

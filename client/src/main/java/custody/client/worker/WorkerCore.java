@@ -139,7 +139,7 @@ public final class WorkerCore {
         case START -> runs.start(order.getStart(), heldUpMs < Alarms.SLOT_MS ? 0 : heldUpMs, nowMs);
         case STOP -> runs.stop(order.getStop(), nowMs);
         case WAKE -> runs.onWake(order.getWake(), nowMs);
-        case QUERY -> queries.add(order.getQuery(), runs.get(order.getQuery().getJob()));
+        case QUERY -> onQuery(order.getQuery());
         case PEEK -> runs.peek(order.getPeek(), nowMs);
         case REHEARSE, ORDER_NOT_SET -> {}
       }
@@ -149,6 +149,15 @@ public final class WorkerCore {
     }
     isCodeRefused = orders.getRefusedKindsCount() > 0;
     dismissed |= orders.getDismissed();
+  }
+
+  private void onQuery(Query query) {
+    if (query.hasReplay()) {
+      String kind = query.getReplay().getKind();
+      queries.addReplay(query, kinds.contains(kind) ? runs.versionsOf(kind) : null);
+    } else {
+      queries.add(query, runs.get(query.getJob()));
+    }
   }
 
   /** Asks the zone to take its jobs, which run on until it does. */

@@ -17,13 +17,17 @@ import custody.core.term.Term;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends back the jobs that another zone's drain brought here. It does so by an ordinary drain of
- * this zone's, so both zones' policies apply, and this zone's operators can pause it.
+ * Sends back the jobs that another zone's drain or takeover brought here. It does so by an ordinary
+ * drain of this zone's, so both zones' policies apply, and this zone's operators can pause it.
  */
 public record Undoing(Term term, Queries queries, DrainHandler drains) {
   public void onRequest(Caller caller, UndoDrainRequest request, Answer answer) {
     Access.checkUndoDrain(term.state().name(), caller, request.getDrain().getZone());
-    Inputs.name("the id of the drain to undo", request.getDrain().getId());
+    if (!request.getDrain().getTakeover()) {
+      Inputs.name("the id of the drain to undo", request.getDrain().getId());
+    } else if (!request.getDrain().getId().isEmpty()) {
+      throw Refused.invalid("a takeover has no id; leave it out");
+    }
     term.barriers().after(answer, () -> decide(caller, request, answer));
   }
 
@@ -73,7 +77,8 @@ public record Undoing(Term term, Queries queries, DrainHandler drains) {
         .setUndoes(request.getDrain())
         .addTo(request.getDrain().getZone())
         .setPerMinute(request.getPerMinute())
-        .setReason("undo " + request.getDrain().getId())
+        .setReason(
+            "undo " + (request.getDrain().getTakeover() ? "takeover" : request.getDrain().getId()))
         .build();
   }
 

@@ -1,5 +1,7 @@
 package custody.core.leader;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import custody.api.Caller;
 import custody.api.CloseReply;
 import custody.api.CloseRequest;
@@ -64,6 +66,10 @@ record GovernanceHandler(
         .newsIn(federation)
         .forEach(site -> commands.add(Command.newBuilder().setLearnSite(site)));
     if (!term.state().isFounded()) {
+      checkState(
+          !roster.isEmpty(),
+          "this replica has no data and no roster: run `custody keys renew-tls %s`, and copy its directory here",
+          term.state().name());
       commands.add(Command.newBuilder().setSetRoster(roster));
     }
     if (commands.isEmpty()) {

@@ -45,7 +45,9 @@ import custody.core.queries.Queries;
 import custody.core.restore.Recoveries;
 import custody.core.rows.JobRow;
 import custody.core.standby.Standbys;
+import custody.core.takeover.CopyReplay;
 import custody.core.takeover.Obstacles;
+import custody.core.takeover.Preview;
 import custody.core.takeover.Takeovers;
 import custody.core.term.Lane;
 import custody.core.term.RestoreCheck;
@@ -275,6 +277,22 @@ public final class ZoneLeader implements Leader {
               request,
               answer,
               to -> new Obstacles(term, sink, request.getGetTakeoverObstacles(), to));
+      case PREVIEW_TAKEOVER ->
+          queries.work(
+              caller,
+              request,
+              answer,
+              to -> new Preview(term, sink, request.getPreviewTakeover(), to));
+      case REPLAY_COPY ->
+          queries.work(
+              caller,
+              request,
+              answer,
+              to ->
+                  () -> {
+                    new CopyReplay(term.state(), jobQueries).onRequest(request.getReplayCopy(), to);
+                    return false;
+                  });
       default -> queries.onRequest(caller, request, answer);
     }
   }

@@ -21,6 +21,7 @@ import custody.core.workers.Workers;
 import custody.core.zone.ZoneJob;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.Function;
 
 /**
  * J5: has workers answer questions about their jobs. It first asks the sink for the job's head and
@@ -30,7 +31,7 @@ public final class QueryHandler {
   /** An order or its answer is lost with its stream. The caller then asks again. */
   private static final int PATIENCE_MS = 15_000;
 
-  private record Asked(Answer answer, long untilMs) {}
+  private record Asked(Answer answer, Function<QueryAnswer, Reply.Builder> toReply, long untilMs) {}
 
   private final Term term;
   private final SinkLinks sink;
@@ -75,9 +76,19 @@ public final class QueryHandler {
             .setStep(atSink.getLastStep())
             .setQuestion(request.getQuestion());
     if (job != null && job.hash().equals(atSink.getHead().getHash()) && workers.ask(job, query)) {
-      asked.put(query.getId(), new Asked(answer, term.nowMs() + PATIENCE_MS));
+      asked.put(query.getId(), new Asked(answer, QueryHandler::reply, term.nowMs() + PATIENCE_MS));
     } else {
-      answer.send(reply(QueryJobReply.newBuilder()));
+      answer.send(reply(QueryAnswer.getDefaultInstance()));
+    }
+  }
+
+  /** Asks for a replay. If no worker answers, {@code toReply} gets an answer with no result. */
+  public void askAnyWorker(
+      Query.Builder query, Answer answer, Function<QueryAnswer, Reply.Builder> toReply) {
+    if (workers.askAny(query.setId(nextId()))) {
+      asked.put(query.getId(), new Asked(answer, toReply, term.nowMs() + PATIENCE_MS));
+    } else {
+      answer.send(toReply.apply(QueryAnswer.getDefaultInstance()));
     }
   }
 
@@ -92,25 +103,27 @@ public final class QueryHandler {
   public void onAnswer(QueryAnswer heard) {
     Asked query = asked.remove(heard.getId());
     if (query != null) {
-      var result = QueryJobReply.newBuilder();
       query
           .answer()
           .send(
-              switch (heard.getResultCase()) {
-                case ANSWER -> reply(result.setAnswer(heard.getAnswer()).setStep(heard.getStep()));
-                case PROBLEM -> Refused.notNow(heard.getProblem()).reply();
-                case RESULT_NOT_SET -> reply(result);
-              });
+              heard.hasProblem()
+                  ? Refused.notNow(heard.getProblem()).reply()
+                  : query.toReply().apply(heard));
     }
   }
 
   public void tick() {
     while (!asked.isEmpty() && asked.firstEntry().getValue().untilMs() <= term.nowMs()) {
-      asked.pollFirstEntry().getValue().answer().send(reply(QueryJobReply.newBuilder()));
+      onAnswer(QueryAnswer.newBuilder().setId(asked.firstEntry().getKey()).build());
     }
   }
 
-  private static Reply.Builder reply(QueryJobReply.Builder result) {
-    return Reply.newBuilder().setQueryJob(result);
+  private static Reply.Builder reply(QueryAnswer heard) {
+    var result = QueryJobReply.newBuilder();
+    return Reply.newBuilder()
+        .setQueryJob(
+            heard.hasAnswer()
+                ? result.setAnswer(heard.getAnswer()).setStep(heard.getStep())
+                : result);
   }
 }

@@ -461,8 +461,16 @@ public final class SinkLeader implements Leader {
         answer,
         () ->
             new HeadPage(
-                    request.getListHeads(), state.trust().writtenOff(), state.ledger().offset())
+                    request.getListHeads(),
+                    state.trust().writtenOff(),
+                    state.ledger().offset(),
+                    nowByRowsMs())
                 ::read);
+  }
+
+  /** The rows lack a change of the date that is still on its way to the log. */
+  private long nowByRowsMs() {
+    return calendar.estimateMs() - calendar.offsetMs() + state.ledger().offset().ms();
   }
 
   /** Payments are dated by the calendar, which the caller's clock may be far ahead of. */
@@ -577,10 +585,11 @@ public final class SinkLeader implements Leader {
     long overdueByMs = Integer.toUnsignedLong(request.getGetHeads().getOverdueByMs());
     if (overdueByMs > 0) {
       boolean pays = calendar.isAgreed() && gate.isOpen();
-      // The rows lack a change of the date that is still on its way to the log.
-      long nowMs = calendar.estimateMs() - calendar.offsetMs() + state.ledger().offset().ms();
+
       reply.setGetHeads(
-          pays ? Overdue.among(reply.getGetHeads(), overdueByMs, nowMs) : HeadsReply.newBuilder());
+          pays
+              ? Overdue.among(reply.getGetHeads(), overdueByMs, nowByRowsMs())
+              : HeadsReply.newBuilder());
     }
     if (request.getGetHeads().getOnceShipped() && recovery.awaitsMore()) {
       reply.getGetHeadsBuilder().setAwaitsRecords(true);
@@ -595,9 +604,9 @@ public final class SinkLeader implements Leader {
           .setAwaiting(gate.describe())
           .setNoOffsiteLog(gate.hasResumed() && !offsiteChoice.expectsLog() ? noOffsiteLog() : "")
           .addAllDeclaredLost(writeOffs.describe())
-          .addAllAbsences(absences.describe())
           .addAllAwaitedZones(gate.awaitedZones())
           .setArchiveProblem(archive.problem());
+      absences.describe(reply.getGetSinkBuilder());
       shipper.describe(calendar.reachedMs()).ifPresent(reply.getGetSinkBuilder()::setOffsite);
       if (state.recovery().number() > 0) {
         reply.getGetSinkBuilder().setRecovery(recovery.describe());

@@ -7,6 +7,7 @@ import custody.api.Request;
 import custody.api.SetSiteReply;
 import custody.api.Shards;
 import custody.api.SinkInfo;
+import custody.api.WriteOffRequest;
 import custody.core.Committed;
 import custody.core.Format;
 import custody.core.KnownSites;
@@ -184,7 +185,12 @@ public final class SinkState {
       case ADD_INSTRUCTIONS ->
           reply.setAddInstructions(new Instructions(ledger, trust).apply(call));
       case WRITE_OFF -> {
-        GrownLists.onNoted(request.getWriteOff(), totals);
+        WriteOffRequest writeOff = request.getWriteOff();
+        if (writeOff.getReason().isEmpty()) {
+          GrownLists.onNoted(writeOff, totals);
+        } else {
+          totals.putWriteOffReasons(writeOff.getZone(), writeOff.getReason());
+        }
         yield reply;
       }
       case SET_SITE -> {
@@ -202,9 +208,7 @@ public final class SinkState {
     if (change.getEnded() && !ledger.lostZones().contains(zone)) {
       ledger.absences().end(zone);
     } else if (!change.getEnded() && ledger.outbox().hasLog()) {
-      ledger
-          .absences()
-          .begin(zone, trust.standbyNote(zone), change.getRequestedBy(), recovery.number());
+      ledger.absences().begin(change, trust.standbyNote(zone), recovery.number());
     }
   }
 

@@ -69,7 +69,7 @@ public final class Obstacles implements Work {
     return true;
   }
 
-  private static Head checked(Head head) {
+  static Head checked(Head head) {
     Inputs.name("a job's id", head.getJob());
     try {
       var _ = Labels.decode(head.getLabels());

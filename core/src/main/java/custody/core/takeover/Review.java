@@ -216,7 +216,8 @@ final class Review {
         .addJobsBuilder()
         .setCited(cited)
         .setAbsence(absence.getNumber())
-        .setReason(absence.getZone() + " is absent")
+        .setReason(
+            absence.getReason().isEmpty() ? absence.getZone() + " is absent" : absence.getReason())
         .setFootprintBytes(
             copy == null
                 ? context.term().pool().footprints().toStart(requireNonNull(job))

@@ -154,6 +154,22 @@ public final class Workers {
     return true;
   }
 
+  /** Passes a replay to a worker that has its kind. Returns false if none can take it now. */
+  public boolean askAny(Query.Builder query) {
+    List<WorkerLink> able =
+        pool.all().stream()
+            .filter(
+                it -> it.isReady() && it.answersQueries && it.unobeyedBytes() < MOST_UNOBEYED_BYTES)
+            .filter(it -> it.kinds.contains(query.getReplay().getKind()))
+            .toList();
+    if (able.isEmpty()) {
+      return false;
+    }
+    // They take turns, so that a sample tries each of them.
+    able.get(Math.floorMod(query.getId(), able.size())).order(Order.newBuilder().setQuery(query));
+    return true;
+  }
+
   private @Nullable WorkerLink runnerOf(@Nullable ZoneJob job) {
     Placement placement = placements.get(job);
     return placement != null && placement.isStarted() && placement.worker.isAttached()

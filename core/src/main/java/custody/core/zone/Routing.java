@@ -8,6 +8,7 @@ import custody.api.Head;
 import custody.api.LeftJob;
 import custody.api.MoveReply.Outcome;
 import custody.api.Policy;
+import custody.api.RecordType;
 import custody.core.Feature;
 import custody.core.Inputs;
 import custody.core.Lru;
@@ -16,6 +17,7 @@ import custody.core.log.CreateJob;
 import custody.core.policy.Ruling;
 import custody.core.rows.Episode;
 import custody.lineage.Labels;
+import custody.lineage.Succession;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -190,8 +192,15 @@ public final class Routing {
             && (!plan.hasUndoes() || cameBy(plan.getUndoes(), zone.jobs().find(job.getJob())));
   }
 
-  /** Whether the job's present stay began with a Seal of that drain, which has the drain's id. */
+  /** Whether the job's present stay began with that takeover, or a Seal that has the drain's id. */
   private boolean cameBy(DrainName drain, ZoneJob job) {
+    if (drain.getTakeover()) {
+      CustodyRecord first =
+          Succession.lastTakeoverEpoch(job.epoch) == 0 ? null : zone.archive().arrivalOf(job);
+      return first != null
+          && first.getType() == RecordType.TAKEOVER
+          && first.getPeer().equals(drain.getZone());
+    }
     Episode arrival = zone.history().arrivalOf(job, zone.archive());
     if (arrival == null) {
       return false;

@@ -61,7 +61,7 @@ final class LedgerTest {
     ledger.putJob(sealed.build());
     var listed = ListHeadsRequest.getDefaultInstance();
     assertThat(
-            new HeadPage(listed, List.of(), Offset.exact(0))
+            new HeadPage(listed, List.of(), Offset.exact(0), 0)
                 .read(ledger.store())
                 .getListHeads()
                 .getJobsList())
@@ -81,7 +81,7 @@ final class LedgerTest {
     var count = ListHeadsRequest.newBuilder().setWaitingFor("z1").setCountOnly(true).build();
 
     HeadsReply page =
-        new HeadPage(count, List.of(), Offset.exact(0)).read(ledger.store()).getListHeads();
+        new HeadPage(count, List.of(), Offset.exact(0), 0).read(ledger.store()).getListHeads();
 
     assertThat(page.getCount()).isEqualTo(each);
     assertThat(page.getJobsList()).isEmpty();

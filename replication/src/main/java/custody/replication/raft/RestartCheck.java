@@ -223,8 +223,7 @@ final class RestartCheck {
       return "its start";
     }
     if (survey.missing().isEmpty()) {
-      return "its group's data: most replicas have none, and init did not make their directories;"
-          + " restore the disks, or accept the loss by vouching for each replica."
+      return "its group's data: most replicas have none, and init did not make their directories."
           + " For a new site, run `custody replica found`";
     }
     return survey.missing().stream()

@@ -30,9 +30,11 @@ import static java.util.Comparator.comparingLong;
 import custody.api.Alarm;
 import custody.api.DrainInfo;
 import custody.api.GrownList;
+import custody.api.JobCount;
 import custody.api.LinkInfo;
 import custody.api.Losses;
 import custody.api.LostZone;
+import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.api.Versions;
 import custody.api.WorkerInfo;
@@ -56,12 +58,21 @@ public final class Health {
   private final Map<String, Long> newestVersions;
   private final RestoredZones restored;
   private final List<String> shutShards;
+  private final Outages outages;
 
   /** Of each zone, what the peer that has heard its latest advert knows. */
   private final Map<String, LinkInfo> lastHeard;
 
   /** Each site's knowledge of the others is compared with the newest that any of these has. */
   public Health(List<SiteReport> sites) {
+    this(sites, Map.of());
+  }
+
+  /**
+   * Also takes the sink's count of the jobs of each zone that is {@linkplain #zonesToCount down}.
+   */
+  public Health(List<SiteReport> sites, Map<String, JobCount> counts) {
+    outages = new Outages(sites, counts);
     newestVersions = KeyProblems.versionsKnownTo(sites);
     restored = new RestoredZones(sites);
     shutShards = sites.stream().filter(SiteReport::isShutShard).map(SiteReport::name).toList();
@@ -84,13 +95,38 @@ public final class Health {
         && lastHeard.getOrDefault(site.name(), LinkInfo.getDefaultInstance()).getEmptied();
   }
 
+  /** Whether it is a sound zone that has yet to get its jobs back after a takeover. */
+  public boolean awaitsItsJobs(SiteReport site) {
+    ZoneInfo zone = site.zone();
+    return zone != null
+        && outages.isBackWithNoJob(zone)
+        && zone.getRestored().isEmpty()
+        && !zone.getClosed();
+  }
+
+  /** The zones that are down by a fault, if the sink can count their jobs. */
+  public static List<String> zonesToCount(List<SiteReport> sites) {
+    var health = new Health(sites);
+    List<SiteReport> shards = sites.stream().filter(it -> Shards.isSink(it.name())).toList();
+    if (shards.isEmpty() || !shards.stream().allMatch(SiteReport::isWholeShard)) {
+      return List.of();
+    }
+    return sites.stream()
+        .filter(it ->
+            !it.answered()
+                && !health.isStopped(it)
+                && health.newestVersions.getOrDefault(it.name(), 0L) < Long.MAX_VALUE)
+        .map(SiteReport::name)
+        .toList();
+  }
+
   /** The worst first. A site is well only if there are none. */
   public List<Problem> of(SiteReport site) {
     if (isStopped(site)) {
       return List.of();
     }
     var problems = new ArrayList<Problem>();
-    ReplicaProblems.find(site, problems);
+    ReplicaProblems.find(site, outages, problems);
     KeyProblems.find(site, newestVersions, problems);
     if (site.zone() != null) {
       ZoneInfo zone = restored.withoutTheirFaults(site.zone());
@@ -100,7 +136,7 @@ public final class Health {
       ProtectionProblems.check(zone.getProtection(), problems);
     }
     if (site.sink() != null) {
-      checkSink(site.sink(), problems);
+      checkSink(site.name(), site.sink(), problems);
     }
     problems.sort(comparing(Problem::kind));
     return problems.stream().distinct().toList();
@@ -112,6 +148,11 @@ public final class Health {
           ZONE_RESTORED.saying(
               "it is being recovered from a restore. Follow that with `custody zone recover %s`",
               zone.getSite().getName()));
+    } else if (!zone.getRestored().isEmpty() && outages.isBackWithNoJob(zone)) {
+      problems.add(
+          ZONE_RESTORED.saying(
+              "it is back after a takeover, but has lost its data: %1$s. Unless you can start it on its original disks, run `custody keys rotate-signing %2$s --accept-risk`, give it its policy again, and run `custody zone recover %2$s --accept-risk`. See \"Rebuild a destroyed zone\" in docs/takeovers.md",
+              zone.getRestored(), zone.getSite().getName()));
     } else if (!zone.getRestored().isEmpty()) {
       long disputed = restored.countDisputesCausedBy(zone.getSite().getName());
       problems.add(
@@ -282,22 +323,22 @@ public final class Health {
                     : to.contains(link.getZone()) && Collections.disjoint(to, open));
   }
 
-  private static String waysOutOfWaiting(SinkInfo sink) {
+  private static String waysOutOfWaiting(String shard, SinkInfo sink) {
+    if (sink.getRecovery().getUnderWay()) {
+      return "Run `custody ledger recover %s`, which tells the zones of its new replicas and follows the recovery. Start any of these zones that are down, and upgrade any that run a release before 0.5.0. See \"The sink is lost\" in docs/disasters.md"
+          .formatted(shard);
+    }
     return sink.getAwaitedZonesCount() == 0
         ? "See \"The sink is waiting\" in the manual"
-        : ("Start these zones%s, or read \"The sink is waiting\" in the manual and run `custody"
-                + " federation excuse %s`")
-            .formatted(
-                sink.getRecovery().getUnderWay()
-                    ? " and upgrade any that run a release before 0.5.0"
-                    : "",
-                String.join(" ", sink.getAwaitedZonesList()));
+        : "Start these zones, or read \"The sink is waiting\" in the manual and run `custody federation excuse %s`"
+            .formatted(String.join(" ", sink.getAwaitedZonesList()));
   }
 
-  private static void checkSink(SinkInfo sink, List<Problem> problems) {
+  private static void checkSink(String shard, SinkInfo sink, List<Problem> problems) {
     Losses.in(sink).ifPresent(loss -> problems.add(SINK_HALTED.saying("%s", loss)));
     if (!sink.getAwaiting().isEmpty() && sink.getHalted().isEmpty()) {
-      problems.add(SINK_WAITING.saying("it %s. %s", sink.getAwaiting(), waysOutOfWaiting(sink)));
+      problems.add(
+          SINK_WAITING.saying("it %s. %s", sink.getAwaiting(), waysOutOfWaiting(shard, sink)));
     }
     for (LostZone lost : sink.getDeclaredLostList()) {
       problems.add(

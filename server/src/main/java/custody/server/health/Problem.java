@@ -66,6 +66,14 @@ public record Problem(Kind kind, Severity severity, String text) {
       return severity;
     }
 
+    /** Whether it stops a whole site. Most other problems then follow from it. */
+    public boolean comesFirst() {
+      return this == NO_LEADER
+          || this == SINK_HALTED
+          || this == SINK_WAITING
+          || this == ZONE_RESTORED;
+    }
+
     @FormatMethod
     Problem saying(String format, Object... arguments) {
       return new Problem(this, severity, format.formatted(arguments));

@@ -21,9 +21,10 @@ final class ProtectionProblems {
     for (Absence absence : sink.getAbsencesList()) {
       problems.add(
           ZONE_ABSENT.saying(
-              "%1$s is absent%2$s, so its standbys (%3$s) take over its jobs. `custody takeover %1$s` lists any that are left. Start %1$s again, or write it off",
+              "%1$s is absent%2$s, so its standbys (%3$s) take over its jobs. `custody status %1$s` says what to do next",
               absence.getZone(),
-              absence.getRequestedBy().isEmpty() ? "" : " by order of " + absence.getRequestedBy(),
+              (absence.getRequestedBy().isEmpty() ? "" : " by order of " + absence.getRequestedBy())
+                  + (absence.getReason().isEmpty() ? "" : " (" + absence.getReason() + ")"),
               String.join(", ", absence.getStandbysList())));
     }
   }

@@ -20,7 +20,7 @@ public final class ReplicaProblems {
 
   private ReplicaProblems() {}
 
-  static void find(SiteReport site, List<Problem> problems) {
+  static void find(SiteReport site, Outages outages, List<Problem> problems) {
     long serving = 0;
     for (ReplicaReport replica : site.replicas()) {
       serving += checkServes(site, replica, problems) ? 1 : 0;
@@ -34,7 +34,7 @@ public final class ReplicaProblems {
     Releases.checkUpgradable(site, problems);
     int all = site.replicas().size();
     if (!site.answered()) {
-      problems.add(unanswered(site));
+      problems.add(unanswered(site, outages));
     } else if (serving < all && serving <= all / 2 + 1) {
       problems.add(
           NO_SPARE.saying(
@@ -68,7 +68,7 @@ public final class ReplicaProblems {
               number,
               replica.obstacle(),
               suspended ? ", and is suspended" : "",
-              replica.distrusted() ? "" : ". Start it, or replace it"));
+              replica.distrusted() || !site.answered() ? "" : ". Start it, or replace it"));
     } else if (!replica.serves()) {
       problems.add(REPLICA_WAITING.saying("replica %d %s", number, replica.obstacle()));
     } else if (suspended && leaders.isEmpty()) {
@@ -93,20 +93,19 @@ public final class ReplicaProblems {
     return false;
   }
 
-  private static Problem unanswered(SiteReport site) {
+  private static Problem unanswered(SiteReport site, Outages outages) {
     if (site.replicas().stream().anyMatch(ReplicaReport::distrusted)) {
       return NO_ANSWER.saying(
           "its state is unknown, and it may be well: check your credentials and the federation file");
     }
     if (site.error().isEmpty()) {
-      return NO_LEADER.saying(
-          "it has no leader, and serves nothing until enough replicas are back");
+      return NO_LEADER.saying("it has no leader, and serves nothing. %s", outages.advise(site));
     }
     return site.replicas().stream().anyMatch(ReplicaReport::leads)
         ? NO_ANSWER.saying("its leader does not answer (%s). See that replica's log", site.error())
         : NO_LEADER.saying(
-            "it has no leader, though most replicas run (%s). Check the links between them",
-            site.error());
+            "it has no leader, though most replicas run (%s). Check the links between them. %s",
+            site.error(), outages.advise(site));
   }
 
   /** Compaction and a peer's copy need room in proportion to the data. */

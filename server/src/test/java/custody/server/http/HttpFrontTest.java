@@ -279,6 +279,7 @@ class HttpFrontTest implements Backend {
             .setRoster(Files.readString(home.resolve("z01/replica-1").resolve(SiteKeys.ROSTER)))
             .setHeld(7)
             .setOutOfPlace(2)
+            .putStoredCopies("z02", 1)
             .addLinks(
                 LinkInfo.newBuilder()
                     .setZone("z02")

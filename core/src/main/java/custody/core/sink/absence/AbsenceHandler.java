@@ -5,10 +5,12 @@ import custody.api.Caller;
 import custody.api.OrderTakeoverReply;
 import custody.api.OrderTakeoverRequest;
 import custody.api.Reply;
+import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.core.Allowance;
 import custody.core.Answer;
 import custody.core.Host;
+import custody.core.Inputs;
 import custody.core.Proposals;
 import custody.core.Refused;
 import custody.core.log.Command;
@@ -65,8 +67,9 @@ public final class AbsenceHandler {
 
   public void onOrder(Caller caller, OrderTakeoverRequest request, Answer answer) {
     String zone = writeOffs.knownZone(request.getZone());
+    String reason = Inputs.reason(request.getReason());
     requirePossible(zone);
-    long waitMs = calledMs.getOrDefault(zone, ledSinceMs) + IN_TOUCH_MS - host.monotonicMs();
+    long waitMs = IN_TOUCH_MS - silenceMs(zone);
     if (waitMs > 0 && !absences.isAbsent(zone) && !isLost(zone)) {
       answer.send(
           Reply.newBuilder().setOrderTakeover(OrderTakeoverReply.newBuilder().setWaitMs(waitMs)));
@@ -75,7 +78,11 @@ public final class AbsenceHandler {
     Answer shipped = onceShipped(caller, 0, answer);
     proposals.submit(
         Command.newBuilder()
-            .setNoteAbsence(Absence.newBuilder().setZone(zone).setRequestedBy(caller.toString())),
+            .setNoteAbsence(
+                Absence.newBuilder()
+                    .setZone(zone)
+                    .setRequestedBy(caller.toString())
+                    .setReason(reason)),
         _ -> {
           var reply = OrderTakeoverReply.newBuilder();
           Optional.ofNullable(absences.of(zone)).ifPresent(reply::setAbsence);
@@ -103,21 +110,32 @@ public final class AbsenceHandler {
     }
   }
 
-  /** The absences that have not ended. */
-  public List<Absence> describe() {
-    return absences.latest().stream()
-        .filter(it -> !it.getEnded() && !state.trust().isWrittenOff(it.getZone()))
+  /** Adds the absences, and how long each zone has been silent. */
+  public void describe(SinkInfo.Builder info) {
+    for (Absence absence : absences.latest()) {
+      if (absence.getEnded() && !isLost(absence.getZone())) {
+        info.addEndedAbsences(absence);
+      } else if (!absence.getEnded() && !state.trust().isWrittenOff(absence.getZone())) {
+        info.addAbsences(absence);
+      }
+    }
+    zonesInService().forEach(zone -> info.putZoneSilenceMs(zone, silenceMs(zone)));
+  }
+
+  private long silenceMs(String zone) {
+    return host.monotonicMs() - calledMs.getOrDefault(zone, ledSinceMs);
+  }
+
+  private List<String> zonesInService() {
+    return state.trust().sites().stream()
+        .map(Site::getName)
+        .filter(it -> state.trust().isZone(it) && !isLost(it))
         .toList();
   }
 
   /** Call it only while the shard serves. */
   public void tick() {
-    List<String> zones =
-        state.trust().sites().stream()
-            .map(Site::getName)
-            .filter(it -> state.trust().isZone(it) && !isLost(it))
-            .toList();
-    for (String zone : zones) {
+    for (String zone : zonesInService()) {
       if (absences.isAbsent(zone) ? isInTouch(zone) : hasBeenSilentTooLong(zone)) {
         log(Absence.newBuilder().setZone(zone).setEnded(absences.isAbsent(zone)));
       }

@@ -47,16 +47,17 @@ public final class Absences {
    * A zone that names no standby is never absent. The high bits of an absence's number count the
    * shard's recoveries, since zones may have heard of absences that a recovery lost.
    */
-  public void begin(String zone, @Nullable StandbyNote note, String requestedBy, int recoveries) {
-    if (!isAbsent(zone) && note != null && !note.standbys().isEmpty()) {
+  public void begin(Absence asked, @Nullable StandbyNote note, int recoveries) {
+    if (!isAbsent(asked.getZone()) && note != null && !note.standbys().isEmpty()) {
       long number = ((long) recoveries << Integer.SIZE) + count() + 1;
       store.put(Key.of(NOTES, number), StringValue.of(note.note()));
       put(
           Absence.newBuilder()
-              .setZone(zone)
+              .setZone(asked.getZone())
               .setNumber(number)
               .addAllStandbys(note.standbys())
-              .setRequestedBy(requestedBy));
+              .setRequestedBy(asked.getRequestedBy())
+              .setReason(asked.getReason()));
     }
   }
 

@@ -108,6 +108,7 @@ public final class WriteOffHandler {
   /** Every refusal comes before the first change. */
   public void onRequest(Caller caller, WriteOffRequest request, Answer answer) {
     String zone = knownZone(request.getZone());
+    String reason = Inputs.reason(request.getReason());
     WriteOffReply.Builder reply = replyAbout(zone);
     if (reply.getStage() == Stage.IN_SERVICE) {
       requireFinalized();
@@ -128,13 +129,22 @@ public final class WriteOffHandler {
     Runnable onceDeclared =
         request.getNoWait() ? () -> acknowledge(waiter) : () -> awaitingFinal.add(waiter);
     if (reply.getStage() == Stage.IN_SERVICE) {
+      if (!reason.isEmpty() && state.format().has(Feature.TAKEOVERS)) {
+        proposals.submitWithNext(
+            logged(
+                caller,
+                WriteOffRequest.newBuilder().setZone(zone).setReason(caller + ": " + reason)));
+      }
       proposals.submit(Command.newBuilder().setDeclareLost(zone), _ -> onceDeclared.run());
     } else if (request.getNoted() > 0 && state.format().has(Feature.GROWN_LISTS)) {
-      Request noted = Request.newBuilder().setWriteOff(request).build();
-      proposals.submit(SinkRequests.command(caller.site(), noted), _ -> onceDeclared.run());
+      proposals.submit(logged(caller, request.toBuilder().clearReason()), _ -> onceDeclared.run());
     } else {
       onceDeclared.run();
     }
+  }
+
+  private static Command.Builder logged(Caller caller, WriteOffRequest.Builder request) {
+    return SinkRequests.command(caller.site(), Request.newBuilder().setWriteOff(request).build());
   }
 
   /** The refusal of a shard that waits, after a cold start, for the very zone that is lost. */

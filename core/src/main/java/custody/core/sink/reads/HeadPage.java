@@ -8,6 +8,7 @@ import custody.api.SinkJob;
 import custody.core.Store;
 import custody.core.queries.Work;
 import custody.core.sink.ledger.JobTable;
+import custody.core.sink.ledger.Overdue;
 import custody.core.sink.time.Offset;
 import custody.lineage.Succession;
 import java.util.List;
@@ -15,9 +16,12 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** One page of a shard's heads. It can be long, since an audit waits a round trip for each. */
-public record HeadPage(ListHeadsRequest request, List<String> writtenOff, Offset offset) {
+public record HeadPage(
+    ListHeadsRequest request, List<String> writtenOff, Offset offset, long nowMs) {
   /** Ends a page of stranded jobs, which may be few among millions. */
   private static final int MOST_VISITED = 50_000;
+
+  private static final int OVERDUE_MS = 2000;
 
   /** On any thread. */
   public Reply.Builder read(Store rows) {
@@ -41,9 +45,11 @@ public record HeadPage(ListHeadsRequest request, List<String> writtenOff, Offset
               return false;
             }
             SinkJob shown = Listings.shown(job, writtenOff, offset);
-            if (request.getCountOnly()) {
-              page.setCount(page.getCount() + (isWanted(shown) ? 1 : 0));
-            } else if (isWanted(shown)) {
+            boolean isWanted = isWanted(shown);
+            if (isWanted && request.getCountOnly()) {
+              page.setCount(page.getCount() + 1);
+              Overdue.count(shown, OVERDUE_MS, nowMs, page);
+            } else if (isWanted) {
               page.addJobs(shown);
               bytes += job.getSerializedSize();
             }

@@ -1,0 +1,39 @@
+# Leading an operator through a lost site
+
+**Problem.** A model that played an operator destroyed a zone with 201 protected jobs. `status` told it to replace replicas, and then to vouch for a loss. It never named a takeover, and it called the sink well. Nothing proved that a standby could run a copy, and nothing sent the jobs home.
+
+## Who counts the unpaid jobs
+
+| Option | Verdict |
+| --- | --- |
+| The sink keeps a count for each holder | Not built. It adds work to every move and payment, and "overdue" changes with time, so it needs an index by due time too |
+| Peers repeat the dead zone's last count | Not built. A dead zone's workers may go on paying, so only the sink knows what is unpaid |
+| **`status` has the sink scan its heads, only while a zone is down** | Chosen. `takeover` already counted that way, off the loop, 50,000 jobs a call. The scan now counts overdue jobs too. It has not been timed at four million jobs |
+
+`Health` still asks nothing. Its callers give it the counts, so the console and `status` agree. Prometheus has no such count, and its alert gives the jobs last held and the copies stored.
+
+The advice is printed last, since 39 other zones each report the silence. A replica's line gives no advice while its site has no leader, since "replace it" needs one. A waiting replica no longer says "accept the loss by vouching".
+
+## The rehearsal
+
+| Option | Verdict |
+| --- | --- |
+| The standby walks its own copies | Not built. It cannot see the jobs that have none, and some copies are of jobs that have left |
+| **The command gives the sink's heads to each standby** | Chosen. The standby judges each with the function that a real takeover uses |
+| Replay in the command | Rejected. States would leave the zones, and the command would test its own jars |
+| A Start with an epoch that the sink refuses | Rejected. A rehearsal could then take room, and a bug could pay |
+| **A query that carries the copy** | Chosen. It has a query's threads and timeout, and no path to the sink. Old workers answer it with nothing |
+
+A live job's replay needs its inputs, which only the sink's readers may list. So the command carries them, still encrypted.
+The dry run ignores that a real takeover also fetches states from other zones, so it can name a job that would in fact be saved.
+
+## Going home
+
+`takeover undo` is [the undo of a drain](undoing-a-drain.md) with another selector: the stay began with a Takeover from that zone.
+No zone counts such jobs, since that would add a field to every job in memory. So `status` suggests the undo only while the returned zone holds no job at all.
+
+## What following the page found
+
+- Replicas that were rebuilt with `keys renew-tls` crashed as soon as they led, since only `init` had written the first roster. `renew-tls` now writes it, and `TakeoverIT` rebuilds a zone that way.
+- `custody up` waited two minutes for such replicas, and then stopped them. It now leaves them running.
+- A client shows each site that site's own certificate. So a replay that only the sink's operator could ask for was denied to someone who had every certificate.
