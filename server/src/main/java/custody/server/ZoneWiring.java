@@ -14,10 +14,13 @@ import custody.core.log.Signing;
 import custody.core.term.ComparedShards;
 import custody.core.term.Lane;
 import custody.core.term.SendQueue;
+import custody.core.term.UplinkQueue;
 import custody.core.term.ZoneHost;
 import custody.transport.Addresses;
 import custody.transport.Directory;
 import custody.transport.coded.CodedLink.Unsent;
+import custody.transport.coded.Crowd.UplinkLoad;
+import custody.transport.quic.Udp;
 import java.security.SecureRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -100,6 +103,13 @@ final class ZoneWiring implements ZoneHost {
     return unsent == null
         ? SendQueue.UNKNOWN
         : new SendQueue(unsent.bytes(), unsent.bytesPerSecond());
+  }
+
+  @Override
+  public UplinkQueue uplinkQueue() {
+    UplinkLoad load = Udp.uplinkLoad();
+    return new UplinkQueue(
+        new SendQueue(load.unsent().bytes(), load.unsent().bytesPerSecond()), load.isThreadFull());
   }
 
   @Override

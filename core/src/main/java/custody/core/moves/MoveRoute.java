@@ -51,7 +51,7 @@ public final class MoveRoute {
     this.term = term;
     this.all = all;
     this.neighbour = neighbour;
-    this.pace = new Pace(term, all.sealing, neighbour, all.destinations().sink());
+    this.pace = new Pace(term, all.sealing, all.uplink, neighbour, all.destinations().sink());
     this.waiting = new Waiting(term, all, this);
     this.admission = new Admission(term, neighbour, all.destinations().sink());
     this.ahead = new AheadStream(term, all.peeks(), all.unstored, neighbour);
@@ -101,7 +101,8 @@ public final class MoveRoute {
   /** What a drain's next run waits for, or null if it may start. */
   public @Nullable Limit drainLimit() {
     Limit limit = isOpen() ? pace.bottleneck(Traffic.BACKLOG) : Limit.DESTINATION;
-    return limit == null ? ahead.bottleneck() : limit;
+    limit = limit == null ? ahead.bottleneck() : limit;
+    return limit == Limit.LINK && term.host().uplinkQueue().isThreadFull() ? Limit.SENDER : limit;
   }
 
   /**

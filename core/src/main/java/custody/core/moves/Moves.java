@@ -49,6 +49,7 @@ public final class Moves {
   private record Settled(ZoneJob job, Transfer transfer) {}
 
   final Sealing sealing = new Sealing();
+  final UplinkRoom uplink;
   final UnstoredStates unstored = new UnstoredStates();
 
   private final Term term;
@@ -79,6 +80,7 @@ public final class Moves {
 
   public Moves(Term term, Neighbours neighbours, Destinations destinations, Workers workers) {
     this.term = term;
+    this.uplink = new UplinkRoom(term, sealing);
     this.ticks = new Rota(term.host());
     this.flushes = new Rota(term.host());
     this.neighbours = neighbours;

@@ -37,6 +37,7 @@ final class Pace {
 
   private final Term term;
   private final Sealing sealing;
+  private final UplinkRoom uplink;
   private final Neighbour neighbour;
   private final SinkLinks sink;
   private final Window window = newWindow();
@@ -50,9 +51,10 @@ final class Pace {
 
   private long windowMeasuredMs;
 
-  Pace(Term term, Sealing sealing, Neighbour neighbour, SinkLinks sink) {
+  Pace(Term term, Sealing sealing, UplinkRoom uplink, Neighbour neighbour, SinkLinks sink) {
     this.term = term;
     this.sealing = sealing;
+    this.uplink = uplink;
     this.neighbour = neighbour;
     this.sink = sink;
   }
@@ -81,6 +83,9 @@ final class Pace {
   /** Whether the link will have sent all that is ahead of a run by the time that it is sealed. */
   private boolean linkHasRoom(Traffic traffic) {
     SendQueue link = neighbour.sendQueue();
+    if (traffic == Traffic.BACKLOG && link.isKnown() && !uplink.hasRoom()) {
+      return false;
+    }
     long aheadBytes = Math.min(unsent.of(traffic) + link.bytes(), undecided.of(traffic));
     return crossingMs(link, aheadBytes) < (sealing.usualMs() + LINK_QUEUE_MS) * traffic.share();
   }
@@ -164,6 +169,9 @@ final class Pace {
   }
 
   void onSealed(Run run) {
+    if (run.traffic == Traffic.BACKLOG && neighbour.sendQueue().isKnown()) {
+      uplink.onSealed(run);
+    }
     sealing.onSealed(run, run.enteredMs(Run.Phase.SIGNING) - run.enteredMs(Run.Phase.STOPPING));
   }
 

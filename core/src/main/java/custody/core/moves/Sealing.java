@@ -28,6 +28,10 @@ final class Sealing {
     return load.total();
   }
 
+  long backlogBytes() {
+    return load.of(Traffic.BACKLOG);
+  }
+
   void onStopped(Move move) {
     load.add(move);
   }

@@ -24,6 +24,11 @@ public interface ZoneHost extends Host {
     return SendQueue.UNKNOWN;
   }
 
+  /** The same for all routes together. */
+  default UplinkQueue uplinkQueue() {
+    return UplinkQueue.UNKNOWN;
+  }
+
   /** Runs the action once later messages on this lane can overtake none that it has taken. */
   default void afterDelivery(String zone, Lane lane, Runnable action) {
     action.run();

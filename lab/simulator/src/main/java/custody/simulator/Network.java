@@ -2,6 +2,7 @@ package custody.simulator;
 
 import com.google.protobuf.Message;
 import custody.core.term.SendQueue;
+import custody.core.term.UplinkQueue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,7 +21,11 @@ final class Network {
 
   private static final int DEFAULT_DELAY_MS = 10;
 
-  private record Way(String from, String to) {}
+  private record Way(String from, String to) {
+    static Way uplinkOf(String from) {
+      return new Way(from, "");
+    }
+  }
 
   private final Timeline time;
   private final Dice dice;
@@ -30,6 +35,7 @@ final class Network {
   private final Map<Way, Double> busyUntilMs = new HashMap<>();
   private final Map<Way, Double> aheadUntilMs = new HashMap<>();
   private final Set<Way> cuts = new HashSet<>();
+  private final Set<String> fullThreads = new HashSet<>();
   private final List<Tap> taps = new ArrayList<>();
   private final Map<Predicate<Packet>, Integer> queuesMs = new LinkedHashMap<>();
   private Weather weather = Weather.CLEAR;
@@ -50,15 +56,37 @@ final class Network {
     bytesPerSecond.put(new Way(from, to), rate);
   }
 
+  /** The same, through one queue for all of the site's routes. */
+  void setUplinkRate(String from, int rate) {
+    bytesPerSecond.put(Way.uplinkOf(from), rate);
+  }
+
+  /** As if the site's own thread held its routes to their rates. */
+  void fillThreadOf(String site) {
+    fullThreads.add(site);
+  }
+
+  UplinkQueue uplinkQueue(String from) {
+    return new UplinkQueue(sendQueue(Way.uplinkOf(from)), fullThreads.contains(from));
+  }
+
   SendQueue sendQueue(String from, String to) {
-    var way = new Way(from, to);
+    Integer uplinkRate = bytesPerSecond.get(Way.uplinkOf(from));
+    return uplinkRate == null ? sendQueue(new Way(from, to)) : new SendQueue(0, uplinkRate);
+  }
+
+  private SendQueue sendQueue(Way way) {
     int rate = bytesPerSecond.getOrDefault(way, 0);
     return new SendQueue((long) (queuedMs(way) * rate / 1000), rate);
   }
 
   /** How long a state that went ahead now would wait. */
   double aheadQueuedMs(String from, String to) {
-    return Math.max(0, aheadUntilMs.getOrDefault(new Way(from, to), 0.0) - time.nowMs());
+    return Math.max(0, aheadUntilMs.getOrDefault(narrowest(from, to), 0.0) - time.nowMs());
+  }
+
+  private Way narrowest(String from, String to) {
+    return bytesPerSecond.containsKey(Way.uplinkOf(from)) ? Way.uplinkOf(from) : new Way(from, to);
   }
 
   private double queuedMs(Way way) {
@@ -126,6 +154,7 @@ final class Network {
       return;
     }
     int delayMs = delaysMs.getOrDefault(way, DEFAULT_DELAY_MS);
+    way = narrowest(from, to);
     Integer rate = bytesPerSecond.get(way);
     if (rate != null && (packet.isEnvelope() || packet.isAhead())) {
       double crossingMs = 1e3 * body.getSerializedSize() / rate;

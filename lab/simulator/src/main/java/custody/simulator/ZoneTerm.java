@@ -11,6 +11,7 @@ import custody.core.leader.ZoneLeader;
 import custody.core.term.ComparedShards;
 import custody.core.term.Lane;
 import custody.core.term.SendQueue;
+import custody.core.term.UplinkQueue;
 import custody.core.term.ZoneHost;
 import custody.core.zone.Transfer;
 import custody.core.zone.ZoneState;
@@ -158,6 +159,11 @@ class ZoneTerm extends Term implements ZoneHost {
     world.network.send(
         zone.name, name, call, () -> world.zone(name).deliver(peer -> peer.answer(this, call)));
     return true;
+  }
+
+  @Override
+  public UplinkQueue uplinkQueue() {
+    return world.network.uplinkQueue(zone.name);
   }
 
   @Override

@@ -183,6 +183,34 @@ class PaceTest extends Script {
     within(200, () -> worker(z1).epochOf(JOB) == 0);
   }
 
+  @Test
+  void routesThatShareAnUplinkKeepOneShortQueueBetweenThem() {
+    stopJobsFirstIn(z1);
+    List<String> jobs = create("medium-", 400, 60_000);
+    network.setRoundTrip("z1", "z2", 100);
+    network.setRoundTrip("z1", "z3", 100);
+    network.setUplinkRate("z1", LINK_BYTES_PER_SECOND);
+    seconds(5);
+    z1.operator.drain(DrainPlan.newBuilder().setId("night").addTo("z2").addTo("z3"));
+
+    DrainInfo drain = awaitEnd(z1, "night").getDrain();
+
+    // The states need 6 s. A run crosses in 60 ms, and then travels for 50.
+    assertThat(drain.getEndedMs() - drain.getStartedMs()).isBetween(6000L, 6800L);
+    assertThat(jobs).allSatisfy(job -> assertThat(stoppedMs(job)).isLessThan(150));
+  }
+
+  @Test
+  void aDrainDoesNotBlameTheLinkForItsOwnThread() {
+    var _ = create("medium-", 400, 60_000);
+    narrowTheLinkToZ2();
+    network.fillThreadOf("z1");
+    drainIntoZ2(0);
+    seconds(4);
+
+    assertThat(drain().getProgress().getLimit()).isEqualTo(Limit.SENDER);
+  }
+
   /** A job whose state goes ahead arrives a round trip later, which lowers the average. */
   @ParameterizedTest
   @CsvSource({"false, 3500000, 2800", "true, 3400000, 3000"})

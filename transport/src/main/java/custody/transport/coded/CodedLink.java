@@ -54,10 +54,11 @@ public final class CodedLink {
   /** For how long this process has been late with its part, since the link was last heard. */
   private long stalledUs;
 
-  public CodedLink(Crowd crowd, Consumer<Datagram> out) {
+  /** {@code onTurn} must have the link flushed soon, but not before it returns. */
+  public CodedLink(Crowd crowd, Consumer<Datagram> out, Runnable onTurn) {
     this.crowd = crowd;
     receiver = new CodedReceiver(crowd);
-    sender = new CodedSender(crowd, receiver, out);
+    sender = new CodedSender(crowd, receiver, out, onTurn);
   }
 
   /** Leaves it to the other end to find the end of a silence, since that end may have gone. */
@@ -82,8 +83,8 @@ public final class CodedLink {
 
   /**
    * Queues a message that is begun only when the link has nothing else to send, and no other link
-   * of the process has a backlog. It counts for neither {@link #unsentBytes} nor {@link
-   * #afterDelivery} until then.
+   * of the process waits for the uplink. It counts for {@link #afterDelivery} only from then, and
+   * never for {@link #unsentBytes}.
    */
   public void sendInBackground(byte[] message, long topic) {
     sender.addInBackground(message, topic);
@@ -188,9 +189,8 @@ public final class CodedLink {
 
   public void close() {
     crowd.setLeaving(sender, false);
-    sender.path.isWaiting = false;
     sender.undelivered.clear();
-    sender.giveAllTurns();
+    sender.close();
     receiver.close();
   }
 

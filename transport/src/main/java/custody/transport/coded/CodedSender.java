@@ -1,5 +1,7 @@
 package custody.transport.coded;
 
+import static java.util.Objects.requireNonNull;
+
 import custody.api.carrier.Datagram;
 import custody.api.carrier.Report;
 import java.util.ArrayDeque;
@@ -8,6 +10,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends messages as shards and parity, and tops up each piece until it is reported whole.
@@ -34,13 +37,27 @@ final class CodedSender {
   /** Late messages have one turn in so many, so that nothing starves them. */
   private static final int TURNS = 4;
 
-  /** A backlog's sender keeps its queue short, so an empty one does not show that it has ended. */
-  private static final long BACKGROUND_WAITS_US = 50_000;
+  /** Of TCP, IP and TLS, in a full packet. */
+  private static final double TCP_WIRE_BYTES_PER_BYTE = 1.04;
+
+  /** Probes time the queue while bytes go over TCP, and a sample needs so many. */
+  private static final long TIMING_US =
+      CongestionControl.SAMPLE_US / CongestionControl.SAMPLE_DATAGRAMS;
+
+  /** What waits for a turn that nothing else wants. */
+  private sealed interface Spare {
+    int size();
+  }
 
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  private record Deferred(byte[] bytes, long topic) {}
+  private record Deferred(byte[] bytes, long topic) implements Spare {
+    @Override
+    public int size() {
+      return bytes.length;
+    }
+  }
 
-  private record TcpTurn(int bytes, Runnable write) {}
+  private record TcpTurn(int size, Runnable write) implements Spare {}
 
   private record Resting(Piece piece, long until) {}
 
@@ -51,11 +68,12 @@ final class CodedSender {
   boolean hasLargePackets;
 
   private final Crowd crowd;
+  private final Uplink uplink;
+  private final Turns.Place place;
   private final CodedReceiver receiver;
   private final Consumer<Datagram> out;
   private final WaitingPieces waiting = new WaitingPieces();
-  private final Queue<Deferred> background = new ArrayDeque<>();
-  private final Queue<TcpTurn> tcpTurns = new ArrayDeque<>();
+  private final Queue<Spare> background = new ArrayDeque<>();
   private final Blockage blockage = new Blockage();
   private final Queue<Resting> resting =
       new PriorityQueue<>(Comparator.comparingLong(Resting::until));
@@ -63,20 +81,21 @@ final class CodedSender {
   private long messages;
   private long pieces;
   private long unsentBytes;
-  private long unsentHugeBytes;
+  private long unsentPromptBytes;
   private long begunWeight;
   private long takenWeight;
   private long turn;
   private int peersFreshStarts;
   private long heldBackSince = Long.MAX_VALUE;
-  private long pacedUntil = Long.MAX_VALUE;
   private long probeAt = Long.MAX_VALUE;
   private long askingSince = Long.MAX_VALUE;
   private boolean isProbeUnanswered;
 
   /** The receiver is this end's own, whose reports ride on what is sent. */
-  CodedSender(Crowd crowd, CodedReceiver receiver, Consumer<Datagram> out) {
+  CodedSender(Crowd crowd, CodedReceiver receiver, Consumer<Datagram> out, Runnable onTurn) {
     this.crowd = crowd;
+    uplink = crowd.uplink;
+    place = new Turns.Place(onTurn);
     this.receiver = receiver;
     this.out = out;
     path = new Path(crowd);
@@ -96,10 +115,7 @@ final class CodedSender {
 
   private void countUnsent(Piece.Message message, int change) {
     unsentBytes += change;
-    if (message.isHuge()) {
-      unsentHugeBytes += change;
-      path.hasHuge = unsentHugeBytes > 0;
-    }
+    unsentPromptBytes += message.inBackground ? 0 : change;
   }
 
   void addInBackground(byte[] bytes, long topic) {
@@ -107,17 +123,20 @@ final class CodedSender {
   }
 
   void addTurn(int bytes, Runnable write) {
-    tcpTurns.add(new TcpTurn(bytes, write));
+    background.add(new TcpTurn(bytes, write));
   }
 
-  void giveAllTurns() {
-    while (!tcpTurns.isEmpty()) {
-      tcpTurns.remove().write.run();
+  void close() {
+    uplink.turns.leave(place);
+    while (!background.isEmpty()) {
+      if (background.remove() instanceof TcpTurn tcp) {
+        tcp.write.run();
+      }
     }
   }
 
   void withdraw(long topic) {
-    background.removeIf(message -> message.topic == topic);
+    background.removeIf(spare -> spare instanceof Deferred message && message.topic == topic);
     for (Piece.Message message : waiting.withdraw(topic)) {
       countUnsent(message, -message.bytes.length);
       undelivered.remove(message);
@@ -130,7 +149,7 @@ final class CodedSender {
       waiting.add(resting.remove().piece(), now);
     }
     long dueAt = sendShards(now);
-    path.isWaiting = pacedUntil != Long.MAX_VALUE;
+    uplink.turns.setUnsent(place, unsentPromptBytes);
     crowd.setLeaving(this, hasBacklog(now) && !isSilent(now));
     if ((unsentBytes > 0 || undelivered.isAwaited()) && !isAsking()) {
       ask(FIRST_PROBE_US, now);
@@ -148,44 +167,75 @@ final class CodedSender {
   }
 
   private long sendShards(long now) {
-    path.onWoken(now - pacedUntil, now);
-    pacedUntil = Long.MAX_VALUE;
     long lastTurn = turn + SHARDS_AT_ONCE;
     while (true) {
-      boolean isUrgent = path.hasRoomForUrgent(now) && waiting.hasUrgent(room(), now);
-      Piece piece = isUrgent ? waiting.chosen() : waiting.choose(turn % TURNS == 0, room(), now);
-      if (piece == null && !background.isEmpty() && now >= crowd.busyUntil) {
-        Deferred next = background.remove();
-        add(new Piece.Message(next.bytes, next.topic, messages++, now, true), now);
+      if (path.hasRoomForUrgent(now) && waiting.hasUrgent(room(), now)) {
+        sendShard(waiting.chosen(), true, now);
         continue;
       }
-      if (piece == null && !tcpTurns.isEmpty()) {
-        long turnAt = Math.max(crowd.busyUntil, path.nextSendAt(now));
-        if (turnAt > now) {
-          return turnAt;
-        }
-        path.onSentOverTcp(tcpTurns.element().bytes, now);
-        tcpTurns.remove().write.run();
-        continue;
-      }
-      if (piece == null) {
+      Piece piece = waiting.choose(false, room(), now);
+      boolean isOverTcp =
+          background.peek() instanceof TcpTurn && (piece == null || !path.hasRoomInQuic());
+      if (piece == null && background.isEmpty()) {
         heldBackSince = Long.MAX_VALUE;
-        return background.isEmpty() ? Long.MAX_VALUE : crowd.busyUntil;
+        return stepAside();
       }
-      long dueAt = isUrgent ? now : isSilent(now) ? Long.MAX_VALUE : path.nextSendAt(now);
-      if (dueAt > now || (!isUrgent && turn == lastTurn)) {
+      long dueAt = nextTurnAt(isOverTcp ? null : piece, isOverTcp, now);
+      if (dueAt > now || turn == lastTurn) {
         heldBackSince = Math.min(heldBackSince, now);
-        pacedUntil = dueAt;
         return Math.max(dueAt, now);
       }
-      turn += isUrgent ? 0 : 1;
-      if (!isUrgent && !piece.message.inBackground) {
-        long twiceUs = (long) (2 * Cut.SHARD_BYTES / path.rate(now));
-        crowd.busyUntil =
-            Math.min(now + BACKGROUND_WAITS_US, Math.max(now, crowd.busyUntil) + twiceUs);
+      if (isOverTcp || piece == null) {
+        uplink.turns.onSpareTurn(place, background.element().size());
+        switch (background.remove()) {
+          case TcpTurn tcp -> give(tcp, now);
+          case Deferred(byte[] bytes, long topic) ->
+              add(new Piece.Message(bytes, topic, messages++, now, true), now);
+        }
+      } else {
+        sendShard(
+            turn++ % TURNS == 0 ? requireNonNull(waiting.choose(true, room(), now)) : piece,
+            false,
+            now);
       }
-      sendShard(piece, isUrgent, now);
     }
+  }
+
+  /**
+   * When the link may send that piece, or begin something in the background. Never, if a report
+   * must come first, or another link's turn must end.
+   */
+  private long nextTurnAt(@Nullable Piece piece, boolean isOverTcp, long now) {
+    Priority priority = piece == null ? Priority.SPARE : piece.message.priority();
+    if (isSilent(now) || path.isFull(priority, now) || !(isOverTcp || path.hasRoomInQuic())) {
+      return stepAside();
+    }
+    path.waitingSince = Math.min(path.waitingSince, now);
+    if (path.nextAt(now) > now) {
+      uplink.turns.leave(place);
+      return path.nextAt(now);
+    }
+    boolean isFirst =
+        piece == null
+            ? uplink.turns.awaitSpare(place)
+            : uplink.turns.await(place, piece.deadline(uplink.turns));
+    return isFirst ? uplink.clock.nextAt() : Long.MAX_VALUE;
+  }
+
+  /** Leaves the uplink to the other links, and returns never. */
+  private long stepAside() {
+    uplink.turns.leave(place);
+    path.waitingSince = Long.MAX_VALUE;
+    return Long.MAX_VALUE;
+  }
+
+  private void give(TcpTurn next, long now) {
+    path.onSentOverTcp((int) (next.size * TCP_WIRE_BYTES_PER_BYTE), now);
+    if (now - path.lastSentAt() >= TIMING_US) {
+      // Ahead of the bytes, or it would take them for a queue.
+      probe(now);
+    }
+    next.write.run();
   }
 
   /** The weight that the receiver can still take. */
@@ -208,7 +258,10 @@ final class CodedSender {
     long restUs = piece.onSent(path.nextSequence(), path, isUrgent, now);
     blockage.onSent(piece);
     boolean hasRider = receiver.canRideWith(datagram.getShard().getData().size());
-    write(hasRider ? withReport(datagram, now) : datagram, !isUrgent, now);
+    write(
+        hasRider ? withReport(datagram, now) : datagram,
+        isUrgent ? Priority.URGENT : piece.message.priority(),
+        now);
     if (piece.isRoundOver() || restUs > 0) {
       waiting.removeChosen();
     }
@@ -244,7 +297,7 @@ final class CodedSender {
         isAsking() && !isSilent(now) ? Math.max(PROBE_US, (now - askingSince) * 2 / 3) : PROBE_US,
         now);
     isProbeUnanswered = true;
-    write(withReport(Datagram.newBuilder(), now), false, now);
+    write(withReport(Datagram.newBuilder(), now), Priority.URGENT, now);
     if (waitsForPeer && isSilent(now)) {
       probeAt = Long.MAX_VALUE;
     }
@@ -260,10 +313,10 @@ final class CodedSender {
     return datagram.setReport(receiver.report(now)).setPieces(pieces);
   }
 
-  private void write(Datagram.Builder content, boolean isPaced, long now) {
+  private void write(Datagram.Builder content, Priority priority, long now) {
     Datagram datagram =
         blockage.finish(content.setSequence(path.nextSequence()).setBacklog(hasBacklog(now)));
-    path.onSent(CodedLink.wireBytes(datagram), isPaced, now);
+    path.onSent(CodedLink.wireBytes(datagram), priority, now);
     out.accept(datagram);
   }
 
@@ -316,9 +369,6 @@ final class CodedSender {
         undelivered.onConfirmed(piece);
         entries.remove();
       } else if (piece.isRoundOver() && piece.lastSequence() <= report.getSequence()) {
-        if (piece.message.isHuge() && piece.hasOverflowed(report.getShardsHeld(listed))) {
-          path.onHugeOverflowed(now);
-        }
         piece.topUp(report.getShardsHeld(listed));
         waiting.add(piece, now);
       }
@@ -355,7 +405,7 @@ final class CodedSender {
   }
 
   long unsentBytes() {
-    return unsentBytes;
+    return unsentPromptBytes;
   }
 
   /** Drains that begin together must learn of each other from their first flights. */

@@ -4,26 +4,25 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * The congestion rule: a link sends as fast as its datagrams have lately arrived, a little slower
- * while they meet a queue, and a little faster while they meet none. Ordinary loss does not slow
- * it. journal/filling-the-link.md compares this with the other rules that were tried.
+ * The congestion rule: send as fast as datagrams have lately arrived, a little slower while they
+ * meet a queue, and a little faster while they meet none. Ordinary loss does not slow it. It sets
+ * the {@link Uplink}'s rate, and each route's ceiling. journal/filling-the-link.md compares it with
+ * the other rules that were tried.
  *
- * <p>The rate is what the link may send while it has the {@link Crowd}'s turn to itself. Rates are
- * in bytes a microsecond.
+ * <p>Rates are in bytes a microsecond.
  */
 final class CongestionControl {
   static final double MBIT = 1 / 8.0;
 
   /** It gets 1 MiB across in 45 ms. */
-  private static final double FIRST_RATE = 200 * MBIT;
+  static final double FIRST_RATE = 200 * MBIT;
 
   private static final double LEAST_RATE = 0.2 * MBIT;
-  private static final double MOST_RATE = 4000 * MBIT;
 
   /** A sample spans at least this time, and this many datagrams. */
   static final long SAMPLE_US = 200_000;
 
-  private static final int SAMPLE_DATAGRAMS = 32;
+  static final int SAMPLE_DATAGRAMS = 32;
 
   /**
    * The queue that a rise in the rate may build before it is heard of. It doubles from the least to
@@ -32,8 +31,6 @@ final class CongestionControl {
   private static final long LEAST_RISK_US = 4000;
 
   private static final long MOST_RISK_US = 80_000;
-
-  private static final double MOST_HASTE = 4;
 
   /** A queue is drained as if it were this much longer, so that it empties and is measured anew. */
   private static final long MARGIN_US = 10_000;
@@ -53,20 +50,30 @@ final class CongestionControl {
   private static final double LEAST_BRIEF_GAIN = 0.5;
 
   /** A rate that has gone unused for this long is forgotten. */
-  private static final long REMEMBERED_US = 5_000_000;
+  static final long REMEMBERED_US = 5_000_000;
 
-  private final Crowd crowd;
+  private final boolean isUplink;
   private final LossModel losses;
   private final Deque<Progress> reports = new ArrayDeque<>();
+  private Sample sample = new Sample(Progress.NONE, Progress.NONE);
   private double rate = FIRST_RATE;
   private double riskUs = MOST_RISK_US;
   private double bestRate;
+  private double limitRate;
   private boolean hasMetLimit;
   private long judgedAt = -REMEMBERED_US;
   private long forgottenAt = Long.MIN_VALUE;
 
-  CongestionControl(Crowd crowd, LossModel losses) {
-    this.crowd = crowd;
+  static CongestionControl ofUplink(LossModel losses) {
+    return new CongestionControl(losses, true);
+  }
+
+  static CongestionControl ofRoute(LossModel losses) {
+    return new CongestionControl(losses, false);
+  }
+
+  private CongestionControl(LossModel losses, boolean isUplink) {
+    this.isUplink = isUplink;
     this.losses = losses;
   }
 
@@ -75,15 +82,24 @@ final class CongestionControl {
       rate = FIRST_RATE;
       riskUs = MOST_RISK_US;
       bestRate = 0;
+      limitRate = 0;
       hasMetLimit = false;
     }
-    double nearest = crowd.nearestRate(now);
-    if (hasMetLimit || nearest == 0) {
-      return rate;
-    }
-    // Links mostly share one uplink, and the nearest is the first to hear what that carries. But
-    // its own route may be the narrow one, so it can at most halve another link's first rate.
-    return Math.max(nearest, isForgotten(now) ? FIRST_RATE / 2 : rate);
+    return rate;
+  }
+
+  /** If not, the rate is only the most that has been tried. */
+  boolean hasMetLimit() {
+    return hasMetLimit;
+  }
+
+  /** The limit that it has met was not its own. */
+  void liftLimit() {
+    hasMetLimit = false;
+  }
+
+  void raiseTo(double least) {
+    rate = Math.max(rate, least);
   }
 
   private boolean isForgotten(long now) {
@@ -92,7 +108,7 @@ final class CongestionControl {
 
   /** The link began among others that it did not know of. Together they brought in this rate. */
   void onJoining(double intake, long now) {
-    rate = Math.clamp(0.8 * intake, LEAST_RATE, MOST_RATE);
+    rate = Math.max(0.8 * intake, LEAST_RATE);
     bestRate = rate;
     hasMetLimit = true;
     riskUs = LEAST_RISK_US;
@@ -112,74 +128,10 @@ final class CongestionControl {
     reports.clear();
   }
 
-  /**
-   * Takes in a report. Returns whether the link may be losing datagrams because it sends too fast.
-   *
-   * @param queueUs the queue that datagrams meet, or 0
-   */
-  boolean onReport(Sample news, long queueUs, long roundTripUs, long now) {
-    if (news.end().sent().at() < forgottenAt) {
+  /** Takes in a report. The sample then ends with it, and begins after any pause in sending. */
+  void extend(Sample news) {
+    if (news.end().sent().at() < forgottenAt || followsPause(news)) {
       restart();
-    }
-    Sample sample = extend(news);
-    if (sample.sent() < SAMPLE_DATAGRAMS / 4) {
-      return news.isMostlyPaced() && losses.isHeavy(news);
-    }
-    judge(sample, queueUs, feedbackUs(roundTripUs), now);
-    return sample.isMostlyPaced() && losses.isHeavy(sample);
-  }
-
-  /** How long a change in the rate takes to show in a sample. */
-  static long feedbackUs(long roundTripUs) {
-    return roundTripUs + SAMPLE_US * 3 / 4;
-  }
-
-  private void judge(Sample sample, long queueUs, long feedbackUs, long now) {
-    boolean overflows = losses.isOverflow(sample);
-    boolean isLimited = overflows || queueUs > 0;
-    double unlost =
-        isLimited ? Math.min(1, sample.arrivedShareOfBytes() / (1 - losses.usualShare())) : 1;
-    double carried = isLimited ? unlost / sample.stretch() : 1;
-    if (carried <= 0 || 2 * sample.busyUs() < carried * Math.max(SAMPLE_US, sample.sentUs())) {
-      // A trickle shows nothing of a higher rate, and is not what fills a queue.
-      return;
-    }
-    crowd.onArrivals(this, sample.arrivalRate(), now);
-    double gain;
-    if (isLimited) {
-      hasMetLimit = true;
-      riskUs = LEAST_RISK_US;
-      long excessUs = queueUs + (overflows ? MOST_RISK_US : MARGIN_US);
-      gain = Math.max(LEAST_GAIN, 1 - excessUs / (2.0 * feedbackUs));
-    } else {
-      gain = rise(sample, feedbackUs, now);
-    }
-    double arrivalRate = sample.rate() * carried;
-    boolean hasNarrowed = overflows && carried < 0.5;
-    bestRate = hasNarrowed ? arrivalRate : Math.max(bestRate, arrivalRate);
-    double kept = Math.min(LEAST_SHARE * bestRate, sample.rate() * unlost);
-    if (sample.busyUs() < BRIEF_US) {
-      kept = Math.max(kept, Math.min(rate, LEAST_BRIEF_GAIN * sample.rate()));
-    }
-    rate = Math.clamp(Math.max(arrivalRate * gain, kept), LEAST_RATE, MOST_RATE);
-    judgedAt = now;
-    crowd.onRate(rate, feedbackUs, now);
-  }
-
-  private double rise(Sample sample, long feedbackUs, long now) {
-    // The process's slower links rise faster, so that those which share an uplink grow alike.
-    double behind = crowd.meanArrivalRate() / Math.max(Double.MIN_NORMAL, sample.arrivalRate());
-    double haste = hasMetLimit ? Math.clamp(Math.pow(behind, 4), 1 / MOST_HASTE, MOST_HASTE) : 1;
-    double mostRiskUs = (double) (sample.rate() < FIRST_RATE / 2 ? feedbackUs : MOST_RISK_US);
-    double doublings = isForgotten(now) ? 0 : Math.min(1, haste) * (now - judgedAt) / feedbackUs;
-    riskUs = Math.min(mostRiskUs, riskUs * Math.pow(2, Math.min(1, doublings)));
-    return 1 + Math.min(mostRiskUs, riskUs * haste) / feedbackUs;
-  }
-
-  /** The sample that ends with this report. It begins after any pause in sending. */
-  private Sample extend(Sample news) {
-    if (news.sentUs() - news.busyUs() > SAMPLE_US) {
-      reports.clear();
     }
     reports.add(news.end());
     Progress start = reports.removeFirst();
@@ -187,10 +139,88 @@ final class CongestionControl {
       start = reports.removeFirst();
     }
     reports.addFirst(start);
-    return new Sample(start, news.end());
+    sample = new Sample(start, news.end());
+  }
+
+  /** Small messages keep an uplink from ever being quite idle. */
+  private boolean followsPause(Sample news) {
+    return news.sentUs() - news.busyUs() > SAMPLE_US
+        || (isUplink
+            && isEnough(sample)
+            && 4 * sample.busyUs() < sample.sentUs()
+            && 2 * news.busyUs() > news.sentUs());
   }
 
   private static boolean isEnough(Sample sample) {
     return sample.sentUs() >= SAMPLE_US && sample.sent() >= SAMPLE_DATAGRAMS;
+  }
+
+  private boolean isTooShort() {
+    return sample.sent() < SAMPLE_DATAGRAMS / 4;
+  }
+
+  /** Whether the link may be losing datagrams because it sends too fast. */
+  boolean mayOverflow(Sample news) {
+    Sample judged = isTooShort() ? news : sample;
+    return judged.isMostlyPaced() && losses.isHeavy(judged);
+  }
+
+  /**
+   * Sets the rate by the sample.
+   *
+   * @param queueUs the queue that all recent datagrams have met
+   * @param latestUs the queue that the newest has met. It may be only a stall, so it takes back a
+   *     rise, and no more.
+   */
+  void judge(long queueUs, long latestUs, long roundTripUs, long now) {
+    if (isTooShort()) {
+      return;
+    }
+    boolean overflows = losses.isOverflow(sample);
+    boolean isLimited = overflows || queueUs >= QueueDelay.LEAST_QUEUE_US;
+    double unlost = Math.min(1, sample.arrivedShareOfBytes() / (1 - losses.usualShare()));
+    double carried = isLimited ? unlost / sample.stretch() : 1;
+    if (carried <= 0 || 2 * sample.busyUs() < carried * Math.max(SAMPLE_US, sample.sentUs())) {
+      // A trickle shows nothing of a higher rate, and is not what fills a queue.
+      return;
+    }
+    // This is how long a change in the rate takes to show in a sample.
+    long feedbackUs = roundTripUs + SAMPLE_US * 3 / 4;
+    double arrivalRate = sample.rate() * carried;
+    boolean hasNarrowed = overflows && carried < 0.5;
+    bestRate = hasNarrowed ? arrivalRate : Math.max(bestRate, arrivalRate);
+    if (isLimited) {
+      hasMetLimit = true;
+      limitRate = arrivalRate;
+      fall(queueUs + (overflows ? MOST_RISK_US : MARGIN_US), unlost, feedbackUs);
+    } else if (latestUs < QueueDelay.LEAST_QUEUE_US) {
+      rise(unlost, feedbackUs, now);
+    } else if (isUplink) {
+      rate = Math.min(rate, sample.rate());
+    }
+    judgedAt = now;
+  }
+
+  private void fall(long excessUs, double unlost, long feedbackUs) {
+    double gain = Math.max(LEAST_GAIN, 1 - excessUs / (2.0 * feedbackUs));
+    double kept = Math.min(LEAST_SHARE * bestRate, sample.rate() * unlost);
+    if (sample.busyUs() < BRIEF_US) {
+      kept = Math.max(kept, Math.min(rate, LEAST_BRIEF_GAIN * sample.rate()));
+    }
+    rate = Math.max(LEAST_RATE, Math.max(limitRate * gain, kept));
+    riskUs = LEAST_RISK_US;
+  }
+
+  private void rise(double unlost, long feedbackUs, long now) {
+    double mostRiskUs = (double) (sample.rate() < FIRST_RATE / 2 ? feedbackUs : MOST_RISK_US);
+    double doublings = isForgotten(now) ? 0 : (now - judgedAt) / (double) feedbackUs;
+    riskUs = Math.min(mostRiskUs, riskUs * Math.pow(2, Math.min(1, doublings)));
+    double gain = 1 + riskUs / feedbackUs;
+    // An uplink's rate rests on what has arrived, or a pause in a drain would end in a flood.
+    rate = isUplink ? Math.max(rate, gain * unlost * sample.meanRate()) : gain * sample.rate();
+    if (sample.rate() < limitRate && rate > limitRate) {
+      // It is passing the rate at which it last met a queue.
+      riskUs = LEAST_RISK_US;
+    }
   }
 }

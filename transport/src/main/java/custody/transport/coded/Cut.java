@@ -26,7 +26,7 @@ record Cut(int messageBytes, boolean isLarge, int part, int pieceBytes, int data
   static final int PIECE_BYTES = 128 * SHARD_BYTES;
 
   /** A drain's run is one such piece, which needs less parity than two halves. */
-  private static final int LARGE_PIECE_BYTES = 200 * LARGE_SHARD_BYTES;
+  static final int LARGE_PIECE_BYTES = 200 * LARGE_SHARD_BYTES;
 
   static Cut of(int messageBytes, boolean isLarge, int part) {
     int pieceBytes = Math.ceilDiv(messageBytes, parts(messageBytes, isLarge));

@@ -45,7 +45,7 @@ final class LossModel {
   private static final int UNSEEN_BURSTS = 3;
 
   private final Tally seen = new Tally(300);
-  private final History own = new History();
+  private final History own;
   private final History all;
   private double allSentBefore;
 
@@ -53,7 +53,17 @@ final class LossModel {
   private double ownPart;
 
   LossModel(History all) {
+    this(new History(), all);
+  }
+
+  private LossModel(History own, History all) {
+    this.own = own;
     this.all = all;
+  }
+
+  /** The process's links together. It learns from theirs. */
+  static LossModel ofAll(History all) {
+    return new LossModel(all, all);
   }
 
   /**
@@ -68,6 +78,16 @@ final class LossModel {
       own.forget();
       all.forget();
     }
+  }
+
+  /**
+   * Small messages have been lost at a queue that no backlog explains. Their parity for bursts may
+   * be what fills it, and overflows may be what taught them those bursts. A link that does lose in
+   * bursts shows many of them with no queue.
+   */
+  void onCrowdedOut() {
+    own.lasting.forgetBursts(UNSEEN_BURSTS - 1);
+    all.lasting.forgetBursts(UNSEEN_BURSTS - 1);
   }
 
   /** From 1 if nothing has lately been lost, to 0 if more has than parity is meant for. */
@@ -127,7 +147,7 @@ final class LossModel {
 
   /**
    * A big message's parity is costly, so it allows for other connections only as far as the process
-   * uses any. Links that take turns see least of a burst on their shared uplink.
+   * uses any. Links that take turns see least of a burst at their shared receiver.
    */
   Odds oddsOfPaced(int needed, boolean takesTurns) {
     boolean isCostly = needed > FEW_SHARDS;

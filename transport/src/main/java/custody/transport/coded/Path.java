@@ -2,6 +2,7 @@ package custody.transport.coded;
 
 import custody.api.RecentLeast;
 import custody.api.carrier.Report;
+import custody.transport.coded.Clock.Load;
 import custody.transport.coded.Progress.Sent;
 import java.util.ArrayDeque;
 
@@ -10,7 +11,7 @@ final class Path {
   /** Urgent messages may always have this much in flight, however far the rate has fallen. */
   private static final int URGENT_FLIGHT_BYTES = 256 << 10;
 
-  private static final int LEAST_FLIGHT_BYTES = 16 << 10;
+  static final int LEAST_FLIGHT_BYTES = 16 << 10;
 
   /** What may be sent blind, into a link that may be narrow. */
   private static final int FIRST_FLIGHT_BYTES = 2 << 20;
@@ -20,18 +21,6 @@ final class Path {
 
   private static final int BLIND_BYTES = 300 << 10;
   private static final long BLIND_US = 1_000_000;
-
-  /** Timers are late by about this much, so datagrams may leave that much early. */
-  private static final long EARLY_US = 2000;
-
-  /** A sender that has waited for a core makes up for this much of the wait. */
-  private static final long CATCH_UP_US = 20_000;
-
-  /** A longer wait is a pause of the process, which says nothing of how fast it can send. */
-  private static final double MOST_MISSED_US = 10_000;
-
-  /** Urgent messages are charged to the pace, but leave the others this much of it. */
-  private static final double LEAST_PACED_SHARE = 0.25;
 
   /** How much of a full packet is its shard, and how many parity shards go for each loss. */
   private static final double SHARD_SHARE = 0.93;
@@ -51,13 +40,12 @@ final class Path {
 
   final LossModel losses;
 
-  /** Whether a datagram waits for the pace. */
-  boolean isWaiting;
-
-  /** Whether a huge message is among those that it has yet to send. */
-  boolean hasHuge;
+  /** Since when a datagram has waited for nothing but the clocks and other links, or never. */
+  long waitingSince = Long.MAX_VALUE;
 
   private final Crowd crowd;
+  private final Uplink uplink;
+  private final Clock clock = new Clock();
   private final CongestionControl pace;
   private final QueueDelay queue = new QueueDelay();
   private final ArrayDeque<Sent> flight = new ArrayDeque<>();
@@ -67,63 +55,80 @@ final class Path {
   private Sent newest = Progress.NONE.sent();
   private Progress reported = Progress.NONE;
   private long calmUs;
+  private int ownQueues;
+  private long ownQueueAt;
   private long narrowUntil;
   private long sparingUntil;
   private boolean wasDelayed = true;
   private long pacedReportedAt = -BLIND_US;
-  private double sendersHere = 1;
   private int backlogsThere;
   private double usualSharers = 1;
-  private double catchUpUs;
-  private double freeAt;
-  private double freeAtLatest;
+  private Load load = Load.NONE;
+  private long pacedBytes;
+  private long spareBytes;
 
   Path(Crowd crowd) {
     this.crowd = crowd;
     losses = new LossModel(crowd.losses);
-    pace = new CongestionControl(crowd, losses);
+    uplink = crowd.uplink;
+    pace = CongestionControl.ofRoute(losses);
   }
 
   /** The odds for a piece of which the receiver needs so many shards. */
   Odds odds(int needed, boolean isUrgent, long now) {
     if (isUrgent) {
-      boolean isBesideBacklog = crowd.leaving() > 0 || backlogsThere > 0;
-      return losses.odds(needed, isBesideBacklog && now >= sparingUntil);
+      return losses.odds(needed, isBesideBacklog() && now >= sparingUntil);
     }
-    return losses.oddsOfPaced(needed, sharers() > 1);
+    return losses.oddsOfPaced(needed, backlogsThere > 1);
   }
 
-  /**
-   * With only its own turns, a huge message would cross as many times slower than the uplink allows
-   * as there are links. A link stops borrowing if its own route proves too narrow for that.
-   */
-  boolean borrows(long now) {
-    return hasHuge && now >= narrowUntil;
+  private boolean isBesideBacklog() {
+    return crowd.leaving() > 0 || backlogsThere > 0;
   }
 
-  double wholeRate(long now) {
-    return pace.rate(now);
+  /** Whether it has lately met a queue that other routes did not. */
+  boolean isNarrow(long now) {
+    return now < narrowUntil;
   }
 
-  /** The piece of a huge message has lost far more than its parity. */
-  void onHugeOverflowed(long now) {
-    narrowUntil = now + NARROW_REMEMBERED_US;
+  /** Jitter and stalls can make it look so, but not for many reports in a row. */
+  void onOwnQueue(long now) {
+    ownQueues = now - ownQueueAt < QueueDelay.STANDING_US ? ownQueues + 1 : 1;
+    ownQueueAt = now;
+    if (ownQueues > QueueDelay.STANDING_REPORTS) {
+      narrowUntil = now + CongestionControl.REMEMBERED_US;
+    }
   }
 
-  /** Among how many links the rate is divided, at the more crowded end. */
+  /** Among how many peers the receiver's intake is divided. */
   private double sharers() {
-    return Math.max(sendersHere, backlogsThere);
+    return Math.max(1, backlogsThere);
+  }
+
+  /** The most that the route may carry. Until it meets a limit, only the uplink bounds it. */
+  private double ceiling(long now) {
+    double own = pace.rate(now);
+    return (pace.hasMetLimit() ? own : Math.max(own, uplink.rate(now))) / sharers();
   }
 
   boolean hasRoomForUrgent(long now) {
-    return flightBytes() - pacedFlightBytes()
-        <= windowBytes(FIRST_FLIGHT_BYTES, now) + URGENT_FLIGHT_BYTES;
+    return load.bytes() - reported.sent().load().bytes() - pacedFlightBytes()
+        <= Math.min(MOST_FLIGHT_BYTES, windowBytes(FIRST_FLIGHT_BYTES, now)) + URGENT_FLIGHT_BYTES;
   }
 
-  /** When the pace lets the next datagram go, or never, if a report must come first. */
-  long nextSendAt(long now) {
-    boolean isFull = pacedFlightBytes() > windowBytes(blindBytes(now), now);
-    return isFull ? Long.MAX_VALUE : (long) freeAt - EARLY_US;
+  /** Whether a report must come before more of that kind is sent. */
+  boolean isFull(Priority priority, long now) {
+    long behind = priority == Priority.SPARE ? 0 : spareBytes - reported.sent().spareBytes();
+    return pacedFlightBytes() - behind > windowBytes(blindBytes(now), now);
+  }
+
+  /** When the route's own ceiling lets the next datagram go. */
+  long nextAt(long now) {
+    return ceiling(now) < uplink.rate(now) ? clock.nextAt() : now;
+  }
+
+  boolean hasRoomInQuic() {
+    return flightBytes() <= MOST_FLIGHT_BYTES;
   }
 
   /** Backlogs share the first flight, until some of them have shown what the uplink carries. */
@@ -135,63 +140,48 @@ final class Path {
 
   /** How much may be unreported. It matters only at the start, and when reports stop. */
   private double windowBytes(double blindBytes, long now) {
+    double rate = Math.min(ceiling(now) * sharers(), uplink.rate(now));
     double bytes =
-        Math.min(
-            blindBytes + proof.flightBytes(now), pace.rate(now) * (1.5 * leastTripUs() + 150_000));
-    return Math.clamp(bytes, LEAST_FLIGHT_BYTES, MOST_FLIGHT_BYTES);
-  }
-
-  /**
-   * Begins a turn of sending.
-   *
-   * @param lateUs how long ago the pace let the next datagram go, or less than zero
-   */
-  void onWoken(long lateUs, long now) {
-    sendersHere = crowd.sharers(this, now);
-    catchUpUs = lateUs <= 0 ? 0 : Math.max(CATCH_UP_US, LEAST_FLIGHT_BYTES / rate(now));
-  }
-
-  /** Whether what it has sent still takes up its share of the rate. */
-  boolean isSending(long now) {
-    return freeAt > now || isWaiting;
+        Math.min(blindBytes + proof.flightBytes(now), rate * (1.5 * leastTripUs() + 150_000));
+    return Math.max(bytes, LEAST_FLIGHT_BYTES);
   }
 
   void forgetRate(long now) {
     pace.forget(now);
+    if (uplink.rate(now) < CongestionControl.FIRST_RATE) {
+      uplink.forgetRate(now);
+    }
   }
 
   long nextSequence() {
     return newest.sequence() + 1;
   }
 
-  void onSent(int bytes, boolean isPaced, long now) {
-    double aloneUs = bytes / pace.rate(now);
-    double busyUs = aloneUs * sharers();
-    // Turns that a slow thread misses count as used, so that the pace follows what was really sent.
-    double missedUs = catchUpUs == 0 ? 0 : Math.clamp(now - catchUpUs - freeAt, 0, MOST_MISSED_US);
+  void onSent(int bytes, Priority priority, long now) {
+    Load all = charge(bytes, priority, now);
     newest =
-        new Sent(
-            nextSequence(),
-            now,
-            newest.bytes() + bytes,
-            newest.pacedBytes() + (isPaced ? bytes : 0),
-            newest.aloneUs() + aloneUs + missedUs / sharers(),
-            newest.busyUs() + busyUs + missedUs);
+        new Sent(nextSequence(), now, newest.bytes() + bytes, pacedBytes, spareBytes, load, all);
     flight.add(newest);
-    freeAt = Math.max(freeAt, now - catchUpUs) + busyUs;
-    if (isPaced) {
-      crowd.onSending(this);
-      usualSharers +=
-          (sharers() - usualSharers) * Math.min(1, 2 * busyUs / CongestionControl.SAMPLE_US);
-      freeAtLatest = freeAt + busyUs * (1 / LEAST_PACED_SHARE - 1);
-    }
-    freeAt = Math.min(freeAt, Math.max(freeAtLatest, now - catchUpUs));
   }
 
   void onSentOverTcp(int bytes, long now) {
-    freeAt = Math.max(freeAt, (double) now) + bytes / rate(now);
-    freeAtLatest = freeAt;
-    crowd.onSending(this);
+    var _ = charge(bytes, Priority.SPARE, now);
+  }
+
+  /** Returns all that the uplink has been charged. */
+  private Load charge(int bytes, Priority priority, long now) {
+    boolean isPaced = priority != Priority.URGENT;
+    double ceiling = ceiling(now);
+    int links = Math.max(1, uplink.turns.size());
+    double busyUs = bytes / Math.min(ceiling, uplink.rate(now) / links);
+    load = load.plus(bytes, busyUs, sharers());
+    double missedUs = clock.charge(bytes, ceiling, isPaced, waitingSince, now);
+    if (isPaced) {
+      pacedBytes += bytes;
+      spareBytes += priority == Priority.SPARE ? bytes : 0;
+      usualSharers += (links - usualSharers) * Math.min(1, busyUs / CongestionControl.SAMPLE_US);
+    }
+    return uplink.onSent(bytes, isPaced, waitingSince, missedUs, now);
   }
 
   /** Returns whether the report covers anything new. */
@@ -219,15 +209,25 @@ final class Path {
       pace.restart();
     } else {
       counted.add(news.sent(), news.lost(), 0, now);
-      queueUs = queue.onReport(latest.arrivedAt() - covered.at(), leastTripUs(), now);
-      overflows = pace.onReport(news, queueUs, leastTripUs(), now);
+      queue.onReport(latest.arrivedAt() - covered.at(), leastTripUs(), now);
+      queueUs = queue.standingUs();
+      pace.extend(news);
+      overflows = pace.mayOverflow(news);
+      long sharedUs = uplink.onReport(this, news, queue, overflows, now);
+      if (queueUs > 0
+          && sharedUs >= queueUs
+          && !isNarrow(now)
+          && ceiling(now) > uplink.rate(now) / usualSharers) {
+        pace.liftLimit();
+      }
+      pace.judge(queueUs - sharedUs, queue.latestUs() - sharedUs, leastTripUs(), now);
       if (report.getPeakIntake() > 0
           && news.isMostlyPaced()
           && backlogsThere > 2 * news.sharers()) {
         pace.onJoining(report.getPeakIntake() / 1000.0, now);
       }
     }
-    if (pace.rate(now) < SPARING_RATE) {
+    if (rate(now) * sharers() < SPARING_RATE) {
       sparingUntil = now + NARROW_REMEMBERED_US;
     }
     if (overflows) {
@@ -237,11 +237,15 @@ final class Path {
     if (!overflows && (queueUs == 0 || !news.isMostlyPaced()) && !isDelayed && !wasDelayed) {
       losses.learn(news.sent(), news.lost(), news.gaps(), now);
     }
+    if (news.lost() > 0 && !wasCut && isDelayed && wasDelayed && !isBesideBacklog()) {
+      losses.onCrowdedOut();
+    }
     wasDelayed = isDelayed;
     if (covered.pacedBytes() > reported.sent().pacedBytes()) {
       pacedReportedAt = now;
-      proof.add(latest.bytes() - reported.bytes(), now);
-      crowd.proof.add(latest.bytes() - reported.bytes(), now);
+      long arrived = (long) (news.sentBytes() * Math.clamp(news.arrivedShareOfBytes(), 0, 1));
+      proof.add(arrived, now);
+      crowd.proof.add(arrived, now);
     }
     reported = latest;
     return true;
@@ -263,7 +267,7 @@ final class Path {
   }
 
   private long pacedFlightBytes() {
-    return newest.pacedBytes() - reported.sent().pacedBytes();
+    return pacedBytes - reported.sent().pacedBytes();
   }
 
   /** For people: all that was lately lost outside cuts, whatever the cause, and no guess. */
@@ -273,7 +277,11 @@ final class Path {
 
   /** The link's usual share of the rate, less what headers and parity take in big messages. */
   double usefulRate(long now) {
-    return pace.rate(now) / usualSharers * SHARD_SHARE / (1 + PARITY_PER_LOSS * losses.share());
+    return Math.min(ceiling(now), uplink.rate(now) / usualSharers) * usefulShare(losses.share());
+  }
+
+  static double usefulShare(double lostShare) {
+    return SHARD_SHARE / (1 + PARITY_PER_LOSS * lostShare);
   }
 
   long arrivedBytes() {
@@ -293,6 +301,6 @@ final class Path {
   }
 
   double rate(long now) {
-    return pace.rate(now) / sharers();
+    return Math.min(ceiling(now), uplink.rate(now));
   }
 }

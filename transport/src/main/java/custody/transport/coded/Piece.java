@@ -14,8 +14,6 @@ final class Piece {
   /** Big messages get longer, or on a narrow link each would be overtaken just before its end. */
   private static final long LATE_US_PER_BYTE = 20;
 
-  private static final int HUGE_BYTES = 400 << 10;
-
   final Message message;
 
   /** It was begun before the report of a piece that the peer waits on. */
@@ -27,6 +25,7 @@ final class Piece {
   private int needed;
   private @Nullable Round round;
   private long lastSequence;
+  private long deadline;
   private boolean isWhole;
 
   /** A message, whose first piece names it to the receiver. */
@@ -46,9 +45,9 @@ final class Piece {
       waitingSince = queuedAt;
     }
 
-    /** Whether a job waits for it, and it is bigger than a drain's usual message. */
-    boolean isHuge() {
-      return bytes.length > HUGE_BYTES && !inBackground;
+    /** Unless it is small enough to be urgent. */
+    Priority priority() {
+      return inBackground ? Priority.SPARE : Priority.PROMPT;
     }
 
     /** Whether it has waited long to be begun, or to be finished since. */
@@ -67,6 +66,15 @@ final class Piece {
     return cut.part();
   }
 
+  /** For its turns on the uplink. It counts from when the piece is first its link's next. */
+  long deadline(Turns turns) {
+    if (deadline == 0) {
+      int bytes = part() > 0 ? bytes() : Math.min(cut.messageBytes(), Cut.LARGE_PIECE_BYTES);
+      deadline = turns.deadlineOf(bytes, message.priority(), part() > 0);
+    }
+    return deadline;
+  }
+
   boolean isBegun() {
     return number >= 0;
   }
@@ -82,11 +90,6 @@ final class Piece {
       message.firstPiece = number;
       message.waitingSince = message.isLate(now) ? message.waitingSince : now;
     }
-  }
-
-  /** Whether the receiver holds so few shards that a full queue has dropped the rest. */
-  boolean hasOverflowed(int held) {
-    return 4L * held < 3L * cut.dataShards();
   }
 
   void topUp(int held) {
@@ -125,7 +128,8 @@ final class Piece {
   long onSent(long sequence, Path path, boolean isUrgent, long now) {
     lastSequence = sequence;
     if (round == null) {
-      round = new Round(needed, cut.parts(), path.odds(needed, isUrgent, now));
+      round =
+          new Round(needed, cut.parts(), path.odds(needed, isUrgent, now), message.inBackground);
     }
     return round.onSent(sequence);
   }

@@ -8,6 +8,9 @@ final class Round {
   /** The chance of a second trip. A move has four messages, and p99 to meet. */
   private static final double RISK = 0.001;
 
+  /** No job is stopped while a message in the background takes a second trip. */
+  private static final double BACKGROUND_RISK = 0.1;
+
   /** Each group brings the risk down to this, and comes this long after the one before. */
   private static final double[] GROUP_RISK = {1, 0.005, RISK};
 
@@ -38,11 +41,14 @@ final class Round {
   private boolean isOver;
 
   /** The message's pieces share its risk. */
-  Round(int needed, int pieces, Odds odds) {
-    riskAllowed = Math.clamp(needed, USUAL_SHARDS, RISKIEST_SHARDS) / USUAL_SHARDS / pieces;
+  Round(int needed, int pieces, Odds odds, boolean inBackground) {
+    riskAllowed =
+        inBackground
+            ? BACKGROUND_RISK / RISK
+            : Math.clamp(needed, USUAL_SHARDS, RISKIEST_SHARDS) / USUAL_SHARDS / pieces;
     this.needed = needed;
     this.odds = odds;
-    group = odds.isBursty() ? 0 : GROUP_RISK.length - 1;
+    group = odds.isBursty() && !inBackground ? 0 : GROUP_RISK.length - 1;
     // Even a link that has lost nothing gets one parity shard, for when it begins to.
     groupEnd = needed + 1;
   }

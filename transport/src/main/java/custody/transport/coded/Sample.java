@@ -26,7 +26,7 @@ record Sample(Progress start, Progress end) {
   }
 
   double arrivedShareOfBytes() {
-    return (end.bytes() - start.bytes()) / sentBytes();
+    return (end.bytes() - start.bytes()) / (double) (end.sent().bytes() - start.sent().bytes());
   }
 
   /** How much longer they took to arrive than to send. */
@@ -34,11 +34,9 @@ record Sample(Progress start, Progress end) {
     return Math.max(LEAST_STRETCH, (end.arrivedAt() - start.arrivedAt()) / (sentUs() + 1.0));
   }
 
-  /** Bytes a microsecond that the path has been shown to carry. */
-  double arrivalRate() {
-    return Math.clamp(arrivedShareOfBytes(), 0, 1)
-        * sentBytes()
-        / Math.max(CongestionControl.SAMPLE_US, sentUs() * Math.max(1, stretch()));
+  /** The rate at which they would have arrived, had none been lost. */
+  double meanRate() {
+    return sentBytes() / (Math.max(busyUs(), sentUs()) * Math.max(1, stretch()));
   }
 
   /** The link's whole rate while they were sent, or more if urgent messages exceeded it. */
@@ -48,25 +46,26 @@ record Sample(Progress start, Progress end) {
         * Math.max(1, busyUs() / Math.max(CongestionControl.SAMPLE_US, sentUs()));
   }
 
-  /** Among how many links that rate was divided, on average. */
+  /** Among how many of the receiver's peers that rate was divided, on average. */
   double sharers() {
     return busyUs() / aloneUs();
   }
 
   /** For how long they took up the link's share. */
   double busyUs() {
-    return end.sent().busyUs() - start.sent().busyUs();
+    return end.sent().load().busyUs() - start.sent().load().busyUs();
   }
 
   private double aloneUs() {
-    return end.sent().aloneUs() - start.sent().aloneUs();
+    return end.sent().load().aloneUs() - start.sent().load().aloneUs();
   }
 
   boolean isMostlyPaced() {
     return 2 * (end.sent().pacedBytes() - start.sent().pacedBytes()) > sentBytes();
   }
 
-  private double sentBytes() {
-    return end.sent().bytes() - start.sent().bytes();
+  /** Over TCP too. */
+  double sentBytes() {
+    return (double) (end.sent().load().bytes() - start.sent().load().bytes());
   }
 }

@@ -44,6 +44,11 @@ final class Tally {
     worstEpisodeLost = 0;
   }
 
+  /** Takes its gaps for single losses, if it has no more than so many. */
+  void forgetBursts(int mostGaps) {
+    lost = gaps <= mostGaps ? Math.min(lost, gaps) : lost;
+  }
+
   /** As {@link #share}, but for the worst second, which may have been a stall that never recurs. */
   double recurringShare(double moreLost, double moreSent) {
     return share(moreLost - Math.min(lost, worstEpisodeLost), moreSent);

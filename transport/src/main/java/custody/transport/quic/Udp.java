@@ -47,7 +47,18 @@ public final class Udp {
 
   private static volatile int grantedBytes;
 
+  private static volatile Crowd.UplinkLoad uplinkLoad = CROWD.uplinkLoad(0);
+
   private Udp() {}
+
+  /** Any thread may call this. */
+  public static Crowd.UplinkLoad uplinkLoad() {
+    return uplinkLoad;
+  }
+
+  static void publishUplinkLoad(long now) {
+    uplinkLoad = CROWD.uplinkLoad(now);
+  }
 
   /** What the kernel granted the sockets of the newest port. */
   public static int grantedBytes() {

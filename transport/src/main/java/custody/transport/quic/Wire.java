@@ -54,7 +54,7 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private static final long DATAGRAMS_PER_KEY = 1 << 27;
 
   private final Owner owner;
-  private final CodedLink link = new CodedLink(Udp.CROWD, this::write);
+  private final CodedLink link = new CodedLink(Udp.CROWD, this::write, this::onTurn);
   private final Runnable takeTurn = this::takeTurn;
   private final Runnable wake = this::wake;
   private final AtomicLong postedBytes = new AtomicLong();
@@ -228,6 +228,7 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     connection = null;
     sleepUntil(Long.MAX_VALUE, 0);
     link.close();
+    Udp.publishUplinkLoad(Udp.nowUs());
     owner.onClosed();
   }
 
@@ -271,6 +272,12 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
+  /** Links hand the uplink on to each other, which must not keep the thread from its sockets. */
+  private void onTurn() {
+    isSendingMore = true;
+    workSoon();
+  }
+
   private void takeTurn() {
     hasTurn = false;
     work();
@@ -306,6 +313,7 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     unsentBytes = link.unsentBytes();
     bytesPerSecond = link.bytesPerSecond(now);
     health = link.health(now);
+    Udp.publishUplinkLoad(now);
     if (hasRoom() && owesReady.getAndSet(false)) {
       owner.onReady();
     }

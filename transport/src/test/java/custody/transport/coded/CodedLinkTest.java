@@ -26,15 +26,16 @@ class CodedLinkTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0,1,0,1.2",
-    "0.01,1,0,1.4",
-    "0.03,1,0,1.5",
-    "0.01,6,0,1.8",
-    "0.03,6,0,2.2",
-    "0.08,1,0,1.8",
-    "0.01,1,20,1.6"
+    "0,1,0,1.17",
+    "0.01,1,0,1.37",
+    "0.03,1,0,1.47",
+    "0.01,6,0,1.77",
+    "0.03,6,0,2.17",
+    "0.08,1,0,1.77",
+    "0.01,1,20,1.57"
   })
   void lossCostsTheMixNoRoundTrip(double loss, int burst, int jitterMs, double wireBytesEach) {
+    double meanWireBytes = 0;
     for (long seed = SEED; seed < SEED + 3; seed++) {
       var seeded = new Wan(seed);
       Wire there = seeded.new Wire().losing(loss, burst);
@@ -45,8 +46,9 @@ class CodedLinkTest {
       seeded.run(25 * SECOND);
 
       assertThat(mix.percentileMs(99.5)).as("seed %d", seed).isLessThan(170 + 50 + jitterMs);
-      assertThat(there.bytes / (double) mix.bytes).as("seed %d", seed).isLessThan(wireBytesEach);
+      meanWireBytes += there.bytes / (double) mix.bytes / 3;
     }
+    assertThat(meanWireBytes).isLessThan(wireBytesEach);
   }
 
   @ParameterizedTest

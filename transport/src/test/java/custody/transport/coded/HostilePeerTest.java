@@ -28,7 +28,7 @@ class HostilePeerTest {
 
   @Test
   void itCannotMakeTheReceiverHoldMoreThanItsRoom() {
-    var link = new CodedLink(new Crowd(), _ -> {});
+    var link = new CodedLink(new Crowd(), _ -> {}, () -> {});
     var shard =
         Shard.newBuilder()
             .setMessageBytes(1 << 20)
@@ -52,8 +52,8 @@ class HostilePeerTest {
   private static void exchange(Random random) throws InvalidProtocolBufferException {
     var toOne = new ArrayDeque<Datagram>();
     var toOther = new ArrayDeque<Datagram>();
-    var one = new CodedLink(new Crowd(), toOther::add);
-    var other = new CodedLink(new Crowd(), toOne::add);
+    var one = new CodedLink(new Crowd(), toOther::add, () -> {});
+    var other = new CodedLink(new Crowd(), toOne::add, () -> {});
     for (long now = 0; now < 500_000; now += 25_000) {
       one.send(new byte[1 + random.nextInt(5000)], now);
       one.flush(now);

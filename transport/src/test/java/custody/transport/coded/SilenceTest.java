@@ -11,7 +11,7 @@ class SilenceTest {
   private static final long SECOND_US = 1_000_000;
 
   private final List<Datagram> sent = new ArrayList<>();
-  private final CodedLink link = new CodedLink(new Crowd(), sent::add);
+  private final CodedLink link = new CodedLink(new Crowd(), sent::add, () -> {});
 
   @Test
   void anEndThatWaitsSendsNothingIntoASilenceUntilItsPeerProbes() {

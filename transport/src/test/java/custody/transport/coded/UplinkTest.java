@@ -133,7 +133,7 @@ class UplinkTest {
   @Test
   void aLinkThatIsBehindItsPaceLetsItsThreadGoBetweenBatches() {
     int[] datagrams = {0};
-    var link = new CodedLink(process, _ -> datagrams[0]++);
+    var link = new CodedLink(process, _ -> datagrams[0]++, () -> {});
     link.send(new byte[1 << 20], SECOND);
     var _ = link.flush(SECOND);
     datagrams[0] = 0;

@@ -13,6 +13,7 @@ import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Links over simulated wires, with a seeded clock. Every message is checked as it arrives. */
 final class Wan {
@@ -76,7 +77,12 @@ final class Wan {
     long stalledUntil;
     long bytes;
     long packets;
+    long overflowed;
     int bufferPackets = 180;
+
+    /** A narrow route lies behind its sender's uplink. */
+    @Nullable Wire behind;
+
     private double freeAt;
     private boolean isLosing;
     private int buffered;
@@ -88,16 +94,29 @@ final class Wan {
     }
 
     void carry(int size, long delayUs, Runnable arrive) {
+      if (behind == null) {
+        enter(size, delayUs, arrive);
+      } else {
+        behind.carry(size, 0, () -> enter(size, delayUs, arrive));
+      }
+    }
+
+    private void enter(int size, long delayUs, Runnable arrive) {
       bytes += size;
       packets++;
       double stays = Math.max(loss, 1 - 1.0 / burst);
       isLosing = random.nextDouble() < (isLosing ? stays : loss * (1 - stays) / (1 - loss));
+      overflowed += freeAt - now > queueUs ? 1 : 0;
       if (!isLosing && now >= cutUntil && freeAt - now <= queueUs) {
         freeAt = Math.max(freeAt, (double) now) + size * 8 / mbit;
         after(
             (long) freeAt - now + delayUs + detourUs + random.nextLong(jitterUs + 1),
             () -> deliver(arrive));
       }
+    }
+
+    long queuedUs() {
+      return Math.max(0, (long) freeAt - now);
     }
 
     /** It loses everything for a moment, now and then. */
@@ -172,7 +191,8 @@ final class Wan {
                 if (!out.loses.test(datagram)) {
                   out.carry(CodedLink.wireBytes(datagram), delayUs, () -> peer.receive(datagram));
                 }
-              });
+              },
+              () -> after(wakesLateUs, this::flush));
     }
 
     private End withLargePackets() {

@@ -87,7 +87,7 @@ class CarrierFuzzTest {
   /** From a peer with a certificate, to a link that has messages of its own under way. */
   private static void datagrams(List<Datagram> datagrams) {
     var crowd = new Crowd();
-    var link = new CodedLink(crowd, _ -> {});
+    var link = new CodedLink(crowd, _ -> {}, () -> {});
     long now = 0;
     try {
       for (Datagram datagram : datagrams) {
@@ -102,9 +102,9 @@ class CarrierFuzzTest {
     }
     link.close();
 
-    var other = new CodedLink(crowd, _ -> {});
+    var other = new CodedLink(crowd, _ -> {}, () -> {});
     var sent = new ArrayList<Datagram>();
-    var sender = new CodedLink(crowd, sent::add);
+    var sender = new CodedLink(crowd, sent::add, () -> {});
     sender.send(new byte[] {7}, now);
     sender.flush(now);
     assertThat(sent).hasSizeBetween(2, 101);
