@@ -4,6 +4,7 @@ import custody.api.RecordType;
 import custody.cli.evidence.Timeline;
 import custody.client.audit.Lineage;
 import custody.lineage.CertifiedRecord;
+import custody.lineage.SaltTags;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +66,7 @@ record LineageView(
         record.getEpoch(),
         record.getTimeMs(),
         record.getRequestedBy(),
-        record.getReason(),
+        SaltTags.reasonToShow(record),
         record.getLabels(),
         HexFormat.of().formatHex(certified.hashed().hash().toByteArray(), 0, HASH_PREFIX_BYTES),
         certified.certificate().getSignaturesCount(),

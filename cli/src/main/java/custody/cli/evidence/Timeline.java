@@ -8,6 +8,7 @@ import custody.client.audit.Lineage;
 import custody.client.audit.OverruledBranch;
 import custody.client.audit.Whereabouts;
 import custody.lineage.CertifiedRecord;
+import custody.lineage.SaltTags;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -90,7 +91,7 @@ public final class Timeline {
           record.getZone(),
           record.getEpoch(),
           record.getRequestedBy(),
-          record.getReason());
+          SaltTags.reasonToShow(record));
     }
     table.print();
   }

@@ -12,6 +12,7 @@ import custody.client.CustodyClient;
 import custody.client.audit.Auditor;
 import custody.client.audit.Lineage;
 import custody.client.audit.Whereabouts;
+import custody.lineage.SaltTags;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -93,7 +94,7 @@ final class WhereCommand implements Runnable {
         since.getEpoch(),
         at.since() == null ? "" : Text.time(since.getTimeMs()),
         since.getRequestedBy(),
-        since.getReason(),
+        SaltTags.reasonToShow(since),
         lineage.strandedBy());
   }
 }

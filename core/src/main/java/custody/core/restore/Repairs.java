@@ -18,6 +18,7 @@ import custody.core.log.RepairJobs;
 import custody.core.log.ZoneRecoveryStep;
 import custody.core.rows.CopyRow;
 import custody.core.rows.JobRow.Standing;
+import custody.core.standby.ForeignCopies;
 import custody.core.term.Lane;
 import custody.core.workers.Footprints;
 import custody.core.zone.Confirmations;
@@ -194,7 +195,7 @@ final class Repairs {
     } else if (isStale(job, head, isHere) || (isOver && isStuck(job))) {
       catchUp(job, head, isHere);
     } else if (job.standing() == Standing.LOST && isHere) {
-      recoverLost(job, head);
+      recoverLost(job, atSink);
     }
   }
 
@@ -296,16 +297,18 @@ final class Repairs {
                 && !create.record().getStateHash().equals(job.stay().getStateHash()));
   }
 
-  private void recoverLost(ZoneJob job, Head head) {
+  private void recoverLost(ZoneJob job, SinkJob atSink) {
     if (job.type() == RecordType.SEAL) {
-      HashedRecord seal = records.get(sealOf(head));
+      HashedRecord seal = records.get(sealOf(atSink.getHead()));
       if (seal != null && seal.hash().equals(job.hash())) {
         repair(job).setReclaim(seal.bytes());
       }
       return;
     }
     CopyRow copy = zone.copies().find(job.id());
-    if (copy != null) {
+    if (copy != null && ForeignCopies.eraseIfForeign(shard.term(), copy, atSink)) {
+      findings.unsettled.add(job.id());
+    } else if (copy != null) {
       long bytes = Footprints.toStart(copy.getState().getBytes(), copy.getFootprintBytes());
       repair(job).setResumeOn(shard.term().pool().choose(job.id(), job.kind(), bytes));
     } else if (!zone.restoration().recovery().getSearching()) {

@@ -2,6 +2,7 @@ package custody.core.takeover;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import custody.api.Absence;
 import custody.api.Bundle;
@@ -28,6 +29,7 @@ import custody.core.rows.CopyRow;
 import custody.core.rows.Episode;
 import custody.core.rows.JobRow;
 import custody.core.rows.Place;
+import custody.core.standby.ForeignCopies;
 import custody.core.term.Term;
 import custody.core.workers.Footprints;
 import custody.core.zone.Transfer;
@@ -36,6 +38,7 @@ import custody.core.zone.ZoneState;
 import custody.lineage.ChainEnd;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
+import custody.lineage.SaltTags;
 import custody.lineage.Succession;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -94,9 +97,9 @@ final class Review {
 
   /** Runs {@code done} once what it has decided is in the log. */
   void run(List<SinkJob> jobs, Runnable done) {
-    List<Head> heads = jobs.stream().filter(SinkJob::hasHead).map(SinkJob::getHead).toList();
+    List<SinkJob> heads = jobs.stream().filter(SinkJob::hasHead).toList();
     var wanted = GetTakenRecordsRequest.newBuilder();
-    for (Head head : heads) {
+    for (Head head : Lists.transform(heads, SinkJob::getHead)) {
       if (head.getType() == RecordType.ABORT || isSealFromAbsentZone(head)) {
         wanted
             .addRecordsBuilder()
@@ -119,7 +122,7 @@ final class Review {
     }
   }
 
-  private void decide(List<Head> heads, RecordsReply fetched, Runnable done) {
+  private void decide(List<SinkJob> heads, RecordsReply fetched, Runnable done) {
     List<OpenBundle> bundles =
         fetched.getBundlesList().stream()
             .flatMap(it -> Stream.ofNullable(Committed.tryOpen(it)))
@@ -151,7 +154,8 @@ final class Review {
             });
   }
 
-  private void decide(Head head) {
+  private void decide(SinkJob atSink) {
+    Head head = atSink.getHead();
     String id = head.getJob();
     if (context.proposed().contains(id)) {
       return;
@@ -177,7 +181,7 @@ final class Review {
       addAdmitOf(cited);
     }
     if (absence != null && cited != null) {
-      takeOver(cited, absence, job);
+      takeOver(cited, absence, job, atSink);
     } else if (isSealFromAbsentZone(head)) {
       reclaimOrBringVerdict(head);
     } else if (head.getType() == RecordType.SEAL) {
@@ -193,7 +197,7 @@ final class Review {
         || job.transfers().stream().anyMatch(transfer -> transfer.epoch() < epoch);
   }
 
-  private void takeOver(Head cited, Absence absence, @Nullable ZoneJob job) {
+  private void takeOver(Head cited, Absence absence, @Nullable ZoneJob job, SinkJob atSink) {
     if (zone.takeovers().isPending(cited.getJob())
         || Obstacles.objection(zone, cited, job) != null) {
       return;
@@ -207,6 +211,13 @@ final class Review {
       }
     }
     CopyRow copy = zone.copies().find(cited.getJob());
+    if (copy != null && ForeignCopies.eraseIfForeign(context.term(), copy, atSink)) {
+      hasActed = true;
+      return;
+    }
+    if (isSealedHere && SaltTags.isOfAnotherJob(requireNonNull(job).stay().getSalt(), atSink)) {
+      return;
+    }
     if (copy == null && !isSealedHere) {
       lacking.add(cited.getJob());
       return;

@@ -22,6 +22,7 @@ import custody.core.rows.JobRow.Standing;
 import custody.core.rows.Stay;
 import custody.core.zone.RecordWriter.Inscribed;
 import custody.lineage.Hashes;
+import custody.lineage.SaltTags;
 import custody.lineage.Upgrades;
 import java.util.stream.LongStream;
 
@@ -47,6 +48,10 @@ record Holder(ZoneState zone, RecordWriter recordWriter) {
                 .setKind(zone.jobs().shared(command.getKind()))
                 .setLabels(zone.jobs().shared(command.getLabels()))
                 .setStateHash(hash)
+                .setReason(
+                    zone.format().has(Feature.SALT_TAGS)
+                        ? SaltTags.reasonFor(command.getSalt())
+                        : "")
                 .setRequestedBy(command.getRequestedBy())
                 .setRequestId(command.getRequestId())
                 .setPolicyVersion(command.getPolicyVersion()));

@@ -9,6 +9,7 @@ import custody.api.Caller;
 import custody.api.Head;
 import custody.api.KnownStep;
 import custody.api.ListInDoubtRequest;
+import custody.api.MoveReply;
 import custody.api.OrderTakeoverRequest;
 import custody.api.Payment;
 import custody.api.Policy;
@@ -26,7 +27,6 @@ import custody.api.Write;
 import custody.api.WriteOffRequest;
 import custody.api.WriteRequest;
 import custody.api.Written;
-import custody.knownbug.KnownBug;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.assertj.core.data.Offset;
@@ -551,24 +551,54 @@ final class RecoveredSinkTest extends Script {
   }
 
   @Test
-  @KnownBug(value = "takeover-from-a-lost-jobs-copy", failsWith = "state was taken over")
   void evenIfTheZoneIsLostBeforeItHasSentItsOwn() {
     loseAJobWhoseCopyIsInZ3(1);
     network.cut("z2", "z3");
     z2.operator.create("loan", "eu").await();
     awaitPayment("loan");
-    ByteString salt = z2.view().salt("loan");
 
     network.cut("z2", SINK);
     orderTakeover("z2");
     seconds(10);
 
-    boolean isWrong = z3.view().holds("loan") && !z3.view().salt("loan").equals(salt);
-    if (isWrong) {
-      // It would never pay again.
-      z3.operator.retire("loan").await();
-    }
-    assertThat(isWrong).as("the lost job's state was taken over").isFalse();
+    assertThat(z3.view().holds("loan")).as("the lost job's state was taken over").isFalse();
+    assertThat(z3.view().copy("loan")).as("the lost job's copy").isNull();
+  }
+
+  @Test
+  void theStandbyThenTakesTheNewJobOverFromAnotherZonesCopy() {
+    loseAJobWhoseCopyIsInZ3(1);
+    z1.operator.setStandbys(0, "z2").await();
+    seconds(2);
+    network.cut("z2", "z3");
+    z1.operator.create("loan", "eu").await();
+    awaitPayment("loan");
+    ByteString salt = z1.view().salt("loan");
+    assertThat(z1.operator.move("loan", "z2").outcome()).isEqualTo(MoveReply.Outcome.DONE);
+    awaitPayment("loan");
+
+    network.cut("z2", SINK);
+    orderTakeover("z2");
+
+    until(() -> z3.view().holds("loan"));
+    assertThat(z3.view().salt("loan")).as("the salt in z3").isEqualTo(salt);
+    awaitPayment("loan");
+  }
+
+  @Test
+  void norDoesARecoveredZoneStartTheNewJobFromThatCopy() {
+    loseAJobWhoseCopyIsInZ3(1);
+    SimulatedSite.Backup backup = z3.backUp();
+    z3.operator.create("loan", "eu").await();
+    awaitPayment("loan");
+    z3.restore(backup);
+    until(() -> z3.view().hasLoggedRestore());
+
+    z3.operator.recover();
+    until(() -> !z3.view().recovery().getSearching());
+
+    assertThat(z3.view().hasLost("loan")).as("the new job is lost, having no state").isTrue();
+    z3.operator.retire("loan").await();
   }
 
   private void loseAJobWhoseCopyIsInZ3(int epochOfCopy) {

@@ -538,6 +538,26 @@ class RecoveredZoneTest extends Script {
 
   @Test
   void theStateOfASecondCreateNeverRuns() {
+    createAJobTwice();
+
+    recover(z1);
+
+    assertThat(job(z1, "twice").getStatus()).isEqualTo(JobInfo.Status.LOST);
+  }
+
+  @Test
+  @StartsWithFormat(number = 6, sites = "z1")
+  void evenIfNeitherCreateHasASaltTag() {
+    createAJobTwice();
+    z1.finalizeFormat();
+    seconds(2);
+
+    recover(z1);
+
+    assertThat(job(z1, "twice").getStatus()).isEqualTo(JobInfo.Status.LOST);
+  }
+
+  private void createAJobTwice() {
     seconds(2);
     SimulatedSite.Backup backup = z1.backUp();
     Network.Tap first = network.hold(Packet::isAdvance);
@@ -551,9 +571,5 @@ class RecoveredZoneTest extends Script {
     seconds(1);
     second.deliver();
     until(() -> z1.view().disputes("twice"));
-
-    recover(z1);
-
-    assertThat(job(z1, "twice").getStatus()).isEqualTo(JobInfo.Status.LOST);
   }
 }

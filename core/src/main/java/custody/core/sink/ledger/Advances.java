@@ -34,6 +34,7 @@ import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
 import custody.lineage.Pauses;
 import custody.lineage.Roster;
+import custody.lineage.SaltTags;
 import custody.lineage.Succession;
 import custody.lineage.Upgrades;
 import java.util.ArrayList;
@@ -227,6 +228,9 @@ public record Advances(
         ledger.addRecordHash(id, offered.position(), record.hash(), previousNumber, bundle));
     if (offered.isAbortOnBackup() && ledger.has(Feature.ORIGINAL_DISKS)) {
       abortsOnBackups().add(record.record());
+    }
+    if (offered.position() == 0 && ledger.has(Feature.SALT_TAGS)) {
+      job.setSaltTag(SaltTags.statedBy(record.record()));
     }
     if (ledger.has(Feature.LIVE_JOBS)) {
       job.setPaused(Pauses.isPausedAfter(record.record(), job.isPaused()));

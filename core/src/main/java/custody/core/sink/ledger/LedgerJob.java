@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LedgerJob implements ChainEnd {
   private static final Interner<String> NAMES = Interners.newWeakInterner();
-  private static final int OBJECT_BYTES = 168;
+  private static final int OBJECT_BYTES = 176;
   private static final int LIVE_BYTES = 88;
 
   private static final int VERSION_BYTES = 56;
@@ -54,6 +54,7 @@ public final class LedgerJob implements ChainEnd {
   private boolean released;
   private long reservedMs;
   private long retiredMs;
+  private long saltTag;
 
   private @Nullable RecordType type;
   private long position;
@@ -100,6 +101,7 @@ public final class LedgerJob implements ChainEnd {
     reserveSerial = row.getReserveSerial();
     reservedMs = row.getReservedMs();
     retiredMs = row.getRetiredMs();
+    saltTag = row.getSaltTag();
     lastStep = row.getLastStep();
     lastSequence = row.getLastSequence();
     lastFingerprint = 0;
@@ -143,6 +145,7 @@ public final class LedgerJob implements ChainEnd {
         .number(SinkJob.LEAPT_MS_FIELD_NUMBER, storedOffsetMs)
         .number(SinkJob.RESERVED_MS_FIELD_NUMBER, reservedMs)
         .number(SinkJob.RETIRED_MS_FIELD_NUMBER, retiredMs)
+        .number(SinkJob.SALT_TAG_FIELD_NUMBER, saltTag)
         .number(SinkJob.PAUSED_FIELD_NUMBER, paused ? 1 : 0);
     if (versions.getVersion() > 0) {
       row.message(SinkJob.VERSIONS_FIELD_NUMBER, versions);
@@ -191,6 +194,10 @@ public final class LedgerJob implements ChainEnd {
 
   void dateRetirement(long timeMs) {
     retiredMs = timeMs;
+  }
+
+  void setSaltTag(long tag) {
+    saltTag = tag;
   }
 
   public String reservedBy() {
