@@ -6,7 +6,7 @@
 
 **Cause.** A revocation has the sink retire the keys at once, and not [after every zone has brought its copies](../retiring-keys.md). Those copies then count for nothing, even in a recovery.
 
-**Why it stays.** A thief of the zone's disks can make the very same records and tag. So no rule can take them and also end that thief's power. We found three ways round that, and built none.
+**Why no rule can decide.** A thief of the zone's disks can make the very same records and tag. So no rule can take them and also end that thief's power. We found three ways round that, and built none.
 
 | Way | Why not |
 | --- | --- |
@@ -14,6 +14,6 @@
 | The move's sender goes back to its Seal, and asks for an Abort | It may have said "done". If it had a Return, it would write a second, so a sound zone would fork |
 | The recovering zone writes new records in the place of the revoked ones | This could work. But it needs an Admit with no state, the sender's word that it has closed the move, and a rule for a job that the zone had refused. That is a new mechanism of the kind that bred these bugs |
 
-So the operator decides. The manual says to revoke only after the recovery, unless a thief has the keys.
+**Fix.** So the job waits, and the operator decides. The recovery waits too, and names `zone recover --trust-revoked-keys`. With that, [the sink takes the copies](../revoked-keys.md) until the search ends.
 
-**Tests.** `RotationTest.orHadTheOldOnesRevoked` and `evenOnceItIsRecovered` are expected to fail.
+**Tests.** `RotationTest.aHopUnderRevokedKeysCountsOnlyOnceTheRecoveryTrustsThem`, `soDoesAnAdmitThatOnlyItsSenderHas` and `thatTrustEnds…`.

@@ -65,6 +65,8 @@ public enum Feature {
   /** A restored zone catches up with the sink, and signs again. */
   ZONE_RECOVERY(7),
 
+  /** A shard keeps a zone's largest checkpoint from before its last change of keys, too. */
+  EARLIER_CHECKPOINTS(7),
   /** A Create has a hash of its job's salt, so a state can be told from that of a lost job. */
   SALT_TAGS(7),
   /** A destroyed shard is rebuilt from its off-site log, which it also trims. */

@@ -11,11 +11,14 @@ public final class CertifiedRecord {
   private final OpenBundle bundle;
   private final int offset;
   private final Roster roster;
+  private final boolean isUnderRevokedKeys;
 
-  private CertifiedRecord(OpenBundle bundle, int offset, Roster roster) {
+  private CertifiedRecord(
+      OpenBundle bundle, int offset, Roster roster, boolean isUnderRevokedKeys) {
     this.bundle = bundle;
     this.offset = offset;
     this.roster = roster;
+    this.isUnderRevokedKeys = isUnderRevokedKeys;
   }
 
   /**
@@ -26,8 +29,20 @@ public final class CertifiedRecord {
   public static List<CertifiedRecord> allOf(OpenBundle bundle, Roster roster) {
     roster.check(bundle.bundle().getCertificate());
     return IntStream.range(0, bundle.records().size())
-        .mapToObj(offset -> new CertifiedRecord(bundle, offset, roster))
+        .mapToObj(offset -> new CertifiedRecord(bundle, offset, roster, false))
         .toList();
+  }
+
+  public CertifiedRecord underRevokedKeys() {
+    return new CertifiedRecord(bundle, offset, roster, true);
+  }
+
+  /**
+   * Whether its signers' keys are revoked, and its zone has forgotten it in a restore. It then
+   * counts only because the sink has taken it.
+   */
+  public boolean isUnderRevokedKeys() {
+    return isUnderRevokedKeys;
   }
 
   public HashedRecord hashed() {

@@ -13,6 +13,7 @@ public final class Chain {
   private final List<HashedRecord> records = new ArrayList<>();
   private @Nullable Head head;
   private boolean confirmed;
+  private int recordsUnderRevokedKeys;
 
   public Chain(String job) {
     this.job = job;
@@ -67,6 +68,15 @@ public final class Chain {
 
   void markConfirmed() {
     confirmed = true;
+  }
+
+  /** How many of its records rest on the sink's confirmation, since their signers are revoked. */
+  public int recordsUnderRevokedKeys() {
+    return recordsUnderRevokedKeys;
+  }
+
+  void countUnderRevokedKeys() {
+    recordsUnderRevokedKeys++;
   }
 
   public String job() {

@@ -27,8 +27,16 @@ sealed interface ExportLine {
   record BySink(Confirmation confirmation) implements ExportLine {}
 
   record Entry(
-      ByteString bytes, long index, List<ByteString> proof, String checkpoint, long rosterVersion)
-      implements ExportLine {}
+      ByteString bytes,
+      long index,
+      List<ByteString> proof,
+      String checkpoint,
+      long rosterVersion,
+      boolean isForgotten)
+      implements ExportLine {
+    static final Set<String> FIELDS =
+        Set.of("record", "index", "proof", "checkpoint", "roster_version");
+  }
 
   static ExportLine parse(String text) {
     JsonObject line = object(text);
@@ -36,13 +44,16 @@ sealed interface ExportLine {
     if (keys.contains("format") && !string(line.get("format")).equals(ExportWriter.FORMAT)) {
       throw new LineageException("this version reads only the format " + ExportWriter.FORMAT);
     }
-    if (keys.equals(Set.of("record", "index", "proof", "checkpoint", "roster_version"))) {
+    boolean isForgotten = new JsonPrimitive(true).equals(line.get("forgotten"));
+    if (keys.containsAll(Entry.FIELDS)
+        && keys.size() == Entry.FIELDS.size() + (isForgotten ? 1 : 0)) {
       return new Entry(
           bytes(line.get("record")),
           number(line.get("index")),
           hashes(line.get("proof")),
           string(line.get("checkpoint")),
-          number(line.get("roster_version")));
+          number(line.get("roster_version")),
+          isForgotten);
     }
     if (keys.equals(Set.of("roster"))) {
       return new RosterNote(string(line.get("roster")));

@@ -133,6 +133,10 @@ public final class ExportVerifier {
         record.hash(), entry.index(), certificate.getSize(), certificate.getRoot(), entry.proof());
     record.checkWrittenBy(certificate.getZone());
     String objection = trusted.objection(signed.roster(), certificate, record.record());
+    if (objection != null && entry.isForgotten()) {
+      objection = trusted.objectionBesidesRevocation(signed.roster(), record.record());
+      section.chain().countUnderRevokedKeys();
+    }
     if (objection != null) {
       throw new LineageException(objection);
     }
@@ -159,6 +163,10 @@ public final class ExportVerifier {
     long headPosition = ended.header().headPosition();
     if (ended.chain().records().size() <= headPosition) {
       throw new LineageException("it is missing: the sink's head is record " + headPosition);
+    }
+    if (ended.chain().recordsUnderRevokedKeys() > 0 && !ended.chain().isConfirmed()) {
+      throw new LineageException(
+          "only revoked keys certify one of its records, and no present replica of the sink confirms it; make a new export");
     }
     verified.accept(ended.chain());
   }

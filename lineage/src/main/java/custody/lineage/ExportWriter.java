@@ -80,6 +80,9 @@ public final class ExportWriter {
     line.add("proof", listOf(record.inclusionProof()));
     line.addProperty("checkpoint", noteOf(record.certificate(), record.roster()).toString());
     line.addProperty("roster_version", record.roster().version());
+    if (record.isUnderRevokedKeys()) {
+      line.addProperty("forgotten", true);
+    }
     return line;
   }
 

@@ -12,6 +12,11 @@ import java.util.List;
 public final class RecoveryClaims {
   private RecoveryClaims() {}
 
+  /** What a claim has beside a challenge, if the zone's operator trusts its revoked keys. */
+  public static ByteString trustingRevokedKeys(ByteString challenge) {
+    return challenge.concat(ByteString.copyFromUtf8(" trust revoked keys"));
+  }
+
   /** The 64 bytes of one replica's signature. */
   public static ByteString sign(NoteSigner key, String zone, List<ByteString> challenges) {
     return key.sign(text(zone, challenges));

@@ -55,20 +55,29 @@ public final class Rosters {
 
   /** Why the federation no longer takes this certificate's word for the record, or null. */
   public @Nullable String objection(Roster roster, Certificate certificate, CustodyRecord record) {
-    Site zone = zones.getOrDefault(roster.zone(), Site.getDefaultInstance());
+    Site zone = zoneOf(roster);
     for (Cosignature cosignature : certificate.getSignaturesList()) {
       if (isRevoked.test(zone, roster.keys().get(cosignature.getKeyIndex()))) {
         return "revoked key: %s certifies nothing; a new export has the zone's present keys"
             .formatted(roster.signerOf(cosignature).name());
       }
     }
-    for (RetiredRoster retired : zone.getRetiredRostersList()) {
+    return objectionBesidesRevocation(roster, record);
+  }
+
+  /** The same, for a record that someone else vouches for, so that revoked keys will do. */
+  public @Nullable String objectionBesidesRevocation(Roster roster, CustodyRecord record) {
+    for (RetiredRoster retired : zoneOf(roster).getRetiredRostersList()) {
       if (roster.version() <= retired.getVersion() && record.getTimeMs() > retired.getTimeMs()) {
         return "retired keys: %s certifies nothing dated after %s"
             .formatted(roster, Instant.ofEpochMilli(retired.getTimeMs()));
       }
     }
     return null;
+  }
+
+  private Site zoneOf(Roster roster) {
+    return zones.getOrDefault(roster.zone(), Site.getDefaultInstance());
   }
 
   private @Nullable String rootKeyOf(String name) {

@@ -165,6 +165,9 @@ class ExportVerifierTest {
     revoking.getZonesBuilder(1).addRevokedKeys(story.z02.replicas.get(1).verifierKey());
     federation = revoking.build();
     rejects(story.export(), 2, "revoked key: z02/2");
+    assertThatThrownBy(
+            () -> verify(story.export().replace("{\"record\":", "{\"forgotten\":true,\"record\":")))
+        .hasMessageContaining("no present replica of the sink confirms it");
 
     story.z02.rotate();
     records.replaceAll(old -> story.certify(old.record().toBuilder()));

@@ -40,6 +40,9 @@ public final class Timeline {
   /** Whole sentences on why the job may not be where the sink's head puts it, or not paying. */
   public static List<String> caveats(Lineage lineage) {
     var caveats = new ArrayList<String>();
+    if (lineage.countUnderRevokedKeys() > 0) {
+      caveats.add(restingOnSink(lineage.countUnderRevokedKeys()));
+    }
     List<CertifiedRecord> later = lineage.sequel().records();
     if (!later.isEmpty()) {
       caveats.add(
@@ -70,6 +73,11 @@ public final class Timeline {
     return caveats;
   }
 
+  static String restingOnSink(long records) {
+    return "Only the sink vouches for %s, which a restored zone signed with keys that are now revoked."
+        .formatted(Text.count(records, "record"));
+  }
+
   /** The records of every branch, by position. */
   public static List<CertifiedRecord> records(Lineage lineage) {
     return Stream.of(lineage.records(), lineage.sequel().records(), lineage.falseRecords())
@@ -96,9 +104,12 @@ public final class Timeline {
     table.print();
   }
 
-  /** A few words for each record that is not on the sink's chain. */
+  /** A few words for each record that is not on the sink's chain, or rests on the sink's word. */
   public static Map<CertifiedRecord, String> marks(Lineage lineage) {
     var marks = new HashMap<CertifiedRecord, String>();
+    lineage.records().stream()
+        .filter(CertifiedRecord::isUnderRevokedKeys)
+        .forEach(record -> marks.put(record, "revoked keys"));
     lineage.falseRecords().forEach(record -> marks.put(record, "false branch"));
     lineage.sequel().records().forEach(record -> marks.put(record, "not at the sink"));
     return marks;

@@ -8,6 +8,7 @@ import custody.cli.ConnectionOptions;
 import custody.cli.Errors;
 import custody.cli.Exit;
 import custody.cli.Failure;
+import custody.cli.Text;
 import custody.cli.output.Output;
 import custody.client.CustodyClient;
 import custody.lineage.Chain;
@@ -94,6 +95,11 @@ public final class VerifyCommand implements Callable<Integer> {
       output.show(
           new Verified(chain.job(), records, last, strandedBy, chain.isConfirmed()),
           () -> System.out.println(Timeline.verified(last, strandedBy)));
+    }
+    if (chain.recordsUnderRevokedKeys() > 0) {
+      System.err.println(
+          Text.printable(
+              chain.job() + ": " + Timeline.restingOnSink(chain.recordsUnderRevokedKeys())));
     }
   }
 

@@ -1,11 +1,13 @@
 package custody.cli.zone;
 
 import static custody.client.CustodyClient.await;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import custody.api.JobInfo;
 import custody.api.Limits;
 import custody.api.RecoverZoneRequest;
+import custody.api.Shards;
 import custody.api.SinkJob;
 import custody.api.ZoneInfo;
 import custody.api.ZoneRecovery;
@@ -48,6 +50,12 @@ final class RecoverZoneCommand implements Runnable {
       description = "Only tell the zone that it was restored, if it has not found that out.")
   boolean declares;
 
+  @Option(
+      names = "--trust-revoked-keys",
+      description =
+          "With --accept-risk: until the search ends, the sink takes other zones' copies of what the zone's revoked keys signed. A thief of those keys could use that too.")
+  boolean trustsRevokedKeys;
+
   @Mixin ConnectionOptions connection;
   @Mixin Listing listing;
 
@@ -64,14 +72,16 @@ final class RecoverZoneCommand implements Runnable {
         return;
       }
       begin(zone);
-      report(client, follow(zone));
+      report(client, follow(client, zone));
     }
   }
 
   private void begin(ZoneClient zone) {
     ZoneInfo info = await(zone.info());
     boolean isRestored = !info.getRestored().isEmpty();
-    if (!accepted && isRestored && !info.getRecovery().getSearching()) {
+    if (trustsRevokedKeys && !accepted) {
+      throw Failure.badInput("--trust-revoked-keys needs --accept-risk");
+    } else if (!accepted && isRestored && !info.getRecovery().getSearching()) {
       throw Failure.badInput(
           "after a recovery the original disks of %1$s are of no use, so put them back instead if they exist. Its policy is as old as the backup, so check `custody policy show %1$s`. To go ahead, add --accept-risk",
           name);
@@ -79,16 +89,20 @@ final class RecoverZoneCommand implements Runnable {
       throw Failure.badInput(
           "%s has found no sign that it was restored. If it was, add --declare-restored", name);
     } else if (accepted) {
-      var request = RecoverZoneRequest.newBuilder().setPolicyVersion(info.getPolicy().getVersion());
+      var request =
+          RecoverZoneRequest.newBuilder()
+              .setPolicyVersion(info.getPolicy().getVersion())
+              .setTrustRevokedKeys(trustsRevokedKeys);
       var _ = await(zone.recover(request.build()));
     }
   }
 
-  private ZoneInfo follow(ZoneClient zone) {
+  private ZoneInfo follow(CustodyClient client, ZoneClient zone) {
     String shown = "";
     ZoneInfo info = await(zone.info());
     while (info.getRecovery().getSearching()) {
-      String progress = progress(info.getRecovery());
+      String progress =
+          progress(info.getRecovery()) + adviceOnRevokedKeys(client, info.getRecovery());
       if (!progress.equals(shown)) {
         System.err.println(Text.printable(progress));
         shown = progress;
@@ -107,6 +121,18 @@ final class RecoverZoneCommand implements Runnable {
             recovery.getWaitingForCount() == 0
                 ? ""
                 : " It waits for " + String.join(", ", recovery.getWaitingForList()) + ".");
+  }
+
+  /** The sink cannot tell a forgotten record under revoked keys from a thief's. */
+  private String adviceOnRevokedKeys(CustodyClient client, ZoneRecovery recovery) {
+    boolean mayHelp =
+        !recovery.getTrustsRevokedKeys()
+            && recovery.getWaitingForList().stream().anyMatch(site -> !Shards.isSink(site))
+            && requireNonNull(client.directory().site(name)).getRevokedKeysCount() > 0;
+    return mayHelp
+        ? " If that lasts though they are up, they may have records that only revoked keys of %1$s certify. Unless a thief can use those keys, run `custody zone recover %1$s --accept-risk --trust-revoked-keys`."
+            .formatted(name)
+        : "";
   }
 
   private void report(CustodyClient client, ZoneInfo info) {

@@ -15,7 +15,9 @@ import custody.client.worker.Step;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
 import custody.drill.job.SettlementJob;
+import custody.keys.Rotation;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +63,7 @@ class RecoveredZoneIT {
     cluster.run("zone", "recover", "z01").exits(2).says("--accept-risk");
     manual("zone recover").says("needs new signing keys");
 
+    List<String> oldKeys = Rotation.roster(cluster.home().resolve("z01")).keys();
     manual("policy show").exits(0);
     manual("keys add-signing").exits(0);
     eventually(() -> manual("keys rotate-signing").exits(0));
@@ -78,6 +81,29 @@ class RecoveredZoneIT {
     cluster.ok("audit").says("z01 was recovered from a restore");
     assertThat(lastStepOf("paused")).isEqualTo(pausedAt);
     checkEveryStep();
+    revokeAndVerifyAgain(oldKeys);
+  }
+
+  /** Only the sink has the Seal of job-0, under those keys. */
+  private void revokeAndVerifyAgain(List<String> keys) throws IOException {
+    manual("keys add-signing").exits(0);
+    eventually(() ->
+        cluster.ok(
+            Stream.concat(
+                    Stream.of("keys", "rotate-signing", "z01"),
+                    keys.stream().map(key -> "--revoke=" + key))
+                .toArray()));
+
+    cluster.ok("lineage", "show", "job-0").says("revoked keys", "Only the sink vouches");
+    cluster.ok("audit");
+    exportAndVerify();
+    Path unconfirmed = cluster.file("unconfirmed.jsonl");
+    Files.write(
+        unconfirmed,
+        Files.readAllLines(cluster.file("lineages.jsonl")).stream()
+            .filter(line -> !line.contains("sink_signature"))
+            .toList());
+    cluster.run("verify", unconfirmed).exits(1).says("only revoked keys certify");
   }
 
   private void checkLostJobIsListedAsPaused() {

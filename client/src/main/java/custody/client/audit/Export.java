@@ -19,8 +19,17 @@ public record Export(
     @Nullable Confirmation confirmation,
     String whyUnconfirmed) {
 
-  /** Writes it in the form that {@code ExportVerifier} checks. The lineage must be verified. */
+  /**
+   * Writes it in the form that {@code ExportVerifier} checks. The lineage must be verified.
+   *
+   * @throws IncompleteException if it would verify only with a confirmation, and has none
+   */
   public void writeTo(Writer out) throws IOException {
+    if (confirmation == null && lineage.countUnderRevokedKeys() > 0) {
+      throw new IncompleteException(
+          "only revoked keys certify a record of %s, so the sink must confirm its export, but %s"
+              .formatted(lineage.job(), whyUnconfirmed));
+    }
     ExportWriter.write(lineage.verifiedHead(), lineage.records(), standbyNotes, confirmation, out);
   }
 }

@@ -5,7 +5,6 @@ import custody.api.CustodyRecord;
 import custody.api.Head;
 import custody.api.Limits;
 import custody.lineage.CertifiedRecord;
-import custody.lineage.ExportWriter;
 import java.io.IOException;
 import java.io.Writer;
 import java.time.Instant;
@@ -118,7 +117,12 @@ public record Lineage(
    * ones.
    */
   public void export(Writer out) throws IOException {
-    ExportWriter.write(verifiedHead(), records, out);
+    new Export(this, List.of(), null, "it was not asked to").writeTo(out);
+  }
+
+  /** How many of its records count only because the sink has taken them. */
+  public long countUnderRevokedKeys() {
+    return records.stream().filter(CertifiedRecord::isUnderRevokedKeys).count();
   }
 
   /**

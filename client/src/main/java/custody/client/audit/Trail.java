@@ -148,7 +148,8 @@ final class Trail {
       return;
     }
     ByteString hash = certified.hashed().hash();
-    boolean isNew = found.putIfAbsent(hash, certified) == null;
+    boolean isNew = !found.containsKey(hash);
+    found.merge(hash, certified, (old, next) -> old.isUnderRevokedKeys() ? next : old);
     if (sentBy.equals(record.getZone())) {
       onlyCopied.remove(hash);
     } else if (isNew) {

@@ -3,11 +3,13 @@ package custody.client.audit;
 import com.google.protobuf.ByteString;
 import custody.api.Bundle;
 import custody.api.Certificate;
+import custody.api.CustodyRecord;
 import custody.api.GetRecordsRequest;
 import custody.api.RecordType;
 import custody.api.RecordsReply;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.Shards;
 import custody.api.Span;
 import custody.lineage.CertifiedRecord;
 import custody.lineage.LineageException;
@@ -84,6 +86,8 @@ final class ZoneRecords {
             records.add(found);
           } else if (roster.zone().equals(zone)) {
             throw new LineageException(objection);
+          } else if (Shards.isSink(zone) && mayRestOnSink(inquiry, found)) {
+            records.add(found.underRevokedKeys());
           } else if (isAbortOnBackup(found)) {
             inquiry.voidedAborts.add(found.hashed().hash());
           }
@@ -93,6 +97,17 @@ final class ZoneRecords {
     } catch (LineageException e) {
       throw new LineageException(zone + " sent false evidence: " + e.getMessage(), e);
     }
+  }
+
+  /**
+   * Z9: a zone that has forgotten a record cannot certify it again once its keys are revoked. The
+   * sink took it while those keys counted, or on the word of that zone's operator.
+   */
+  private static boolean mayRestOnSink(Inquiry inquiry, CertifiedRecord taken) {
+    CustodyRecord record = taken.record();
+    return inquiry.rosters().objectionBesidesRevocation(taken.roster(), record) == null
+        && (inquiry.isRestored(record.getZone())
+            || inquiry.wasRecoveredSince(record.getZone(), record));
   }
 
   /** Whether it is an Abort that its zone certified while it knew that it was restored. */

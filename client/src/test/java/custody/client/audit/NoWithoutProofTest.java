@@ -29,12 +29,14 @@ import custody.api.Request;
 import custody.api.SinkJob;
 import custody.api.Site;
 import custody.api.ZoneInfo;
+import custody.lineage.CertifiedRecord;
 import custody.lineage.Ed25519;
 import custody.lineage.HashedRecord;
 import custody.lineage.NoteSigner;
 import custody.lineage.Roster;
 import custody.lineage.StandbyNote;
 import custody.lineage.Succession;
+import java.io.StringWriter;
 import java.security.KeyPair;
 import java.time.Duration;
 import java.time.Instant;
@@ -489,6 +491,50 @@ class NoWithoutProofTest {
     assertThatThrownBy(lineage::visits).hasMessageContaining("z2 cannot be reached");
     lineage.requireKnownUntil(time(15));
     assertThat(lineage.at(Instant.MAX).zone()).isEqualTo("z3");
+  }
+
+  /** Z9. z1 has forgotten its Seal, and signs its Create with new keys. */
+  private void forgetASealAndRevokeItsKeys() {
+    movedToZ2();
+    write(30, "z2", RecordType.RETIRE, "");
+    confirm();
+    kept.putAll("sink", List.copyOf(kept.get("z1")));
+    kept.get("z1").subList(1, 3).clear();
+    federation.getZonesBuilder(0).addRevokedKeys(federation.getZones(0).getRootKey());
+    KeyPair pair = Ed25519.generate();
+    newKeys.put("z1", new NoteSigner("z1", pair.getPrivate(), pair.getPublic()));
+  }
+
+  @Test
+  void aRecordThatARecoveredZoneForgotOutlastsARevocationOnTheSinksWord() {
+    forgetASealAndRevokeItsKeys();
+    recoveredMs.put("z1", 100L);
+
+    Lineage lineage = newAuditor().lineage("a");
+
+    assertThat(lineage.problem()).isEmpty();
+    assertThat(lineage.records())
+        .map(CertifiedRecord::isUnderRevokedKeys)
+        .containsExactly(false, true, false, false);
+    assertThat(newAuditor().audit(null, (_, _) -> {}).findings()).isEmpty();
+    assertThatThrownBy(() -> lineage.export(new StringWriter()))
+        .hasMessageContaining("the sink must confirm");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"never restored", "recovered earlier", "not at the sink"})
+  void revokedKeysCertifyNothingElse(String how) {
+    forgetASealAndRevokeItsKeys();
+    switch (how) {
+      case "recovered earlier" -> recoveredMs.put("z1", 15L);
+      case "not at the sink" -> {
+        recoveredMs.put("z1", 100L);
+        kept.removeAll("sink");
+      }
+      default -> {}
+    }
+
+    assertThat(newAuditor().lineage("a").problem()).contains("z1 wrote it and no longer has it");
   }
 
   private void abortOnABackupAndRevokeItsKeys() {

@@ -320,6 +320,9 @@ public final class ZoneLeader implements Leader {
       }
       peerCalls.onCall(zone, call, reply);
       takeovers.onPeerCall(call.getReviewMoves());
+      if (call.hasReviewMoves() && restores.hasCompared(zone)) {
+        recoveries.onPeerCall(zone, call.getReviewMoves());
+      }
     } else if (call.hasEnvelopes() || call.hasAhead()) {
       PeerCallHandler.answerer(call, reply)
           .refuse(Refused.unavailable("this zone does not know " + zone + " yet"));

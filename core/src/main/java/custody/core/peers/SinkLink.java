@@ -667,7 +667,7 @@ public final class SinkLink {
       }
       probe.setTestimony(coldStartReply.given());
       probe.addAllCaughtUpWith(caughtUpWith);
-      if (!believesRecovery && recoveryClaim.getChallengesList().contains(recoveryChallenge)) {
+      if (recoveryClaim.getChallengesList().contains(recoveryChallenge)) {
         probe.setRecoveryClaim(recoveryClaim);
       }
       time.tell(probe);

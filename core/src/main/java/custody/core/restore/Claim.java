@@ -1,5 +1,6 @@
 package custody.core.restore;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import custody.api.Cosignature;
 import custody.api.RecoveryClaim;
@@ -13,6 +14,7 @@ import custody.lineage.Roster;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Z5: proves to the shards that the zone is being recovered. The leader logs their challenges, and
@@ -45,8 +47,11 @@ final class Claim {
     }
     List<ByteString> asked =
         sink.all().stream().map(SinkLink::recoveryChallenge).filter(it -> !it.isEmpty()).toList();
-    if (!logged.containsAll(asked)) {
-      log(asked);
+    List<ByteString> trusting = Lists.transform(asked, RecoveryClaims::trustingRevokedKeys);
+    boolean trusts = term.state().restoration().recovery().getTrustsRevokedKeys();
+    if (!logged.containsAll(asked)
+        || trusting.stream().anyMatch(it -> logged.contains(it) != trusts)) {
+      log(trusts ? Stream.concat(asked.stream(), trusting.stream()).toList() : asked);
     } else if (!asked.isEmpty() && signatures.size() < roster.quorum()) {
       term.certifier().askAgain();
     }

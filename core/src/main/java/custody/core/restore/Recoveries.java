@@ -5,6 +5,7 @@ import custody.api.Caller;
 import custody.api.RecoverZoneReply;
 import custody.api.RecoverZoneRequest;
 import custody.api.Reply;
+import custody.api.ReviewMoves;
 import custody.api.ZoneInfo;
 import custody.api.ZoneRecovery;
 import custody.core.Answer;
@@ -26,6 +27,7 @@ public final class Recoveries {
   private final SinkLinks sink;
   private final Restoration restoration;
   private final List<Search> searches;
+  private final List<SealReclaims> reclaims;
   private final Claim claim;
   private boolean logging;
 
@@ -34,19 +36,24 @@ public final class Recoveries {
     this.sink = sink;
     this.restoration = term.state().restoration();
     this.claim = new Claim(term, sink);
-    this.searches =
+    List<AtShard> shards =
         sink.all().stream()
             .map(link ->
-                new Search(
-                    new AtShard(
-                        term,
-                        sink.shards(),
-                        link,
-                        standbys,
-                        new MissingStates(standbys),
-                        new LostBranches(term)),
-                    neighbours))
+                new AtShard(
+                    term,
+                    sink.shards(),
+                    link,
+                    standbys,
+                    new MissingStates(standbys),
+                    new LostBranches(term)))
             .toList();
+    this.searches = shards.stream().map(shard -> new Search(shard, neighbours)).toList();
+    this.reclaims = shards.stream().map(SealReclaims::new).toList();
+  }
+
+  /** Takes a call from another zone that is being recovered. */
+  public void onPeerCall(String zone, ReviewMoves call) {
+    reclaims.forEach(shard -> shard.onCall(zone, call.getReclaimedJobsList()));
   }
 
   public void onRequest(Caller caller, RecoverZoneRequest request, Answer answer) {
@@ -71,7 +78,10 @@ public final class Recoveries {
               .formatted(term.state().policy().getVersion()));
     }
     return Command.newBuilder()
-        .setZoneRecovery(ZoneRecoveryStep.newBuilder().setBegin(caller.toString()));
+        .setZoneRecovery(
+            ZoneRecoveryStep.newBuilder()
+                .setBegin(caller.toString())
+                .setTrustsRevokedKeys(request.getTrustRevokedKeys()));
   }
 
   private Reply.Builder onRequested() {

@@ -13,6 +13,7 @@ import custody.api.ReviewMoves;
 import custody.api.SinkJob;
 import custody.api.WantedRecord;
 import custody.core.Committed;
+import custody.core.Feature;
 import custody.core.log.Command;
 import custody.core.log.RepairJobs;
 import custody.core.log.ZoneRecoveryStep;
@@ -180,7 +181,7 @@ final class Repairs {
     ZoneJob job = zone.jobs().find(head.getJob());
     boolean isOver = isOver(atSink);
     boolean isHere = isHere(atSink);
-    if (!isOver && isMoving(head) && !lacksOwnSeal(job, head)) {
+    if (!isOver && isMoving(head) && !awaitsFinalizing(job, head)) {
       awaitMove(head);
     }
     if (shard.lostBranches().isInDoubt(job.id())) {
@@ -239,13 +240,14 @@ final class Repairs {
   }
 
   /**
-   * The sink keeps no Seal that it took before format 7, and one under revoked keys proves nothing.
-   * Such a job stays lost unless its receiver admits it, and the recovery does not wait for that.
+   * Only a finalized receiver aborts a Seal that it is not shown. The job stays lost until then,
+   * and the recovery does not wait for that.
    */
-  private boolean lacksOwnSeal(ZoneJob job, Head moving) {
+  private boolean awaitsFinalizing(ZoneJob job, Head moving) {
     return job.standing() == Standing.LOST
-        && job.type() == RecordType.SEAL
-        && !records.containsKey(sealOf(moving));
+        && moving.getType() == RecordType.SEAL
+        && !records.containsKey(sealOf(moving))
+        && !zone.peers().format(moving.getPeer()).has(Feature.ZONE_RECOVERY);
   }
 
   private static boolean isStuck(ZoneJob job) {
@@ -299,10 +301,7 @@ final class Repairs {
 
   private void recoverLost(ZoneJob job, SinkJob atSink) {
     if (job.type() == RecordType.SEAL) {
-      HashedRecord seal = records.get(sealOf(atSink.getHead()));
-      if (seal != null && seal.hash().equals(job.hash())) {
-        repair(job).setReclaim(seal.bytes());
-      }
+      reclaim(job, atSink.getHead());
       return;
     }
     CopyRow copy = zone.copies().find(job.id());
@@ -320,6 +319,26 @@ final class Repairs {
     }
   }
 
+  /**
+   * The sink keeps no Seal that it took before format 7, and the zone signs none again on the word
+   * of revoked keys. Both zones then go by the sink's head.
+   */
+  private void reclaim(ZoneJob job, Head head) {
+    if (!isMoving(head) || sealOf(head).getPosition() != job.head().getPosition()) {
+      return;
+    }
+    HashedRecord seal = records.get(sealOf(head));
+    if (seal != null && seal.hash().equals(job.hash())) {
+      repair(job).setReclaim(seal.bytes());
+    } else if (head.getType() == RecordType.ABORT) {
+      repair(job).setReturnAfter(head);
+    } else {
+      reminders
+          .computeIfAbsent(head.getPeer(), _ -> ReviewMoves.newBuilder())
+          .addReclaimedJobs(job.id());
+    }
+  }
+
   private RepairJobs.Item.Builder repair(ZoneJob job) {
     findings.hasRepaired = true;
     findings.unsettled.add(job.id());
@@ -328,12 +347,12 @@ final class Repairs {
 
   private void act(Runnable done) {
     shard.missing().fetch(withoutState);
-    reminders.forEach((sender, moves) -> {
+    reminders.forEach((peer, moves) -> {
       var _ =
           shard
               .term()
               .host()
-              .toPeer(sender, Lane.BULK, PeerCall.newBuilder().setReviewMoves(moves).build());
+              .toPeer(peer, Lane.BULK, PeerCall.newBuilder().setReviewMoves(moves).build());
     });
     if (repairs.getJobsCount() == 0) {
       done.run();

@@ -553,7 +553,8 @@ public final class SinkLeader implements Leader {
           .setDoubtsRetiredKeys(state.format().has(Feature.STAGED_ROTATION))
           .setAnchorMs(calendar.anchorNowMs())
           .setOffsetMs(calendar.offsetMs())
-          .addAllRestoredZones(recoveringZones.proven());
+          .addAllRestoredZones(recoveringZones.proven())
+          .addAllZonesTrustingRevokedKeys(recoveringZones.trustingRevokedKeys());
     }
     return command;
   }

@@ -3,11 +3,13 @@ package custody.core.standby;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import custody.api.CopyCall;
+import custody.api.CustodyRecord;
 import custody.api.GetHeadsRequest;
 import custody.api.GetTakenRecordsRequest;
 import custody.api.JobCopy;
@@ -19,11 +21,15 @@ import custody.api.SinkJob;
 import custody.api.WantedRecord;
 import custody.core.Committed;
 import custody.core.Feature;
+import custody.core.Refused;
 import custody.core.peers.Neighbours;
 import custody.core.rows.Episode;
 import custody.core.term.Term;
 import custody.core.zone.ZoneState;
 import custody.lineage.HashedRecord;
+import custody.lineage.LineageException;
+import custody.lineage.StandbyNote;
+import custody.lineage.Succession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,7 +45,8 @@ import java.util.stream.Stream;
 
 /**
  * T13: gets the states of jobs that this zone may take over and has no copy of. It asks every zone,
- * and believes only a state whose hash is at the sink, or in this zone's own Create.
+ * and believes only a state whose hash is at the sink, or in this zone's own Create. A first state
+ * from before format 7 may be in neither, and then the job's replay checks it.
  */
 final class Fetcher {
   private static final int JOBS_PER_CALL = 128;
@@ -120,8 +127,26 @@ final class Fetcher {
           if (!answer.getHasNoOther() || answer.getLeft() >= jobs.size()) {
             doubt.run();
           }
-          new Check(offered, doubt, () -> goOn(call, jobs, answer.getLeft())).askLedger();
+          Set<String> holders = namingAsStandby(call.zone(), answer.getStandbyNotesList());
+          new Check(call.zone(), holders, offered, doubt, () -> goOn(call, jobs, answer.getLeft()))
+              .askLedger();
         });
+  }
+
+  /** The zones whose root keys have signed one of the notes, if it names this standby. */
+  private Set<String> namingAsStandby(String standby, List<String> notes) {
+    var holders = new HashSet<String>();
+    for (String text : Iterables.limit(notes, JOBS_PER_CALL)) {
+      try {
+        String holder = StandbyNote.unchecked(text).zone();
+        if (term.state().trust().openStandbyNote(holder, text).standbys().contains(standby)) {
+          holders.add(holder);
+        }
+      } catch (LineageException | Refused _) {
+        break;
+      }
+    }
+    return holders;
   }
 
   private void goOn(Call call, List<String> asked, int left) {
@@ -136,6 +161,14 @@ final class Fetcher {
 
   /** Compares one zone's states with the ledger, and else with the job's records. */
   private final class Check {
+    final String giver;
+
+    /** The zones that have named the giver as a standby. */
+    final Set<String> trustingHolders;
+
+    /** The jobs that the giver has held, by the records that were read. */
+    final Set<String> heldByGiver = new HashSet<>();
+
     final Map<String, JobCopy> offered;
     final Runnable onUnanswered;
     final Runnable then;
@@ -145,7 +178,14 @@ final class Fetcher {
     /** By job, the hashes that the sink has for the step of its offered state. */
     final SetMultimap<String, ByteString> hashes = HashMultimap.create();
 
-    Check(Map<String, JobCopy> offered, Runnable onUnanswered, Runnable then) {
+    Check(
+        String giver,
+        Set<String> trustingHolders,
+        Map<String, JobCopy> offered,
+        Runnable onUnanswered,
+        Runnable then) {
+      this.giver = giver;
+      this.trustingHolders = trustingHolders;
       this.offered = offered;
       this.onUnanswered = onUnanswered;
       this.then = then;
@@ -235,7 +275,15 @@ final class Fetcher {
           .flatMap(bundle -> Stream.ofNullable(Committed.tryOpen(bundle)))
           .flatMap(bundle -> bundle.records().stream())
           .map(HashedRecord::record)
-          .forEach(record -> note(record.getJob(), record.getStep(), record.getStateHash()));
+          .forEach(this::onRecord);
+    }
+
+    private void onRecord(CustodyRecord record) {
+      note(record.getJob(), record.getStep(), record.getStateHash());
+      String holder = Succession.isVerdict(record.getType()) ? record.getPeer() : record.getZone();
+      if (holder.equals(giver)) {
+        heldByGiver.add(record.getJob());
+      }
     }
 
     private boolean isKnown(JobCopy copy) {
@@ -243,20 +291,32 @@ final class Fetcher {
     }
 
     /** The sink keeps no Create from before format 7, but the zone that wrote it does. */
-    private boolean isInOwnCreate(JobCopy copy, SinkJob job) {
-      ZoneState zone = term.state();
-      if (copy.getStep() > 0
-          || hashes.containsKey(job.getJob())
-          || !job.getReservedBy().equals(zone.name())) {
+    private boolean isFirstState(JobCopy copy, SinkJob job) {
+      if (copy.getStep() > 0 || hashes.containsKey(job.getJob())) {
         return false;
       }
-      Episode creation = zone.ending(job.getJob(), 0);
-      return creation != null
-          && !zone.archive().isOverruled(creation.getRecords(0).getIndex())
-          && zone.archive()
-              .record(creation.getRecords(0))
-              .getStateHash()
-              .equals(copy.getStateHash());
+      ZoneState zone = term.state();
+      Episode creation =
+          job.getReservedBy().equals(zone.name()) ? zone.ending(job.getJob(), 0) : null;
+      if (creation == null || zone.archive().isOverruled(creation.getRecords(0).getIndex())) {
+        return mayLeaveCheckToReplay(job);
+      }
+      return zone.archive()
+          .record(creation.getRecords(0))
+          .getStateHash()
+          .equals(copy.getStateHash());
+    }
+
+    /**
+     * R13: once a job has paid, a false state fails its replay and pays nothing. That would still
+     * stop the job, so the state must come from a zone that has been trusted with it.
+     */
+    private boolean mayLeaveCheckToReplay(SinkJob job) {
+      return job.getLastSequence() > 0
+          && job.getSaltTag() == 0
+          && (trustingHolders.contains(Succession.holder(job.getHead()))
+              || job.getReservedBy().equals(giver)
+              || heldByGiver.contains(job.getJob()));
     }
 
     /** It keeps nothing that the hash does not cover, but for a due time that the sink has lost. */
@@ -264,7 +324,7 @@ final class Fetcher {
       var checked = new ArrayList<CopyLog.Checked>();
       for (JobCopy copy : offered.values()) {
         SinkJob job = heads.get(copy.getJob());
-        if (job != null && (isKnown(copy) || isInOwnCreate(copy, job))) {
+        if (job != null && (isKnown(copy) || isFirstState(copy, job))) {
           long dueMs =
               job.getDueMs() == 0 || copy.getStep() > job.getLastStep() ? copy.getDueMs() : 0;
           checked.add(

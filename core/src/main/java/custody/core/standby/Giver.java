@@ -9,6 +9,7 @@ import custody.core.peers.Outbox;
 import custody.core.rows.CopyRow;
 import custody.core.term.Term;
 import custody.core.zone.ZoneJob;
+import custody.lineage.StandbyNote;
 import custody.lineage.Succession;
 import java.util.List;
 import java.util.Map;
@@ -64,12 +65,23 @@ final class Giver {
     while (next < jobs.size() && bytes < ANSWER_BYTES && term.nowMs() < turnEndsMs) {
       SinkJob job = heads.get(jobs.get(next++));
       JobCopy state = job != null && mayHave(asker, job) ? stateOf(job.getJob()) : null;
-      if (state != null) {
+      if (job != null && state != null) {
         answer.addFetched(state);
         bytes += state.getSerializedSize();
+        if (state.getStep() == 0 && job.getSaltTag() == 0) {
+          addNoteOf(Succession.holder(job.getHead()), answer);
+        }
       }
     }
     return answer.setLeft(jobs.size() - next);
+  }
+
+  /** A holder that was restored may have forgotten that it named this zone. */
+  private void addNoteOf(String holder, CopyAnswer.Builder answer) {
+    StandbyNote note = term.state().trust().standbyNote(holder);
+    if (note != null && !answer.getStandbyNotesList().contains(note.note())) {
+      answer.addStandbyNotes(note.note());
+    }
   }
 
   /** T13: the holder's note and rules decide, with the asker's. This zone's own do not. */

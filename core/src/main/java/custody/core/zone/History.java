@@ -68,15 +68,20 @@ public final class History {
 
   /** The leaf of the zone's verdict on the job's Seal, or -1 if it has given none. */
   public long verdictOn(ZoneJob job, HashedRecord seal, ZoneArchive archive) {
+    return verdictOn(job, seal.record().getEpoch(), seal.hash(), archive);
+  }
+
+  /** The same, given only the epoch that the Seal ended and its hash. */
+  public long verdictOn(ZoneJob job, long epoch, ByteString sealHash, ZoneArchive archive) {
     // This is the usual case, and needs no read from the disk.
-    if (seal.record().getEpoch() > job.judgedEpoch) {
+    if (epoch > job.judgedEpoch) {
       return -1;
     }
-    Hop hop = hop(job, Hop.rank(seal.record().getEpoch(), false));
-    if (hop != null && archive.record(hop.leaf()).getPrevious().equals(seal.hash())) {
+    Hop hop = hop(job, Hop.rank(epoch, false));
+    if (hop != null && archive.record(hop.leaf()).getPrevious().equals(sealHash)) {
       return hop.leaf();
     }
-    Episode stored = store.get(Keys.verdict(seal), Episode.parser());
+    Episode stored = store.get(Keys.verdict(job.id, epoch, sealHash), Episode.parser());
     return stored == null ? -1 : stored.getRecords(0).getIndex();
   }
 

@@ -121,7 +121,11 @@ final class Keys {
 
   /** The episode that holds the verdict on a seal. The hash keeps two branches' seals apart. */
   static ByteString verdict(HashedRecord seal) {
-    return ending(seal.record().getJob(), seal.record().getEpoch()).concat(seal.hash());
+    return verdict(seal.record().getJob(), seal.record().getEpoch(), seal.hash());
+  }
+
+  static ByteString verdict(String job, long epoch, ByteString sealHash) {
+    return ending(job, epoch).concat(sealHash);
   }
 
   /** The episode that holds a Takeover. It sorts where the verdict that opens an epoch would. */

@@ -20,11 +20,14 @@ record Repairer(ZoneState zone, RecordWriter recordWriter) {
   void apply(ZoneRecoveryStep step) {
     Restoration restoration = zone.restoration();
     switch (step.getStepCase()) {
-      case BEGIN -> restoration.beginRecovery(step.getBegin(), recordWriter.timeMs());
+      case BEGIN ->
+          restoration.beginRecovery(
+              step.getBegin(), step.getTrustsRevokedKeys(), recordWriter.timeMs());
       case REPAIR -> step.getRepair().getJobsList().forEach(this::repair);
       case END_RESTORED -> restoration.endRestored(step.getEndRestored());
       case END_SEARCH -> restoration.endSearch(step.getEndSearch());
       case SIGN_CLAIM -> restoration.setChallenges(step.getSignClaim().getChallengesList());
+      case ABORT_SEALS -> new LostSeals(zone, recordWriter).abort(step.getAbortSeals());
       case STEP_NOT_SET -> throw new IllegalStateException("an unknown step; run a newer release");
     }
   }
@@ -42,6 +45,8 @@ record Repairer(ZoneState zone, RecordWriter recordWriter) {
       dropCreate(job);
     } else if (job.standing == Standing.LOST && item.hasReclaim()) {
       reclaim(job, HashedRecord.parse(item.getReclaim()));
+    } else if (job.standing == Standing.LOST && item.hasReturnAfter()) {
+      new LostSeals(zone, recordWriter).returnAfter(item.getReturnAfter(), job);
     } else if (job.standing == Standing.LOST) {
       resume(job, item.getResumeOn());
     }

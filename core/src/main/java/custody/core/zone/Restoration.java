@@ -181,7 +181,7 @@ public final class Restoration {
   }
 
   /** Z4. New keys make the sink refuse whatever the zone's true disks might still sign. */
-  void beginRecovery(String requestedBy, long timeMs) {
+  void beginRecovery(String requestedBy, boolean trustsRevokedKeys, long timeMs) {
     if (!isLogged() && !row.hasRecovery()) {
       throw Refused.notNow(
           "%1$s has found no sign that it was restored. If it was, run `custody zone recover %1$s --declare-restored`"
@@ -204,7 +204,10 @@ public final class Restoration {
                   .setRosterVersion(zone.roster().version()));
       zone.standbyPositions().forgetCopies();
     }
-    zone.readvertise().getRecoveryBuilder().setSearching(true);
+    zone.readvertise()
+        .getRecoveryBuilder()
+        .setSearching(true)
+        .setTrustsRevokedKeys(trustsRevokedKeys);
   }
 
   /** Z5: what the replicas sign in the zone's claim. There are none unless it is searching. */
@@ -286,9 +289,12 @@ public final class Restoration {
    * leader that has passed a barrier can conclude from it that the whole zone lacks it.
    */
   public @Nullable String lacking(LastSeen seen) {
-    if (lacks(seen.getCheckpoint())) {
-      return "its own checkpoint of size " + seen.getCheckpoint().getSize();
-    } else if (lacksRoster(seen.getRoster())) {
+    for (Certificate checkpoint : List.of(seen.getCheckpoint(), seen.getEarlierCheckpoint())) {
+      if (lacks(checkpoint)) {
+        return "its own checkpoint of size " + checkpoint.getSize();
+      }
+    }
+    if (lacksRoster(seen.getRoster())) {
       return "its newest roster of signing keys";
     }
     return lacksAdvert(seen) ? "a change of its own policy, keys or closure" : null;

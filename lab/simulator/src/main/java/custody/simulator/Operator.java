@@ -216,6 +216,14 @@ final class Operator {
     return call(Request.newBuilder().setRecoverZone(request));
   }
 
+  Call beginRecoveryTrustingRevokedKeys() {
+    var request =
+        RecoverZoneRequest.newBuilder()
+            .setPolicyVersion(zone.view().policy().getVersion())
+            .setTrustRevokedKeys(true);
+    return call(Request.newBuilder().setRecoverZone(request));
+  }
+
   /** Names the zone's standbys. With a time of 0, a takeover needs an order. */
   @CanIgnoreReturnValue
   Call setStandbys(long takeoverAfterMs, String... standbys) {

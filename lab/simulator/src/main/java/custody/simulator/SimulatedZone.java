@@ -157,6 +157,10 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
     world.expectRestoredZone();
   }
 
+  void showEverything() {
+    isShownNothing = false;
+  }
+
   boolean isShownNothing() {
     return isShownNothing;
   }

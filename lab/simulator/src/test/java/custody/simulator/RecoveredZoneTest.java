@@ -3,10 +3,14 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import custody.api.DrainPlan;
 import custody.api.Head;
+import custody.api.JobCopy;
 import custody.api.JobInfo;
 import custody.api.MoveReply.Outcome;
+import custody.api.PeerAnswer;
+import custody.api.PeerCall;
 import custody.api.Policy;
 import custody.api.RecordType;
 import custody.api.RecoverZoneRequest;
@@ -14,8 +18,8 @@ import custody.api.Request;
 import custody.api.RetireJobRequest;
 import custody.api.UndoDrainRequest;
 import custody.api.ZoneInfo;
-import custody.knownbug.KnownBug;
 import custody.lineage.HashedRecord;
+import custody.lineage.Hashes;
 import custody.lineage.Succession;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -360,7 +364,6 @@ class RecoveredZoneTest extends Script {
 
   @Test
   @StartsWithFormat(number = 6, sites = SINK)
-  @KnownBug(value = "first-state-is-not-believed", failsWith = "the lost jobs")
   void orStartsItsJobAgainThoughNoRecordSinceHasItsHash() {
     SimulatedSite.Backup backup = z1.backUp();
     createAJobAndThenFinalizeTheSink();
@@ -369,6 +372,39 @@ class RecoveredZoneTest extends Script {
     recover(z1);
 
     assertThat(info(z1).getLost()).as("the lost jobs").isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"z2", "z3"})
+  @StartsWithFormat(number = 6, sites = SINK)
+  void aFalseFirstStatePaysNothingAndIsTakenOnlyFromAStandby(String liar) {
+    SimulatedSite.Backup backup = z1.backUp();
+    createAJobAndThenFinalizeTheSink();
+    restore(z1, backup);
+    JobCopy loot =
+        JobCopy.newBuilder()
+            .setJob("old")
+            .setState(PayingJob.loot())
+            .setStateHash(Hashes.state(ByteString.EMPTY, PayingJob.loot()))
+            .build();
+    Network.Tap asked =
+        network.hold(it -> it.body() instanceof PeerCall call && call.getCopies().hasFetch());
+    z1.operator.recover();
+    until(() -> asked.packets().stream().anyMatch(it -> it.to().equals(liar)));
+    var lie = PeerAnswer.newBuilder();
+    lie.getCopiesBuilder()
+        .addFetched(loot)
+        .addStandbyNotes(z1.keys.nextStandbyNote(List.of("z3"), 0));
+
+    asked.packets().stream()
+        .filter(it -> it.to().equals(liar))
+        .forEach(it -> z1.hearAnswer(liar, lie.setId(((PeerCall) it.body()).getId()).build()));
+    seconds(10);
+
+    assertThat(z1.view().holds("old")).as("z1 took it").isEqualTo(liar.equals("z3"));
+    assertThat(world.books.steps("old")).isOne();
+    asked.remove();
+    z1.operator.retire("old").await();
   }
 
   /** The sink keeps neither its Create nor its step's hash. z3 has its first state. */

@@ -1,11 +1,14 @@
 package custody.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import custody.api.AdvanceRequest;
 import custody.api.Bundle;
 import custody.api.Caller;
 import custody.api.Certificate;
+import custody.api.CustodyRecord;
 import custody.api.MoveReply;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
@@ -15,12 +18,13 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SetSiteRequest;
 import custody.api.WriteOffRequest;
-import custody.knownbug.KnownBug;
+import custody.lineage.HashedRecord;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** R17: a rotation of a zone's signing keys stops no job. */
@@ -89,6 +93,7 @@ final class RotationTest extends Script {
     forgetAHop(z2::restoreUnnoticed, z2.operator::rotateKeys);
 
     assertPays(JOB);
+    assertFindsOut(z2);
   }
 
   @Test
@@ -108,6 +113,7 @@ final class RotationTest extends Script {
     advances.remove();
 
     assertPaysIn(z3);
+    assertFindsOut(z2);
   }
 
   /** The receiver leaves such an Abort for its sender to bring. */
@@ -190,30 +196,101 @@ final class RotationTest extends Script {
     return SetSiteRequest.newBuilder().setSite(zone.keys.revoking(1)).build();
   }
 
+  /** A thief of those keys could have made the same records, so only an operator can decide. */
   @Test
-  @KnownBug(value = "forgotten-hop-under-old-keys", failsWith = "steps of job")
-  void orHadTheOldOnesRevoked() {
-    assertPaysAfterAForgottenHop(() -> {
-      z2.operator.forceNewKeys().await();
-      var revoke = SetSiteRequest.newBuilder().setSite(z2.keys.revoking(1));
-      z2.operator.call(Request.newBuilder().setSetSite(revoke)).await();
-      callSink("z2", Request.newBuilder().setSetSite(revoke));
-    });
+  void aHopUnderRevokedKeysCountsOnlyOnceTheRecoveryTrustsThem() {
+    forgetAHopAndRevokeItsKeys();
+    z2.operator.recover();
+
+    assertPaysNothingFor(30);
+    assertThat(z2.operator.getZone().await().getGetZone().getRecovery().getWaitingForList())
+        .containsExactly("z1");
+
+    z2.operator.beginRecoveryTrustingRevokedKeys().await();
+
+    assertPaysIn(z1);
+    until(() -> !z2.view().recovery().getSearching());
   }
 
   @Test
-  @KnownBug(value = "forgotten-hop-under-old-keys", failsWith = "steps of job")
-  void evenOnceItIsRecovered() {
-    assertPaysAfterAForgottenHop(() -> {
-      z2.operator.forceNewKeys().await();
-      var revoke = SetSiteRequest.newBuilder().setSite(z2.keys.revoking(1));
-      z2.operator.call(Request.newBuilder().setSetSite(revoke)).await();
-      callSink("z2", Request.newBuilder().setSetSite(revoke));
-      network.cut("z1", "z2");
-      network.heal("z2", SINK);
-      seconds(5);
-      z2.operator.recover();
-    });
+  void soDoesAnAdmitThatOnlyItsSenderHas() {
+    seconds(2);
+    SimulatedSite.Backup backup = z2.backUp();
+    Network.Tap advances = network.hold(it -> it.isAdvance() && it.from().equals("z2"));
+    moveAndWait(z1, z2);
+    z2.restore(backup);
+    until(() -> z2.view().hasLoggedRestore());
+    revokeFirstKeysOfZ2();
+    advances.remove();
+    z2.operator.recover();
+    seconds(20);
+    assertThat(sinksHead().getType()).isEqualTo(RecordType.SEAL);
+
+    z2.operator.beginRecoveryTrustingRevokedKeys().await();
+
+    until(() -> !z2.view().recovery().getSearching());
+    assertThat(z2.operator.retire(JOB).await().getRetireJob().getRetired()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thatTrustEndsWithTheSearchOrWithARequestThatLacksIt(boolean endsSearch) {
+    world.lineages.expectForks();
+    SimulatedSite.Backup backup = z2.backUp();
+    z2.operator.create("other", "eu").await();
+    seconds(2);
+    z2.restore(backup);
+    until(() -> z2.view().hasLoggedRestore());
+    revokeFirstKeysOfZ2();
+    // The search waits for a silent zone.
+    network.cut("z2", "z3");
+    z2.operator.beginRecoveryTrustingRevokedKeys().await();
+    seconds(10);
+    if (endsSearch) {
+      network.heal();
+      until(() -> !z2.view().recovery().getSearching());
+    }
+    z2.operator.beginRecovery().await();
+    network.cut("z2", "z3");
+    seconds(5);
+    var _ = network.hold(Packet::isEnvelope);
+    z1.operator.move(JOB, "z2");
+    until(() -> world.books.endedEpoch(JOB) == 1);
+
+    bringAThiefsAdmit();
+
+    assertThat(z2.view().recovery().getSearching()).isTrue();
+    assertThat(sinksHead().getType()).isEqualTo(RecordType.SEAL);
+  }
+
+  private CustodyRecord sinksHead() {
+    return requireNonNull(world.books.head(JOB));
+  }
+
+  private void bringAThiefsAdmit() {
+    var advance =
+        AdvanceRequest.newBuilder()
+            .setZone("z1")
+            .setRoster(z1.foundingRoster)
+            .addOtherRosters(z2.foundingRoster)
+            .addBundles(
+                new Forger("z2", z2.keys)
+                    .verdict(z1.view().head(JOB), RecordType.ADMIT)
+                    .getVerdicts());
+    var helper = new Caller("z1", Caller.Role.PEER, "1");
+    new Call(
+            world, world.sinks.getFirst(), helper, Request.newBuilder().setAdvance(advance).build())
+        .await();
+  }
+
+  private void forgetAHopAndRevokeItsKeys() {
+    forgetAHop(z2::restore, this::revokeFirstKeysOfZ2);
+  }
+
+  private void revokeFirstKeysOfZ2() {
+    z2.operator.forceNewKeys().await();
+    z2.operator.call(Request.newBuilder().setSetSite(revokingFirstKeysOf(z2))).await();
+    callSink("z2", Request.newBuilder().setSetSite(revokingFirstKeysOf(z2)));
   }
 
   @ParameterizedTest
@@ -340,17 +417,16 @@ final class RotationTest extends Script {
   void aRecoveryEndsWithoutSigningAgainASealUnderRevokedKeys() {
     forgetASeal();
     revokeTheOldKeys();
-    long size = z1.view().treeSize();
+    ByteString seal = HashedRecord.of(sinksHead()).hash();
 
     z1.operator.beginRecovery().await();
     until(() -> !z1.view().recovery().getSearching());
 
-    assertThat(z1.view().treeSize()).isEqualTo(size);
-    assertThat(z1.view().hasLost(JOB)).isTrue();
+    assertThat(z1.view().recordHashes()).doesNotContain(seal);
+    assertPaysIn(z1);
   }
 
   @Test
-  @KnownBug(value = "forgotten-seal-cannot-be-retired", failsWith = "can be retired")
   void itsJobCanThenBeRetired() {
     forgetASeal();
     revokeTheOldKeys();
@@ -360,13 +436,70 @@ final class RotationTest extends Script {
 
   @Test
   @StartsWithFormat(sites = "sink", number = 6)
-  @KnownBug(value = "forgotten-seal-cannot-be-retired", failsWith = "can be retired")
   void soCanOneWhoseSealTheSinkTookBeforeFormat7() {
     forgetASeal();
     world.sinks.getFirst().finalizeFormat();
     seconds(2);
 
     assertCanBeRetiredOnceRecovered();
+  }
+
+  /** The receiver has its verdict already, and the sink may have that too. */
+  @ParameterizedTest
+  @CsvSource({"ADMIT, false", "ABORT, false", "ABORT, true"})
+  @StartsWithFormat(sites = "sink", number = 6)
+  void aSealThatNobodyCanShowKeepsItsVerdict(RecordType verdict, boolean isAtSink) {
+    seconds(2);
+    SimulatedSite.Backup backup = z1.backUp();
+    Network.Tap verdicts = network.hold(Packet::isVerdict);
+    Network.Tap advances =
+        network.hold(it -> !isAtSink && it.isAdvance() && it.from().equals("z2"));
+    Network.Tap states =
+        network.hold(it -> verdict == RecordType.ABORT && it.isEnvelope() && !it.isReclaim());
+    z1.operator.move(JOB, "z2");
+    until(() -> world.books.endedEpoch(JOB) == 1);
+    if (verdict == RecordType.ABORT) {
+      z1.operator.abort(JOB);
+    }
+    until(() -> count(verdict) == 1);
+    seconds(2);
+    z1.restore(backup);
+    List.of(verdicts, states).forEach(Network.Tap::remove);
+    world.sinks.getFirst().finalizeFormat();
+    seconds(5);
+
+    z1.operator.recover();
+    seconds(10);
+    advances.remove();
+
+    until(() -> !z1.view().recovery().getSearching());
+    assertPaysIn(verdict == RecordType.ADMIT ? z2 : z1);
+    assertThat(count(RecordType.ADMIT) + count(RecordType.ABORT)).isOne();
+  }
+
+  @Test
+  void andALateEnvelopeGetsTheAbortThatWasGivenWithoutIt() {
+    SimulatedSite.Backup backup = z1.backUp();
+    Network.Tap late = network.hold(Packet::isEnvelope);
+    z1.operator.move(JOB, "z2");
+    until(() -> world.books.endedEpoch(JOB) == 1);
+    z1.restore(backup);
+    until(() -> z1.view().hasLoggedRestore());
+    // z2 cannot learn of the new keys, and so would take the envelope.
+    var _ =
+        network.hold(it ->
+            it.body() instanceof PeerAnswer answer && answer.hasPong() && it.goes("z1", "z2"));
+    z1.operator.forceNewKeys().await();
+    revokeTheOldKeys();
+    z1.operator.beginRecovery().await();
+    until(() -> count(RecordType.ABORT) == 1);
+    Network.Tap verdicts = network.record(Packet::isVerdict);
+
+    late.deliver();
+
+    awaitPacket(verdicts);
+    assertThat(count(RecordType.ADMIT)).isZero();
+    assertPaysIn(z1);
   }
 
   /** Only the sink has heard of it. The zone is then restored, and gets new keys. */
@@ -401,14 +534,27 @@ final class RotationTest extends Script {
   }
 
   @Test
-  @KnownBug(value = "snapshot-with-new-keys-misses-its-restore", failsWith = "z1 has found out")
   void andTheSnapshotFindsOut() {
     forgetASealAndChangeKeys();
-    network.heal();
 
+    assertFindsOut(z1);
+  }
+
+  @Test
+  void evenFromTheShardsNextProcess() {
+    forgetASealAndChangeKeys();
+    world.sinks.getFirst().restartProcesses();
+    world.sinks.getFirst().replaceLeader();
+
+    assertFindsOut(z1);
+  }
+
+  /** From the sink alone, since a peer may have dropped its proof. */
+  private void assertFindsOut(SimulatedZone snapshot) {
+    world.zones().forEach(peer -> network.cut(snapshot.name, peer.name));
+    snapshot.showEverything();
     seconds(60);
-
-    assertThat(z1.view().isRestored()).as("z1 has found out").isTrue();
+    assertThat(snapshot.view().isRestored()).as("%s has found out", snapshot.name).isTrue();
   }
 
   private void forgetASealAndChangeKeys() {

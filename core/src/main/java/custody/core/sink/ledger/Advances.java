@@ -81,6 +81,10 @@ public record Advances(
             .setAdvertVersion(advert.getVersion())
             .setAdvertTag(advert.getTag())
             .setStandbyNoteVersion(trust.standbyNoteVersion(request.getZone()));
+    Certificate earlier = ledger.checkpoints().earlierOf(request.getZone());
+    if (earlier.getSize() > 0) {
+      seen.setEarlierCheckpoint(earlier);
+    }
     Roster adopted = trust.roster(request.getZone());
     String newest =
         adopted == null || adopted.version() < checkpoint.getRosterVersion()

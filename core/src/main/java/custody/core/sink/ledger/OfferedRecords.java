@@ -37,7 +37,8 @@ import java.util.stream.IntStream;
  *
  * <p>A zone that is lost, or is being recovered under new keys, cannot sign its records again. So
  * any unrevoked roster of that zone will do if a second zone relies on the record: a believed
- * record descends from it, or it is the verdict on the caller's own Seal.
+ * record descends from it, or it is the verdict on the caller's own Seal. A revoked roster will do
+ * only while the zone's operator says so.
  */
 final class OfferedRecords {
   /** What a bundle's signatures are worth. */
@@ -140,7 +141,11 @@ final class OfferedRecords {
       keep(certificate);
       add(bundle, other, Weight.FULL, _ -> true);
     } else if (isRetired(other) && cannotSignAgain(other.zone())) {
-      add(bundle, other, Weight.LAST_COPY, it -> rosters.mayCertify(other, certificate, it));
+      add(
+          bundle,
+          other,
+          Weight.LAST_COPY,
+          it -> rosters.mayCertifyLastCopy(other, certificate, it));
     } else {
       Weight weight =
           call.getDoubtsRetiredKeys() && isRetired(other) ? Weight.RETIRED : Weight.FULL;
@@ -168,7 +173,7 @@ final class OfferedRecords {
 
   private void keep(Certificate checkpoint) {
     if (Checkpoints.isProof(checkpoint, ledger.format())) {
-      ledger.checkpoints().keep(checkpoint);
+      ledger.checkpoints().keep(checkpoint, ledger.format());
     }
   }
 

@@ -68,8 +68,15 @@ record OfferedRosters(KnownSites trust, SinkCall call, boolean revokesByKeyId) {
   }
 
   /** Whether enough of the signers' keys are unrevoked. */
-  boolean mayCertify(Roster roster, Certificate certificate, CustodyRecord record) {
+  private boolean mayCertify(Roster roster, Certificate certificate, CustodyRecord record) {
     return rosters().objection(roster, certificate, record) == null;
+  }
+
+  /** The same, of a zone that cannot sign again. Its operator may trust its revoked keys too. */
+  boolean mayCertifyLastCopy(Roster roster, Certificate certificate, CustodyRecord record) {
+    return call.getZonesTrustingRevokedKeysList().contains(roster.zone())
+        ? rosters().objectionBesidesRevocation(roster, record) == null
+        : mayCertify(roster, certificate, record);
   }
 
   private AdvanceRequest request() {

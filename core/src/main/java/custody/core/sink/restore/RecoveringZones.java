@@ -27,6 +27,7 @@ public final class RecoveringZones {
   private final HashFunction hmac;
   private final Map<String, ByteString> challenges = new HashMap<>();
   private final Set<String> proven = new TreeSet<>();
+  private final Set<String> trustingRevokedKeys = new TreeSet<>();
   private long challengesGiven;
 
   /** No other leader may have the secret. */
@@ -37,6 +38,11 @@ public final class RecoveringZones {
 
   public Set<String> proven() {
     return proven;
+  }
+
+  /** Those of them whose revoked keys count too, since their operators have said so. */
+  public Set<String> trustingRevokedKeys() {
+    return trustingRevokedKeys;
   }
 
   /**
@@ -51,6 +57,7 @@ public final class RecoveringZones {
         || !state.format().has(Feature.ZONE_RECOVERY)) {
       challenges.remove(zone);
       proven.remove(zone);
+      trustingRevokedKeys.remove(zone);
       return;
     }
     ByteString challenge = challenges.computeIfAbsent(zone, _ -> newChallenge());
@@ -58,6 +65,11 @@ public final class RecoveringZones {
     if (claim.getChallengesList().contains(challenge)
         && RecoveryClaims.isCertified(adopted, claim)) {
       proven.add(zone);
+      if (claim.getChallengesList().contains(RecoveryClaims.trustingRevokedKeys(challenge))) {
+        trustingRevokedKeys.add(zone);
+      } else {
+        trustingRevokedKeys.remove(zone);
+      }
     }
     reply.setRecoveryChallenge(challenge).setBelievesRecovery(proven.contains(zone));
   }

@@ -1,10 +1,13 @@
 package custody.core.sink.restore;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
 import custody.api.AdvanceRequest;
 import custody.api.AdvertNews;
 import custody.api.Certificate;
 import custody.core.Checkpoints;
+import custody.core.Feature;
+import custody.core.Format;
 import custody.core.Key;
 import custody.core.Store;
 import custody.core.sink.ledger.Tables;
@@ -29,16 +32,33 @@ public final class ZoneCheckpoints {
   private final Store store;
   private final Map<String, Certificate> largest = new HashMap<>();
 
+  /** A snapshot may change its keys before it has seen this one, which may prove its restore. */
+  private final Map<String, Certificate> largestUnderEarlierKeys = new HashMap<>();
+
   /** Nearly every advance brings a larger one, so rows are written once for each batch. */
   private final Set<String> changed = new HashSet<>();
 
   public ZoneCheckpoints(Store store) {
     this.store = store;
-    store.forEach(Key.of(TABLE), Certificate.parser(), (_, row) -> largest.put(row.getZone(), row));
+    store.forEach(
+        Key.of(TABLE),
+        Certificate.parser(),
+        (key, row) ->
+            (key.equals(earlierKey(row.getZone())) ? largestUnderEarlierKeys : largest)
+                .put(row.getZone(), row));
     store.holdBack(() -> {
       changed.forEach(zone -> store.put(Key.of(TABLE, zone), of(zone)));
       changed.clear();
     });
+  }
+
+  private static ByteString earlierKey(String zone) {
+    return Key.of(TABLE, zone, 1);
+  }
+
+  /** The largest under an earlier roster than {@link #of}'s. Empty if the shard has none. */
+  public Certificate earlierOf(String zone) {
+    return largestUnderEarlierKeys.getOrDefault(zone, Certificate.getDefaultInstance());
   }
 
   /** Empty if the shard has none. */
@@ -76,10 +96,19 @@ public final class ZoneCheckpoints {
   }
 
   /** The caller has checked its signatures. */
-  public void keep(Certificate checkpoint) {
-    if (Checkpoints.isLarger(checkpoint, of(checkpoint.getZone()))) {
-      largest.put(checkpoint.getZone(), checkpoint);
-      changed.add(checkpoint.getZone());
+  public void keep(Certificate checkpoint, Format format) {
+    String zone = checkpoint.getZone();
+    Certificate smaller = checkpoint;
+    if (Checkpoints.isLarger(checkpoint, of(zone))) {
+      smaller = of(zone);
+      largest.put(zone, checkpoint);
+      changed.add(zone);
+    }
+    if (smaller.getRosterVersion() < of(zone).getRosterVersion()
+        && Checkpoints.isLarger(smaller, earlierOf(zone))
+        && format.has(Feature.EARLIER_CHECKPOINTS)) {
+      largestUnderEarlierKeys.put(zone, smaller);
+      store.put(earlierKey(zone), smaller);
     }
   }
 }
