@@ -23,6 +23,10 @@ final class KindVersions {
     return all.isEmpty() || (all.size() == 1 && all.contains(Versions.FIRST));
   }
 
+  boolean hasTheFirst() {
+    return all.isEmpty() || all.contains(Versions.FIRST);
+  }
+
   int any() {
     return all.iterator().next();
   }

@@ -18,6 +18,7 @@ import custody.api.Inventory;
 import custody.api.JobReport;
 import custody.api.Limits;
 import custody.api.Peek;
+import custody.api.Rehearse;
 import custody.api.Shards;
 import custody.api.Start;
 import custody.api.Stop;
@@ -53,6 +54,7 @@ final class RunningJobs {
   private final Shards shards;
   private final FirstWaits firstWaits;
   private final StepWindows windows;
+  private final Rehearsals rehearsals;
   private final List<String> kinds;
   private final Room room;
   private final ZoneReports zone;
@@ -81,6 +83,7 @@ final class RunningJobs {
     this.stepReports = stepReports;
     this.firstWaits = new FirstWaits(shards.count(), alarms);
     this.windows = new StepWindows(room.limitBytes / 8, kinds.size(), shards.count());
+    this.rehearsals = new Rehearsals(room, this::onRehearsed);
   }
 
   KindVersions versionsOf(String kind) {
@@ -99,6 +102,7 @@ final class RunningJobs {
   Inventory.Builder describeKinds(Inventory.Builder inventory, long nowMs) {
     listedToProve.clear();
     kinds.stream().filter(this::isToProve).forEach(listedToProve::add);
+    listedToProve.forEach(kind -> inventory.putUnprovenKinds(kind, rehearsals.countEnded(kind)));
     return inventory
         .addAllFailingKinds(failingKinds.list(nowMs, runs.values()))
         .addAllKindsToProve(listedToProve)
@@ -117,6 +121,19 @@ final class RunningJobs {
     if (listedToProve.remove(kind)) {
       zone.sendInventory();
     }
+  }
+
+  void rehearse(Rehearse order) {
+    if (kinds.contains(order.getKind())) {
+      rehearsals.begin(order, versionsOf(order.getKind()));
+    }
+  }
+
+  private void onRehearsed(String kind, boolean hasPassed) {
+    if (hasPassed) {
+      failingKinds.onConfirmed(kind);
+    }
+    zone.sendInventory();
   }
 
   void onWallClock(long wallMs, long nowMs) {
@@ -145,6 +162,7 @@ final class RunningJobs {
   List<Task> poll(long nowMs) {
     var tasks = new ArrayList<>(admitted);
     admitted.clear();
+    rehearsals.moveTasksTo(tasks);
     windows.admit(sinks, run -> tasks.add(new Task(run, room)));
     checkpoints.offer(zone, nowMs);
     return tasks;
@@ -274,7 +292,10 @@ final class RunningJobs {
 
   void onComputed(Computed computed, long nowMs) {
     RunningJob run = computed.task().run;
-    if (run.phase != Phase.COMPUTING) {
+    if (rehearsals.has(run)) {
+      rehearsals.onComputed(computed);
+      return;
+    } else if (run.phase != Phase.COMPUTING) {
       return;
     }
     switch (computed) {

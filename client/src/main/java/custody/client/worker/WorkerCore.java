@@ -141,7 +141,8 @@ public final class WorkerCore {
         case WAKE -> runs.onWake(order.getWake(), nowMs);
         case QUERY -> onQuery(order.getQuery());
         case PEEK -> runs.peek(order.getPeek(), nowMs);
-        case REHEARSE, ORDER_NOT_SET -> {}
+        case REHEARSE -> runs.rehearse(order.getRehearse());
+        case ORDER_NOT_SET -> {}
       }
     }
     if (orders.getSendInventory()) {

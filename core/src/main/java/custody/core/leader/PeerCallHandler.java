@@ -131,6 +131,8 @@ final class PeerCallHandler {
 
   private void pong(Listener listener) {
     FreeCapacity freeCapacity = term.pool().freeCapacity();
+    // A leader of 0.4.1 lacks this field, and sends a job each second for as long as one is wanted.
+    boolean countsCanaries = listener.ping().getRosterVersion() > 0;
     var pong =
         Pong.newBuilder()
             .setSentMs(listener.ping().getSentMs())
@@ -143,7 +145,7 @@ final class PeerCallHandler {
             .addAllCode(term.state().workers().code().all())
             .putAllKindsUnpayable(term.pool().unpayableKinds())
             .putAllSoundRoom(freeCapacity.soundRoom())
-            .addAllKindsToTest(freeCapacity.kindsToTest())
+            .addAllKindsToTest(freeCapacity.kindsToTest(countsCanaries))
             .setShardsUnpayable(term.pool().unpayableShards());
     if (pong.getRestored()) {
       pong.setAdvert(underKnownVersion(listener.ping())).setMarksVerdicts(true);

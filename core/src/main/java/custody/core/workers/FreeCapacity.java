@@ -107,9 +107,15 @@ public final class FreeCapacity {
   }
 
   /** Those of these kinds for which one more job could open more room. */
-  public List<String> kindsToTest() {
+  public List<String> kindsToTest(boolean senderCountsCanaries) {
     return unsoundKinds()
-        .filter(kind -> offeredBytes(kind, it -> it.needsCanary(kind)) > 0)
+        .filter(kind ->
+            offeredBytes(
+                    kind,
+                    it ->
+                        it.needsCanary(kind)
+                            && (senderCountsCanaries || !it.record.hasHadAllCanaries(kind)))
+                > 0)
         .toList();
   }
 

@@ -1,6 +1,8 @@
 package custody.core.workers;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import custody.api.Inventory;
 import java.util.HashSet;
@@ -16,6 +18,9 @@ final class KindRecord {
 
   /** Those of which no job has been started early since that inventory. */
   private final Set<String> toStartEarly = new HashSet<>();
+
+  /** For each of those, the jobs that it has been given since. */
+  private final Multiset<String> startedUnproven = HashMultiset.create();
 
   /** The failed jobs of failing kinds that it has given up, or been given to try. */
   private final SetMultimap<String, String> tried = HashMultimap.create();
@@ -33,6 +38,7 @@ final class KindRecord {
     Set<String> before = unproven;
     unproven = new HashSet<>(inventory.getKindsToProveList());
     unproven.addAll(inventory.getUnprovenKindsMap().keySet());
+    startedUnproven.retainAll(unproven);
     toStartEarly.clear();
     toStartEarly.addAll(unproven);
     return !unproven.equals(before);
@@ -52,6 +58,17 @@ final class KindRecord {
    */
   boolean takeEarlyStart(String kind) {
     return toStartEarly.remove(kind);
+  }
+
+  void onStart(String kind) {
+    if (unproven.contains(kind)) {
+      startedUnproven.add(kind);
+    }
+  }
+
+  /** Whether it has had as many jobs to prove the kind with as a drain would send it. */
+  boolean hasHadAllCanaries(String kind) {
+    return startedUnproven.count(kind) >= WorkerPool.FAILURES_TO_GIVE_UP;
   }
 
   void noteTried(String kind, String job) {

@@ -489,6 +489,7 @@ final class Scheduler {
       pool.host.askForTurn();
     } else if (!trial || trials.begin(id, worker)) {
       long dueInMs = sink.waitMs(id, stay.getDueMs());
+      worker.record.onStart(job.kind());
       long waitMs = dueInMs > 0 && worker.record.takeEarlyStart(job.kind()) ? 0 : dueInMs;
       placements.start(placement);
       placement.codeChanges = pool.codeChanges();

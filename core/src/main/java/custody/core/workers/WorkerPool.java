@@ -339,7 +339,8 @@ public final class WorkerPool {
     if (!Limits.isName(id)
         || inventory.getKindsCount() > MAX_KINDS
         || inventory.getFailingKindsCount() > MAX_KINDS
-        || inventory.getUnprovenKindsCount() + inventory.getKindsToProveCount() > MAX_KINDS
+        || inventory.getUnprovenKindsCount() > MAX_KINDS
+        || inventory.getKindsToProveCount() > MAX_KINDS
         || inventory.getThreadlessKindsCount() > MAX_KINDS
         || inventory.getKindsWithHungQueriesCount() > MAX_KINDS
         || !inventory.getKindsWithHungQueriesList().stream().allMatch(Limits::isName)

@@ -9,6 +9,9 @@ import custody.api.DrainedJob;
 import custody.api.Effect;
 import custody.api.Footprint;
 import custody.api.GetDrainReply;
+import custody.api.PeerAnswer;
+import custody.api.PeerCall;
+import custody.api.Ping;
 import custody.api.Policy;
 import custody.api.PreviewDrainRequest;
 import custody.api.RecordType;
@@ -126,6 +129,32 @@ final class CanariesTest extends Script {
 
     assertThat(awaitEnd(z1, "all").getDrain().getMoved()).isEqualTo(100);
     assertThat(z2.view().countHeld()).isBetween(40, 60);
+  }
+
+  @Test
+  void aSenderOf041IsAskedForNoMoreJobsThanADrainWouldSend() {
+    worker(z2).setJob(PICKY);
+    createJobs(z2, "eu", 1, 3_600_000);
+    worker(z2).setJob(BROKEN);
+    createBadJobs(z2, List.of("breaks"), 1000);
+    seconds(2);
+
+    int sent = 0;
+    while (sent < 3 * MOST_CANARIES && !kindsThatZ2WantsOfRelease041().isEmpty()) {
+      createBadJobs(z2, List.of("test-" + sent++), 1000);
+      seconds(1);
+    }
+
+    assertThat(sent).isBetween(1, MOST_CANARIES);
+    mendWorkerOfZ2();
+  }
+
+  private List<String> kindsThatZ2WantsOfRelease041() {
+    var answers = new ArrayList<PeerAnswer>();
+    PeerCall ping = PeerCall.newBuilder().setPing(Ping.getDefaultInstance()).build();
+    z2.deliver(term -> term.leader().onPeerCall("z1", ping, answers::add));
+    until(() -> !answers.isEmpty());
+    return answers.getFirst().getPong().getKindsToTestList();
   }
 
   private static WorkerReport asRelease041(WorkerReport report) {

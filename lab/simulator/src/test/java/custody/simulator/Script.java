@@ -125,7 +125,7 @@ abstract class Script {
         .setMistake(report -> {
           WorkerReport.Builder changed = report.toBuilder();
           if (report.hasInventory()) {
-            changed.getInventoryBuilder().clearKindsToProve();
+            changed.getInventoryBuilder().clearKindsToProve().clearUnprovenKinds();
           }
           return changed.build();
         });
