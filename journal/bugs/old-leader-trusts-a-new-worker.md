@@ -18,3 +18,4 @@ A worker in another language gets this check from an old leader only if it follo
 | The worker tells an old leader that an unproved kind is failing, which makes it test one job | A worker that has paid would say so after each bad job. That leader then passes the job from worker to worker for ever |
 
 **Tests.** `ZoneReportsTest.aLeaderOf041HearsHowEachRehearsalEnds…` and `CanariesTest.aSenderOf041IsAsked…`. No test in CI has a real leader of 0.4.1 and a broken worker.
+In one run on real processes, with every replica on 0.4.1, a drain moved none of 60 jobs to a broken worker of this release in 20 s. It moved them all once that worker was replaced by a sound one.

@@ -62,7 +62,12 @@ class ZoneReportsTest {
   void aLeaderOf041HearsHowEachRehearsalEndsAndNothingIsPaid() {
     var step = Rehearse.newBuilder().setJob("j").setKind(Counter.KIND);
     Order rehearse = Order.newBuilder().setRehearse(step).build();
-    bench.job = new ScriptedJob(Counter.KIND, (_, _) -> null);
+    bench.job =
+        new ScriptedJob(
+            Counter.KIND,
+            (_, _) -> {
+              throw new NoClassDefFoundError("rates");
+            });
     bench.order(rehearse);
     bench.computeAll();
     assertThat(bench.toZone.getLast().getInventory().getUnprovenKindsMap())
