@@ -38,7 +38,7 @@ None but the chosen one was built.
 ## What it costs
 
 - It deleted no code. The three bugs had one cause, but each was in another program.
-- An export with such a record needs a sink with an off-site log. A verifier that does not know the mark rejects it, as it did before.
+- An export with such a record needs a sink with an off-site log. Both of our verifiers know the mark. One that does not rejects the export, as it did before.
 - A lost zone's lineages still stop verifying if its keys are revoked. The same rule would serve, but that zone cannot say that it has forgotten anything.
 
 ## What could go next

@@ -59,7 +59,7 @@ The review expected 458 lines and their hooks. One of its five files had already
 - Original disks that come back only after the upgrade do not sign 0.4.1's Aborts again. Those lineages verify until the keys are revoked.
 - A takeover needs the zone to be stopped, since its calls end an absence. Having the sink ignore those calls was turned down: a zone's consent would then hand over jobs that it still pays.
 
-It does not mend [the revoked hop](bugs/forgotten-hop-under-old-keys.md) or [the forgotten Seal](bugs/forgotten-seal-cannot-be-retired.md). In both, only revoked keys or nobody vouches for a record.
+It does not mend [the revoked hop](bugs/forgotten-hop-under-old-keys.md) or [the forgotten Seal](bugs/forgotten-seal-cannot-be-retired.md). In both, only revoked keys or nobody vouches for a record. [A later rule](revoked-keys.md) ended them.
 
 ## Wrong guesses
 

@@ -39,6 +39,7 @@ type line struct {
 	Proof         tlog.RecordProof
 	Checkpoint    string
 	RosterVersion uint64 `json:"roster_version"`
+	Forgotten     bool
 }
 
 // A lineage is the lines from one header to the next.
@@ -49,6 +50,8 @@ type lineage struct {
 	standbys      map[standbyOf]bool
 	confirmations []line
 	confirmed     bool
+	// How many of its records only revoked keys certify.
+	onSinksWord int
 }
 
 func verifyExport(export io.Reader, trusted federation, verified func(*lineage)) error {
@@ -59,6 +62,9 @@ func verifyExport(export io.Reader, trusted federation, verified func(*lineage))
 		}
 		if current.length <= current.header.HeadPosition {
 			return errors.New("it is missing")
+		}
+		if current.onSinksWord > 0 && !current.confirmed {
+			return errors.New("only revoked keys certify one of its records, and the sink does not confirm it")
 		}
 		verified(current)
 		return nil
@@ -118,7 +124,9 @@ func hasKnownFields(text []byte) bool {
 		if string(value) == "null" {
 			return false
 		}
-		names = append(names, strconv.Quote(name))
+		if name != "forgotten" || string(value) != "true" || fields["record"] == nil {
+			names = append(names, strconv.Quote(name))
+		}
 	}
 	sort.Strings(names)
 	switch strings.Join(names, " ") {
@@ -175,7 +183,9 @@ func (l *lineage) certified(entry line) (*record, error) {
 	if roster == nil {
 		return nil, fmt.Errorf("roster %d of %s is missing", entry.RosterVersion, parsed.zone)
 	}
-	if err := roster.certifies(entry.Checkpoint, parsed.timeMs); err != nil {
+	if err := roster.certifies(entry.Checkpoint, parsed.timeMs); entry.Forgotten && errors.Is(err, errRevoked) {
+		l.onSinksWord++
+	} else if err != nil {
 		return nil, err
 	}
 	size, _ := strconv.ParseInt(fields[2], 10, 64)

@@ -25,6 +25,9 @@ func main() {
 		if l.confirmed {
 			bySink = "The sink confirmed the last"
 		}
+		if l.onSinksWord > 0 {
+			bySink += fmt.Sprintf(". Only the sink vouches for %d, whose keys are revoked", l.onSinksWord)
+		}
 		fmt.Printf("verified %q: %d records, which may not be all. %s\n", l.job, l.length, bySink)
 	})
 	if errors.Is(err, errUnknownZone) {

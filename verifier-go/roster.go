@@ -74,23 +74,26 @@ func openRoster(signed string, zones map[string]site) (*roster, error) {
 	return r, nil
 }
 
+var errRevoked = errors.New("revoked key")
+
 // certifies checks that the roster's word counts for a record of this date under this checkpoint.
+// It returns errRevoked only if nothing else is wrong.
 func (r *roster) certifies(checkpoint string, timeMs uint64) error {
 	opened, err := openNote(checkpoint, r.keys, r.quorum)
 	if err != nil {
 		return err
 	}
+	for _, retired := range r.site.RetiredRosters {
+		if r.version <= retired.Version && timeMs > retired.TimeMs {
+			return fmt.Errorf("retired keys: the record is newer than roster %d", r.version)
+		}
+	}
 	for _, signature := range opened.Sigs {
 		signer := fmt.Sprintf("%s+%08x+", signature.Name, signature.Hash)
 		for _, key := range r.texts {
 			if strings.HasPrefix(key, signer) && r.site.revokes(key) {
-				return fmt.Errorf("revoked key: %s", signature.Name)
+				return fmt.Errorf("%w: %s", errRevoked, signature.Name)
 			}
-		}
-	}
-	for _, retired := range r.site.RetiredRosters {
-		if r.version <= retired.Version && timeMs > retired.TimeMs {
-			return fmt.Errorf("retired keys: the record is newer than roster %d", r.version)
 		}
 	}
 	return nil

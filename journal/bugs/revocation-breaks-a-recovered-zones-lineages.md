@@ -8,4 +8,4 @@
 
 **Fix.** Such a record [counts because the sink took it](../revoked-keys.md), and the commands say so.
 
-**Tests.** `NoWithoutProofTest.aRecordThatARecoveredZoneForgot…` and `revokedKeysCertifyNothingElse`, and the end of `RecoveredZoneIT`.
+**Tests.** `NoWithoutProofTest.aRecordThatARecoveredZoneForgot…` and `revokedKeysCertifyNothingElse`, the end of `RecoveredZoneIT`, and `ExportIT.acceptARevokedKeyOnly…` for both verifiers.

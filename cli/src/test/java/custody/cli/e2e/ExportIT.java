@@ -438,6 +438,23 @@ class ExportIT {
   }
 
   @Test
+  void acceptARevokedKeyOnlyOnAForgottenRecordThatTheSinkConfirms() throws IOException {
+    z02().addRevokedKeys(replica(1).verifierKey()).addRevokedKeys(replica(2).verifierKey());
+    heading.add(confirmation);
+    rejected(SEAL - 1, "revoked key");
+
+    records.subList(SEAL - 1, SEAL + 1).forEach(line -> line.addProperty("forgotten", true));
+    verify(text()).forEach(result -> result.exits(0).says("Only the sink vouches for 2"));
+
+    heading.remove(confirmation);
+    verify(text()).forEach(result -> result.exits(1).says("only revoked keys certify"));
+
+    heading.add(confirmation);
+    z02().addRetiredRosters(RetiredRoster.newBuilder().setVersion(1).setTimeMs(1));
+    rejected(SEAL - 1, "retired keys");
+  }
+
+  @Test
   void rejectARevokedKeyThatWasCopiedBadly() throws IOException {
     forge(seal(), replica(1), replica(2));
     String key = replica(1).verifierKey();
