@@ -7,6 +7,7 @@ import type { WorkersDefinition } from './generated/custody/v1/Workers.js';
 export type { Effect } from './generated/custody/v1/Effect.js';
 export type { JobReport } from './generated/custody/v1/JobReport.js';
 export type { Mark__Output as Mark } from './generated/custody/v1/Mark.js';
+export type { Peek__Output as Peek } from './generated/custody/v1/Peek.js';
 export type { Replies__Output as Replies } from './generated/custody/v1/Replies.js';
 export type { Requests } from './generated/custody/v1/Requests.js';
 export type { Site__Output as Site } from './generated/custody/v1/Site.js';

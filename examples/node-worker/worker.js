@@ -67,6 +67,7 @@ function obey({ term, sequence, orders, sendInventory, sendPages, marks: ofZone 
   for (const order of orders) {
     if (order.start) start(order.start);
     if (order.stop) stop(order.stop);
+    if (order.peek) peek(order.peek);
     if (order.wake) runs.get(order.wake.job)?.alarm?.abort();
   }
   if (sendInventory) reportInventory(true, sendPages);
@@ -115,9 +116,28 @@ function recordOf({ kind }) {
 /** @param {T.Stop} order */
 function stop(order) {
   const run = runs.get(order.job);
-  const confirmed = run?.epoch === order.epoch ? run.confirmed : {};
-  report(order, 'STOPPED', { ...confirmed, token: order.token });
+  report(order, 'STOPPED', { ...newerState(order), token: order.token });
   if (run && run.epoch <= order.epoch) runs.delete(order.job);
+}
+
+/**
+ * A drain sends the state ahead while the job runs on, unless the job is about to step.
+ * @param {T.Peek} order
+ */
+function peek(order) {
+  const run = runs.get(order.job);
+  const sleeps =
+    run?.epoch === order.epoch && (run.dueAtMs ?? 0) > performance.now() + order.withinMs;
+  report(order, 'PEEKED', sleeps ? newerState(order) : { mayChange: true });
+}
+
+/**
+ * The last state that the sink has confirmed, unless the zone has it already.
+ * @param {T.Stop | T.Peek} order
+ */
+function newerState({ job, epoch, knownStep }) {
+  const run = runs.get(job);
+  return run?.epoch === epoch && run.confirmed?.step !== knownStep ? run.confirmed : {};
 }
 
 /**
@@ -293,7 +313,7 @@ function reportInventory(complete, inPages = false) {
   // A live job cannot step before it is due, so its kind cannot be proved on demand.
   const kindsToProve = loans.isProven ? [] : [job.kind];
   const failingKinds = kinds.filter((kind) => recordOf({ kind }).isFailing);
-  const abilities = { kindsToProve, failingKinds, reportsPayments: true };
+  const abilities = { kindsToProve, failingKinds, reportsPayments: true, answersPeeks: true };
   const sinkAuthorities = newestSinkAuthorities();
   zone.send({ inventory: { ...self, ...newest, ...held, ...abilities, sinkAuthorities } });
 }

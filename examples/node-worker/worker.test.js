@@ -134,6 +134,27 @@ for (const sendPages of [false, true]) {
   assert.deepEqual([listed.size, listed.has('sound')], sendPages ? [5004, true] : [1000, false]);
 }
 
+// A Peek gets the state of a job that will sleep for long enough, unless the zone has that state.
+await sleep(5);
+requests.length = reports.length = 0;
+start('sleeper', 60_000);
+const paid = { result: 'PAID', waitMs: 60_000, receipt: Buffer.alloc(1) };
+sink.onMessage({ replies: [{ id: (await next(requests)).id, write: { results: [paid] } }] });
+await sleep(5);
+assert.equal(inventory.answersPeeks, true);
+for (const { peek, says } of [
+  { peek: { epoch: 1, withinMs: 500, knownStep: 0 }, says: [undefined, 1] },
+  { peek: { epoch: 1, withinMs: 500, knownStep: 1 }, says: [undefined, undefined] },
+  { peek: { epoch: 1, withinMs: 90_000, knownStep: 0 }, says: [true, undefined] },
+  { peek: { epoch: 2, withinMs: 500, knownStep: 0 }, says: [true, undefined] },
+]) {
+  const orders = [{ peek: { job: 'sleeper', ...peek } }];
+  reports.length = 0;
+  zone.onMessage({ term: 1, sequence: ++sequence, marks: [], orders });
+  const { event, mayChange, step } = await next(reports);
+  assert.deepEqual([event, mayChange, step], ['PEEKED', ...says]);
+}
+
 // A step may throw what cannot be printed. Only its own job fails.
 for (const thrown of [Object.create(null), Symbol(), { name: Symbol() }]) {
   await sleep(5);

@@ -8,6 +8,11 @@
 // The sender writes the offered share of the uplink, from one clock, to whichever connection has
 // room. An offer of 0 has no clock, and with -1 the sender finds the rate by itself.
 // ROUND_TRIPS_MS="340 340 340 340" in the environment changes the routes.
+//
+//   ./tcp-path between UPLINK_MBIT LOSS_PERCENT FAR_COMMAND NEAR_COMMAND
+//
+// This runs a command at each end of the path, until the near one ends, and says what the uplink
+// met in each second. The far addresses are 10.0.0.1 to 10.0.0.4, and the near one is 10.0.0.100.
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <linux/if.h>
@@ -15,7 +20,9 @@
 #include <linux/tcp.h>
 #include <poll.h>
 #include <sched.h>
+#include <signal.h>
 #include <sys/ioctl.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -23,10 +30,12 @@
 #include <chrono>
 #include <cstring>
 #include <deque>
+#include <mutex>
 #include <optional>
 #include <random>
 #include <string>
 #include <thread>
+#include <utility>
 #include <vector>
 
 constexpr int ROUTES = 4;
@@ -69,7 +78,8 @@ struct Direction {
   int from, to, routeAt;
   double bytesPerS, loss;
   std::vector<float> queuedMs;
-  long overflowed = 0;
+  long overflowed = 0, carriedBytes = 0, tcpBytes = 0;
+  std::mutex counts;
 
   struct Packet {
     double due;
@@ -89,11 +99,14 @@ struct Direction {
         unsigned route = packet.bytes[routeAt] - 1;
         if (packet.bytes[0] >> 4 != 4 || route >= ROUTES) continue;
         double at = now(), wait = std::max(0.0, freeAt - at);
+        std::lock_guard lock(counts);
         if (wait > QUEUE_S) {
           overflowed += measuring;
           continue;
         }
         if (measuring) queuedMs.push_back(wait * 1000);
+        carriedBytes += packet.size;
+        tcpBytes += packet.bytes[9] == IPPROTO_TCP ? packet.size : 0;
         freeAt = at + wait + packet.size / bytesPerS;
         packet.due = freeAt + roundTripMs[route] / 2000;
         if (!isLost(random)) flying[route].push_back(packet);
@@ -237,13 +250,52 @@ void offer(std::vector<pollfd> sockets, double toldBytesPerS) {
   }
 }
 
+// In this thread's namespace, and in a process group of its own.
+pid_t start(const char* command) {
+  pid_t child = must(fork(), "fork");
+  if (child == 0) {
+    setpgid(0, 0);
+    _exit(execl("/bin/sh", "sh", "-c", command, nullptr));
+  }
+  return child;
+}
+
+int runBetween(double uplink, double loss, const char* farCommand, const char* nearCommand) {
+  int far = enterNamespace("1 2 3 4");
+  pid_t farGroup = start(farCommand);
+  int near = enterNamespace("100");
+  pid_t nearChild = start(nearCommand);
+  Direction out{near, far, 19, uplink, loss}, back{far, near, 15, uplink, loss};
+  std::thread outward([&] { out.carry(); }), backward([&] { back.carry(); });
+  measuring = true;
+  int status;
+  while (sleep(1), waitpid(nearChild, &status, WNOHANG) == 0) {
+    std::unique_lock lock(out.counts);
+    std::vector<float> queued = std::exchange(out.queuedMs, {});
+    long all = std::exchange(out.carriedBytes, 0), tcp = std::exchange(out.tcpBytes, 0);
+    long overflowed = std::exchange(out.overflowed, 0);
+    lock.unlock();
+    if (queued.empty()) continue;
+    std::sort(queued.begin(), queued.end());
+    printf("uplink: %.0f%% used, %.0f%% by TCP; queue p50 %.1f, p99 %.1f ms; %ld overflowed\n", 100 * all / uplink,
+           100 * tcp / uplink, queued[queued.size() / 2], queued[queued.size() * 99 / 100], overflowed);
+    fflush(stdout);
+  }
+  kill(-farGroup, SIGKILL);
+  ended = true;
+  outward.join();
+  backward.join();
+  return status != 0;
+}
+
 int main(int count, char** args) {
   if (count < 6) return fputs("See the head of tcp-path.cc.\n", stderr), 2;
-  int each = atoi(args[2]), seconds = count > 6 ? atoi(args[6]) : 8;
-  double uplink = atof(args[3]) * 1e6 / 8, loss = atof(args[4]) / 100, offered = atof(args[5]) / 100;
   if (const char* given = getenv("ROUND_TRIPS_MS")) {
     sscanf(given, "%lf %lf %lf %lf", roundTripMs, roundTripMs + 1, roundTripMs + 2, roundTripMs + 3);
   }
+  if (!strcmp(args[1], "between")) return runBetween(atof(args[2]) * 1e6 / 8, atof(args[3]) / 100, args[4], args[5]);
+  int each = atoi(args[2]), seconds = count > 6 ? atoi(args[6]) : 8;
+  double uplink = atof(args[3]) * 1e6 / 8, loss = atof(args[4]) / 100, offered = atof(args[5]) / 100;
 
   int far = enterNamespace("1 2 3 4"), listeners[ROUTES];
   for (int route = 0; route < ROUTES; route++) {

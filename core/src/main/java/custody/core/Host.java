@@ -56,4 +56,9 @@ public interface Host {
   default void readAside(Supplier<Runnable> query) {
     aside(query);
   }
+
+  /** The same for reading and encrypting states, in any order. No stopped job waits behind it. */
+  default void encryptAside(Supplier<Runnable> work) {
+    aside(work);
+  }
 }

@@ -23,12 +23,22 @@ public final class Sidework {
 
   /** The work may touch nothing that changes. Its result may be taken before this returns. */
   public <T extends @Nullable Object> void run(int jobs, Supplier<T> work, Consumer<T> then) {
+    run(host::aside, jobs, work, then);
+  }
+
+  /** The same, for states that go ahead. */
+  public <T> void encrypt(int bytes, Supplier<T> work, Consumer<T> then) {
+    run(host::encryptAside, bytes / BYTES_LIKE_A_JOB, work, then);
+  }
+
+  private <T extends @Nullable Object> void run(
+      Consumer<Supplier<Runnable>> thread, int jobs, Supplier<T> work, Consumer<T> then) {
     if (jobs < LEAST_JOBS || waiting >= MOST_WAITING) {
       then.accept(work.get());
       return;
     }
     waiting++;
-    host.aside(() -> {
+    thread.accept(() -> {
       T result = work.get();
       return () -> {
         waiting--;

@@ -68,6 +68,12 @@ public interface Store {
     return row == null ? null : row.getValue();
   }
 
+  /** Any thread may ask for the value. If the row changes meanwhile, it may get the new one. */
+  default Supplier<@Nullable ByteString> getLargeLater(ByteString key) {
+    ByteString value = getLarge(key);
+    return () -> value;
+  }
+
   void delete(ByteString key);
 
   /**

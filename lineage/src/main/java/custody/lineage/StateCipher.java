@@ -3,22 +3,27 @@ package custody.lineage;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.security.GeneralSecurityException;
+import java.security.Provider;
+import java.util.Arrays;
 import javax.crypto.Cipher;
-import javax.crypto.spec.IvParameterSpec;
+import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * Hides a state that goes ahead of its Seal, with AES-256-CTR from a counter of 0. So a key must be
+ * Hides a state that goes ahead of its Seal, with AES-256-CTR from a counter of 2. So a key must be
  * random, and encrypt nothing else. There is no tag, since the Seal has the state's hash.
+ *
+ * <p>The JDK's AES is a hundred times slower until the optimizing compiler has reached it, and on a
+ * small machine that never runs. AWS-LC offers no CTR. But GCM with a nonce of zeros is exactly
+ * this, followed by a tag, which is wiped.
  */
 public final class StateCipher {
   public static final int KEY_BYTES = 32;
 
-  /** The JVM uses the processor's AES for whole arrays only once it has seen thousands of calls. */
-  private static final int CALL_BYTES = 4 << 10;
-
-  private static final IvParameterSpec ZERO = new IvParameterSpec(new byte[16]);
-  private static final ThreadLocal<Cipher> CIPHERS = ThreadLocal.withInitial(StateCipher::create);
+  private static final String GCM = "AES/GCM/NoPadding";
+  private static final int TAG_BYTES = 16;
+  private static final GCMParameterSpec ZEROS =
+      new GCMParameterSpec(TAG_BYTES * Byte.SIZE, new byte[12]);
 
   private StateCipher() {}
 
@@ -31,30 +36,22 @@ public final class StateCipher {
     return crypt(key, ciphertext);
   }
 
-  @SuppressWarnings("deprecation") // Its replacement would copy each part twice.
   private static ByteString crypt(ByteString key, ByteString input) {
-    var output = new byte[input.size()];
-    // The JDK would copy what it is asked to encrypt in place.
-    var part = new byte[CALL_BYTES];
+    var text = new byte[input.size() + TAG_BYTES];
+    input.copyTo(text, 0);
     try {
-      Cipher cipher = CIPHERS.get();
-      cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key.toByteArray(), "AES"), ZERO);
-      for (int done = 0; done < output.length; done += CALL_BYTES) {
-        int bytes = Math.min(CALL_BYTES, output.length - done);
-        input.copyTo(part, done, 0, bytes);
-        cipher.update(part, 0, bytes, output, done);
-      }
+      // A new one each time, since a cipher refuses to use a key and nonce twice in a row.
+      Provider fastest = Ed25519.provider();
+      Cipher cipher =
+          fastest.getService("Cipher", GCM) == null
+              ? Cipher.getInstance(GCM)
+              : Cipher.getInstance(GCM, fastest);
+      cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key.toByteArray(), "AES"), ZEROS);
+      cipher.doFinal(text, 0, input.size(), text, 0);
     } catch (GeneralSecurityException e) {
       throw new IllegalArgumentException("a state's key is not one of AES", e);
     }
-    return UnsafeByteOperations.unsafeWrap(output);
-  }
-
-  private static Cipher create() {
-    try {
-      return Cipher.getInstance("AES/CTR/NoPadding");
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("this Java has no AES", e);
-    }
+    Arrays.fill(text, input.size(), text.length, (byte) 0);
+    return UnsafeByteOperations.unsafeWrap(text, 0, input.size());
   }
 }

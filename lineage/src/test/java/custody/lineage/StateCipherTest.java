@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StateCipherTest {
   /** Ciphertexts are stored, so this is part of format 7. A log's pieces make a state of parts. */
   @ParameterizedTest
-  @ValueSource(ints = {4096, 4097, 100_003})
+  @ValueSource(ints = {4096, 4097, 100_003, 4 << 20})
   void itIsPlainAesInCounterModeHoweverTheStateIsCut(int bytes) throws GeneralSecurityException {
     var key = new byte[StateCipher.KEY_BYTES];
     var state = new byte[bytes];
@@ -22,8 +22,9 @@ class StateCipherTest {
     random.nextBytes(key);
     random.nextBytes(state);
     Cipher whole = Cipher.getInstance("AES/CTR/NoPadding");
-    whole.init(
-        Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"), new IvParameterSpec(new byte[16]));
+    var counter = new byte[16];
+    counter[15] = 2;
+    whole.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"), new IvParameterSpec(counter));
     ByteString expected = ByteString.copyFrom(whole.doFinal(state));
 
     assertThat(StateCipher.encrypt(ByteString.copyFrom(key), ByteString.copyFrom(state)))

@@ -25,6 +25,12 @@ public interface Database extends RowReader {
   <V extends MessageLite> IntFunction<@Nullable V> getAhead(
       List<ByteString> keys, Parser<V> parser);
 
+  /**
+   * As {@link #getLarge}, but the disk is read by whichever thread asks for the value. If the row
+   * changes meanwhile, that may get the new one.
+   */
+  Supplier<@Nullable ByteString> getLargeLater(ByteString key);
+
   /** Only while applying an entry. */
   void put(ByteString key, byte[] encoded);
 

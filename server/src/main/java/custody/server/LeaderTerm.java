@@ -29,6 +29,10 @@ final class LeaderTerm implements Host, Loop.Chores {
   private static final Executor HELPER = newThread("helper");
   private static final Executor READER = newThread("reader");
 
+  /** One does about 6 Gbit/s. The others also keep a disk busy. */
+  private static final Executor CIPHERS =
+      Executors.newFixedThreadPool(3, Thread.ofPlatform().daemon().name("cipher-", 1).factory());
+
   private final long term;
   private final Replica replica;
   private final Membership membership;
@@ -184,6 +188,11 @@ final class LeaderTerm implements Host, Loop.Chores {
   @Override
   public void readAside(Supplier<Runnable> query) {
     runOn(READER, query);
+  }
+
+  @Override
+  public void encryptAside(Supplier<Runnable> work) {
+    runOn(CIPHERS, work);
   }
 
   private static Executor newThread(String name) {

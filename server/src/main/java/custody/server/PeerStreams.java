@@ -44,6 +44,10 @@ final class PeerStreams {
       @Override
       public void onMessage(PeerCall call) {
         if (open.add(stream)) {
+          if (call.hasAhead()) {
+            // It may be a bulk socket, which takes only short answers.
+            open.addFirst(stream);
+          }
           onFirstMessage.run();
         }
         receiver.onCall(zone, call, reply);

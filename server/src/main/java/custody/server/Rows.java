@@ -51,6 +51,11 @@ record Rows(Database database) implements Store {
   }
 
   @Override
+  public Supplier<@Nullable ByteString> getLargeLater(ByteString key) {
+    return database.getLargeLater(key);
+  }
+
+  @Override
   public void putLarge(ByteString key, ByteString value) {
     database.putLarge(key, value);
   }

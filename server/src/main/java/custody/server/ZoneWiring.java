@@ -87,7 +87,10 @@ final class ZoneWiring implements ZoneHost {
   public boolean toPeer(String zone, Lane lane, PeerCall call) {
     var stream = streams.lane(zone, lane);
     boolean yields = lane == Lane.AHEAD || lane == Lane.BACKGROUND;
-    boolean sent = yields ? stream.sendInBackground(call) : stream.send(call);
+    boolean sent =
+        call.hasAhead()
+            ? stream.sendInBulk(call)
+            : yields ? stream.sendInBackground(call) : stream.send(call);
     if (call.hasEnvelopes()) {
       stream.keepStandbys();
       if (!sent) {
@@ -114,7 +117,21 @@ final class ZoneWiring implements ZoneHost {
 
   @Override
   public void afterDelivery(String zone, Lane lane, Runnable action) {
-    streams.lane(zone, lane).afterDelivery(() -> loop.execute(action));
+    if (lane == Lane.AHEAD) {
+      streams.lane(zone, lane).afterBulkDelivery(() -> loop.execute(action));
+    } else {
+      streams.lane(zone, lane).afterDelivery(() -> loop.execute(action));
+    }
+  }
+
+  @Override
+  public int aheadTransitMs(String zone) {
+    return streams.lane(zone, Lane.BULK).bulkTransitMs();
+  }
+
+  @Override
+  public long memoryBytes() {
+    return Runtime.getRuntime().maxMemory();
   }
 
   @Override
@@ -202,6 +219,11 @@ final class ZoneWiring implements ZoneHost {
   @Override
   public void readAside(Supplier<Runnable> query) {
     host.readAside(query);
+  }
+
+  @Override
+  public void encryptAside(Supplier<Runnable> work) {
+    host.encryptAside(work);
   }
 
   @Override

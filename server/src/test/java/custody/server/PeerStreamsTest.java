@@ -7,6 +7,7 @@ import custody.api.Bundle;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
 import custody.api.Pong;
+import custody.api.StatesAhead;
 import java.util.ArrayList;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,8 @@ class PeerStreamsTest {
     Inbound.Handler<PeerCall> first = streams.open("z01", replaced::add, () -> {});
     first.onMessage(PeerCall.getDefaultInstance());
     streams.open("z01", newest::add, () -> {}).onMessage(PeerCall.getDefaultInstance());
+    PeerCall ahead = PeerCall.newBuilder().setAhead(StatesAhead.getDefaultInstance()).build();
+    streams.open("z01", _ -> fail("it is a bulk socket"), () -> {}).onMessage(ahead);
     streams.open("z02", otherZone::add, () -> {}).onMessage(PeerCall.getDefaultInstance());
     streams.open("z01", followers::add, () -> fail("it has sent nothing"));
     first.onClosed();

@@ -7,6 +7,8 @@ import com.google.common.util.concurrent.MoreExecutors;
 import custody.api.Caller;
 import custody.api.Limits;
 import custody.transport.quic.Udp;
+import custody.transport.tcp.Tcp;
+import custody.transport.tcp.TcpRoute;
 import io.grpc.HttpConnectProxiedSocketAddress;
 import io.grpc.ManagedChannel;
 import io.grpc.ProxiedSocketAddress;
@@ -79,8 +81,31 @@ public final class Dialer implements AutoCloseable {
   public void connectSibling(
       String name, String address, ChannelHandler handler, Runnable onReached) {
     connections.add(
-        SiblingSockets.dial(
-            loops.next(), siblingTls(name), address, route.proxyFor(true), handler, onReached));
+        BareSockets.dial(
+            BareSockets.SIBLING,
+            loops.next(),
+            siblingTls(name),
+            address,
+            route.proxyFor(true),
+            handler,
+            onReached));
+  }
+
+  /** A bare TLS socket to another site's replica, for a {@link TcpRoute}. */
+  void connectBulk(String site, String address, ChannelHandler handler) {
+    connections.add(
+        BareSockets.dial(
+            BareSockets.BULK,
+            Tcp.SENDING,
+            siteTls(site),
+            address,
+            route.proxyFor(false),
+            handler,
+            () -> {}));
+  }
+
+  private SslContext siteTls(String site) {
+    return tlsBySite.computeIfAbsent(site, _ -> tls(directory.trust().ofReplicas(site)));
   }
 
   private SslContext siblingTls(String name) {
@@ -89,8 +114,7 @@ public final class Dialer implements AutoCloseable {
   }
 
   ManagedChannel dial(String site, String address, EventLoop loop, Runnable onReached) {
-    SslContext tls = tlsBySite.computeIfAbsent(site, _ -> tls(directory.trust().ofReplicas(site)));
-    return dial(site, address, tls, loop, onReached);
+    return dial(site, address, siteTls(site), loop, onReached);
   }
 
   private ManagedChannel dial(

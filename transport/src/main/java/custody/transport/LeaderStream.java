@@ -11,6 +11,8 @@ import custody.api.Site;
 import custody.transport.LeaderFinder.Silence;
 import custody.transport.coded.CodedLink;
 import custody.transport.quic.QuicCall;
+import custody.transport.tcp.TcpRoute;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
@@ -67,6 +69,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
 
   private final Dialer dialer;
   private final String site;
+  private final MethodDescriptor<O, I> method;
   private final Handler<I> handler;
   private final O heartbeat;
   private final EventLoop loop;
@@ -75,6 +78,10 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
   private final LeaderFinder<O, I> finder;
   private final Detour detour = new Detour(System.nanoTime());
   private volatile @Nullable Attempt<O, I> current;
+
+  /** Of the current attempt, once it has been used. */
+  private volatile @Nullable TcpRoute<O, I> bulk;
+
   private volatile boolean closed;
   private String hinted = "";
   private boolean onlyHinted;
@@ -93,6 +100,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     this.dialer = dialer;
     this.loop = dialer.loopFor(site);
     this.site = site;
+    this.method = method;
     this.handler = handler;
     this.heartbeat = method.parseRequest(InputStream.nullInputStream());
     this.heartbeats = new Heartbeats(timing);
@@ -158,6 +166,53 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
    */
   public boolean sendInBackground(O message) {
     return send(message, true);
+  }
+
+  /**
+   * The same, for big messages that may arrive twice. They go by {@linkplain TcpRoute TCP} as far
+   * as that carries them, and so may their answers.
+   */
+  public boolean sendInBulk(O message) {
+    var attempt = current;
+    QuicCall quic = attempt == null ? null : attempt.quic();
+    if (attempt == null || quic == null || message.getSerializedSize() > Limits.MESSAGE_BYTES) {
+      return sendInBackground(message);
+    }
+    loop.execute(() -> {
+      if (attempt == current) {
+        bulkRoute(attempt, quic).send(message);
+      }
+    });
+    return !closed;
+  }
+
+  private TcpRoute<O, I> bulkRoute(Attempt<O, I> attempt, QuicCall quic) {
+    var route = bulk;
+    if (route == null) {
+      route =
+          new TcpRoute<>(
+              site,
+              quic,
+              method,
+              Protocol.stated(new Metadata()),
+              socket -> dialer.connectBulk(site, attempt.address, socket),
+              answer -> loop.execute(() -> onBulkAnswer(attempt, answer)));
+      bulk = route;
+    }
+    return route;
+  }
+
+  private void onBulkAnswer(Attempt<O, I> attempt, I answer) {
+    if (attempt == current) {
+      pass(answer);
+    }
+  }
+
+  private void pass(I message) {
+    if (!tell(() -> handler.onMessage(message))) {
+      disconnect();
+      tick();
+    }
   }
 
   private boolean send(O message, boolean inBackground) {
@@ -237,17 +292,21 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     return attempt == null ? null : attempt.unsent();
   }
 
-  /**
-   * As {@link QuicCall#afterTurn}. Returns false, and never runs the action, unless the stream is
-   * open, and over QUIC.
-   */
-  public boolean afterTurn(int bytes, Runnable write) {
-    var attempt = current;
-    QuicCall quic = attempt == null ? null : attempt.quic();
-    if (quic != null) {
-      quic.afterTurn(bytes, write);
-    }
-    return quic != null;
+  /** As {@link #afterDelivery}, for what was {@linkplain #sendInBulk sent in bulk} too. */
+  public void afterBulkDelivery(Runnable action) {
+    loop.execute(() -> {
+      if (bulk == null) {
+        afterDelivery(action);
+      } else {
+        bulk.afterDelivery(() -> afterDelivery(action));
+      }
+    });
+  }
+
+  /** As {@link TcpRoute#transitMs}. */
+  public int bulkTransitMs() {
+    var route = bulk;
+    return route == null ? 0 : route.transitMs();
   }
 
   /** The thread that calls the handler. */
@@ -384,6 +443,10 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     if (attempt != null) {
       current = null;
       attempt.close();
+      if (bulk != null) {
+        bulk.close();
+        bulk = null;
+      }
       dialer.carriers().remove(attempt);
       tell(handler::onDisconnected);
     }
@@ -439,10 +502,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
       tell(handler::onHeard);
       if (!message.equals(message.getDefaultInstanceForType())) {
         dialer.carriers().countMessage(attempt);
-        if (!tell(() -> handler.onMessage(message))) {
-          disconnect();
-          tick();
-        }
+        pass(message);
       }
     }
 

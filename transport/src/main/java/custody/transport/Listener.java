@@ -137,6 +137,9 @@ public final class Listener implements AutoCloseable {
     var connections = new Connections(credentials, directory);
     var buffers = new Buffers(bufferBytes, connections);
     var origins = new Origins();
+    Dialer dialer = options.dialer();
+    Methods streams = dialer == null ? new Methods() : dialer.udp().served();
+    streams.add(guarded);
     var server =
         NettyServerBuilder.forAddress(local)
             .bossEventLoopGroup(loop)
@@ -147,8 +150,8 @@ public final class Listener implements AutoCloseable {
                     buffers,
                     origins,
                     grpc ->
-                        new SiblingSockets.Sorter(
-                            tls, directory.trust(), options.siblings(), grpc)))
+                        new BareSockets.Sorter(
+                            tls, directory.trust(), options.siblings(), streams, grpc)))
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .withChildOption(ChannelOption.ALLOCATOR, Network.BUFFERS)
             .sslContext(tls)
@@ -165,9 +168,6 @@ public final class Listener implements AutoCloseable {
             .addServices(guard(List.of(new Gauge().bindService()), directory))
             .intercept(origins)
             .build();
-    Dialer dialer = options.dialer();
-    Methods streams = dialer == null ? new Methods() : dialer.udp().served();
-    streams.add(guarded);
     try {
       server.start();
       // Nobody can know a port that the kernel has just picked, and its UDP twin may be taken.

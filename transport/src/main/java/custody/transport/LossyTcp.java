@@ -2,6 +2,7 @@ package custody.transport;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -14,7 +15,7 @@ import java.nio.ByteBuffer;
  * Moves a long TCP connection to BBR once it loses packets. At 1% loss CUBIC carries a fortieth of
  * what BBR does, but on a clean link BBR nearly doubles p99.
  */
-final class LossyTcp {
+public final class LossyTcp {
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_CONGESTION = 13;
   private static final byte[] BBR = "bbr".getBytes(US_ASCII);
@@ -36,8 +37,19 @@ final class LossyTcp {
       if (info.rtt() < LONG_TRIP_US || info.totalRetrans() < LOSSES) {
         return false;
       }
-      tcp.attr(ASKED).set(true);
-      return tcp.config()
+      return askForBbr(tcp);
+    } catch (ChannelException e) {
+      return false;
+    }
+  }
+
+  /** Returns false if the kernel has no BBR, or does not allow it. */
+  @CanIgnoreReturnValue
+  public static boolean askForBbr(Channel socket) {
+    socket.attr(ASKED).set(true);
+    try {
+      return socket
+          .config()
           .setOption(CONGESTION, ByteBuffer.allocateDirect(BBR.length).put(BBR).flip());
     } catch (ChannelException e) {
       return false;

@@ -84,7 +84,7 @@ public final class Protocol {
     return method.getType() == MethodDescriptor.MethodType.UNARY;
   }
 
-  private static Metadata stated(Metadata headers) {
+  static Metadata stated(Metadata headers) {
     headers.put(HEADER, Integer.toString(VERSION));
     return headers;
   }

@@ -5,6 +5,7 @@ import static java.util.function.BinaryOperator.maxBy;
 
 import com.google.common.collect.HashMultiset;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
@@ -28,7 +29,17 @@ public final class Strangers {
   /** Call it on the one thread that runs all these sockets, once this one is registered. */
   public void add(Channel socket) {
     sockets.put(socket, addressOf(socket));
-    socket.closeFuture().addListener(_ -> sockets.remove(socket));
+    // The socket may have moved to another thread by then.
+    EventLoop thread = socket.eventLoop();
+    socket
+        .closeFuture()
+        .addListener(_ -> {
+          if (thread.inEventLoop()) {
+            sockets.remove(socket);
+          } else {
+            thread.execute(() -> sockets.remove(socket));
+          }
+        });
     if (sockets.size() > most) {
       sockets.keySet().removeIf(Strangers::isKnown);
     }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import custody.api.Site;
+import custody.transport.quic.Methods;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -49,8 +50,8 @@ class SiblingSocketsTest {
     Trust nobody = Trust.of(Site.getDefaultInstance());
     var socket =
         new EmbeddedChannel(
-            new SiblingSockets.Sorter(
-                tls, nobody, _ -> null, it -> it.close().syncUninterruptibly()));
+            new BareSockets.Sorter(
+                tls, nobody, _ -> null, new Methods(), it -> it.close().syncUninterruptibly()));
 
     socket.pipeline().fireChannelRead(hello);
     socket.finishAndReleaseAll();
@@ -113,7 +114,8 @@ class SiblingSocketsTest {
           }
         };
 
-    SiblingSockets.dial(loop, tls, site.addresses.getLast(), null, greeter, () -> {});
+    BareSockets.dial(
+        BareSockets.SIBLING, loop, tls, site.addresses.getLast(), null, greeter, () -> {});
 
     assertThat(next(heard)).contains("refused");
   }

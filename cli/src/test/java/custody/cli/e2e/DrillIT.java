@@ -112,6 +112,20 @@ class DrillIT {
   }
 
   @Test
+  void aDrainMovesEveryJobDespiteFaultsWhileItsStatesGoAhead() throws IOException {
+    assertThat(drained("faults-while-states-go-ahead")).isEqualTo(1604);
+
+    var logs = new StringBuilder();
+    try (var files = Files.newDirectoryStream(directory.resolve("out/logs"), "z01-replica-*")) {
+      for (Path log : files) {
+        logs.append(Files.readString(log));
+      }
+    }
+    assertThat(List.of("z02 by TCP", "z03 by TCP", "by UDP in place of a TCP socket"))
+        .allMatch(words -> logs.indexOf(words) >= 0);
+  }
+
+  @Test
   void aDrainMovesEveryJobDespiteIllLeaders() {
     assertThat(drained("ill-leaders")).isEqualTo(300);
   }

@@ -1,14 +1,16 @@
 package custody.core.moves;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.ByteString;
 import custody.api.AheadKey;
 import custody.api.PeerCall;
 import custody.api.StatesAhead;
-import custody.core.Sidework;
 import custody.core.Store;
 import custody.core.log.Checkpoint;
 import custody.core.term.Term;
 import custody.core.workers.Peeks.Peeked;
+import custody.core.zone.LaterState;
 import custody.lineage.StateCipher;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -34,10 +36,18 @@ final class AheadBatch {
     STORED
   }
 
-  /** One job's state on its way into the call. The supplier may run on any thread. */
-  private record Part(Move move, boolean isStored, Supplier<Checkpoint> state, ByteString key) {}
+  /** One job's state on its way into the call. */
+  private record Part(
+      Move move, Supplier<Checkpoint> state, @Nullable LaterState stored, ByteString key) {}
 
-  private record Encrypted(Part part, Checkpoint state, ByteString ciphertext) {}
+  /** The checkpoint has no state. That is {@code unstored}, unless the zone has stored it. */
+  private record Encrypted(
+      Part part, Checkpoint named, UnstoredStates.@Nullable State unstored, ByteString ciphertext) {
+    boolean isStale() {
+      LaterState stored = part.stored();
+      return stored != null && !stored.isUnchanged().getAsBoolean();
+    }
+  }
 
   final Cause cause;
   final long beganMs;
@@ -79,40 +89,48 @@ final class AheadBatch {
   boolean onPeeked(Move move, @Nullable Peeked peeked) {
     if (peeked != null && !moves.isEmpty() && move.job.holds(move.epoch)) {
       ByteString key = term.host().randomBytes(StateCipher.KEY_BYTES);
-      parts.add(
-          new Part(
-              move, peeked.isStored(), peeked.isStored() ? stored(move) : peeked::proved, key));
+      parts.add(peeked.isStored() ? stored(move, key) : new Part(move, peeked::proved, null, key));
     }
     return --unanswered == 0;
   }
 
-  private Supplier<Checkpoint> stored(Move move) {
-    Checkpoint stored =
-        Checkpoint.newBuilder()
-            .setState(term.state().jobs().state(move.job))
-            .setStep(move.job.step())
-            .build();
-    return () -> stored;
+  private Part stored(Move move, ByteString key) {
+    LaterState stored = term.state().jobs().stateLater(move.job);
+    long step = move.job.step();
+    Supplier<Checkpoint> read =
+        () ->
+            Checkpoint.newBuilder()
+                .setState(requireNonNullElse(stored.read().get(), ByteString.EMPTY))
+                .setStep(step)
+                .build();
+    return new Part(move, read, stored, key);
   }
 
   /**
-   * Hashes and encrypts on another thread. Then each move that can go has its {@link SentAhead},
-   * and there is a call unless none can.
+   * Reads, hashes and encrypts on another thread. Then each move that can go has its {@link
+   * SentAhead}, and there is a call unless none can.
    */
   void encrypt(UnstoredStates unstored, Runnable then) {
     List<Part> all = List.copyOf(parts);
     parts.clear();
+    long nowMs = term.nowMs();
     Consumer<List<Encrypted>> onEncrypted =
         encrypted -> {
-          if (!moves.isEmpty() && !encrypted.isEmpty()) {
-            call = pack(encrypted, unstored);
+          var wanted = new ArrayList<Encrypted>(encrypted.size());
+          for (Encrypted each : encrypted) {
+            if (!moves.isEmpty() && !each.isStale()) {
+              wanted.add(each);
+            } else if (each.unstored() != null) {
+              each.unstored().release();
+            }
           }
+          call = wanted.isEmpty() ? null : pack(wanted);
           then.run();
         };
-    term.sidework().run(bytes / Sidework.BYTES_LIKE_A_JOB, () -> encrypt(all), onEncrypted);
+    term.sidework().encrypt(bytes, () -> encrypt(all, unstored, nowMs), onEncrypted);
   }
 
-  private static List<Encrypted> encrypt(List<Part> parts) {
+  private static List<Encrypted> encrypt(List<Part> parts, UnstoredStates unstored, long nowMs) {
     var encrypted = new ArrayList<Encrypted>(parts.size());
     for (Part part : parts) {
       Checkpoint state = part.state().get();
@@ -121,19 +139,22 @@ final class AheadBatch {
       // much.
       if (size >= Store.LEAST_LARGE_BYTES && size <= 2 * part.move().stateBytes) {
         encrypted.add(
-            new Encrypted(part, state, StateCipher.encrypt(part.key(), state.getState())));
+            new Encrypted(
+                part,
+                state.toBuilder().clearState().setUnstoredBytes(size).build(),
+                part.stored() == null ? unstored.keep(state, nowMs) : null,
+                StateCipher.encrypt(part.key(), state.getState())));
       }
     }
     return encrypted;
   }
 
-  private PeerCall pack(List<Encrypted> encrypted, UnstoredStates unstored) {
+  private PeerCall pack(List<Encrypted> encrypted) {
     long id = term.host().randomBytes(Long.BYTES).asReadOnlyByteBuffer().getLong();
     var states = StatesAhead.newBuilder().setBatch(id);
     var listed = new HashSet<List<String>>();
     for (Encrypted each : encrypted) {
       Move move = each.part().move();
-      int size = each.ciphertext().size();
       move.ahead =
           new SentAhead(
               AheadKey.newBuilder()
@@ -141,9 +162,9 @@ final class AheadBatch {
                   .setIndex(states.getCiphertextsCount())
                   .setKey(each.part().key())
                   .build(),
-              size,
-              each.state().toBuilder().clearState().setUnstoredBytes(size).build(),
-              each.part().isStored() ? null : unstored.keep(each.state(), term.nowMs()));
+              each.ciphertext().size(),
+              each.named(),
+              each.unstored());
       states.addCiphertexts(each.ciphertext());
       if (listed.add(List.of(move.job.kind(), move.job.labels()))) {
         states.addKinds(move.job.kind()).addLabels(move.job.labels());

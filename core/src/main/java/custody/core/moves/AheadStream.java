@@ -54,7 +54,7 @@ final class AheadStream {
   private final Peeks peeks;
   private final UnstoredStates unstored;
   private final Neighbour neighbour;
-  private final Window window = new Window(LEAST_WINDOW_BYTES, FIRST_WINDOW_BYTES, QUEUE_MS);
+  private final Window window;
 
   /** Every batch that has moves left, and those of them that wait for the link or for Seals. */
   private final SequencedSet<AheadBatch> open = new LinkedHashSet<>();
@@ -78,6 +78,8 @@ final class AheadStream {
     this.peeks = peeks;
     this.unstored = unstored;
     this.neighbour = neighbour;
+    window =
+        new Window(LEAST_WINDOW_BYTES, FIRST_WINDOW_BYTES, term.host().memoryBytes() / 8, QUEUE_MS);
   }
 
   /** Whether the move should go this way. Memory that other routes keep is not waited for. */
@@ -116,10 +118,16 @@ final class AheadStream {
   /** The window hears of a queue a round trip late, and would grow fourfold meanwhile. */
   private long limitBytes() {
     SendQueue link = neighbour.sendQueue();
-    long forMs = neighbour.liveness().leastRoundTripMs() + 2L * QUEUE_MS;
+    long forMs = transitMs() + 2L * QUEUE_MS;
     return link.isKnown()
         ? Math.clamp(link.bytesPerSecond() * forMs / 1000, LEAST_WINDOW_BYTES, window.bytes())
         : window.bytes();
+  }
+
+  /** How long a batch takes there and back, where it meets no queue. */
+  private int transitMs() {
+    return Math.max(
+        neighbour.liveness().leastRoundTripMs(), term.host().aheadTransitMs(neighbour.zone()));
   }
 
   boolean isIdle() {
@@ -219,7 +227,7 @@ final class AheadStream {
       window.onPassed(
           batch.bytes,
           term.nowMs() - batch.enteredMs,
-          roundTripMs + crossingMs + batch.bytes / Sealing.LOG_BYTES_PER_MS);
+          transitMs() + crossingMs + batch.bytes / Sealing.LOG_BYTES_PER_MS);
     }
     for (Move move : batch.moves) {
       // It is about to be judged again, and must not find its own room taken.

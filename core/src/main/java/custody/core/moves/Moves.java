@@ -50,7 +50,7 @@ public final class Moves {
 
   final Sealing sealing = new Sealing();
   final UplinkRoom uplink;
-  final UnstoredStates unstored = new UnstoredStates();
+  final UnstoredStates unstored;
 
   private final Term term;
   private final Neighbours neighbours;
@@ -81,6 +81,7 @@ public final class Moves {
   public Moves(Term term, Neighbours neighbours, Destinations destinations, Workers workers) {
     this.term = term;
     this.uplink = new UplinkRoom(term, sealing);
+    this.unstored = new UnstoredStates(term.host().memoryBytes() / 4);
     this.ticks = new Rota(term.host());
     this.flushes = new Rota(term.host());
     this.neighbours = neighbours;

@@ -12,12 +12,10 @@ import java.util.List;
  * R18: the states that a drain's Seals name, and that only this leader's memory has.
  *
  * <p>They are kept off the heap. Each lives for a round trip, so the collector would promote them
- * all, and then have to clear its old generation every few seconds.
+ * all, and then have to clear its old generation every few seconds. Thread-safe, but for each
+ * state, so that the copying need not be the leader's.
  */
 final class UnstoredStates {
-  /** A second of 1 Gbit/s. Once this much waits, as behind a cut, drains log their states. */
-  static final int MOST_BYTES = 128 << 20;
-
   private static final int PAGE_BYTES = 8 << 10;
   private static final int PAGES_ALLOCATED_AT_ONCE = 32;
   private static final int SPARE_PAGES_LAST_MS = 30_000;
@@ -28,17 +26,17 @@ final class UnstoredStates {
     private final Checkpoint rest;
 
     private final int bytes;
-    private final List<ByteBuffer> pages = new ArrayList<>();
+    private final List<ByteBuffer> pages;
 
     private State(Checkpoint handed) {
       rest = handed.toBuilder().clearState().build();
       bytes = handed.getState().size();
+      pages = take(Math.ceilDiv(bytes, PAGE_BYTES));
       for (int from = 0; from < bytes; from += PAGE_BYTES) {
-        pages.add(takePage());
         handed
             .getState()
             .substring(from, Math.min(bytes, from + PAGE_BYTES))
-            .copyTo(pages.getLast());
+            .copyTo(pages.get(from / PAGE_BYTES));
       }
     }
 
@@ -52,18 +50,23 @@ final class UnstoredStates {
     }
 
     void release() {
-      pages.forEach(spare::push);
-      usedBytes -= (long) pages.size() * PAGE_BYTES;
+      giveBack(pages);
       pages.clear();
     }
   }
 
   private final Deque<ByteBuffer> spare = new ArrayDeque<>();
+  private final long mostBytes;
   private long usedBytes;
-  private long neededMs;
+  private volatile long neededMs;
 
-  boolean hasRoom() {
-    return usedBytes < MOST_BYTES;
+  /** Once so much waits, as behind a cut, drains log their states. */
+  UnstoredStates(long mostBytes) {
+    this.mostBytes = mostBytes;
+  }
+
+  synchronized boolean hasRoom() {
+    return usedBytes < mostBytes;
   }
 
   State keep(Checkpoint handed, long nowMs) {
@@ -72,10 +75,23 @@ final class UnstoredStates {
   }
 
   /** Leaves the memory to the collector once a drain is over. */
-  void tick(long nowMs) {
+  synchronized void tick(long nowMs) {
     if (usedBytes == 0 && nowMs - neededMs > SPARE_PAGES_LAST_MS) {
       spare.clear();
     }
+  }
+
+  private synchronized List<ByteBuffer> take(int count) {
+    var pages = new ArrayList<ByteBuffer>(count);
+    while (pages.size() < count) {
+      pages.add(takePage());
+    }
+    return pages;
+  }
+
+  private synchronized void giveBack(List<ByteBuffer> pages) {
+    pages.forEach(spare::push);
+    usedBytes -= (long) pages.size() * PAGE_BYTES;
   }
 
   private ByteBuffer takePage() {

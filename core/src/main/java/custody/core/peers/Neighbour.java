@@ -2,6 +2,7 @@ package custody.core.peers;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import custody.api.Advert;
 import custody.api.Certificate;
 import custody.api.ConsistencyReply;
@@ -36,9 +37,6 @@ public final class Neighbour {
   /** All that QUIC lets one route have in flight, and what the receiver is logging meanwhile. */
   private static final int MAX_BULK_BYTES = 32 << 20;
 
-  /** Above any window of states that go ahead, so it bounds only those that were given up. */
-  private static final int MAX_AHEAD_BYTES = 80 << 20;
-
   /** Enough for 180 Mbit/s on the longest route. */
   private static final int MAX_BACKGROUND_BYTES = 8 << 20;
 
@@ -72,7 +70,8 @@ public final class Neighbour {
           switch (lane) {
             case EXPRESS -> Channel.MAX_BYTES;
             case BULK -> MAX_BULK_BYTES;
-            case AHEAD -> MAX_AHEAD_BYTES;
+            // Above any window, so it bounds only the calls that were given up.
+            case AHEAD -> Ints.saturatedCast(term.host().memoryBytes() / 6);
             case BACKGROUND -> MAX_BACKGROUND_BYTES;
           };
       channels.put(lane, new Channel<>(channels.size(), maxBytes, term::nowMs, wire(lane)));

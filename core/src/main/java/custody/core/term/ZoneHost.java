@@ -29,6 +29,19 @@ public interface ZoneHost extends Host {
     return UplinkQueue.UNKNOWN;
   }
 
+  /**
+   * How long TCP usually takes over states that go ahead to that zone, there and back, or 0 if it
+   * carries none. Each loss costs it a round trip, which is no sign of a queue.
+   */
+  default int aheadTransitMs(String zone) {
+    return 0;
+  }
+
+  /** What the process may use. Limits on the states that are on their way are shares of it. */
+  default long memoryBytes() {
+    return 512 << 20;
+  }
+
   /** Runs the action once later messages on this lane can overtake none that it has taken. */
   default void afterDelivery(String zone, Lane lane, Runnable action) {
     action.run();

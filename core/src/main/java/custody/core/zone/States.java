@@ -17,6 +17,7 @@ import custody.lineage.Hashes;
 import custody.lineage.StateCipher;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -154,6 +155,27 @@ final class States {
     return job.isPaged
         ? requireNonNull(read(number).states[offset])
         : requireNonNull(store.get(ownKey(number(job)), BytesValue.parser())).getValue();
+  }
+
+  LaterState getLater(ZoneJob job) {
+    StoredState stored = of(job);
+    long epoch = job.epoch();
+    long step = job.step;
+    BooleanSupplier isUnchanged =
+        () -> job.holds(epoch) && job.step == step && of(job).equals(stored);
+    if (!job.isLarge) {
+      ByteString state = get(job);
+      return new LaterState(() -> state, isUnchanged);
+    }
+    Supplier<@Nullable ByteString> row = store.getLargeLater(largeKey(job));
+    return new LaterState(
+        () -> {
+          ByteString text = row.get();
+          return text == null || stored.getKey().isEmpty()
+              ? text
+              : StateCipher.decrypt(stored.getKey(), text);
+        },
+        isUnchanged);
   }
 
   private ByteString decrypt(ZoneJob job) {

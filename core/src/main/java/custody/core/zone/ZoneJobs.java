@@ -171,6 +171,11 @@ public final class ZoneJobs {
     return states.get(job);
   }
 
+  /** The same, for another thread to read. */
+  public LaterState stateLater(ZoneJob job) {
+    return states.getLater(job);
+  }
+
   public ByteString state(Transfer transfer) {
     return states.get(transfer.sealed);
   }

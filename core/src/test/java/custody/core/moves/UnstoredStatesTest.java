@@ -10,7 +10,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class UnstoredStatesTest {
-  private final UnstoredStates states = new UnstoredStates();
+  private final UnstoredStates states = new UnstoredStates(128 << 20);
   private final Random random = new Random(1);
 
   @Test
@@ -36,7 +36,7 @@ class UnstoredStatesTest {
     while (states.hasRoom() && kept.size() < 1000) {
       kept.add(states.keep(handed, 0));
     }
-    assertThat(kept).hasSize(UnstoredStates.MOST_BYTES >> 20);
+    assertThat(kept).hasSize(128);
 
     kept.getFirst().release();
     assertThat(states.hasRoom()).isTrue();

@@ -20,6 +20,7 @@ import custody.core.rows.Episode;
 import custody.core.rows.JobRow.Standing;
 import custody.core.rows.PeerRow;
 import custody.core.zone.Copies;
+import custody.core.zone.LaterState;
 import custody.core.zone.Rules;
 import custody.core.zone.Transfer;
 import custody.core.zone.ZoneJob;
@@ -62,6 +63,10 @@ final class ZoneView {
   long lastKnownStep(String job) {
     ZoneJob known = find(job);
     return known.hasHead() ? Math.max(known.lastStep(), known.stay().getStep()) : 0;
+  }
+
+  LaterState stateLater(String job) {
+    return state.jobs().stateLater(find(job));
   }
 
   ByteString salt(String job) {

@@ -17,6 +17,7 @@ import custody.api.Policy;
 import custody.api.RecordType;
 import custody.api.Request;
 import custody.api.StatesAhead;
+import custody.core.zone.LaterState;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +91,20 @@ final class SendAheadTest extends Script {
 
     assertThat(StatesSentAhead.countCiphertextsIn(z3.store())).isZero();
     assertPaysIn(z3, BIG);
+  }
+
+  @Test
+  void aStateThatAnotherThreadReadsIsNotUsedOnceTheJobHasAnotherOrHasLeft() {
+    createBigJob(BYTES, 2000);
+    LaterState first = z2.view().stateLater(BIG);
+    assertThat(first.isUnchanged().getAsBoolean()).isTrue();
+
+    within(300_000, () -> z2.view().storedStep(BIG) > 0);
+    assertThat(first.isUnchanged().getAsBoolean()).isFalse();
+
+    LaterState second = z2.view().stateLater(BIG);
+    assertThat(z2.operator.move(BIG, "z3").outcome()).isEqualTo(MoveReply.Outcome.DONE);
+    assertThat(second.isUnchanged().getAsBoolean()).isFalse();
   }
 
   @Test

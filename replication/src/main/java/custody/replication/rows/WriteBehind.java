@@ -188,8 +188,14 @@ public final class WriteBehind implements Database {
 
   @Override
   public @Nullable ByteString getLarge(ByteString key) {
+    return getLargeLater(key).get();
+  }
+
+  @Override
+  public Supplier<@Nullable ByteString> getLargeLater(ByteString key) {
     Overlay.Write recent = recent(key.toByteArray());
-    return recent == null ? wrap(rocks.get(key.toByteArray())) : recent.sharedValue();
+    ByteString value = recent == null ? null : recent.sharedValue();
+    return recent == null ? () -> wrap(rocks.get(key.toByteArray())) : () -> value;
   }
 
   private static @Nullable ByteString wrap(byte @Nullable [] value) {

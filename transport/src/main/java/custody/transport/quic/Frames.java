@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Between gRPC's values and frames. Metadata is text, with one value a key. */
-final class Frames {
+public final class Frames {
   private Frames() {}
 
   static int sizeOf(Frame heading, @Nullable MessageLite message) {
@@ -46,12 +46,12 @@ final class Frames {
     return Frame.parseFrom(in);
   }
 
-  static Map<String, String> toMap(Metadata metadata) {
+  public static Map<String, String> toMap(Metadata metadata) {
     return metadata.keys().stream()
         .collect(Collectors.toMap(key -> key, key -> Objects.toString(metadata.get(key(key)))));
   }
 
-  static Metadata metadataOf(Frame frame) {
+  public static Metadata metadataOf(Frame frame) {
     var metadata = new Metadata();
     frame.getMetadataMap().forEach((key, value) -> metadata.put(key(key), value));
     return metadata;

@@ -20,7 +20,7 @@ public final class Methods {
         .forEach(it -> byName.put(it.getMethodDescriptor().getFullMethodName(), it));
   }
 
-  @Nullable ServerMethodDefinition<?, ?> named(String name) {
+  public @Nullable ServerMethodDefinition<?, ?> named(String name) {
     return byName.get(name);
   }
 }

@@ -227,9 +227,11 @@ public final class Network implements AutoCloseable {
     }
     var pair = new SitePair(caller.site(), target.host().site());
     Impostor impostor = intercepted.contains(pair) ? target.impostor() : null;
-    return impostor == null
-        ? way(caller, target.host(), target.address(), false)
-        : way(caller, target.host(), impostor.address(), true);
+    return way(
+        caller,
+        target.host(),
+        target.address(),
+        impostor == null ? target.address() : impostor.address());
   }
 
   private @Nullable Way packetWay(Host caller, InetSocketAddress from, InetSocketAddress to) {
@@ -240,15 +242,16 @@ public final class Network implements AutoCloseable {
     return callee == null
         ? null
         : packetWays.computeIfAbsent(
-            new Ends(caller, callee, to), _ -> way(caller, callee, to, false));
+            new Ends(caller, callee, to), _ -> way(caller, callee, to, to));
   }
 
-  private Way way(Host caller, Host callee, InetSocketAddress destination, boolean intercepted) {
+  private Way way(
+      Host caller, Host callee, InetSocketAddress recipient, InetSocketAddress destination) {
     List<Outage> ends =
         caller.site().equals(callee.site())
             ? List.of(isolation(caller), isolation(callee))
             : List.of(isolation(caller), isolation(callee), marooning(caller), marooning(callee));
-    return new Way(ends, link(caller, callee), link(callee, caller), destination, intercepted);
+    return new Way(ends, link(caller, callee), link(callee, caller), recipient, destination);
   }
 
   private Link link(Host from, Host to) {

@@ -2,12 +2,14 @@ package custody.drill.proxy;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import custody.drill.proxy.BulkTcp.Crossing;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -36,12 +38,18 @@ final class Pipe extends ChannelInboundHandlerAdapter {
   private long heldBytes;
   private boolean overCap;
   private int losses;
+  private @Nullable BulkTcp bulk;
 
   Pipe(Way way, Link link, Channel from, Channel to) {
     this.way = way;
     this.link = link;
     this.from = from;
     this.to = to;
+  }
+
+  void behaveAsBulkTcp() {
+    bulk = new BulkTcp(link);
+    from.config().setOption(ChannelOption.SO_RCVBUF, BulkTcp.RECEIVE_BUFFER_BYTES);
   }
 
   @Override
@@ -61,13 +69,16 @@ final class Pipe extends ChannelInboundHandlerAdapter {
 
   void send(ByteBuf bytes) {
     long now = System.nanoTime();
-    long departure = link.departureNanos(now, bytes.readableBytes());
-    if (departure - now > QUEUE_NANOS && !overCap) {
+    int size = bytes.readableBytes();
+    Crossing crossing = bulk == null ? new Crossing(size, 0) : bulk.cross(size);
+    long departure = link.departureNanos(now, crossing.wireBytes());
+    long overNanos = departure - now - (bulk == null ? QUEUE_NANOS : BulkTcp.QUEUE_NANOS);
+    if (overNanos > 0 && !overCap) {
       overCap = true;
-      after(departure - now - QUEUE_NANOS, this::backUnderCap);
+      after(overNanos, this::backUnderCap);
     }
-    heldBytes += bytes.capacity();
-    enqueue(new Segment(departure + link.delayNanos(), bytes));
+    heldBytes += weight(bytes);
+    enqueue(new Segment(departure + (1 + 2L * crossing.resends()) * link.delayNanos(), bytes));
     throttle();
   }
 
@@ -105,12 +116,27 @@ final class Pipe extends ChannelInboundHandlerAdapter {
       to.write(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
       return;
     }
-    int size = bytes.capacity();
+    int size = weight(bytes);
     to.write(bytes)
         .addListener(_ -> {
-          heldBytes -= size;
-          throttle();
+          if (bulk == null) {
+            onAcknowledged(size);
+          } else {
+            after(link.delayNanos(), () -> onAcknowledged(size));
+          }
         });
+  }
+
+  private int weight(ByteBuf bytes) {
+    return bulk == null ? bytes.capacity() : bytes.readableBytes();
+  }
+
+  private void onAcknowledged(int bytes) {
+    heldBytes -= bytes;
+    if (bulk != null) {
+      bulk.onAcknowledged(bytes);
+    }
+    throttle();
   }
 
   private void backUnderCap() {
@@ -119,7 +145,8 @@ final class Pipe extends ChannelInboundHandlerAdapter {
   }
 
   private void throttle() {
-    from.config().setAutoRead(!overCap && heldBytes < WINDOW_BYTES);
+    from.config()
+        .setAutoRead(!overCap && heldBytes < (bulk == null ? WINDOW_BYTES : bulk.windowBytes()));
   }
 
   private void after(long nanos, Runnable action) {

@@ -3,6 +3,7 @@ package custody.drill.proxy;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import custody.transport.tcp.Tcp;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -13,6 +14,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -28,6 +30,7 @@ final class Tunnel extends SimpleChannelInboundHandler<HttpObject> {
   private final Channel caller;
   private final Function<String, @Nullable Way> wayTo;
   private @Nullable Way requested;
+  private boolean isBulk;
 
   private Tunnel(Channel caller, Function<String, @Nullable Way> wayTo) {
     this.caller = caller;
@@ -42,7 +45,9 @@ final class Tunnel extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
     if (part instanceof HttpRequest request && request.method().equals(HttpMethod.CONNECT)) {
+      isBulk = Tcp.USER_AGENT.equals(request.headers().get(HttpHeaderNames.USER_AGENT));
       requested = wayTo.apply(request.uri());
+      requested = isBulk && requested != null ? requested.withoutImpostor() : requested;
     }
     Way way = requested;
     if (way == null || part.decoderResult().isFailure()) {
@@ -91,7 +96,11 @@ final class Tunnel extends SimpleChannelInboundHandler<HttpObject> {
     } else if (!caller.isActive()) {
       callee.close();
     } else {
-      caller.pipeline().replace(this, null, new Pipe(way, way.out(), caller, callee));
+      var out = new Pipe(way, way.out(), caller, callee);
+      if (isBulk) {
+        out.behaveAsBulkTcp();
+      }
+      caller.pipeline().replace(this, null, out);
       callee.pipeline().addLast(back);
       back.send(response(HttpResponseStatus.OK));
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import custody.transport.tcp.Tcp;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -32,6 +33,7 @@ class ByteLevelTest {
   private final List<Socket> sockets = new ArrayList<>();
   private ServerSocket replica;
   private String address;
+  private String headers = "";
   private Network network;
 
   @BeforeEach
@@ -85,6 +87,25 @@ class ByteLevelTest {
       sent.get(i).get();
     }
     assertThat(millisSince(start)).isGreaterThanOrEqualTo(499);
+  }
+
+  @Test
+  void aSocketForStatesThatGoAheadStartsSlowlyAndPaysForItsHeaders() throws Exception {
+    // A window of 14 KB doubles five times before it has passed 2 MB, whatever one read adds to it.
+    assertThat(millisToSendAhead(new LinkSettings(100, 0, 0, 0, 0))).isGreaterThanOrEqualTo(400);
+    assertThat(millisToSendAhead(new LinkSettings(0, 0, 0, 0, 16))).isGreaterThanOrEqualTo(1035);
+  }
+
+  private long millisToSendAhead(LinkSettings link) throws Exception {
+    network.setLink("z01", "z02", link);
+    headers = "User-Agent: " + Tcp.USER_AGENT + "\r\n";
+    Ends ends = connect("z01", "client");
+    byte[] bytes = randomBytes(2_000_000);
+    long start = System.nanoTime();
+    Future<?> sent = sendAndClose(ends.caller(), bytes);
+    assertThat(ends.callee().getInputStream().readAllBytes()).isEqualTo(bytes);
+    sent.get();
+    return (long) millisSince(start);
   }
 
   @Test
@@ -185,7 +206,9 @@ class ByteLevelTest {
     InetSocketAddress gate = network.gate(site, process);
     var socket = new Socket(gate.getAddress(), gate.getPort());
     sockets.add(socket);
-    socket.getOutputStream().write(("CONNECT " + target + " HTTP/1.1\r\n\r\n").getBytes(US_ASCII));
+    socket
+        .getOutputStream()
+        .write(("CONNECT " + target + " HTTP/1.1\r\n" + headers + "\r\n").getBytes(US_ASCII));
     return socket;
   }
 

@@ -3,45 +3,57 @@ package custody.transport;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import custody.api.Caller;
+import custody.transport.quic.Methods;
+import custody.transport.tcp.ReceivingSocket;
+import custody.transport.tcp.Tcp;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.handler.ssl.AbstractSniHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.net.ssl.SNIHostName;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bare TLS sockets between the replicas of a site. They share gRPC's port, and are told apart by
- * the server name that their handshake asks for.
+ * TLS sockets with no HTTP/2: those between the replicas of a site, and those that carry bulk
+ * between sites. They share gRPC's port, and are told apart by the server name that their handshake
+ * asks for.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures travel down the pipeline.
-final class SiblingSockets {
-  private static final String SERVER_NAME = "sibling.custody.invalid";
+final class BareSockets {
+  static final String SIBLING = "sibling.custody.invalid";
+  static final String BULK = "bulk.custody.invalid";
+
   private static final int HELLO_BYTES = 64 << 10;
   private static final long HELLO_MILLIS = SECONDS.toMillis(10);
 
   /** A cut leaves sockets that never close. A live caller pings far more often than this. */
   private static final int SILENT_SECONDS = 40;
 
-  private SiblingSockets() {}
+  private BareSockets() {}
 
   /** The handler may write once the socket is active, and must itself give up on silence. */
   static Channel dial(
+      String serverName,
       EventLoop loop,
       SslContext context,
       String address,
@@ -53,13 +65,17 @@ final class SiblingSockets {
     SslHandler tls = context.newHandler(Network.BUFFERS, Network.HANDSHAKES);
     tls.setHandshakeTimeoutMillis(0);
     var parameters = tls.engine().getSSLParameters();
-    parameters.setServerNames(List.of(new SNIHostName(SERVER_NAME)));
+    parameters.setServerNames(List.of(new SNIHostName(serverName)));
     // The certificate names a replica and no host, and the context's trust checks that name.
     parameters.setEndpointIdentificationAlgorithm(null);
     tls.engine().setSSLParameters(parameters);
     socket.pipeline().addLast(new Reach(proxy != null, onReached));
     if (proxy != null) {
-      socket.pipeline().addLast(new HttpProxyHandler(proxy));
+      var headers = new DefaultHttpHeaders();
+      if (serverName.equals(BULK)) {
+        headers.set(HttpHeaderNames.USER_AGENT, Tcp.USER_AGENT);
+      }
+      socket.pipeline().addLast(new HttpProxyHandler(proxy, headers));
     }
     socket.pipeline().addLast(tls, handler);
     loop.register(socket);
@@ -94,6 +110,7 @@ final class SiblingSockets {
     private final SslContext context;
     private final Trust trust;
     private final Function<Caller, @Nullable ChannelHandler> siblings;
+    private final Methods streams;
     private final Consumer<Channel> others;
     private @Nullable Promise<Boolean> passedOn;
 
@@ -102,17 +119,19 @@ final class SiblingSockets {
         SslContext context,
         Trust trust,
         Function<Caller, @Nullable ChannelHandler> siblings,
+        Methods streams,
         Consumer<Channel> others) {
       super(HELLO_BYTES, HELLO_MILLIS);
       this.context = context;
       this.trust = trust;
       this.siblings = siblings;
+      this.streams = streams;
       this.others = others;
     }
 
     @Override
     protected Future<Boolean> lookup(ChannelHandlerContext own, @Nullable String serverName) {
-      if (SERVER_NAME.equals(serverName)) {
+      if (SIBLING.equals(serverName) || BULK.equals(serverName)) {
         return own.executor().newSucceededFuture(true);
       }
       Promise<Boolean> answer = own.executor().newPromise();
@@ -138,10 +157,10 @@ final class SiblingSockets {
 
     @Override
     protected void onLookupComplete(
-        ChannelHandlerContext own, @Nullable String serverName, Future<Boolean> isSibling) {
-      if (Boolean.TRUE.equals(isSibling.getNow())) {
+        ChannelHandlerContext own, @Nullable String serverName, Future<Boolean> isBare) {
+      if (Boolean.TRUE.equals(isBare.getNow())) {
         SslHandler tls = context.newHandler(own.alloc(), Network.HANDSHAKES);
-        own.pipeline().addLast(tls, new Identify(tls));
+        own.pipeline().addLast(tls, new Identify(tls, BULK.equals(serverName)));
       }
       if (!own.isRemoved()) {
         own.pipeline().remove(this);
@@ -155,9 +174,14 @@ final class SiblingSockets {
 
     private final class Identify extends ChannelInboundHandlerAdapter {
       private final SslHandler tls;
+      private final boolean isBulk;
 
-      Identify(SslHandler tls) {
+      /** What was read with the end of the handshake. */
+      private final List<Object> early = new ArrayList<>();
+
+      Identify(SslHandler tls, boolean isBulk) {
         this.tls = tls;
+        this.isBulk = isBulk;
       }
 
       /** A resumed session skips the handshake's own check. */
@@ -165,13 +189,52 @@ final class SiblingSockets {
       public void userEventTriggered(ChannelHandlerContext own, Object event)
           throws CertificateException {
         if (event instanceof SslHandshakeCompletionEvent done && done.isSuccess()) {
-          ChannelHandler handler = siblings.apply(trust.identifyForRaft(tls.engine().getSession()));
-          if (handler == null) {
-            own.close();
+          SSLSession session = tls.engine().getSession();
+          if (!isBulk) {
+            serve(own, siblings.apply(trust.identifyForRaft(session)));
+          } else if (trust.identify(session).role() == Caller.Role.PEER) {
+            own.channel().config().setAutoRead(false);
+            own.deregister()
+                .addListener(_ -> moveAndServe(own, new ReceivingSocket(streams, session)));
           } else {
-            own.pipeline().addLast(new ReadTimeoutHandler(SILENT_SECONDS), handler).remove(this);
+            own.close();
           }
         }
+      }
+
+      /** The listener's thread is the replica's loop, which must not decrypt these bytes. */
+      private void moveAndServe(ChannelHandlerContext own, ChannelHandler handler) {
+        if (own.channel().isActive()) {
+          Tcp.RECEIVING
+              .register(own.channel())
+              .addListener(moved -> {
+                own.channel().config().setAutoRead(true);
+                serve(own, moved.isSuccess() ? handler : null);
+              });
+        }
+      }
+
+      private void serve(ChannelHandlerContext own, @Nullable ChannelHandler handler) {
+        if (handler == null) {
+          own.close();
+        } else {
+          own.pipeline().addLast(new ReadTimeoutHandler(SILENT_SECONDS), handler);
+          early.forEach(own::fireChannelRead);
+          early.clear();
+          // No silence is timed until a read has ended.
+          own.fireChannelReadComplete();
+          own.pipeline().remove(this);
+        }
+      }
+
+      @Override
+      public void channelRead(ChannelHandlerContext own, Object bytes) {
+        early.add(bytes);
+      }
+
+      @Override
+      public void handlerRemoved(ChannelHandlerContext own) {
+        early.forEach(ReferenceCountUtil::release);
       }
 
       @Override

@@ -1,0 +1,8 @@
+# A second carrier, over TCP
+
+## The question for separate machines
+
+One machine cannot say how fast a drain is with no cap on its uplink: its replicas share five cores and one disk, and its proxy ends each TCP connection.
+
+1. With real packets, 1% loss and a disk for each replica, does the million-job zone drain within the floor of 70 s?
+2. Which thread limits it then, and what does a byte cost?
