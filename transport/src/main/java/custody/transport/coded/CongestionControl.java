@@ -32,6 +32,9 @@ final class CongestionControl {
 
   private static final long MOST_RISK_US = 80_000;
 
+  /** A limit that has been passed by this much was a passing one, such as a cold receiver. */
+  private static final double GONE_LIMIT = 1.5;
+
   /** A queue is drained as if it were this much longer, so that it empties and is measured anew. */
   private static final long MARGIN_US = 10_000;
 
@@ -110,6 +113,7 @@ final class CongestionControl {
   void onJoining(double intake, long now) {
     rate = Math.max(0.8 * intake, LEAST_RATE);
     bestRate = rate;
+    limitRate = Math.max(intake, LEAST_RATE);
     hasMetLimit = true;
     riskUs = LEAST_RISK_US;
     judgedAt = now;
@@ -215,6 +219,10 @@ final class CongestionControl {
     double mostRiskUs = (double) (sample.rate() < FIRST_RATE / 2 ? feedbackUs : MOST_RISK_US);
     double doublings = isForgotten(now) ? 0 : (now - judgedAt) / (double) feedbackUs;
     riskUs = Math.min(mostRiskUs, riskUs * Math.pow(2, Math.min(1, doublings)));
+    if (hasMetLimit && sample.rate() > GONE_LIMIT * limitRate) {
+      riskUs = mostRiskUs;
+      hasMetLimit = sample.rate() < FIRST_RATE / 2;
+    }
     double gain = 1 + riskUs / feedbackUs;
     // An uplink's rate rests on what has arrived, or a pause in a drain would end in a flood.
     rate = isUplink ? Math.max(rate, gain * unlost * sample.meanRate()) : gain * sample.rate();

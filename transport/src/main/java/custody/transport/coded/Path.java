@@ -220,7 +220,9 @@ final class Path {
           && ceiling(now) > uplink.rate(now) / usualSharers) {
         pace.liftLimit();
       }
+      boolean hadLimit = pace.hasMetLimit();
       pace.judge(queueUs - sharedUs, queue.latestUs() - sharedUs, leastTripUs(), now);
+      narrowUntil = hadLimit && !pace.hasMetLimit() ? now : narrowUntil;
       if (report.getPeakIntake() > 0
           && news.isMostlyPaced()
           && backlogsThere > 2 * news.sharers()) {
