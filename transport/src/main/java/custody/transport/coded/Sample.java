@@ -36,7 +36,7 @@ record Sample(Progress start, Progress end) {
 
   /** The rate at which they would have arrived, had none been lost. */
   double meanRate() {
-    return sentBytes() / (Math.max(busyUs(), sentUs()) * Math.max(1, stretch()));
+    return sentBytes() / (Math.max(busyUs(), (double) sentUs()) * Math.max(1, stretch()));
   }
 
   /** The link's whole rate while they were sent, or more if urgent messages exceeded it. */
