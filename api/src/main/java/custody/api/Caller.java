@@ -12,7 +12,9 @@ public record Caller(String site, Role role, String name) {
     PEER,
     WORKER,
     OPERATOR,
-    AUDITOR;
+    AUDITOR,
+    /** May only send instructions and query jobs, where a zone has granted that. */
+    SENDER;
 
     @Override
     public String toString() {

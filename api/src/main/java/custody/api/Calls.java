@@ -54,6 +54,7 @@ public final class Calls {
           PAUSE_JOB,
           UPGRADE_JOB,
           SET_CODE,
+          SET_SENDER,
           SEND_TO_JOB,
           MOVE,
           ABORT,

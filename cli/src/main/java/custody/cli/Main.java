@@ -10,6 +10,7 @@ import custody.cli.evidence.VerifyCommand;
 import custody.cli.job.CodeCommand;
 import custody.cli.job.JobCommand;
 import custody.cli.job.MoveCommand;
+import custody.cli.job.SenderCommand;
 import custody.cli.ledger.LedgerCommand;
 import custody.cli.local.DemoCommand;
 import custody.cli.local.DownCommand;
@@ -63,6 +64,7 @@ public final class Main {
           StatusCommand.class,
           JobCommand.class,
           CodeCommand.class,
+          SenderCommand.class,
           MoveCommand.class,
           DrainCommand.class,
           ZoneCommand.class,

@@ -128,6 +128,7 @@ public final class JobClient {
       }
     } catch (CustodyException e) {
       if (!Holders.isWorthAnotherTry(e)) {
+        holders.forget(job);
         throw e;
       }
     }

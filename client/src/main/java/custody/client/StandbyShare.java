@@ -45,6 +45,7 @@ final class StandbyShare {
   private final int sampleSize;
   private final Map<String, Kind> kinds = new TreeMap<>();
   private final List<String> problems = new ArrayList<>();
+  private final Set<String> lockedOut = new TreeSet<>();
   private long jobs;
   private long replayedJobs;
   private long replayedSteps;
@@ -57,6 +58,9 @@ final class StandbyShare {
 
   void add(SinkJob job, TakeoverPreview.Job copy) {
     jobs++;
+    if (!copy.getLocksOut().isEmpty()) {
+      lockedOut.add(copy.getLocksOut());
+    }
     Kind kind = kinds.computeIfAbsent(job.getHead().getKind(), _ -> new Kind());
     kind.bytes += copy.getFootprintBytes();
     Versions.neededAfter(job.getVersions(), copy.getStep()).forEach(kind.versions::add);
@@ -89,6 +93,7 @@ final class StandbyShare {
         problems.add(standby + " cannot be asked: " + e.getMessage());
       }
     }
+    lockedOut.forEach(it -> problems.add("%s would lock out the sender %s".formatted(standby, it)));
     return new TakeoverForecast.Share(
         standby, jobs, neededBytes, freeBytes, replayedJobs, replayedSteps, List.copyOf(problems));
   }

@@ -34,6 +34,7 @@ import custody.api.SetPolicyReply;
 import custody.api.SetPolicyRequest;
 import custody.api.SetRosterReply;
 import custody.api.SetRosterRequest;
+import custody.api.SetSenderRequest;
 import custody.api.SetSiteReply;
 import custody.api.SetSiteRequest;
 import custody.api.SetStandbysReply;
@@ -182,6 +183,11 @@ public final class ZoneClient {
   public CompletableFuture<Boolean> dropCode(String kind, int version) {
     var code = Code.newBuilder().setKind(kind).setVersion(version);
     return setCode(SetCodeRequest.newBuilder().setCode(code).setDrop(true));
+  }
+
+  /** Adds or withdraws a grant to senders, and says whether that changed anything. */
+  public CompletableFuture<Boolean> setSender(SetSenderRequest change) {
+    return call(request().setSetSender(change), reply -> reply.getSetSender().getChanged());
   }
 
   private CompletableFuture<Boolean> setCode(SetCodeRequest.Builder change) {

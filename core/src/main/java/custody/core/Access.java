@@ -17,6 +17,9 @@ public final class Access {
     boolean fromZone = !caller.isOfSink();
     boolean own = belongsTo(caller, site);
     boolean reader = caller.role() == Role.OPERATOR || caller.role() == Role.AUDITOR;
+    boolean sender = caller.role() == Role.SENDER;
+    boolean zonesReplica = fromZone && caller.role() == Role.PEER;
+    boolean zonesWorker = fromZone && caller.role() == Role.WORKER;
     boolean operator = own && caller.role() == Role.OPERATOR;
     boolean allowed =
         switch (call) {
@@ -26,8 +29,7 @@ public final class Access {
               PAUSE_JOB,
               UPGRADE_JOB,
               SET_CODE,
-              QUERY_JOB,
-              SEND_TO_JOB,
+              SET_SENDER,
               MOVE,
               ABORT,
               SET_POLICY,
@@ -53,18 +55,19 @@ public final class Access {
               PREVIEW_TAKEOVER,
               GET_ZONE ->
               servedIf(!sink, site) && reader;
+          // The zone then holds a sender to its grants.
+          case QUERY_JOB, SEND_TO_JOB -> servedIf(!sink, site) && (operator || sender);
           case FINALIZE -> operator;
           case REPLAY_COPY ->
               servedIf(!sink, site) && (own || caller.isOfSink()) && caller.role() == Role.OPERATOR;
           case SET_SITE -> caller.role() == Role.OPERATOR;
           case UNDO_DRAIN -> servedIf(!sink, site) && caller.role() == Role.OPERATOR;
-          case RESERVE, ADVANCE, ADD_INSTRUCTIONS ->
-              servedIf(sink, site) && fromZone && caller.role() == Role.PEER;
-          case WRITE -> servedIf(sink, site) && fromZone && caller.role() == Role.WORKER;
-          case GET_HEADS, LIST_HEADS, GET_TAKEN_RECORDS ->
-              servedIf(sink, site) && (reader || (fromZone && caller.role() == Role.PEER));
+          case RESERVE, ADVANCE, ADD_INSTRUCTIONS -> servedIf(sink, site) && zonesReplica;
+          case WRITE -> servedIf(sink, site) && zonesWorker;
+          case GET_HEADS -> servedIf(sink, site) && (reader || zonesReplica || sender);
+          case LIST_HEADS, GET_TAKEN_RECORDS -> servedIf(sink, site) && (reader || zonesReplica);
           case GET_SINK -> servedIf(sink, site) && reader;
-          case REPORT_STEPS -> servedIf(sink, site) && fromZone && !reader;
+          case REPORT_STEPS -> servedIf(sink, site) && (zonesReplica || zonesWorker);
           case LIST_PAYMENTS, LIST_IN_DOUBT -> servedIf(sink, site) && own && reader;
           case ACCEPT_CLOCKS, ARCHIVE_PAYMENTS, BACK_UP, WRITE_OFF, ORDER_TAKEOVER, EXCUSE_ZONES ->
               servedIf(sink, site) && operator;

@@ -93,6 +93,8 @@ public enum Feature {
   /** A drain sends large states ahead, encrypted, and stops their jobs last. */
   STATES_AHEAD(7),
 
+  /** A zone honours senders, and tells its peers which. */
+  SENDERS(7),
   /** A drain counts bytes, and can be undone. */
   DRAIN_UNDO(7);
 

@@ -67,7 +67,7 @@ public record Hearing(String ownSite, Consumer<String> onHeard, Consumer<String>
     return switch (caller.role()) {
       case PEER -> caller.site().equals(ownSite) ? null : caller.site();
       case WORKER -> "the workers of " + caller.site();
-      case OPERATOR, AUDITOR -> null;
+      case OPERATOR, AUDITOR, SENDER -> null;
     };
   }
 

@@ -12,7 +12,8 @@ public final class Subjects {
   // Nothing in a name needs escaping in a subject, a path, a signed note or a record.
   private static final String NAME = "[A-Za-z0-9][A-Za-z0-9._@-]{0,63}";
   private static final Pattern SUBJECT =
-      Pattern.compile("CN=(%s),OU=(peer|worker|operator|auditor),O=(%s)".formatted(NAME, NAME));
+      Pattern.compile(
+          "CN=(%s),OU=(peer|worker|operator|auditor|sender),O=(%s)".formatted(NAME, NAME));
 
   private static final Pattern REPLICA = Pattern.compile("replica-([0-9]{1,9})");
 

@@ -127,7 +127,7 @@ final class ProcessOptions {
     return switch (self.role()) {
       case PEER -> self.isOfSink() ? "sink" : "node";
       case WORKER -> "worker";
-      case OPERATOR, AUDITOR ->
+      case OPERATOR, AUDITOR, SENDER ->
           throw Failure.badInput(
               "%s belongs to %s. Give the directory of a replica or a worker", directory, self);
     };

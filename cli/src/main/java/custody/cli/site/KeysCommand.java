@@ -75,10 +75,13 @@ public final class KeysCommand {
 
   @Command(
       name = "issue",
-      description = "Issue a certificate to a named operator, auditor or worker.")
+      description = "Issue a certificate to a named operator, auditor, sender or worker.")
   void issue(
       @Mixin OwnSite own,
-      @Parameters(index = "1", paramLabel = "ROLE", description = "operator, auditor or worker.")
+      @Parameters(
+              index = "1",
+              paramLabel = "ROLE",
+              description = "operator, auditor, sender or worker.")
           Caller.Role role,
       @Parameters(
               index = "2",
@@ -90,7 +93,11 @@ public final class KeysCommand {
     own.output.say(
         Map.of("holder", holder.toString(), "directory", into.toString()),
         "Issued %s. Its holder passes a copy of %s as %s."
-            .formatted(holder, into, role == Caller.Role.WORKER ? "--dir" : "--credentials"));
+                .formatted(holder, into, role == Caller.Role.WORKER ? "--dir" : "--credentials")
+            + (role == Caller.Role.SENDER
+                ? " It can do nothing until zones run `custody sender allow %s/%s`."
+                    .formatted(holder.site(), name)
+                : ""));
   }
 
   @Command(name = "add-signing", description = "Make a new signing key on a replica's own disk.")

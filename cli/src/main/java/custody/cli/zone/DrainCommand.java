@@ -124,7 +124,9 @@ public final class DrainCommand implements Callable<Integer> {
       }
       int exit = watch.follow(drain);
       if (exit == Exit.OK && Drains.takesEverything(plan)) {
-        awaitPeersKnowingItIsEmpty(client, await(source.info()));
+        ZoneInfo emptied = await(source.info());
+        awaitPeersKnowingItIsEmpty(client, emptied);
+        new CopyHandOver(client, zone).await(emptied);
       }
       return exit;
     }

@@ -12,7 +12,10 @@ import custody.api.Caller;
 import custody.api.MoveReply;
 import custody.api.ReplicaInfo;
 import custody.api.Request;
+import custody.api.SenderGrant;
+import custody.api.SetSenderRequest;
 import custody.drill.job.SettlementJob;
+import custody.keys.SiteKeys;
 import custody.replication.proto.ReplicationGrpc;
 import custody.transport.ProtoJson;
 import io.grpc.Status;
@@ -20,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -30,14 +34,19 @@ class RolesIT {
   private static final Map<String, String> ALLOWED =
       Map.ofEntries(
           entry(
-              "Zone/(CreateJob|RetireJob|RetryJob|PauseJob|UpgradeJob|SetCode|QueryJob|SendToJob|Move|Abort|SetPolicy|StartDrain|UndoDrain|UpdateDrain|Close|Reopen|SetRoster|SetStandbys|RecoverZone|SetSite|Finalize)|Replica/Vouch",
+              "Zone/(CreateJob|RetireJob|RetryJob|PauseJob|UpgradeJob|SetCode|SetSender|Move|Abort|SetPolicy|StartDrain|UndoDrain|UpdateDrain|Close|Reopen|SetRoster|SetStandbys|RecoverZone|SetSite|Finalize)|Replica/Vouch",
               "z01/operator"),
-          entry("Zone/(Get.*|List.*|Preview.*|WatchDrain)|Sink/GetSink", ".*/(operator|auditor)"),
-          entry("Sink/(GetHeads|ListHeads|GetTakenRecords)", ".*/(operator|auditor)|z0./peer"),
+          entry(
+              "Zone/(Get(?!Sites).*|List.*|Preview.*|WatchDrain)|Sink/GetSink",
+              ".*/(operator|auditor)"),
+          entry("Sink/(ListHeads|GetTakenRecords)", ".*/(operator|auditor)|z0./peer"),
           entry("Sink/(ListPayments|ListInDoubt)", "sink/(operator|auditor)"),
           entry(
               "Sink/(SetSite|AcceptClocks|BackUp|ExcuseZones|Finalize|ArchivePayments|WriteOff|OrderTakeover)",
               "sink/operator"),
+          entry("Zone/(QueryJob|SendToJob)", "z01/operator|.*/sender"),
+          entry("(Zone|Sink)/GetSites", ".*"),
+          entry("Sink/GetHeads", ".*/(operator|auditor|sender)|z0./peer"),
           entry("Zone/ReplayCopy", "(z01|sink)/operator"),
           entry("Sink/(Reserve|Advance|AddInstructions)", "z0./peer"),
           entry("Sink/ReportSteps", "z0./(worker|peer)"),
@@ -58,9 +67,29 @@ class RolesIT {
   @AutoClose
   private static final Cluster CLUSTER = Cluster.up("--zones=2", "--set=election_timeout_ms=3000");
 
+  /** The senders have grants for every job, so only their role limits them. */
+  @BeforeAll
+  static void allowSenders() {
+    for (String site : List.of("z01", "z02", "sink")) {
+      SiteKeys.issue(
+          CLUSTER.home().resolve(site),
+          Caller.Role.SENDER,
+          "sender",
+          CLUSTER.home().resolve(site).resolve("sender"));
+      try (var client = CLUSTER.client()) {
+        var grant =
+            SetSenderRequest.newBuilder()
+                .setGrant(SenderGrant.newBuilder().setIssuer(site))
+                .build();
+        List.of("z01", "z02").forEach(zone -> await(client.zone(zone).setSender(grant)));
+      }
+    }
+  }
+
   static Stream<String> holders() {
     return Stream.of("z01/", "z02/", "sink/")
-        .flatMap(site -> Stream.of("operator", "auditor", "worker", "replica-1").map(site::concat));
+        .flatMap(site ->
+            Stream.of("operator", "auditor", "sender", "worker", "replica-1").map(site::concat));
   }
 
   @ParameterizedTest
@@ -73,6 +102,13 @@ class RolesIT {
         for (var method : service.getMethods()) {
           check(sink ? atSink : atZone, sink ? "sink" : "z01", method);
         }
+      }
+      if (credentials.endsWith("sender")) {
+        for (String page : List.of("metrics", "healthz", "readyz")) {
+          assertThat(atZone.post(page, "").statusCode()).as(page).isEqualTo(403);
+        }
+        assertThat(atZone.knock("grpc.reflection.v1.ServerReflection/ServerReflectionInfo"))
+            .isEqualTo(Status.Code.PERMISSION_DENIED);
       }
       if (!credentials.equals("z01/replica-1")) {
         assertThat(ReplicationGrpc.getServiceDescriptor().getMethods())

@@ -9,9 +9,11 @@ import custody.api.Federation;
 import custody.api.Limits;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
+import custody.api.QueryJobReply;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.RetireJobRequest;
+import custody.api.SendToJobReply;
 import custody.api.Shards;
 import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
@@ -31,6 +33,7 @@ import custody.core.live.ChangeHandler;
 import custody.core.live.CodeHandler;
 import custody.core.live.QueryHandler;
 import custody.core.live.SendHandler;
+import custody.core.live.SenderHandler;
 import custody.core.moves.Advancer;
 import custody.core.moves.AheadIntake;
 import custody.core.moves.Arrivals;
@@ -199,6 +202,7 @@ public final class ZoneLeader implements Leader {
             REOPEN,
             UPDATE_DRAIN,
             SET_CODE,
+            SET_SENDER,
             SET_ROSTER,
             SET_STANDBYS,
             RECOVER_ZONE,
@@ -251,8 +255,27 @@ public final class ZoneLeader implements Leader {
       case SET_CODE ->
           governance.changeIfSound(
               "code", answer, () -> new CodeHandler(term).onRequest(request.getSetCode(), answer));
-      case QUERY_JOB -> jobQueries.onRequest(request.getQueryJob(), answer);
-      case SEND_TO_JOB -> sends.onRequest(request.getSendToJob(), answer);
+      case SET_SENDER ->
+          governance.changeIfSound(
+              "senders",
+              answer,
+              () -> new SenderHandler(term).onRequest(request.getSetSender(), answer));
+      case QUERY_JOB ->
+          new SenderHandler(term)
+              .ifAllowed(
+                  caller,
+                  request.getQueryJob().getJob(),
+                  answer,
+                  Reply.newBuilder().setQueryJob(QueryJobReply.getDefaultInstance()),
+                  () -> jobQueries.onRequest(request.getQueryJob(), answer));
+      case SEND_TO_JOB ->
+          new SenderHandler(term)
+              .ifAllowed(
+                  caller,
+                  request.getSendToJob().getJob(),
+                  answer,
+                  Reply.newBuilder().setSendToJob(SendToJobReply.getDefaultInstance()),
+                  () -> sends.onRequest(request.getSendToJob(), answer));
       case START_DRAIN -> drains.start(caller, request.getStartDrain().getPlan(), answer);
       case UNDO_DRAIN ->
           new Undoing(term, queries, drains).onRequest(caller, request.getUndoDrain(), answer);

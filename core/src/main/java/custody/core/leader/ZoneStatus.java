@@ -186,6 +186,7 @@ record ZoneStatus(
             .setSinkReachable(sink().isReachable())
             .addAllShardsNotPaying(sink().notPaying())
             .setPolicy(state.policy())
+            .addAllSenders(state.senderGrants())
             .setRoster(state.roster().note())
             .setTreeSize(state.archive().tree().size())
             .setConfirmedSize(

@@ -561,8 +561,12 @@ public final class SinkLeader implements Leader {
 
   private void read(Caller caller, Request request, Answer answer) {
     requireAWitness(request);
-    answer.attempt(
-        () -> turns.read(caller, request, answer, () -> withOwn(request, state.read(request))));
+    answer.attempt(() ->
+        turns.read(
+            caller,
+            request,
+            answer,
+            () -> SenderLookUps.shownTo(caller, withOwn(request, state.read(request)))));
   }
 
   private void requireAWitness(Request request) {

@@ -30,6 +30,7 @@ public final class SinkRequests {
   /** Throws {@link Refused} if the caller may not make the request here, or it is past a limit. */
   public static void check(Shard shard, Caller caller, Request request) {
     Access.check(shard.site(), caller, request.getCallCase());
+    SenderLookUps.check(caller, request);
     Inputs.atMost("the request", request.getSerializedSize(), Limits.REQUEST_BYTES, "bytes");
     Inputs.atMost("the request", request.getGetHeads().getJobsCount(), Limits.PAGE_ITEMS, "jobs");
     int advertBytes = request.getAdvance().getAdvert().getSerializedSize();

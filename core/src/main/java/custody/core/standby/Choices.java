@@ -46,6 +46,33 @@ record Choices(
     return allowed;
   }
 
+  /**
+   * Where the job's copy may go now. A closed standby takes over nothing, and may be about to stop,
+   * so it comes in question only if no open one is ready.
+   */
+  List<String> candidatesFor(Head job) {
+    List<String> allowed = allowedFor(job);
+    if (allowed.stream().noneMatch(this::isClosed)) {
+      return allowed;
+    }
+    List<String> open =
+        allowed.stream().filter(it -> !isClosed(it) && problem(it).isEmpty()).toList();
+    return open.isEmpty() ? allowed : open;
+  }
+
+  /** Whether a job that keeps its copy gets another first, since its standby is closed. */
+  boolean handsOver(ZoneJob job) {
+    return isClosed(job.standby()) && !candidatesFor(job.head()).contains(job.standby());
+  }
+
+  boolean isClosed(String standby) {
+    return term.state().peers().get(standby).getAdvert().getClosed();
+  }
+
+  List<String> closed() {
+    return named().stream().filter(this::isClosed).toList();
+  }
+
   /** Whether the job has an acknowledged copy that still counts. */
   boolean isProtected(ZoneJob job) {
     return hasCopy(job) && answers(job.standby()) && !isRestored() && !rollCall.doubts(job);

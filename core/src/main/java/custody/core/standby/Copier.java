@@ -50,6 +50,8 @@ final class Copier implements CopyStream.Listener {
   private List<Object> rules = List.of();
   private List<String> ready = List.of();
   private List<String> longSilent = List.of();
+  private List<String> closed = List.of();
+  private boolean isRemaking;
   private long progressedMs;
   private long batchAtMs = Long.MIN_VALUE;
   private long retryAtMs = Long.MIN_VALUE;
@@ -110,6 +112,11 @@ final class Copier implements CopyStream.Listener {
         : term.nowMs() - Math.max(progressedMs, choices.rollCall().progressedMs());
   }
 
+  /** Whether it has yet to look at every job, since the standbys or their rules changed. */
+  boolean isRemaking() {
+    return isRemaking;
+  }
+
   private boolean isConfirmed(ZoneJob job) {
     return term.jobs().unconfirmed(job).isEmpty();
   }
@@ -135,6 +142,7 @@ final class Copier implements CopyStream.Listener {
     }
     withdrawals.values().forEach(it -> log(it, PlaceCopies.newBuilder()));
     withdrawals.clear();
+    isRemaking &= !backlog.isEmpty();
     streams.values().forEach(CopyStream::flush);
   }
 
@@ -147,7 +155,10 @@ final class Copier implements CopyStream.Listener {
     }
     if (rulesChanged
         || !ready.equals(choices.ready())
+        || !closed.equals(choices.closed())
         || !longSilent.equals(choices.longSilent())) {
+      closed = choices.closed();
+      isRemaking = true;
       longSilent = choices.longSilent();
       ready = choices.ready();
       streams.forEach((standby, stream) -> {
@@ -182,10 +193,12 @@ final class Copier implements CopyStream.Listener {
 
   private void lookAt(ZoneJob job, Predicate<String> takesMore) {
     boolean keepsCopy = choices.keepsCopy(job);
-    if (keepsCopy && !job.isCopyOutdated()) {
+    // The old copy counts until the new one is logged.
+    boolean staysPut = keepsCopy && !choices.handsOver(job);
+    if (staysPut && !job.isCopyOutdated()) {
       return;
     }
-    List<String> allowed = keepsCopy ? List.of(job.standby()) : choices.allowedFor(job.head());
+    List<String> allowed = staysPut ? List.of(job.standby()) : choices.candidatesFor(job.head());
     String without = allowed.isEmpty() && !choices.named().isEmpty() ? Copies.FORBIDDEN : "";
     if (!keepsCopy && !job.standby().equals(without)) {
       withdraw(job, without);

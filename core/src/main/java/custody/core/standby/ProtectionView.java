@@ -62,12 +62,14 @@ public final class ProtectionView {
           .setZone(standby)
           .setCopies(choices.countCopiesIn(standby))
           .setShortfall(new Shortfalls(choices).of(standby))
+          .setLocksOut(state.senders().lockedOutBy(standby).orElse(""))
           .setProblem(copier.problem(standby));
     }
     protection
         .setProtectedJobs(choices.countProtected())
         .setForbiddenJobs(choices.countForbidden())
         .setWaitingJobs(choices.countWaiting())
+        .setRemaking(copier.isRemaking())
         .setStalledMs(copier.stalledMs());
   }
 

@@ -49,8 +49,12 @@ record Shortfalls(Choices choices) {
     ZoneJobs jobs = choices.term().state().jobs();
     List<String> named = choices.named();
     SortedMap<String, Long> share = jobs.footprints(standby::equals);
-    jobs.footprints(other -> !named.contains(other) && !other.equals(Copies.FORBIDDEN))
-        .forEach((kind, bytes) -> share.merge(kind, bytes / named.size(), Long::sum));
+    List<String> open = named.stream().filter(not(choices::isClosed)).toList();
+    List<String> takers = open.isEmpty() ? named : open;
+    if (takers.contains(standby)) {
+      jobs.footprints(other -> !named.contains(other) && !other.equals(Copies.FORBIDDEN))
+          .forEach((kind, bytes) -> share.merge(kind, bytes / takers.size(), Long::sum));
+    }
     return share;
   }
 

@@ -50,6 +50,7 @@ public final class Preview implements Work {
       found
           .addJobsBuilder()
           .setStep(copy.getStep())
+          .setLocksOut(zone.senders().lockedOut(head, head.getZone(), zone.name()).orElse(""))
           .setFootprintBytes(
               Footprints.toStart(copy.getState().getBytes(), copy.getFootprintBytes()));
     }

@@ -72,9 +72,17 @@ public final class Routing {
     if (objection != null) {
       return new Obstacle(Outcome.FORBIDDEN, objection, true);
     }
-    return advert.getClosed()
-        ? new Obstacle(Outcome.DESTINATION_CLOSED, closedMessage(to), true)
-        : null;
+    if (advert.getClosed()) {
+      return new Obstacle(Outcome.DESTINATION_CLOSED, closedMessage(to), true);
+    }
+    String sender = zone.senders().lockedOut(job, zone.name(), to).orElse(null);
+    return sender == null
+        ? null
+        : new Obstacle(
+            Outcome.FORBIDDEN,
+            "%1$s would lock out the job's sender %2$s; its operator can run `custody sender allow %2$s`"
+                .formatted(to, sender),
+            true);
   }
 
   /** Why this zone's rules would not admit the job from that one, or null if they would. */

@@ -5,6 +5,7 @@ import custody.api.Advert;
 import custody.api.Certificate;
 import custody.api.Envelopes;
 import custody.api.Policy;
+import custody.api.SenderGrant;
 import custody.api.Site;
 import custody.core.Committed;
 import custody.core.Feature;
@@ -188,6 +189,14 @@ public final class ZoneState {
     }
   }
 
+  public Senders senders() {
+    return new Senders(this);
+  }
+
+  public List<SenderGrant> senderGrants() {
+    return row.getSendersList();
+  }
+
   public PendingTakeovers takeovers() {
     return takeovers;
   }
@@ -284,6 +293,7 @@ public final class ZoneState {
       case LEAVE_BEHIND -> drains.leaveBehind(command.getLeaveBehind(), entry.timeMs());
       case REOPEN -> governance.reopen();
       case CLOSE -> readvertise().setClosed(true);
+      case SET_SENDER -> senders().apply(command.getSetSender());
       case LEARN_SITE -> governance.learnSite(command.getLearnSite());
       case SET_ROSTER -> governance.setRoster(command.getSetRoster());
       case SET_STANDBYS -> governance.setStandbys(command.getSetStandbys());
@@ -420,6 +430,7 @@ public final class ZoneState {
         .setPolicy(policy())
         .setClosed(isClosed())
         .setEmptied(row.getEmptied())
+        .addAllSenders(senderGrants())
         .setTag(restoration.tag(advertVersion()))
         .setRecovering(restoration.recovery().getSearching())
         .setRecoveredRosterVersion(restoration.recovery().getRosterVersion())

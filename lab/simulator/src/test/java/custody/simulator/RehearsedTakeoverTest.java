@@ -229,7 +229,7 @@ class RehearsedTakeoverTest extends Script {
         .isTrue();
   }
 
-  private Reply call(SimulatedSite site, Request.Builder request) {
+  private Reply call(SimulatedSite<?> site, Request.Builder request) {
     return new Call(world, site, SINKS_OPERATOR, request.build()).await();
   }
 }

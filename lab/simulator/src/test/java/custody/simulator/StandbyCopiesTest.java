@@ -8,6 +8,7 @@ import custody.api.Caller;
 import custody.api.CopyCall;
 import custody.api.CopyReport;
 import custody.api.CreateJobRequest;
+import custody.api.DrainPlan;
 import custody.api.JobCopies;
 import custody.api.JobCopy;
 import custody.api.Limits;
@@ -86,6 +87,38 @@ final class StandbyCopiesTest extends Script {
     seconds(10);
 
     assertThat(z1.view().standbyOf(job)).isEqualTo("z2");
+  }
+
+  @Test
+  void copiesLeaveADrainedStandbyAndNoJobIsUnprotectedMeanwhile() {
+    List<String> jobs = createJobs(z1, "eu", 20, 86_400_000);
+    z1.operator.setStandbys(0, "z2", "z3").await();
+    seconds(8);
+    Network.Tap copies = network.hold(packet -> copyCall(packet).hasStore());
+
+    z2.operator.drain(DrainPlan.newBuilder().setId("night")).await();
+
+    // Longer than a holder tries to replace a copy that it has withdrawn.
+    seconds(150);
+    assertThat(protection().getProtectedJobs()).isEqualTo(21);
+    assertThat(z2.view().copies()).isNotEmpty();
+    copies.deliver();
+    until(() -> z2.view().copies().isEmpty());
+    assertThat(jobs).allMatch(job -> z3.view().copy(job) != null);
+    assertThat(createJobs(z1, "us", 6, 86_400_000))
+        .allSatisfy(job -> until(() -> z1.view().standbyOf(job).equals("z3")));
+    assertThat(protection().getStandbys(0).getShortfall()).isEmpty();
+  }
+
+  @Test
+  void aDrainedStandbyKeepsTheCopiesThatHaveNowhereElseToGo() {
+    protectIn(z2);
+
+    z2.operator.drain(DrainPlan.newBuilder().setId("night")).await();
+    seconds(150);
+
+    assertThat(hasCopy(z2)).isTrue();
+    assertThat(protection().getStandbys(0).getShortfall()).isEqualTo("is closed to arrivals");
   }
 
   @Test

@@ -59,6 +59,7 @@ public final class Health {
   private final RestoredZones restored;
   private final List<String> shutShards;
   private final Outages outages;
+  private final List<SiteReport> sites;
 
   /** Of each zone, what the peer that has heard its latest advert knows. */
   private final Map<String, LinkInfo> lastHeard;
@@ -72,6 +73,7 @@ public final class Health {
    * Also takes the sink's count of the jobs of each zone that is {@linkplain #zonesToCount down}.
    */
   public Health(List<SiteReport> sites, Map<String, JobCount> counts) {
+    this.sites = sites;
     outages = new Outages(sites, counts);
     newestVersions = KeyProblems.versionsKnownTo(sites);
     restored = new RestoredZones(sites);
@@ -134,6 +136,7 @@ public final class Health {
       checkJobs(zone, problems);
       checkLinks(zone, problems);
       ProtectionProblems.check(zone.getProtection(), problems);
+      ProtectionProblems.checkArrivals(zone, sites, problems);
     }
     if (site.sink() != null) {
       checkSink(site.name(), site.sink(), problems);

@@ -8,7 +8,9 @@ import custody.api.Absence;
 import custody.api.Protection;
 import custody.api.SinkInfo;
 import custody.api.StandbyInfo;
+import custody.api.ZoneInfo;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /** What keeps a zone's standbys from protecting its jobs. Rules that forbid a copy are no fault. */
@@ -43,18 +45,70 @@ final class ProtectionProblems {
                 "its standby %s %s, so some jobs would not pay after a takeover. Fix that, or name another standby",
                 standby.getZone(), standby.getShortfall()));
       }
+      if (!standby.getLocksOut().isEmpty()) {
+        problems.add(
+            STANDBY_UNFIT.saying(
+                "its standby %1$s would lock out the sender %2$s after a takeover. The operator of %1$s should run `custody sender allow %2$s`, with the limits in `custody sender list`",
+                standby.getZone(), standby.getLocksOut()));
+      }
     }
+    List<StandbyInfo> faulty =
+        protection.getStandbysList().stream().filter(it -> !it.getProblem().isEmpty()).toList();
+    String causes =
+        faulty.stream()
+            .map(it -> " Its standby %s %s.".formatted(it.getZone(), it.getProblem()))
+            .collect(Collectors.joining());
     if (protection.getStalledMs() > STALLED_MS) {
-      String causes =
-          protection.getStandbysList().stream()
-              .filter(standby -> !standby.getProblem().isEmpty())
-              .map(standby ->
-                  " Its standby %s %s.".formatted(standby.getZone(), standby.getProblem()))
-              .collect(Collectors.joining());
       problems.add(
           JOBS_UNPROTECTED.saying(
               "it has made no standby copy for %d s, with %s waiting for one.%s See `custody standby show`",
               protection.getStalledMs() / 1000, Health.jobs(protection.getWaitingJobs()), causes));
+    } else if (hasLostCopies(protection, faulty)) {
+      problems.add(
+          JOBS_UNPROTECTED.saying(
+              "it has %s with no standby copy that counts.%s See `custody standby show`",
+              Health.jobs(protection.getWaitingJobs()), causes));
+    }
+  }
+
+  /** A new job waits a second for its copy, and that is no fault even while a standby is down. */
+  private static boolean hasLostCopies(Protection protection, List<StandbyInfo> faulty) {
+    return protection.getWaitingJobs() > 0
+        && !faulty.isEmpty()
+        && (protection.getRemaking()
+            || faulty.size() == protection.getStandbysCount()
+            || faulty.stream().anyMatch(it -> it.getCopies() > 0));
+  }
+
+  /**
+   * Finds a zone that has never chosen whether to have standbys, though it has had jobs from a zone
+   * that does.
+   */
+  static void checkArrivals(ZoneInfo zone, List<SiteReport> sites, List<Problem> problems) {
+    if (zone.hasProtection() || zone.getHeld() == 0) {
+      return;
+    }
+    String name = zone.getSite().getName();
+    var sources = new TreeSet<String>();
+    for (SiteReport site : sites) {
+      ZoneInfo other = site.zone();
+      SinkInfo shard = site.sink();
+      if (other != null
+          && other.getProtection().getStandbysCount() > 0
+          && other.getLinksList().stream()
+              .anyMatch(it -> it.getZone().equals(name) && it.getAdmitted() > 0)) {
+        sources.add(site.name());
+      } else if (shard != null) {
+        shard.getAbsencesList().stream()
+            .filter(it -> it.getStandbysList().contains(name))
+            .forEach(it -> sources.add(it.getZone()));
+      }
+    }
+    if (!sources.isEmpty()) {
+      problems.add(
+          JOBS_UNPROTECTED.saying(
+              "it names no standby, so any job that it has from %1$s has lost its protection. Run `custody standby set %2$s --in ZONE`, or accept that with `custody standby clear %2$s`",
+              String.join(", ", sources), name));
     }
   }
 }

@@ -13,6 +13,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.security.cert.CertificateException;
+import java.util.List;
 import javax.net.ssl.SSLException;
 
 /** What a replica serves over HTTPS, under mutual TLS. */
@@ -62,6 +63,11 @@ public final class HttpFront implements HttpListener.Handler {
     try {
       // On every request, since a connection can outlive the trust in its certificate.
       Caller caller = directory.trust().identify(requireNonNull(call.session()));
+      if (caller.role() == Caller.Role.SENDER
+          && List.of("/healthz", "/readyz").contains(call.path())) {
+        Denials.log(caller + " may not read " + call.path());
+        return Response.error(Status.Code.PERMISSION_DENIED, caller + " may only send and query");
+      }
       return switch (call.path()) {
         case "/healthz" ->
             Response.json(backend.replica()).withStatus(backend.isHung() ? 503 : 200);

@@ -8,10 +8,12 @@ import custody.api.DrainInfo;
 import custody.api.ExpiringCertificate;
 import custody.api.LinkInfo;
 import custody.api.Member;
+import custody.api.Protection;
 import custody.api.ReplicaInfo;
 import custody.api.ReplicaInfo.Role;
 import custody.api.SinkInfo;
 import custody.api.Site;
+import custody.api.StandbyInfo;
 import custody.api.WorkerInfo;
 import custody.api.ZoneInfo;
 import custody.core.Format;
@@ -203,6 +205,42 @@ class HealthTest {
         .setOldestUnsettledMs(31_000)
         .addAlarmsBuilder();
     assertThat(problems()).hasSize(6).allMatch(it -> it.severity() == Problem.Severity.FAILING);
+  }
+
+  @Test
+  void jobsThatHaveLostTheirCopiesWarnAtOnceAndNewJobsDoNot() {
+    zone.getProtectionBuilder().setWaitingJobs(2).addStandbysBuilder().setZone("z02");
+    StandbyInfo.Builder down =
+        zone.getProtectionBuilder().addStandbysBuilder().setZone("z03").setProblem("is silent");
+    assertKinds();
+    down.setCopies(2);
+    assertKinds(Kind.JOBS_UNPROTECTED);
+    down.setCopies(0).setProblem("is absent");
+    zone.getProtectionBuilder().setRemaking(true);
+    assertKinds(Kind.JOBS_UNPROTECTED);
+  }
+
+  @Test
+  void aZoneThatGetsProtectedJobsMustChooseWhetherToHaveStandbys() {
+    ZoneInfo.Builder source = zone.clone();
+    source.getProtectionBuilder().addStandbysBuilder().setZone("z03");
+    source.addLinksBuilder().setZone("z01").setAdmitted(1);
+    var sender =
+        new SiteReport(
+            site.toBuilder().setName("z02").build(), List.of(), source.build(), null, "");
+    var undecided = new SiteReport(site, replicas(), zone.build(), null, "");
+    var cleared =
+        new SiteReport(
+            site,
+            replicas(),
+            zone.setProtection(Protection.getDefaultInstance()).build(),
+            null,
+            "");
+
+    assertThat(new Health(List.of(sender, undecided)).of(undecided))
+        .singleElement()
+        .satisfies(it -> assertThat(it.text()).contains("from z02 has lost its protection"));
+    assertThat(new Health(List.of(sender, cleared)).of(cleared)).isEmpty();
   }
 
   @Test

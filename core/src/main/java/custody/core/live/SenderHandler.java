@@ -1,0 +1,82 @@
+package custody.core.live;
+
+import custody.api.Caller;
+import custody.api.Reply;
+import custody.api.SenderGrant;
+import custody.api.SetSenderReply;
+import custody.api.SetSenderRequest;
+import custody.core.Answer;
+import custody.core.Feature;
+import custody.core.Inputs;
+import custody.core.Refused;
+import custody.core.log.Command;
+import custody.core.rows.JobRow;
+import custody.core.term.Term;
+import custody.core.zone.ZoneJob;
+import custody.core.zone.ZoneState;
+import java.util.List;
+
+/** J6: changes the senders that the zone honours, and holds their calls to that. */
+public record SenderHandler(Term term) {
+  public void onRequest(SetSenderRequest request, Answer answer) {
+    SenderGrant grant = request.getGrant();
+    ZoneState zone = term.state();
+    if (zone.trust().site(Inputs.name("the issuer", grant.getIssuer())) == null) {
+      throw Refused.notFound("%s knows no site %s".formatted(zone.name(), grant.getIssuer()));
+    } else if (!zone.format().has(Feature.SENDERS)) {
+      throw Refused.notNow("senders need the zone to be finalized; see `custody finalize --help`");
+    } else if (!request.getWithdraw()) {
+      zone.routing().checkEveryZoneHas(Feature.SENDERS, "allowing a sender");
+    }
+    if (!grant.getName().isEmpty()) {
+      Inputs.name("the sender's name", grant.getName());
+    }
+    if (!grant.getKind().isEmpty()) {
+      Inputs.name("the kind", grant.getKind());
+    }
+    Inputs.labels(grant.getLabelsMap());
+    // A limit that this release does not know must not be dropped in silence.
+    if (!grant.getUnknownFields().asMap().isEmpty()) {
+      throw Refused.invalid("the grant has a field that this release does not know");
+    }
+    List<SenderGrant> before = List.copyOf(zone.senderGrants());
+    term.commit(
+        Command.newBuilder().setSetSender(request),
+        answer,
+        () ->
+            Reply.newBuilder()
+                .setSetSender(
+                    SetSenderReply.newBuilder().setChanged(!before.equals(zone.senderGrants()))));
+  }
+
+  /**
+   * Goes on with a send or a query, if the caller may make it. A deposed leader could honour a
+   * grant that has been withdrawn, and passes no barrier.
+   *
+   * @param notHere the answer for a job that the zone does not hold, whatever its grants. The job
+   *     may have left, and its new zone decides
+   */
+  public void ifAllowed(
+      Caller caller, String id, Answer answer, Reply.Builder notHere, Runnable serve) {
+    if (caller.role() != Caller.Role.SENDER) {
+      serve.run();
+      return;
+    }
+    Inputs.name("the job's id", id);
+    term.barriers()
+        .after(
+            answer,
+            () -> {
+              ZoneJob job = term.state().jobs().findActive(id);
+              if (job == null || job.standing() != JobRow.Standing.HELD) {
+                answer.send(notHere);
+              } else if (term.state().senders().honours(caller, job)) {
+                serve.run();
+              } else {
+                throw Refused.denied(
+                    "%s may not send to or query %s in %s; that zone's operator can run `custody sender allow %s/%s`"
+                        .formatted(caller, id, term.state().name(), caller.site(), caller.name()));
+              }
+            });
+  }
+}
