@@ -67,7 +67,9 @@ public final class CustodyClient implements AutoCloseable {
   private final Locator locator = new Locator(this);
   private final Mover mover = new Mover(this, locator);
   private final Holders holders = new Holders(this);
+  private final SiteNews news = new SiteNews(this, sessions);
   private volatile @Nullable Thread watch;
+  private @Nullable Thread newsWatch;
   private boolean closed;
 
   /**
@@ -131,6 +133,14 @@ public final class CustodyClient implements AutoCloseable {
   /** Connects ahead of the first call. Completes, with no deadline, when a leader has accepted. */
   public CompletableFuture<?> connect(String site) {
     return attempt(() -> session(site).connected());
+  }
+
+  /**
+   * Asks that site for newer descriptions of the sites that this client knows, and takes those that
+   * their root keys signed. The client also does that by itself, in the background.
+   */
+  public CompletableFuture<?> learnSitesFrom(String site) {
+    return news.ask(site, timeout);
   }
 
   /** Makes any call of one site. Waits out overload; any other refusal is a failure. */
@@ -261,6 +271,7 @@ public final class CustodyClient implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     Optional.ofNullable(watch).ifPresent(Thread::interrupt);
+    Optional.ofNullable(newsWatch).ifPresent(Thread::interrupt);
     sessions.values().forEach(Session::close);
     replicas.close();
     dialers.values().forEach(Dialer::close);
@@ -306,6 +317,9 @@ public final class CustodyClient implements AutoCloseable {
     }
     var session = new Session(site, dialer);
     sessions.put(site, session);
+    if (newsWatch == null) {
+      newsWatch = news.follow();
+    }
     return session;
   }
 

@@ -144,6 +144,7 @@ final class Session implements LeaderStream.Handler<Replies> {
   private boolean sweeping;
   private volatile boolean closed;
   private volatile boolean isRejected;
+  private volatile boolean isConnected;
 
   Session(String site, Dialer dialer) {
     this.site = site;
@@ -192,6 +193,11 @@ final class Session implements LeaderStream.Handler<Replies> {
     return isRejected;
   }
 
+  /** For any thread. */
+  boolean isConnected() {
+    return isConnected;
+  }
+
   boolean uses(Dialer other) {
     return dialer == other;
   }
@@ -205,6 +211,7 @@ final class Session implements LeaderStream.Handler<Replies> {
 
   @Override
   public void onConnected() {
+    isConnected = true;
     failedDials.clear();
     isRejected = false;
     unread = new Unread();
@@ -315,7 +322,9 @@ final class Session implements LeaderStream.Handler<Replies> {
   }
 
   @Override
-  public void onDisconnected() {}
+  public void onDisconnected() {
+    isConnected = false;
+  }
 
   @Override
   public void onAttemptFailed(String address, Status status) {

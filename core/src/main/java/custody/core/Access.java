@@ -57,6 +57,8 @@ public final class Access {
               servedIf(!sink, site) && reader;
           // The zone then holds a sender to its grants.
           case QUERY_JOB, SEND_TO_JOB -> servedIf(!sink, site) && (operator || sender);
+          // Descriptions hold nothing secret, and every caller must follow a site that moves.
+          case GET_SITES -> true;
           case FINALIZE -> operator;
           case REPLAY_COPY ->
               servedIf(!sink, site) && (own || caller.isOfSink()) && caller.role() == Role.OPERATOR;

@@ -3,8 +3,12 @@ package custody.core;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import custody.api.Certificate;
 import custody.api.Federation;
+import custody.api.GetSitesReply;
+import custody.api.GetSitesRequest;
 import custody.api.Head;
+import custody.api.Limits;
 import custody.api.ReplicaInfo;
+import custody.api.Reply;
 import custody.api.Shards;
 import custody.api.Site;
 import custody.core.rows.TrustRow;
@@ -15,6 +19,7 @@ import custody.lineage.RevokedKeys;
 import custody.lineage.Roster;
 import custody.lineage.StandbyNote;
 import custody.lineage.Succession;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 public final class KnownSites {
   /** Every site's description goes into one reply, which no site may make too big to read. */
   private static final int MAX_SITE_BYTES = 64 << 10;
+
+  private static final int NEWS_BYTES = 256 << 10;
 
   private final Map<String, Site> sites = new ConcurrentSkipListMap<>();
   private final Map<String, Roster> rosters = new ConcurrentHashMap<>();
@@ -79,6 +86,38 @@ public final class KnownSites {
   public void describe(ReplicaInfo.Builder info) {
     sites.forEach((name, site) -> info.putSiteVersions(name, site.getVersion()));
     rosters.forEach((zone, roster) -> info.putRosterVersions(zone, roster.version()));
+  }
+
+  /** The descriptions that are newer than these versions, as many as fit in a small message. */
+  public List<Site> newerThan(Map<String, Long> versions) {
+    if (versions.isEmpty()) {
+      return List.of();
+    }
+    var newer = new ArrayList<Site>();
+    int bytes = 0;
+    for (Site site : sites.values()) {
+      if (bytes < NEWS_BYTES
+          && !site.getWrittenOff()
+          && site.getVersion() > versions.getOrDefault(site.getName(), Long.MAX_VALUE)) {
+        newer.add(site);
+        bytes += site.getSerializedSize();
+      }
+    }
+    return newer;
+  }
+
+  public Reply.Builder answer(GetSitesRequest request) {
+    Inputs.atMost("the request", request.getVersionsCount(), Limits.PAGE_ITEMS, "sites");
+    return Reply.newBuilder()
+        .setGetSites(GetSitesReply.newBuilder().addAllSites(newerThan(request.getVersionsMap())));
+  }
+
+  /** Whether a description that some peer passed on may be logged. */
+  public boolean isSupersededBy(Site site) {
+    Site known = sites.get(site.getName());
+    return known != null
+        && site.getSerializedSize() <= MAX_SITE_BYTES
+        && Descriptions.supersedes(site, known);
   }
 
   /** The file's sites that are news. A file writes nobody off, and takes nothing back. */

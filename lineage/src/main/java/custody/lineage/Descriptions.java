@@ -147,6 +147,20 @@ public final class Descriptions {
         || (claimsSignature(earlier) && freesNumber(earlier, later));
   }
 
+  /**
+   * R19: whether a description from anywhere may replace the known one. It proves itself by the
+   * root key that is already known, so it can neither bring a new site nor write one off.
+   */
+  public static boolean supersedes(Site site, Site known) {
+    return site.getName().equals(known.getName())
+        && site.getRootKey().equals(known.getRootKey())
+        && site.getVersion() > known.getVersion()
+        && !site.getWrittenOff()
+        && !known.getWrittenOff()
+        && isSigned(site)
+        && !revives(known, site);
+  }
+
   private static boolean freesNumber(Site earlier, Site later) {
     return highestNumber(later) < highestNumber(earlier)
         || later.getReplicasList().stream().anyMatch(it -> hasRemoved(earlier, it.getNumber()));

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import custody.api.Member;
 import custody.api.RetiredRoster;
 import custody.api.Site;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class DescriptionsTest {
@@ -34,6 +38,43 @@ class DescriptionsTest {
           .addReplicas(Member.newBuilder().setNumber(3).setAddress("127.0.0.1:13170"))
           .setVersion(6)
           .build();
+
+  @Test
+  void onlyANewerDescriptionUnderTheKnownRootKeySupersedesOne() throws GeneralSecurityException {
+    NoteSigner root = newSigner();
+    NoteSigner forger = newSigner();
+    Site known =
+        Descriptions.sign(
+            SIGNED.toBuilder().setRootKey(root.verifierKey()).addRevokedKeys("k").build(), root);
+    Site next = known.toBuilder().setVersion(7).build();
+    assertThat(Descriptions.supersedes(Descriptions.sign(next, root), known)).isTrue();
+
+    assertThat(
+            Map.of(
+                "changed after signing", next,
+                "signed by another", Descriptions.sign(next, forger),
+                "with another root",
+                    Descriptions.sign(
+                        next.toBuilder().setRootKey(forger.verifierKey()).build(), forger),
+                "as old", Descriptions.sign(next.toBuilder().setVersion(6).build(), root),
+                "older", Descriptions.sign(next.toBuilder().setVersion(5).build(), root),
+                "of another site", Descriptions.sign(next.toBuilder().setName("z01").build(), root),
+                "a write-off", Descriptions.sign(Descriptions.writtenOff(next), root),
+                "freeing a key",
+                    Descriptions.sign(next.toBuilder().clearRevokedKeys().build(), root)))
+        .allSatisfy(
+            (what, site) -> assertThat(Descriptions.supersedes(site, known)).as(what).isFalse());
+    assertThat(
+            Descriptions.supersedes(
+                Descriptions.sign(next, root), known.toBuilder().clearRootKey().build()))
+        .as("a first root key")
+        .isFalse();
+  }
+
+  private static NoteSigner newSigner() throws GeneralSecurityException {
+    KeyPair pair = KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
+    return new NoteSigner("sink", pair.getPrivate(), pair.getPublic());
+  }
 
   @Test
   void theSignatureCoversEveryField() {

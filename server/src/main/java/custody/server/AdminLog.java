@@ -68,6 +68,7 @@ public final class AdminLog {
           GET_ZONE,
           GET_HEADS,
           GET_SINK,
+          GET_SITES,
           LIST_JOBS,
           LIST_TRANSFERS,
           LIST_RECORDS,

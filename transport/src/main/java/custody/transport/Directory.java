@@ -1,5 +1,6 @@
 package custody.transport;
 
+import com.google.common.collect.Maps;
 import custody.api.Federation;
 import custody.api.Shards;
 import custody.api.Site;
@@ -78,6 +79,28 @@ public final class Directory {
       trusted.put(site.getName(), nowTrusted);
       watchers.forEach(Runnable::run);
     }
+  }
+
+  /**
+   * Takes a description that anyone may have passed on, if it proves itself. Says whether it did.
+   */
+  public synchronized boolean learnIfSigned(Site site) {
+    Site known = sites.get(site.getName());
+    if (known == null || !Descriptions.supersedes(site, known)) {
+      return false;
+    }
+    try {
+      FederationFile.check(site);
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+    learn(site);
+    return true;
+  }
+
+  /** By site, the version of its description. */
+  public Map<String, Long> versions() {
+    return Map.copyOf(Maps.transformValues(sites, Site::getVersion));
   }
 
   /** A description that was made from a backup can have a higher version than a revocation. */

@@ -152,11 +152,12 @@ final class RecoverCommand implements Runnable {
 
   private void explain(RecoveryInfo recovery, Site site, Path keys) {
     var table = new Table("MADE IN " + keys, "WHERE IT GOES");
-    table.add(SiteKeys.SITE, "to every site's operator, for `custody federation add`");
+
     for (Member replica : site.getReplicasList()) {
       table.add(
           SiteDirectory.replicaName(replica.getNumber()),
-          "move it to %s, for `custody sink`".formatted(replica.getAddress()));
+          "move it to %s, with the federation file, for `custody sink`"
+              .formatted(replica.getAddress()));
     }
     output.show(
         site,
@@ -166,7 +167,7 @@ final class RecoverCommand implements Runnable {
               shard, Text.time(recovery.getLogEndMs()));
           table.print();
           System.out.printf(
-              "Start these replicas with the old ones' settings. Then run `custody ledger recover %s`.%n",
+              "Start these replicas with the old ones' settings. Then run `custody ledger recover %s`, which tells the zones and their workers.%n",
               shard);
         });
   }

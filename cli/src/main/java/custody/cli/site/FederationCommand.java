@@ -1,20 +1,28 @@
 package custody.cli.site;
 
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Maps;
 import custody.api.Federation;
 import custody.api.Shards;
 import custody.api.Site;
 import custody.cli.ConnectionOptions;
+import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Home;
 import custody.cli.Sites;
 import custody.cli.Text;
 import custody.cli.output.Output;
 import custody.client.CustodyClient;
+import custody.transport.Directory;
 import custody.transport.FederationFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -45,6 +53,55 @@ public final class FederationCommand {
                 home.federationPath(),
                 Text.count(federation.getZonesCount(), "zone"),
                 Text.sink(Shards.of(federation))));
+  }
+
+  @Command(
+      name = "refresh",
+      description = "Put the running sites' newer descriptions in the federation file.",
+      footer =
+          "%nIt takes only what the root keys in the file have signed, and adds no site. Its --timeout is 5s by default.")
+  void refresh(@Mixin ConnectionOptions connection, @Mixin Output output) {
+    try (CustodyClient client = connection.open(Duration.ofSeconds(5))) {
+      Directory directory = client.directory();
+      Map<String, Long> filed = directory.versions();
+      var answered = new TreeSet<String>();
+      // What one round learns may be the way to a site that did not answer in it.
+      for (Map<String, Long> before = Map.of(); !before.equals(directory.versions()); ) {
+        before = directory.versions();
+        Maps.toMap(
+                Sites.names(directory),
+                site -> client.learnSitesFrom(site).handle((_, failure) -> failure == null))
+            .forEach((site, hasAnswered) -> {
+              if (hasAnswered.join()) {
+                answered.add(site);
+              }
+            });
+      }
+      if (answered.isEmpty()) {
+        throw new Failure(
+            Exit.NO_ANSWER,
+            "no site answers as the file describes it. See `custody status`, or get a newer file");
+      }
+      List<Site> newer =
+          Shards.sitesIn(directory.federation()).stream()
+              .filter(it -> it.getVersion() > filed.getOrDefault(it.getName(), 0L))
+              .toList();
+      Path file = connection.home().federationPath();
+      if (newer.isEmpty()) {
+        output.say(
+            directory.federation(),
+            "%s is as new as what is known to %s.".formatted(file, String.join(", ", answered)));
+      } else {
+        output.say(
+            Federations.add(file, newer),
+            "%s now has %s."
+                .formatted(
+                    file,
+                    newer.stream()
+                        .map(it -> "version " + it.getVersion() + " of " + it.getName())
+                        .collect(joining(", "))));
+      }
+    }
   }
 
   @Command(

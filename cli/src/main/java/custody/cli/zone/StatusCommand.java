@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +52,11 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     try (CustodyClient client = connection.open(TIMEOUT)) {
-      List<SiteReport> answers = askAll(client, names(client.directory()));
-      List<SiteReport> all = withWitnesses(client, answers);
+      var filed = new Directory(client.directory().federation());
+      List<String> shown = names(filed);
+      List<SiteReport> all =
+          followMoves(client, withWitnesses(client, askAll(client, shown)), filed);
+      List<SiteReport> answers = all.subList(0, shown.size());
       var health = new Health(all, countJobs(client, Health.zonesToCount(all), answers));
       List<SiteStatus> sites = answers.stream().map(it -> SiteStatus.of(it, health)).toList();
       if (site == null || sites.size() > 1) {
@@ -76,6 +80,40 @@ public final class StatusCommand implements Callable<Integer> {
                     it -> it.answered() && (it.zone() == null || it.zone().getRestored().isEmpty()))
         ? answers
         : Stream.concat(answers.stream(), askAll(client, others).stream()).toList();
+  }
+
+  /**
+   * Asks again each site that has moved since the federation file was written. A sink that has been
+   * recovered must not look lost. The reports keep the file's descriptions, so that its age shows.
+   */
+  private static List<SiteReport> followMoves(
+      CustodyClient client, List<SiteReport> reports, Directory filed) {
+    if (!reports.stream().allMatch(SiteReport::answered)) {
+      Map<String, Long> known = filed.versions();
+      reports.stream()
+          .filter(SiteReport::answered)
+          .filter(it ->
+              it.answers().stream()
+                  .flatMap(replica -> replica.getSiteVersionsMap().entrySet().stream())
+                  .anyMatch(
+                      its -> its.getValue() > known.getOrDefault(its.getKey(), Long.MAX_VALUE)))
+          .map(it -> client.learnSitesFrom(it.name()).handle((_, _) -> true))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    return reports.stream()
+        .map(report -> {
+          Site newest = Sites.site(client.directory(), report.name());
+          SiteReport last =
+              report.answered() || newest.equals(report.site()) ? report : ask(client, newest);
+          return new SiteReport(
+              Sites.site(filed, last.name()),
+              last.replicas(),
+              last.zone(),
+              last.sink(),
+              last.error());
+        })
+        .toList();
   }
 
   /** A count that fails is left out, since the advice holds without it. */

@@ -73,17 +73,41 @@ class RecoveryIT {
     cluster.run(manual("ledger recover sink --from")).exits(2).says("sink is running");
     cluster.run("ledger", "recover", "sink").exits(2).says("no recovery of sink has begun");
 
-    destroyItInADrain();
+    Path oldFile = runWorkersOnACopyOfTheFile();
+    try (var bystander = CustodyClient.open(oldFile, cluster.home().resolve("z01/auditor"))) {
+      destroyItInADrain();
+      assertThat(await(bystander.sink().heads(JOBS))).hasSameSizeAs(JOBS);
+    }
+    assertThat(
+            cluster
+                .run("status", "--federation", oldFile)
+                .exits(1)
+                .says("`custody federation refresh`")
+                .out())
+        .doesNotContain("no leader");
     cutItOffAndLetItRunOn();
     destroyItWhileAZoneIsDown();
     destroyItWithTheEndOfItsLog();
 
-    eventually(() -> cluster.ok("status"));
+    cluster.ok("federation", "refresh", "--federation", oldFile).says("of sink");
+    eventually(() -> cluster.ok("status", "--federation", oldFile));
     cluster.ok("audit");
     cluster.ok("ledger", "check-backup", offsite);
     cluster.ok(manual("ledger in-doubt")).says("job-1,", "replayed");
     cluster.ok("payments", "job-1").says("in doubt", "custody ledger in-doubt");
     checkEveryStep();
+  }
+
+  /** Nothing updates that copy until the end, as if no zone's operator were awake. */
+  private Path runWorkersOnACopyOfTheFile() throws IOException {
+    Path copy = Files.copy(cluster.home().resolve("federation.json"), cluster.file("old.json"));
+    for (String zone : List.of("z01", "z02")) {
+      started.add(
+          cluster.custody().serve("worker", cluster.home().resolve(zone).resolve("worker"), copy));
+      processes.stop(Node.worker(zone, 1));
+    }
+    awaitPayments(JOBS);
+    return copy;
   }
 
   private void destroyItInADrain() throws IOException {
@@ -153,7 +177,6 @@ class RecoveryIT {
 
     killReplicas();
     cluster.ok(manual("ledger recover sink --import-database"));
-    cluster.ok(manual("federation add"));
     startNewReplicas();
     cluster
         .ok(manual("ledger recover sink\n"))
@@ -186,7 +209,6 @@ class RecoveryIT {
     Object[] command = manual("ledger recover sink --from");
     String first = cluster.ok(command).says("Claimed the off-site log").out();
     assertThat(cluster.ok(command).out()).as("a repeat changes nothing").isEqualTo(first);
-    cluster.ok(manual("federation add"));
   }
 
   private void startNewReplicas() throws IOException {

@@ -16,6 +16,7 @@ import custody.api.WorkerReport;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -58,6 +59,7 @@ public final class WorkerCore {
   private final SinkAnswers answers;
   private List<String> kindsWithHungQueries = List.of();
   private List<Long> sinkAuthorities = List.of();
+  private Map<String, Long> siteVersions = Map.of();
   private long term;
   private long sequence;
   private boolean leaving;
@@ -100,6 +102,11 @@ public final class WorkerCore {
   /** For each shard, the generation of the newest TLS authority that the worker trusts. */
   void setSinkAuthorities(List<Long> generations) {
     sinkAuthorities = generations;
+  }
+
+  /** Those of the descriptions that the worker goes by. Its zone then sends any newer ones. */
+  void setSiteVersions(Map<String, Long> versions) {
+    siteVersions = versions;
   }
 
   public void onZoneConnected() {
@@ -280,6 +287,7 @@ public final class WorkerCore {
         .setReportsPayments(true)
         .addAllKindsWithHungQueries(kindsWithHungQueries)
         .addAllSinkAuthorities(sinkAuthorities)
+        .putAllSiteVersions(siteVersions)
         .addAllKinds(kinds)
         .addAllCode(code)
         .addAllMarks(marks())

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
 import com.google.common.util.concurrent.Uninterruptibles;
 import custody.api.Encodings;
@@ -15,6 +16,8 @@ import custody.api.Replies;
 import custody.api.Reply;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
+import custody.api.Shards;
+import custody.api.Site;
 import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
 import custody.api.WorkersGrpc;
@@ -95,7 +98,7 @@ final class WorkerLoop {
     this.status = core.status(0);
     this.dialer = dialer;
     this.federation = new FederationWatch(config.federationFile(), dialer.directory(), _ -> true);
-    core.setSinkAuthorities(sinkAuthorities());
+    describeSites();
     var carriers = new CarrierThreads();
     jobs.values()
         .forEach(job ->
@@ -248,7 +251,7 @@ final class WorkerLoop {
       status = core.status(nowMs);
       statusAtMs = nowMs + STATUS_EVERY_MS;
       federation.refresh();
-      core.setSinkAuthorities(sinkAuthorities());
+      describeSites();
     }
     Starts.log(output.ready());
     unsent.addAll(output.toZone());
@@ -273,12 +276,17 @@ final class WorkerLoop {
     }
   }
 
-  private List<Long> sinkAuthorities() {
+  private void describeSites() {
     Directory directory = dialer.directory();
-    return directory.shards().sites().stream()
-        .map(directory::site)
-        .map(shard -> shard == null ? 0 : Authorities.newestGeneration(shard))
-        .toList();
+    String ownZone = dialer.credentials().caller().site();
+    core.setSiteVersions(
+        Map.copyOf(
+            Maps.filterKeys(directory.versions(), it -> it.equals(ownZone) || Shards.isSink(it))));
+    core.setSinkAuthorities(
+        directory.shards().sites().stream()
+            .map(directory::site)
+            .map(shard -> shard == null ? 0 : Authorities.newestGeneration(shard))
+            .toList());
   }
 
   /** A write that finds no room counts as refused, so the core sends it again. */
@@ -293,6 +301,17 @@ final class WorkerLoop {
   }
 
   private void onOrders(WorkerOrders orders) {
+    for (Site site : orders.getSitesList()) {
+      if (dialer.directory().learnIfSigned(site)) {
+        LOG.info("The zone has passed on version {} of {}", site.getVersion(), site.getName());
+      } else if (site.getVersion()
+          > dialer.directory().versions().getOrDefault(site.getName(), 0L)) {
+        LOG.warn(
+            "Refusing version {} of {}, which does not follow from the federation file's",
+            site.getVersion(),
+            site.getName());
+      }
+    }
     int jobsBefore = core.jobCount();
     core.onOrders(orders, nowMs());
     if (!orders.getRefusedKindsList().equals(refusedKinds)) {

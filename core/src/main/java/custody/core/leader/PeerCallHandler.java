@@ -137,6 +137,7 @@ final class PeerCallHandler {
         Pong.newBuilder()
             .setSentMs(listener.ping().getSentMs())
             .setShardsReachable(sink.reachable())
+            .addAllSites(term.state().trust().newerThan(listener.ping().getUnreachedSitesMap()))
             .addAllRooms(freeCapacity.offer())
             .setRoomInDoubt(freeCapacity.areInDoubt() || freeCapacity.areWithheld())
             .setRestored(term.state().restoration().isRestored())

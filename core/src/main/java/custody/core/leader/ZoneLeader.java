@@ -531,6 +531,7 @@ public final class ZoneLeader implements Leader {
     if (open) {
       term.certifier().tick();
       restores.tick();
+      neighbours.askAboutUnreached(sink);
       neighbours.tick();
       sink.all().forEach(SinkLink::tick);
       takeovers.tick();

@@ -44,6 +44,7 @@ public final class Neighbour {
 
   private final Term term;
   private final String zone;
+  private final SiteNews siteNews;
   private final Liveness liveness;
   private final PeerRoom room;
   private final Map<Lane, Channel<PeerCall, PeerAnswer>> channels = new EnumMap<>(Lane.class);
@@ -59,7 +60,8 @@ public final class Neighbour {
   private long refusedMs;
   private long caughtUpToRoster;
 
-  Neighbour(Term term, String zone) {
+  Neighbour(Term term, String zone, SiteNews siteNews) {
+    this.siteNews = siteNews;
     this.term = term;
     this.zone = zone;
     this.liveness = new Liveness(term::nowMs, () -> term.setting(Setting.SILENT_AFTER_MS));
@@ -228,6 +230,7 @@ public final class Neighbour {
     }
     liveness.onEcho(pong.getSentMs());
     shardsReached = pong.getShardsReachable();
+    pong.getSitesList().forEach(siteNews::onOffered);
     Advert advert = loggable(pong.getAdvert());
     if (!learning
         && isNews(advert)
@@ -331,6 +334,7 @@ public final class Neighbour {
               .setSentMs(pingedMs)
               .setAdvertVersion(advertVersion())
               .setCaughtUpToRoster(caughtUpToRoster)
+              .putAllUnreachedSites(siteNews.unreached())
               .setRosterVersion(roster == null ? 0 : roster.version())
               .setLacksStandbyNote(
                   term.state().format().has(Feature.STANDBYS)

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Every other zone. */
@@ -13,20 +14,25 @@ public final class Neighbours {
   /** To all idle neighbours together, or their cost would grow as the square of the zones. */
   private static final int PINGS_PER_BEAT = 8;
 
+  private static final int NEWS_EVERY_MS = 1000;
+
   private final Term term;
   private final Map<String, Neighbour> byZone = new HashMap<>();
   private final List<Neighbour> all = new ArrayList<>();
+  private final SiteNews siteNews;
+  private long newsAtMs = Long.MIN_VALUE;
   private int sitesKnown;
   private int pinged;
 
   public Neighbours(Term term) {
     this.term = term;
+    this.siteNews = new SiteNews(term);
   }
 
   public Neighbour get(String zone) {
     Neighbour neighbour = byZone.get(zone);
     if (neighbour == null) {
-      neighbour = new Neighbour(term, zone);
+      neighbour = new Neighbour(term, zone, siteNews);
       byZone.put(zone, neighbour);
       all.add(neighbour);
     }
@@ -53,6 +59,21 @@ public final class Neighbours {
     if (!all.isEmpty()) {
       pinged = (pinged + 1) % all.size();
       all.get(pinged).pingIfAnswering();
+    }
+  }
+
+  /** Has the pings ask for news of each zone and shard that does not answer. */
+  public void askAboutUnreached(SinkLinks sink) {
+    if (term.nowMs() >= newsAtMs) {
+      newsAtMs = term.nowMs() + NEWS_EVERY_MS;
+      siteNews.setUnreached(
+          Stream.concat(
+              all.stream()
+                  .filter(it -> it.isSilent() && !it.zone().equals(term.state().name()))
+                  .map(Neighbour::zone),
+              sink.all().stream()
+                  .filter(it -> !it.isReachable())
+                  .map(it -> sink.shards().site(it.shard()))));
     }
   }
 

@@ -73,6 +73,8 @@ public final class Queries {
       }
       case GET_ZONE ->
           turns.read(caller, request, answer, () -> reply.setGetZone(zone(request.getGetZone())));
+      case GET_SITES ->
+          turns.read(caller, request, answer, () -> state.trust().answer(request.getGetSites()));
       case GET_POLICY ->
           turns.read(caller, request, answer, () -> reply.setGetPolicy(state.policy()));
       case GET_DRAIN -> {

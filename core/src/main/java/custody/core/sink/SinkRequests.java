@@ -89,7 +89,7 @@ public final class SinkRequests {
   /** Whether a shard takes the request even while it waits after a cold start, or has halted. */
   public static boolean passesShutGate(Request request) {
     return switch (request.getCallCase()) {
-      case GET_SINK, SET_SITE, EXCUSE_ZONES -> true;
+      case GET_SINK, GET_SITES, SET_SITE, EXCUSE_ZONES -> true;
       case GET_HEADS -> request.getGetHeads().getAllowIncomplete();
       // Jobs are created again from a list of stranded ones, so it must never be incomplete.
       case LIST_HEADS ->

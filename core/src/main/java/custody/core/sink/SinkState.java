@@ -219,6 +219,7 @@ public final class SinkState {
       case GET_HEADS -> reply.setGetHeads(Listings.heads(ledger, trust, request.getGetHeads()));
       case LIST_PAYMENTS ->
           reply.setListPayments(Listings.payments(ledger, request.getListPayments()));
+      case GET_SITES -> trust.answer(request.getGetSites());
       case LIST_IN_DOUBT -> reply.setListInDoubt(inDoubt.list(request.getListInDoubt()));
       case GET_SINK ->
           reply.setGetSink(

@@ -7,6 +7,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import custody.api.Inventory;
 import custody.api.Order;
+import custody.api.Site;
 import custody.api.Stop;
 import custody.api.WorkerInfo;
 import custody.api.WorkerOrders;
@@ -112,6 +113,8 @@ final class WorkerLink {
   private boolean inventoryWanted;
   private boolean dismissed;
   private boolean hasNews;
+  private List<Site> offeredSites = List.of();
+  private boolean owesSites;
 
   /** R14: a new worker has seen nothing, and would pay a restored sink's lost steps again. */
   private boolean marksWanted;
@@ -268,6 +271,16 @@ final class WorkerLink {
     load.setRoom(inventory);
   }
 
+  /**
+   * R19: sends newer descriptions than the worker has. If it refuses one, that is not sent again.
+   */
+  void offer(List<Site> newer) {
+    if (!newer.equals(offeredSites)) {
+      offeredSites = newer;
+      owesSites = !newer.isEmpty();
+    }
+  }
+
   /** Says whether they have changed. */
   boolean setKinds(WorkerInfo logged) {
     boolean differ = !kinds.equals(logged.getKindsList());
@@ -296,6 +309,7 @@ final class WorkerLink {
   void attach(@Nullable Consumer<WorkerOrders> next) {
     stream = next;
     ready = next != null;
+    offer(List.of());
     inventoryWanted = false;
     dismissed = false;
     listing = false;
@@ -392,7 +406,11 @@ final class WorkerLink {
   void flush(long term, LongSupplier nextSequence, SinkView sink, long nowMs) {
     long inquiries = sink.inquiries();
     while (stream != null
-        && (inventoryWanted || hasNews || inquiriesSent < inquiries || !orders.isEmpty())) {
+        && (inventoryWanted
+            || hasNews
+            || owesSites
+            || inquiriesSent < inquiries
+            || !orders.isEmpty())) {
       var message =
           WorkerOrders.newBuilder()
               .setTerm(numbers.term(term))
@@ -402,6 +420,10 @@ final class WorkerLink {
               .addAllRefusedKinds(refusedKinds)
               .setDismissed(dismissed);
       clockMs.ifPresent(thenMs -> message.setClockMs(thenMs + nowMs - heardMs));
+      if (owesSites) {
+        message.addAllSites(offeredSites);
+        owesSites = false;
+      }
       if (marksWanted) {
         message.addAllMarks(sink.marks());
         marksWanted = false;

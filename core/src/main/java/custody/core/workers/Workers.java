@@ -323,6 +323,7 @@ public final class Workers {
       sink.onAnswered(worker.id);
     }
     scheduler.trials.onInventory(worker);
+    worker.offer(state.trust().newerThan(inventory.getSiteVersionsMap()));
     if (worker.record.hearUnproven(inventory)) {
       pool.onRanksChanged();
     }

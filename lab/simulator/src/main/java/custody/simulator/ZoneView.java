@@ -1,5 +1,7 @@
 package custody.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import custody.api.Advert;
@@ -316,6 +318,10 @@ final class ZoneView {
 
   LastSeen lastSeenOf(String peer) {
     return state.peers().lastSeen(peer);
+  }
+
+  long versionOf(String site) {
+    return requireNonNull(state.trust().site(site)).getVersion();
   }
 
   Advert advertOf(String peer) {

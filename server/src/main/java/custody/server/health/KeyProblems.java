@@ -47,7 +47,7 @@ final class KeyProblems {
     if (Math.max(own, zone == null ? 0 : zone.getSite().getVersion()) > site.site().getVersion()) {
       problems.add(
           CHANGE_UNFINISHED.saying(
-              "the federation file has an old description of it. See `custody federation add`"));
+              "the federation file has an old description of it. Run `custody federation refresh`"));
     }
     if (site.answered()) {
       checkDescriptions(site, newestVersions, problems);
