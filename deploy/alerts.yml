@@ -64,6 +64,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "p99 handoff from {{ $labels.site }} is over 500 ms."
+      - alert: CustodyInboxFilling
+        # Half of what an inbox may hold.
+        expr: max by (site, kind) (custody_sink_kind_fullest_inbox_instructions) > 50000
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A job of the kind {{ $labels.kind }} has {{ $value }} instructions waiting. At 100,000 it refuses more."
       - alert: CustodyPaymentsLate
         expr: histogram_quantile(0.99, sum by (site, le) (rate(custody_payment_lateness_seconds_bucket[5m]))) > 5
         for: 10m

@@ -27,6 +27,7 @@ tests:
       - {series: 'custody_description_version{site="sink",of="sink"}', values: 1x5 2x20}
       - {series: 'custody_description_version{site="z01",of="sink"}', values: 1x8 2x17}
       - {series: 'custody_description_version{site="z04",of="sink"}', values: 1x26}
+      - {series: 'custody_sink_kind_fullest_inbox_instructions{site="sink",kind="netting"}', values: 10x5 60000x20}
       # The fork is refused just as the sink's leader changes.
       - {series: 'custody_sink_forks_refused_total{site="sink",instance="e"}', values: 4x14 stale}
       - {series: 'custody_sink_forks_refused_total{site="sink",instance="f"}', values: _x15 5x10}
@@ -61,4 +62,5 @@ tests:
           - {value: 1, labels: '{alertname="CustodyScrapeFailing",site="z02",severity="ticket"}'}
           - {value: 1, labels: '{alertname="CustodyForkRefused",site="sink",severity="page"}'}
           - {value: 1, labels: '{alertname="CustodyHandoffSlow",site="z01",severity="ticket"}'}
+          - {value: 1, labels: '{alertname="CustodyInboxFilling",site="sink",severity="ticket"}'}
           - {value: 1, labels: '{alertname="CustodyPaymentsLate",site="sink",severity="ticket"}'}

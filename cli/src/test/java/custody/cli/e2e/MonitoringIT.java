@@ -1,10 +1,16 @@
 package custody.cli.e2e;
 
 import static custody.cli.e2e.Cluster.eventually;
+import static custody.client.CustodyClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import custody.cli.Sites;
 import custody.drill.LocalCluster;
 import custody.drill.Node;
+import custody.drill.job.LiveSettlementJob;
+import custody.drill.job.SettlementJob;
+import custody.transport.Directory;
 import io.grpc.Status;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -16,6 +22,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -57,6 +64,40 @@ class MonitoringIT {
             "z01/operator/alice calls reopen",
             "Denied: z01/auditor/bob may not call start_drain",
             "Denied: z01/auditor/bob may not call vouch");
+  }
+
+  @Test
+  void metricsCountInboxesPausesAndWorkersByKind() {
+    try (var client = CLUSTER.client()) {
+      ByteString state =
+          LiveSettlementJob.initialState(SettlementJob.initialState("net", 64, 3_600_000));
+      await(client.create("z01", "net", LiveSettlementJob.KIND, Map.of(), state));
+      await(client.create("z01", "bad", SettlementJob.KIND, Map.of(), ByteString.EMPTY));
+      await(client.job("net").send("consumed", ByteString.EMPTY));
+      eventually(() -> assertThat(client.sink().payments("net")).hasSize(2));
+      await(client.job("net").pause(""));
+      List.of("a", "b").forEach(key -> await(client.job("net").send(key, ByteString.EMPTY)));
+
+      eventually(() ->
+          assertThat(metrics("sink") + metrics("z01"))
+              .contains(
+                  "sink_kind_jobs_paused{kind=\"live-settlement\",site=\"sink\"} 1.0",
+                  "sink_kind_jobs_paused{kind=\"settlement\",site=\"sink\"} 0.0",
+                  "sink_kind_inbox_instructions{kind=\"live-settlement\",site=\"sink\"} 2.0",
+                  "kind_workers{kind=\"settlement\",site=\"z01\"} 1.0",
+                  "kind_jobs_failed{kind=\"settlement\",site=\"z01\"} 1.0"));
+      List.of("net", "bad").forEach(job -> await(client.retire(job, "")));
+      eventually(
+          () -> assertThat(metrics("sink")).contains("sink_kinds_age").doesNotContain("kind=\""));
+    }
+  }
+
+  private String metrics(String site) throws Exception {
+    return CLUSTER.curl(
+        site,
+        Sites.site(new Directory(processes.federation()), site)
+            .getReplicas(processes.leader(site).number() - 1),
+        "/metrics");
   }
 
   @Test

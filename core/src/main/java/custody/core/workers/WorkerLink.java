@@ -3,6 +3,7 @@ package custody.core.workers;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import custody.api.Inventory;
@@ -293,6 +294,7 @@ final class WorkerLink {
   WorkerInfo.Builder describe(WorkerInfo logged) {
     return logged.toBuilder()
         .setRunning(jobs - failed.size())
+        .putAllFailedJobs(Maps.transformValues(failed.asMap(), ids -> (long) ids.size()))
         .setUsedBytes(load.usedBytes())
         .setRoomBytes(load.roomBytes())
         .setUnreachableShards(unreachableShards)

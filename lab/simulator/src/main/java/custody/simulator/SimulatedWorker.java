@@ -9,6 +9,7 @@ import custody.api.Order;
 import custody.api.Replies;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.Site;
 import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
 import custody.client.worker.Computed;
@@ -17,6 +18,7 @@ import custody.client.worker.Task;
 import custody.client.worker.WorkerCore;
 import custody.client.worker.WorkerStatus;
 import custody.core.term.Lane;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -33,6 +35,7 @@ final class SimulatedWorker {
   static final long ROOM_BYTES = 1L << 34;
 
   final String id;
+  private final List<Site> offered = new ArrayList<>();
   private final World world;
   private final SimulatedZone zone;
   private final WorkerCore core;
@@ -291,8 +294,14 @@ final class SimulatedWorker {
     }
   }
 
+  /** The descriptions that its zone has sent it. */
+  List<Site> offeredSites() {
+    return List.copyOf(offered);
+  }
+
   private void obey(WorkerOrders orders) {
     core.onOrders(orders, clockMs());
+    offered.addAll(orders.getSitesList());
     for (Order order : orders.getOrdersList()) {
       if (order.hasStart()) {
         world.runners.onObeyed(

@@ -8,7 +8,6 @@ import custody.api.Pong;
 import custody.api.Request;
 import custody.api.SetSiteRequest;
 import custody.api.Site;
-import custody.api.WorkerOrders;
 import custody.lineage.Descriptions;
 import java.util.List;
 import java.util.Map;
@@ -50,8 +49,7 @@ class SpreadingSitesTest extends Script {
 
   @Test
   void aWorkerIsSentOnceWhatItSaysThatItLacks() {
-    Network.Tap orders =
-        network.record(it -> it.body() instanceof WorkerOrders sent && sent.getSitesCount() > 0);
+
     worker(z1)
         .setMistake(report ->
             report.hasInventory()
@@ -60,16 +58,12 @@ class SpreadingSitesTest extends Script {
                     .build()
                 : report);
     seconds(3);
-    assertThat(orders.packets()).isEmpty();
+    assertThat(worker(z1).offeredSites()).isEmpty();
 
     tell(z1, z3.keys.revoking(9));
     seconds(5);
 
-    assertThat(orders.packets())
-        .singleElement()
-        .satisfies(it ->
-            assertThat(((WorkerOrders) it.body()).getSitesList())
-                .containsExactly(z3.keys.revoking(9)));
+    assertThat(worker(z1).offeredSites()).containsExactly(z3.keys.revoking(9));
   }
 
   private static void tell(SimulatedZone zone, Site site) {

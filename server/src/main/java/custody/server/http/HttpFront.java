@@ -22,12 +22,14 @@ public final class HttpFront implements HttpListener.Handler {
   private final Directory directory;
   private final Backend backend;
   private final JsonCalls calls;
+  private final KindCensus census;
 
   private HttpFront(Credentials credentials, Directory directory, Backend backend) {
     this.credentials = credentials;
     this.directory = directory;
     this.backend = backend;
     this.calls = new JsonCalls(backend);
+    this.census = new KindCensus(backend);
   }
 
   /**
@@ -72,7 +74,7 @@ public final class HttpFront implements HttpListener.Handler {
         case "/healthz" ->
             Response.json(backend.replica()).withStatus(backend.isHung() ? 503 : 200);
         case "/readyz" -> readiness(backend.replica());
-        case "/metrics" -> Metrics.scrape(caller, backend, credentials);
+        case "/metrics" -> Metrics.scrape(caller, backend, credentials, census);
         default -> calls.answer(caller, call);
       };
     } catch (CertificateException e) {

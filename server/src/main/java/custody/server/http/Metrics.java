@@ -15,6 +15,7 @@ import custody.api.Reply;
 import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.api.StandbyInfo;
+import custody.api.WorkerInfo;
 import custody.api.ZoneInfo;
 import custody.server.health.Health;
 import custody.server.health.Problem;
@@ -24,6 +25,8 @@ import custody.transport.Denials;
 import io.grpc.Status;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 
@@ -37,7 +40,7 @@ final class Metrics {
     this.out = new Exposition(site);
   }
 
-  static Response scrape(Caller caller, Backend backend, Credentials credentials)
+  static Response scrape(Caller caller, Backend backend, Credentials credentials, KindCensus census)
       throws IOException, InterruptedException {
     if (caller.role() != Caller.Role.OPERATOR && caller.role() != Caller.Role.AUDITOR) {
       Denials.log(caller + " may not read metrics");
@@ -60,6 +63,7 @@ final class Metrics {
       metrics.addZone(state.getGetZone());
     } else if (state.hasGetSink()) {
       metrics.addSink(state.getGetSink());
+      Optional.ofNullable(census.latest(caller)).ifPresent(metrics::addKinds);
     }
     return metrics.out.response();
   }
@@ -189,6 +193,7 @@ final class Metrics {
         "drain_remaining_jobs",
         "Jobs that those drains have yet to move.",
         running.stream().mapToLong(it -> it.getTotal() - it.getMoved()).sum());
+    addWorkersByKind(zone);
     zone.getLinksList().forEach(this::addLink);
     if (zone.hasProtection()) {
       addProtection(zone.getProtection());
@@ -201,6 +206,62 @@ final class Metrics {
                 copies,
                 "of",
                 holder));
+  }
+
+  /** A kind that the zone accepts is listed even with no worker, so that an alert can see the 0. */
+  private void addWorkersByKind(ZoneInfo zone) {
+    List<WorkerInfo> workers = zone.getWorkersList();
+    var kinds = new TreeSet<String>();
+    zone.getCodeList().forEach(code -> kinds.add(code.getKind()));
+    workers.forEach(it -> {
+      kinds.addAll(it.getKindsList());
+      kinds.addAll(it.getRefusedKindsList());
+    });
+    for (String kind : kinds) {
+      List<WorkerInfo> able =
+          workers.stream().filter(it -> it.getKindsList().contains(kind)).toList();
+      String[] label = {"kind", kind};
+      out.gauge("kind_workers", "Workers that have the kind's accepted code.", able.size(), label);
+      out.gauge(
+          "kind_free_bytes",
+          "The room that those workers have left.",
+          able.stream().mapToLong(it -> Math.max(0, it.getRoomBytes() - it.getUsedBytes())).sum(),
+          label);
+      out.gauge(
+          "kind_jobs_failed",
+          "Jobs of the kind that have failed on a worker.",
+          workers.stream().mapToLong(it -> it.getFailedJobsOrDefault(kind, 0)).sum(),
+          label);
+    }
+  }
+
+  private void addKinds(KindCensus.Result counted) {
+    out.gauge(
+        "sink_kinds_age_seconds",
+        "How long ago the count by kind began.",
+        counted.sinceBegun().elapsed().toMillis() / 1e3);
+    counted
+        .kinds()
+        .forEach((kind, count) -> {
+          String[] label = {"kind", kind};
+          out.gauge("sink_kind_jobs", "Jobs that have not ended.", count.getJobs(), label);
+          out.gauge("sink_kind_jobs_paused", "Jobs that are paused.", count.getPaused(), label);
+          out.gauge(
+              "sink_kind_inbox_instructions",
+              "Instructions that no step has consumed.",
+              count.getInstructions(),
+              label);
+          out.gauge(
+              "sink_kind_fullest_inbox_instructions",
+              "The most that one job has waiting.",
+              count.getMostInstructions(),
+              label);
+          out.gauge(
+              "sink_kind_oldest_instruction_seconds",
+              "How long the oldest of them had waited.",
+              count.getOldestInstructionMs() / 1e3,
+              label);
+        });
   }
 
   private void addProtection(Protection protection) {

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import custody.api.Caller;
 import custody.api.CreateJobReply;
+import custody.api.HeadsReply;
+import custody.api.KindCount;
 import custody.api.LinkInfo;
 import custody.api.Refusal;
 import custody.api.ReplicaInfo;
@@ -81,6 +83,11 @@ class HttpFrontTest implements Backend {
   @Override
   public List<CompletableFuture<Reply>> call(Caller caller, Origin origin, List<Request> requests) {
     requests.forEach(request -> calls.add(new Call(caller, request)));
+    if (requests.stream().anyMatch(it -> it.getListHeads().getByKind())) {
+      var page =
+          HeadsReply.newBuilder().putKinds("netting", KindCount.newBuilder().setPaused(3).build());
+      return List.of(completedFuture(Reply.newBuilder().setListHeads(page).build()));
+    }
     return Collections.nCopies(requests.size(), answer);
   }
 
@@ -304,6 +311,7 @@ class HttpFrontTest implements Backend {
             "custody_moves_admitted_total{peer=\"z02\",site=\"z01\"} 3.0");
     assertThat(ofSink).contains("le=\"0.05\"} 1\n", "le=\"0.25\"} 2\n", "le=\"+Inf\"} 3\n");
     assertThat(ofSink).contains("custody_sink_database_lag_payments{site=\"z01\"} 5.0");
+    assertThat(ofSink).contains("custody_sink_kind_jobs_paused{kind=\"netting\",site=\"z01\"} 3.0");
     promtool(ofZone, "check", "metrics");
     promtool(ofSink, "check", "metrics");
     assertThat(Pattern.compile("custody_\\w+").matcher(Files.readString(ALERTS)).results())

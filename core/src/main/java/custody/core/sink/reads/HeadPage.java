@@ -1,6 +1,7 @@
 package custody.core.sink.reads;
 
 import custody.api.HeadsReply;
+import custody.api.KindCounts;
 import custody.api.Limits;
 import custody.api.ListHeadsRequest;
 import custody.api.Reply;
@@ -30,6 +31,7 @@ public record HeadPage(
             ? Limits.PAGE_ITEMS
             : Math.min(request.getLimit(), Limits.PAGE_HEADS);
     var page = HeadsReply.newBuilder().setGuarded(true);
+    var kinds = new KindCounts();
     var visitor =
         new Predicate<SinkJob>() {
           int bytes;
@@ -49,6 +51,9 @@ public record HeadPage(
             if (isWanted && request.getCountOnly()) {
               page.setCount(page.getCount() + 1);
               Overdue.count(shown, OVERDUE_MS, nowMs, page);
+              if (request.getByKind()) {
+                kinds.add(shown, nowMs);
+              }
             } else if (isWanted) {
               page.addJobs(shown);
               bytes += job.getSerializedSize();
@@ -59,7 +64,7 @@ public record HeadPage(
           }
         };
     JobTable.visitAfter(rows, Listings.idOrEmpty("after", request.getAfter()), visitor);
-    return Reply.newBuilder().setListHeads(page);
+    return Reply.newBuilder().setListHeads(page.putAllKinds(kinds.toMap()));
   }
 
   /** A stranded job that has paid its final step owes nothing, and must not be created again. */
