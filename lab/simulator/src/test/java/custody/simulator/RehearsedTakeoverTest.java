@@ -118,7 +118,7 @@ class RehearsedTakeoverTest extends Script {
     takeOver(z1);
     takeOver(z2);
     until(() -> Stream.of(JOB, "moved-since", "of-z2").allMatch(z3.view()::holds));
-    assertThat(world.lineages.withHash(z3.view().head(JOB).getHash()).getReason())
+    assertThat(requireNonNull(world.lineages.withHash(z3.view().head(JOB).getHash())).getReason())
         .isEqualTo("fire");
     network.heal();
     seconds(10);
