@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 
 /** Makes one call for each of many jobs, a window at a time, and accounts for every one. */
@@ -29,9 +28,6 @@ final class Bulk {
   // Each zone has its own window, so a file that is sorted by zone keeps them all busy.
   static final int WINDOW = 4000;
   private static final int ALL_WINDOWS = 32_000;
-
-  /** Room for the heaviest item. */
-  private static final int LEAST_WINDOW = 500;
 
   private static final int PROBLEMS_SHOWN = 100;
 
@@ -99,7 +95,7 @@ final class Bulk {
     int window =
         items.isEmpty()
             ? 0
-            : Math.clamp(items.getFirst().allWindows() / byZone.size(), LEAST_WINDOW, WINDOW);
+            : Math.clamp(items.getFirst().allWindows() / byZone.size(), CallWindow.LEAST, WINDOW);
     try (var progress = new ProgressBar(label, items.size())) {
       byZone.stream()
           .map(some ->
@@ -117,10 +113,10 @@ final class Bulk {
    */
   private <T extends Item> void feed(
       List<T> items, int size, Function<T, CompletableFuture<Outcome>> call, ProgressBar progress) {
-    var window = new Semaphore(size);
+    var window = new CallWindow(size, System::nanoTime);
     Set<Integer> givenUp = ConcurrentHashMap.newKeySet();
     for (T item : items) {
-      window.acquireUninterruptibly(item.weight());
+      window.open(item.weight());
       int shard = shards.indexOf(item.job());
       CompletableFuture<Outcome> outcome =
           givenUp.contains(shard)
@@ -133,10 +129,10 @@ final class Bulk {
             }
             count(item, ended);
             progress.advance();
-            window.release(item.weight());
+            window.onAnswered(item.weight());
           });
     }
-    window.acquireUninterruptibly(size);
+    window.awaitAllAnswers();
   }
 
   /** Reports a dry run. */
