@@ -339,7 +339,8 @@ final class RowCopier {
     } else {
       failures++;
     }
-    discard();
+    // Until Raft has taken the news, each heartbeat still asks for a copy.
+    threads.onRaft(() -> inBackground(this::discard));
   }
 
   private void discard() throws IOException {
