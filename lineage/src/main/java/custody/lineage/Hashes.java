@@ -20,7 +20,17 @@ public final class Hashes {
   private static final ThreadLocal<byte[]> PARTS =
       ThreadLocal.withInitial(() -> new byte[32 << 10]);
 
+  private static volatile boolean isAlwaysNative;
+
   private Hashes() {}
+
+  /**
+   * Has AWS-LC hash short inputs too. In a JVM that never optimizes its code that is four to six
+   * times as fast, and in any other it is slower.
+   */
+  public static void alwaysUseNativeCode() {
+    isAlwaysNative = true;
+  }
 
   public static ByteString sha256(ByteString data) {
     return HASHERS.get().add(data).finish();
@@ -142,6 +152,9 @@ public final class Hashes {
     }
 
     private void update() {
+      if (isAlwaysNative) {
+        digest = ofStates();
+      }
       digest.update(gathered, 0, size);
       size = 0;
     }

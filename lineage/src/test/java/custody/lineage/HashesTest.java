@@ -9,7 +9,13 @@ import org.junit.jupiter.api.Test;
 
 class HashesTest {
   @Test
-  void smallAndBigStatesInTurnHashAsSha256Does() {
+  void smallAndBigStatesInTurnHashAsSha256DoesWhicheverCodeHashesThem() {
+    checkSizes();
+    Hashes.alwaysUseNativeCode();
+    checkSizes();
+  }
+
+  private static void checkSizes() {
     var random = new Random(1);
     for (int size : new int[] {0, 496, 497, 1, 512, 513, 100_000, 64, 4 << 20, 0}) {
       var bytes = new byte[Hashes.SALT_BYTES + size];

@@ -56,6 +56,11 @@ public final class Optimizer {
     Thread.ofPlatform().name("priority").daemon().start(() -> find().lowerPriority());
   }
 
+  /** Whether this JVM will never optimize its code. */
+  public static boolean isAbsent() {
+    return !find().exists();
+  }
+
   boolean exists() {
     return !threads.isEmpty();
   }

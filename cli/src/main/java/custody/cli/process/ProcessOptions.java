@@ -7,6 +7,7 @@ import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Logging;
 import custody.cli.practice.Optimizer;
+import custody.lineage.Hashes;
 import custody.replication.RemovedException;
 import custody.server.http.HttpListener;
 import custody.transport.Addresses;
@@ -97,6 +98,9 @@ final class ProcessOptions {
     }
     Logging.asJsonLines(self.toString());
     Optimizer.putLast();
+    if (Optimizer.isAbsent()) {
+      Hashes.alwaysUseNativeCode();
+    }
   }
 
   /** Has SIGTERM and SIGINT close the process. */
