@@ -26,6 +26,11 @@ public final class MerkleTree {
   private int unflushedLevels;
   private long size;
 
+  /** A leader asks for each root twice: to sign it, and to check the others' signatures. */
+  private ByteString lastRoot = Proofs.EMPTY_ROOT;
+
+  private long lastRootSize;
+
   /** Opens the tree whose first {@code size} leaves were flushed to the store. */
   public MerkleTree(TileStore store, long size) {
     this.store = store;
@@ -71,7 +76,11 @@ public final class MerkleTree {
   /** The root over the first {@code size} leaves. */
   public ByteString root(long size) {
     Objects.checkFromToIndex(0, size, this.size);
-    return size == 0 ? Proofs.EMPTY_ROOT : hash(0, size);
+    if (size != lastRootSize) {
+      lastRoot = size == 0 ? Proofs.EMPTY_ROOT : hash(0, size);
+      lastRootSize = size;
+    }
+    return lastRoot;
   }
 
   /** A bundle's proof of these leaves, in the tree of the first {@code size}. */

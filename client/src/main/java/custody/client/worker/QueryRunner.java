@@ -94,7 +94,9 @@ final class QueryRunner implements AutoCloseable {
   }
 
   List<String> kindsThatHang() {
-    return running.stream().filter(it -> it.isHung).map(it -> it.task.kind()).distinct().toList();
+    return running.isEmpty()
+        ? List.of()
+        : running.stream().filter(it -> it.isHung).map(it -> it.task.kind()).distinct().toList();
   }
 
   @Override

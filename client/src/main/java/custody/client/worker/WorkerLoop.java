@@ -54,6 +54,7 @@ final class WorkerLoop {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
   private static final long RETRY_FULL_STREAM_MS = 2;
   private static final long STATUS_EVERY_MS = 250;
+  private static final long REFRESH_EVERY_MS = 1000;
   private static final long WARN_EVERY_MS = 10_000;
 
   /** A worker that is leaving waits this long for the zone to take another job. */
@@ -80,6 +81,7 @@ final class WorkerLoop {
   private @Nullable Future<?> alarm;
   private long alarmMs;
   private long statusAtMs;
+  private long refreshAtMs;
   private long warnAtMs;
   private long warnOfSinkAtMs;
 
@@ -250,6 +252,9 @@ final class WorkerLoop {
     if (nowMs >= statusAtMs) {
       status = core.status(nowMs);
       statusAtMs = nowMs + STATUS_EVERY_MS;
+    }
+    if (nowMs >= refreshAtMs) {
+      refreshAtMs = nowMs + REFRESH_EVERY_MS;
       federation.refresh();
       describeSites();
     }

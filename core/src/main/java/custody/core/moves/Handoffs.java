@@ -29,10 +29,10 @@ public final class Handoffs {
 
   /** Of the recent ones, by nearest rank, so that it never rounds down. */
   public double percentile(int percent) {
+    long sinceMs = term.nowMs() - RECENT_MS;
     long[] sorted =
-        IntStream.range(0, recentMs.length)
-            .limit(count)
-            .filter(i -> term.nowMs() - endedMs[i] <= RECENT_MS)
+        IntStream.range(0, (int) Math.min(count, recentMs.length))
+            .filter(i -> endedMs[i] >= sinceMs)
             .mapToLong(i -> recentMs[i])
             .sorted()
             .toArray();

@@ -14,6 +14,7 @@ import custody.api.Site;
 import custody.api.ZoneRecovery;
 import custody.core.Feature;
 import custody.core.Key;
+import custody.core.Lru;
 import custody.core.Refused;
 import custody.core.log.AbortsAdopted;
 import custody.core.rows.JobRow.Standing;
@@ -46,6 +47,9 @@ public final class Restoration {
   private final ZoneState zone;
   private final ZoneRow.Builder row;
   private final AdvertVersions adverts;
+
+  /** Preparing a key costs several times as much as a tag. */
+  private final Lru<ByteString, HashFunction> hmacByKey = new Lru<>(1);
 
   /** What this process has found as leader. No entry is applied by it. */
   private String unlogged = "";
@@ -273,7 +277,7 @@ public final class Restoration {
   }
 
   private HashFunction hmac() {
-    return Hashing.hmacSha256(row.getAdvertTagKey().toByteArray());
+    return hmacByKey.get(row.getAdvertTagKey(), key -> Hashing.hmacSha256(key.toByteArray()));
   }
 
   private static boolean matches(ByteString ownTag, ByteString shown) {
