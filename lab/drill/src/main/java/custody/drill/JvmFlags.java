@@ -59,7 +59,7 @@ final class JvmFlags {
 
   private JvmFlags() {}
 
-  static List<String> of(Node node, ClusterPlan plan) {
+  static List<String> of(Node node, ClusterPlan plan, boolean isRestart) {
     var flags =
         new ArrayList<>(
             isCrowded(plan) ? crowdedCollector(node, plan) : usualCollector(node, plan));
@@ -79,8 +79,9 @@ final class JvmFlags {
     if (isCrowdedByShards || (!node.isOfSink() && plan.zones() > cores / 2)) {
       // So many processes would take minutes to optimize their code, and again after restarts.
       flags.add("-XX:TieredStopAtLevel=1");
-      if (plan.zones() >= MANY_ZONES) {
-        // Its code would take long to earn compiling. This doubles the compiler's cost at a start.
+      if (plan.zones() >= MANY_ZONES && !isRestart) {
+        // Its code would take minutes to earn compiling. This doubles the compiler's cost, which a
+        // new cluster pays before its traffic, and a restarted process could not afford amid it.
         flags.add("-XX:CompileThresholdScaling=0.1");
       }
     }

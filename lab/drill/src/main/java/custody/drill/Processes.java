@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Starts a cluster's processes and finds them again, also those that an earlier run started. */
@@ -23,6 +24,7 @@ final class Processes implements AutoCloseable {
   private final Launcher launcher;
   private final Tether tether;
   private final Map<Node, Process> children = new ConcurrentHashMap<>();
+  private final Set<Node> everStarted = ConcurrentHashMap.newKeySet();
 
   Processes(ClusterLayout layout, ClusterPlan plan, boolean offsiteLog, Launcher launcher)
       throws IOException {
@@ -55,7 +57,7 @@ final class Processes implements AutoCloseable {
     command.addAll(launcher.java());
     command.addAll(markers(node));
     command.addAll(launcher.jvmFlags());
-    command.addAll(JvmFlags.of(node, plan));
+    command.addAll(JvmFlags.of(node, plan, /* isRestart= */ !everStarted.add(node)));
     command.add(Launcher.MAIN_CLASS);
     if (node.isReplica()) {
       command.add(node.isOfSink() ? "sink" : "node");

@@ -49,7 +49,7 @@ class JvmFlagsTest {
             + Files.readString(Path.of("../../cli/src/main/sh/custody"));
     for (Node node : List.of(REPLICA, Node.replica("sink", 1), Node.worker("z01", 1))) {
       ClusterPlan plan = ClusterPlan.ofZones(zones);
-      var flags = new ArrayList<>(JvmFlags.of(node, plan));
+      var flags = new ArrayList<>(JvmFlags.of(node, plan, /* isRestart= */ false));
       bothCollectors(node, plan).forEach(flags::addAll);
       assertThat(flags)
           .allSatisfy(flag -> assertThat(known).contains(flag.replaceAll("\\d+m?$", "")));
