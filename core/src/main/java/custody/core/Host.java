@@ -23,6 +23,11 @@ public interface Host {
     return 0;
   }
 
+  /** How many seconds the replica has taken to get one of CPU, for several seconds now. */
+  default double lastingSlowdown() {
+    return 1;
+  }
+
   /** Appends to the log. Entries are applied in this order until the leader is deposed. */
   void propose(Entry entry);
 

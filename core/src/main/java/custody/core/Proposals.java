@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -44,17 +45,24 @@ public final class Proposals<R> {
   private int entriesInFlight = ENTRIES_IN_FLIGHT;
   private int bulkEntriesInFlight;
   private long dueMs = Long.MAX_VALUE;
+  private boolean hasNewCommand;
 
   /** Each entry states the format that the site has when it is proposed. */
   public Proposals(Host host, Supplier<Format> format) {
+    this(host, format, () -> 1);
+  }
+
+  /** For a zone, whose moves can wait when CPU is scarce. The sink's payments cannot. */
+  public Proposals(Host host, Supplier<Format> format, DoubleSupplier lastingSlowdown) {
     this.host = host;
     this.format = format;
-    this.gathering = new Gathering(host);
+    this.gathering = new Gathering(host, lastingSlowdown);
   }
 
   public void submit(Command.Builder command, Consumer<R> applied) {
     ordered.add(command.build(), applied);
     dueMs = Long.MIN_VALUE;
+    hasNewCommand = true;
   }
 
   public void submit(Command.Builder command) {
@@ -109,7 +117,16 @@ public final class Proposals<R> {
     return bulk.bytes > BACKLOG_BYTES;
   }
 
+  /** Whether commands will gather for long yet, since the machine is starved of CPU. */
+  public boolean isNextEntryFarOff() {
+    return gathering.isFarFromOver();
+  }
+
   public void flush() {
+    if (hasNewCommand) {
+      hasNewCommand = false;
+      gathering.onTurnWithCommands();
+    }
     while (isBulkEntryDue() || isOrderedEntryDue()) {
       var commands = new ArrayList<Command>();
       boolean withBulk = ordered.takeInto(commands) <= SHARED_BYTES && isBulkEntryDue();

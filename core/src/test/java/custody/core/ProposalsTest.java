@@ -81,6 +81,40 @@ class ProposalsTest {
   }
 
   @Test
+  void starvedOfCpuTheGapGrowsOnlyWhileItGathersCommands() {
+    var starved = new Proposals<String>(host, () -> Format.NEWEST, () -> 20);
+    host.cpuWaitShare = 0.5;
+
+    int ofManyCallers = countEntries(starved, /* hasOneCaller= */ false);
+    boolean wasFarOff = starved.isNextEntryFarOff();
+    int ofOneCaller = countEntries(starved, /* hasOneCaller= */ true);
+
+    assertThat(ofManyCallers).isBetween(24, 26);
+    assertThat(wasFarOff).isTrue();
+    assertThat(ofOneCaller).isGreaterThan(150);
+    assertThat(starved.isNextEntryFarOff()).isFalse();
+  }
+
+  /** In ten seconds, after as many to settle. It ends just after an entry. */
+  private int countEntries(Proposals<String> starved, boolean hasOneCaller) {
+    int entries = 0;
+    boolean isAnswered = true;
+    for (int ms = 0; ms < 20_000 || !isAnswered; ms += 10) {
+      host.nowMs += 10;
+      if (isAnswered || !hasOneCaller) {
+        starved.submit(command("move"));
+      }
+      starved.flush();
+      isAnswered = !host.proposed.isEmpty();
+      if (isAnswered) {
+        starved.onApplied(nCopies(host.proposed.removeFirst().getCommandsCount(), "ok"));
+        entries += ms >= 10_000 ? 1 : 0;
+      }
+    }
+    return entries;
+  }
+
+  @Test
   void anUnhurriedCommandRidesAheadOfTheNextUrgentOne() {
     proposals.submitUnhurried(command("unhurried"), heard::add);
     proposals.flush();

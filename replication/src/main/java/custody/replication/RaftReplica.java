@@ -71,6 +71,7 @@ final class RaftReplica<E> implements Replica {
   private volatile View view;
   private volatile List<Member> stragglers = List.of();
   private volatile double slowdown = 1;
+  private volatile double lastingSlowdown = 1;
   private volatile double cpuWaitShare;
   private volatile @Nullable Throwable failure;
   private boolean retiring;
@@ -239,6 +240,11 @@ final class RaftReplica<E> implements Replica {
   }
 
   @Override
+  public double lastingSlowdown() {
+    return lastingSlowdown;
+  }
+
+  @Override
   public double cpuWaitShare() {
     return cpuWaitShare;
   }
@@ -319,6 +325,7 @@ final class RaftReplica<E> implements Replica {
     raft.tick();
     stragglers = raft.stragglers();
     slowdown = raft.slowdown();
+    lastingSlowdown = raft.lastingSlowdown();
     double shareBefore = cpuWaitShare;
     cpuWaitShare = shareBefore + (late.waiting() - shareBefore) / CPU_WAIT_TICKS;
     compactor.tick(view.voters());

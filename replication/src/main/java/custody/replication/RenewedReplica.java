@@ -169,6 +169,11 @@ final class RenewedReplica implements Replica {
   }
 
   @Override
+  public double lastingSlowdown() {
+    return current.lastingSlowdown();
+  }
+
+  @Override
   public double cpuWaitShare() {
     return current.cpuWaitShare();
   }

@@ -86,6 +86,9 @@ public interface Replica extends AutoCloseable {
   /** How many seconds its thread has lately taken to get one of CPU. It is 1 on a quiet machine. */
   double slowdown();
 
+  /** The same, but it takes seconds to rise, so that a burst of work does not count. */
+  double lastingSlowdown();
+
   /** The share of the last few ticks in which its thread had work, and waited for a core. */
   double cpuWaitShare();
 

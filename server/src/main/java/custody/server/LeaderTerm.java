@@ -221,6 +221,11 @@ final class LeaderTerm implements Host, Loop.Chores {
   }
 
   @Override
+  public double lastingSlowdown() {
+    return replica.lastingSlowdown();
+  }
+
+  @Override
   public double cpuWaitShare() {
     return replica.cpuWaitShare();
   }

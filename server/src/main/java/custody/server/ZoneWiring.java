@@ -237,6 +237,11 @@ final class ZoneWiring implements ZoneHost {
   }
 
   @Override
+  public double lastingSlowdown() {
+    return host.lastingSlowdown();
+  }
+
+  @Override
   public double cpuWaitShare() {
     return host.cpuWaitShare();
   }

@@ -137,8 +137,9 @@ final class Waiting {
     return notYet == null ? null : route.zone() + " to be able to pay: " + notYet;
   }
 
+  /** While commands gather, so do moves: their jobs pay on, and then share a Stop's message. */
   void flush() {
-    if (count > 0) {
+    if (count >= Run.MAX_JOBS || (count > 0 && !term.proposals().isNextEntryFarOff())) {
       lines.forEach(this::startFrom);
     }
   }

@@ -32,7 +32,13 @@ public record Term(
     WorkerPool pool) {
 
   public Term(long number, ZoneState state, ZoneHost host, Map<Setting, Integer> settings) {
-    this(number, state, host, settings, new Proposals<>(host, state::format), new JobNotes());
+    this(
+        number,
+        state,
+        host,
+        settings,
+        new Proposals<>(host, state::format, host::lastingSlowdown),
+        new JobNotes());
   }
 
   private Term(

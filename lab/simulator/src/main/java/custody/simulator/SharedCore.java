@@ -19,6 +19,7 @@ final class SharedCore {
   private final Map<String, Waits> waitsBySite = new HashMap<>();
   private double entryMs;
   private double commandMs;
+  private int busyThreads;
   private double freeAtMs;
   private double usedMs;
 
@@ -31,11 +32,21 @@ final class SharedCore {
     commandMs = ofCommandMs;
   }
 
+  /** Threads that never sleep, as in a JVM that is starting. Each runs as long as an entry does. */
+  void setBusyThreads(int threads) {
+    busyThreads = threads;
+  }
+
+  /** The waits for other sites come and go, and do not count. */
+  double lastingSlowdown() {
+    return 1 + busyThreads;
+  }
+
   /** Returns how long from now the entry will have had its turn. */
   long spendOn(String site, Entry entry) {
     double costMs = entryMs + commandMs * entry.getCommandsCount();
     double nowMs = (double) time.nowMs();
-    double beginsMs = Math.max(freeAtMs, nowMs);
+    double beginsMs = Math.max(freeAtMs, nowMs + busyThreads * costMs);
     Waits before = waitsBySite.getOrDefault(site, new Waits(0, 0));
     double waitedMs = beginsMs - Math.max(before.untilMs(), nowMs);
     waitsBySite.put(site, new Waits(1 - (1 - waitShare(site)) * fading(waitedMs), beginsMs));

@@ -139,6 +139,11 @@ abstract class Term implements Host {
   }
 
   @Override
+  public double lastingSlowdown() {
+    return world.core.lastingSlowdown();
+  }
+
+  @Override
   public double cpuWaitShare() {
     return world.core.waitShare(site.name);
   }

@@ -15,6 +15,7 @@ class CpuBudgetTest extends Script {
 
   private static final double COMMAND_MS = 0.05;
   private static final int SECONDS = 3;
+  private static final int RESTARTS_THREADS = 12;
 
   private record Result(double cpuMsPerMove, double shareOfCore, long slowestMs) {}
 
@@ -30,6 +31,39 @@ class CpuBudgetTest extends Script {
     assertThat(flood.shareOfCore()).as("the share of the core that moves take").isLessThan(0.9);
     assertThat(flood.slowestMs()).isLessThan(500);
     assertThat(after.slowestMs()).isLessThanOrEqualTo(calm.slowestMs() + 10);
+  }
+
+  /** The rate is that of three zones at the peak of forty. */
+  @Test
+  void besideRestartsMovesLeaveMostOfTheirCpuToThoseAndAreQuickAgainAfterwards() {
+    Result calm = offer(40);
+    world.core.setBusyThreads(RESTARTS_THREADS);
+    var _ = offer(40);
+    Result starved = offer(40);
+    world.core.setBusyThreads(0);
+    Result after = offer(40);
+
+    assertThat(starved.cpuMsPerMove())
+        .as("the CPU of a move beside restarts")
+        .isLessThan(0.2 * calm.cpuMsPerMove());
+    assertThat(starved.slowestMs()).isLessThan(2000);
+    assertThat(after.slowestMs()).isLessThanOrEqualTo(calm.slowestMs() + 50);
+  }
+
+  @Test
+  void aCallerThatWaitsForEachAnswerIsNotMadeToWaitForOthers() {
+    String job = createJobs(z1, "lone", 1, 600_000).getFirst();
+    List<SimulatedZone> ends = List.of(z1, z2);
+    world.core.setCosts(ENTRY_MS, COMMAND_MS);
+    world.core.setBusyThreads(RESTARTS_THREADS);
+    long beganMs = world.time.nowMs();
+
+    for (int hop = 0; hop < 100; hop++) {
+      String to = ends.get((hop + 1) % 2).name;
+      assertThat(ends.get(hop % 2).operator.move(job, to).outcome()).isEqualTo(DONE);
+    }
+
+    assertThat((world.time.nowMs() - beganMs) / 100).as("ms for a move").isLessThan(400);
   }
 
   /** Each zone sends a third of the moves, to the next. */

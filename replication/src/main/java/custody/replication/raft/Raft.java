@@ -120,6 +120,11 @@ public final class Raft {
     return node.replicaHealth.slowdown();
   }
 
+  /** The same, but it takes seconds to rise. */
+  public double lastingSlowdown() {
+    return node.replicaHealth.lastingSlowdown();
+  }
+
   /** All to whom it may send requests. */
   public Set<Member> contacts() {
     Set<Member> contacts =

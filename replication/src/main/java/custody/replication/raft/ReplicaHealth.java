@@ -32,6 +32,9 @@ final class ReplicaHealth {
   /** A thread that has hardly run says little about how long it must wait to. */
   private static final double LEAST_WORKING = 0.001;
 
+  /** Longer than a burst of moves lasts. */
+  private static final int LASTING_TICKS = 80;
+
   /** So that every wait which contention lengthens still ends. */
   private static final double MOST_SLOWDOWN = 20;
 
@@ -49,6 +52,7 @@ final class ReplicaHealth {
   private double working;
   private double waitingNow;
   private double waiting;
+  private double lastingSlowdown = 1;
 
   /** As much of that as came with the stalls. Waits from before they began excuse none. */
   private double waitingInStalls;
@@ -136,6 +140,7 @@ final class ReplicaHealth {
     working += (workingNow - working) * weight;
     waiting += (waitingNow - waiting) * weight;
     waitingInStalls = Math.min(stalled, waitingInStalls + (waitingNow - waitingInStalls) * weight);
+    lastingSlowdown += (slowdown() - lastingSlowdown) * weight(late, LASTING_TICKS);
     delayTicks = 0;
     stallTicks = 0;
     now++;
@@ -168,6 +173,11 @@ final class ReplicaHealth {
    */
   double slowdown() {
     return Math.min(MOST_SLOWDOWN, 1 + waiting / Math.max(LEAST_WORKING, working));
+  }
+
+  /** As {@link #slowdown}, but it takes seconds to rise. */
+  double lastingSlowdown() {
+    return Math.min(lastingSlowdown, slowdown());
   }
 
   /**
