@@ -32,8 +32,10 @@ record CopyHandOver(CustodyClient client, String closed) {
     List<Kept> kept = ask(holders);
     long total = leaving(kept);
     try (var progress = new ProgressBar("Handing over standby copies", total)) {
-      for (long before = Long.MAX_VALUE; leaving(kept) > 0 && leaving(kept) < before; ) {
-        long left = before = leaving(kept);
+      long before = Long.MAX_VALUE;
+      while (leaving(kept) > 0 && leaving(kept) < before) {
+        long left = leaving(kept);
+        before = left;
         progress.update(total - left, total, "");
         kept = Await.poll(client.timeout(), POLL, () -> ask(holders), it -> leaving(it) < left);
       }
