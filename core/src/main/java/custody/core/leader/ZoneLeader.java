@@ -570,6 +570,7 @@ public final class ZoneLeader implements Leader {
         workers.onCompared();
       }
       workers.flush();
+      takeovers.flush();
       standbys.flush();
       term.logged().flush();
     }

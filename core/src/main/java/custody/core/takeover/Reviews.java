@@ -5,6 +5,7 @@ import custody.api.Request;
 import custody.api.SinkJob;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** Looks jobs up at one shard in batches, a few at a time, and has each batch reviewed. */
 final class Reviews {
@@ -32,6 +33,11 @@ final class Reviews {
 
   /** Asks until the shard answers. */
   void lookUp(List<String> jobs, Consumer<Review> done) {
+    lookUp(jobs, all -> all, done);
+  }
+
+  /** The same, but it reviews only the jobs that {@code choose} returns. */
+  void lookUp(List<String> jobs, UnaryOperator<List<SinkJob>> choose, Consumer<Review> done) {
     if (jobs.isEmpty()) {
       return;
     }
@@ -43,9 +49,9 @@ final class Reviews {
             reply -> {
               underWay--;
               if (reply.hasGetHeads()) {
-                review(reply.getGetHeads().getJobsList(), done);
+                review(choose.apply(reply.getGetHeads().getJobsList()), done);
               } else {
-                lookUp(jobs, done);
+                lookUp(jobs, choose, done);
               }
             });
   }

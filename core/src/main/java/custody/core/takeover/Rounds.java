@@ -50,6 +50,10 @@ final class Rounds {
     return absences.isEmpty() || (idleRounds >= IDLE_ROUNDS_AT_END && reviews.isIdle());
   }
 
+  boolean canGoOn() {
+    return round != null && round.canGoOn();
+  }
+
   void tick() {
     restartIfChanged();
     long nowMs = context.term().nowMs();

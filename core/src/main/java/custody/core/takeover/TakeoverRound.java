@@ -1,5 +1,6 @@
 package custody.core.takeover;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import custody.api.Absence;
 import custody.api.HeadsReply;
@@ -7,6 +8,7 @@ import custody.api.Limits;
 import custody.api.ListHeadsRequest;
 import custody.api.PeerCall;
 import custody.api.Request;
+import custody.api.SinkJob;
 import custody.core.peers.Neighbour;
 import custody.core.term.Lane;
 import custody.core.zone.Transfer;
@@ -18,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>The zone looks up its transfers to them, and its copies from them. That is nearly all.
+ *       If the copies are many, it takes over the jobs that are due first.
  *   <li>A standby then lists what still waits at the shard. It fetches the states that it lacks,
  *       and tells other zones of the moves that wait for them.
  * </ol>
@@ -35,6 +39,7 @@ final class TakeoverRound {
   private final Predicate<String> isOfShard;
   private final Consumer<List<String>> fetch;
   private final Iterator<List<String>> transfers;
+  private final LaterJobs later;
 
   /** The absent zones whose standby this one is, until each has been listed. */
   private final Deque<String> toList = new ArrayDeque<>();
@@ -59,6 +64,7 @@ final class TakeoverRound {
     this.isOfShard = isOfShard;
     this.fetch = fetch;
     this.fetchesLeft = mostFetches;
+    this.later = new LaterJobs(context.shard());
     ZoneState zone = context.term().state();
     absences.stream()
         .filter(it -> it.getStandbysList().contains(zone.name()))
@@ -84,6 +90,11 @@ final class TakeoverRound {
     return waitingJobs;
   }
 
+  /** Whether it is amid many copies, and need not wait for a tick to look up more. */
+  boolean canGoOn() {
+    return (!Strings.isNullOrEmpty(copiesAfter) || !later.isEmpty()) && reviews.hasRoom();
+  }
+
   /** Does a little, and returns whether the round is over. */
   boolean tick() {
     if (!reviews.hasRoom() || awaitsPage) {
@@ -92,6 +103,8 @@ final class TakeoverRound {
       reviews.lookUp(transfers.next(), this::onReviewed);
     } else if (copiesAfter != null) {
       lookUpCopies(copiesAfter);
+    } else if (!later.isEmpty()) {
+      reviews.lookUp(later.take(Reviews.BATCH_JOBS), this::onReviewed);
     } else if (toList.isEmpty()) {
       return reviews.isIdle();
     } else if (isListing || reviews.isIdle()) {
@@ -116,8 +129,11 @@ final class TakeoverRound {
                   }
                 });
     copiesAfter = next.isEmpty() ? null : next;
+    // One page of jobs starts all at once, so another round trip would only delay some.
+    UnaryOperator<List<SinkJob>> choose =
+        after.isEmpty() && next.isEmpty() ? all -> all : later::putOffSome;
     Lists.partition(jobs, Reviews.BATCH_JOBS)
-        .forEach(batch -> reviews.lookUp(batch, this::onReviewed));
+        .forEach(batch -> reviews.lookUp(batch, choose, this::onReviewed));
   }
 
   private void listPage() {

@@ -113,6 +113,14 @@ public final class Takeovers {
     }
   }
 
+  public void flush() {
+    for (AtShard shard : shards) {
+      if (shard.rounds().canGoOn() && canWork(shard)) {
+        work.request();
+      }
+    }
+  }
+
   private void work() {
     for (AtShard shard : shards) {
       if (canWork(shard)) {

@@ -38,7 +38,8 @@ public final class Overdue {
     return isLate && job.hasHead() && !job.getFinished() && !job.getPaused();
   }
 
-  private static long dueMs(SinkJob job) {
+  /** When its next step is due, unless it is paused or finished. */
+  public static long dueMs(SinkJob job) {
     LiveState live = job.getLive();
     long dueMs = Math.max(job.getDueMs(), live.getUntilMs());
     return live.getWakes() && live.getOldestMs() > 0 ? Math.min(dueMs, live.getOldestMs()) : dueMs;
