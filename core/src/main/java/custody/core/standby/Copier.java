@@ -3,6 +3,7 @@ package custody.core.standby;
 import com.google.common.collect.Iterables;
 import custody.api.CopyPosition;
 import custody.api.CopyReport;
+import custody.api.RecordType;
 import custody.core.log.Command;
 import custody.core.log.PlaceCopies;
 import custody.core.peers.Neighbours;
@@ -28,6 +29,9 @@ final class Copier implements CopyStream.Listener {
   /** New jobs wait this long for others to share a call with. */
   private static final int BATCH_MS = 500;
 
+  /** Half of the {@link Deadline}'s patience, and longer than a million jobs' takeover. */
+  private static final int LONGEST_WAIT_FOR_TAKEOVER_MS = 60_000;
+
   private static final int RETRY_MS = 2000;
   private static final int TURN_MS = 2;
   private static final int JOBS_PER_TURN = 2048;
@@ -43,6 +47,10 @@ final class Copier implements CopyStream.Listener {
   private final Map<String, CopyPlacement> placing = new HashMap<>();
 
   private final SlotQueue gathering = new SlotQueue();
+
+  /** Copying these costs more than starting them, so that waits until the takeover's jobs run. */
+  private final SlotQueue takenOver = new SlotQueue();
+
   private final SlotQueue arrived = new SlotQueue();
   private final SlotQueue resting = new SlotQueue();
   private final SlotQueue backlog = new SlotQueue();
@@ -53,6 +61,7 @@ final class Copier implements CopyStream.Listener {
   private List<String> closed = List.of();
   private boolean isRemaking;
   private long progressedMs;
+  private long takeoverBeganMs;
   private long batchAtMs = Long.MIN_VALUE;
   private long retryAtMs = Long.MIN_VALUE;
 
@@ -63,11 +72,12 @@ final class Copier implements CopyStream.Listener {
     this.reminders = reminders;
     this.deadline = new Deadline(term, BATCH_MS);
     this.progressedMs = term.nowMs();
+    this.takeoverBeganMs = term.nowMs();
   }
 
   /** The held job may be new here. */
   void onChanged(ZoneJob job) {
-    gathering.add(job.slot());
+    (job.type() == RecordType.TAKEOVER ? takenOver : gathering).add(job.slot());
     choices.rollCall().onChanged(job);
   }
 
@@ -126,6 +136,7 @@ final class Copier implements CopyStream.Listener {
     if (nowMs >= batchAtMs) {
       batchAtMs = nowMs + BATCH_MS;
       gathering.moveAllTo(arrived);
+      releaseTakenOver(nowMs);
       deadline.tick();
       progressedMs = choices.countWaiting() == 0 ? nowMs : progressedMs;
     }
@@ -144,6 +155,18 @@ final class Copier implements CopyStream.Listener {
     withdrawals.clear();
     isRemaking &= !backlog.isEmpty();
     streams.values().forEach(CopyStream::flush);
+  }
+
+  private void releaseTakenOver(long nowMs) {
+    if (term.state().takeovers().batches().isEmpty() && !term.pool().hasBacklogOfStarts()) {
+      takeoverBeganMs = nowMs;
+      takenOver.moveAllTo(backlog);
+    } else if (nowMs - takeoverBeganMs >= LONGEST_WAIT_FOR_TAKEOVER_MS) {
+      takenOver.moveAllTo(backlog);
+    } else if (!takenOver.isEmpty()) {
+      // It waits by choice, which is no stall.
+      progressedMs = nowMs;
+    }
   }
 
   /** Call it before a report, which must not take a job that was just barred for an overdue one. */

@@ -198,6 +198,11 @@ public final class WorkerPool {
     unsettled = false;
   }
 
+  /** Whether jobs that no move has stopped wait for a live worker to take their Starts. */
+  public boolean hasBacklogOfStarts() {
+    return links.values().stream().anyMatch(it -> isLive(it) && !it.deferredOthers.jobs.isEmpty());
+  }
+
   /** Whether every live worker has told this leader how big its jobs are. */
   public boolean hasHeardAll() {
     return links.values().stream().allMatch(worker -> worker.isHeard() || !isLive(worker));
