@@ -36,7 +36,9 @@ final class LaterJobs {
       if (waitMs <= SOON_MS) {
         due.add(job);
       } else {
-        byWait.computeIfAbsent(Long.highestOneBit(waitMs), _ -> new ArrayDeque<>()).add(job.getJob());
+        byWait
+            .computeIfAbsent(Long.highestOneBit(waitMs), _ -> new ArrayDeque<>())
+            .add(job.getJob());
       }
     }
     return due;

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * One search for the jobs of one shard that absent zones have left behind.
  *
  * <ol>
- *   <li>The zone looks up its transfers to them, and its copies from them. That is nearly all.
- *       If the copies are many, it takes over the jobs that are due first.
+ *   <li>The zone looks up its transfers to them, and its copies from them. That is nearly all. If
+ *       the copies are many, it takes over the jobs that are due first.
  *   <li>A standby then lists what still waits at the shard. It fetches the states that it lacks,
  *       and tells other zones of the moves that wait for them.
  * </ol>
