@@ -202,10 +202,12 @@ final class Loop implements Executor, AutoCloseable {
   @SuppressWarnings("ReferenceEquality") // It is a marker.
   private boolean runTasks(long untilNanos) {
     boolean hadInput = false;
-    Runnable task;
-    while (!closed && System.nanoTime() - untilNanos < 0 && (task = tasks.poll()) != null) {
+    for (Runnable task; !closed && (task = tasks.poll()) != null; ) {
       task.run();
       hadInput |= task != NO_INPUT;
+      if (hadInput && System.nanoTime() - untilNanos >= 0) {
+        break;
+      }
     }
     return hadInput;
   }

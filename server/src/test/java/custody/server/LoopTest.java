@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -81,6 +82,61 @@ class LoopTest {
 
     assertThat(worksBesideRaft()).isFalse();
     assertThat(next).containsExactly(400);
+  }
+
+  @Test
+  void eachSliceOfABacklogWaitsUntilAStreamHasBeenServedAndFlushed() {
+    var done = new StringBuilder();
+    var ended = new CompletableFuture<String>();
+    // Each message uses up its stream's slice, and so goes to the end of the loop's queue.
+    long[] nowNanos = {0};
+    var stream = new OneAtATime(loop, () -> nowNanos[0] += OneAtATime.SLICE_NANOS);
+    loop.execute(() -> {
+      loop.setChores(flushing(() -> done.append('f')));
+      for (int slice = 0; slice < 3; slice++) {
+        loop.inSpareTime(() -> {
+          done.append('S');
+          IntStream.range(0, 4).forEach(_ -> stream.execute(() -> done.append('m')));
+        });
+      }
+      loop.inSpareTime(() -> ended.complete(done.toString()));
+    });
+
+    assertThat(ended.join()).matches("f+(S(f*m){4}f+){3}");
+  }
+
+  @Test
+  void inputThatNeverPausesDoesNotStarveABacklog() {
+    var turns = new CompletableFuture<Integer>();
+    int[] flushes = {0};
+    loop.execute(() -> {
+      loop.setChores(flushing(() -> {
+        flushes[0]++;
+        if (!turns.isDone()) {
+          loop.execute(() -> {});
+        }
+      }));
+      loop.inSpareTime(() -> turns.complete(flushes[0] + 1));
+    });
+
+    assertThat(turns.join()).isBetween(1, Loop.MOST_TURNS_WITHOUT_SPARE_WORK);
+  }
+
+  private static Loop.Chores flushing(Runnable flush) {
+    return new Loop.Chores() {
+      @Override
+      public void tick() {}
+
+      @Override
+      public void flush() {
+        flush.run();
+      }
+
+      @Override
+      public boolean isPacing() {
+        return false;
+      }
+    };
   }
 
   @Test

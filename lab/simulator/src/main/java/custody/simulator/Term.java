@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One leader of a site, from its election until its process notices that it is over. In between it
@@ -27,6 +28,7 @@ abstract class Term implements Host {
   private final Loop loop;
   private long monotonicSkewMs;
   private long wallSkewMs;
+  private @Nullable Queue<Runnable> spareWork;
   private boolean deposed;
   private boolean workTakesTime;
   private long clockReads;
@@ -117,6 +119,20 @@ abstract class Term implements Host {
   public void aside(Supplier<Runnable> work) {
     Runnable then = work.get();
     world.time.after(1, () -> loop.run(then));
+  }
+
+  /** As if input never paused. Slices of backlogs join this queue, until it is null again. */
+  void withholdSpareTime(@Nullable Queue<Runnable> waiting) {
+    spareWork = waiting;
+  }
+
+  @Override
+  public void inSpareTime(Runnable slice) {
+    if (spareWork == null) {
+      slice.run();
+    } else {
+      spareWork.add(slice);
+    }
   }
 
   @Override

@@ -27,6 +27,7 @@ import custody.api.Shards;
 import custody.api.WriteOffReply;
 import custody.api.WriteOffRequest;
 import custody.core.Setting;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -198,7 +199,7 @@ class TakeoverTest extends Script {
 
   @Test
   void aJobThatMovesInStartsBeforeTheTakenOverJobsThatStillWait() {
-    // A lone worker is sent 48 MiB of states in each round trip, so these need three.
+    // A lone worker is sent 16 MiB of such states in each round trip.
     List<String> big = IntStream.range(0, 104).mapToObj(i -> "big-" + i).toList();
     for (String job : big) {
       z1.operator.create(job, "eu", 86_400_000, PayingJob.FOR_EVER, 1 << 20).await();
@@ -215,6 +216,62 @@ class TakeoverTest extends Script {
     until(() -> worker.epochOf("moved") > 0);
     assertThat(big).as("some still wait").anyMatch(job -> worker.epochOf(job) == 0);
     until(() -> big.stream().allMatch(job -> worker.epochOf(job) > 0));
+  }
+
+  @Test
+  void aStandbyWorksOnATakeoverOnlyInTheTimeThatMovesLeave() {
+    List<String> jobs = createJobs(z1, "eu", 100, 86_400_000);
+    z2.operator.create("moved", "eu").await();
+    seconds(10);
+    var slices = new ArrayDeque<Runnable>();
+    z3.deliver(term -> term.withholdSpareTime(slices));
+
+    takeOver(z1);
+    seconds(2);
+    assertThat(jobs).noneMatch(z3.view()::holds);
+    while (jobs.stream().noneMatch(z3.view()::holds)) {
+      z3.deliver(_ -> slices.remove().run());
+      world.time.runFor(200);
+    }
+    assertThat(z2.operator.move("moved", "z3").outcome()).isEqualTo(Outcome.DONE);
+    until(() -> worker(z3).epochOf("moved") > 0);
+    assertThat(jobs).allMatch(job -> worker(z3).epochOf(job) == 0);
+
+    z3.deliver(term -> {
+      term.withholdSpareTime(null);
+      slices.forEach(Runnable::run);
+    });
+    until(() -> jobs.stream().allMatch(job -> worker(z3).epochOf(job) > 0));
+  }
+
+  @Test
+  void aBigTakeoverBeginsWithTheJobsThatAreDue() {
+    List<String> asleep = createJobs(z1, "eu", 3000, 86_400_000);
+    // These ids come last.
+    List<String> due = createJobs(z1, "us", 10, 5000);
+    seconds(10);
+    takeOver(z1);
+
+    until(() -> asleep.stream().anyMatch(z3.view()::holds));
+    assertThat(due).anyMatch(z3.view()::holds);
+    until(() -> asleep.stream().allMatch(job -> worker(z3).epochOf(job) > 0));
+  }
+
+  @Test
+  void takenOverJobsAreCopiedOnceTheyHaveAllStarted() {
+    z3.operator.setStandbys(0, "z2").await();
+    List<String> big = IntStream.range(0, 104).mapToObj(i -> "big-" + i).toList();
+    for (String job : big) {
+      z1.operator.create(job, "eu", 86_400_000, PayingJob.FOR_EVER, 1 << 20).await();
+    }
+    seconds(10);
+    SimulatedWorker worker = worker(z3);
+    worker.setDelay(400);
+    takeOver(z1);
+
+    until(() -> big.stream().filter(job -> worker.epochOf(job) > 0).count() >= 64);
+    assertThat(big).allMatch(job -> z3.view().standbyOf(job).isEmpty());
+    until(() -> big.stream().allMatch(job -> z3.view().standbyOf(job).equals("z2")));
   }
 
   @Test
