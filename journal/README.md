@@ -118,6 +118,7 @@ Each note records one design decision: the problem, the options with their numbe
 | [speed](speed.md) | Where the first version's time went |
 | [cpu](cpu.md) | The CPU of a move, and of a cold JVM |
 | [event-loop](event-loop.md) | One loop for a replica's work |
+| [spare-time](spare-time.md) | Keeping a takeover from stalling moves, and making it quicker |
 | [move-cost](move-cost.md) | Attempts to halve the cost of a move |
 | [full-size](full-size.md) | Forty zones on one machine, from cold |
 | [overload](overload.md) | Refusing a flood quickly. **Superseded** in part by [runs](runs.md) |

@@ -326,7 +326,6 @@ final class Scheduler {
   }
 
   void flush() {
-    stateBytesThisTurn = 0;
     countUnobeyed();
     for (WorkerLink worker : pool.all()) {
       startDeferred(worker.deferredMoves, () -> true);
@@ -351,6 +350,7 @@ final class Scheduler {
       pool.onPlaced();
     }
     logAssignments();
+    stateBytesThisTurn = 0;
   }
 
   private void countUnobeyed() {
@@ -374,7 +374,6 @@ final class Scheduler {
 
   /** Serves the worker that has the least on its way, so that all are kept busy. */
   private void startBacklog() {
-    stateBytesThisTurn = 0;
     countUnobeyed();
     long endsMs = pool.host.monotonicMs() + BACKLOG_SLICE_MS;
     isStartingBacklog = true;
