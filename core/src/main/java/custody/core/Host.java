@@ -66,7 +66,7 @@ public interface Host {
     askForTurn();
   }
 
-  /** The same for a query, which may take any time, and must not hold up a move's work. */
+  /** The same for reads, which may take any time, and must not hold up a move's work. */
   default void readAside(Supplier<Runnable> query) {
     aside(query);
   }

@@ -9,6 +9,7 @@ import custody.api.Reply;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -42,6 +43,14 @@ public interface Store {
   default <V extends MessageLite> IntFunction<@Nullable V> getAhead(
       List<ByteString> keys, Parser<V> parser) {
     return number -> get(keys.get(number), parser);
+  }
+
+  /**
+   * The same for a leader's own work. The result runs an action between entries, in which {@link
+   * #get} and {@link #getLarge} of these rows seldom wait for the disk.
+   */
+  default Executor readAhead(List<ByteString> keys) {
+    return Runnable::run;
   }
 
   void put(ByteString key, byte[] encoded);

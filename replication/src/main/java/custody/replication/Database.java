@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,12 @@ public interface Database extends RowReader {
    * changes meanwhile, that may get the new one.
    */
   Supplier<@Nullable ByteString> getLargeLater(ByteString key);
+
+  /**
+   * Reads rows now, on any thread. The result runs an action on the loop, between entries. What
+   * that gets of these rows is current, and seldom needs the disk.
+   */
+  Executor readAhead(List<ByteString> keys);
 
   /** Only while applying an entry. */
   void put(ByteString key, byte[] encoded);

@@ -11,6 +11,7 @@ import custody.replication.RowReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
@@ -28,6 +29,11 @@ record Rows(Database database) implements Store {
   public <V extends MessageLite> IntFunction<@Nullable V> getAhead(
       List<ByteString> keys, Parser<V> parser) {
     return database.getAhead(keys, parser);
+  }
+
+  @Override
+  public Executor readAhead(List<ByteString> keys) {
+    return database.readAhead(keys);
   }
 
   @Override

@@ -110,12 +110,13 @@ class LoopTest {
     var turns = new CompletableFuture<Integer>();
     int[] flushes = {0};
     loop.execute(() -> {
-      loop.setChores(flushing(() -> {
-        flushes[0]++;
-        if (!turns.isDone()) {
-          loop.execute(() -> {});
-        }
-      }));
+      loop.setChores(
+          flushing(() -> {
+            flushes[0]++;
+            if (!turns.isDone()) {
+              loop.execute(() -> {});
+            }
+          }));
       loop.inSpareTime(() -> turns.complete(flushes[0] + 1));
     });
 

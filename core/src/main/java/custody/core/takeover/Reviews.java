@@ -1,8 +1,12 @@
 package custody.core.takeover;
 
+import com.google.protobuf.ByteString;
 import custody.api.GetHeadsRequest;
 import custody.api.Request;
 import custody.api.SinkJob;
+import custody.core.BacklogReads;
+import custody.core.zone.Copies;
+import custody.core.zone.ZoneState;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -64,6 +68,12 @@ final class Reviews {
           underWay--;
           done.accept(review);
         };
-    context.term().host().inSpareTime(() -> review.run(jobs, end));
+    ZoneState zone = context.term().state();
+    List<ByteString> copies =
+        zone.copies().isEmpty()
+            ? List.of()
+            : jobs.stream().map(job -> Copies.key(job.getJob())).toList();
+    new BacklogReads(context.term().host(), zone.store())
+        .before(copies, () -> review.run(jobs, end));
   }
 }

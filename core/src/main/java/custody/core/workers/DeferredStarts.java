@@ -9,4 +9,13 @@ final class DeferredStarts {
 
   /** Whether some of them may have become able to start. */
   boolean mayStart;
+
+  /** Those that have left the queue in a batch, whose states are being read. */
+  int batchedJobs;
+
+  long batchedBytes;
+
+  int count() {
+    return jobs.size() + batchedJobs;
+  }
 }

@@ -1,13 +1,11 @@
 package custody.core.workers;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import custody.api.JobReport;
 import custody.api.Order;
 import custody.api.RecordType;
 import custody.api.Start;
 import custody.api.Stop;
-import custody.core.SpareWork;
 import custody.core.Store;
 import custody.core.log.Command;
 import custody.core.log.Quarantine;
@@ -21,13 +19,11 @@ import custody.core.zone.ZoneState;
 import custody.lineage.Hashes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -47,11 +43,6 @@ final class Scheduler {
 
   /** Of the orders to all workers together, since each Start holds its state in this heap. */
   private static final long UNOBEYED_BYTES = 96 << 20;
-
-  /** So much keeps a worker busy. A Stop, or a moved job's Start, waits behind all of it. */
-  private static final long UNOBEYED_BACKLOG_BYTES = 16 << 20;
-
-  private static final int BACKLOG_SLICE_MS = 4;
 
   /** So much may go to any worker, however far behind the others are. */
   private static final int LEAST_UNOBEYED_BYTES = 32 << 10;
@@ -82,7 +73,7 @@ final class Scheduler {
 
   private final Sweep sweep;
   private final Assignments assignments;
-  private final SpareWork backlog;
+  private final StartBacklog backlog;
   private boolean isStartingBacklog;
 
   /** The jobs in {@link #assignments}. */
@@ -116,7 +107,7 @@ final class Scheduler {
     this.trials = new Trials(state.jobs());
     this.sweep = new Sweep(pool);
     this.assignments = new Assignments(state);
-    this.backlog = new SpareWork(pool.host, this::startBacklog);
+    this.backlog = new StartBacklog(pool, this::startFromBacklog);
     this.stops = new Stops(notes);
     state.workers().quarantined().keySet().forEach(this::review);
     state
@@ -328,14 +319,12 @@ final class Scheduler {
   void flush() {
     countUnobeyed();
     for (WorkerLink worker : pool.all()) {
-      startDeferred(worker.deferredMoves, () -> true);
+      startDeferred(worker.deferredMoves);
     }
     while (!toReview.isEmpty()) {
       bringInLine(toReview.remove());
     }
-    if (Iterables.any(pool.all(), Scheduler::canStartBacklog)) {
-      backlog.request();
-    }
+    backlog.flush(STATE_BYTES_PER_TURN - stateBytesThisTurn);
     int starting = setAside.size();
     for (WorkerLink worker : pool.all()) {
       for (String job = trials.next(worker); job != null; job = trials.next(worker)) {
@@ -362,46 +351,23 @@ final class Scheduler {
     }
   }
 
-  private static boolean canStartBacklog(WorkerLink worker) {
-    return worker.deferredOthers.mayStart
-        && !worker.deferredOthers.jobs.isEmpty()
-        && hasRoomForBacklog(worker);
-  }
-
-  private static boolean hasRoomForBacklog(WorkerLink worker) {
-    return worker.unobeyedBytes() < UNOBEYED_BACKLOG_BYTES;
-  }
-
-  /** Serves the worker that has the least on its way, so that all are kept busy. */
-  private void startBacklog() {
-    countUnobeyed();
-    long endsMs = pool.host.monotonicMs() + BACKLOG_SLICE_MS;
-    isStartingBacklog = true;
-    pool.all().stream()
-        .filter(Scheduler::canStartBacklog)
-        .min(Comparator.comparingLong(WorkerLink::unobeyedBytes))
-        .ifPresent(worker ->
-            startDeferred(
-                worker.deferredOthers,
-                () -> hasRoomForBacklog(worker) && pool.host.monotonicMs() < endsMs));
-    isStartingBacklog = false;
-    if (Iterables.any(pool.all(), Scheduler::canStartBacklog)) {
-      pool.host.askForTurn();
-    }
-  }
-
-  /** Tries at least one of them in each turn, for as long as any starts. */
-  private void startDeferred(DeferredStarts deferred, BooleanSupplier mayGoOn) {
+  /** Tries a slice of them in each turn, for as long as any starts. */
+  private void startDeferred(DeferredStarts deferred) {
     int before = deferred.mayStart ? deferred.jobs.size() : 0;
-    int left = Math.min(before, Sweep.GROUP_JOBS);
-    for (boolean goesOn = true; left > 0 && goesOn && !isTurnFull(); left--) {
+    for (int left = Math.min(before, Sweep.GROUP_JOBS); left > 0 && !isTurnFull(); left--) {
       bringInLine(state.jobs().find(deferred.jobs.removeFirst()));
-      goesOn = mayGoOn.getAsBoolean();
     }
     deferred.mayStart = deferred.jobs.size() < before || (before > 0 && isTurnFull());
     if (deferred.mayStart) {
       pool.host.askForTurn();
     }
+  }
+
+  private void startFromBacklog(List<String> jobs) {
+    countUnobeyed();
+    isStartingBacklog = true;
+    jobs.forEach(id -> bringInLine(state.jobs().find(id)));
+    isStartingBacklog = false;
   }
 
   private boolean isTurnFull() {
@@ -529,9 +495,9 @@ final class Scheduler {
     DeferredStarts deferred = endsMove(job) ? worker.deferredMoves : worker.deferredOthers;
     if (stay.getSalt().isEmpty()) {
       decide(job, salting(job));
-    } else if (isBehind(worker, job) || (!endsMove(job) && !hasRoomForBacklog(worker))) {
+    } else if (isBehind(worker, job)) {
       deferred.jobs.add(id);
-    } else if (mustWaitForTurn(job)) {
+    } else if (!isStartingBacklog && mustWaitForTurn(job, worker)) {
       deferred.jobs.add(id);
       deferred.mayStart = true;
       pool.host.askForTurn();
@@ -566,10 +532,10 @@ final class Scheduler {
     }
   }
 
-  /** Reading a state costs the leader's thread more than all else that a takeover does. */
-  private boolean mustWaitForTurn(ZoneJob job) {
+  private boolean mustWaitForTurn(ZoneJob job, WorkerLink worker) {
     return (isTurnFull() && job.stateBytes() >= Store.LEAST_LARGE_BYTES)
-        || (job.type() == RecordType.TAKEOVER && !isStartingBacklog);
+        || job.type() == RecordType.TAKEOVER
+        || (!endsMove(job) && !StartBacklog.hasRoom(worker));
   }
 
   /**

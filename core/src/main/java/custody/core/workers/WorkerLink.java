@@ -394,7 +394,7 @@ final class WorkerLink {
       return;
     }
     // The worker may have jobs whose Starts are deferred, if its list was cut short.
-    int deferred = deferredMoves.jobs.size() + deferredOthers.jobs.size();
+    int deferred = deferredMoves.count() + deferredOthers.count();
     boolean isExplained = inventory.getCount() >= jobs && inventory.getCount() <= jobs + deferred;
     if (!ready || !isExplained) {
       ready = false;

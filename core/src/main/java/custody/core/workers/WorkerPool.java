@@ -200,7 +200,7 @@ public final class WorkerPool {
 
   /** Whether jobs that no move has stopped wait for a live worker to take their Starts. */
   public boolean hasBacklogOfStarts() {
-    return links.values().stream().anyMatch(it -> isLive(it) && !it.deferredOthers.jobs.isEmpty());
+    return links.values().stream().anyMatch(it -> isLive(it) && it.deferredOthers.count() > 0);
   }
 
   /** Whether every live worker has told this leader how big its jobs are. */

@@ -256,7 +256,8 @@ public final class Copies {
     }
   }
 
-  private static ByteString key(String job) {
+  /** The row that {@link #find} reads. */
+  public static ByteString key(String job) {
     return Key.of(Keys.JOB_COPIES, job);
   }
 }

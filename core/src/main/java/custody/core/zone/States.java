@@ -178,6 +178,16 @@ final class States {
         isUnchanged);
   }
 
+  /** The row that {@link #get} probably reads. */
+  static ByteString keyOf(ZoneJob job) {
+    if (job.isLarge) {
+      return largeKey(job);
+    }
+    return job.isPaged
+        ? Key.of(Keys.STATE_PAGES, number(job) / STATES_IN_PAGE)
+        : ownKey(number(job));
+  }
+
   private ByteString decrypt(ZoneJob job) {
     ByteString ready = takeDecrypted(number(job));
     return ready != null

@@ -176,6 +176,11 @@ public final class ZoneJobs {
     return states.getLater(job);
   }
 
+  /** The row to {@linkplain Store#readAhead read ahead} for that. */
+  public static ByteString stateKey(ZoneJob job) {
+    return States.keyOf(job);
+  }
+
   public ByteString state(Transfer transfer) {
     return states.get(transfer.sealed);
   }

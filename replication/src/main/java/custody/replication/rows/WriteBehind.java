@@ -22,8 +22,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -79,6 +81,7 @@ public final class WriteBehind implements Database {
   private long handedOverIndex;
   private final AtomicLong batchesWritten = new AtomicLong();
   private long batchesForgotten;
+  private Map<ByteString, byte @Nullable []> rowsAtHand = Map.of();
 
   WriteBehind(RowStore store, Executor writer) {
     this.store = store;
@@ -188,7 +191,8 @@ public final class WriteBehind implements Database {
 
   @Override
   public @Nullable ByteString getLarge(ByteString key) {
-    return getLargeLater(key).get();
+    Overlay.Write recent = recent(key.toByteArray());
+    return recent == null ? wrap(readStored(key.toByteArray())) : recent.sharedValue();
   }
 
   @Override
@@ -215,6 +219,31 @@ public final class WriteBehind implements Database {
       byte[] row = stored != null && holds ? stored.get(number) : read(key);
       return row == null ? null : parse(row, parser);
     };
+  }
+
+  @Override
+  public Executor readAhead(List<ByteString> keys) {
+    long batchesSeen = batchesWritten.get();
+    List<byte @Nullable []> stored =
+        rocks.getAll(keys.stream().map(ByteString::toByteArray).toList());
+    Map<ByteString, byte @Nullable []> rows = HashMap.newHashMap(keys.size());
+    for (int i = 0; stored != null && i < keys.size(); i++) {
+      rows.put(keys.get(i), stored.get(i));
+    }
+    return action -> {
+      // Only the overlays can have changed a row, unless a batch has come and gone meanwhile.
+      rowsAtHand = batchesSeen >= batchesForgotten ? rows : Map.of();
+      try {
+        action.run();
+      } finally {
+        rowsAtHand = Map.of();
+      }
+    };
+  }
+
+  private byte @Nullable [] readStored(byte[] key) {
+    byte[] row = rowsAtHand.isEmpty() ? null : rowsAtHand.get(UnsafeByteOperations.unsafeWrap(key));
+    return row == null ? rocks.get(key) : row;
   }
 
   @Override
@@ -325,7 +354,7 @@ public final class WriteBehind implements Database {
 
   private byte @Nullable [] read(byte[] key) {
     Overlay.Write recent = recent(key);
-    return recent == null ? rocks.get(key) : recent.value();
+    return recent == null ? readStored(key) : recent.value();
   }
 
   private Overlay.@Nullable Write recent(byte[] key) {

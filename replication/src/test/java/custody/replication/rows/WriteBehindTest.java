@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -80,6 +81,7 @@ class WriteBehindTest {
         model.putAll(flushed);
         List<ByteString> keys = List.of();
         IntFunction<@Nullable Int32Value> ahead = _ -> null;
+        Executor withRows = Runnable::run;
         for (int step = 0; step < 1000; step++) {
           var record = LogRecord.newBuilder().setIndex(rows.appliedIndex() + 1).build();
           rows.apply(record, () -> change(rows, model));
@@ -92,9 +94,14 @@ class WriteBehindTest {
           for (int i = 0; i < keys.size(); i++) {
             assertThat(ahead.apply(i)).isEqualTo(model.get(keys.get(i)));
           }
+          for (ByteString key : keys) {
+            withRows.execute(
+                () -> assertThat(rows.get(key, Int32Value.parser())).isEqualTo(model.get(key)));
+          }
           if (random.nextInt(150) == 0) {
             keys = Stream.generate(() -> key(1 + random.nextInt(2))).limit(8).toList();
             ahead = rows.getAhead(keys, Int32Value.parser());
+            withRows = rows.readAhead(keys);
           }
         }
       }
