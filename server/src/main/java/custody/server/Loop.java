@@ -42,6 +42,7 @@ final class Loop implements Executor, AutoCloseable {
   static final int MOST_TURNS_WITHOUT_SPARE_WORK = 16;
 
   /** A task that only causes a turn, and does not count as input. */
+  @SuppressWarnings("UnnecessaryLambda") // It is known by its identity.
   private static final Runnable NO_INPUT = () -> {};
 
   /** Raft waits for a turn that takes this long, so that a replica which hangs falls silent. */
