@@ -211,7 +211,7 @@ final class CodedSender {
       return stepAside();
     }
     path.waitingSince = Math.min(path.waitingSince, now);
-    if (path.nextAt(now) > now) {
+    if (path.nextAt(now) > now || !path.usesUplink(now)) {
       uplink.turns.leave(place);
       return path.nextAt(now);
     }

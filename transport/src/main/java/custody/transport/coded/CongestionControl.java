@@ -63,6 +63,7 @@ final class CongestionControl {
   private double riskUs = MOST_RISK_US;
   private double bestRate;
   private double limitRate;
+  private boolean hasQueue;
   private boolean hasMetLimit;
   private long judgedAt = -REMEMBERED_US;
   private long forgottenAt = Long.MIN_VALUE;
@@ -181,7 +182,8 @@ final class CongestionControl {
       return;
     }
     boolean overflows = losses.isOverflow(sample);
-    boolean isLimited = overflows || queueUs >= QueueDelay.LEAST_QUEUE_US;
+    hasQueue = queueUs >= (hasQueue ? QueueDelay.EMPTY_US : QueueDelay.LEAST_QUEUE_US);
+    boolean isLimited = overflows || hasQueue;
     double unlost = Math.min(1, sample.arrivedShareOfBytes() / (1 - losses.usualShare()));
     double carried = isLimited ? unlost / sample.stretch() : 1;
     if (carried <= 0 || 2 * sample.busyUs() < carried * Math.max(SAMPLE_US, sample.sentUs())) {

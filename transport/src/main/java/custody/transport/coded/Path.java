@@ -55,6 +55,8 @@ final class Path {
   private Sent newest = Progress.NONE.sent();
   private Progress reported = Progress.NONE;
   private long calmUs;
+  private boolean hasPassedQueue;
+  private long queuedAt = -CongestionControl.REMEMBERED_US;
   private int ownQueues;
   private long ownQueueAt;
   private long narrowUntil;
@@ -100,6 +102,23 @@ final class Path {
     }
   }
 
+  /** It has met no queue at a time when another route stood in one. */
+  void onPassedQueue(long now) {
+    hasPassedQueue = now - queuedAt > CongestionControl.REMEMBERED_US;
+  }
+
+  /**
+   * Several routes behind one narrow link look like a slow uplink. A route that has passed their
+   * queue may send too seldom to prove them narrow, so it keeps to its own rate meanwhile.
+   */
+  boolean usesUplink(long now) {
+    return !hasPassedQueue || !uplink.isSlow(now);
+  }
+
+  private double uplinkRate(long now) {
+    return usesUplink(now) ? uplink.rate(now) : pace.rate(now);
+  }
+
   /** Among how many peers the receiver's intake is divided. */
   private double sharers() {
     return Math.max(1, backlogsThere);
@@ -108,7 +127,7 @@ final class Path {
   /** The most that the route may carry. Until it meets a limit, only the uplink bounds it. */
   private double ceiling(long now) {
     double own = pace.rate(now);
-    return (pace.hasMetLimit() ? own : Math.max(own, uplink.rate(now))) / sharers();
+    return (pace.hasMetLimit() ? own : Math.max(own, uplinkRate(now))) / sharers();
   }
 
   boolean hasRoomForUrgent(long now) {
@@ -124,7 +143,7 @@ final class Path {
 
   /** When the route's own ceiling lets the next datagram go. */
   long nextAt(long now) {
-    return ceiling(now) < uplink.rate(now) ? clock.nextAt() : now;
+    return ceiling(now) < uplinkRate(now) || !usesUplink(now) ? clock.nextAt() : now;
   }
 
   boolean hasRoomInQuic() {
@@ -140,7 +159,7 @@ final class Path {
 
   /** How much may be unreported. It matters only at the start, and when reports stop. */
   private double windowBytes(double blindBytes, long now) {
-    double rate = Math.min(ceiling(now) * sharers(), uplink.rate(now));
+    double rate = Math.min(ceiling(now) * sharers(), uplinkRate(now));
     double bytes =
         Math.min(blindBytes + proof.flightBytes(now), rate * (1.5 * leastTripUs() + 150_000));
     return Math.max(bytes, LEAST_FLIGHT_BYTES);
@@ -148,7 +167,7 @@ final class Path {
 
   void forgetRate(long now) {
     pace.forget(now);
-    if (uplink.rate(now) < CongestionControl.FIRST_RATE) {
+    if (usesUplink(now) && uplink.rate(now) < CongestionControl.FIRST_RATE) {
       uplink.forgetRate(now);
     }
   }
@@ -172,8 +191,8 @@ final class Path {
   private Load charge(int bytes, Priority priority, long now) {
     boolean isPaced = priority != Priority.URGENT;
     double ceiling = ceiling(now);
-    int links = Math.max(1, uplink.turns.size());
-    double busyUs = bytes / Math.min(ceiling, uplink.rate(now) / links);
+    int links = usesUplink(now) ? Math.max(1, uplink.turns.size()) : 1;
+    double busyUs = bytes / Math.min(ceiling, uplinkRate(now) / links);
     load = load.plus(bytes, busyUs, sharers());
     double missedUs = clock.charge(bytes, ceiling, isPaced, waitingSince, now);
     if (isPaced) {
@@ -181,7 +200,9 @@ final class Path {
       spareBytes += priority == Priority.SPARE ? bytes : 0;
       usualSharers += (links - usualSharers) * Math.min(1, busyUs / CongestionControl.SAMPLE_US);
     }
-    return uplink.onSent(bytes, isPaced, waitingSince, missedUs, now);
+    return usesUplink(now)
+        ? uplink.onSent(bytes, isPaced, waitingSince, missedUs, now)
+        : uplink.load();
   }
 
   /** Returns whether the report covers anything new. */
@@ -211,13 +232,17 @@ final class Path {
       counted.add(news.sent(), news.lost(), 0, now);
       queue.onReport(latest.arrivedAt() - covered.at(), leastTripUs(), now);
       queueUs = queue.standingUs();
+      if (queueUs > 0) {
+        queuedAt = now;
+        hasPassedQueue = false;
+      }
       pace.extend(news);
       overflows = pace.mayOverflow(news);
       long sharedUs = uplink.onReport(this, news, queue, overflows, now);
       if (queueUs > 0
           && sharedUs >= queueUs
           && !isNarrow(now)
-          && ceiling(now) > uplink.rate(now) / usualSharers) {
+          && ceiling(now) > uplinkRate(now) / usualSharers) {
         pace.liftLimit();
       }
       boolean hadLimit = pace.hasMetLimit();
@@ -279,7 +304,7 @@ final class Path {
 
   /** The link's usual share of the rate, less what headers and parity take in big messages. */
   double usefulRate(long now) {
-    return Math.min(ceiling(now), uplink.rate(now) / usualSharers) * usefulShare(losses.share());
+    return Math.min(ceiling(now), uplinkRate(now) / usualSharers) * usefulShare(losses.share());
   }
 
   static double usefulShare(double lostShare) {
@@ -303,6 +328,6 @@ final class Path {
   }
 
   double rate(long now) {
-    return Math.min(ceiling(now), uplink.rate(now));
+    return Math.min(ceiling(now), uplinkRate(now));
   }
 }

@@ -12,6 +12,9 @@ final class QueueDelay {
   /** Less than this is jitter. */
   static final long LEAST_QUEUE_US = 6000;
 
+  /** A queue that was never drained to this would come to pass for part of the route. */
+  static final long EMPTY_US = LEAST_QUEUE_US / 3;
+
   /**
    * A queue delays every datagram, whereas a process that stalls delays only some. So the quickest
    * counts, of the reports in this time, or of this many.

@@ -14,6 +14,7 @@ final class SharedQueue {
   /** What the datagrams that were sent in one slot of time have met. */
   private static final class Slot {
     long leastUs = Long.MAX_VALUE;
+    @Nullable Path best;
 
     /** A route that has not {@linkplain QueueDelay#isSettled settled} may see too little. */
     long unsettledUs = -1;
@@ -31,6 +32,7 @@ final class SharedQueue {
     if (speaksForUplink(route, latestUs, now)) {
       Slot slot = slotAt(sentAt);
       if (delay.isSettled()) {
+        slot.best = latestUs < slot.leastUs ? route : slot.best;
         slot.leastUs = Math.min(slot.leastUs, latestUs);
       } else {
         slot.unsettledUs = Math.max(slot.unsettledUs, latestUs);
@@ -45,7 +47,7 @@ final class SharedQueue {
       }
       compare(slot, now);
     }
-    if (!delay.isSettled() && standingUs(sentAt) < QueueDelay.LEAST_QUEUE_US) {
+    if (!delay.isSettled() && latestUs(sentAt) < QueueDelay.EMPTY_US) {
       delay.onUplinkClear(now);
     }
     while (!slots.isEmpty() && slots.firstKey() * SLOT_US < now - CongestionControl.REMEMBERED_US) {
@@ -62,8 +64,12 @@ final class SharedQueue {
   }
 
   private static void compare(Slot slot, long now) {
-    if (slot.worst != null && slot.leastUs < (slot.worstUs - QueueDelay.LEAST_QUEUE_US) / 2) {
+    if (slot.worst != null
+        && slot.best != null
+        && slot.best != slot.worst
+        && slot.leastUs < (slot.worstUs - QueueDelay.LEAST_QUEUE_US) / 2) {
       slot.worst.onOwnQueue(now);
+      slot.best.onPassedQueue(now);
       slot.worst = null;
       slot.worstUs = 0;
     }

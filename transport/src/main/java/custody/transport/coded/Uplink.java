@@ -35,6 +35,14 @@ final class Uplink {
     return pace.rate(now);
   }
 
+  boolean isSlow(long now) {
+    return rate(now) < CongestionControl.FIRST_RATE / 2;
+  }
+
+  Load load() {
+    return load;
+  }
+
   void forgetRate(long now) {
     pace.forget(now);
   }

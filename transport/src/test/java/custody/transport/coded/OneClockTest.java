@@ -74,6 +74,20 @@ class OneClockTest {
   }
 
   @Test
+  void theQueueDoesNotCreepUpInALongDrain() {
+    uplink.mbit = 1000;
+    var _ = connect(4);
+    wan.run(100 * SECOND);
+    long leastUs = Long.MAX_VALUE;
+    for (int i = 0; i < 300; i++) {
+      wan.run(10 * MS);
+      leastUs = Math.min(leastUs, uplink.queuedUs());
+    }
+
+    assertThat(leastUs).isLessThan(2 * MS);
+  }
+
+  @Test
   void aRunOvertakesAllRoutesAndCrossesAtTheWholeRate() {
     uplink.mbit = 200;
     List<Route> routes = connect(39);
@@ -123,6 +137,24 @@ class OneClockTest {
     assertThat((arrivedBytes(routes) - before) * 8e-7).as("Mbit/s").isGreaterThan(0.85 * 300);
     assertThat((routes.getFirst().arrivedBytes - narrowBefore) * 8e-7).isGreaterThan(0.7 * 40);
     assertThat(narrow.getFirst().overflowed - overflowed).isLessThan(20);
+  }
+
+  @Test
+  void norDoTheySlowARouteThatSeldomSends() {
+    Wire narrow = wan.new Wire();
+    narrow.mbit = 4;
+    narrow.behind = uplink;
+    for (int tripMs : List.of(20, 40)) {
+      End end = wan.connect(process, narrow, new Crowd(), wan.new Wire(), tripMs * MS);
+      wan.after(2 * SECOND, () -> end.sendBacklog(new Flow(), 12 << 20));
+    }
+    End sound = wan.connect(process, uplink, new Crowd(), wan.new Wire(), 80 * MS);
+    sound.sendFor(40 * SECOND, 2, () -> 900);
+    wan.run(10 * SECOND);
+    Flow states = sound.sendFor(30 * SECOND, 0.3, () -> 256 << 10);
+    wan.run(35 * SECOND);
+
+    assertThat(states.percentileMs(100)).isLessThan(40 + 150);
   }
 
   @ParameterizedTest
