@@ -11,14 +11,15 @@ const TAG_BYTES = 16;
  * @param {Buffer} salt
  * @returns {Context}
  */
-export function decrypt({ step, timeMs, instructions }, salt) {
+export function decrypt({ step, timeMs, instructions, jobTag }, salt) {
   const key = createHmac('sha256', salt).update('custody-inbox').digest();
-  const opened = instructions.map(({ ciphertext, keyHash, timeMs }) => {
+  const opened = instructions.map(({ ciphertext, keyHash, timeMs, answer }) => {
+    if (answer) return { timeMs, body: Buffer.alloc(0), answer };
     const cipher = createDecipheriv('aes-256-gcm', key, ciphertext.subarray(0, NONCE_BYTES));
     cipher.setAAD(keyHash);
     cipher.setAuthTag(ciphertext.subarray(-TAG_BYTES));
     const text = cipher.update(ciphertext.subarray(NONCE_BYTES, -TAG_BYTES));
     return { timeMs, body: Buffer.concat([text, cipher.final()]) };
   });
-  return { number: step, timeMs, instructions: opened };
+  return { number: step, jobTag, timeMs, instructions: opened };
 }

@@ -1,3 +1,4 @@
+import type { BankAnswer__Output as BankAnswer } from './generated/custody/v1/BankAnswer.js';
 import type { Effect } from './generated/custody/v1/Effect.js';
 import type { JobReport } from './generated/custody/v1/JobReport.js';
 import type { SessionDefinition } from './generated/custody/v1/Session.js';
@@ -30,8 +31,10 @@ export type Step = {
 /** What a live job's step sees, beside its state. */
 export type Context = {
   number: number;
+  /** A payment's id is `${jobTag}-${number}-${line}`, with lines from 1. */
+  jobTag: string;
   timeMs: number;
-  instructions: { timeMs: number; body: Buffer }[];
+  instructions: { timeMs: number; body: Buffer; answer?: BankAnswer }[];
 };
 
 /** A Start order, and what has come of it. */

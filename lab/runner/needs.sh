@@ -20,6 +20,7 @@ needs=(
   "chromium chromium chromium"
   "chromedriver chromium-driver chromium"
   "curl curl curl"
+  "python3 python3 python3"
   "node nodejs node"
   "npm npm node"
   "mmdebstrap mmdebstrap image"

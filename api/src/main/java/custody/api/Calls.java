@@ -70,6 +70,9 @@ public final class Calls {
           SET_SITE,
           EXCUSE_ZONES,
           BACK_UP,
+          SET_DELIVERY,
+          RESOLVE_IN_DOUBT,
+          DISMISS_ANSWERS,
           ORDER_TAKEOVER,
           ARCHIVE_PAYMENTS ->
           true;

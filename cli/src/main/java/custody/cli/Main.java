@@ -1,6 +1,8 @@
 package custody.cli;
 
 import custody.cli.console.ConsoleCommand;
+import custody.cli.delivery.DeliverCommand;
+import custody.cli.delivery.DeliveryCommand;
 import custody.cli.drill.DrillCommand;
 import custody.cli.drill.ScenarioCommand;
 import custody.cli.evidence.AuditCommand;
@@ -60,6 +62,7 @@ public final class Main {
           ReplicaProcess.OfZone.class,
           ReplicaProcess.OfSink.class,
           WorkerCommand.class,
+          DeliverCommand.class,
           // Operating
           StatusCommand.class,
           JobCommand.class,
@@ -78,6 +81,7 @@ public final class Main {
           KeysCommand.class,
           FinalizeCommand.class,
           LedgerCommand.class,
+          DeliveryCommand.class,
           ClocksCommand.class,
           ConsoleCommand.class,
           // Evidence

@@ -160,6 +160,10 @@ public final class ShardClient {
     return call(Request.newBuilder().setBackUp(backUp), Reply::getBackUp);
   }
 
+  public DeliveryClient delivery() {
+    return new DeliveryClient(client, name);
+  }
+
   /** The steps that this shard's recoveries have found in doubt, by job and step. */
   public Stream<Payment> stepsInDoubt() {
     var list = ListInDoubtRequest.newBuilder();

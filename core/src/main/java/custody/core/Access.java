@@ -71,6 +71,9 @@ public final class Access {
           case GET_SINK -> servedIf(sink, site) && reader;
           case REPORT_STEPS -> servedIf(sink, site) && (zonesReplica || zonesWorker);
           case LIST_PAYMENTS, LIST_IN_DOUBT -> servedIf(sink, site) && own && reader;
+          case LIST_DELAYED, LIST_ANSWERS -> servedIf(sink, site) && own && reader;
+          case SET_DELIVERY, DELIVER, DISMISS_ANSWERS, RESOLVE_IN_DOUBT ->
+              servedIf(sink, site) && operator;
           case ACCEPT_CLOCKS, ARCHIVE_PAYMENTS, BACK_UP, WRITE_OFF, ORDER_TAKEOVER, EXCUSE_ZONES ->
               servedIf(sink, site) && operator;
           case CALL_NOT_SET -> servedIf(false, site);

@@ -78,6 +78,9 @@ public enum Feature {
   /** Jobs take instructions and queries, and can be paused. */
   LIVE_JOBS(7),
 
+  /** The sink tags each new job, and keeps the place and the answers of {@code custody deliver}. */
+  DELIVERY(7),
+
   /** A kind of job has versions, and a zone runs only the code that it has accepted. */
   CODE_VERSIONS(7),
 

@@ -74,6 +74,10 @@ public final class AdminLog {
           LIST_RECORDS,
           LIST_HEADS,
           LIST_PAYMENTS,
+          LIST_IN_DOUBT,
+          LIST_DELAYED,
+          LIST_ANSWERS,
+          DELIVER,
           PREVIEW_DRAIN,
           PREVIEW_TAKEOVER,
           WATCH_DRAIN ->

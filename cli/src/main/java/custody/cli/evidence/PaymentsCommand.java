@@ -4,6 +4,7 @@ import static custody.client.CustodyClient.await;
 
 import custody.api.Effect;
 import custody.api.Payment;
+import custody.api.PaymentIds;
 import custody.cli.ConnectionOptions;
 import custody.cli.Failure;
 import custody.cli.Sites;
@@ -40,7 +41,7 @@ public final class PaymentsCommand implements Runnable {
   public void run() {
     try (CustodyClient client = connection.open()) {
       listing.print(
-          "job step epoch zone time payer payee amount currency reference",
+          "job step epoch zone time payer payee amount currency reference id",
           "No payments.",
           rows -> read(client, step -> add(step, rows)));
     }
@@ -70,7 +71,10 @@ public final class PaymentsCommand implements Runnable {
     if (step.getInDoubt()) {
       stepsInDoubt++;
     }
-    for (Effect effect : step.getEffectsList()) {
+    // A sink of 0.4.1 gives no ids.
+    List<String> ids = PaymentIds.addedTo(step).getIdsList();
+    for (int i = 0; i < ids.size(); i++) {
+      Effect effect = step.getEffects(i);
       rows.add(
           step.getJob(),
           step.getStep(),
@@ -81,7 +85,8 @@ public final class PaymentsCommand implements Runnable {
           effect.getPayee(),
           effect.getAmount(),
           effect.getCurrency(),
-          effect.getReference());
+          effect.getReference(),
+          ids.get(i));
     }
   }
 }

@@ -13,6 +13,8 @@ import picocli.CommandLine.Command;
       CheckBackupCommand.class,
       RecoverCommand.class,
       InDoubtCommand.class,
+      ResolveCommand.Release.class,
+      ResolveCommand.Settle.class,
       InitArchiveCommand.class,
       ArchiveCommand.class
     })

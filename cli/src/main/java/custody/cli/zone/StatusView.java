@@ -90,6 +90,9 @@ final class StatusView {
       facts.add("Stale writes rejected", sink.getStaleRejected());
       facts.add("Forks refused", sink.getForksRefused());
       facts.add("Off-site log", OffsiteStatus.of(sink));
+      if (sink.hasDelivery()) {
+        facts.add("Delivered", DeliveryStatus.of(sink.getDelivery()));
+      }
       if (sink.hasDatabase()) {
         facts.add("Last payment in the database", sink.getDatabase().getSequence());
       }

@@ -89,11 +89,17 @@ class RecoveryIT {
     destroyItWhileAZoneIsDown();
     destroyItWithTheEndOfItsLog();
 
+    cluster.ok(manual("ledger in-doubt")).says("job-1,", "replayed");
+    cluster.run("status").exits(1).says("steps in doubt that nobody has paid");
+    eventually(() -> {
+      Files.writeString(cluster.file("open"), cluster.ok("ledger", "in-doubt", "--json").out());
+      cluster.ok("ledger", "settle", "--file=open", "--reason=paid by hand");
+      cluster.ok("status");
+    });
     cluster.ok("federation", "refresh", "--federation", oldFile).says("of sink");
     eventually(() -> cluster.ok("status", "--federation", oldFile));
     cluster.ok("audit");
     cluster.ok("ledger", "check-backup", offsite);
-    cluster.ok(manual("ledger in-doubt")).says("job-1,", "replayed");
     cluster.ok("payments", "job-1").says("in doubt", "custody ledger in-doubt");
     checkEveryStep();
   }

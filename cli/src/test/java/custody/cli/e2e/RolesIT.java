@@ -40,9 +40,10 @@ class RolesIT {
               "Zone/(Get(?!Sites).*|List.*|Preview.*|WatchDrain)|Sink/GetSink",
               ".*/(operator|auditor)"),
           entry("Sink/(ListHeads|GetTakenRecords)", ".*/(operator|auditor)|z0./peer"),
-          entry("Sink/(ListPayments|ListInDoubt)", "sink/(operator|auditor)"),
           entry(
-              "Sink/(SetSite|AcceptClocks|BackUp|ExcuseZones|Finalize|ArchivePayments|WriteOff|OrderTakeover)",
+              "Sink/(ListPayments|ListInDoubt|ListDelayed|ListAnswers)", "sink/(operator|auditor)"),
+          entry(
+              "Sink/(SetSite|AcceptClocks|BackUp|ExcuseZones|Finalize|ArchivePayments|WriteOff|OrderTakeover|SetDelivery|Deliver|DismissAnswers|ResolveInDoubt)",
               "sink/operator"),
           entry("Zone/(QueryJob|SendToJob)", "z01/operator|.*/sender"),
           entry("(Zone|Sink)/GetSites", ".*"),

@@ -61,7 +61,7 @@ class TutorialIT {
     for (int step = 1; step <= payments.size(); step++) {
       assertThat(payments.get(step - 1))
           .startsWith("loan-1", Integer.toString(step))
-          .endsWith("100", "EUR", (1_000_000 - 100 * step) + " left");
+          .containsSequence("100", "EUR", (1_000_000 - 100 * step) + " left");
     }
     assertThat(result.out())
         .containsSubsequence(
@@ -78,7 +78,7 @@ class TutorialIT {
     String[] net =
         Iterables.getOnlyElement(Files.readAllLines(directory.resolve("loans/net.csv")))
             .split(",", -1);
-    Instant cutOff = Instant.parse(net[net.length - 1]);
+    Instant cutOff = Instant.parse(net[net.length - 2]);
     assertThat(net).containsSubsequence("north", "south", "119", "EUR");
     int timeColumn =
         List.of(

@@ -1,10 +1,12 @@
 package custody.client.worker;
 
+import com.google.protobuf.ByteString;
 import custody.api.StepInput;
 import custody.lineage.InboxKey;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** J2: what a live job's next steps see, as far as the sink has told the worker. */
@@ -51,10 +53,18 @@ final class LiveInputs {
       var key = new InboxKey(run.salt());
       long number = input.getConsumed() - input.getInstructionsCount();
       for (var each : input.getInstructionsList()) {
+        Instant time = Instant.ofEpochMilli(each.getTimeMs());
         instructions.add(
-            new Instruction(++number, Instant.ofEpochMilli(each.getTimeMs()), key.decrypt(each)));
+            each.hasAnswer()
+                ? new Instruction(++number, time, ByteString.EMPTY, Optional.of(each.getAnswer()))
+                : new Instruction(++number, time, key.decrypt(each)));
       }
     }
-    return new StepContext(input.getStep(), Instant.ofEpochMilli(input.getTimeMs()), instructions);
+    return new StepContext(
+        run.job,
+        input.getJobTag(),
+        input.getStep(),
+        Instant.ofEpochMilli(input.getTimeMs()),
+        instructions);
   }
 }

@@ -267,7 +267,7 @@ public final class Task {
             .setStateHash(Hashes.state(run.salt(), stateAfter(step)));
     previousDelayMs.ifPresent(write::setPreviousDelayMs);
     if (inputs != null) {
-      write.setInput(inputOf(number).toBuilder().clearInstructions());
+      write.setInput(inputOf(number).toBuilder().clearInstructions().clearJobTag());
     }
     return switch (step) {
       case Step.SleepUntil next -> write.setUntilMs(untilMs(next.instant())).build();

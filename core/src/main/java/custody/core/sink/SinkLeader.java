@@ -35,6 +35,7 @@ import custody.core.sink.absence.Silence;
 import custody.core.sink.absence.WriteOffHandler;
 import custody.core.sink.archive.Archive;
 import custody.core.sink.archive.ArchiveFiles;
+import custody.core.sink.delivery.DeliveryHandler;
 import custody.core.sink.ledger.LateReserves;
 import custody.core.sink.ledger.Overdue;
 import custody.core.sink.ledger.ReservationNews;
@@ -90,6 +91,7 @@ public final class SinkLeader implements Leader {
   private final EarlyWrites early;
   private final RecoveringZones recoveringZones;
   private final InstructionHandler instructions;
+  private final DeliveryHandler delivery;
   private final Barriers barriers;
   private final Turns turns;
   private final MarkHandler marks;
@@ -174,6 +176,7 @@ public final class SinkLeader implements Leader {
         new WriteQueues(
             state.steps(), calendar, archive.reader(), shipper, proposals, barriers, host);
     this.instructions = new InstructionHandler(state, proposals, calendar, shipper, host);
+    this.delivery = new DeliveryHandler(state, proposals, calendar, host, random);
     this.calls = new WaitingCalls(proposals);
     this.dueTimeCheck = new DueTimeCheck(state, archive.reader(), calendar, proposals);
     this.early = new EarlyWrites(state.steps(), host);
@@ -324,6 +327,11 @@ public final class SinkLeader implements Leader {
     } else if (request.hasListInDoubt()) {
       long owed = state.ledger().payments().last();
       onceCurrent(caller, request, owed, answer, it -> listInDoubt(caller, request, it));
+    } else if (request.hasDeliver()) {
+      delivery.onRequest(request, answer);
+    } else if (DeliveryHandler.isDecision(request)) {
+      Answer shipped = absences.onceShipped(caller, request.getSerializedSize(), answer);
+      shipped.attempt(() -> delivery.decide(caller, request, shipped));
     } else if (request.hasExcuseZones()) {
       answer.send(Reply.newBuilder().setExcuseZones(gate.excuse(request.getExcuseZones())));
     } else if (request.hasReportSteps()) {
@@ -360,6 +368,7 @@ public final class SinkLeader implements Leader {
           .archiver()
           .start(limitMs(call), calendar.reachedMs(), call.getAcceptLostFiles(), answer);
     } else if (request.hasListPayments()) {
+      delivery.requireTurn(request.getListPayments().getDeliveryTurn());
       paymentReads.list(caller, request, answer);
     } else if (request.getGetHeads().getConfirm() && state.format().has(Feature.RECORDS_AT_SINK)) {
       confirmedHeads.onRequest(caller, request, slowLookUp(request, answer));
@@ -417,6 +426,15 @@ public final class SinkLeader implements Leader {
   /** A listed step is settled by hand, so no later recovery may lose its line and pay it as new. */
   private void listInDoubt(Caller caller, Request request, Answer answer) {
     requireAWitness(request);
+    // Nor may it lose the release of a step that was then posted, and let an operator settle it.
+    Answer to =
+        request.getListInDoubt().getReleased()
+            ? absences.onceShipped(caller, request.getSerializedSize(), answer)
+            : answer;
+    to.attempt(() -> readInDoubt(caller, request, to));
+  }
+
+  private void readInDoubt(Caller caller, Request request, Answer answer) {
     turns.read(
         caller,
         request,
@@ -613,6 +631,7 @@ public final class SinkLeader implements Leader {
           .setArchiveProblem(archive.problem());
       absences.describe(reply.getGetSinkBuilder());
       shipper.describe(calendar.reachedMs()).ifPresent(reply.getGetSinkBuilder()::setOffsite);
+      delivery.describe(reply.getGetSinkBuilder());
       if (state.recovery().number() > 0) {
         reply.getGetSinkBuilder().setRecovery(recovery.describe());
       }

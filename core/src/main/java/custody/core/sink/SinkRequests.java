@@ -57,6 +57,14 @@ public final class SinkRequests {
       case ADD_INSTRUCTIONS ->
           request.getAddInstructions().getAdditionsList().stream().map(Addition::getJob).toList();
       case GET_HEADS -> request.getGetHeads().getJobsList();
+      case RESOLVE_IN_DOUBT ->
+          request.getResolveInDoubt().getStepsList().stream()
+              .map(step -> Inputs.name("a job's id", step.getJob()))
+              .toList();
+      case DISMISS_ANSWERS ->
+          request.getDismissAnswers().getAnswersList().stream()
+              .map(answer -> Inputs.name("a job's id", answer.getJob()))
+              .toList();
       case LIST_PAYMENTS ->
           Stream.of(request.getListPayments().getJob()).filter(job -> !job.isEmpty()).toList();
       default -> List.of();
@@ -79,7 +87,9 @@ public final class SinkRequests {
       for (EncryptedInstruction each : addition.getInstructionsList()) {
         int bodyBytes = each.getCiphertext().size() - InboxKey.OVERHEAD_BYTES;
         Inputs.atMost("an instruction", bodyBytes, Limits.JOB_MESSAGE_BYTES, "bytes");
-        if (bodyBytes < 0 || each.getKeyHash().size() != InboxKey.KEY_HASH_BYTES) {
+        if (bodyBytes < 0
+            || each.hasAnswer()
+            || each.getKeyHash().size() != InboxKey.KEY_HASH_BYTES) {
           throw Refused.invalid("an instruction is not encrypted; send it through the job's zone");
         }
       }

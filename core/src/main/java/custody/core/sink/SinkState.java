@@ -16,6 +16,7 @@ import custody.core.log.Command;
 import custody.core.log.SinkCall;
 import custody.core.migration.Format1Writes;
 import custody.core.sink.absence.GrownLists;
+import custody.core.sink.delivery.Delivery;
 import custody.core.sink.ledger.Advances;
 import custody.core.sink.ledger.Reservations;
 import custody.core.sink.ledger.Steps;
@@ -38,6 +39,7 @@ public final class SinkState {
   private final Steps steps;
   private final Recovery recovery;
   private final StepsInDoubt inDoubt;
+  private final Delivery delivery;
 
   /** It has applied no entry yet. */
   private boolean isNew;
@@ -49,6 +51,7 @@ public final class SinkState {
     this.totals = ledger.totals().toBuilder();
     this.recovery = new Recovery(ledger, trust);
     this.inDoubt = new StepsInDoubt(ledger, trust, recovery, totals);
+    this.delivery = new Delivery(ledger, trust, inDoubt);
     this.reservations = new Reservations(ledger, totals);
     this.advances = new Advances(shard, ledger, trust, totals, inDoubt);
     this.steps = new Steps(ledger, trust, totals, inDoubt);
@@ -75,6 +78,10 @@ public final class SinkState {
 
   public StepsInDoubt inDoubt() {
     return inDoubt;
+  }
+
+  public Delivery delivery() {
+    return delivery;
   }
 
   public Shard shard() {
@@ -184,6 +191,7 @@ public final class SinkState {
               steps.apply(Format1Writes.translate(call, entry.timeMs()), entry.timeMs()));
       case ADD_INSTRUCTIONS ->
           reply.setAddInstructions(new Instructions(ledger, trust).apply(call));
+      case SET_DELIVERY, DELIVER, DISMISS_ANSWERS, RESOLVE_IN_DOUBT -> delivery.apply(call);
       case WRITE_OFF -> {
         WriteOffRequest writeOff = request.getWriteOff();
         if (writeOff.getReason().isEmpty()) {
@@ -221,6 +229,8 @@ public final class SinkState {
           reply.setListPayments(Listings.payments(ledger, request.getListPayments()));
       case GET_SITES -> trust.answer(request.getGetSites());
       case LIST_IN_DOUBT -> reply.setListInDoubt(inDoubt.list(request.getListInDoubt()));
+      case LIST_DELAYED -> reply.setListDelayed(delivery.list(request.getListDelayed()));
+      case LIST_ANSWERS -> reply.setListAnswers(delivery.list(request.getListAnswers()));
       case GET_SINK ->
           reply.setGetSink(
               totals

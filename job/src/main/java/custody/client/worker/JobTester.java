@@ -3,6 +3,7 @@ package custody.client.worker;
 import com.google.protobuf.ByteString;
 import custody.api.Effect;
 import custody.api.Limits;
+import custody.api.PaymentIds;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -121,7 +122,9 @@ public final class JobTester {
   private void step() {
     List<Instruction> batch = inbox.subList(0, Math.min(inbox.size(), Limits.BATCH_INSTRUCTIONS));
     Instant time = batch.size() < inbox.size() ? batch.getLast().time() : now;
-    var context = new StepContext(taken.size() + 1L, time, batch);
+    var context =
+        new StepContext(
+            "job", PaymentIds.tag("job", ByteString.EMPTY), taken.size() + 1L, time, batch);
     batch.clear();
     Step step = compute(job, state, context);
     taken.add(new Taken(job.version(), state, context, step));

@@ -7,6 +7,7 @@ import com.google.common.collect.Multimap;
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Payment;
+import custody.api.PaymentIds;
 import custody.api.RecordType;
 import custody.api.SinkJob;
 import custody.client.worker.Step;
@@ -52,6 +53,7 @@ final class Books {
 
     final List<Long> stepsAtRecoveries = new ArrayList<>();
     ByteString salt = ByteString.EMPTY;
+    ByteString tag = ByteString.EMPTY;
     boolean isLive;
     boolean isPaused;
     final LiveBooks live = new LiveBooks();
@@ -244,6 +246,7 @@ final class Books {
     if (record.getType() == RecordType.CREATE) {
       account.state = requireNonNull(firstStates.get(record.getStateHash()));
       account.salt = requireNonNull(salts.get(record.getStateHash()));
+      account.tag = hash.substring(0, PaymentIds.TAG_BYTES);
       account.isLive = record.getKind().equals(ListeningJob.KIND);
       account.firstState = account.state;
       account.noteHashCode();
@@ -291,6 +294,11 @@ final class Books {
         payment.getStep(),
         job,
         account.steps);
+    Promise.PAID_ONCE.require(
+        payment.getJobTag().isEmpty() || payment.getJobTag().equals(account.tag),
+        "step %d of %s has another job's ids",
+        payment.getStep(),
+        job);
     if (account.misused) {
       account.steps++;
       return;

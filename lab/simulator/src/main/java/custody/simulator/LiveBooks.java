@@ -3,8 +3,10 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import custody.api.BankAnswer;
 import custody.api.EncryptedInstruction;
 import custody.api.Payment;
+import custody.api.PaymentIds;
 import custody.client.worker.Instruction;
 import custody.client.worker.Step;
 import custody.client.worker.StepContext;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Checks what one live job's steps saw. Each instruction's body is its key. */
@@ -63,9 +66,11 @@ final class LiveBooks {
     Instant next = Instant.ofEpochMilli(payment.getInput().getTimeMs());
     var instructions = new ArrayList<Instruction>();
     for (EncryptedInstruction each : payment.getInput().getInstructionsList()) {
-      ByteString body = new InboxKey(salt).decrypt(each);
-      instructions.add(new Instruction(++consumed, Instant.ofEpochMilli(each.getTimeMs()), body));
-      onNumbered(body.toStringUtf8(), consumed);
+      ByteString body = each.hasAnswer() ? ByteString.EMPTY : new InboxKey(salt).decrypt(each);
+      Optional<BankAnswer> answer = Optional.of(each.getAnswer()).filter(_ -> each.hasAnswer());
+      instructions.add(
+          new Instruction(++consumed, Instant.ofEpochMilli(each.getTimeMs()), body, answer));
+      onNumbered(answer.map(BankAnswer::getId).orElse(body.toStringUtf8()), consumed);
       advanceTo(instructions.getLast().time(), payment);
     }
     advanceTo(next, payment);
@@ -77,7 +82,8 @@ final class LiveBooks {
         };
     Promise.NEVER_EARLY.require(
         !next.isBefore(earliest), "%s woke before %s", payment.getJob(), earliest);
-    steps.add(new StepContext(payment.getStep(), next, instructions));
+    String tag = PaymentIds.tag(payment.getJob(), payment.getJobTag());
+    steps.add(new StepContext(payment.getJob(), tag, payment.getStep(), next, instructions));
     beforeLast = last;
     last = new ListeningJob().step(state, steps.getLast());
     return requireNonNull(last);

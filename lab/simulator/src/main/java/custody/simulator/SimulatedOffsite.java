@@ -228,10 +228,14 @@ final class SimulatedOffsite {
   }
 
   void claim() {
+    claim(hasLostItsEnd);
+  }
+
+  void claim(boolean importsDatabase) {
     try {
       var _ =
           new LogClaim(storage, shard.site())
-              .take(4, World.START_OF_TIME_MS + world.time.nowMs(), hasLostItsEnd);
+              .take(4, World.START_OF_TIME_MS + world.time.nowMs(), importsDatabase);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

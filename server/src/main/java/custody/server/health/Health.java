@@ -374,6 +374,7 @@ public final class Health {
       problems.add(ARCHIVE_UNREADABLE.saying("%s", sink.getArchiveProblem()));
     }
     OffsiteProblems.check(sink, problems);
+    DeliveryProblems.check(sink, problems);
     ProtectionProblems.checkAbsences(sink, problems);
     long lag = sink.getPayments() - sink.getDatabase().getSequence();
     String stops = sink.getHalted() + sink.getAwaiting() + sink.getClockProblem();

@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import custody.api.Absence;
 import custody.api.Caller;
 import custody.api.CarrierInfo;
+import custody.api.DeliveryInfo;
 import custody.api.DrainInfo;
 import custody.api.LinkInfo;
 import custody.api.OffsiteInfo;
@@ -341,6 +342,29 @@ final class Metrics {
           absence.getZone());
     }
     out.counter("sink_archived_payments", "Steps moved to the archive.", sink.getArchived());
+    out.gauge(
+        "sink_steps_in_doubt",
+        "Steps in doubt that are neither settled nor delivered.",
+        sink.getOpenInDoubt() + sink.getReleasedInDoubt());
+    out.gauge(
+        "sink_kept_answers",
+        "The bank's answers that wait for an operator.",
+        sink.getKeptAnswers());
+    if (sink.hasDelivery()) {
+      DeliveryInfo delivery = sink.getDelivery();
+      out.gauge(
+          "sink_delivery_lag_seconds",
+          "The age of the oldest payment that the bank has not answered, apart from delayed jobs'.",
+          delivery.getLagMs() / 1000.0);
+      out.gauge(
+          "sink_delivery_lag_payments",
+          "Steps paid since that one, and with it.",
+          Math.max(0, sink.getPayments() - delivery.getThrough()));
+      out.gauge(
+          "sink_delivery_delayed_jobs",
+          "Jobs whose payments the bank is holding up.",
+          delivery.getDelayedJobs());
+    }
     if (sink.hasOffsite()) {
       OffsiteInfo log = sink.getOffsite();
       out.gauge(

@@ -14,7 +14,7 @@ final class LineCounter {
   private static final int WAIT_MS = 200;
 
   /** Autovacuum gives way only to one who has waited for {@code deadlock_timeout}, which is 1 s. */
-  private static final int LONG_WAIT_MS = 1500;
+  static final int LONG_WAIT_MS = 1500;
 
   private static final int TURNS_PER_LONG_WAIT = 30;
 
@@ -50,10 +50,12 @@ final class LineCounter {
   /** {@code fed} is the last payment that the tables should have. */
   void takeTurn(SqlTables tables, long fed) throws InterruptedException {
     sinceTurn.reset().start();
-    if (!tables.tryToAddLines(turns++ % TURNS_PER_LONG_WAIT == 0 ? LONG_WAIT_MS : WAIT_MS)) {
+    int waitMs = turns++ % TURNS_PER_LONG_WAIT == 0 ? LONG_WAIT_MS : WAIT_MS;
+    if (!tables.tryToAddLines(waitMs)) {
       isBusy = false;
       return;
     }
+    var _ = tables.tryToAddIds(waitMs);
     if (reached >= end) {
       end = start > 0 ? start : fed;
       start = reached = Math.max(0, end - span);

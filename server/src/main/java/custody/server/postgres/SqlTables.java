@@ -6,6 +6,7 @@ import com.google.common.io.Resources;
 import custody.api.Effect;
 import custody.api.Mark;
 import custody.api.Payment;
+import custody.api.PaymentIds;
 import custody.core.sink.shipping.Feed.Cursor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,7 +22,12 @@ public final class SqlTables {
   private static final int FORMAT = 2;
   private static final int MOST_COUNTED = 100_000;
 
-  private record Line(Payment payment, int number, Effect effect) {}
+  private record Line(Payment payment, int number, Effect effect) {
+    String id() {
+      String tag = PaymentIds.tag(payment.getJob(), payment.getJobTag());
+      return PaymentIds.of(tag, payment.getStep(), number);
+    }
+  }
 
   /** The stored cursor, and the last sequence in each table. A restore can leave them apart. */
   record Ends(Cursor cursor, long steps, long payments) {
@@ -87,11 +93,21 @@ public final class SqlTables {
     lock("ROW EXCLUSIVE");
   }
 
-  /** Earlier releases made no such column. */
   private boolean hasLines() {
+    return hasColumn("steps", "lines");
+  }
+
+  private boolean hasIds() {
+    return hasColumn("payments", "id");
+  }
+
+  /** Earlier releases made fewer. */
+  private boolean hasColumn(String table, String column) {
     return !sql.query(
-            "SELECT FROM pg_attribute WHERE attrelid = 'custody.steps'::regclass AND attname = 'lines'",
-            _ -> true)
+            "SELECT FROM pg_attribute WHERE attrelid = ?::regclass AND attname = ?",
+            _ -> true,
+            "custody." + table,
+            column)
         .isEmpty();
   }
 
@@ -100,19 +116,28 @@ public final class SqlTables {
    * feed and the table's readers wait behind this for as long as it waits for the lock.
    */
   boolean tryToAddLines(int waitMs) {
-    if (hasLines()) {
+    return tryToAdd("steps", "lines", "integer", waitMs);
+  }
+
+  /** The same for the payments' ids. */
+  boolean tryToAddIds(int waitMs) {
+    return tryToAdd("payments", "id", "text COLLATE \"C\"", waitMs);
+  }
+
+  private boolean tryToAdd(String table, String column, String type, int waitMs) {
+    if (hasColumn(table, column)) {
       return true;
     }
     sql.execute(
         """
         DO $$ BEGIN
           SET LOCAL lock_timeout = %d;
-          ALTER TABLE custody.steps ADD lines integer;
+          ALTER TABLE custody.%s ADD %s %s;
         EXCEPTION WHEN lock_not_available THEN NULL;
         END $$
         """
-            .formatted(waitMs));
-    return hasLines();
+            .formatted(waitMs, table, column, type));
+    return hasColumn(table, column);
   }
 
   private void lock(String mode) {
@@ -160,7 +185,12 @@ public final class SqlTables {
     addPayments(payments);
   }
 
+  /** As {@code ListPayments} gives them, less what the tables do not have. */
   public List<Payment> paymentsAfter(long sequence, int limit) {
+    return rowsAfter(sequence, limit).stream().map(SqlTables::withTag).toList();
+  }
+
+  private List<Payment> rowsAfter(long sequence, int limit) {
     return sql.query(
         """
         SELECT *, (extract(epoch FROM paid_at) * 1000)::bigint AS time_ms
@@ -168,11 +198,12 @@ public final class SqlTables {
         LATERAL (
           SELECT array_agg(payer ORDER BY line) AS payers, array_agg(payee ORDER BY line) AS payees,
             array_agg(amount ORDER BY line) AS amounts, array_agg(currency ORDER BY line) AS currencies,
-            array_agg(reference ORDER BY line) AS texts
+            array_agg(reference ORDER BY line) AS texts, array_agg(%s ORDER BY line) AS ids
           FROM custody.payments WHERE sequence = steps.sequence
         ) AS effects
         ORDER BY sequence
-        """,
+        """
+            .formatted(hasIds() ? "coalesce(id, '')" : "''::text"),
         row ->
             Payment.newBuilder()
                 .setJob(row.getString("job"))
@@ -184,6 +215,7 @@ public final class SqlTables {
                 .setPreviousSequence(row.getLong("previous_sequence"))
                 .setTimeMs(row.getLong("time_ms"))
                 .addAllEffects(effects(row))
+                .addAllIds(ids(row))
                 .build(),
         sequence,
         limit);
@@ -210,7 +242,7 @@ public final class SqlTables {
         payments.stream()
             .takeWhile(
                 it -> counts.contains(List.of(it.getSequence(), (long) it.getEffectsCount())))
-            .map(it -> it.toBuilder().setInDoubt(it.getWorker().isEmpty()).build())
+            .map(it -> it.toBuilder().setInDoubt(it.getWorker().isEmpty()).clearIds().build())
             .toList();
     if (whole.isEmpty() && !payments.isEmpty()) {
       throw new DatabaseFailure(
@@ -219,6 +251,25 @@ public final class SqlTables {
               .formatted(payments.getFirst().getSequence()));
     }
     return whole;
+  }
+
+  private static Payment withTag(Payment read) {
+    Payment.Builder payment = read.toBuilder();
+    if (read.getIdsCount() > 0 && !read.getIds(0).isEmpty()) {
+      try {
+        payment.setJobTag(PaymentIds.storedTag(read.getJob(), read.getIds(0)));
+      } catch (IllegalArgumentException _) {
+        throw new DatabaseFailure(
+            "its step of sequence %d has a damaged id".formatted(read.getSequence()));
+      }
+    }
+    return PaymentIds.addedTo(payment.build());
+  }
+
+  private static List<String> ids(ResultSet row) throws SQLException {
+    return row.getArray("ids") == null
+        ? List.of()
+        : List.of((String[]) row.getArray("ids").getArray());
   }
 
   private static List<Effect> effects(ResultSet row) throws SQLException {
@@ -353,14 +404,18 @@ public final class SqlTables {
         steps.text(Payment::getWorker),
         steps.numbers(Payment::getEffectsCount),
         steps.numbers(Payment::getTimeMs));
+    boolean hasIds = hasIds() || mustAddIds(payments);
     var lines = new ColumnArrays<>(linesOf(payments));
     sql.execute(
         """
-        INSERT INTO custody.payments (sequence, line, job, step, payer, payee, amount, currency, reference)
-        SELECT * FROM unnest(?::bigint[], ?::bigint[], ?::text[], ?::bigint[],
-          ?::text[], ?::text[], ?::bigint[], ?::text[], ?::text[])
+        INSERT INTO custody.payments (sequence, line, job, step, payer, payee, amount, currency, reference %1$s)
+        SELECT sequence, line, job, step, payer, payee, amount, currency, reference %1$s
+        FROM unnest(?::bigint[], ?::bigint[], ?::text[], ?::bigint[],
+          ?::text[], ?::text[], ?::bigint[], ?::text[], ?::text[], ?::text[])
+          AS paid (sequence, line, job, step, payer, payee, amount, currency, reference, id)
         ON CONFLICT (sequence, line) DO NOTHING
-        """,
+        """
+            .formatted(hasIds ? ", id" : ""),
         lines.numbers(line -> line.payment().getSequence()),
         lines.numbers(Line::number),
         lines.text(line -> line.payment().getJob()),
@@ -369,7 +424,21 @@ public final class SqlTables {
         lines.text(line -> line.effect().getPayee()),
         lines.numbers(line -> line.effect().getAmount()),
         lines.text(line -> line.effect().getCurrency()),
-        lines.text(line -> line.effect().getReference()));
+        lines.text(line -> line.effect().getReference()),
+        lines.text(Line::id));
+  }
+
+  /**
+   * Adds the column if some payment has a tag, and says whether one has. An import could not work
+   * that tag out from the rest of its row, and would give the payment another id.
+   */
+  private boolean mustAddIds(Collection<Payment> payments) {
+    boolean isNeeded = payments.stream().anyMatch(it -> !it.getJobTag().isEmpty());
+    if (isNeeded && !tryToAddIds(LineCounter.LONG_WAIT_MS)) {
+      throw new DatabaseFailure(
+          "custody.payments needs the column id, which cannot be added while a dump or a long query runs");
+    }
+    return isNeeded;
   }
 
   private static List<Line> linesOf(Collection<Payment> payments) {

@@ -26,6 +26,8 @@ CREATE TABLE IF NOT EXISTS custody.payments (
   payee text NOT NULL,
   currency text NOT NULL,
   reference text NOT NULL,
+  -- The bank's idempotency key. It is null in rows that were written before this column was added.
+  id text COLLATE "C",
   PRIMARY KEY (sequence, line)
 );
 

@@ -54,13 +54,13 @@ final class Databases implements AutoCloseable {
         });
   }
 
-  /** The fields after these are for the sink's own rules. */
+  /** But for the ids, the fields after these are for the sink's own rules. */
   private static Payment asInTables(Payment payment) {
     var kept = payment.toBuilder();
     payment.getAllFields().keySet().stream()
         .filter(field -> field.getNumber() > Payment.PREVIOUS_SEQUENCE_FIELD_NUMBER)
         .forEach(kept::clearField);
-    return kept.build();
+    return kept.setJobTag(payment.getJobTag()).addAllIds(payment.getIdsList()).build();
   }
 
   @Override

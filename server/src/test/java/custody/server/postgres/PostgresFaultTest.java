@@ -382,6 +382,26 @@ final class PostgresFaultTest {
   }
 
   @Test
+  void aNewJobsPaymentIsNeverFedWithoutItsId() throws SQLException {
+    payAndCatchUp(2);
+    calls.term().depose();
+    sql("ALTER TABLE custody.payments DROP id");
+    try (Connection dump = DriverManager.getConnection(url);
+        var statement = dump.createStatement()) {
+      statement.execute("BEGIN; LOCK custody.payments IN ACCESS SHARE MODE");
+      elect(url);
+      pay(1);
+      await()
+          .atMost(PATIENCE)
+          .until(() -> calls.info().getDatabase().getProblem().contains("needs the column id"));
+    }
+    await()
+        .atMost(PATIENCE)
+        .ignoreException(IllegalStateException.class)
+        .until(() -> sql("SELECT sequence FROM custody.payments WHERE id LIKE '%-3-1'").size() == 1);
+  }
+
+  @Test
   void aDumpThatKeepsThatColumnOutHoldsUpNoPayment() throws SQLException {
     payAndCatchUp(2);
     calls.term().depose();

@@ -11,6 +11,7 @@ import custody.api.Certificate;
 import custody.api.CustodyRecord;
 import custody.api.Head;
 import custody.api.LastSeen;
+import custody.api.PaymentIds;
 import custody.api.RecordType;
 import custody.api.ShardView;
 import custody.api.Shards;
@@ -230,6 +231,9 @@ public record Advances(
     job.extend(
         record,
         ledger.addRecordHash(id, offered.position(), record.hash(), previousNumber, bundle));
+    if (offered.position() == 0 && ledger.has(Feature.DELIVERY)) {
+      job.setTag(record.hash().substring(0, PaymentIds.TAG_BYTES));
+    }
     if (offered.isAbortOnBackup() && ledger.has(Feature.ORIGINAL_DISKS)) {
       abortsOnBackups().add(record.record());
     }

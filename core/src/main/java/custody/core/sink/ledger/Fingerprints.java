@@ -43,6 +43,7 @@ final class Fingerprints {
   private static boolean isReproduced(int field) {
     return switch (field) {
       case Payment.JOB_FIELD_NUMBER,
+          Payment.JOB_TAG_FIELD_NUMBER,
           Payment.EPOCH_FIELD_NUMBER,
           Payment.ZONE_FIELD_NUMBER,
           Payment.WORKER_FIELD_NUMBER,

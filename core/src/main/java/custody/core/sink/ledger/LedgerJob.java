@@ -13,6 +13,7 @@ import custody.api.Head;
 import custody.api.JobVersions;
 import custody.api.LiveState;
 import custody.api.Payment;
+import custody.api.PaymentIds;
 import custody.api.RecordType;
 import custody.api.SinkJob;
 import custody.api.Versions;
@@ -41,12 +42,14 @@ public final class LedgerJob implements ChainEnd {
   private static final int LIVE_BYTES = 88;
 
   private static final int VERSION_BYTES = 56;
-  private static final int ID = Hashes.BYTES;
+  private static final int TAG = Hashes.BYTES;
+  private static final int ID = TAG + PaymentIds.TAG_BYTES;
 
-  /** The head's hash, and then the id. */
+  /** The head's hash, the tag and the id. */
   private final byte[] bytes;
 
   private byte hashBytes;
+  private boolean hasTag;
   private boolean known;
 
   private String reservedBy = "";
@@ -98,6 +101,7 @@ public final class LedgerJob implements ChainEnd {
       epoch = head.getEpoch();
       setHead(head.getType(), head.getZone(), head.getPeer(), head.getHash(), row.getHeadNumber());
     }
+    setTag(row.getTag());
     reserveSerial = row.getReserveSerial();
     reservedMs = row.getReservedMs();
     retiredMs = row.getRetiredMs();
@@ -144,8 +148,11 @@ public final class LedgerJob implements ChainEnd {
         .number(SinkJob.HEAD_NUMBER_FIELD_NUMBER, type == null ? 0 : headNumber)
         .number(SinkJob.LEAPT_MS_FIELD_NUMBER, storedOffsetMs)
         .number(SinkJob.RESERVED_MS_FIELD_NUMBER, reservedMs)
-        .number(SinkJob.RETIRED_MS_FIELD_NUMBER, retiredMs)
-        .number(SinkJob.SALT_TAG_FIELD_NUMBER, saltTag)
+        .number(SinkJob.RETIRED_MS_FIELD_NUMBER, retiredMs);
+    if (hasTag) {
+      row.bytes(SinkJob.TAG_FIELD_NUMBER, bytes, TAG, ID - TAG);
+    }
+    row.number(SinkJob.SALT_TAG_FIELD_NUMBER, saltTag)
         .number(SinkJob.PAUSED_FIELD_NUMBER, paused ? 1 : 0);
     if (versions.getVersion() > 0) {
       row.message(SinkJob.VERSIONS_FIELD_NUMBER, versions);
@@ -160,6 +167,16 @@ public final class LedgerJob implements ChainEnd {
 
   public String id() {
     return new String(bytes, ID, bytes.length - ID, UTF_8);
+  }
+
+  /** See {@link PaymentIds}. It is empty if the Create came before format 7, or has yet to come. */
+  public ByteString tag() {
+    return ByteString.copyFrom(bytes, TAG, hasTag ? ID - TAG : 0);
+  }
+
+  void setTag(ByteString tag) {
+    hasTag = !tag.isEmpty();
+    tag.copyTo(bytes, TAG);
   }
 
   boolean hasId(byte[] id) {
@@ -234,7 +251,7 @@ public final class LedgerJob implements ChainEnd {
     type = newType;
     zone = shared(newZone, writer.equals(newZone) ? writer : peer);
     peer = shared(newPeer, writer);
-    checkArgument(hash.size() <= ID, "the head's hash is too long");
+    checkArgument(hash.size() <= TAG, "the head's hash is too long");
     hash.copyTo(bytes, 0);
     hashBytes = (byte) hash.size();
     headNumber = number;

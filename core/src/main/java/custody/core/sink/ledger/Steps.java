@@ -437,6 +437,7 @@ public final class Steps {
         .setPreviousSequence(job.lastSequence())
         .setTimeMs(timeMs)
         .addAllEffects(write.getEffectsList())
+        .setJobTag(write.getEffectsCount() == 0 ? ByteString.EMPTY : job.tag())
         .setStateHash(write.getStateHash())
         .setFinishes(finishes)
         .setNextDueMs(nextDueMs)

@@ -16,11 +16,20 @@ public final class Tables {
   public static final char ABSENCES = 'A';
   public static final char ABSENCE_NOTES = 'N';
 
+  // BankAnswers
+  public static final char OPEN_ANSWERS = 'Q';
+  public static final char DISMISSED_ANSWERS = 'X';
+  public static final char KEPT_ANSWER_COUNT = 'Y';
+
   // Bundles
   static final char BUNDLE_EXTENT = 'E';
   public static final char BUNDLES = 'P';
   static final char BUNDLE_FILES = 'D';
   static final char BUNDLE_ROSTERS = 'R';
+
+  // DeliveryPlace
+  public static final char DELIVERY = 'L';
+  public static final char DELAYED_JOBS = 'H';
 
   // History
   public static final char HISTORY_END = 'e';
@@ -66,6 +75,7 @@ public final class Tables {
 
   // StepsInDoubt
   public static final char STEPS_IN_DOUBT = 'd';
+  public static final char RELEASED_STEPS = 'F';
   public static final char UNPROVEN_STEPS = 'G';
 
   // ZoneCheckpoints

@@ -9,6 +9,7 @@ import custody.api.LiveState;
 import custody.core.Key;
 import custody.core.Store;
 import custody.core.log.InstructionKey;
+import custody.core.sink.delivery.BankAnswers;
 import custody.core.sink.ledger.LedgerJob;
 import custody.core.sink.ledger.Tables;
 import java.util.ArrayList;
@@ -31,11 +32,17 @@ public final class Inboxes {
   private static final char WOKEN = Tables.WOKEN_JOBS;
 
   private final Store store;
+  private final BankAnswers answers;
   private final NavigableSet<String> woken = new TreeSet<>();
 
   public Inboxes(Store store) {
     this.store = store;
+    this.answers = new BankAnswers(store);
     store.forEach(Key.of(WOKEN), LiveState.parser(), (key, _) -> woken.add(Key.name(key)));
+  }
+
+  public BankAnswers answers() {
+    return answers;
   }
 
   /** The jobs that an instruction has woken, and that have yet to step. */
@@ -51,6 +58,18 @@ public final class Inboxes {
     } else if (!job.isWoken() && woken.remove(id)) {
       store.delete(Key.of(WOKEN, id));
     }
+    if (job.isRetired() && job.live().getConsumed() < job.live().getAccepted()) {
+      answers.onRetired(id);
+    }
+  }
+
+  public boolean hasHadKey(String job, EncryptedInstruction instruction) {
+    return findKey(job, instruction) != null;
+  }
+
+  /** What the instruction takes of an inbox, and of a step. */
+  static int bytesOf(EncryptedInstruction instruction) {
+    return instruction.getCiphertext().size() + instruction.getAnswer().getSerializedSize();
   }
 
   /** Null unless the job has had an instruction with this one's key. */
@@ -74,7 +93,7 @@ public final class Inboxes {
     }
     live.setAccepted(number)
         .setNewestMs(instruction.getTimeMs())
-        .setInboxBytes(live.getInboxBytes() + instruction.getCiphertext().size());
+        .setInboxBytes(live.getInboxBytes() + bytesOf(instruction));
     return number;
   }
 
@@ -87,7 +106,7 @@ public final class Inboxes {
         number <= last && bytes < Limits.BATCH_INSTRUCTION_BYTES;
         number++) {
       batch.add(get(job, number));
-      bytes += batch.getLast().getCiphertext().size();
+      bytes += bytesOf(batch.getLast());
     }
     return batch;
   }
@@ -95,8 +114,10 @@ public final class Inboxes {
   /** Takes a batch out of the inbox. */
   void consume(String job, LiveState.Builder live, List<EncryptedInstruction> batch) {
     for (EncryptedInstruction each : batch) {
-      live.setConsumed(live.getConsumed() + 1)
-          .setInboxBytes(live.getInboxBytes() - each.getCiphertext().size());
+      live.setConsumed(live.getConsumed() + 1).setInboxBytes(live.getInboxBytes() - bytesOf(each));
+      if (each.hasAnswer()) {
+        answers.onConsumed(job, each.getAnswer().getId());
+      }
       store.put(
           Key.of(INSTRUCTIONS, job, live.getConsumed()),
           EncryptedInstruction.newBuilder().setKeyHash(each.getKeyHash()).build());

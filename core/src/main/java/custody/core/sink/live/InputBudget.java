@@ -1,6 +1,8 @@
 package custody.core.sink.live;
 
+import custody.api.PaymentIds;
 import custody.api.StepInput;
+import custody.core.sink.ledger.LedgerJob;
 
 /** Bounds the inputs in one reply. A worker asks again for those that it does not get. */
 final class InputBudget {
@@ -10,8 +12,10 @@ final class InputBudget {
     return leftBytes > 0;
   }
 
-  StepInput spend(StepInput input) {
-    leftBytes -= input.getSerializedSize();
-    return input;
+  /** Returns the input as a worker gets it. */
+  StepInput spend(LedgerJob job, StepInput input) {
+    StepInput tagged = input.toBuilder().setJobTag(PaymentIds.tag(job.id(), job.tag())).build();
+    leftBytes -= tagged.getSerializedSize();
+    return tagged;
   }
 }

@@ -91,7 +91,7 @@ public final class InstructionHandler {
         LedgerJob job = state.ledger().find(additions.get(i).getJob());
         if (job.isWoken() && budget.hasRoom()) {
           LiveStep step = state.steps().liveStep(job, calendar.offsetMs());
-          added.setWoken(budget.spend(step.offer(calendar)));
+          added.setWoken(budget.spend(job, step.offer(calendar)));
         }
       }
     }

@@ -75,8 +75,21 @@ public record Instructions(Ledger ledger, KnownSites trust) {
     return fits(job.live(), unknown) ? Added.Result.ACCEPTED : Added.Result.INBOX_FULL;
   }
 
+  /** Adds one that the sink has made. The zone hears that the job is woken from a reminder. */
+  public void addOwn(SinkCall call, LedgerJob job, EncryptedInstruction instruction) {
+    LiveState.Builder live = job.live().toBuilder();
+    var dated = instruction.toBuilder().setTimeMs(timeOfArrivalMs(job, call)).build();
+    var _ = ledger.inboxes().add(job.id(), live, dated, /* callId= */ 0);
+    job.setLive(live.build());
+    ledger.save(job);
+  }
+
+  public static boolean fits(LiveState live, EncryptedInstruction more) {
+    return fits(live, List.of(more));
+  }
+
   private static boolean fits(LiveState live, List<EncryptedInstruction> more) {
-    long bytes = more.stream().mapToLong(each -> each.getCiphertext().size()).sum();
+    long bytes = more.stream().mapToLong(Inboxes::bytesOf).sum();
     return live.getAccepted() - live.getConsumed() + more.size() <= Limits.INBOX_INSTRUCTIONS
         && live.getInboxBytes() + bytes <= Limits.INBOX_BYTES;
   }

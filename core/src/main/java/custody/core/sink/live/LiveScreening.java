@@ -53,7 +53,7 @@ public final class LiveScreening {
     }
     if (question.getStep() <= job.lastStep() && budget.hasRoom()) {
       for (Payment paid : steps.payments(job, question.getStep(), REPLAYED_STEPS)) {
-        written.addInputs(budget.spend(inputOf(paid)));
+        written.addInputs(budget.spend(job, inputOf(paid)));
       }
     }
     return written.setResult(Result.OTHER_INPUT);
@@ -132,7 +132,7 @@ public final class LiveScreening {
     // An early write is never sent again at once, unless its job has been woken since.
     boolean staysEarly = written.getResult() == Result.EARLY && next(job).dueMs(input) > 0;
     written
-        .addInputs(budget.spend(input))
+        .addInputs(budget.spend(job, input))
         .setWaitMs(staysEarly && waitMs == 0 ? written.getWaitMs() : waitMs);
   }
 

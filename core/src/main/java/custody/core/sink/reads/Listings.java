@@ -20,6 +20,7 @@ import custody.lineage.Succession;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Answers the calls that read a ledger, a page at a time. */
 public final class Listings {
@@ -69,7 +70,7 @@ public final class Listings {
 
   public static ListPaymentsReply.Builder payments(Ledger ledger, ListPaymentsRequest request) {
     try {
-      return page(ledger, request);
+      return page(ledger, request, UnaryOperator.identity());
     } catch (InArchive _) {
       throw inArchive();
     }
@@ -80,7 +81,8 @@ public final class Listings {
   }
 
   /** Ends early at {@link InArchive} or {@link SliceOver}, and throws that only if it is empty. */
-  static ListPaymentsReply.Builder page(Ledger ledger, ListPaymentsRequest request) {
+  static ListPaymentsReply.Builder page(
+      Ledger ledger, ListPaymentsRequest request, UnaryOperator<Payment> shown) {
     int limit = Inputs.pageSize(request.getLimit());
     var reply = ListPaymentsReply.newBuilder();
     var page =
@@ -90,13 +92,14 @@ public final class Listings {
           long last;
 
           @Override
-          public boolean test(Payment payment) {
+          public boolean test(Payment stored) {
             if (reply.getPaymentsCount() == limit
                 || bytes > PAGE_BYTES
                 || heapBytes > PAGE_HEAP_BYTES) {
               reply.setNext(last);
               return false;
             }
+            Payment payment = shown.apply(stored);
             reply.addPayments(payment);
             bytes += payment.getSerializedSize();
             heapBytes += Payments.heapBytes(payment);

@@ -4,9 +4,11 @@ import custody.api.Caller;
 import custody.api.ListPaymentsReply;
 import custody.api.ListPaymentsRequest;
 import custody.api.Payment;
+import custody.api.PaymentIds;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.core.Answer;
+import custody.core.Inputs;
 import custody.core.queries.Turns;
 import custody.core.sink.Ledger;
 import custody.core.sink.archive.ArchiveReader;
@@ -73,8 +75,11 @@ public final class PaymentReads {
     gate.requireOpenFor(read.request());
     try {
       ListPaymentsRequest request = read.request().getListPayments();
-      var page = ledger.payments().inSlice(() -> Listings.page(ledger, request));
-      answer(read, page, answer);
+      if (request.getDeliveryTurn() != 0) {
+        answer.send(Reply.newBuilder().setListPayments(shippedPage(request)));
+      } else {
+        answer(read, page(request), answer);
+      }
     } catch (SliceOver _) {
       return true;
     } catch (InArchive missing) {
@@ -89,6 +94,25 @@ public final class PaymentReads {
                   refused -> answer.send(refused.reply()), () -> list(again, answer)));
     }
     return false;
+  }
+
+  private ListPaymentsReply.Builder page(ListPaymentsRequest request) {
+    return ledger.payments().inSlice(() -> Listings.page(ledger, request, PaymentIds::addedTo));
+  }
+
+  /** {@code custody deliver} never takes a page for the last, so it need wait for nothing. */
+  private ListPaymentsReply.Builder shippedPage(ListPaymentsRequest request) {
+    long lastShipped = shipper.lastPayment();
+    long wanted = Inputs.pageSize(request.getLimit());
+    long limit =
+        request.getJob().isEmpty() ? Math.min(wanted, lastShipped - request.getAfter()) : wanted;
+    var reply = ListPaymentsReply.newBuilder().setLastSequence(ledger.payments().last());
+    if (limit > 0) {
+      page(request.toBuilder().setLimit((int) limit).build()).getPaymentsList().stream()
+          .takeWhile(it -> it.getSequence() <= lastShipped)
+          .forEach(reply::addPayments);
+    }
+    return reply;
   }
 
   private void answer(Read read, ListPaymentsReply.Builder page, Answer answer) {

@@ -1,19 +1,23 @@
 package custody.core.sink.restore;
 
 import com.google.protobuf.ByteString;
+import custody.api.Decision;
 import custody.api.JobVersions;
 import custody.api.KnownStep;
-import custody.api.Limits;
 import custody.api.ListInDoubtReply;
 import custody.api.ListInDoubtRequest;
 import custody.api.Payment;
+import custody.api.PaymentIds;
 import custody.api.RecordType;
 import custody.api.RecoveryInfo;
 import custody.api.ReportStepsReply;
 import custody.api.ReportStepsRequest;
 import custody.api.ReserveRequest;
+import custody.api.Resolution;
+import custody.api.Resolution.Outcome;
 import custody.api.SinkInfo;
 import custody.api.SinkJob;
+import custody.api.StepOfJob;
 import custody.api.Versions;
 import custody.api.Write;
 import custody.core.Key;
@@ -22,9 +26,11 @@ import custody.core.Store;
 import custody.core.log.ShardNote;
 import custody.core.log.UnprovenStep;
 import custody.core.sink.Ledger;
+import custody.core.sink.delivery.Decisions;
 import custody.core.sink.ledger.LedgerJob;
 import custody.core.sink.ledger.Steps;
 import custody.core.sink.ledger.Tables;
+import custody.core.sink.reads.TablePage;
 import custody.core.sink.time.Offset;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +39,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each gets a line in the ledger with no effects and no hash. So it is never paid again, a
  * reader moves no money for it, and a replay accepts whatever it computes. The first replay's
- * effects are kept beside the ledger, for the operator.
+ * effects are kept beside the ledger, for the operator to release or settle.
  */
 public final class StepsInDoubt {
   private static final char TABLE = Tables.STEPS_IN_DOUBT;
+
+  /** A copy of each that is released, until it is delivered. */
+  private static final char RELEASED = Tables.RELEASED_STEPS;
 
   /** Steps whose zone is not known to have held the job. The record that shows it may follow. */
   private static final char UNPROVEN = Tables.UNPROVEN_STEPS;
@@ -45,7 +54,6 @@ public final class StepsInDoubt {
   private static final int MOST_IN_REPORT = 20_000;
 
   private static final int MOST_IN_WRITE = 1000;
-  private static final int PAGE_BYTES = 2 << 20;
 
   private final Ledger ledger;
   private final Store store;
@@ -208,7 +216,7 @@ public final class StepsInDoubt {
     recovery.countStepsInDoubt(Math.max(0, last.getStep() - job.lastStep()));
     while (job.lastStep() < last.getStep()) {
       long step = job.lastStep() + 1;
-      totals.setPayments(totals.getPayments() + 1);
+      totals.setPayments(totals.getPayments() + 1).setOpenInDoubt(totals.getOpenInDoubt() + 1);
       var line =
           Payment.newBuilder()
               .setInDoubt(true)
@@ -229,6 +237,7 @@ public final class StepsInDoubt {
   /** Takes a line that an earlier recovery entered, and that only the database still had. */
   void onImported(Payment line) {
     recovery.countStepsInDoubt(1);
+    totals.setOpenInDoubt(totals.getOpenInDoubt() + 1);
     store.put(Key.of(TABLE, line.getJob(), line.getStep()), line);
   }
 
@@ -295,6 +304,9 @@ public final class StepsInDoubt {
     if (doubted == null || !doubted.getStateHash().isEmpty() || !Steps.isHashed(write)) {
       return;
     }
+    if (write.getEffectsCount() == 0 && !doubted.hasResolution()) {
+      totals.setOpenInDoubt(totals.getOpenInDoubt() - 1);
+    }
     store.put(
         Key.of(TABLE, write.getJob(), write.getStep()),
         doubted.toBuilder()
@@ -303,22 +315,62 @@ public final class StepsInDoubt {
             .build());
   }
 
+  /** D4. Returns why not, or empty. */
+  public String resolve(StepOfJob which, boolean release, Decision decision) {
+    Payment step = find(which.getJob(), which.getStep());
+    if (step == null) {
+      return "it is not in doubt";
+    } else if (step.hasResolution()) {
+      Resolution earlier = step.getResolution();
+      String verb = earlier.getOutcome() == Outcome.SETTLED ? "settled" : "released";
+      return Decisions.refusalAfter(earlier.getDecision(), verb, decision);
+    } else if (paysNothing(step)) {
+      return "it pays nothing, so there is nothing to decide";
+    } else if (release && step.getEffectsCount() == 0) {
+      return "its payments are not known. Wait for its job to replay it, or settle it";
+    }
+    totals.setOpenInDoubt(totals.getOpenInDoubt() - 1);
+    Payment.Builder resolved = step.toBuilder();
+    resolved
+        .getResolutionBuilder()
+        .setOutcome(release ? Outcome.RELEASED : Outcome.SETTLED)
+        .setDecision(decision);
+    store.put(Key.of(TABLE, step.getJob(), step.getStep()), resolved.build());
+    if (release) {
+      totals.setReleasedInDoubt(countReleased() + 1);
+      store.put(Key.of(RELEASED, step.getJob(), step.getStep()), resolved.build());
+    }
+    return "";
+  }
+
+  private static boolean paysNothing(Payment step) {
+    return !step.getStateHash().isEmpty() && step.getEffectsCount() == 0;
+  }
+
+  public long countReleased() {
+    return totals.getReleasedInDoubt();
+  }
+
+  public void onDelivered(StepOfJob which) {
+    Payment step = find(which.getJob(), which.getStep());
+    if (step != null && step.getResolution().getOutcome() == Outcome.RELEASED) {
+      Payment.Builder delivered = step.toBuilder();
+      delivered.getResolutionBuilder().setOutcome(Outcome.DELIVERED);
+      store.put(Key.of(TABLE, step.getJob(), step.getStep()), delivered.build());
+      store.delete(Key.of(RELEASED, step.getJob(), step.getStep()));
+      totals.setReleasedInDoubt(countReleased() - 1);
+    }
+  }
+
+  /** Each step gets its job's tag now, since one that was imported came before the Create. */
   public ListInDoubtReply.Builder list(ListInDoubtRequest request) {
-    var reply = ListInDoubtReply.newBuilder();
-    var bytes = new int[1];
-    store.scan(
-        Key.of(TABLE),
-        Key.of(TABLE).concat(request.getFrom()),
-        Payment.parser(),
-        (key, step) -> {
-          if (reply.getStepsCount() == Limits.PAGE_ITEMS || bytes[0] > PAGE_BYTES) {
-            reply.setNext(key.substring(1));
-            return false;
-          }
-          bytes[0] += step.getSerializedSize();
-          reply.addSteps(step);
-          return true;
-        });
+    char table = request.getReleased() ? RELEASED : TABLE;
+    var page = TablePage.of(store, table, request.getFrom(), Payment.parser());
+    var reply = ListInDoubtReply.newBuilder().setNext(page.next());
+    for (Payment step : page.rows()) {
+      ByteString tag = ledger.find(step.getJob()).tag();
+      reply.addSteps(PaymentIds.addedTo(step.toBuilder().setJobTag(tag).build()));
+    }
     return reply;
   }
 

@@ -3,6 +3,7 @@ package custody.drill.check;
 import com.google.protobuf.ByteString;
 import custody.api.Effect;
 import custody.api.Payment;
+import custody.api.PaymentIds;
 import custody.client.worker.Instruction;
 import custody.client.worker.StepContext;
 import custody.drill.job.LiveSettlementJob;
@@ -48,6 +49,8 @@ final class InstructionChecks {
   static StepContext contextOf(Payment payment) {
     Instant time = Instant.ofEpochMilli(payment.getInput().getTimeMs());
     return new StepContext(
+        payment.getJob(),
+        PaymentIds.tag(payment.getJob(), payment.getJobTag()),
         payment.getStep(),
         time,
         keysPaidBy(payment)

@@ -47,6 +47,9 @@ public final class LiveSettlementJob implements LiveJob {
     ByteString settlement = state.substring(HEADER_BYTES);
     var effects = new ArrayList<Effect>();
     for (Instruction each : context.instructions()) {
+      if (each.answer().isPresent()) {
+        continue;
+      }
       effects.add(
           INSTRUCTED.toBuilder()
               .setAmount(++instructions)

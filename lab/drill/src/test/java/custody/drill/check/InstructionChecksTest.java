@@ -51,7 +51,7 @@ class InstructionChecksTest {
     ByteString state = LiveSettlementJob.initialState(SettlementJob.initialState("job", 0, 1000));
     var step =
         new LiveSettlementJob()
-            .step(state, new StepContext(1, Instant.EPOCH, List.of(instruction)));
+            .step(state, new StepContext("job", "TAG", 1, Instant.EPOCH, List.of(instruction)));
     return Payment.newBuilder().addAllEffects(step.effects()).build();
   }
 }

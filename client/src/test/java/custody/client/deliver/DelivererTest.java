@@ -1,0 +1,197 @@
+package custody.client.deliver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.DelayedJob;
+import custody.api.DeliverRequest.Note;
+import custody.api.Effect;
+import custody.api.ListPaymentsRequest;
+import custody.api.Payment;
+import custody.api.PaymentIds;
+import custody.api.Reply;
+import custody.api.Request;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** Volumes that the simulator would take too long over. Its {@code DeliveryTest} has the faults. */
+class DelivererTest implements Shard, Bank {
+  private static final long MOST_BYTES = Queues.LEDGER_BYTES + Queues.DELAYED_BYTES + (8 << 20);
+  private static final Effect EFFECT = Effect.newBuilder().setPayer("a").setPayee("b").build();
+  private static final Answer PAID = new Answer(Outcome.PAID, "", /* tellsJob= */ false);
+  private static final Answer RETRY = new Answer(Outcome.RETRY, "", /* tellsJob= */ false);
+
+  private final List<Payment> ledger = new ArrayList<>();
+  private final Map<String, List<Payment>> byJob = new HashMap<>();
+  private final Set<String> delayed = new HashSet<>();
+  private final Map<String, Long> paidSteps = new HashMap<>();
+  private final TreeMap<Long, List<Runnable>> events = new TreeMap<>();
+  private long nowMs;
+  private final Deliverer deliverer = new Deliverer(this, this, () -> nowMs, 1);
+  private Function<Line, Answer> bank = _ -> PAID;
+  private boolean answersWith500;
+  private int bankMs = 10;
+  private long through;
+  private long paid;
+
+  @Test
+  void memoryIsBoundedWhileEveryRequestFailsAndNothingIsLeftOutAfterwards() {
+    answersWith500 = true;
+    play(600, 500, 20_000);
+    assertThat(deliverer.bytes()).as("the backlog is bigger").isGreaterThan(Queues.LEDGER_BYTES);
+    assertThat(delayed).hasSizeLessThan(100);
+
+    answersWith500 = false;
+    play(40, 0, 1);
+    assertAllIsPaid();
+  }
+
+  @Test
+  void memoryIsBoundedWhileTheBankAsksToRetryEverything() {
+    bank = _ -> RETRY;
+    play(300, 500, 20_000);
+
+    bank = _ -> PAID;
+    play(120, 0, 1);
+    assertAllIsPaid();
+  }
+
+  @Test
+  void aBusyJobThatFailsDelaysNoOther() {
+    bank = line -> line.step().getJob().equals("job-0") ? RETRY : PAID;
+    for (int second = 0; second < 100; second++) {
+      for (int i = 0; i < 10; i++) {
+        pay("job-0", 500);
+      }
+      pay("other", 1);
+      run(1000);
+      assertThat(paidSteps.get("other")).isEqualTo(second + 1);
+    }
+    assertThat(deliverer.bytes()).isLessThan(1 << 20);
+
+    bank = _ -> PAID;
+    run(90_000);
+    assertAllIsPaid();
+  }
+
+  @Test
+  void aJobThatStepsFasterThanTheBankAnswersDelaysNoOtherForLong() {
+    bankMs = 500;
+    for (int second = 0; second < 100; second++) {
+      for (int i = 0; i < 100; i++) {
+        pay("fast", 20);
+      }
+      pay("other", 1);
+      run(1000);
+      assertThat(paidSteps.get("other")).isGreaterThanOrEqualTo(second);
+    }
+    assertThat(delayed).containsExactly("fast");
+
+    bankMs = 10;
+    run(150_000);
+    assertAllIsPaid();
+  }
+
+  private void assertAllIsPaid() {
+    assertThat(paid).isEqualTo(ledger.stream().mapToLong(Payment::getEffectsCount).sum());
+    assertThat(through).isEqualTo(ledger.size());
+    assertThat(delayed).isEmpty();
+    assertThat(deliverer.bytes()).isZero();
+  }
+
+  private void play(int seconds, int perSecond, int jobs) {
+    for (int second = 0; second < seconds; second++) {
+      for (int i = 0; i < perSecond; i++) {
+        pay("job-" + ledger.size() % jobs, 1);
+      }
+      run(1000);
+    }
+  }
+
+  private void pay(String job, int effects) {
+    List<Payment> steps = byJob.computeIfAbsent(job, _ -> new ArrayList<>());
+    var step = Payment.newBuilder().setJob(job).setStep(steps.size() + 1L);
+    for (int i = 0; i < effects; i++) {
+      step.addEffects(EFFECT);
+    }
+    ledger.add(PaymentIds.addedTo(step.setSequence(ledger.size() + 1L).build()));
+    steps.add(ledger.getLast());
+  }
+
+  private void run(int ms) {
+    for (long endMs = nowMs + ms; nowMs < endMs; nowMs++) {
+      List<Runnable> due = events.remove(nowMs);
+      if (due != null) {
+        due.forEach(Runnable::run);
+      }
+      if (nowMs % Deliverer.TICK_MS == 0) {
+        deliverer.tick();
+        assertThat(deliverer.bytes()).isLessThan(MOST_BYTES);
+      }
+    }
+  }
+
+  private void after(int ms, Runnable action) {
+    events.computeIfAbsent(nowMs + ms, _ -> new ArrayList<>()).add(action);
+  }
+
+  @Override
+  public String name() {
+    return "sink";
+  }
+
+  @Override
+  public void call(Request.Builder request, Consumer<Reply> done) {
+    var reply = Reply.newBuilder();
+    if (request.hasListPayments()) {
+      ListPaymentsRequest list = request.getListPayments();
+      List<Payment> all = byJob.getOrDefault(list.getJob(), ledger);
+      int from = Math.min((int) list.getAfter(), all.size());
+      int to = Math.min(all.size(), from + (list.getLimit() == 0 ? 1000 : list.getLimit()));
+      reply
+          .getListPaymentsBuilder()
+          .addAllPayments(all.subList(from, to))
+          .setLastSequence(ledger.size());
+    } else if (request.hasDeliver()) {
+      Note note = request.getDeliver().getNote();
+      through = Math.max(through, note.getThrough());
+      for (DelayedJob job : note.getDelayedList()) {
+        var _ = job.getStep() > 0 ? delayed.add(job.getJob()) : delayed.remove(job.getJob());
+      }
+      reply.getDeliverBuilder().setTurn(1).setThrough(through);
+    }
+    after(2, () -> done.accept(reply.build()));
+  }
+
+  @Override
+  public String endpoint() {
+    return "bank";
+  }
+
+  @Override
+  public void post(List<Line> payments, Consumer<Result> done) {
+    assertThat(payments).hasSizeBetween(1, 1000);
+    if (answersWith500) {
+      after(bankMs, () -> done.accept(new Failed("500")));
+      return;
+    }
+    var answers = new HashMap<String, Answer>();
+    for (Line line : payments) {
+      Answer answer = bank.apply(line);
+      answers.put(line.id(), answer);
+      paid += answer.equals(PAID) ? 1 : 0;
+      if (answer.equals(PAID) && line.index() == 0) {
+        assertThat(paidSteps.merge(line.step().getJob(), 1L, Long::sum))
+            .isEqualTo(line.step().getStep());
+      }
+    }
+    after(bankMs, () -> done.accept(new Answered(answers)));
+  }
+}
