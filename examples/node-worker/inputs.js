@@ -13,7 +13,8 @@ const TAG_BYTES = 16;
  */
 export function decrypt({ step, timeMs, instructions, jobTag }, salt) {
   const key = createHmac('sha256', salt).update('custody-inbox').digest();
-  const opened = instructions.map(({ ciphertext, keyHash, timeMs, answer }) => {
+  const seen = instructions.filter(({ skipped }) => !skipped);
+  const opened = seen.map(({ ciphertext, keyHash, timeMs, answer }) => {
     if (answer) return { timeMs, body: Buffer.alloc(0), answer };
     const cipher = createDecipheriv('aes-256-gcm', key, ciphertext.subarray(0, NONCE_BYTES));
     cipher.setAAD(keyHash);

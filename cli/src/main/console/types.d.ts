@@ -171,6 +171,20 @@ interface Lineage {
   records: Entry[];
 }
 
+interface HistoryRow {
+  step: number;
+  time_ms: number;
+  event: "instruction" | "step" | "payment" | "skipped" | "waiting";
+  number: number;
+  id: string;
+  from: string;
+  to: string;
+  amount: number | string;
+  currency: string;
+  text: string;
+  note: string;
+}
+
 interface Entry {
   position: number;
   type: "CREATE" | "SEAL" | "ADMIT" | "ABORT" | "RETURN" | "REASSIGN" | "RETIRE" | "TAKEOVER";

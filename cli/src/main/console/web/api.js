@@ -40,3 +40,7 @@ export const readSites = (inDetail) =>
 /** @type {(job: string) => Promise<Lineage>} */
 export const readLineage = (job) =>
   /** @type {Promise<Lineage>} */ (get(`lineage?${encodeURIComponent(job)}`, key()));
+
+/** @type {(job: string) => Promise<HistoryRow[]>} */
+export const readHistory = (job) =>
+  /** @type {Promise<HistoryRow[]>} */ (get(`history?${encodeURIComponent(job)}`, key()));

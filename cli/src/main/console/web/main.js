@@ -1,17 +1,18 @@
 // Shows the page that the address names, and keeps it fresh.
-import { readLineage, readSites, signIn } from "./api.js";
+import { readHistory, readLineage, readSites, signIn } from "./api.js";
 import { html, patch } from "./dom.js";
 import { moments, record } from "./history.js";
 import { lineagePage } from "./lineage.js";
 import { overview } from "./overview.js";
 import { empty, prose, route } from "./parts.js";
 import { sitePage } from "./site.js";
+import { stepsPanel } from "./steps.js";
 
 const REFRESH_MS = 1000;
 const LATE_MS = 2000;
 const LATE = "The console is not answering, so what is shown here may no longer be true.";
 
-/** @type {{job: string, lineage?: Lineage, problem?: string} | undefined} */
+/** @type {{job: string, lineage?: Lineage, problem?: string, steps?: HistoryRow[] | string} | undefined} */
 let trace;
 
 /** Why there is no fresh reading, if there is none. */
@@ -43,7 +44,10 @@ function page() {
 function view() {
   if (trace) {
     return trace.lineage
-      ? lineagePage(trace.lineage, Number(address().get("until") ?? NaN))
+      ? [
+          lineagePage(trace.lineage, Number(address().get("until") ?? NaN)),
+          trace.lineage.records.length > 0 && stepsPanel(trace.steps ?? "Reading…"),
+        ]
       : empty(trace.problem ?? "Fetching and checking every record…");
   }
   const now = moments.at(-1);
@@ -68,6 +72,12 @@ async function startTrace(job) {
   const started = { job };
   trace = started;
   draw();
+  void readHistory(job)
+    .catch(explain)
+    .then((steps) => {
+      started.steps = steps;
+      if (trace === started) draw();
+    });
   try {
     started.lineage = await readLineage(job);
   } catch (error) {

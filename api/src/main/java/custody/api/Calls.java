@@ -56,6 +56,7 @@ public final class Calls {
           SET_CODE,
           SET_SENDER,
           SEND_TO_JOB,
+          SKIP_INSTRUCTION,
           MOVE,
           ABORT,
           START_DRAIN,

@@ -38,6 +38,10 @@ public final class Limits {
   public static final int BATCH_INSTRUCTIONS = 1000;
 
   public static final int BATCH_INSTRUCTION_BYTES = 256 << 10;
+
+  /** What an instruction takes of a step and of an inbox, beside its body. */
+  public static final int INSTRUCTION_OVERHEAD_BYTES = 28;
+
   public static final int INBOX_INSTRUCTIONS = 100_000;
   public static final int INBOX_BYTES = 64 << 20;
 

@@ -7,6 +7,12 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import custody.api.AcceptedInstruction;
+import custody.api.Decision;
+import custody.api.JobHistoryReply;
+import custody.api.JobHistoryRequest;
+import custody.api.JobHistoryRequest.Part;
+import custody.api.PastInstruction;
+import custody.api.PastStep;
 import custody.api.PauseJobRequest;
 import custody.api.QueryJobReply;
 import custody.api.QueryJobRequest;
@@ -15,6 +21,8 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SendToJobRequest;
 import custody.api.SinkJob;
+import custody.api.SkipInstructionReply;
+import custody.api.SkipInstructionRequest;
 import custody.api.UpgradeJobRequest;
 import custody.api.Versions;
 import custody.lineage.Succession;
@@ -30,8 +38,9 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** Pauses, queries and sends to one job, wherever it is. Each call waits out a move. */
+/** Pauses, queries, sends to and mends one job, wherever it is. Each call waits out a move. */
 public final class JobClient {
   private final CustodyClient client;
   private final Holders holders;
@@ -92,6 +101,56 @@ public final class JobClient {
     send.setCallId(ThreadLocalRandom.current().nextLong());
     Request request = Request.newBuilder().setSendToJob(send).build();
     return CustodyClient.inBackground(() -> deliver(request));
+  }
+
+  /** Takes an instruction out of the inbox for good. A repeat gets the record of the first skip. */
+  public CompletableFuture<Decision> skip(long number, String reason) {
+    var skip = SkipInstructionRequest.newBuilder().setJob(job).setNumber(number).setReason(reason);
+    Request request = Request.newBuilder().setSkipInstruction(skip).build();
+    return CustodyClient.inBackground(() ->
+        atHolder(at ->
+            Optional.of(await(client.call(holderOf(at), request)).getSkipInstruction())
+                .filter(SkipInstructionReply::hasSkipped)
+                .map(SkipInstructionReply::getSkipped)));
+  }
+
+  /** What each step after this one was told and paid. A stream blocks for each page. */
+  public Stream<PastStep> steps(long after) {
+    return history(Part.STEPS, after, JobHistoryReply::getStepsList);
+  }
+
+  /** The instructions that no step has consumed. */
+  public Stream<PastInstruction> inbox() {
+    return history(Part.INBOX, 0, JobHistoryReply::getInstructionsList);
+  }
+
+  public Stream<PastInstruction> skipped() {
+    return history(Part.SKIPPED, 0, JobHistoryReply::getInstructionsList);
+  }
+
+  private <T> Stream<T> history(Part part, long start, Function<JobHistoryReply, List<T>> items) {
+    var page = JobHistoryRequest.newBuilder().setJob(job).setPart(part);
+    return PagedStream.of(
+        start,
+        after -> CustodyClient.inBackground(() -> historyPage(page.setAfter(after).build())),
+        reply -> reply.getNext() == 0 ? start : reply.getNext(),
+        items);
+  }
+
+  /** A job that has ended has a history too, at the zone that wrote its last record. */
+  private JobHistoryReply historyPage(JobHistoryRequest page) {
+    Request request = Request.newBuilder().setJobHistory(page).build();
+    Supplier<JobHistoryReply> attempt =
+        () -> {
+          SinkJob at = await(holders.lookUp(job));
+          if (!at.hasHead()) {
+            throw Locator.unknown(job);
+          }
+          return await(client.call(at.getHead().getZone(), request)).getJobHistory();
+        };
+    return Optional.of(Polling.until(attempt, JobHistoryReply::getFound, client.timeout()))
+        .filter(JobHistoryReply::getFound)
+        .orElseThrow(this::notRunning);
   }
 
   private List<AcceptedInstruction> deliver(Request request) {

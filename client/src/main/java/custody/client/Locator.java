@@ -58,7 +58,11 @@ final class Locator {
 
   static JobInfo withSinksPart(JobInfo job, SinkJob atSink) {
     JobInfo.Builder whole =
-        job.toBuilder().setPaused(atSink.getPaused()).setVersion(atSink.getVersions().getVersion());
+        job.toBuilder()
+            .setLastStep(atSink.getLastStep())
+            .setDueMs(atSink.getDueMs())
+            .setPaused(atSink.getPaused())
+            .setVersion(atSink.getVersions().getVersion());
     return (atSink.hasLive() ? whole.setLive(atSink.getLive()) : whole).build();
   }
 

@@ -55,6 +55,7 @@ public final class Access {
               PREVIEW_TAKEOVER,
               GET_ZONE ->
               servedIf(!sink, site) && reader;
+          case JOB_HISTORY, SKIP_INSTRUCTION -> servedIf(!sink, site) && operator;
           // The zone then holds a sender to its grants.
           case QUERY_JOB, SEND_TO_JOB -> servedIf(!sink, site) && (operator || sender);
           // Descriptions hold nothing secret, and every caller must follow a site that moves.
@@ -64,7 +65,8 @@ public final class Access {
               servedIf(!sink, site) && (own || caller.isOfSink()) && caller.role() == Role.OPERATOR;
           case SET_SITE -> caller.role() == Role.OPERATOR;
           case UNDO_DRAIN -> servedIf(!sink, site) && caller.role() == Role.OPERATOR;
-          case RESERVE, ADVANCE, ADD_INSTRUCTIONS -> servedIf(sink, site) && zonesReplica;
+          case RESERVE, ADVANCE, ADD_INSTRUCTIONS, READ_JOB, DROP_INSTRUCTION ->
+              servedIf(sink, site) && zonesReplica;
           case WRITE -> servedIf(sink, site) && zonesWorker;
           case GET_HEADS -> servedIf(sink, site) && (reader || zonesReplica || sender);
           case LIST_HEADS, GET_TAKEN_RECORDS -> servedIf(sink, site) && (reader || zonesReplica);

@@ -15,8 +15,8 @@ final class InboxKeyTest {
 
   @Test
   void aCiphertextOpensOnlyBesideTheHashOfItsOwnKey() {
-    EncryptedInstruction first = key.encrypt("first", BODY, NONCE);
-    ByteString otherHash = key.encrypt("second", BODY, NONCE).getKeyHash();
+    EncryptedInstruction first = key.encrypt("first", "ada", BODY, NONCE);
+    ByteString otherHash = key.encrypt("second", "ada", BODY, NONCE).getKeyHash();
 
     assertThat(key.decrypt(first)).isEqualTo(BODY);
     assertThatIllegalArgumentException()

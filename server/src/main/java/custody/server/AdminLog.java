@@ -78,6 +78,7 @@ public final class AdminLog {
           LIST_DELAYED,
           LIST_ANSWERS,
           DELIVER,
+          READ_JOB,
           PREVIEW_DRAIN,
           PREVIEW_TAKEOVER,
           WATCH_DRAIN ->

@@ -4,12 +4,14 @@ import com.google.common.base.Throwables;
 import custody.cli.ConnectionOptions;
 import custody.cli.Exit;
 import custody.cli.Failure;
+import custody.cli.job.HistoryRows;
 import custody.client.CustodyClient;
 import custody.client.audit.Auditor;
 import custody.transport.FederationWatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,6 +19,9 @@ import picocli.CommandLine.Option;
 
 @Command(name = "console", description = "Watch zones, moves, drains and lineages in a browser.")
 public final class ConsoleCommand implements Callable<Integer> {
+  private static final int LAST_STEPS = 20;
+  private static final int MOST_ROWS = 2000;
+
   @Mixin ConnectionOptions connection = new ConnectionOptions();
 
   @Option(
@@ -49,6 +54,7 @@ public final class ConsoleCommand implements Callable<Integer> {
       return new ConsoleServer(
           overview::sites,
           job -> LineageView.of(auditor(client, overview, job).lineage(job)),
+          job -> history(client, job),
           port);
     } catch (UncheckedIOException e) {
       throw Failure.badInput(
@@ -68,6 +74,13 @@ public final class ConsoleCommand implements Callable<Integer> {
                 site, request, overview.isDown(site) ? Overview.PATIENCE : client.timeout()),
         client.directory().federation(),
         isShut ? Overview.PATIENCE : client.timeout());
+  }
+
+  private static List<HistoryRows.Row> history(CustodyClient client, String job) {
+    long lastStep = CustodyClient.await(client.sink().heads(List.of(job))).getFirst().getLastStep();
+    return HistoryRows.of(client.job(job), Math.max(0, lastStep - LAST_STEPS), LAST_STEPS)
+        .limit(MOST_ROWS)
+        .toList();
   }
 
   private static void openBrowser(String link) {

@@ -2,6 +2,7 @@ package custody.cli.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import custody.cli.job.HistoryRows;
 import custody.cli.output.Json;
 import custody.server.http.HttpCall;
 import custody.server.http.HttpListener;
@@ -29,6 +30,7 @@ final class ConsoleServer implements AutoCloseable {
   private final Pass pass = new Pass();
   private final Function<String, List<Overview.Reading>> sites;
   private final Function<String, LineageView> lineages;
+  private final Function<String, List<HistoryRows.Row>> histories;
   private final HttpListener server;
 
   /**
@@ -36,13 +38,16 @@ final class ConsoleServer implements AutoCloseable {
    *
    * @param sites reads every site, given the name of the one to read in detail
    * @param lineages fetches and checks a job's lineage
+   * @param histories reads a job's last steps
    */
   ConsoleServer(
       Function<String, List<Overview.Reading>> sites,
       Function<String, LineageView> lineages,
+      Function<String, List<HistoryRows.Row>> histories,
       int port) {
     this.sites = sites;
     this.lineages = lineages;
+    this.histories = histories;
     server = new HttpListener(HOST + ":" + port, null, this::answer);
   }
 
@@ -80,6 +85,7 @@ final class ConsoleServer implements AutoCloseable {
         case "/api/key" -> json(pass.key());
         case "/api/overview" -> json(sites.apply(query));
         case "/api/lineage" -> json(lineages.apply(query));
+        case "/api/history" -> json(histories.apply(query));
         default -> notFound();
       };
     } catch (RuntimeException e) {

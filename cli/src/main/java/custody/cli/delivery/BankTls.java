@@ -1,5 +1,6 @@
 package custody.cli.delivery;
 
+import custody.cli.Errors;
 import custody.cli.Failure;
 import custody.transport.KeyFiles;
 import custody.transport.Pem;
@@ -47,7 +48,8 @@ final class BankTls {
       context.init(keyManagers(), trustManagers(), null);
       return context;
     } catch (GeneralSecurityException | IOException e) {
-      throw Failure.badInput("the certificates for the bank cannot be used: %s", e.getMessage());
+      throw Failure.badInput(
+          "the certificates for the bank cannot be used: %s", Errors.messageOf(e));
     }
   }
 
@@ -68,7 +70,7 @@ final class BankTls {
     } catch (GeneralSecurityException e) {
       throw Failure.badInput(
           "%s is not that certificate's key in PKCS #8: %s. `openssl pkey` converts other forms",
-          key, e.getMessage());
+          key, Errors.messageOf(e));
     }
     var factory = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
     factory.init(store, new char[0]);
@@ -92,7 +94,7 @@ final class BankTls {
     try {
       return Pem.certificates(KeyFiles.read(file));
     } catch (GeneralSecurityException e) {
-      throw Failure.badInput("%s holds no certificate in PEM: %s", file, e.getMessage());
+      throw Failure.badInput("%s holds no certificate in PEM: %s", file, Errors.messageOf(e));
     }
   }
 

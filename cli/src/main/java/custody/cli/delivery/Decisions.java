@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Decisions {
   /**
+   * One answer or step.
+   *
    * @param name the payment's id, or the step's number
    */
   public record Item(String job, String name) {}

@@ -17,6 +17,9 @@ import custody.cli.output.Output;
 import custody.cli.output.Table;
 import custody.client.CustodyClient;
 import custody.lineage.Labels;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,11 +35,20 @@ import picocli.CommandLine.Parameters;
       CreateCommand.class,
       ImportCommand.class,
       SendCommand.class,
+      HistoryCommand.class,
+      SkipCommand.class,
       PauseCommand.Pause.class,
       PauseCommand.Resume.class,
       UpgradeCommand.class
     })
 public final class JobCommand {
+  private static final String PAUSED = "paused";
+  private static final List<String> STATUSES =
+      List.of("running", "waiting", PAUSED, "failed", "sealed", "disputed", "stranded", "lost");
+
+  /** A wait that ends after the year 9999 has no deadline. */
+  private static final long NEVER_MS = Instant.parse("9999-12-31T00:00:00Z").toEpochMilli();
+
   @Command(name = "show", description = "Find a job, wherever it is.")
   void show(
       @Parameters(paramLabel = "JOB", description = "The job's id.") String job,
@@ -52,15 +64,36 @@ public final class JobCommand {
   void list(
       @Option(names = "--zone", paramLabel = "ZONE", description = "Only this zone's.")
           @Nullable String zone,
+      @Option(
+              names = "--status",
+              paramLabel = "STATUS",
+              description = "Only those with this status, such as failed or paused.")
+          @Nullable String status,
+      @Option(names = "--kind", paramLabel = "KIND", description = "Only those of this kind.")
+          @Nullable String kind,
       @Mixin LabelOptions labels,
       @Mixin ConnectionOptions connection,
       @Mixin Listing listing) {
+    if (status != null && !STATUSES.contains(status)) {
+      throw Failure.badInput("--status must be one of %s", String.join(", ", STATUSES));
+    } else if (PAUSED.equals(status) && zone != null) {
+      throw Failure.badInput("only the sink knows which jobs are paused, so leave --zone out");
+    }
+    Predicate<JobInfo> isWanted =
+        job -> (kind == null || kind.equals(job.getKind())) && (status == null || has(job, status));
     try (CustodyClient client = connection.open()) {
       var jobs = new JobList(client, labels.get());
       listing.print(
           "job zone status epoch kind labels problem",
           "No jobs.",
-          rows -> jobs.forEach(zone, job -> rows.add(cells(job))));
+          rows ->
+              jobs.forEach(
+                  zone,
+                  job -> {
+                    if (isWanted.test(job)) {
+                      rows.add(cells(job));
+                    }
+                  }));
     }
   }
 
@@ -151,9 +184,30 @@ public final class JobCommand {
   }
 
   private static Object status(JobInfo job) {
-    return job.getPaused() && job.getStatus() == JobInfo.Status.RUNNING
-        ? "paused"
-        : job.getStatus();
+    return job.getPaused() && job.getStatus() == JobInfo.Status.RUNNING ? PAUSED : job.getStatus();
+  }
+
+  /** A job can be paused whatever else it is. */
+  private static boolean has(JobInfo job, String status) {
+    return status.equals(PAUSED)
+        ? job.getPaused()
+        : status(job).toString().equalsIgnoreCase(status);
+  }
+
+  /** What its next step waits for, if the job is running. */
+  private static String waitsFor(JobInfo job) {
+    LiveState live = job.getLive();
+    String due = job.getDueMs() == 0 ? "its worker" : Text.time(job.getDueMs());
+    if (job.getStatus() != JobInfo.Status.RUNNING) {
+      return "";
+    } else if (job.getPaused()) {
+      return "`custody job resume`";
+    } else if (!live.getWakes()) {
+      return job.getDueMs() > NEVER_MS ? "ever" : due;
+    } else if (live.getAccepted() > live.getConsumed()) {
+      return "its worker, to take its instructions";
+    }
+    return job.getDueMs() > NEVER_MS ? "an instruction" : "an instruction, or " + due;
   }
 
   private static Object[] cells(JobInfo job) {
@@ -181,6 +235,8 @@ public final class JobCommand {
     table.addIfSet("Labels", Labels.encode(job.getLabelsMap()));
     table.addIfSet("Destination", job.getDestination());
     table.addIfSet("Worker", job.getWorker());
+    table.add("Last step", job.getLastStep());
+    table.addIfSet("Waits for", waitsFor(job));
     if (job.hasLive()) {
       LiveState live = job.getLive();
       table.add(

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       InitOffsiteCommand.class,
       BackupCommand.class,
       CheckBackupCommand.class,
+      CheckDatabaseCommand.class,
       RecoverCommand.class,
       InDoubtCommand.class,
       ResolveCommand.Release.class,

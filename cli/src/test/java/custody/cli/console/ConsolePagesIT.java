@@ -13,6 +13,7 @@ import custody.api.Histogram;
 import custody.api.RecordType;
 import custody.cli.console.LineageView.Entry;
 import custody.cli.e2e.Browser;
+import custody.cli.job.HistoryRows;
 import custody.client.audit.Lineage.Status;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -39,13 +40,15 @@ class ConsolePagesIT {
   @AutoClose private static final Browser BROWSER = new Browser();
 
   private final Map<String, LineageView> lineages = new ConcurrentHashMap<>();
+  private volatile List<HistoryRows.Row> history = List.of();
   private FakeFederation sites;
   private ConsoleServer server;
 
   @BeforeEach
   void serve(@TempDir Path keys) throws IOException {
     sites = new FakeFederation(keys);
-    server = new ConsoleServer(sites::read, job -> requireNonNull(lineages.get(job)), 0);
+    server =
+        new ConsoleServer(sites::read, job -> requireNonNull(lineages.get(job)), _ -> history, 0);
     BROWSER.resize(DESKTOP);
   }
 
@@ -255,6 +258,24 @@ class ConsolePagesIT {
         new LineageView(
             "loan-7", status, problem, "", "", List.of(), NOW_MS, "loan", "", List.of(records)));
     open("&job=loan-7");
+  }
+
+  @Test
+  void aJobsPageShowsWhatItsStepsWereToldAndPaid() {
+    history =
+        List.of(
+            new HistoryRows.Row(
+                2, NOW_MS, "instruction", 1, "inv-1", "z01/operator/ada", "", 0, "", "<b>5", ""),
+            new HistoryRows.Row(2, NOW_MS, "payment", 0, "T-2-1", "a", "b", 5, "EUR", "fee", ""));
+    Entry create = entry(0, RecordType.CREATE, "");
+    lineages.put(
+        "till",
+        new LineageView(
+            "till", Status.VERIFIED, "", "", "", List.of(), NOW_MS, "", "", List.of(create)));
+
+    open("&job=till");
+
+    BROWSER.awaitText(".steps", "instruction 1", "z01/operator/ada", "<b>5", "T-2-1", "5 EUR");
   }
 
   private static Entry entry(int position, RecordType type, String labels) {

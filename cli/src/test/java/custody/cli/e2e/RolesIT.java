@@ -34,10 +34,10 @@ class RolesIT {
   private static final Map<String, String> ALLOWED =
       Map.ofEntries(
           entry(
-              "Zone/(CreateJob|RetireJob|RetryJob|PauseJob|UpgradeJob|SetCode|SetSender|Move|Abort|SetPolicy|StartDrain|UndoDrain|UpdateDrain|Close|Reopen|SetRoster|SetStandbys|RecoverZone|SetSite|Finalize)|Replica/Vouch",
+              "Zone/(CreateJob|RetireJob|RetryJob|PauseJob|UpgradeJob|SetCode|SetSender|GetJobHistory|SkipInstruction|Move|Abort|SetPolicy|StartDrain|UndoDrain|UpdateDrain|Close|Reopen|SetRoster|SetStandbys|RecoverZone|SetSite|Finalize)|Replica/Vouch",
               "z01/operator"),
           entry(
-              "Zone/(Get(?!Sites).*|List.*|Preview.*|WatchDrain)|Sink/GetSink",
+              "Zone/(Get(?!Sites|JobHistory).*|List.*|Preview.*|WatchDrain)|Sink/GetSink",
               ".*/(operator|auditor)"),
           entry("Sink/(ListHeads|GetTakenRecords)", ".*/(operator|auditor)|z0./peer"),
           entry(
@@ -49,7 +49,7 @@ class RolesIT {
           entry("(Zone|Sink)/GetSites", ".*"),
           entry("Sink/GetHeads", ".*/(operator|auditor|sender)|z0./peer"),
           entry("Zone/ReplayCopy", "(z01|sink)/operator"),
-          entry("Sink/(Reserve|Advance|AddInstructions)", "z0./peer"),
+          entry("Sink/(Reserve|Advance|AddInstructions|ReadJob|DropInstruction)", "z0./peer"),
           entry("Sink/ReportSteps", "z0./(worker|peer)"),
           entry("Sink/Write", "z0./worker"),
           entry("Workers/Attach", "z01/worker"),

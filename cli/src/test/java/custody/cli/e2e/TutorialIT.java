@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs every `sh` block of docs/tutorial.md, as one script in an empty directory. */
 @Tag("downloads")
+@Tag("python3")
 class TutorialIT {
   private static final Pattern BLOCK = Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL);
 
@@ -39,9 +40,12 @@ class TutorialIT {
               "MAVEN_OPTS=-Dmaven.repo.local=" + repository,
               "CUSTODY_LIB=" + jars,
               "CUSTODY_JARS=" + jars,
+              "CUSTODY_EXAMPLES=" + Custody.ROOT.resolve("examples"),
               "bash",
               "-euc",
-              "trap 'jobs -p | xargs -r kill 2>/dev/null || true' EXIT\n" + script);
+              "trap 'jobs -p | xargs -r kill 2>/dev/null || true' EXIT\n"
+                  + script
+                  + usingTheClient());
     } finally {
       Custody.in(directory).run("down", "--home", "loans/.custody");
       // It follows no link. JUnit would not either, but would warn of each.
@@ -87,6 +91,38 @@ class TutorialIT {
                     .split(",", -1))
             .indexOf("time");
     assertThat(Instant.parse(net[timeColumn])).isAfterOrEqualTo(cutOff);
+
+    List<String> books = Files.readAllLines(directory.resolve("loans/books.jsonl"));
+    assertThat(books).filteredOn(it -> it.contains("loan-1")).hasSameSizeAs(payments);
+    assertThat(books).hasSize(payments.size() + 3);
+    assertThat(books).anyMatch(it -> it.contains("\"closed\"") && it.contains("\"rejected\""));
+    assertThat(books).anyMatch(it -> it.contains("\"savings\"") && it.contains("\"paid\""));
+    assertThat(result.out()).containsPattern("the bank +rejected AC04");
+  }
+
+  /** Compiles the Java of docs/api.md, with the dependency that it gives. */
+  private static String usingTheClient() throws IOException {
+    String page = Files.readString(Custody.ROOT.resolve("docs/api.md"));
+    return """
+    cat > dependency.xml <<'EOF'
+    %s
+    EOF
+    sed -i '/<dependencies>/r dependency.xml' pom.xml
+    cat > src/main/java/Gateway.java <<'EOF'
+    import custody.api.MoveReply;
+    import custody.client.CustodyClient;
+    void main() {
+    %s
+    }
+    EOF
+    mvn -q compile
+    """
+        .formatted(firstBlock(page, "xml"), firstBlock(page, "java"));
+  }
+
+  private static String firstBlock(String page, String language) {
+    int start = page.indexOf('\n', page.indexOf("```" + language));
+    return page.substring(start, page.indexOf("```", start));
   }
 
   /** Shares the user's downloads, but neither sees nor replaces what they have installed. */

@@ -44,6 +44,8 @@ public interface Bank {
   record Unreachable(String problem) implements Result {}
 
   /**
+   * What the bank says of one payment.
+   *
    * @param tellsJob whether the job should hear of a payment that was made. It hears every
    *     rejection
    */

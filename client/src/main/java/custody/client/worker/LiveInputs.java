@@ -53,11 +53,14 @@ final class LiveInputs {
       var key = new InboxKey(run.salt());
       long number = input.getConsumed() - input.getInstructionsCount();
       for (var each : input.getInstructionsList()) {
+        number++;
         Instant time = Instant.ofEpochMilli(each.getTimeMs());
-        instructions.add(
-            each.hasAnswer()
-                ? new Instruction(++number, time, ByteString.EMPTY, Optional.of(each.getAnswer()))
-                : new Instruction(++number, time, key.decrypt(each)));
+        if (each.hasAnswer()) {
+          instructions.add(
+              new Instruction(number, time, ByteString.EMPTY, Optional.of(each.getAnswer())));
+        } else if (!each.getSkipped()) {
+          instructions.add(new Instruction(number, time, key.decrypt(each)));
+        }
       }
     }
     return new StepContext(

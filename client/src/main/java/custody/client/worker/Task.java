@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
-import custody.api.Effects;
 import custody.api.Footprint;
 import custody.api.Limits;
 import custody.api.Query;
@@ -160,10 +159,8 @@ public final class Task {
           throw new BadStep(
               "is not deterministic: two calls with one state gave different results");
         }
-        // An earlier release may have paid such a step, and its replay must pass.
-        if (number > lastPaidStep && step.effects().stream().anyMatch(Effects::hasHalfCharacter)) {
-          throw new BadStep(
-              "made an effect with half of a character in its text: cut text between characters");
+        if (number > lastPaidStep) {
+          failFor(StepLimits.objectionIfNew(step));
         }
         state = stateAfter(step);
         boolean last = number == toStep || step instanceof Step.Finish;
@@ -258,7 +255,7 @@ public final class Task {
         .setStep(number);
   }
 
-  private Write write(long number, Step step) throws BadStep {
+  private Write write(long number, Step step) {
     var write =
         heading(number)
             .setVersion(version == Versions.FIRST ? 0 : version)
@@ -277,10 +274,7 @@ public final class Task {
     };
   }
 
-  private long untilMs(Instant instant) throws BadStep {
-    if (inputs == null) {
-      throw new BadStep("names an instant, which only a LiveJob may do");
-    }
+  private static long untilMs(Instant instant) {
     return instant.isAfter(Instant.EPOCH)
         ? roundedUpMs(Duration.between(Instant.EPOCH, instant))
         : 1;
@@ -299,22 +293,15 @@ public final class Task {
    * The sink judges the effects themselves. Only it knows for sure whether the step is new, or need
    * only match what an earlier release paid.
    */
-  private static Step checked(Step step) throws BadStep {
-    if (step == null) {
-      throw new BadStep("returned null: return a Step.Continue or a Step.Finish");
-    }
-    String objection = Effects.excess(step.effects());
+  private Step checked(Step step) throws BadStep {
+    failFor(StepLimits.objection(step, /* isLive= */ inputs != null));
+    return step;
+  }
+
+  private static void failFor(@Nullable String objection) throws BadStep {
     if (objection != null) {
       throw new BadStep(objection);
     }
-    if (stateAfter(step).size() > Limits.STATE_BYTES) {
-      throw new BadStep(
-          "made "
-              + stateAfter(step).size()
-              + " bytes of state: the limit is "
-              + Limits.STATE_BYTES);
-    }
-    return step;
   }
 
   /** Delays may differ: the sink keeps the one that came with the payment. */

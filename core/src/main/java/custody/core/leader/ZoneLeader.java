@@ -31,6 +31,7 @@ import custody.core.drains.Evictor;
 import custody.core.drains.Undoing;
 import custody.core.live.ChangeHandler;
 import custody.core.live.CodeHandler;
+import custody.core.live.HistoryHandler;
 import custody.core.live.QueryHandler;
 import custody.core.live.SendHandler;
 import custody.core.live.SenderHandler;
@@ -89,6 +90,7 @@ public final class ZoneLeader implements Leader {
   private final MoveRequests requests;
   private final JobHandler jobs;
   private final SendHandler sends;
+  private final HistoryHandler histories;
   private final QueryHandler jobQueries;
   private final DrainHandler drains;
   private final Evictor evictor;
@@ -159,6 +161,7 @@ public final class ZoneLeader implements Leader {
             this::withProgress);
     queries = new Queries(state, host, term.barriers(), zoneStatus);
     sends = new SendHandler(term, sink, workers);
+    histories = new HistoryHandler(term, sink);
     jobQueries = new QueryHandler(term, sink, workers);
     peerCalls = new PeerCallHandler(term, sink, restores, queries, arrivals, aheadIntake, standbys);
     jobs = new JobHandler(term, sink, zoneStatus, arrivals);
@@ -275,7 +278,9 @@ public final class ZoneLeader implements Leader {
                   request.getSendToJob().getJob(),
                   answer,
                   Reply.newBuilder().setSendToJob(SendToJobReply.getDefaultInstance()),
-                  () -> sends.onRequest(request.getSendToJob(), answer));
+                  () -> sends.onRequest(caller, request.getSendToJob(), answer));
+      case JOB_HISTORY -> histories.read(request.getJobHistory(), answer);
+      case SKIP_INSTRUCTION -> histories.skip(caller, request.getSkipInstruction(), answer);
       case START_DRAIN -> drains.start(caller, request.getStartDrain().getPlan(), answer);
       case UNDO_DRAIN ->
           new Undoing(term, queries, drains).onRequest(caller, request.getUndoDrain(), answer);

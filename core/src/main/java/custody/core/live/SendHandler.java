@@ -4,6 +4,7 @@ import custody.api.AddInstructionsReply;
 import custody.api.AddInstructionsRequest;
 import custody.api.AddInstructionsRequest.Addition;
 import custody.api.Added;
+import custody.api.Caller;
 import custody.api.Limits;
 import custody.api.Reply;
 import custody.api.Request;
@@ -34,10 +35,12 @@ public final class SendHandler {
   /** Compared by identity, since two callers may send the same. */
   private static final class Sending {
     final Addition addition;
+    final List<String> keys;
     final Answer answer;
 
-    Sending(Addition addition, Answer answer) {
+    Sending(Addition addition, List<String> keys, Answer answer) {
       this.addition = addition;
+      this.keys = keys;
       this.answer = answer;
     }
   }
@@ -61,7 +64,7 @@ public final class SendHandler {
             .toList();
   }
 
-  public void onRequest(SendToJobRequest request, Answer answer) {
+  public void onRequest(Caller caller, SendToJobRequest request, Answer answer) {
     check(request);
     ZoneJob job = term.state().jobs().findActive(request.getJob());
     if (job == null || job.standing() != Standing.HELD || !job.hasSalt()) {
@@ -75,12 +78,17 @@ public final class SendHandler {
     for (SendToJobRequest.Item item : request.getInstructionsList()) {
       addition.addInstructions(
           key.encrypt(
-              item.getKey(), item.getBody(), term.host().randomBytes(InboxKey.NONCE_BYTES)));
+              item.getKey(),
+              caller.toString(),
+              item.getBody(),
+              term.host().randomBytes(InboxKey.NONCE_BYTES)));
     }
     // A ciphertext begins with its nonce, which is random.
     long random = addition.getInstructions(0).getCiphertext().asReadOnlyByteBuffer().getLong();
     addition.setCallId(request.getCallId() == 0 ? random : request.getCallId());
-    outboxes.get(shard).add(new Sending(addition.build(), counted));
+    List<String> keys =
+        request.getInstructionsList().stream().map(SendToJobRequest.Item::getKey).toList();
+    outboxes.get(shard).add(new Sending(addition.build(), keys, counted));
   }
 
   private static void check(SendToJobRequest request) {
@@ -184,6 +192,11 @@ public final class SendHandler {
                 Refused.notNow(
                         "the inbox of %1$s is full; `custody job show %1$s` tells why it does not step"
                             .formatted(job))
+                    .reply();
+            case CONFLICT ->
+                Refused.notNow(
+                        "%s has had the key %s with another body, so nothing was added; see `custody job history`"
+                            .formatted(job, sending.keys.get(added.getConflict())))
                     .reply();
             case ACCEPTED, NOT_NOW, RESULT_UNSPECIFIED, UNRECOGNIZED -> reply(added);
           });

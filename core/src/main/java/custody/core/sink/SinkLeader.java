@@ -40,6 +40,7 @@ import custody.core.sink.ledger.LateReserves;
 import custody.core.sink.ledger.Overdue;
 import custody.core.sink.ledger.ReservationNews;
 import custody.core.sink.live.InstructionHandler;
+import custody.core.sink.live.JobReads;
 import custody.core.sink.reads.ConfirmedHeads;
 import custody.core.sink.reads.HeadPage;
 import custody.core.sink.reads.PaymentReads;
@@ -362,13 +363,20 @@ public final class SinkLeader implements Leader {
       ifStillServing(answer, () -> writeOffs.onRequest(caller, request.getWriteOff(), answer));
     } else if (request.hasAddInstructions()) {
       instructions.add(caller.site(), request, answer);
+    } else if (request.hasDropInstruction()) {
+      Answer shipped = absences.onceShipped(caller, request.getSerializedSize(), answer);
+      shipped.attempt(() -> instructions.skip(caller.site(), request, shipped));
+    } else if (request.hasReadJob()) {
+      new JobReads(state.ledger(), turns, paymentReads).onRequest(caller, request, answer);
     } else if (request.hasArchivePayments()) {
       ArchivePaymentsRequest call = request.getArchivePayments();
       archive
           .archiver()
           .start(limitMs(call), calendar.reachedMs(), call.getAcceptLostFiles(), answer);
-    } else if (request.hasListPayments()) {
+    } else if (request.getListPayments().getDeliveryTurn() != 0) {
       delivery.requireTurn(request.getListPayments().getDeliveryTurn());
+      paymentReads.listShipped(caller, request, answer);
+    } else if (request.hasListPayments()) {
       paymentReads.list(caller, request, answer);
     } else if (request.getGetHeads().getConfirm() && state.format().has(Feature.RECORDS_AT_SINK)) {
       confirmedHeads.onRequest(caller, request, slowLookUp(request, answer));

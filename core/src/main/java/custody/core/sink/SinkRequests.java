@@ -25,6 +25,9 @@ public final class SinkRequests {
   /** Two numbers and a tag of 32 bytes. */
   private static final int MAX_ADVERT_BYTES = 128;
 
+  /** A key and the name of a certificate, in UTF-8. */
+  private static final int MAX_ORIGIN_BYTES = 2048;
+
   private SinkRequests() {}
 
   /** Throws {@link Refused} if the caller may not make the request here, or it is past a limit. */
@@ -57,6 +60,10 @@ public final class SinkRequests {
       case ADD_INSTRUCTIONS ->
           request.getAddInstructions().getAdditionsList().stream().map(Addition::getJob).toList();
       case GET_HEADS -> request.getGetHeads().getJobsList();
+      case READ_JOB ->
+          List.of(Inputs.name("a job's id", request.getReadJob().getHistory().getJob()));
+      case DROP_INSTRUCTION ->
+          List.of(Inputs.name("a job's id", request.getDropInstruction().getSkip().getJob()));
       case RESOLVE_IN_DOUBT ->
           request.getResolveInDoubt().getStepsList().stream()
               .map(step -> Inputs.name("a job's id", step.getJob()))
@@ -85,10 +92,13 @@ public final class SinkRequests {
           Limits.BATCH_INSTRUCTIONS,
           "instructions");
       for (EncryptedInstruction each : addition.getInstructionsList()) {
+        Inputs.atMost(
+            "an instruction's origin", each.getOrigin().size(), MAX_ORIGIN_BYTES, "bytes");
         int bodyBytes = each.getCiphertext().size() - InboxKey.OVERHEAD_BYTES;
         Inputs.atMost("an instruction", bodyBytes, Limits.JOB_MESSAGE_BYTES, "bytes");
         if (bodyBytes < 0
             || each.hasAnswer()
+            || each.getSkipped()
             || each.getKeyHash().size() != InboxKey.KEY_HASH_BYTES) {
           throw Refused.invalid("an instruction is not encrypted; send it through the job's zone");
         }

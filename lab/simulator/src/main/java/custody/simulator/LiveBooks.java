@@ -15,9 +15,11 @@ import custody.promises.Promise;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks what one live job's steps saw. Each instruction's body is its key. */
@@ -27,6 +29,7 @@ final class LiveBooks {
   private final List<StepContext> steps = new ArrayList<>();
   private @Nullable Step last;
   private Instant time = Instant.EPOCH;
+  private final Set<Long> skipped = new HashSet<>();
   private long consumed;
   private long acknowledged;
   private @Nullable Step beforeLast;
@@ -34,6 +37,11 @@ final class LiveBooks {
   void onAcknowledged(String key, long number) {
     acknowledged = Math.max(acknowledged, number);
     onNumbered(key, number);
+  }
+
+  /** Call it before a step can have passed that instruction. */
+  void onSkipped(long number) {
+    skipped.add(number);
   }
 
   /** A recovered shard has this many of the job's instructions. */
@@ -65,7 +73,14 @@ final class LiveBooks {
   Step onPayment(Payment payment, ByteString salt, ByteString state) {
     Instant next = Instant.ofEpochMilli(payment.getInput().getTimeMs());
     var instructions = new ArrayList<Instruction>();
+    while (skipped.contains(consumed + 1)) {
+      consumed++;
+    }
     for (EncryptedInstruction each : payment.getInput().getInstructionsList()) {
+      if (each.getSkipped()) {
+        consumed++;
+        continue;
+      }
       ByteString body = each.hasAnswer() ? ByteString.EMPTY : new InboxKey(salt).decrypt(each);
       Optional<BankAnswer> answer = Optional.of(each.getAnswer()).filter(_ -> each.hasAnswer());
       instructions.add(
@@ -110,10 +125,14 @@ final class LiveBooks {
 
   /** Whether an acknowledged instruction should have woken the job by now. */
   boolean owesAStep() {
-    return last instanceof Step.Await && keysByNumber.size() > consumed;
+    return last instanceof Step.Await && hasInbox();
   }
 
   boolean endedBeforeAnInstruction() {
-    return last instanceof Step.Finish && keysByNumber.size() > consumed;
+    return last instanceof Step.Finish && hasInbox();
+  }
+
+  private boolean hasInbox() {
+    return keysByNumber.size() > consumed + skipped.stream().filter(it -> it > consumed).count();
   }
 }

@@ -5,14 +5,23 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.protobuf.ByteString;
 import custody.api.AcceptedInstruction;
+import custody.api.JobHistoryReply;
+import custody.api.JobHistoryRequest;
+import custody.api.JobHistoryRequest.Part;
 import custody.api.JobInfo;
 import custody.api.Limits;
 import custody.api.MoveReply.Outcome;
+import custody.api.PastInstruction;
+import custody.api.PastStep;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.SendToJobRequest;
+import custody.api.SkipInstructionRequest;
 import custody.api.WorkerInfo;
 import custody.api.Write;
+import custody.client.worker.Instruction;
 import custody.client.worker.StepContext;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -93,6 +102,93 @@ class LiveJobTest extends Script {
         .containsExactly(tuple(1L, true), tuple(2L, false), tuple(2L, true));
     seconds(5);
     assertThat(consumed()).isEqualTo(2);
+  }
+
+  @Test
+  void aKeyWithAnotherBodyIsAConflictAndItsCallAddsNothing() {
+    createLive(HOUR_MS);
+    sendAndCheck(z1, "a");
+    within(100, () -> consumed() == 1);
+    assertThat(z1.operator.move(LIVE, "z2").await().hasMove()).isTrue();
+    seconds(1);
+
+    for (String key : List.of("a", "b")) {
+      var send = SendToJobRequest.newBuilder().setJob(LIVE);
+      send.addInstructionsBuilder().setKey("b").setBody(ByteString.copyFromUtf8("b"));
+      send.addInstructionsBuilder().setKey(key).setBody(ByteString.copyFromUtf8("other"));
+      Reply reply = z2.operator.call(Request.newBuilder().setSendToJob(send)).await();
+      assertThat(reply.getRefusal().getMessage()).contains("the key " + key + " with another body");
+    }
+
+    seconds(2);
+    assertThat(consumed()).isEqualTo(1);
+  }
+
+  @Test
+  void noStepSeesASkippedInstructionOrIsWokenByIt() {
+    createLive(HOUR_MS);
+    setPaused(z1, LIVE, true);
+    sendAndCheck(z1, "a", "b", "c", "d", "e");
+    List.of(3L, 1L, 5L).forEach(this::skip);
+    assertThat(history(z1, Part.INBOX, 0).getInstructionsList())
+        .extracting(PastInstruction::getKey)
+        .containsExactly("b", "d");
+    setPaused(z1, LIVE, false);
+    until(() -> steps().size() == 2);
+    assertThat(steps().getLast().instructions())
+        .extracting(Instruction::number)
+        .containsExactly(2L, 4L);
+
+    setPaused(z1, LIVE, true);
+    sendAndCheck(z1, "f");
+    assertThat(skip(6)).as("a repeat").isEqualTo(skip(6));
+    sendAndCheck(z1, "f");
+    setPaused(z1, LIVE, false);
+    seconds(5);
+    assertThat(steps()).hasSize(2);
+
+    worker(z1).kill();
+    z1.addWorker();
+    sendAndCheck(z1, "g");
+    until(() -> steps().size() == 3);
+    assertThat(history(z1, Part.SKIPPED, 1).getInstructionsList())
+        .extracting(PastInstruction::getKey, it -> it.getSkipped().getReason())
+        .containsExactly(tuple("c", "bad"), tuple("e", "bad"), tuple("f", "bad"));
+  }
+
+  private Reply skip(long number) {
+    world.books.live(LIVE).onSkipped(number);
+    var skip = SkipInstructionRequest.newBuilder().setJob(LIVE).setNumber(number).setReason("bad");
+    Reply reply = z1.operator.call(Request.newBuilder().setSkipInstruction(skip)).await();
+    assertThat(reply.getSkipInstruction().hasSkipped()).isTrue();
+    return reply.toBuilder().clearId().build();
+  }
+
+  @Test
+  void onlyTheZoneThatHoldsAJobIsShownItsHistoryAPageAtATime() {
+    createLive(HOUR_MS);
+    sendAndCheck(z1, manyKeys("a"));
+    sendAndCheck(z1, "b");
+    until(() -> consumed() == 1001);
+    assertThat(z1.operator.move(LIVE, "z2").await().hasMove()).isTrue();
+    seconds(1);
+
+    JobHistoryReply first = history(z2, Part.STEPS, 0);
+    JobHistoryReply rest = history(z2, Part.STEPS, first.getNext());
+
+    assertThat(first.getStepsList())
+        .extracting(PastStep::getInstructionsCount)
+        .containsExactly(0, 1000);
+    PastInstruction last = rest.getSteps(0).getInstructions(0);
+    assertThat(last.getSender()).startsWith("z1/operator/");
+    assertThat(List.of(last.getKey(), last.getBody().toStringUtf8())).containsOnly("b");
+    assertThat(rest.getNext()).isZero();
+    assertThat(history(z1, Part.STEPS, 0)).isEqualTo(JobHistoryReply.getDefaultInstance());
+  }
+
+  private static JobHistoryReply history(SimulatedZone zone, Part part, long after) {
+    var page = JobHistoryRequest.newBuilder().setJob(LIVE).setPart(part).setAfter(after);
+    return zone.operator.call(Request.newBuilder().setJobHistory(page)).await().getJobHistory();
   }
 
   @Test

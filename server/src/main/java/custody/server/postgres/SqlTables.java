@@ -93,11 +93,11 @@ public final class SqlTables {
     lock("ROW EXCLUSIVE");
   }
 
-  private boolean hasLines() {
+  boolean hasLines() {
     return hasColumn("steps", "lines");
   }
 
-  private boolean hasIds() {
+  boolean hasIds() {
     return hasColumn("payments", "id");
   }
 

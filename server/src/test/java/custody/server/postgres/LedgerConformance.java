@@ -22,6 +22,7 @@ import static custody.server.postgres.Calls.step;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import custody.api.AdvanceReply;
 import custody.api.Advanced;
@@ -33,6 +34,7 @@ import custody.api.Limits;
 import custody.api.ListHeadsRequest;
 import custody.api.ListPaymentsRequest;
 import custody.api.Payment;
+import custody.api.PaymentIds;
 import custody.api.RecordType;
 import custody.api.Refusal;
 import custody.api.Reply;
@@ -266,9 +268,15 @@ abstract class LedgerConformance {
     HashedRecord job = calls.open(z1, "it's \"{NULL}\", 😀\\");
     assertThat(calls.write(z1, step(job, 1, effects))).containsExactly(PAID);
     assertThat(calls.write(z1, step(job, 1, effects))).containsExactly(REPEATED);
+    ByteString tag = job.hash().substring(0, PaymentIds.TAG_BYTES);
     assertThat(calls.payments())
         .containsExactly(
             Payment.newBuilder()
+                .setJobTag(tag)
+                .addAllIds(
+                    LongStream.rangeClosed(1, effects.length)
+                        .mapToObj(line -> PaymentIds.tag("", tag) + "-1-" + line)
+                        .toList())
                 .setJob(job.record().getJob())
                 .setStep(1)
                 .setEpoch(1)

@@ -398,7 +398,8 @@ final class PostgresFaultTest {
     await()
         .atMost(PATIENCE)
         .ignoreException(IllegalStateException.class)
-        .until(() -> sql("SELECT sequence FROM custody.payments WHERE id LIKE '%-3-1'").size() == 1);
+        .until(
+            () -> sql("SELECT sequence FROM custody.payments WHERE id LIKE '%-3-1'").size() == 1);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package custody.core.sink.delivery;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UInt64Value;
 import custody.api.AnswerForJob;
@@ -51,6 +53,11 @@ public final class BankAnswers {
 
   public void onConsumed(String job, String id) {
     store.delete(key(OPEN, job, id));
+  }
+
+  public void onSkipped(String job, String id) {
+    AnswerForJob answer = requireNonNull(store.get(key(OPEN, job, id), AnswerForJob.parser()));
+    add(answer.toBuilder().setKeptBecause("an operator skipped it").build());
   }
 
   /** Keeps the answers that were still in the job's inbox. */

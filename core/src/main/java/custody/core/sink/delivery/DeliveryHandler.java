@@ -211,7 +211,7 @@ public final class DeliveryHandler {
 
   /** Refuses a read that names a turn which has ended. */
   public void requireTurn(long named) {
-    if (named != 0 && named != turn) {
+    if (named != turn) {
       throw Refused.notNow("that turn to deliver has ended; claim another");
     }
   }

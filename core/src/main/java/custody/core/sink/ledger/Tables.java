@@ -38,6 +38,7 @@ public final class Tables {
   // Inboxes
   public static final char INSTRUCTIONS = 'I';
   public static final char INSTRUCTION_KEYS = 'J';
+  public static final char SKIPPED_INSTRUCTIONS = 'M';
   public static final char WOKEN_JOBS = 'W';
 
   // JobTable

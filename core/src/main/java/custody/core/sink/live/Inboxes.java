@@ -3,9 +3,11 @@ package custody.core.sink.live;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import custody.api.Decision;
 import custody.api.EncryptedInstruction;
 import custody.api.Limits;
 import custody.api.LiveState;
+import custody.api.NumberedInstruction;
 import custody.core.Key;
 import custody.core.Store;
 import custody.core.log.InstructionKey;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,9 @@ public final class Inboxes {
 
   /** By job and key hash: the instruction's number. */
   private static final char KEYS = Tables.INSTRUCTION_KEYS;
+
+  /** By job and number: each that an operator has skipped, for the record. */
+  private static final char SKIPPED = Tables.SKIPPED_INSTRUCTIONS;
 
   private static final char WOKEN = Tables.WOKEN_JOBS;
 
@@ -80,10 +86,14 @@ public final class Inboxes {
   /** Returns the instruction's number. */
   long add(String job, LiveState.Builder live, EncryptedInstruction instruction, long callId) {
     long number = live.getAccepted() + 1;
-    store.put(Key.of(INSTRUCTIONS, job, number), instruction);
+    store.put(Key.of(INSTRUCTIONS, job, number), instruction.toBuilder().clearBodyHash().build());
     store.put(
         keyOf(job, instruction),
-        InstructionKey.newBuilder().setNumber(number).setCallId(callId).build());
+        InstructionKey.newBuilder()
+            .setNumber(number)
+            .setCallId(callId)
+            .setBodyHash(instruction.getBodyHash())
+            .build());
     if (number > Limits.REMEMBERED_KEYS) {
       store.delete(keyOf(job, get(job, number - Limits.REMEMBERED_KEYS)));
       store.delete(Key.of(INSTRUCTIONS, job, number - Limits.REMEMBERED_KEYS));
@@ -122,8 +132,62 @@ public final class Inboxes {
           Key.of(INSTRUCTIONS, job, live.getConsumed()),
           EncryptedInstruction.newBuilder().setKeyHash(each.getKeyHash()).build());
     }
-    boolean isEmpty = live.getConsumed() == live.getAccepted();
-    live.setOldestMs(isEmpty ? 0 : get(job, live.getConsumed() + 1).getTimeMs());
+    findOldest(job, live);
+  }
+
+  /**
+   * An inbox never begins with a skipped instruction. That would wake the job with none, and the
+   * job could take this for its deadline.
+   */
+  private void findOldest(String job, LiveState.Builder live) {
+    live.clearOldestMs();
+    for (; live.getConsumed() < live.getAccepted(); live.setConsumed(live.getConsumed() + 1)) {
+      EncryptedInstruction next = get(job, live.getConsumed() + 1);
+      if (!next.getSkipped()) {
+        live.setOldestMs(next.getTimeMs());
+        return;
+      }
+    }
+  }
+
+  @Nullable NumberedInstruction findSkipped(String job, long number) {
+    return store.get(Key.of(SKIPPED, job, number), NumberedInstruction.parser());
+  }
+
+  /** Leaves a blank in its place, so that the others keep their numbers. */
+  void skip(String job, LiveState.Builder live, long number, Decision decision) {
+    EncryptedInstruction skipped = get(job, number);
+    var record = NumberedInstruction.newBuilder().setNumber(number).setInstruction(skipped);
+    store.put(Key.of(SKIPPED, job, number), record.setSkipped(decision).build());
+    var blank = EncryptedInstruction.newBuilder().setSkipped(true).setKeyHash(skipped.getKeyHash());
+    store.put(Key.of(INSTRUCTIONS, job, number), blank.setTimeMs(skipped.getTimeMs()).build());
+    live.setInboxBytes(live.getInboxBytes() - bytesOf(skipped));
+    if (skipped.hasAnswer()) {
+      answers.onSkipped(job, skipped.getAnswer().getId());
+    }
+    findOldest(job, live);
+  }
+
+  /** Visits those after a number that are skipped, or else that wait, until the visitor says no. */
+  void visit(LedgerJob job, boolean skipped, long after, Predicate<NumberedInstruction> visitor) {
+    String id = job.id();
+    if (skipped) {
+      store.scan(
+          Key.of(SKIPPED, id),
+          Key.of(SKIPPED, id, after + 1),
+          NumberedInstruction.parser(),
+          (_, each) -> visitor.test(each));
+      return;
+    }
+    LiveState live = job.live();
+    for (long number = Math.max(after, live.getConsumed()) + 1;
+        number <= live.getAccepted();
+        number++) {
+      var each = NumberedInstruction.newBuilder().setNumber(number).setInstruction(get(id, number));
+      if (!each.getInstruction().getSkipped() && !visitor.test(each.build())) {
+        return;
+      }
+    }
   }
 
   EncryptedInstruction get(String job, long number) {

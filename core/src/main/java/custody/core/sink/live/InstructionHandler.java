@@ -4,6 +4,7 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import custody.api.AddInstructionsRequest.Addition;
 import custody.api.Added;
+import custody.api.DropInstructionRequest;
 import custody.api.Limits;
 import custody.api.Reply;
 import custody.api.Request;
@@ -12,6 +13,7 @@ import custody.core.Allowance;
 import custody.core.Answer;
 import custody.core.Feature;
 import custody.core.Host;
+import custody.core.Inputs;
 import custody.core.Proposals;
 import custody.core.Refused;
 import custody.core.log.Command;
@@ -69,6 +71,22 @@ public final class InstructionHandler {
         .setCalendarMs(calendar.estimateMs())
         .setOffsetMs(calendar.offsetMs());
     proposals.submit(command, reply -> counted.send(withPosition(withInputs(request, reply))));
+  }
+
+  /** Its answer must wait for the off-site log. */
+  public void skip(String zone, Request request, Answer answer) {
+    if (!state.format().has(Feature.LIVE_JOBS)) {
+      throw Refused.notNow("instructions need a sink that is finalized; see `custody status sink`");
+    }
+    DropInstructionRequest drop = request.getDropInstruction();
+    Command.Builder command = SinkRequests.command(zone, request);
+    command
+        .getSinkCallBuilder()
+        .getDecisionBuilder()
+        .setBy(Inputs.reason(drop.getRequestedBy()))
+        .setReason(Inputs.reason(drop.getSkip().getReason()))
+        .setTimeMs(calendar.estimateMs());
+    proposals.submit(command, answer::send);
   }
 
   private Reply.Builder withPosition(Reply.Builder reply) {

@@ -1,18 +1,24 @@
 package custody.core.sink.live;
 
+import com.google.protobuf.ByteString;
 import custody.api.AcceptedInstruction;
 import custody.api.AddInstructionsReply;
 import custody.api.AddInstructionsRequest.Addition;
 import custody.api.Added;
+import custody.api.DropInstructionRequest;
 import custody.api.EncryptedInstruction;
 import custody.api.Limits;
 import custody.api.LiveState;
+import custody.api.NumberedInstruction;
+import custody.api.SkipInstructionReply;
 import custody.api.StepInput;
 import custody.core.KnownSites;
+import custody.core.Refused;
 import custody.core.log.InstructionKey;
 import custody.core.log.SinkCall;
 import custody.core.sink.Ledger;
 import custody.core.sink.ledger.LedgerJob;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 
@@ -33,6 +39,10 @@ public record Instructions(Ledger ledger, KnownSites trust) {
     if (added.getResult() != Added.Result.ACCEPTED) {
       return added;
     }
+    int conflict = firstConflict(addition);
+    if (conflict >= 0) {
+      return added.setResult(Added.Result.CONFLICT).setConflict(conflict);
+    }
     LiveState.Builder live = job.live().toBuilder();
     long timeMs = timeOfArrivalMs(job, call);
     long callId = addition.getCallId();
@@ -52,6 +62,47 @@ public record Instructions(Ledger ledger, KnownSites trust) {
     ledger.save(job);
     // The leader fills in the input, which the followers need not read.
     return job.isWoken() && !wasWoken ? added.setWoken(StepInput.getDefaultInstance()) : added;
+  }
+
+  /** The first instruction whose key has come with another body, or -1. */
+  private int firstConflict(Addition addition) {
+    var bodies = new HashMap<ByteString, Long>();
+    for (int i = 0; i < addition.getInstructionsCount(); i++) {
+      EncryptedInstruction each = addition.getInstructions(i);
+      InstructionKey earlier = ledger.inboxes().findKey(addition.getJob(), each);
+      long first = earlier == null ? each.getBodyHash() : earlier.getBodyHash();
+      if (bodies.computeIfAbsent(each.getKeyHash(), _ -> first) != each.getBodyHash()) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  /** J7. A repeat gets the first skip's record. */
+  public SkipInstructionReply.Builder skip(SinkCall call) {
+    DropInstructionRequest request = call.getRequest().getDropInstruction();
+    LedgerJob job = ledger.find(request.getSkip().getJob());
+    long number = request.getSkip().getNumber();
+    var reply = SkipInstructionReply.newBuilder();
+    if (!job.isOpenTo(call.getSite(), request.getOpening()) || job.isStranded(trust)) {
+      return reply;
+    }
+    NumberedInstruction earlier = ledger.inboxes().findSkipped(job.id(), number);
+    if (earlier != null) {
+      return reply.setSkipped(earlier.getSkipped());
+    } else if (number < 1 || number > job.live().getAccepted()) {
+      throw Refused.notFound("%s has no instruction %d".formatted(job.id(), number));
+    } else if (number <= job.live().getConsumed()) {
+      throw Refused.notNow("%s has already consumed instruction %d".formatted(job.id(), number));
+    } else if (job.live().getInboxInDoubt()) {
+      throw Refused.notNow(
+          "a recovery of the sink has lost which instructions %s consumed".formatted(job.id()));
+    }
+    LiveState.Builder live = job.live().toBuilder();
+    ledger.inboxes().skip(job.id(), live, number, call.getDecision());
+    job.setLive(live.build());
+    ledger.save(job);
+    return reply.setSkipped(call.getDecision());
   }
 
   private Added.Result judge(String zone, LedgerJob job, Addition addition) {

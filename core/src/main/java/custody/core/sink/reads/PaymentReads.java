@@ -33,9 +33,11 @@ public final class PaymentReads {
   private record Waited(long owed, boolean isCurrent) {}
 
   /**
+   * @param waits for the payments that were made before the call
    * @param fetched whether the archive has been read for it
    */
-  private record Read(Caller caller, Request request, @Nullable Waited waited, boolean fetched) {}
+  private record Read(
+      Caller caller, Request request, boolean waits, @Nullable Waited waited, boolean fetched) {}
 
   private final Ledger ledger;
   private final Turns turns;
@@ -62,7 +64,12 @@ public final class PaymentReads {
   }
 
   public void list(Caller caller, Request request, Answer answer) {
-    list(new Read(caller, request, null, /* fetched= */ false), answer);
+    list(new Read(caller, request, /* waits= */ true, null, /* fetched= */ false), answer);
+  }
+
+  /** For a reader that never takes a page for the last, and so need wait for nothing. */
+  public void listShipped(Caller caller, Request request, Answer answer) {
+    list(new Read(caller, request, /* waits= */ false, null, /* fetched= */ false), answer);
   }
 
   private void list(Read read, Answer answer) {
@@ -75,7 +82,7 @@ public final class PaymentReads {
     gate.requireOpenFor(read.request());
     try {
       ListPaymentsRequest request = read.request().getListPayments();
-      if (request.getDeliveryTurn() != 0) {
+      if (!read.waits()) {
         answer.send(Reply.newBuilder().setListPayments(shippedPage(request)));
       } else {
         answer(read, page(request), answer);
@@ -86,7 +93,8 @@ public final class PaymentReads {
       if (read.fetched()) {
         throw Listings.inArchive();
       }
-      var again = new Read(read.caller(), read.request(), read.waited(), /* fetched= */ true);
+      var again =
+          new Read(read.caller(), read.request(), read.waits(), read.waited(), /* fetched= */ true);
       archive.fetch(
           missing.wanted(),
           failure ->
@@ -100,7 +108,6 @@ public final class PaymentReads {
     return ledger.payments().inSlice(() -> Listings.page(ledger, request, PaymentIds::addedTo));
   }
 
-  /** {@code custody deliver} never takes a page for the last, so it need wait for nothing. */
   private ListPaymentsReply.Builder shippedPage(ListPaymentsRequest request) {
     long lastShipped = shipper.lastPayment();
     long wanted = Inputs.pageSize(request.getLimit());
@@ -154,7 +161,9 @@ public final class PaymentReads {
         owed,
         isCurrent -> {
           var waited = new Waited(owed, isCurrent);
-          list(new Read(read.caller(), read.request(), waited, /* fetched= */ false), answer);
+          list(
+              new Read(read.caller(), read.request(), read.waits(), waited, /* fetched= */ false),
+              answer);
         });
   }
 }

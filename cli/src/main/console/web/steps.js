@@ -1,0 +1,40 @@
+// What a job's last steps were told and paid. Only an operator of its zone may read that.
+import { html } from "./dom.js";
+import { badge, count, empty, panel, table, time } from "./parts.js";
+
+/** @type {Record<string, string>} */
+const TONES = { instruction: "busy", payment: "good", skipped: "bad", waiting: "warn" };
+
+/** @type {(rows: HistoryRow[] | string) => Element} */
+export const stepsPanel = (rows) =>
+  panel(
+    "steps",
+    "Steps",
+    "the last 20, and then its inbox; `custody job history` has the rest",
+    typeof rows === "string" || rows.length === 0
+      ? empty(typeof rows === "string" ? rows : "It has taken no step.")
+      : table(
+          ["Event", ">Step", "Time", "Key or id", "From", "To", ">Amount", "Text", "Note"],
+          rows.map(cells),
+        ),
+  );
+
+/** @type {(row: HistoryRow) => Child[]} */
+const cells = (row) => [
+  badge(TONES[row.event] ?? "idle", [row.event, placeOf(row)].join(" ")),
+  row.step > 0 && count(row.step),
+  time(row.time_ms),
+  html("bdi", {}, row.id),
+  html("bdi", {}, row.from),
+  html("bdi", {}, row.to),
+  row.currency && html("bdi", {}, `${String(row.amount)} ${row.currency}`),
+  html("bdi", {}, row.text),
+  html("bdi", {}, row.note),
+];
+
+/**
+ * A table knows each row by its first cell, so no two may be the same.
+ * @type {(row: HistoryRow) => string}
+ */
+const placeOf = ({ event, step, number, id }) =>
+  event === "payment" ? id.slice(id.indexOf("-") + 1) : count(number || step);

@@ -1,0 +1,147 @@
+package custody.cli.ledger;
+
+import com.google.common.primitives.Longs;
+import custody.api.Limits;
+import custody.api.Payment;
+import custody.cli.ConnectionOptions;
+import custody.cli.Exit;
+import custody.cli.Failure;
+import custody.cli.Text;
+import custody.cli.output.Listing;
+import custody.client.CustodyClient;
+import custody.client.ShardClient;
+import custody.server.postgres.Connector;
+import custody.server.postgres.DatabaseFailure;
+import custody.server.postgres.Sql;
+import custody.server.postgres.TableCheck;
+import custody.transport.KeyFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code custody ledger check-database}. Needs a certificate of the sink's operator or auditor. */
+@Command(
+    name = "check-database",
+    description = "Compare the rows in PostgreSQL with the ledger, and list each that differs.",
+    footer = "%nIt exits with 1 if a row is changed, missing or extra. It needs only SELECT.")
+final class CheckDatabaseCommand implements Callable<Integer> {
+  private static final int PAGE_PAYMENTS = 20_000;
+  private static final int MOST_DIFFERENCES = 1000;
+
+  @Parameters(paramLabel = "URL", description = "As in the replicas' setting ledger.")
+  String url = "";
+
+  @Option(names = "--shard", paramLabel = "SHARD", description = "Whose database it is.")
+  @Nullable String shardName;
+
+  @Option(names = "--from", paramLabel = "SEQUENCE", description = "Default: the first.")
+  @Nullable Long from;
+
+  @Option(names = "--through", paramLabel = "SEQUENCE", description = "Default: the last.")
+  long through = Long.MAX_VALUE;
+
+  @Option(
+      names = "--resume",
+      paramLabel = "FILE",
+      description =
+          "Go on from where the last run with this file stopped. The file never passes a difference.")
+  @Nullable Path placeFile;
+
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
+  @Mixin Listing listing = new Listing();
+
+  private long differences;
+  private long checked;
+
+  @Override
+  public Integer call() throws IOException {
+    if (from != null && (placeFile != null || from < 1 || from > through)) {
+      throw Failure.badInput("--from must be from 1 to --through, and cannot go with --resume");
+    }
+    var connector = new Connector(url);
+    try (CustodyClient client = connection.open();
+        Sql sql = connector.connect()) {
+      ShardClient shard = client.sink().shard(shardIn(client));
+      long first = from != null ? from : savedPlace(shard.name()) + 1;
+      var tables = new TableCheck(sql);
+      // It is read first, so the ledger has all that the sink had put there.
+      long last = Math.min(through, tables.lastSequence());
+      listing.print(
+          "sequence line table problem",
+          "No row differs.",
+          rows -> compare(shard, tables, first, last, rows));
+      System.err.printf(
+          "Compared %s of %s from sequence %d, and found %s.%s%n",
+          Text.count(checked, "step"),
+          shard.name(),
+          first,
+          Text.count(differences, "difference"),
+          differences < MOST_DIFFERENCES ? "" : " It stopped there.");
+    } catch (DatabaseFailure e) {
+      System.err.println("custody: the database cannot be read: " + e.getMessage());
+      return Exit.NO_ANSWER;
+    }
+    return differences == 0 ? Exit.OK : Exit.FAILED;
+  }
+
+  private String shardIn(CustodyClient client) {
+    List<String> shards = client.directory().shards().sites();
+    if (shardName == null && shards.size() > 1) {
+      throw Failure.badInput("each shard has its own database, so name one with --shard");
+    }
+    return shardName == null ? shards.getFirst() : shardName;
+  }
+
+  private void compare(
+      ShardClient shard, TableCheck tables, long first, long last, Listing.Rows rows) {
+    Iterator<Payment> ledger =
+        shard.paymentsAfter(first - 1).takeWhile(it -> it.getSequence() <= last).iterator();
+    // A forged row may have a sequence below the ledger's first, or past its last.
+    long pageFrom = first == 1 ? Long.MIN_VALUE : first;
+    do {
+      List<Payment> page = nextPage(ledger);
+      long pageThrough = ledger.hasNext() ? page.getLast().getSequence() : last;
+      for (var each : tables.compare(pageFrom, pageThrough, page)) {
+        rows.add(each.sequence(), each.line(), each.table(), each.problem());
+        differences++;
+      }
+      checked += page.size();
+      if (differences == 0 && placeFile != null && !page.isEmpty()) {
+        KeyFiles.write(placeFile, shard.name() + " " + page.getLast().getSequence() + "\n");
+      }
+      pageFrom = pageThrough + 1;
+    } while (ledger.hasNext() && differences < MOST_DIFFERENCES);
+  }
+
+  private static List<Payment> nextPage(Iterator<Payment> ledger) {
+    var page = new ArrayList<Payment>();
+    for (int payments = 0;
+        page.size() < Limits.PAGE_ITEMS && payments < PAGE_PAYMENTS && ledger.hasNext(); ) {
+      page.add(ledger.next());
+      payments += page.getLast().getEffectsCount();
+    }
+    return page;
+  }
+
+  private long savedPlace(String shard) throws IOException {
+    if (placeFile == null || !Files.exists(placeFile)) {
+      return 0;
+    }
+    String text = Files.readString(placeFile).strip();
+    Long place =
+        text.startsWith(shard + " ") ? Longs.tryParse(text.substring(shard.length() + 1)) : null;
+    if (place == null || place < 0) {
+      throw Failure.badInput("%s is not from a check of %s. Name another file", placeFile, shard);
+    }
+    return place;
+  }
+}

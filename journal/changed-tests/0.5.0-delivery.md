@@ -1,0 +1,10 @@
+# Tests changed with delivery to a bank
+
+| Test | Old claim | New claim |
+| --- | --- | --- |
+| `RecoveryIT` | `status` passes after recoveries that left steps in doubt | It fails for those steps, and passes once they are settled |
+| `aPaymentReadsBackExactly`, and `Databases.assertCatchesUp` | A payment reads back with its fields up to `previous_sequence` | Also with its ids, and a tag that is the start of its Create's hash |
+| `TutorialIT` | Each row of `custody payments` ends with its reference | The id follows the reference. It also checks the bank's books |
+| `JobTesterTest` | Its jobs pay effects with no payer, and a live job is upgraded to a plain one | Production refuses both, and now so does `JobTester`. The jobs are made valid |
+| `RolesIT` | Any operator or auditor may make a zone's `Get` calls | Except the new `GetJobHistory`. The other new calls are added |
+| `ListeningJob`, in the simulator | Its payments depend on the times and instructions that it saw | Also on its own id and its payments' ids, so every seed checks that those never change |
