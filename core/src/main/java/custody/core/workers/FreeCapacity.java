@@ -217,12 +217,13 @@ public final class FreeCapacity {
   /** If all of these workers are in doubt, no other's room is at stake, and their word stands. */
   private long spareBytes(
       List<WorkerLink> workers, List<String> kinds, int percent, Predicate<WorkerLink> eligible) {
-    if (pool.isUnsettled()) {
+    if (pool.isNeedUnknown()) {
       return 0;
     }
     List<WorkerLink> sure = workers.stream().filter(worker -> !worker.isInDoubt()).toList();
     List<WorkerLink> offering = sure.isEmpty() ? workers : sure;
-    long bytes = -pool.unplaced.bytesOf(kinds) - pool.sealed.bytesOf(kinds);
+    long bytes =
+        -pool.unplaced.bytesOf(kinds) - pool.sealed.bytesOf(kinds) - pool.orphanedBytes(kinds);
     for (WorkerLink worker : offering) {
       boolean counts = worker.isHeard() && worker.metMs <= allAliveMs && eligible.test(worker);
       bytes += counts ? Math.max(0, worker.load.freeBytes(percent)) : 0;

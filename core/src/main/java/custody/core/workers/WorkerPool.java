@@ -23,9 +23,11 @@ import custody.core.zone.ZoneState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -78,6 +80,13 @@ public final class WorkerPool {
   private long changes;
   private int codeChanges;
   private boolean unsettled;
+
+  /** Until the jobs have been placed, nothing says how much room they need. */
+  private boolean isNeedUnknown = true;
+
+  /** The workers that have been dropped since then. Their loads count the jobs that are left. */
+  private final Set<WorkerLink> dropped = new HashSet<>();
+
   private boolean wasInDoubt;
 
   /** When a worker was last dropped, which for all that a new leader knows is as it begins. */
@@ -180,6 +189,18 @@ public final class WorkerPool {
     return unsettled;
   }
 
+  boolean isNeedUnknown() {
+    return unsettled && isNeedUnknown;
+  }
+
+  /** The room for the jobs of dropped workers that have such a kind, until all are placed. */
+  long orphanedBytes(List<String> kinds) {
+    return dropped.stream()
+        .filter(worker -> !Collections.disjoint(worker.kinds, kinds))
+        .mapToLong(worker -> worker.load.usedBytes())
+        .sum();
+  }
+
   void onRanksChanged() {
     changes++;
   }
@@ -195,7 +216,9 @@ public final class WorkerPool {
   /** The zone's own jobs have their room, so arrivals that have waited may be judged again. */
   void onPlaced() {
     changes += unsettled ? 1 : 0;
+    isNeedUnknown &= !unsettled;
     unsettled = false;
+    dropped.clear();
   }
 
   /** Whether jobs that no move has stopped wait for a live worker to take their Starts. */
@@ -360,6 +383,7 @@ public final class WorkerPool {
     worker.hear(inventory);
     worker.heardMs = host.monotonicMs();
     unsettled |= inventory.getComplete();
+    isNeedUnknown |= inventory.getComplete() && isLive(worker);
     WorkerInfo logged = state.workers().get(id);
     List<Code> code =
         state.format().has(Feature.CODE_VERSIONS) ? inventory.getCodeList() : List.of();
@@ -464,6 +488,10 @@ public final class WorkerPool {
             updateKinds();
             changed.add(worker);
             unsettled = true;
+            if (!isLive(worker)) {
+              dropped.add(worker);
+              isNeedUnknown |= !worker.isHeard();
+            }
             droppedMs = isLive(worker) ? droppedMs : host.monotonicMs();
           });
     }

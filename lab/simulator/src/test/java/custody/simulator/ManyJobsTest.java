@@ -2,8 +2,12 @@ package custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.Footprint;
 import custody.api.Limits;
+import custody.api.PeerAnswer;
+import custody.api.Policy;
 import custody.api.RecordType;
+import custody.api.Room;
 import custody.api.WorkerReport;
 import custody.api.ZoneInfo;
 import java.util.ArrayList;
@@ -28,6 +32,35 @@ final class ManyJobsTest extends Script {
     for (int i = 1; i < reassigned.size(); i++) {
       assertThat(reassigned.get(i) - reassigned.get(i - 1)).isLessThanOrEqualTo(GROUP_JOBS);
     }
+  }
+
+  @Test
+  void otherZonesAreOfferedTheRoomThatADeadWorkersJobsWillLeave() {
+    int count = createJobs(z1, "eu", 8 * GROUP_JOBS, 600_000).size() + 1;
+    long needed = count * Footprint.of(PayingJob.SMALL);
+    var offers = new ArrayList<Long>();
+    Network.Tap watch =
+        network.hold(packet -> {
+          if (packet.from().equals("z1")
+              && packet.body() instanceof PeerAnswer answer
+              && answer.hasPong()
+              && count(RecordType.REASSIGN) < count) {
+            offers.add(
+                answer.getPong().getRoomsList().stream().mapToLong(Room::getFreeBytes).sum());
+          }
+          return false;
+        });
+    worker(z1).kill();
+    z1.addWorker(3 * needed);
+    until(() -> count(RecordType.REASSIGN) > 0);
+    offers.clear();
+    // A new policy has the leader tell its peers at once.
+    z1.operator.setPolicy(Policy.newBuilder().setEnter("true"));
+    until(() -> worker(z1).jobCount() == count);
+    watch.remove();
+
+    // Nine tenths of the worker's room are offered, less what the zone's own jobs need.
+    assertThat(offers).isNotEmpty().allMatch(bytes -> bytes > 0 && bytes <= needed * 17 / 10);
   }
 
   @Test
