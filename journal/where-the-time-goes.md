@@ -71,9 +71,9 @@ The table has single runs of 9e40831e on the same machines, and each kept its pr
 1. **One thread sends 0.5 to a little over 0.8 Gbit/s of states** on these cores, whatever the uplink. The floor for 10 Gbit/s needs 2.
 2. **Since states go ahead, a drain spreads its bytes evenly but not its jobs.** At 034e0e68 the receivers got 453,000, 369,000, 91,000 and 87,000, where each had got 211,000 to 274,000. The small jobs went to the two farthest zones, which now have five times the others' payments. It was not traced.
 3. **A drain blames the link when its own thread is full.** An operator would buy a wider uplink, and gain nothing.
-4. **A takeover stalls the standbys' own moves:** 14 s at p99 and 28 s at most, where the floor is 1. Earlier runs had 7 to 22 s at most. One standby also handed over its lead 2.5 s after the order, because its busy leader did not hear a zone that a follower heard.
+4. **A takeover stalls the standbys' own moves:** 14 s at p99 and 28 s at most, where the floor is 1. Earlier runs had 7 to 22 s at most. One standby also handed over its lead 2.5 s after the order, because its busy leader did not hear a zone that a follower heard. [The queue has since been found](spare-time.md).
 5. **States of 4 MiB stop about twice as long as the rest** when they cross after their Stop, and half of that is *cross*. Sending ahead mends it.
-6. **A machine that vanishes with a worker makes payments 18 s late.** One was lost by accident, 42 s after the drain of 39fb7f83, with about a third of its zone's 280,000 jobs. The floor is 12 s for 500,000. Other moves took up to 6 s. It was not traced, and its logs were lost. That run's figures lack its worker's starts.
+6. **A machine that vanishes with a worker makes payments 18 s late.** One was lost by accident, 42 s after the drain of 39fb7f83, with about a third of its zone's 280,000 jobs. The floor is 12 s for 500,000. Other moves took up to 6 s. It was not traced, and its logs were lost. That run's figures lack its worker's starts. [A small repeat](spare-time.md#a-worker-that-falls-silent) has the likely causes.
 7. Cancelling a drain with 800,000 jobs left took 8.8 s to answer. It stopped sealing at once.
 8. Creating jobs keeps the leader's state thread 77 to 90% busy, at about 4,000 a second. In one set-up the leader judged itself stalled, and handed over to the machine that the host was starving.
 9. The sink's leader keeps an off-site thread 32 to 42% busy, in spells that look like one backup after another.
