@@ -25,6 +25,8 @@ Each note records one design decision: the problem, the options with their numbe
 | [formats](formats.md) | One way to change a stored format, and to go back |
 | [every-zone-finalized](every-zone-finalized.md) | Why some features wait until every zone is finalized |
 | [live-jobs](live-jobs.md) | Instructions, time and queries for jobs |
+| [delivery](delivery.md) | How a payment reaches the bank once, and its answer the job |
+| [job-history](job-history.md) | Showing what a job was told, and skipping an instruction |
 | [versions](versions.md) | Changing a running job's code |
 
 ## Drains

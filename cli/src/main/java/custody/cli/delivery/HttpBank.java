@@ -59,8 +59,16 @@ final class HttpBank implements Bank {
   @Override
   public void post(List<Line> payments, Consumer<Result> done) {
     Thread.startVirtualThread(() -> {
-      Result result = exchange(payments);
-      loop.execute(() -> done.accept(result));
+      try {
+        Result result = exchange(payments);
+        loop.execute(() -> done.accept(result));
+      } catch (RuntimeException bug) {
+        // The process then ends, and another copy takes over. A request with no result would wait
+        // for ever.
+        loop.execute(() -> {
+          throw bug;
+        });
+      }
     });
   }
 

@@ -36,7 +36,7 @@ class HttpBankTest {
           .build();
 
   private final HttpServer server =
-      HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+      HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
   private volatile String received = "";
 
   HttpBankTest() throws IOException {

@@ -119,8 +119,8 @@ class DeliveryIT {
                 .formatted(EXAMPLE, port)
             + " --cert=.custody/z01/replica-1/tls.crt --key=.custody/z01/replica-1/tls.key "
             + String.join(" ", options);
-    String again = "until %s; do [ $? != 1 ] || echo crashed; sleep 0.2; done";
-    started.add(cluster.custody().startScript(again.formatted(bank)));
+    String again = "until " + bank + "; do [ $? != 1 ] || echo crashed; sleep 0.2; done";
+    started.add(cluster.custody().startScript(again));
     return started.getLast();
   }
 

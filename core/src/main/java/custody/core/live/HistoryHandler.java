@@ -92,8 +92,12 @@ public final class HistoryHandler {
   }
 
   private JobHistoryReply.Builder opened(String id, ReadJobReply read) {
-    ZoneJob job = term.state().jobs().findActive(id);
-    InboxKey key = job == null || !job.hasSalt() ? null : new InboxKey(job.salt());
+    ZoneJob job = term.state().jobs().find(id);
+    if (job.standing() == Standing.DEPARTED) {
+      // The sink has yet to hear of that, and the new holder has the key.
+      return JobHistoryReply.newBuilder();
+    }
+    InboxKey key = job.hasSalt() ? new InboxKey(job.salt()) : null;
     var reply = JobHistoryReply.newBuilder().setFound(read.getFound());
     long reached = 0;
     int instructions = 0;

@@ -15,6 +15,8 @@ import custody.api.Limits;
 import custody.api.MoveReply.Outcome;
 import custody.api.PastInstruction;
 import custody.api.PastStep;
+import custody.api.Policy;
+import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SendToJobRequest;
@@ -184,6 +186,22 @@ class LiveJobTest extends Script {
     assertThat(List.of(last.getKey(), last.getBody().toStringUtf8())).containsOnly("b");
     assertThat(rest.getNext()).isZero();
     assertThat(history(z1, Part.STEPS, 0)).isEqualTo(JobHistoryReply.getDefaultInstance());
+  }
+
+  @Test
+  void aZoneThatRefusedAJobIsShownNoneOfItsPayments() {
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    z1.operator.move(JOB, "z2");
+    awaitPacket(envelopes);
+    network.cutOneWay("z2", "z1");
+    z2.operator.setPolicy(Policy.newBuilder().setEnter("false")).await();
+    envelopes.deliver();
+    until(() -> requireNonNull(world.books.head(JOB)).getType() == RecordType.ABORT);
+
+    var page = JobHistoryRequest.newBuilder().setJob(JOB);
+    Reply reply = z2.operator.call(Request.newBuilder().setJobHistory(page)).await();
+
+    assertThat(reply.getJobHistory().getStepsList()).isEmpty();
   }
 
   private static JobHistoryReply history(SimulatedZone zone, Part part, long after) {

@@ -5,6 +5,7 @@ import custody.api.JobHistoryRequest;
 import custody.api.Limits;
 import custody.api.ListPaymentsRequest;
 import custody.api.ReadJobReply;
+import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.core.Answer;
@@ -24,8 +25,10 @@ public record JobReads(Ledger ledger, Turns turns, PaymentReads payments) {
     if (history.getAfter() < 0 || history.getAfter() == Long.MAX_VALUE) {
       throw Refused.invalid("after is past every number; use 0, or the next of an earlier page");
     }
+    ledger.lostZones().checkSender(zone.site(), request);
     LedgerJob job = ledger.find(history.getJob());
-    if (!job.hasHead() || !job.zone().equals(zone.site())) {
+    // An Abort is the record of a zone that refused the job.
+    if (!job.hasHead() || job.type() == RecordType.ABORT || !job.zone().equals(zone.site())) {
       answer.send(Reply.newBuilder().setReadJob(ReadJobReply.getDefaultInstance()));
     } else if (history.getPart() == JobHistoryRequest.Part.STEPS) {
       readSteps(zone, history, job.lastStep(), answer);
