@@ -12,6 +12,7 @@ import custody.drill.LocalCluster;
 import custody.drill.job.LiveSettlementJob;
 import custody.drill.job.SettlementJob;
 import io.grpc.Status;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,7 +20,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** One certificate sends all along, while its job is drained and its issuer is then destroyed. */
+/**
+ * One certificate sends all along, while its job is drained, taken over from its issuer, and sent
+ * home.
+ */
 class SenderIT {
   private static final String GATEWAY = "--credentials=.custody/z02/gateway";
 
@@ -43,7 +47,18 @@ class SenderIT {
         .run("job", "send", "other", "--key=a", "--body=1", GATEWAY)
         .exits(1)
         .says("may not send");
+    for (String job : List.of("a", "b", "c", "d", "e", "f")) {
+      await(
+          operator.create(
+              "z02",
+              job,
+              SettlementJob.KIND,
+              Map.of(),
+              SettlementJob.initialState(job, 64, 3_600_000)));
+    }
     cluster.ok("standby", "set", "z02", "--in=z01,z03");
+    cluster.ok("standby", "show", "z02", "--wait");
+    assertThat(copiesOfZ02InZ01()).isPositive();
     eventually(
         () -> cluster.run("status", "z02").says("z03 would lock out the sender z02/gateway"));
 
@@ -53,7 +68,8 @@ class SenderIT {
       CompletableFuture<?> sending =
           CompletableFuture.runAsync(() -> sendUntilTheEnd(gateway), Thread::startVirtualThread);
       awaitMore(sending);
-      cluster.ok("drain", "z01");
+      assertThat(cluster.ok("drain", "z01").err()).doesNotContain("Warning");
+      assertThat(copiesOfZ02InZ01()).isZero();
       assertThat(await(operator.locate("net")).getZone()).isEqualTo("z02");
       awaitMore(sending);
       cluster.ok("sender", "allow", "z02/gateway", "--label=desk=fx");
@@ -70,6 +86,10 @@ class SenderIT {
       processes.nodes("z02").forEach(processes::kill);
       cluster.ok("takeover", "z02");
       awaitMore(sending);
+      processes.nodes("z02").forEach(processes::start);
+      eventually(() -> cluster.ok("takeover", "undo", "z02"));
+      assertThat(await(operator.locate("net")).getZone()).isEqualTo("z02");
+      awaitMore(sending);
       hasEnded = true;
       sending.join();
     }
@@ -84,8 +104,13 @@ class SenderIT {
                     .map(Effect::getReference))
             .containsExactlyElementsOf(
                 IntStream.range(0, sent.get()).mapToObj(Integer::toString).toList()));
-    cluster.ok("sender", "withdraw", "z02/gateway", "--zone=z03").says("still has a grant in z01");
+    assertThat(cluster.ok("audit").out()).doesNotContain("absent");
+    cluster.ok("sender", "withdraw", "z02/gateway", "--zone=z02").says("still has a grant in z01");
     cluster.run("job", "send", "net", "--key=b", "--body=1", GATEWAY).exits(1).says("may not send");
+  }
+
+  private long copiesOfZ02InZ01() {
+    return await(operator.zone("z02").info()).getProtection().getStandbys(0).getCopies();
   }
 
   /** It repeats a call that got no answer, and fails at any denial. */

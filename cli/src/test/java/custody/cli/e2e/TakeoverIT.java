@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 /** The manual's takeover, on real processes. */
 class TakeoverIT {
   @Test
-  void aDeadZonesJobPaysOnInItsStandbyAndTheZoneRejoins() throws Exception {
+  void aDeadZonesJobPaysOnInItsStandbyAndGoesHomeOnceTheZoneIsRebuilt() throws Exception {
     try (var cluster = Cluster.up("--zones=2");
         var processes = cluster.processes();
         var client = cluster.client()) {

@@ -9,11 +9,9 @@ import custody.api.Federation;
 import custody.api.Limits;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
-import custody.api.QueryJobReply;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.RetireJobRequest;
-import custody.api.SendToJobReply;
 import custody.api.Shards;
 import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
@@ -89,6 +87,7 @@ public final class ZoneLeader implements Leader {
   private final Recoveries recoveries;
   private final MoveRequests requests;
   private final JobHandler jobs;
+  private final SenderHandler senders;
   private final SendHandler sends;
   private final HistoryHandler histories;
   private final QueryHandler jobQueries;
@@ -160,6 +159,7 @@ public final class ZoneLeader implements Leader {
             recoveries,
             this::withProgress);
     queries = new Queries(state, host, term.barriers(), zoneStatus);
+    senders = new SenderHandler(term, sink.shards());
     sends = new SendHandler(term, sink, workers);
     histories = new HistoryHandler(term, sink);
     jobQueries = new QueryHandler(term, sink, workers);
@@ -260,25 +260,13 @@ public final class ZoneLeader implements Leader {
               "code", answer, () -> new CodeHandler(term).onRequest(request.getSetCode(), answer));
       case SET_SENDER ->
           governance.changeIfSound(
-              "senders",
-              answer,
-              () -> new SenderHandler(term).onRequest(request.getSetSender(), answer));
+              "senders", answer, () -> senders.onRequest(request.getSetSender(), answer));
       case QUERY_JOB ->
-          new SenderHandler(term)
-              .ifAllowed(
-                  caller,
-                  request.getQueryJob().getJob(),
-                  answer,
-                  Reply.newBuilder().setQueryJob(QueryJobReply.getDefaultInstance()),
-                  () -> jobQueries.onRequest(request.getQueryJob(), answer));
+          senders.ifAllowed(
+              caller, request, answer, to -> jobQueries.onRequest(request.getQueryJob(), to));
       case SEND_TO_JOB ->
-          new SenderHandler(term)
-              .ifAllowed(
-                  caller,
-                  request.getSendToJob().getJob(),
-                  answer,
-                  Reply.newBuilder().setSendToJob(SendToJobReply.getDefaultInstance()),
-                  () -> sends.onRequest(caller, request.getSendToJob(), answer));
+          senders.ifAllowed(
+              caller, request, answer, to -> sends.onRequest(caller, request.getSendToJob(), to));
       case JOB_HISTORY -> histories.read(request.getJobHistory(), answer);
       case SKIP_INSTRUCTION -> histories.skip(caller, request.getSkipInstruction(), answer);
       case START_DRAIN -> drains.start(caller, request.getStartDrain().getPlan(), answer);

@@ -1,10 +1,15 @@
 package custody.core.live;
 
 import custody.api.Caller;
+import custody.api.QueryJobReply;
 import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SendToJobReply;
 import custody.api.SenderGrant;
 import custody.api.SetSenderReply;
 import custody.api.SetSenderRequest;
+import custody.api.Shards;
+import custody.core.Allowance;
 import custody.core.Answer;
 import custody.core.Feature;
 import custody.core.Inputs;
@@ -15,9 +20,22 @@ import custody.core.term.Term;
 import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** J6: changes the senders that the zone honours, and holds their calls to that. */
-public record SenderHandler(Term term) {
+public final class SenderHandler {
+  private final Term term;
+  private final Shards shards;
+
+  /** By sender and shard, since even a sender with no grant can make calls wait here. */
+  private final Allowance<List<Object>> open =
+      new Allowance<>(32 << 20, "of this sender's calls are waiting");
+
+  public SenderHandler(Term term, Shards shards) {
+    this.term = term;
+    this.shards = shards;
+  }
+
   public void onRequest(SetSenderRequest request, Answer answer) {
     SenderGrant grant = request.getGrant();
     ZoneState zone = term.state();
@@ -52,31 +70,41 @@ public record SenderHandler(Term term) {
   /**
    * Goes on with a send or a query, if the caller may make it. A deposed leader could honour a
    * grant that has been withdrawn, and passes no barrier.
-   *
-   * @param notHere the answer for a job that the zone does not hold, whatever its grants. The job
-   *     may have left, and its new zone decides
    */
-  public void ifAllowed(
-      Caller caller, String id, Answer answer, Reply.Builder notHere, Runnable serve) {
+  public void ifAllowed(Caller caller, Request request, Answer answer, Consumer<Answer> serve) {
     if (caller.role() != Caller.Role.SENDER) {
-      serve.run();
+      serve.accept(answer);
       return;
     }
-    Inputs.name("the job's id", id);
+    String id =
+        Inputs.name(
+            "the job's id",
+            request.hasQueryJob()
+                ? request.getQueryJob().getJob()
+                : request.getSendToJob().getJob());
+    Answer counted =
+        open.take(List.of(caller, shards.indexOf(id)), request.getSerializedSize(), answer);
     term.barriers()
         .after(
-            answer,
+            counted,
             () -> {
               ZoneJob job = term.state().jobs().findActive(id);
               if (job == null || job.standing() != JobRow.Standing.HELD) {
-                answer.send(notHere);
+                counted.send(notHere(request));
               } else if (term.state().senders().honours(caller, job)) {
-                serve.run();
+                serve.accept(counted);
               } else {
                 throw Refused.denied(
                     "%s may not send to or query %s in %s; that zone's operator can run `custody sender allow %s/%s`"
                         .formatted(caller, id, term.state().name(), caller.site(), caller.name()));
               }
             });
+  }
+
+  /** Whatever the grants, since the job may have left, and its new zone decides. */
+  private static Reply.Builder notHere(Request request) {
+    return request.hasQueryJob()
+        ? Reply.newBuilder().setQueryJob(QueryJobReply.getDefaultInstance())
+        : Reply.newBuilder().setSendToJob(SendToJobReply.getDefaultInstance());
   }
 }

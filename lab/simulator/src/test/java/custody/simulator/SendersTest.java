@@ -26,6 +26,7 @@ import custody.core.Refused;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -89,6 +90,23 @@ class SendersTest extends Script {
     assertThat(send(z3, "a").await().hasSendToJob()).isTrue();
     assertThat(query(z3).await().getQueryJob().hasAnswer()).isFalse();
     assertThat(world.books.live(LIVE).consumed()).isZero();
+  }
+
+  @Test
+  void oneSendersFloodIsTurnedAwayAndHoldsUpNoOther() {
+    allow(z1, EU);
+    var stranger = new Caller("z3", Caller.Role.SENDER, "flood");
+    var big = SendToJobRequest.newBuilder().setJob(LIVE);
+    big.addInstructionsBuilder().setKey("k").setBody(ByteString.copyFrom(new byte[1 << 20]));
+    Request request = Request.newBuilder().setSendToJob(big).build();
+
+    List<Call> flood =
+        Stream.generate(() -> new Call(world, z1, stranger, request)).limit(200).toList();
+
+    assertThat(send(z1, "a").await().getSendToJob().getAcceptedCount()).isOne();
+    assertThat(flood)
+        .map(it -> it.await().getRefusal().getCode())
+        .containsOnly(Refusal.Code.PERMISSION_DENIED, Refusal.Code.RESOURCE_EXHAUSTED);
   }
 
   @Test
