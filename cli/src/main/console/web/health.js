@@ -10,6 +10,7 @@ export const isShard = ({ name }) => SINK.test(name);
 
 const TONES = { FAILING: "bad", WARNING: "warn" };
 const MAX_SITES_NAMED = 6;
+const STOPS_A_SITE = new Set(["NO_LEADER", "SINK_HALTED", "SINK_WAITING", "ZONE_RESTORED"]);
 
 /**
  * Its worst problem, or else what it is doing.
@@ -26,7 +27,7 @@ export function condition({ zone, drains, write_off, stopped, absences, problems
 }
 
 /**
- * Every problem. A site that is down comes first, then the worst, and the sink's before zones'.
+ * Every problem: those that stop a site, then the worst, and in each group the sink's first.
  * One that many sites share is said once.
  * @type {(sites: Reading[]) => Child}
  */
@@ -35,7 +36,7 @@ export function attention(sites) {
     .flatMap((site) => site.problems.map((problem) => ({ site: site.name, ...problem })))
     .sort(
       (a, b) =>
-        Number(b.kind === "NO_LEADER") - Number(a.kind === "NO_LEADER") ||
+        Number(STOPS_A_SITE.has(b.kind)) - Number(STOPS_A_SITE.has(a.kind)) ||
         a.severity.localeCompare(b.severity) ||
         Number(SINK.test(b.site)) - Number(SINK.test(a.site)),
     );
