@@ -173,6 +173,7 @@ final class StandbyShare {
         ReplayCopyRequest.newBuilder()
             .setJob(job.getJob())
             .setVersions(job.getVersions())
+            .setTag(job.getTag())
             .setLastStep(Math.min(job.getLastStep(), copy.step() + MOST_STEPS));
     if (job.hasLive()) {
       int bytes = 0;

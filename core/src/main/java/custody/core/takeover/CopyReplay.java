@@ -1,6 +1,7 @@
 package custody.core.takeover;
 
 import custody.api.CopyToReplay;
+import custody.api.PaymentIds;
 import custody.api.Query;
 import custody.api.ReplayCopyReply;
 import custody.api.ReplayCopyRequest;
@@ -29,10 +30,14 @@ public record CopyReplay(ZoneState zone, QueryHandler queries) {
             .setStep(copy.getStep())
             .setSalt(copy.getSalt())
             .setVersions(request.getVersions());
+    if (!request.getTag().isEmpty() && request.getTag().size() != PaymentIds.TAG_BYTES) {
+      throw Refused.invalid("the tag is malformed; copy it from the sink's answer to GetHeads");
+    }
+    String tag = PaymentIds.tag(request.getJob(), request.getTag());
     // The holder may have sent a later copy since the caller read the ledger.
     request.getInputsList().stream()
         .filter(it -> it.getStep() > copy.getStep())
-        .forEach(replay::addInputs);
+        .forEach(it -> replay.addInputs(it.toBuilder().setJobTag(tag)));
     queries.askAnyWorker(
         Query.newBuilder()
             .setJob(request.getJob())

@@ -190,7 +190,11 @@ class RehearsedTakeoverTest extends Script {
 
   private Reply replay(String job) {
     List<Payment> paid = payments(job);
-    var replay = ReplayCopyRequest.newBuilder().setJob(job).setLastStep(paid.size());
+    var replay =
+        ReplayCopyRequest.newBuilder()
+            .setJob(job)
+            .setLastStep(paid.size())
+            .setTag(requireNonNull(sink.ledger().job(job)).getTag());
     paid.stream().filter(Payment::hasInput).forEach(it -> replay.addInputs(it.getInput()));
     return call(z3, Request.newBuilder().setReplayCopy(replay));
   }
