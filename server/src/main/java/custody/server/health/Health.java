@@ -367,7 +367,8 @@ public final class Health {
     if (sink.getClocksDisagree()) {
       problems.add(CLOCKS_DISAGREE.saying("no majority of its clocks agrees, so steps may wait"));
     }
-    if (!sink.getClockProblem().isEmpty()) {
+    // The zones that a recovery waits for also confirm the time, and accepting it cannot be undone.
+    if (!sink.getClockProblem().isEmpty() && !sink.getRecovery().getUnderWay()) {
       problems.add(CLOCKS_JUMPED.saying("it %s", sink.getClockProblem()));
     }
     if (!sink.getArchiveProblem().isEmpty()) {

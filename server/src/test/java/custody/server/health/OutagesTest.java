@@ -83,6 +83,19 @@ class OutagesTest {
   }
 
   @Test
+  void aRecoveryIsToBeFollowedBeforeAnyClockIsAccepted() {
+    sink.setAwaiting("is being recovered")
+        .setClockProblem("needs `custody clocks accept`")
+        .getRecoveryBuilder()
+        .setUnderWay(true);
+    assertThat(judge(sink(), Map.of()))
+        .contains("`custody ledger recover sink`")
+        .doesNotContain("clocks accept");
+    sink.clearAwaiting().clearRecovery();
+    assertThat(judge(sink(), Map.of())).contains("clocks accept");
+  }
+
+  @Test
   void onlyAServingSinkIsAskedToCount() {
     assertThat(Health.zonesToCount(List.of(down(z02), standby(), sink()))).containsExactly("z02");
     sink.setAwaiting("waits");
