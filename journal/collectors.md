@@ -37,7 +37,7 @@ These are single drains of 50,000 jobs of the mix to one zone, on six busy cores
 The price is memory, so that commit gave the young generation at most 96 MiB. [On 32 cores](unstored-seals.md#measurements), the sender then paused about 100 times for 790 ms in all, and for 20 ms at most.
 It peaked at 788 MiB, and receivers at 586, where the old flags gave 635 and 461.
 
-## What ships
+## Back to the tight heap
 
 **The roomier heap broke the floor** of 512 MiB for a replica with 50,000 jobs. We measured it [as before](job-table.md#memory): `GrowthBenchmark 500000`, on six busy cores. A copy of it gave each zone a launcher of its own, to try two sets of flags at once. Each figure is one run, in MiB resident.
 
@@ -60,13 +60,12 @@ The first, third and fourth rows ran one cluster at a time, and the others two. 
 | --- | --- | --- |
 | 9e40831e, its code and flags, but on a machine that was busy again | 433, 480 | 430 |
 | The old flags, but with regions of 2 MiB and a goal of 20 ms | 485, **535**; 515, **554**; 490, **545** | 435; 451; 463 |
-| The old flags, **which ship** | 460, **515**; 476, **525**; 455, 506 | 439; 451; 462 |
+| The old flags | 460, **515**; 476, **525**; 455, 506 | 439; 451; 462 |
 
-So a zone's replica has its old heap flags again, and the sink and workers keep their new ones. **Even so, a leader's peak passed the floor in two runs of three,** by up to 13 MiB. Its median and the followers stayed under it.
+So a zone's replica got its old heap flags again, and the sink and workers keep their new ones. **Even so, a leader's peak passed the floor in two runs of three,** by up to 13 MiB. Its median and the followers stayed under it.
 The sink's leader, with a local cluster's flags, peaked at 567 to 656 in five of these runs, and at 612 with 9e40831e.
 
-**The price is unmeasured.** A draining leader may again mark without end. Drains that were timed from 1ddf3e3e to a9d6a0a1 had the roomier heap, and a drill's replicas still have huge pages.
-An operator with memory to spare gets that heap with these in `CUSTODY_JAVA_OPTS`: `-Xms256m -XX:G1HeapRegionSize=2m -XX:MaxGCPauseMillis=20 -XX:MaxNewSize=96m -XX:MaxHeapFreeRatio=40 -XX:-G1UseAdaptiveIHOP -XX:InitiatingHeapOccupancyPercent=68 -XX:G1MixedGCCountTarget=4 -XX:G1OldCSetRegionThresholdPercent=20 -XX:+UseTransparentHugePages`.
+A draining leader then marked without end again. Drains that were timed from 1ddf3e3e to a9d6a0a1 had the roomier heap, and a drill's replicas still have huge pages.
 
 **`LoopOptsCount=5` is gone.** Eight parity shards for 256 KiB took 2.2 to 2.5 ns a byte with it, and 1.0 without, in three alternating runs. [An earlier guess](filling-the-link.md#the-udp-thread) had cleared it. The drills above were too noisy to show that, or any cost in warming up.
 
@@ -83,4 +82,43 @@ An operator with memory to spare gets that heap with these in `CUSTODY_JAVA_OPTS
 | Pause as a zone's leader dies at peak, of 12 kills: median, longest, ms | 345, 453 | 363, 433 |
 | p99 handoff in those runs, ms | 488, 426, and **593** when starved | **511**, 453, 472 |
 
-**The cold drain is a third slower, and we have not found why.** The old drill had the Parallel collector in a fixed heap, which never shipped, so its figure may have flattered. The canary is the other suspect. Running each build under the other's drill, with `--build`, would tell them apart.
+The cold drain was a third slower, because of [the collector and the canary](cost-of-a-job.md#why-it-had-become-slower).
+
+## A heap that follows the jobs
+
+**Problem.** One set of flags served every size of zone. The floor for 50,000 jobs needs a tight heap, so a zone of a million also had a young generation of 64 MiB, and marked for as long as it drained.
+
+G1 has no target size. It resizes only after marking, to keep a set share of the heap free, and it counts garbage as in use. So a large share makes any busy heap grow without end. But a process may change that share while it runs, through a supported call.
+`HeapSize` does so four times a second. Its target is 96 MiB, twice the jobs' bytes, and up to 256 MiB for a drain's garbage. That is about 200 MiB for 50,000 jobs, 400 for 150,000 and 1,200 for a million. The young generation takes 15 to 40% of the heap.
+
+These are single cold drains of 150,000 small jobs on 32 cores, with [a canary that does not linger](cost-of-a-job.md#each-change). The new flags had regions of 2 MiB here.
+
+| Flags | Drain, s | The sending leader's pauses: count, ms | Its marking, CPU s | Its peak, MiB | A receiving leader's pauses |
+| --- | --- | --- | --- | --- | --- |
+| Old | 3.60 | 61; 662 | 1.8 | 623 | 26; 272 |
+| **New,** twice | 3.37; 3.32 | 32; 406, and 29; 413 | 1.0; 0.7 | 647; 678 | 24; 350, and 28; 333 |
+| New, with a larger survivor space | 3.37 | 26; 348 | 0.8 | 663 | 24; 304 |
+
+A receiver gains nothing, since its heap is small until its jobs have come. **A million jobs, and the mix of sizes, were not measured.**
+
+### What ships
+
+`GrowthBenchmark 500000` ran four at a time, each on eight cores of one machine. The host withheld some CPU from the first four. Each row is one run, in MiB.
+
+| Flags | Leader: median, peak | Its largest heap | Cycles of marking; those that a humongous array began |
+| --- | --- | --- | --- |
+| Old | 474, **514** | 237 | 41; 18 |
+| New, in regions of 2 MiB | 479, **539** | 256 | 31; 2 |
+| That, with compact object headers | 470, **534** | 250 | 32; 3 |
+| That, with a larger survivor space | 467, **538** | 240 | 36; 0 |
+| That, marking from 50% | 478, **541** | 260 | 38; 2 |
+| That, in one mixed step | 491, **544** | 258 | 30; 1 |
+| That, with a reserve of 25% and a young generation from 10% | 471, **526** | 238 | 38; 0 |
+| New, in regions of 1 MiB, **which ship** | 470, **521** | 246 | 42; 19 |
+
+**The floor of 512 MiB is still missed.** Regions of 2 MiB end the humongous arrays, which are log entries, but cost about 18 MiB. So they are left out, and a cold drain was not timed with the flags exactly as they ship.
+
+**Wrong guess.** We first gave the young generation at least 25% of the heap, with a reserve of 5%. A leader on 32 cores then peaked at 663 MiB. A young generation that may not shrink grows the heap, which grows the young generation.
+
+No flag will close the gap, since under half of a leader is heap. The rest, at rest on four cores, was the start-up cache (87 MiB, for 13,600 classes of every kind of process), `malloc` (61), libraries (36) and compiled code (about 30).
+Of a live heap of 100 MiB, the jobs were 21, and the buffers of unwritten rows can be 25. **Try next a start-up cache for zones' replicas alone.**
