@@ -35,8 +35,11 @@ final class AheadStream {
   /** No job waits in this queue. It keeps the link busy while a worker or a log stalls. */
   private static final int QUEUE_MS = 150;
 
-  /** A batch costs both leaders as much as a run does. It stays below the size that a log cuts. */
-  private static final int MOST_BATCH_BYTES = 1 << 20;
+  /**
+   * A batch costs both leaders as much as a run does. It stays below 1 MiB, from where a log cuts
+   * it, and the heap and the sockets' buffers each need a block of its own.
+   */
+  private static final int MOST_BATCH_BYTES = 960 << 10;
 
   private static final int BATCHES_IN_WINDOW = 4;
   private static final int BATCHES_AVERAGED = 8;
