@@ -1,3 +1,7 @@
+# The drain with no cap, at 8ebfd4d8
+
+This is what `time-table` printed, for a build a few commits before that one with the same carrier and pace. [The TCP carrier](../tcp-carrier.md#on-separate-machines) has the method.
+
 The outcome:
 
 | Measure | Result |
@@ -37,17 +41,17 @@ The course:
 
 | From, s | Jobs a second | States' Mbit/s | Mean KiB | Stopped, p50 / p99 | Sender's busiest thread, % | Busiest outside Custody, % | Its disk, % |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 0 | 12,518 | 951 | 9 | 128 / 229 | G1 Conc#0 53 | mesh0d 56 | 6 |
-| 6 | 17,822 | 2,013 | 14 | 171 / 788 | G1 Conc#0 57 | mesh0d 70 | 6 |
-| 12 | 17,476 | 2,146 | 15 | 171 / 605 | G1 Conc#1 52 | mesh0d 69 | 15 |
-| 18 | 17,413 | 2,241 | 16 | 180 / 555 | G1 Conc#1 51 | mesh0d 68 | 18 |
-| 24 | 13,976 | 1,990 | 17 | 164 / 742 | G1 Conc#1 49 | mesh0d 65 | 24 |
-| 30 | 15,799 | 1,983 | 15 | 173 / 683 | turns 50 | mesh0d 64 | 19 |
-| 36 | 18,126 | 2,169 | 15 | 174 / 735 | turns 49 | mesh0d 68 | 12 |
-| 42 | 19,423 | 2,421 | 15 | 187 / 852 | turns 52 | mesh0d 72 | 9 |
-| 48 | 18,476 | 2,375 | 16 | 196 / 745 | turns 51 | mesh0d 71 | 16 |
-| 54 | 9,301 | 2,686 | 35 | 197 / 832 | loop-4-1 51 | mesh0d 77 | 10 |
-| 60 | 7,244 | 2,166 | 37 | 256 / 1,517 | udp-5-1 39 | mesh0d 54 | 22 |
+| 0 | 12,518 | 951 | 9 | 128 / 229 | G1 Conc#0 53 | the tunnel 56 | 6 |
+| 6 | 17,822 | 2,013 | 14 | 171 / 788 | G1 Conc#0 57 | the tunnel 70 | 6 |
+| 12 | 17,476 | 2,146 | 15 | 171 / 605 | G1 Conc#1 52 | the tunnel 69 | 15 |
+| 18 | 17,413 | 2,241 | 16 | 180 / 555 | G1 Conc#1 51 | the tunnel 68 | 18 |
+| 24 | 13,976 | 1,990 | 17 | 164 / 742 | G1 Conc#1 49 | the tunnel 65 | 24 |
+| 30 | 15,799 | 1,983 | 15 | 173 / 683 | turns 50 | the tunnel 64 | 19 |
+| 36 | 18,126 | 2,169 | 15 | 174 / 735 | turns 49 | the tunnel 68 | 12 |
+| 42 | 19,423 | 2,421 | 15 | 187 / 852 | turns 52 | the tunnel 72 | 9 |
+| 48 | 18,476 | 2,375 | 16 | 196 / 745 | turns 51 | the tunnel 71 | 16 |
+| 54 | 9,301 | 2,686 | 35 | 197 / 832 | loop-4-1 51 | the tunnel 77 | 10 |
+| 60 | 7,244 | 2,166 | 37 | 256 / 1,517 | udp-5-1 39 | the tunnel 54 | 22 |
 
 A single job, in ms over the links' delay, p50 / p99:
 
@@ -84,17 +88,16 @@ The busy threads meanwhile, in % of the time. Of threads alike, this is the busi
 | Role | Thread | Running | Waiting for a core | On disk | Waiting for work or a pause | Wake-ups a second |
 | --- | --- | --- | --- | --- | --- | --- |
 | sink's leader | replica: loop | 28 | 4 | 10 | 58 | 2,340 |
-| sink's leader | other: mesh0d | 31 | 2 | 0 | 67 | 2,890 |
+| sink's leader | other: the tunnel | 31 | 2 | 0 | 67 | 2,890 |
 | sink's leader | replica: udp | 27 | 4 | 0 | 69 | 1,260 |
 | sink's leader | replica: offsite | 25 | 1 | 0 | 74 | 220 |
 | sink's leader | replica: turns | 23 | 3 | 0 | 74 | 920 |
 | sink's leader | replica: rocksdb:low | 23 | 1 | 0 | 76 | 80 |
-| sink's leader | other: kworker | 4 | 6 | 0 | 90 | 1,840 |
 | sink's leader | replica: decoder | 8 | 1 | 0 | 91 | 180 |
 | sink's leader | replica: G1 Conc | 7 | 1 | 0 | 92 | 70 |
 | sink's follower | replica: loop | 23 | 0 | 5 | 72 | 1,080 |
 | sink's follower | replica: rocksdb:low | 20 | 0 | 0 | 80 | 30 |
-| sender's leader | other: mesh0d | 67 | 8 | 0 | 25 | 3,030 |
+| sender's leader | other: the tunnel | 67 | 8 | 0 | 25 | 3,030 |
 | sender's leader | replica: loop | 42 | 26 | 1 | 31 | 1,450 |
 | sender's leader | replica: turns | 49 | 19 | 0 | 32 | 1,130 |
 | sender's leader | replica: tcp-out | 35 | 26 | 0 | 39 | 1,400 |
@@ -102,10 +105,8 @@ The busy threads meanwhile, in % of the time. Of threads alike, this is the busi
 | sender's leader | replica: G1 Conc | 48 | 9 | 0 | 43 | 680 |
 | sender's leader | worker: network | 20 | 12 | 0 | 68 | 530 |
 | sender's leader | replica: rocksdb:low | 21 | 6 | 0 | 73 | 420 |
-| sender's leader | other: link | 12 | 11 | 0 | 77 | 2,930 |
 | sender's leader | replica: background | 8 | 7 | 7 | 78 | 590 |
 | sender's leader | replica: cipher | 10 | 8 | 0 | 82 | 220 |
-| sender's leader | other: kworker | 7 | 8 | 0 | 85 | 2,050 |
 | sender's leader | replica: helper | 6 | 7 | 0 | 87 | 260 |
 | sender's leader | replica: syncer | 4 | 5 | 3 | 88 | 330 |
 | sender's leader | replica: GC Thread | 5 | 3 | 0 | 92 | 200 |
@@ -113,9 +114,9 @@ The busy threads meanwhile, in % of the time. Of threads alike, this is the busi
 | sender's follower | replica: rocksdb:low | 24 | 0 | 1 | 75 | 170 |
 | sender's follower | replica: loop | 19 | 0 | 0 | 81 | 400 |
 | sender's follower | worker: network | 19 | 0 | 0 | 81 | 200 |
-| sender's follower | other: mesh0d | 16 | 1 | 0 | 83 | 1,610 |
+| sender's follower | other: the tunnel | 16 | 1 | 0 | 83 | 1,610 |
 | receiver's leader | replica: loop | 39 | 23 | 0 | 38 | 1,040 |
-| receiver's leader | other: mesh0d | 47 | 8 | 0 | 45 | 2,330 |
+| receiver's leader | other: the tunnel | 47 | 8 | 0 | 45 | 2,330 |
 | receiver's leader | replica: turns | 30 | 14 | 0 | 56 | 630 |
 | receiver's leader | replica: udp | 26 | 17 | 0 | 57 | 780 |
 | receiver's leader | replica: syncer | 21 | 9 | 5 | 65 | 490 |
@@ -123,8 +124,6 @@ The busy threads meanwhile, in % of the time. Of threads alike, this is the busi
 | receiver's leader | replica: tcp-in | 10 | 12 | 0 | 78 | 450 |
 | receiver's leader | replica: G1 Conc | 15 | 6 | 0 | 79 | 170 |
 | receiver's leader | worker: network | 11 | 7 | 0 | 82 | 280 |
-| receiver's leader | other: kworker | 5 | 11 | 0 | 84 | 2,240 |
-| receiver's leader | other: link | 7 | 6 | 0 | 87 | 1,730 |
 | receiver's leader | replica: background | 4 | 3 | 2 | 91 | 230 |
 | receiver's leader | replica: encoder | 5 | 4 | 0 | 91 | 140 |
 | receiver's leader | replica: rocksdb:low | 8 | 1 | 0 | 91 | 100 |
@@ -132,8 +131,7 @@ The busy threads meanwhile, in % of the time. Of threads alike, this is the busi
 | receiver's leader | replica: C2 CompilerThre | 4 | 4 | 0 | 92 | 70 |
 | receiver's follower | replica: loop | 24 | 6 | 0 | 70 | 720 |
 | receiver's follower | replica: syncer | 19 | 5 | 6 | 70 | 410 |
-| receiver's follower | other: link | 19 | 2 | 0 | 79 | 3,960 |
-| receiver's follower | other: mesh0d | 19 | 2 | 0 | 79 | 2,950 |
+| receiver's follower | other: the tunnel | 19 | 2 | 0 | 79 | 2,950 |
 | receiver's follower | replica: decoder | 17 | 3 | 0 | 80 | 160 |
 
 CPU in ns for a byte of state, over the whole time, with payments and other moves:

@@ -130,6 +130,11 @@ final class ZoneWiring implements ZoneHost {
   }
 
   @Override
+  public boolean hasUnsentAhead(String zone) {
+    return streams.lane(zone, Lane.BULK).hasUnsentBulk();
+  }
+
+  @Override
   public long memoryBytes() {
     return Runtime.getRuntime().maxMemory();
   }

@@ -303,6 +303,12 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     });
   }
 
+  /** As {@link TcpRoute#hasUnsent}. Over gRPC that is not known. */
+  public boolean hasUnsentBulk() {
+    var route = bulk;
+    return route != null && route.hasUnsent();
+  }
+
   /** As {@link TcpRoute#transitMs}. */
   public int bulkTransitMs() {
     var route = bulk;

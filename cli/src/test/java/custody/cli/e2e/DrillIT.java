@@ -113,7 +113,9 @@ class DrillIT {
 
   @Test
   void aDrainMovesEveryJobDespiteFaultsWhileItsStatesGoAhead() throws IOException {
-    assertThat(drained("faults-while-states-go-ahead")).isEqualTo(1604);
+    Report.Drain drain = drill("faults-while-states-go-ahead").drains().getFirst();
+    assertThat(List.of(drain.moved(), drain.left())).containsExactly(1604L, 0L);
+    assertThat(drain.waitedFor()).containsKey("link");
 
     var logs = new StringBuilder();
     try (var files = Files.newDirectoryStream(directory.resolve("out/logs"), "z01-replica-*")) {

@@ -98,15 +98,15 @@ final class AheadStream {
         && peeks.canAsk(move.job);
   }
 
-  /** What keeps more states from going, or null. A link that is hardly used is not to blame. */
+  /** What keeps more states from going, or null. */
   @Nullable Limit bottleneck() {
     if (!isFull()) {
       return null;
+    } else if (term.host().hasUnsentAhead(neighbour.zone())) {
+      return Limit.LINK;
     }
-    SendQueue link = neighbour.sendQueue();
-    double tookMs = Math.max(lagMs(), (double) (term.nowMs() - open.getFirst().beganMs));
-    double couldCarry = link.bytesPerSecond() * tookMs / 1000;
-    return link.isKnown() && 1.5 * openBytes > couldCarry ? Limit.LINK : Limit.DESTINATION;
+    long sentBytes = open.stream().filter(it -> it.phase == Phase.SENT).mapToLong(it -> it.bytes).sum();
+    return 2 * sentBytes >= openBytes ? Limit.DESTINATION : Limit.SENDER;
   }
 
   /** From a Peek to the acknowledgement. */

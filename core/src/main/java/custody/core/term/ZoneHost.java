@@ -37,6 +37,11 @@ public interface ZoneHost extends Host {
     return 0;
   }
 
+  /** Whether states that go ahead to that zone are known to be waiting for the link. */
+  default boolean hasUnsentAhead(String zone) {
+    return false;
+  }
+
   /** What the process may use. Limits on the states that are on their way are shares of it. */
   default long memoryBytes() {
     return 512 << 20;

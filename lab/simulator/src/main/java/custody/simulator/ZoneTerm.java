@@ -172,6 +172,11 @@ class ZoneTerm extends Term implements ZoneHost {
   }
 
   @Override
+  public boolean hasUnsentAhead(String name) {
+    return world.network.aheadQueuedMs(zone.name, name) > 0;
+  }
+
+  @Override
   public ByteString randomBytes(int count) {
     return zone.nextSalt(count);
   }

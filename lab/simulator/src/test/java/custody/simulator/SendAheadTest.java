@@ -462,6 +462,18 @@ final class SendAheadTest extends Script {
   }
 
   @Test
+  void aDrainWhoseStatesHaveCrossedAndAreNotYetStoredWaitsForItsReceiver() {
+    createBigJobs("big-", 100);
+
+    Network.Tap slowDisk = drainAndHoldCiphertexts();
+    seconds(3);
+
+    DrainInfo running = z2.operator.getDrain("night").await().getGetDrain().getDrain();
+    assertThat(running.getProgress().getLimit()).isEqualTo(DrainProgress.Limit.DESTINATION);
+    slowDisk.deliver();
+  }
+
+  @Test
   void aFastDrainLeavesNoWideWindowForALinkThatHasNarrowed() {
     createBigJobs("fast-", 300);
     z2.operator.drain(DrainPlan.newBuilder().setId("fast").addTo("z3"));

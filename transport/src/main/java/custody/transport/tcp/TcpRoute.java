@@ -89,6 +89,7 @@ public final class TcpRoute<O extends MessageLite, I extends MessageLite> implem
   private long mayDialNanos = System.nanoTime();
   private long pauseNanos = LEAST_PAUSE_NANOS;
   private volatile double transitMs;
+  private volatile boolean hasUnsent;
 
   /** Of the unsettled messages. */
   private long unwrittenBytes;
@@ -154,6 +155,11 @@ public final class TcpRoute<O extends MessageLite, I extends MessageLite> implem
     return (int) transitMs;
   }
 
+  /** Whether a message waits for the link's clock or for a socket. */
+  public boolean hasUnsent() {
+    return hasUnsent;
+  }
+
   /** Drops what has not been sent. */
   @Override
   public void close() {
@@ -183,16 +189,15 @@ public final class TcpRoute<O extends MessageLite, I extends MessageLite> implem
       while (!waiting.isEmpty() && (!hasSocket() || isTcpTooSlow(turnBytes))) {
         dialMore();
         sendCoded(waiting.remove());
-        if (hasSocket()) {
-          // It comes once the coded link has sent that message.
-          askForTurn(0);
-        }
+        // It comes once the coded link has sent that message.
+        askForTurn(0);
       }
       while (grantedBytes + askedBytes < Math.min(unwrittenBytes, (long) TURNS * turnBytes)) {
         askForTurn(turnBytes);
       }
     } finally {
       isWorking = false;
+      hasUnsent = unwrittenBytes > 0 || askedTurns > 0;
     }
   }
 
@@ -286,7 +291,7 @@ public final class TcpRoute<O extends MessageLite, I extends MessageLite> implem
     for (SendingSocket socket : List.copyOf(sockets)) {
       Outgoing oldest = socket.unconfirmed.peek();
       if (oldest != null && now - oldest.sinceNanos > allowedNanos(oldest)) {
-        onFailed(socket, "it is too slow, as CUBIC is where packets are lost");
+        onFailed(socket, "it did not deliver in time");
       } else if (oldest == null && now - socket.usedNanos > IDLE_NANOS) {
         if (socket.isAccepted) {
           drop(socket);
