@@ -1,6 +1,6 @@
 # A second carrier, over TCP
 
-## The question for separate machines
+## On separate machines
 
 One machine cannot say how fast a drain is with no cap on its uplink: its replicas share five cores and one disk, and its proxy ends each TCP connection.
 

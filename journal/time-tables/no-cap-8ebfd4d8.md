@@ -41,17 +41,17 @@ The course:
 
 | From, s | Jobs a second | States' Mbit/s | Mean KiB | Stopped, p50 / p99 | Sender's busiest thread, % | Busiest outside Custody, % | Its disk, % |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 0 | 12,518 | 951 | 9 | 128 / 229 | G1 Conc#0 53 | the tunnel 56 | 6 |
-| 6 | 17,822 | 2,013 | 14 | 171 / 788 | G1 Conc#0 57 | the tunnel 70 | 6 |
-| 12 | 17,476 | 2,146 | 15 | 171 / 605 | G1 Conc#1 52 | the tunnel 69 | 15 |
-| 18 | 17,413 | 2,241 | 16 | 180 / 555 | G1 Conc#1 51 | the tunnel 68 | 18 |
-| 24 | 13,976 | 1,990 | 17 | 164 / 742 | G1 Conc#1 49 | the tunnel 65 | 24 |
-| 30 | 15,799 | 1,983 | 15 | 173 / 683 | turns 50 | the tunnel 64 | 19 |
-| 36 | 18,126 | 2,169 | 15 | 174 / 735 | turns 49 | the tunnel 68 | 12 |
-| 42 | 19,423 | 2,421 | 15 | 187 / 852 | turns 52 | the tunnel 72 | 9 |
-| 48 | 18,476 | 2,375 | 16 | 196 / 745 | turns 51 | the tunnel 71 | 16 |
-| 54 | 9,301 | 2,686 | 35 | 197 / 832 | loop-4-1 51 | the tunnel 77 | 10 |
-| 60 | 7,244 | 2,166 | 37 | 256 / 1,517 | udp-5-1 39 | the tunnel 54 | 22 |
+| 0 | 12,518 | 951 | 9 | 128 / 229 | G1 Conc#0 53 | tunnel 56 | 6 |
+| 6 | 17,822 | 2,013 | 14 | 171 / 788 | G1 Conc#0 57 | tunnel 70 | 6 |
+| 12 | 17,476 | 2,146 | 15 | 171 / 605 | G1 Conc#1 52 | tunnel 69 | 15 |
+| 18 | 17,413 | 2,241 | 16 | 180 / 555 | G1 Conc#1 51 | tunnel 68 | 18 |
+| 24 | 13,976 | 1,990 | 17 | 164 / 742 | G1 Conc#1 49 | tunnel 65 | 24 |
+| 30 | 15,799 | 1,983 | 15 | 173 / 683 | turns 50 | tunnel 64 | 19 |
+| 36 | 18,126 | 2,169 | 15 | 174 / 735 | turns 49 | tunnel 68 | 12 |
+| 42 | 19,423 | 2,421 | 15 | 187 / 852 | turns 52 | tunnel 72 | 9 |
+| 48 | 18,476 | 2,375 | 16 | 196 / 745 | turns 51 | tunnel 71 | 16 |
+| 54 | 9,301 | 2,686 | 35 | 197 / 832 | loop-4-1 51 | tunnel 77 | 10 |
+| 60 | 7,244 | 2,166 | 37 | 256 / 1,517 | udp-5-1 39 | tunnel 54 | 22 |
 
 A single job, in ms over the links' delay, p50 / p99:
 
@@ -88,7 +88,7 @@ The busy threads meanwhile, in % of the time. Of threads alike, this is the busi
 | Role | Thread | Running | Waiting for a core | On disk | Waiting for work or a pause | Wake-ups a second |
 | --- | --- | --- | --- | --- | --- | --- |
 | sink's leader | replica: loop | 28 | 4 | 10 | 58 | 2,340 |
-| sink's leader | other: the tunnel | 31 | 2 | 0 | 67 | 2,890 |
+| sink's leader | other: tunnel | 31 | 2 | 0 | 67 | 2,890 |
 | sink's leader | replica: udp | 27 | 4 | 0 | 69 | 1,260 |
 | sink's leader | replica: offsite | 25 | 1 | 0 | 74 | 220 |
 | sink's leader | replica: turns | 23 | 3 | 0 | 74 | 920 |
@@ -97,7 +97,7 @@ The busy threads meanwhile, in % of the time. Of threads alike, this is the busi
 | sink's leader | replica: G1 Conc | 7 | 1 | 0 | 92 | 70 |
 | sink's follower | replica: loop | 23 | 0 | 5 | 72 | 1,080 |
 | sink's follower | replica: rocksdb:low | 20 | 0 | 0 | 80 | 30 |
-| sender's leader | other: the tunnel | 67 | 8 | 0 | 25 | 3,030 |
+| sender's leader | other: tunnel | 67 | 8 | 0 | 25 | 3,030 |
 | sender's leader | replica: loop | 42 | 26 | 1 | 31 | 1,450 |
 | sender's leader | replica: turns | 49 | 19 | 0 | 32 | 1,130 |
 | sender's leader | replica: tcp-out | 35 | 26 | 0 | 39 | 1,400 |
@@ -114,9 +114,9 @@ The busy threads meanwhile, in % of the time. Of threads alike, this is the busi
 | sender's follower | replica: rocksdb:low | 24 | 0 | 1 | 75 | 170 |
 | sender's follower | replica: loop | 19 | 0 | 0 | 81 | 400 |
 | sender's follower | worker: network | 19 | 0 | 0 | 81 | 200 |
-| sender's follower | other: the tunnel | 16 | 1 | 0 | 83 | 1,610 |
+| sender's follower | other: tunnel | 16 | 1 | 0 | 83 | 1,610 |
 | receiver's leader | replica: loop | 39 | 23 | 0 | 38 | 1,040 |
-| receiver's leader | other: the tunnel | 47 | 8 | 0 | 45 | 2,330 |
+| receiver's leader | other: tunnel | 47 | 8 | 0 | 45 | 2,330 |
 | receiver's leader | replica: turns | 30 | 14 | 0 | 56 | 630 |
 | receiver's leader | replica: udp | 26 | 17 | 0 | 57 | 780 |
 | receiver's leader | replica: syncer | 21 | 9 | 5 | 65 | 490 |
@@ -131,7 +131,7 @@ The busy threads meanwhile, in % of the time. Of threads alike, this is the busi
 | receiver's leader | replica: C2 CompilerThre | 4 | 4 | 0 | 92 | 70 |
 | receiver's follower | replica: loop | 24 | 6 | 0 | 70 | 720 |
 | receiver's follower | replica: syncer | 19 | 5 | 6 | 70 | 410 |
-| receiver's follower | other: the tunnel | 19 | 2 | 0 | 79 | 2,950 |
+| receiver's follower | other: tunnel | 19 | 2 | 0 | 79 | 2,950 |
 | receiver's follower | replica: decoder | 17 | 3 | 0 | 80 | 160 |
 
 CPU in ns for a byte of state, over the whole time, with payments and other moves:

@@ -41,18 +41,18 @@ The course:
 
 | From, s | Jobs a second | States' Mbit/s | Mean KiB | Stopped, p50 / p99 | Sender's busiest thread, % | Busiest outside Custody, % | Its disk, % |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 0 | 5,581 | 522 | 11 | 212 / 880 | turns 42 | the tunnel 46 | 16 |
-| 15 | 5,409 | 674 | 15 | 195 / 724 | G1 Conc#0 44 | the tunnel 51 | 25 |
-| 30 | 5,649 | 786 | 17 | 147 / 578 | loop-4-1 44 | the tunnel 60 | 16 |
-| 45 | 3,798 | 489 | 16 | 119 / 661 | udp-5-1 84 | the tunnel 54 | 12 |
-| 60 | 3,315 | 414 | 15 | 129 / 342 | udp-5-1 80 | the tunnel 49 | 14 |
-| 75 | 3,238 | 402 | 15 | 146 / 562 | udp-5-1 78 | the tunnel 48 | 15 |
-| 90 | 3,366 | 412 | 15 | 126 / 598 | udp-5-1 80 | the tunnel 49 | 13 |
-| 105 | 3,433 | 415 | 15 | 118 / 341 | udp-5-1 80 | the tunnel 49 | 12 |
-| 120 | 2,948 | 424 | 18 | 111 / 328 | udp-5-1 82 | the tunnel 50 | 13 |
-| 135 | 1,439 | 433 | 37 | 115 / 427 | udp-5-1 81 | the tunnel 50 | 9 |
-| 150 | 1,140 | 344 | 37 | 144 / 594 | udp-5-1 72 | the tunnel 42 | 10 |
-| 165 | 1,295 | 328 | 31 | 150 / 602 | udp-5-1 64 | the tunnel 39 | 14 |
+| 0 | 5,581 | 522 | 11 | 212 / 880 | turns 42 | tunnel 46 | 16 |
+| 15 | 5,409 | 674 | 15 | 195 / 724 | G1 Conc#0 44 | tunnel 51 | 25 |
+| 30 | 5,649 | 786 | 17 | 147 / 578 | loop-4-1 44 | tunnel 60 | 16 |
+| 45 | 3,798 | 489 | 16 | 119 / 661 | udp-5-1 84 | tunnel 54 | 12 |
+| 60 | 3,315 | 414 | 15 | 129 / 342 | udp-5-1 80 | tunnel 49 | 14 |
+| 75 | 3,238 | 402 | 15 | 146 / 562 | udp-5-1 78 | tunnel 48 | 15 |
+| 90 | 3,366 | 412 | 15 | 126 / 598 | udp-5-1 80 | tunnel 49 | 13 |
+| 105 | 3,433 | 415 | 15 | 118 / 341 | udp-5-1 80 | tunnel 49 | 12 |
+| 120 | 2,948 | 424 | 18 | 111 / 328 | udp-5-1 82 | tunnel 50 | 13 |
+| 135 | 1,439 | 433 | 37 | 115 / 427 | udp-5-1 81 | tunnel 50 | 9 |
+| 150 | 1,140 | 344 | 37 | 144 / 594 | udp-5-1 72 | tunnel 42 | 10 |
+| 165 | 1,295 | 328 | 31 | 150 / 602 | udp-5-1 64 | tunnel 39 | 14 |
 
 A single job, in ms over the links' delay, p50 / p99:
 
@@ -89,7 +89,7 @@ The busy threads meanwhile, in % of the time. Of threads alike, this is the busi
 | Role | Thread | Running | Waiting for a core | On disk | Waiting for work or a pause | Wake-ups a second |
 | --- | --- | --- | --- | --- | --- | --- |
 | sink's leader | replica: loop | 29 | 4 | 12 | 55 | 1,240 |
-| sink's leader | other: the tunnel | 27 | 3 | 0 | 70 | 1,740 |
+| sink's leader | other: tunnel | 27 | 3 | 0 | 70 | 1,740 |
 | sink's leader | replica: udp | 25 | 5 | 0 | 70 | 900 |
 | sink's leader | replica: offsite | 23 | 1 | 0 | 76 | 90 |
 | sink's leader | replica: rocksdb:low | 11 | 1 | 0 | 88 | 30 |
@@ -97,7 +97,7 @@ The busy threads meanwhile, in % of the time. Of threads alike, this is the busi
 | sink's leader | replica: decoder | 6 | 2 | 0 | 92 | 90 |
 | sink's follower | replica: loop | 28 | 0 | 10 | 62 | 840 |
 | sender's leader | replica: udp | 66 | 8 | 0 | 26 | 540 |
-| sender's leader | other: the tunnel | 51 | 4 | 0 | 45 | 1,010 |
+| sender's leader | other: tunnel | 51 | 4 | 0 | 45 | 1,010 |
 | sender's leader | replica: loop | 37 | 10 | 1 | 52 | 520 |
 | sender's leader | replica: turns | 37 | 8 | 0 | 55 | 370 |
 | sender's leader | replica: G1 Conc | 32 | 3 | 0 | 65 | 100 |
@@ -107,7 +107,7 @@ The busy threads meanwhile, in % of the time. Of threads alike, this is the busi
 | sender's leader | replica: rocksdb:low | 9 | 1 | 1 | 89 | 50 |
 | receiver's leader | replica: loop | 38 | 3 | 4 | 55 | 1,030 |
 | receiver's leader | replica: udp | 33 | 9 | 0 | 58 | 510 |
-| receiver's leader | other: the tunnel | 34 | 4 | 0 | 62 | 1,960 |
+| receiver's leader | other: tunnel | 34 | 4 | 0 | 62 | 1,960 |
 | receiver's leader | replica: turns | 20 | 8 | 0 | 72 | 360 |
 | receiver's leader | replica: syncer | 7 | 5 | 7 | 81 | 250 |
 | receiver's leader | worker: network | 7 | 5 | 0 | 88 | 140 |

@@ -105,7 +105,8 @@ final class AheadStream {
     } else if (term.host().hasUnsentAhead(neighbour.zone())) {
       return Limit.LINK;
     }
-    long sentBytes = open.stream().filter(it -> it.phase == Phase.SENT).mapToLong(it -> it.bytes).sum();
+    long sentBytes =
+        open.stream().filter(it -> it.phase == Phase.SENT).mapToLong(it -> it.bytes).sum();
     return 2 * sentBytes >= openBytes ? Limit.DESTINATION : Limit.SENDER;
   }
 
