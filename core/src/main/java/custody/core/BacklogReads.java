@@ -2,7 +2,7 @@ package custody.core;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /** Has another thread read the rows for a slice of a backlog, which is over half of its cost. */
 public record BacklogReads(Host host, Store store) {
@@ -16,8 +16,8 @@ public record BacklogReads(Host host, Store store) {
       return;
     }
     host.readAside(() -> {
-      Executor withRows = store.readAhead(keys);
-      return () -> host.inSpareTime(() -> withRows.execute(slice));
+      Consumer<Runnable> withRows = store.readAhead(keys);
+      return () -> host.inSpareTime(() -> withRows.accept(slice));
     });
   }
 }

@@ -9,9 +9,9 @@ import custody.api.Reply;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -49,7 +49,7 @@ public interface Store {
    * The same for a leader's own work. The result runs an action between entries, in which {@link
    * #get} and {@link #getLarge} of these rows seldom wait for the disk.
    */
-  default Executor readAhead(List<ByteString> keys) {
+  default Consumer<Runnable> readAhead(List<ByteString> keys) {
     return Runnable::run;
   }
 

@@ -11,9 +11,9 @@ import custody.replication.RowReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +32,8 @@ record Rows(Database database) implements Store {
   }
 
   @Override
-  public Executor readAhead(List<ByteString> keys) {
-    return database.readAhead(keys);
+  public Consumer<Runnable> readAhead(List<ByteString> keys) {
+    return database.readAhead(keys)::execute;
   }
 
   @Override

@@ -85,7 +85,7 @@ class AnsweredCallsTest {
   @EnumSource(
       mode = Mode.MATCH_NONE,
       names = {
-        "(GET|LIST|PREVIEW|WATCH|QUERY)_.*",
+        "(GET|LIST|PREVIEW|WATCH|QUERY|READ|REPLAY)_.*|JOB_HISTORY",
         "RESERVE|ADVANCE|WRITE|ADD_INSTRUCTIONS|REPORT_STEPS",
         "CALL_NOT_SET"
       })
