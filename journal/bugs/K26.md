@@ -61,6 +61,10 @@ So a very short queue, which senders seldom notice, can still be kept full. Abou
 
 It passes with the [congestion rule of 0.4.0](../filling-the-link.md), and is now a plain test. Loss is learned from each report that has no delay on either side of it, and no longer from samples of several seconds. We did not isolate which part of that change cures it.
 
+**The very short queue, fixed in 0.5.0.** One overflow that takes all copies of one message was enough to teach a quiet process bursts. It now forgets bursts that rest on one or two gaps, when it loses a message behind a queue that no backlog explains.
+With 150 senders and a queue of 20 ms, the seeds 1 to 12 offered 10.7 to 16.4 Mbit/s without that, and 10.0 to 12.7 with it. `norDoesOneAmongVeryManyQuietSenders` failed without it.
+**Cost.** On a link with 3% loss in bursts and 20 ms of jitter, about 0.3% of small messages need a second trip, where 0.1% did. With 50 ms of jitter it is 1.3%, where it was 0.6.
+
 ## Overload is refused only after seconds
 
 **Partly fixed.** Accepted moves now [take about a second](../overload.md#counting-moves-until-they-are-answered), but for the first ones. The slow refusals remain. In the recorded floods the median refusal takes 2 ms, since the Java client makes it, and p99 is 0.8 to 2.5 s. Those are the calls that reached a leader which had a core for under a third of the time. Nothing is lost, and no process ends.
