@@ -91,11 +91,18 @@ final class AheadStream {
         && move.ahead == null
         && term.nowMs() >= starvedUntilMs
         && !Traffic.isSmall(move.stateBytes)
+        && mayCrossInTime(move)
         && term.state().format().has(Feature.STATES_AHEAD)
         && new Format(term.state().peers().get(neighbour.zone()).getAdvert().getFormat())
             .has(Feature.STATES_AHEAD)
         && (unstored.hasRoom() || !open.isEmpty())
         && peeks.canAsk(move.job);
+  }
+
+  /** If not, it would be given up on its way, and then cross a second time. */
+  private boolean mayCrossInTime(Move move) {
+    SendQueue link = neighbour.sendQueue();
+    return !link.isKnown() || 1000L * move.stateBytes / link.bytesPerSecond() < STARVED_MS;
   }
 
   /** What keeps more states from going, or null. */

@@ -201,6 +201,17 @@ class PaceTest extends Script {
   }
 
   @Test
+  void aStateThatCouldNotGoAheadInTimeCrossesOnlyOnce() {
+    var _ = create("big-", 1, 400_000);
+    network.setRate("z1", "z2", 10_000);
+    drainIntoZ2(0);
+
+    // It needs 40 s, and would be given up after 30.
+    seconds(50);
+    assertThat(drain().getMoved()).isEqualTo(2);
+  }
+
+  @Test
   void aDrainDoesNotBlameTheLinkForItsOwnThread() {
     var _ = create("medium-", 400, 60_000);
     narrowTheLinkToZ2();
