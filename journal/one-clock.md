@@ -68,6 +68,14 @@ A sick zone that stops jobs first loses three points, probably because a burst o
 | Spare turns went round one by one | On real packets, a route with TCP turns of 16 KiB got an eighth of its share beside messages of 500 KB | They go by bytes |
 | A begun background message counted as a link's queue, as it always had | A run could wait, unstopped or stopped, behind a state that nobody waited for | It does not count |
 
+## A drain that gave up
+
+[A tester](testers/0.5.0-large-states.md#a-drain-that-gave-up-once) drained two states of 4 MiB and ten small ones through 1 Mbit/s, and the drain gave up once in two runs. We ran that once on each side of this change.
+Before it, one job had moved after 151 s. After it, all had moved in 153 s, and each big state had crossed twice.
+
+By reading: such a state needs 36 s, and one that goes ahead is given up after 30. Its bytes crossed all the same. They counted as the link's queue, so no job was stopped meanwhile, and the next big state could go ahead in vain too. That used up the drain's two minutes.
+They no longer count. A state now also goes ahead only if the link's known rate carries it in time, which only the simulator has tried.
+
 ## What lost
 
 - **No extra parity for small messages beside a backlog.** The first flight still overflows, and seven tests failed.

@@ -22,4 +22,7 @@ By reading, small messages ignore the pace and get more parity beside a backlog,
 
 **Test.** `RecoveryTest.aNarrowLinkIsNotOverfilledLongAfterAShortCut` showed the flood, and not the stall, since it has no trials.
 
-**Since 0.5.0** that test passes, on eight seeds, and has lost its mark. The new pace learns no parity from samples that met a queue. The stall on real processes has not been tried again, so the bug stays open.
+**Since 0.5.0** that test passes, on eight seeds, and has lost its mark. The new pace learns no parity from samples that met a queue.
+
+**On real processes it is still there,** with [one pace for the uplink](../one-clock.md). A drill made 15 moves a second among three zones, through such a link to three shards, with the proxy's queue raised to 1 s. It ran once, on four busy cores.
+After a cut of 10 s, the longest stall was 26 s, and the slowest move took 35 s in all. Promise 4 allows 30 s after the heal. Three streams won trials of gRPC in that time, so the trials still add to the load. One pace for a process cannot slow the small messages of nine.

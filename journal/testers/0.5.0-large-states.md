@@ -24,4 +24,4 @@ A4 says that an Abort logs no key. But `Decisions.judge` strips a repeated parce
 ## A drain that gave up, once
 
 On a link of 1 Mbit/s with 1% loss, a drain of two states of 4 MiB and ten of 20 KB gave up after 147 s, and named three jobs as left. Every payment was right.
-A second run ended in 129 s, and a paced drain beside it, which sends nothing ahead, in 123 s. Such a state needs over 30 s, so it cannot go ahead in time, and that try spends 30 s of the drain's two minutes of patience. That may be the cause, but it was not shown.
+A second run ended in 129 s, and a paced drain beside it, which sends nothing ahead, in 123 s. Such a state needs over 30 s, so it cannot go ahead in time, and that try spends 30 s of the drain's two minutes of patience. That may be the cause, but it was not shown. It has [since been repeated and mended](../one-clock.md#a-drain-that-gave-up).
