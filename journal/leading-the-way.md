@@ -8,7 +8,7 @@
 | --- | --- |
 | The sink keeps a count for each holder | Not built. It adds work to every move and payment, and "overdue" changes with time, so it needs an index by due time too |
 | Peers repeat the dead zone's last count | Not built. A dead zone's workers may go on paying, so only the sink knows what is unpaid |
-| **`status` has the sink scan its heads, only while a zone is down** | Chosen. `takeover` already counted that way, off the loop, 50,000 jobs a call. The scan now counts overdue jobs too. It has not been timed at four million jobs |
+| **`status` has the sink scan its heads, only while a zone is down** | Chosen. `takeover` already counted that way, off the loop, 50,000 jobs a call. The scan now counts overdue jobs too.  |
 
 `Health` still asks nothing. Its callers give it the counts, so the console and `status` agree. Prometheus has no such count, and its alert gives the jobs last held and the copies stored.
 
@@ -32,8 +32,15 @@ The dry run ignores that a real takeover also fetches states from other zones, s
 `takeover undo` is [the undo of a drain](undoing-a-drain.md) with another selector: the stay began with a Takeover from that zone.
 No zone counts such jobs, since that would add a field to every job in memory. So `status` suggests the undo only while the returned zone holds no job at all.
 
+## Times
+
+One run had 60,000 small jobs, with all 11 processes on three shared cores and no link delay. With the command's own start, `status` for the dead zone took 1 s, the dry run 3 to 4 s, and the count for the undo 2 s.
+Nothing was timed at millions of jobs.
+
 ## What following the page found
 
 - Replicas that were rebuilt with `keys renew-tls` crashed as soon as they led, since only `init` had written the first roster. `renew-tls` now writes it, and `TakeoverIT` rebuilds a zone that way.
 - `custody up` waited two minutes for such replicas, and then stopped them. It now leaves them running.
+- While a recovered sink waited for its zones, `status` offered `clocks accept`, which cannot be undone. Those zones confirm the time anyway, so it no longer does.
+- Once live jobs could read their payments' ids, the simulator's test of the rehearsal failed. The ledger stores inputs without the job's tag, so the request now carries it.
 - A client shows each site that site's own certificate. So a replay that only the sink's operator could ask for was denied to someone who had every certificate.
