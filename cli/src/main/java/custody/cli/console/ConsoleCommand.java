@@ -11,6 +11,7 @@ import custody.transport.FederationWatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Option;
 @Command(name = "console", description = "Watch zones, moves, drains and lineages in a browser.")
 public final class ConsoleCommand implements Callable<Integer> {
   private static final int LAST_STEPS = 20;
-  private static final int MOST_ROWS = 2000;
+  private static final int MOST_ROWS = 1000;
 
   @Mixin ConnectionOptions connection = new ConnectionOptions();
 
@@ -78,9 +79,9 @@ public final class ConsoleCommand implements Callable<Integer> {
 
   private static List<HistoryRows.Row> history(CustodyClient client, String job) {
     long lastStep = CustodyClient.await(client.sink().heads(List.of(job))).getFirst().getLastStep();
-    return HistoryRows.of(client.job(job), Math.max(0, lastStep - LAST_STEPS), LAST_STEPS)
-        .limit(MOST_ROWS)
-        .toList();
+    var rows = new ArrayList<HistoryRows.Row>();
+    HistoryRows.forEach(client.job(job), Math.max(0, lastStep - LAST_STEPS), MOST_ROWS, rows::add);
+    return rows;
   }
 
   private static void openBrowser(String link) {

@@ -45,8 +45,8 @@ final class HistoryCommand implements Runnable {
           "step time event number id from to amount currency text note",
           "It has no such step.",
           rows ->
-              HistoryRows.of(client.job(job), after, Long.MAX_VALUE)
-                  .forEach(row -> rows.add(cells(row))));
+              HistoryRows.forEach(
+                  client.job(job), after, Long.MAX_VALUE, row -> rows.add(cells(row))));
       if (from == null && after > 0) {
         System.err.printf("It has %s before these. See --from.%n", Text.count(after, "step"));
       }

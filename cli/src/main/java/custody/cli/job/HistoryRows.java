@@ -10,7 +10,8 @@ import custody.client.JobClient;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** A job's history as the command and the console show it, with a row for each event. */
 public final class HistoryRows {
@@ -43,14 +44,29 @@ public final class HistoryRows {
 
   private HistoryRows() {}
 
-  /** The steps after this one, and then the instructions that were skipped or still wait. */
-  public static Stream<Row> of(JobClient job, long afterStep, long mostSteps) {
-    // A stream asks for its first page only when it is read.
-    return Stream.concat(
-        job.steps(afterStep).limit(mostSteps).flatMap(step -> of(step).stream()),
-        Stream.concat(
-            job.skipped().map(it -> of(0, "skipped", it)),
-            job.inbox().map(it -> of(0, "waiting", it))));
+  /**
+   * Gives the steps after this one, and then the instructions that were skipped or still wait.
+   *
+   * @param mostRows of each of those three
+   */
+  public static void forEach(JobClient job, long afterStep, long mostRows, Consumer<Row> action) {
+    // The inbox is read first, or an instruction that is consumed meanwhile would be in neither.
+    var waiting = new TreeMap<Long, PastInstruction>();
+    job.inbox().limit(mostRows).forEach(it -> waiting.put(it.getNumber(), it));
+    job.steps(afterStep)
+        .flatMap(step -> of(step).stream())
+        .limit(mostRows)
+        .forEach(row -> {
+          waiting.remove(row.number());
+          action.accept(row);
+        });
+    job.skipped()
+        .limit(mostRows)
+        .forEach(it -> {
+          waiting.remove(it.getNumber());
+          action.accept(of(0, "skipped", it));
+        });
+    waiting.values().forEach(it -> action.accept(of(0, "waiting", it)));
   }
 
   private static List<Row> of(PastStep step) {

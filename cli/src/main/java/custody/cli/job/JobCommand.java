@@ -179,8 +179,13 @@ public final class JobCommand {
     }
     return live.getAccepted() == live.getConsumed()
         ? ""
-        : " It never consumed its instructions %d to %d."
-            .formatted(live.getConsumed() + 1, live.getAccepted());
+        : " It never consumed its instructions %d to %d%s."
+            .formatted(
+                live.getConsumed() + 1,
+                live.getAccepted(),
+                live.getSkippedInInbox() == 0
+                    ? ""
+                    : ", of which an operator skipped " + live.getSkippedInInbox());
   }
 
   private static Object status(JobInfo job) {
@@ -246,7 +251,9 @@ public final class JobCommand {
                   Text.number(live.getConsumed()),
                   live.getInboxInDoubt()
                       ? "and any others in doubt since a recovery of the sink"
-                      : Text.number(live.getAccepted() - live.getConsumed()) + " in its inbox"));
+                      : Text.number(
+                              live.getAccepted() - live.getConsumed() - live.getSkippedInInbox())
+                          + " in its inbox"));
     }
     table.addIfSet("Standby", job.getStandby());
     table.addIfSet("Unprotected", job.getUnprotected());

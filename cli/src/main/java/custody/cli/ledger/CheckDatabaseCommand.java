@@ -3,6 +3,7 @@ package custody.cli.ledger;
 import com.google.common.primitives.Longs;
 import custody.api.Limits;
 import custody.api.Payment;
+import custody.api.SinkInfo;
 import custody.cli.ConnectionOptions;
 import custody.cli.Exit;
 import custody.cli.Failure;
@@ -10,6 +11,7 @@ import custody.cli.Text;
 import custody.cli.output.Listing;
 import custody.client.CustodyClient;
 import custody.client.ShardClient;
+import custody.drill.Await;
 import custody.server.postgres.Connector;
 import custody.server.postgres.DatabaseFailure;
 import custody.server.postgres.Sql;
@@ -18,6 +20,7 @@ import custody.transport.KeyFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -32,10 +35,13 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "check-database",
     description = "Compare the rows in PostgreSQL with the ledger, and list each that differs.",
-    footer = "%nIt exits with 1 if a row is changed, missing or extra. It needs only SELECT.")
+    footer =
+        "%nIt exits with 1 if a row is changed, missing or extra, and with 3 if the database ends early. It needs only SELECT.")
 final class CheckDatabaseCommand implements Callable<Integer> {
   private static final int PAGE_PAYMENTS = 20_000;
   private static final int MOST_DIFFERENCES = 1000;
+  private static final Duration FEED_PATIENCE = Duration.ofSeconds(5);
+  private static final Duration POLL = Duration.ofMillis(100);
 
   @Parameters(paramLabel = "URL", description = "As in the replicas' setting ledger.")
   String url = "";
@@ -73,8 +79,11 @@ final class CheckDatabaseCommand implements Callable<Integer> {
       ShardClient shard = client.sink().shard(shardIn(client));
       long first = from != null ? from : savedPlace(shard.name()) + 1;
       var tables = new TableCheck(sql);
-      // It is read first, so the ledger has all that the sink had put there.
-      long last = Math.min(through, tables.lastSequence());
+      long owed = Math.min(through, lastShipped(shard));
+      // It is read before the ledger, which then has all that the sink had put there.
+      long last =
+          Math.min(
+              through, Await.poll(FEED_PATIENCE, POLL, tables::lastSequence, it -> it >= owed));
       listing.print(
           "sequence line table problem",
           "No row differs.",
@@ -86,11 +95,22 @@ final class CheckDatabaseCommand implements Callable<Integer> {
           first,
           Text.count(differences, "difference"),
           differences < MOST_DIFFERENCES ? "" : " It stopped there.");
+      if (last < owed) {
+        System.err.printf(
+            "custody: the database ends at sequence %d, and should have reached %d. See `custody status %s`.%n",
+            last, owed, shard.name());
+        return differences == 0 ? Exit.NO_ANSWER : Exit.FAILED;
+      }
     } catch (DatabaseFailure e) {
       System.err.println("custody: the database cannot be read: " + e.getMessage());
       return Exit.NO_ANSWER;
     }
     return differences == 0 ? Exit.OK : Exit.FAILED;
+  }
+
+  private static long lastShipped(ShardClient shard) {
+    SinkInfo sink = CustodyClient.await(shard.info());
+    return sink.getOffsite().getBegun() ? sink.getOffsite().getSequence() : sink.getPayments();
   }
 
   private String shardIn(CustodyClient client) {

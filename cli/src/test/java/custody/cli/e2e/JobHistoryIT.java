@@ -135,6 +135,16 @@ class JobHistoryIT {
     check("--resume=other").exits(1);
     assertThat(Files.exists(cluster.file("other"))).isFalse();
     assertThat(Files.readString(cluster.file("place"))).isEqualTo("sink 3\n");
+
+    sql("UPDATE custody.steps SET paid_at = 'infinity' WHERE sequence = 1");
+    check("--through=1").exits(1).says("paid_at is Infinity");
+    // With no key the sink feeds nothing, as while an old dump is restored.
+    sql(
+        """
+        ALTER TABLE custody.feed DROP CONSTRAINT feed_pkey;
+        UPDATE custody.feed SET sequence = 0; DELETE FROM custody.steps; DELETE FROM custody.payments
+        """);
+    check().exits(3).says("ends at sequence 0, and should have reached 3");
   }
 
   private Result check(String... options) {

@@ -1,6 +1,7 @@
 package custody.core.live;
 
 import custody.api.Caller;
+import custody.api.DropInstructionReply;
 import custody.api.DropInstructionRequest;
 import custody.api.EncryptedInstruction;
 import custody.api.InstructionOrigin;
@@ -26,7 +27,7 @@ import custody.core.rows.JobRow.Standing;
 import custody.core.term.Term;
 import custody.core.zone.ZoneJob;
 import custody.lineage.InboxKey;
-import java.util.function.Function;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** J7: shows a zone's operators what a job was told, and has the sink skip an instruction. */
@@ -50,7 +51,9 @@ public final class HistoryHandler {
         Inputs.name("the job's id", request.getJob()),
         Request.newBuilder().setReadJob(ReadJobRequest.newBuilder().setHistory(request)),
         answer,
-        reply -> Reply.newBuilder().setJobHistory(opened(request.getJob(), reply.getReadJob())));
+        (reply, to) ->
+            to.send(
+                Reply.newBuilder().setJobHistory(opened(request.getJob(), reply.getReadJob()))));
   }
 
   public void skip(Caller caller, SkipInstructionRequest request, Answer answer) {
@@ -60,7 +63,7 @@ public final class HistoryHandler {
     }
     ZoneJob job = term.state().jobs().findActive(id);
     if (job == null || job.standing() != Standing.HELD) {
-      answer.send(Reply.newBuilder().setSkipInstruction(SkipInstructionReply.newBuilder()));
+      answer.send(reply(SkipInstructionReply.getDefaultInstance()));
       return;
     }
     var drop =
@@ -72,23 +75,39 @@ public final class HistoryHandler {
         id,
         Request.newBuilder().setDropInstruction(drop),
         answer,
-        reply -> Reply.newBuilder().setSkipInstruction(reply.getDropInstruction()));
+        (reply, to) -> onceShipped(id, reply.getDropInstruction(), to));
+  }
+
+  private void onceShipped(String job, DropInstructionReply dropped, Answer answer) {
+    Runnable askAgain = () -> answer.send(reply(SkipInstructionReply.getDefaultInstance()));
+    if (dropped.getResult().hasSkipped()) {
+      Runnable confirm = () -> answer.send(reply(dropped.getResult()));
+      sink.of(job).afterShipped(dropped.getRecovery(), dropped.getPosition(), confirm, askAgain);
+    } else {
+      askAgain.run();
+    }
+  }
+
+  private static Reply.Builder reply(SkipInstructionReply result) {
+    return Reply.newBuilder().setSkipInstruction(result);
   }
 
   /** A call that is lost counts as an empty reply, so the caller asks again. */
   private void ask(
-      String job, Request.Builder call, Answer answer, Function<Reply, Reply.Builder> result) {
+      String job, Request.Builder call, Answer answer, BiConsumer<Reply, Answer> next) {
     sink.of(job).requireFinalized(Feature.LIVE_JOBS, "a job's history");
     Answer counted = open.take(sink.shards().indexOf(job), 0, answer);
     sink.of(job)
         .ask(
             call.build(),
-            reply ->
-                counted.send(
-                    reply.hasRefusal()
-                        ? Reply.newBuilder().setRefusal(reply.getRefusal())
-                        : result.apply(reply)),
-            () -> counted.send(result.apply(Reply.getDefaultInstance())));
+            reply -> {
+              if (reply.hasRefusal()) {
+                counted.send(Reply.newBuilder().setRefusal(reply.getRefusal()));
+              } else {
+                next.accept(reply, counted);
+              }
+            },
+            () -> next.accept(Reply.getDefaultInstance(), counted));
   }
 
   private JobHistoryReply.Builder opened(String id, ReadJobReply read) {

@@ -364,8 +364,7 @@ public final class SinkLeader implements Leader {
     } else if (request.hasAddInstructions()) {
       instructions.add(caller.site(), request, answer);
     } else if (request.hasDropInstruction()) {
-      Answer shipped = absences.onceShipped(caller, request.getSerializedSize(), answer);
-      shipped.attempt(() -> instructions.skip(caller.site(), request, shipped));
+      instructions.skip(caller.site(), request, answer);
     } else if (request.hasReadJob()) {
       new JobReads(state.ledger(), turns, paymentReads).onRequest(caller, request, answer);
     } else if (request.hasArchivePayments()) {

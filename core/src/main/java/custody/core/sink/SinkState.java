@@ -1,6 +1,7 @@
 package custody.core.sink;
 
 import custody.api.Absence;
+import custody.api.DropInstructionReply;
 import custody.api.RecoveringZone;
 import custody.api.Reply;
 import custody.api.Request;
@@ -191,7 +192,10 @@ public final class SinkState {
               steps.apply(Format1Writes.translate(call, entry.timeMs()), entry.timeMs()));
       case ADD_INSTRUCTIONS ->
           reply.setAddInstructions(new Instructions(ledger, trust).apply(call));
-      case DROP_INSTRUCTION -> reply.setDropInstruction(new Instructions(ledger, trust).skip(call));
+      case DROP_INSTRUCTION ->
+          reply.setDropInstruction(
+              DropInstructionReply.newBuilder()
+                  .setResult(new Instructions(ledger, trust).skip(call)));
       case SET_DELIVERY, DELIVER, DISMISS_ANSWERS, RESOLVE_IN_DOUBT -> delivery.apply(call);
       case WRITE_OFF -> {
         WriteOffRequest writeOff = request.getWriteOff();

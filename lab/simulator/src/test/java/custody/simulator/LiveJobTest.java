@@ -189,6 +189,30 @@ class LiveJobTest extends Script {
   }
 
   @Test
+  void whileTheStorageIsAwayAHistoryIsWholeAndNoSkipIsConfirmed() {
+    createLive(HOUR_MS);
+    requireNonNull(sink.offsite).fail(100);
+    z1.operator.live().send(LIVE, List.of("a"));
+    until(() -> consumed() == 1);
+    z1.operator.live().send(LIVE, List.of("b", "c", "d"));
+    seconds(1);
+    world.books.live(LIVE).onSkipped(3);
+    var request = SkipInstructionRequest.newBuilder().setJob(LIVE).setNumber(3).setReason("bad");
+    Call skip = z1.operator.call(Request.newBuilder().setSkipInstruction(request));
+    seconds(5);
+
+    assertThat(skip.isAnswered()).isFalse();
+    assertThat(history(z1, Part.STEPS, 1).getSteps(0).getInstructions(0).getKey()).isEqualTo("a");
+    assertThat(requireNonNull(sink.ledger().job(LIVE)).getLive().getSkippedInInbox()).isEqualTo(1);
+    moveAndWait(z1, z2);
+
+    requireNonNull(sink.offsite).heal();
+    assertThat(skip.await().getSkipInstruction().hasSkipped()).isTrue();
+    until(() -> consumed() == 4);
+    assertThat(requireNonNull(sink.ledger().job(LIVE)).getLive().getSkippedInInbox()).isZero();
+  }
+
+  @Test
   void aZoneThatRefusedAJobIsShownNoneOfItsPayments() {
     Network.Tap envelopes = network.hold(Packet::isEnvelope);
     z1.operator.move(JOB, "z2");

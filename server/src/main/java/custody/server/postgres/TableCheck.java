@@ -76,7 +76,7 @@ public final class TableCheck {
     sql.begin(CONNECTION_NAME);
     String ofSteps =
         "0 AS line, previous_sequence, job, step, epoch, zone, worker,"
-            + " (extract(epoch FROM paid_at) * 1000)::bigint AS paid_at"
+            + " round(extract(epoch FROM paid_at) * 1000) AS paid_at"
             + (tables.hasLines() ? ", lines" : "");
     String ofPayments =
         "line, job, step, payer, payee, amount, currency, reference"

@@ -125,6 +125,7 @@ public final class Inboxes {
   void consume(String job, LiveState.Builder live, List<EncryptedInstruction> batch) {
     for (EncryptedInstruction each : batch) {
       live.setConsumed(live.getConsumed() + 1).setInboxBytes(live.getInboxBytes() - bytesOf(each));
+      live.setSkippedInInbox(live.getSkippedInInbox() - (each.getSkipped() ? 1 : 0));
       if (each.hasAnswer()) {
         answers.onConsumed(job, each.getAnswer().getId());
       }
@@ -147,6 +148,7 @@ public final class Inboxes {
         live.setOldestMs(next.getTimeMs());
         return;
       }
+      live.setSkippedInInbox(live.getSkippedInInbox() - 1);
     }
   }
 
@@ -161,7 +163,8 @@ public final class Inboxes {
     store.put(Key.of(SKIPPED, job, number), record.setSkipped(decision).build());
     var blank = EncryptedInstruction.newBuilder().setSkipped(true).setKeyHash(skipped.getKeyHash());
     store.put(Key.of(INSTRUCTIONS, job, number), blank.setTimeMs(skipped.getTimeMs()).build());
-    live.setInboxBytes(live.getInboxBytes() - bytesOf(skipped));
+    live.setInboxBytes(live.getInboxBytes() - bytesOf(skipped))
+        .setSkippedInInbox(live.getSkippedInInbox() + 1);
     if (skipped.hasAnswer()) {
       answers.onSkipped(job, skipped.getAnswer().getId());
     }

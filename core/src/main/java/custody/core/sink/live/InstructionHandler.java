@@ -73,7 +73,7 @@ public final class InstructionHandler {
     proposals.submit(command, reply -> counted.send(withPosition(withInputs(request, reply))));
   }
 
-  /** Its answer must wait for the off-site log. */
+  /** The zone waits for its shipping too. */
   public void skip(String zone, Request request, Answer answer) {
     if (!state.format().has(Feature.LIVE_JOBS)) {
       throw Refused.notNow("instructions need a sink that is finalized; see `custody status sink`");
@@ -86,12 +86,18 @@ public final class InstructionHandler {
         .setBy(Inputs.reason(drop.getRequestedBy()))
         .setReason(Inputs.reason(drop.getSkip().getReason()))
         .setTimeMs(calendar.estimateMs());
-    proposals.submit(command, answer::send);
+    Answer counted = open.take(zone, request.getSerializedSize(), answer);
+    proposals.submit(command, reply -> counted.send(withPosition(reply)));
   }
 
   private Reply.Builder withPosition(Reply.Builder reply) {
-    if (reply.hasAddInstructions()) {
-      Shipping now = shipper.progress();
+    Shipping now = shipper.progress();
+    if (reply.hasDropInstruction()) {
+      reply
+          .getDropInstructionBuilder()
+          .setRecovery(now.getRecovery())
+          .setPosition(now.getDecided());
+    } else if (reply.hasAddInstructions()) {
       reply
           .getAddInstructionsBuilder()
           .setRecovery(now.getRecovery())

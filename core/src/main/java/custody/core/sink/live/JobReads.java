@@ -43,7 +43,7 @@ public record JobReads(Ledger ledger, Turns turns, PaymentReads payments) {
             .setJob(history.getJob())
             .setAfter(history.getAfter())
             .setLimit(STEPS);
-    payments.listShipped(
+    payments.listUnshippedToo(
         zone,
         Request.newBuilder().setListPayments(list).build(),
         answer.through(page -> {

@@ -25,6 +25,13 @@ import org.jspecify.annotations.Nullable;
  * list ends only once the log has shown that it has no more.
  */
 public final class PaymentReads {
+  /** Which of the payments that were made before a call it gets. */
+  private enum Reach {
+    ALL_ONCE_SHIPPED,
+    SHIPPED,
+    ALL_AT_ONCE
+  }
+
   /**
    * How a wait for the log has ended.
    *
@@ -33,11 +40,10 @@ public final class PaymentReads {
   private record Waited(long owed, boolean isCurrent) {}
 
   /**
-   * @param waits for the payments that were made before the call
    * @param fetched whether the archive has been read for it
    */
   private record Read(
-      Caller caller, Request request, boolean waits, @Nullable Waited waited, boolean fetched) {}
+      Caller caller, Request request, Reach reach, @Nullable Waited waited, boolean fetched) {}
 
   private final Ledger ledger;
   private final Turns turns;
@@ -64,12 +70,17 @@ public final class PaymentReads {
   }
 
   public void list(Caller caller, Request request, Answer answer) {
-    list(new Read(caller, request, /* waits= */ true, null, /* fetched= */ false), answer);
+    list(new Read(caller, request, Reach.ALL_ONCE_SHIPPED, null, /* fetched= */ false), answer);
   }
 
   /** For a reader that never takes a page for the last, and so need wait for nothing. */
   public void listShipped(Caller caller, Request request, Answer answer) {
-    list(new Read(caller, request, /* waits= */ false, null, /* fetched= */ false), answer);
+    list(new Read(caller, request, Reach.SHIPPED, null, /* fetched= */ false), answer);
+  }
+
+  /** Only for a job's history, from which no money moves. */
+  public void listUnshippedToo(Caller caller, Request request, Answer answer) {
+    list(new Read(caller, request, Reach.ALL_AT_ONCE, null, /* fetched= */ false), answer);
   }
 
   private void list(Read read, Answer answer) {
@@ -82,10 +93,10 @@ public final class PaymentReads {
     gate.requireOpenFor(read.request());
     try {
       ListPaymentsRequest request = read.request().getListPayments();
-      if (!read.waits()) {
-        answer.send(Reply.newBuilder().setListPayments(shippedPage(request)));
-      } else {
-        answer(read, page(request), answer);
+      switch (read.reach()) {
+        case ALL_ONCE_SHIPPED -> answer(read, page(request), answer);
+        case SHIPPED -> answer.send(Reply.newBuilder().setListPayments(shippedPage(request)));
+        case ALL_AT_ONCE -> answer.send(Reply.newBuilder().setListPayments(page(request)));
       }
     } catch (SliceOver _) {
       return true;
@@ -94,7 +105,7 @@ public final class PaymentReads {
         throw Listings.inArchive();
       }
       var again =
-          new Read(read.caller(), read.request(), read.waits(), read.waited(), /* fetched= */ true);
+          new Read(read.caller(), read.request(), read.reach(), read.waited(), /* fetched= */ true);
       archive.fetch(
           missing.wanted(),
           failure ->
@@ -162,7 +173,7 @@ public final class PaymentReads {
         isCurrent -> {
           var waited = new Waited(owed, isCurrent);
           list(
-              new Read(read.caller(), read.request(), read.waits(), waited, /* fetched= */ false),
+              new Read(read.caller(), read.request(), read.reach(), waited, /* fetched= */ false),
               answer);
         });
   }
