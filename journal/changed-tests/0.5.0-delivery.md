@@ -8,3 +8,4 @@
 | `JobTesterTest` | Its jobs pay effects with no payer, and a live job is upgraded to a plain one | Production refuses both, and now so does `JobTester`. The jobs are made valid |
 | `RolesIT` | Any operator or auditor may make a zone's `Get` calls | Except the new `GetJobHistory`. The other new calls are added |
 | `ListeningJob`, in the simulator | Its payments depend on the times and instructions that it saw | Also on its own id and its payments' ids, so every seed checks that those never change |
+| `AnsweredCallsTest` | Every call that changes something is doubted as a late copy, unless it has a serial, a hash or a step | Two more are left out. A note of `Deliver` names its turn and its serial, and a late claim only begins a turn that lapses in 3 s. `DropInstruction` names the record by which its zone holds the job, as `AddInstructions` does, and a repeat changes nothing. The operator's own `SkipInstruction` is doubted |

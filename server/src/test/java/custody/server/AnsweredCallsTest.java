@@ -86,7 +86,7 @@ class AnsweredCallsTest {
       mode = Mode.MATCH_NONE,
       names = {
         "(GET|LIST|PREVIEW|WATCH|QUERY|READ|REPLAY)_.*|JOB_HISTORY",
-        "RESERVE|ADVANCE|WRITE|ADD_INSTRUCTIONS|REPORT_STEPS",
+        "RESERVE|ADVANCE|WRITE|ADD_INSTRUCTIONS|DROP_INSTRUCTION|REPORT_STEPS|DELIVER",
         "CALL_NOT_SET"
       })
   void thatHoldsForEveryKindOfChange(Request.CallCase kind) {

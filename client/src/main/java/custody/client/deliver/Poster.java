@@ -56,6 +56,7 @@ final class Poster {
   private int openRetries;
   private long lookForLongestAtMs = Long.MIN_VALUE;
   private long unreachableSinceMs = Long.MAX_VALUE;
+  private boolean isConnected;
   private String problem = "";
 
   Poster(Bank bank, Queues queues, LongSupplier clockMs, Runnable afterResult) {
@@ -72,6 +73,11 @@ final class Poster {
 
   boolean isIdle() {
     return open == 0;
+  }
+
+  /** Whether some request has ended, and the last one reached the bank. */
+  boolean isConnected() {
+    return isConnected;
   }
 
   long unreachableMs() {
@@ -161,8 +167,8 @@ final class Poster {
         lane.waiting().addAll(batch);
       }
     }
-    unreachableSinceMs =
-        result instanceof Bank.Unreachable ? Math.min(unreachableSinceMs, nowMs) : Long.MAX_VALUE;
+    isConnected = !(result instanceof Bank.Unreachable);
+    unreachableSinceMs = isConnected ? Long.MAX_VALUE : Math.min(unreachableSinceMs, nowMs);
     if (hasAnswered) {
       firstTries.backoff().onSuccess();
       retryBackoff.onSuccess();

@@ -19,6 +19,9 @@ final class Turn {
   /** A copy that cannot connect for so long lets another try. */
   private static final int UNREACHABLE_MS = 30_000;
 
+  /** While it has no connection to the bank, more payments would only fill the memory. */
+  private static final int UNCONNECTED_BYTES = 2 << 20;
+
   private final Shard shard;
   private final LongSupplier clockMs;
   private final long id;
@@ -53,7 +56,9 @@ final class Turn {
     isLeaving |= poster.unreachableMs() >= UNREACHABLE_MS;
     if (!isLeaving) {
       queues.wake(clockMs.getAsLong());
-      reader.read();
+      if (poster.isConnected() || queues.bytes() < UNCONNECTED_BYTES) {
+        reader.read();
+      }
       if (!notes.isBacklogged()) {
         poster.post();
       }

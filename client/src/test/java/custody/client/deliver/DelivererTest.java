@@ -37,6 +37,7 @@ class DelivererTest implements Shard, Bank {
   private final Deliverer deliverer = new Deliverer(this, this, () -> nowMs, 1);
   private Function<Line, Answer> bank = _ -> PAID;
   private boolean answersWith500;
+  private boolean isDown;
   private int bankMs = 10;
   private long through;
   private long paid;
@@ -50,6 +51,19 @@ class DelivererTest implements Shard, Bank {
 
     answersWith500 = false;
     play(40, 0, 1);
+    assertAllIsPaid();
+  }
+
+  @Test
+  void itReadsNoMoreWhileItCannotConnect() {
+    isDown = true;
+    for (int second = 0; second < 100; second++) {
+      play(1, 1000, 20_000);
+      assertThat(deliverer.bytes()).isLessThan(Queues.LEDGER_BYTES / 4);
+    }
+
+    isDown = false;
+    play(10, 0, 1);
     assertAllIsPaid();
   }
 
@@ -178,8 +192,8 @@ class DelivererTest implements Shard, Bank {
   @Override
   public void post(List<Line> payments, Consumer<Result> done) {
     assertThat(payments).hasSizeBetween(1, 1000);
-    if (answersWith500) {
-      after(bankMs, () -> done.accept(new Failed("500")));
+    if (answersWith500 || isDown) {
+      after(bankMs, () -> done.accept(isDown ? new Unreachable("down") : new Failed("500")));
       return;
     }
     var answers = new HashMap<String, Answer>();
