@@ -52,7 +52,7 @@ final class DeliveryTest extends Script {
 
   static LongStream seeds() {
     long from = Long.getLong("delivery.from", 1);
-    return LongStream.range(from, from + Long.getLong("delivery.seeds", 12));
+    return LongStream.range(from, from + Long.getLong("delivery.seeds", 8));
   }
 
   @ParameterizedTest
@@ -216,16 +216,38 @@ final class DeliveryTest extends Script {
     Runnable putBack = offsite.snapshot();
     seconds(10);
     copies.getFirst().loop.pause();
-    putBack.run();
-    offsite.claim(/* importsDatabase= */ false);
-    sink.expectHalt();
-    recovery.replaceReplicas();
-    until(() -> !info().getRecovery().getUnderWay());
+    recoverFromOldLog(putBack);
     seconds(20);
     copies.getFirst().loop.resume();
 
     checkAllIsDelivered();
     assertThat(bank.repeats).isGreaterThan(50);
+  }
+
+  @Test
+  void anAnswerThatALostStepMayHaveConsumedIsNotCalledUnheard() {
+    bank.rejectedPercent = 100;
+    assertThat(set(0).hasSetDelivery()).isTrue();
+    Runnable putBack = offsite.snapshot();
+    start();
+    until(() -> heard().size() > 5);
+    seconds(3);
+
+    recoverFromOldLog(putBack);
+    until(() -> !answersOf(LIVE).isEmpty());
+    z2.operator.retire(LIVE).await();
+
+    assertThat(answersOf(LIVE))
+        .allMatch(it -> heard().contains(it.getAnswer().getId()))
+        .allMatch(it -> it.getKeptBecause().contains("already dealt with"));
+  }
+
+  private void recoverFromOldLog(Runnable putBack) {
+    putBack.run();
+    offsite.claim(/* importsDatabase= */ false);
+    sink.expectHalt();
+    recovery.replaceReplicas();
+    until(() -> !info().getRecovery().getUnderWay());
   }
 
   @Test

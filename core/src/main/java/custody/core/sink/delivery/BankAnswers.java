@@ -22,6 +22,8 @@ import java.util.function.UnaryOperator;
  */
 public final class BankAnswers {
   static final String ENDED = "the job has ended";
+  static final String MAYBE_HEARD =
+      "a recovery of the sink has lost whether this was already dealt with. Read the job's payments first";
 
   private static final char OPEN = Tables.OPEN_ANSWERS;
   private static final char DISMISSED = Tables.DISMISSED_ANSWERS;
@@ -61,7 +63,7 @@ public final class BankAnswers {
   }
 
   /** Keeps the answers that were still in the job's inbox. */
-  public void onRetired(String job) {
+  public void onRetired(String job, boolean isInboxInDoubt) {
     var unheard = new ArrayList<AnswerForJob>();
     store.forEach(
         Key.of(OPEN, job),
@@ -71,7 +73,8 @@ public final class BankAnswers {
             unheard.add(answer);
           }
         });
-    unheard.forEach(answer -> add(answer.toBuilder().setKeptBecause(ENDED).build()));
+    String why = isInboxInDoubt ? MAYBE_HEARD : ENDED;
+    unheard.forEach(answer -> add(answer.toBuilder().setKeptBecause(why).build()));
   }
 
   /**

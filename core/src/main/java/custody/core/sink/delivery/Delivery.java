@@ -114,7 +114,9 @@ public final class Delivery {
   }
 
   private String obstacle(LedgerJob job, EncryptedInstruction instruction) {
-    if (job.isRetired() || job.isFinished()) {
+    if (job.live().getInboxInDoubt() || inDoubt.mayHaveLostShippedInputs(job)) {
+      return BankAnswers.MAYBE_HEARD;
+    } else if (job.isRetired() || job.isFinished()) {
       return BankAnswers.ENDED;
     } else if (job.isStranded(trust)) {
       return STRANDED;
@@ -158,7 +160,12 @@ public final class Delivery {
         request,
         answer ->
             answer.getKeptBecause().isEmpty() && ledger.find(answer.getJob()).isStranded(trust)
-                ? answer.toBuilder().setKeptBecause(STRANDED).build()
+                ? answer.toBuilder()
+                    .setKeptBecause(
+                        ledger.find(answer.getJob()).live().getInboxInDoubt()
+                            ? BankAnswers.MAYBE_HEARD
+                            : STRANDED)
+                    .build()
                 : answer);
   }
 }

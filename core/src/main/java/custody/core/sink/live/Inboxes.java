@@ -65,7 +65,7 @@ public final class Inboxes {
       store.delete(Key.of(WOKEN, id));
     }
     if (job.isRetired() && job.live().getConsumed() < job.live().getAccepted()) {
-      answers.onRetired(id);
+      answers.onRetired(id, job.live().getInboxInDoubt());
     }
   }
 

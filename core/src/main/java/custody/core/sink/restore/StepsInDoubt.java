@@ -258,6 +258,13 @@ public final class StepsInDoubt {
                 || Versions.at(job.versions(), liveStep) <= Versions.at(job.versions(), last)));
   }
 
+  /**
+   * The same for a job that may have been live, though the log that was left does not show that.
+   */
+  public boolean mayHaveLostShippedInputs(LedgerJob job) {
+    return recovery.hasImported() && endsInDoubtOrImported(job);
+  }
+
   /** See {@link Recovery#delayBeginsMs}. */
   public long delayBeginsMs(Payment payment) {
     return recovery.delayBeginsMs(payment);
