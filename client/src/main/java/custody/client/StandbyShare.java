@@ -90,6 +90,12 @@ final class StandbyShare {
           checkRoom("these jobs", neededBytes, freeBytes);
         }
       } catch (CustodyException e) {
+        if (e.code() == Status.Code.PERMISSION_DENIED) {
+          throw CustodyException.refused(
+              e.code(),
+              e.getMessage()
+                  + ". Replays need the sink's operator, so ask for a sample of 0 to check the rest");
+        }
         problems.add(standby + " cannot be asked: " + e.getMessage());
       }
     }
@@ -160,6 +166,9 @@ final class StandbyShare {
       replayedSteps += replayed.getStep() - replayed.getFromStep();
       return Optional.empty();
     } catch (CustodyException e) {
+      if (e.code() == Status.Code.PERMISSION_DENIED) {
+        throw e;
+      }
       // A job that has moved or ended meanwhile has no copy.
       return e.code() == Status.Code.NOT_FOUND
           ? Optional.empty()

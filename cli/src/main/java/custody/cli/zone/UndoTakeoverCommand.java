@@ -12,6 +12,7 @@ import custody.cli.Sites.LeftOut;
 import custody.cli.Text;
 import custody.cli.output.Output;
 import custody.client.CustodyClient;
+import custody.server.health.Health;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -87,6 +88,10 @@ public final class UndoTakeoverCommand implements Callable<Integer> {
           zone, home == null ? "does not answer" : "is not recovered");
     } else if (home.getClosed()) {
       throw Failure.failed("%1$s is closed. Run `custody zone open %1$s` first", zone);
+    } else if (Health.hasForgottenItsStandbys(home)) {
+      throw Failure.failed(
+          "%1$s has forgotten its standbys, so its jobs would come home unprotected. Run `custody standby set %1$s --in ZONE` first, or `custody standby clear %1$s`",
+          zone);
     } else if (home.getWorkersCount() == 0) {
       throw Failure.failed("%s has no worker. Start one with `custody worker` first", zone);
     }

@@ -47,6 +47,13 @@ class TakeoverIT {
                 .isEqualTo("z01 has no worker with the code of rare");
             assertThat(row.get("replayed_jobs").getAsInt()).isOne();
           });
+      assertThat(
+              cluster
+                  .run("takeover", "z02", "--dry-run", "--credentials=.custody/sink/auditor")
+                  .exits(1)
+                  .says("sample of 0")
+                  .err())
+          .doesNotContain("might not pay");
       List<Node> replicas = processes.nodes("z02").stream().filter(Node::isReplica).toList();
       replicas.forEach(processes::kill);
 
@@ -57,7 +64,7 @@ class TakeoverIT {
               .says(
                   "Start here",
                   "It holds 2 jobs, with 1 unpaid",
-                  "have copies of 2 jobs",
+                  "have copies of up to 2 jobs",
                   "run `custody takeover z02`"));
       cluster.ok("policy", "set", "z01", "--enter", "kind != 'rare'");
       cluster
@@ -95,6 +102,9 @@ class TakeoverIT {
 
       eventually(
           () -> cluster.run("status").says("`custody takeover undo z02` brings its jobs home"));
+      cluster.run("status", "z02").exits(1).says("has forgotten the standbys");
+      cluster.run("takeover", "undo", "z02").exits(1).says("would come home unprotected");
+      cluster.ok("standby", "set", "z02", "--in=z01");
       cluster.ok("takeover", "undo", "z02").says("1 job home");
       assertThat(CustodyClient.await(client.locate("loan")).getZone()).isEqualTo("z02");
       assertThat(cluster.ok("audit").out()).doesNotContain("absent");

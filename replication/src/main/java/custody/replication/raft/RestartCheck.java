@@ -224,7 +224,7 @@ final class RestartCheck {
     }
     if (survey.missing().isEmpty()) {
       return "its group's data: most replicas have none, and init did not make their directories."
-          + " For a new site, run `custody replica found`";
+          + " Only if the site has never run, use `custody replica found`";
     }
     return survey.missing().stream()
             .map(member -> "replica " + member.getNumber() + " at " + member.getAddress())

@@ -154,7 +154,7 @@ public final class Health {
     } else if (!zone.getRestored().isEmpty() && outages.isBackWithNoJob(zone)) {
       problems.add(
           ZONE_RESTORED.saying(
-              "it is back after a takeover, but has lost its data: %1$s. Unless you can start it on its original disks, run `custody keys rotate-signing %2$s --accept-risk`, give it its policy again, and run `custody zone recover %2$s --accept-risk`. See \"Rebuild a destroyed zone\" in docs/takeovers.md",
+              "it is back after a takeover, but has lost its data: %1$s. Unless you can start it on its original disks, run `custody keys rotate-signing %2$s --accept-risk`, give it its policy, standbys, senders and accepted code again, and run `custody zone recover %2$s --accept-risk`. See \"Rebuild a destroyed zone\" in docs/takeovers.md",
               zone.getRestored(), zone.getSite().getName()));
     } else if (!zone.getRestored().isEmpty()) {
       long disputed = restored.countDisputesCausedBy(zone.getSite().getName());
@@ -304,6 +304,13 @@ public final class Health {
     openAlarms(zone)
         .forEach(it ->
             problems.add(ALARM.saying("ALARM about %s: %s", it.getZone(), it.getDescription())));
+  }
+
+  /**
+   * Whether a restore has made it forget its standbys, so that jobs which come to it get no copy.
+   */
+  public static boolean hasForgottenItsStandbys(ZoneInfo zone) {
+    return ProtectionProblems.hasForgottenItsNote(zone.getProtection());
   }
 
   /** An alarm's proof is kept for ever, but a write-off deals with its cause. */

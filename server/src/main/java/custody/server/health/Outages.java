@@ -66,8 +66,8 @@ record Outages(List<SiteReport> sites, Map<String, JobCount> counts) {
           + " or, if most of their disks are lost, \"A zone is lost for good\" in docs/disasters.md";
     }
     return ("%s%s. Unless you can start it at once on its own disks, run `custody takeover %s`, and do that before you rebuild or vouch for any replica."
-            + " It is safe even if the zone is only cut off. See docs/takeovers.md")
-        .formatted(describe(count), describeCopies(zone, standbys), zone);
+            + " It is safe even if the zone is only cut off, and --dry-run checks each job first. See docs/takeovers.md")
+        .formatted(describe(count), describeCopies(zone, standbys, count), zone);
   }
 
   private static String describe(@Nullable JobCount count) {
@@ -84,15 +84,18 @@ record Outages(List<SiteReport> sites, Map<String, JobCount> counts) {
         count.longestUnpaidMs() / 1000);
   }
 
-  private String describeCopies(String zone, List<String> standbys) {
+  /** A standby may still store the copies of jobs that have left, so its count is only a bound. */
+  private String describeCopies(String zone, List<String> standbys, @Nullable JobCount count) {
+
     var copies = new HashMap<String, Long>();
     zones().forEach(it -> copies.put(it.getSite().getName(), it.getStoredCopiesOrDefault(zone, 0)));
+    long stored = standbys.stream().mapToLong(it -> copies.getOrDefault(it, 0L)).sum();
     List<String> silent = standbys.stream().filter(it -> !copies.containsKey(it)).toList();
     return String.format(
         Locale.ROOT,
-        "Its standbys (%s) have copies of %s%s",
+        "Its standbys (%s) have copies of up to %s%s",
         String.join(", ", standbys),
-        Health.jobs(standbys.stream().mapToLong(it -> copies.getOrDefault(it, 0L)).sum()),
+        Health.jobs(count == null ? stored : Math.min(stored, count.jobs())),
         silent.isEmpty()
             ? ""
             : ", not counting " + String.join(", ", silent) + ", which did not answer");

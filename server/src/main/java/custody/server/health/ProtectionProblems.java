@@ -9,6 +9,7 @@ import custody.api.Protection;
 import custody.api.SinkInfo;
 import custody.api.StandbyInfo;
 import custody.api.ZoneInfo;
+import custody.lineage.StandbyNote;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -32,7 +33,11 @@ final class ProtectionProblems {
   }
 
   static void check(Protection protection, List<Problem> problems) {
-    if (protection.getShardsWithoutNoteCount() > 0) {
+    if (hasForgottenItsNote(protection)) {
+      problems.add(
+          JOBS_UNPROTECTED.saying(
+              "it has forgotten the standbys that it last named. Run `custody standby set` again, or `custody standby clear`"));
+    } else if (protection.getShardsWithoutNoteCount() > 0) {
       problems.add(
           JOBS_UNPROTECTED.saying(
               "its standby note is not in force at %s. Finalize the sink, or run `custody standby set` again",
@@ -69,6 +74,13 @@ final class ProtectionProblems {
               "it has %s with no standby copy that counts.%s See `custody standby show`",
               Health.jobs(protection.getWaitingJobs()), causes));
     }
+  }
+
+  /** The sink has a later one, so the zone was restored or rebuilt. */
+  static boolean hasForgottenItsNote(Protection protection) {
+    String note = protection.getNote();
+    return protection.getHighestVersion()
+        > (note.isEmpty() ? 0 : StandbyNote.unchecked(note).version());
   }
 
   /** A new job waits a second for its copy, and that is no fault even while a standby is down. */

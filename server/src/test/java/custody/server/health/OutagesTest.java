@@ -39,9 +39,15 @@ class OutagesTest {
     assertThat(judgeZone(down(z02), LATE))
         .contains(
             "2,001 jobs, with 1,500 unpaid for up to 48 s",
-            "(z01) have copies of 2,000 jobs",
+            "(z01) have copies of up to 2,000 jobs",
             "run `custody takeover z02`")
         .doesNotContain("replace it", "replica vouch");
+  }
+
+  @Test
+  void leftoverCopiesAreNotCountedBeyondItsJobs() {
+    assertThat(judgeZone(down(z02), new JobCount(2, 0, 0)))
+        .contains("copies of up to 2 jobs", "--dry-run");
   }
 
   @Test
