@@ -44,3 +44,14 @@ Nothing was timed at millions of jobs.
 - While a recovered sink waited for its zones, `status` offered `clocks accept`, which cannot be undone. Those zones confirm the time anyway, so it no longer does.
 - Once live jobs could read their payments' ids, the simulator's test of the rehearsal failed. The ledger stores inputs without the job's tag, so the request now carries it.
 - A client shows each site that site's own certificate. So a replay that only the sink's operator could ask for was denied to someone who had every certificate.
+
+## A second trial
+
+Another model played an operator with only `status` and the pages that it names, on a small local cluster. A destroyed zone's jobs paid again after 15 s, and a destroyed sink's after 38 s. It met four wrong turns, which are mended, and it has not tried again since.
+
+| It saw | Now |
+| --- | --- |
+| A rebuilt zone's jobs came home with no standby | `status` names each setting that the zone forgot, and the undo waits for its standbys |
+| "2 jobs", and "copies of 4 jobs" | The count includes leftovers, so `status` gives it as a bound and names the dry run |
+| A dry run that was denied said that jobs might not pay | It fails as a denial |
+| A rebuilt replica suggested `replica found` | It says that this is only for a site that has never run |
