@@ -40,6 +40,7 @@ Each note records one design decision: the problem, the options with their numbe
 | [one-clock](one-clock.md) | One pace for a process's whole uplink, in place of one for each route |
 | [evacuation](evacuation.md) | What held the first evacuations back |
 | [send-ahead](send-ahead.md) | Sending a state as ciphertext before its job stops |
+| [tcp-carrier](tcp-carrier.md) | Why those states go over TCP, and what happens where it is slow |
 | [unstored-seals](unstored-seals.md) | Why a drain's Seal logs only a hash |
 | [state-store](state-store.md) | Writing each state once |
 | [big-states](big-states.md) | Why big states delayed small moves |

@@ -147,11 +147,9 @@ That run also found a fault. The four receivers got 453,000, 369,000, 91,000 and
 
 ## What is left
 
-1. **A carrier over TCP.** [A prototype](patches/ahead-over-tcp.patch) sends the same calls over 16 connections to each zone, on the network threads, from one clock. It must be told its rate. To ship, it needs:
-   - An estimate of the uplink that fills it with no queue. The coded link already times every datagram, so take the queue from there, and the bytes from `TCP_INFO`.
-   - To ask for BBR on each socket, and to stay on the coded link if the kernel refuses.
-   - To close idle connections, to use fewer with 39 receivers, and to lose only the calls of a connection that ends.
-   - A test through real packets, since the drill's proxy flatters it.
+That list was written before [the TCP carrier](tcp-carrier.md), which did items 1, 3 and 6, and most of 4.
+
+1. **A carrier over TCP.** [A prototype](patches/ahead-over-tcp.patch) sent the same calls over 16 gRPC connections to each zone, and had to be told its rate.
 2. **Small states.** They now set a drain's p99. Size their runs by time, about 3 ms of the link, and stop the pace's overflows.
 3. **Limits that follow the rate.** These are still constants, and enough for about 1 Gbit/s: 128 MiB of states at the sender, a window of 64 MiB for each route, 6 MiB of Peeks, and 64 MiB of ciphertext in each replica's memory. Past the last, a replica reads and checks on its state thread.
 4. **The last bytes on the sender's busy threads:** the copy off the heap, the read of a stored state, and the workers' TLS.

@@ -37,7 +37,7 @@ final class AheadStream {
 
   /**
    * A batch costs both leaders as much as a run does. It stays below 1 MiB, from where a log cuts
-   * it, and the heap and the sockets' buffers each need a block of its own.
+   * it, and the pool of the sockets' buffers has no block for it.
    */
   private static final int MOST_BATCH_BYTES = 960 << 10;
 
