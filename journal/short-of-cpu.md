@@ -2,7 +2,7 @@
 
 **Problem.** The same `bad-day` stalled moves for 9 s in one run and 78 s in another, and threefold bursts broke promise 5. That looked like a feedback loop.
 
-**Result.** We found the loop and weakened it. **On 32 cores one run kept the floor of 15 s. On 20 cores the cluster still collapses.** Nearly every figure here is from one run.
+**Result.** We found the loop and weakened it. **On 32 cores one run kept the floor of 15 s. On 20 cores the cluster still collapses.** Nearly every figure here is from one run. [A second round](starved-leaders.md) followed.
 
 ## The loop
 

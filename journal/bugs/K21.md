@@ -31,3 +31,4 @@ No test shows it, since tests judge no speed, and in simulated time work takes n
 ## In 0.5.0
 
 A leader that waits for cores now [lets commands gather](../short-of-cpu.md#bursts). One run of `uneven` then had a p99 of 443 ms, against 492. That is too few to close this.
+A later one, [on a slower machine](../starved-leaders.md#at-full-size), had 1,523 ms in its first 21 s. Its late moves were all in one burst, and waited longest for their verdicts.
