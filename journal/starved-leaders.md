@@ -77,7 +77,7 @@ Before any fault the traffic took 21 cores there, where it had taken 16 to 18.
 
 **What the model left out.** On 20 cores:
 
-- The sink took 1,033 s of CPU in 234 s, and its restarted replicas 803 of that. The drill runs it at a higher priority than the zones, so it never finds itself short of CPU.
+- The sink took 4.4 cores, of which optimizing was 0.7. It takes 2.4 with no faults. The drill runs it at a higher priority than the zones, so it never finds itself short of CPU.
 - The zones' UDP threads took 2.7 cores, and the proxies 1.1, while about 100 moves a second were done. That is as much as 500 take. We did not find what they carried. With 16 zones no one cause stood out.
 - Leaders handed over 32 times, all for stalls. A restarted replica took 13 s to rejoin at the median, and up to 102.
 
@@ -89,6 +89,17 @@ Before any fault the traffic took 21 cores there, where it had taken 16 to 18.
 | A replica acknowledges entries while it copies rows | It would end the loop above, but changes what a majority proves. It needs a model first |
 | One rule in place of the special cases for handovers | [Tried before](move-cost.md#judging-a-leader-by-its-results), and it lost |
 | Followers tick half as often | About 0.5%, by estimate |
+
+## A flood
+
+`lab/benchmarks/overload 27-30 31 2,0.5,1,2,3,5 6` ran once, on four cores of a busy machine. A drain moved 6,480 jobs a second. The first round warms the code, and did 4,463.
+
+| Offered, a second | 3,240 | 6,480 | 12,960 | 19,440 | 32,400 |
+| --- | --- | --- | --- | --- | --- |
+| Done | 3,238 | 6,571 | 9,217 | 10,258 | 9,006 |
+| Every move is done within 500 ms again after, s | 0 | 0 | 0 | 1.1 | 1.4 |
+
+**The least under overload is 88% of the peak, where we wanted 90%.** The first round's dip to 70% did not recur. We changed nothing for floods.
 
 ## Bulk commands
 
