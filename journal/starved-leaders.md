@@ -46,6 +46,7 @@ The zone's next fault left it with no majority until another JVM had started, wh
 | The quick compiler at the lowest priority | 2.3, 61.1 | Not checked | 69 | 133 |
 | **The gap below,** with native hashing and the fix to copies | 2.3, 15.0 | 12.0 | 92 | 102 |
 | **And restarts with the compiler's usual thresholds** | 1.7, 18.7 | 14.8 | 61 | 112 |
+| The same with other work of this release, at ec91689a | 2.3, 20.0 | Not checked | 62 | 109 |
 
 We had expected most from the compiler's priority. Interpreted code took back more than it saved, so it is [not in the product](patches/quick-compiler-last.patch).
 The drill's lower thresholds warm a new cluster sooner. The launcher does not set them, and now the drill does not at a restart.
