@@ -68,6 +68,13 @@ A sick zone that stops jobs first loses three points, probably because a burst o
 | Spare turns went round one by one | On real packets, a route with TCP turns of 16 KiB got an eighth of its share beside messages of 500 KB | They go by bytes |
 | A begun background message counted as a link's queue, as it always had | A run could wait, unstopped or stopped, behind a state that nobody waited for | It does not count |
 
+## On real processes
+
+**This change was never timed by itself on real processes.** [The runs at a fifth](../docs/performance.md#emptying-a-zone) also have the TCP carrier, and their host withheld much CPU. A run of e6120eca was ended at its time limit of 260 s, with no figures.
+
+In the healthy run the states went at 58 to 325 Mbit/s for the first 35 s, and at over 600 only once the other moves had ended. The drain said that it waited for the link.
+The drill's proxy carries every route, so its waits for a core look like the uplink's queue. **We cannot rule out that the new pace yields more to such delays than the old one did.** The pace was not traced there, and that is the first thing to do next.
+
 ## A drain that gave up
 
 [A tester](testers/0.5.0-large-states.md#a-drain-that-gave-up-once) drained two states of 4 MiB and ten small ones through 1 Mbit/s, and the drain gave up once in two runs. We ran that once on each side of this change.
@@ -88,4 +95,5 @@ They no longer count. A state now also goes ahead only if the link's known rate 
 - **A queue shorter than 6 ms is seen only by what it drops.** TCP's losses are not reported to the pace, so behind such a queue only TCP's own control holds it back.
 - The first flight is 2 MiB at 200 Mbit/s, so it floods a link of a few Mbit/s once.
 - With only far routes, the pace needs 5 s to reach 1 Gbit/s, and its one overshoot fills a queue of 50 ms.
+- The UDP thread's cost for a byte was neither cut nor measured again, apart from the background's smaller parity.
 - Workers are other processes, so their payments have their own pace.
