@@ -86,8 +86,11 @@ class SenderIT {
       processes.nodes("z02").forEach(processes::kill);
       cluster.ok("takeover", "z02");
       awaitMore(sending);
+      List<String> withoutZ02 = TakeoverIT.confirmedRecords(cluster, "net");
       processes.nodes("z02").forEach(processes::start);
       eventually(() -> cluster.ok("takeover", "undo", "z02"));
+      assertThat(TakeoverIT.confirmedRecords(cluster, "net"))
+          .startsWith(withoutZ02.toArray(String[]::new));
       assertThat(await(operator.locate("net")).getZone()).isEqualTo("z02");
       awaitMore(sending);
       hasEnded = true;

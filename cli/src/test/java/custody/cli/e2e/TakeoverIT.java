@@ -93,7 +93,7 @@ class TakeoverIT {
       cluster.ok("lineage", "show", "loan").says("fire");
       cluster.run("takeover", "undo", "z02").exits(1).says("can take no job yet");
       cluster.run("status", "z02").says("have taken over all its jobs", "Bring the jobs home");
-      List<String> withoutZ02 = confirmedRecords(cluster);
+      List<String> withoutZ02 = confirmedRecords(cluster, "loan");
       cluster.ok("verify", "loan.jsonl", "--ask-sink").says("z01");
       cluster.ok("audit").says("z02 is absent");
 
@@ -108,7 +108,7 @@ class TakeoverIT {
       cluster.ok("takeover", "undo", "z02").says("1 job home");
       assertThat(CustodyClient.await(client.locate("loan")).getZone()).isEqualTo("z02");
       assertThat(cluster.ok("audit").out()).doesNotContain("absent");
-      assertThat(confirmedRecords(cluster)).startsWith(withoutZ02.toArray(String[]::new));
+      assertThat(confirmedRecords(cluster, "loan")).startsWith(withoutZ02.toArray(String[]::new));
       List<Long> steps = client.sink().payments("loan").map(Payment::getStep).toList();
       assertThat(steps).isEqualTo(LongStream.rangeClosed(1, steps.size()).boxed().toList());
     }
@@ -134,12 +134,13 @@ class TakeoverIT {
     cluster.ok("zone", "recover", "z02", "--accept-risk").says("No job is lost");
   }
 
-  private static List<String> confirmedRecords(Cluster cluster) throws IOException {
+  static List<String> confirmedRecords(Cluster cluster, String job) throws IOException {
+    String file = job + ".jsonl";
     eventually(() -> {
-      cluster.ok("lineage", "export", "loan", "--out=loan.jsonl");
-      cluster.ok("verify", "loan.jsonl").says("The sink confirmed");
+      cluster.ok("lineage", "export", job, "--out=" + file);
+      cluster.ok("verify", file).says("The sink confirmed");
     });
-    return Files.readAllLines(cluster.file("loan.jsonl")).stream()
+    return Files.readAllLines(cluster.file(file)).stream()
         .map(line -> JsonParser.parseString(line).getAsJsonObject())
         .filter(line -> line.has("record"))
         .map(line -> line.get("record").getAsString())

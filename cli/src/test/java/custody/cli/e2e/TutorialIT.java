@@ -63,9 +63,10 @@ class TutorialIT {
     assertThat(payments.stream().map(row -> row[3] + " " + row[2]).distinct())
         .startsWith("z01 1", "z02 2", "z02 3");
     for (int step = 1; step <= payments.size(); step++) {
+      String tag = payments.getFirst()[payments.getFirst().length - 1].split("-", -1)[0];
       assertThat(payments.get(step - 1))
           .startsWith("loan-1", Integer.toString(step))
-          .containsSequence("100", "EUR", (1_000_000 - 100 * step) + " left");
+          .endsWith("100", "EUR", (1_000_000 - 100 * step) + " left", tag + "-" + step + "-1");
     }
     assertThat(result.out())
         .containsSubsequence(

@@ -26,15 +26,16 @@ class CodedLinkTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0,1,0,1.17",
-    "0.01,1,0,1.37",
-    "0.03,1,0,1.47",
-    "0.01,6,0,1.77",
-    "0.03,6,0,2.17",
-    "0.08,1,0,1.77",
-    "0.01,1,20,1.57"
+    "0,1,0,1.17,1.2",
+    "0.01,1,0,1.37,1.4",
+    "0.03,1,0,1.47,1.5",
+    "0.01,6,0,1.77,1.83",
+    "0.03,6,0,2.17,2.2",
+    "0.08,1,0,1.77,1.8",
+    "0.01,1,20,1.57,1.6"
   })
-  void lossCostsTheMixNoRoundTrip(double loss, int burst, int jitterMs, double wireBytesEach) {
+  void lossCostsTheMixNoRoundTrip(
+      double loss, int burst, int jitterMs, double meanBound, double boundOfEach) {
     double meanWireBytes = 0;
     for (long seed = SEED; seed < SEED + 3; seed++) {
       var seeded = new Wan(seed);
@@ -46,9 +47,11 @@ class CodedLinkTest {
       seeded.run(25 * SECOND);
 
       assertThat(mix.percentileMs(99.5)).as("seed %d", seed).isLessThan(170 + 50 + jitterMs);
-      meanWireBytes += there.bytes / (double) mix.bytes / 3;
+      double wireBytes = there.bytes / (double) mix.bytes;
+      assertThat(wireBytes).as("seed %d", seed).isLessThan(boundOfEach);
+      meanWireBytes += wireBytes / 3;
     }
-    assertThat(meanWireBytes).isLessThan(wireBytesEach);
+    assertThat(meanWireBytes).isLessThan(meanBound);
   }
 
   @ParameterizedTest
