@@ -191,9 +191,9 @@ final class Books {
     account.lost.addAll(lost);
     account.headHash = lost.getFirst().getPrevious();
     account.head = lineages.withHash(account.headHash);
+    account.version = 1;
+    account.isPaused = false;
     if (account.head != null) {
-      account.version = 1;
-      account.isPaused = false;
       chainTo(account.head).toList().reversed().forEach(it -> noteLabels(account, it));
     }
     return true;
