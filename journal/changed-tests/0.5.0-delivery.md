@@ -9,3 +9,9 @@
 | `RolesIT` | Any operator or auditor may make a zone's `Get` calls | Except the new `GetJobHistory`. The other new calls are added |
 | `ListeningJob`, in the simulator | Its payments depend on the times and instructions that it saw | Also on its own id and its payments' ids, so every seed checks that those never change |
 | `AnsweredCallsTest` | Every call that changes something is doubted as a late copy, unless it has a serial, a hash or a step | Two more are left out. A note of `Deliver` names its turn and its serial, and a late claim only begins a turn that lapses in 3 s. `DropInstruction` names the record by which its zone holds the job, as `AddInstructions` does, and a repeat changes nothing. The operator's own `SkipInstruction` is doubted |
+
+**Second reader (a model).**
+
+- `TutorialIT` was weaker, since it no longer checked how a row ends, or that an id follows. It now requires the reference, and then the id of that very step.
+- `AnsweredCallsTest` is weaker by those two calls, and the handlers bear the reasons out: a note needs the present turn and the last or next serial, and a repeated skip returns the first one's record. It also now counts `ReadJob`, `ReplayCopy` and `GetJobHistory` as reads, which the table omits.
+- The rest are as strict or stricter. `ListeningJob` still depends on the step's number, through the payment's id.

@@ -9,4 +9,5 @@
 | `HttpFrontTest.metricsAreWellFormed…` | Its fake sites report stored copies and counts by kind | The alerts now name those metrics, and the test requires each to exist |
 | `LedgerTest`, `FakeFederation` | One more argument | Only signatures changed |
 
-No second reader has compared these yet.
+**Second reader (a model).** `TakeoverIT` had lost one check that `SenderIT` did not take over: after a zone restarts on its own disks, the job's confirmed export must extend the one made while it was absent. `SenderIT` now checks that.
+The rest are as strict or stricter. Every call that `RolesIT` newly allows to an earlier role is a new call.
