@@ -90,6 +90,7 @@ The questions were written before the machines were started. One test machine ca
 1. How long does the million-job zone take to drain with all 17 GB, and how far is that from the limit? Which phase and which machine hold it up?
 2. With no cap on the uplink, what rate does it reach, and what limits it?
 3. What do a sick zone and a takeover wait for?
+4. At 0902cce4: do the one pace, the TCP carrier and the growing heap together keep the floors at 1 Gbit/s? Does a takeover of a million jobs still stall its standbys' moves?
 
 ```sh
 big-zone drain 1 --jobs 1000000 --seed 7001 --seconds 330    # then 280 and 230
