@@ -54,7 +54,12 @@ abstract class ScriptedZone extends SessionGrpc.SessionImplBase {
       @Override
       public void onNext(Requests batch) {
         var replies = Replies.newBuilder();
-        batch.getRequestsList().forEach(request -> replies.addReplies(answer(request)));
+        for (Request request : batch.getRequestsList()) {
+          // A client asks for news of the sites by itself, at times that no test chooses.
+          if (!request.hasGetSites()) {
+            replies.addReplies(answer(request));
+          }
+        }
         caller.onNext(replies.build());
       }
 

@@ -3,6 +3,7 @@ package custody.client;
 import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import custody.api.Caller;
+import custody.api.GetSitesReply;
 import custody.api.Replies;
 import custody.api.Reply;
 import custody.api.Request;
@@ -116,11 +117,17 @@ final class ScriptedSites implements AutoCloseable {
       return new StreamObserver<>() {
         @Override
         public void onNext(Requests requests) {
-          batches.addAndGet(Math.min(1, requests.getRequestsCount()));
-          lastBatch.updateAndGet(last -> requests.getRequestsCount() > 0 ? requests : last);
+          // A client asks for news of the sites by itself, at times that no test chooses.
+          if (!requests.getRequestsList().stream().allMatch(Request::hasGetSites)) {
+            batches.incrementAndGet();
+            lastBatch.set(requests);
+          }
           var replies = Replies.newBuilder();
           for (Request request : requests.getRequestsList()) {
-            var reply = script.answer(request);
+            var reply =
+                request.hasGetSites()
+                    ? Reply.newBuilder().setGetSites(GetSitesReply.getDefaultInstance())
+                    : script.answer(request);
             if (reply != null) {
               replies.addReplies(reply.setId(request.getId()));
             }
