@@ -47,6 +47,8 @@ The ledger can already list one job's steps. So a failing job is one row at the 
 
 A request that fails whole does not say which payment was to blame, or whether any was. We thought of probing with an empty batch, but an endpoint whose database is down may answer that. So batches shrink from 500 to 64, 8 and 1, and only a payment that fails alone is blamed. While nothing succeeds, one request goes out every 2 s, so an outage delays few jobs. Retries have a backoff of their own, or one bad job on a quiet shard would slow every good payment.
 
+A copy that cannot connect gives up its turn every 30 s, in case another can. At first each new turn filled the memory again, and in an outage the process grew from 267 to 486 MiB in six minutes, though its queues were bounded. It now reads only 2 MiB until a request has reached the bank, and stayed under 270 MiB for ten minutes.
+
 ## Answers
 
 The first plan had `custody deliver` send each rejection through the job's zone, as any sender does. That has three faults:
