@@ -15,3 +15,5 @@
 - `TutorialIT` was weaker, since it no longer checked how a row ends, or that an id follows. It now requires the reference, and then the id of that very step.
 - `AnsweredCallsTest` is weaker by those two calls, and the handlers bear the reasons out: a note needs the present turn and the last or next serial, and a repeated skip returns the first one's record. It also now counts `ReadJob`, `ReplayCopy` and `GetJobHistory` as reads, which the table omits.
 - The rest are as strict or stricter. `ListeningJob` still depends on the step's number, through the payment's id.
+
+**The tester of delivery (a model)** read them too, and agrees. The list lacks `LiveBooks`, which is as strict for a script that skips nothing and has no bank.
