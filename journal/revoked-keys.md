@@ -17,7 +17,7 @@ A revocation costs a sound zone nothing, since it certifies its whole tree again
 The sink checked a record's signatures when it took it, and the hashes of the chain have fixed that record since. So others go by the chain, and nobody signs the record again on the word of revoked keys.
 A record that the sink has not taken has no such witness. A thief can make the same bytes, so the job waits and the zone's operator decides.
 
-- An auditor counts the sink's copy if the writer says that it was restored since. An export marks that record, and verifies only with the sink's confirmation.
+- An auditor counts the sink's copy if the writer says that it was restored since, or [is known to be lost](bugs/revocation-breaks-a-lost-zones-lineages.md). An export marks that record, and verifies only with the sink's confirmation.
 - A recovering sender that cannot show its Seal asks the receiver to abort the sink's head. Its Return follows the sink's Abort. That also covers a Seal from before format 7, of which the sink has no copy.
 - `zone recover --trust-revoked-keys` lets the sink take other zones' copies until the search ends. The zone's present keys sign that with the shard's challenge.
 
@@ -39,7 +39,7 @@ None but the chosen one was built.
 
 - It deleted no code. The three bugs had one cause, but each was in another program.
 - An export with such a record needs a sink with an off-site log. Both of our verifiers know the mark. One that does not rejects the export, as it did before.
-- A lost zone's lineages still stop verifying if its keys are revoked. The same rule would serve, but that zone cannot say that it has forgotten anything.
+- An export's mark is not signed. Anyone can add it to an old confirmed export, which then verifies with the warning. So the warning says only that the keys are revoked and that the sink vouches.
 
 ## What could go next
 

@@ -10,3 +10,24 @@
 | `RotationTest.andTheSnapshotFindsOut` | No longer a known bug. It now ends the simulator's filter, which hid all that sites show the zone, and cuts the zone off from its peers | With the filter, no fix at the sink could pass. With the peers, it passed with no fix. The planted bug `new-keys-hide-a-restore` fails it |
 | `RotationTest.orWasASnapshot…` and `evenIfTheJobWentOnToAThirdZone` | They require again that the snapshot finds out, once the filter has ended | Stricter |
 | `Script.skipCanariesTo` | It also clears `unproven_kinds` | The worker lists both fields again, [for leaders of 0.4.1](../bugs/old-leader-trusts-a-new-worker.md) |
+
+## Second reading
+
+A model that wrote none of those changes compared each old test with the new one.
+
+| Test | Verdict |
+| --- | --- |
+| `evenIfTheZoneIsLost…`, `orWasASnapshot…`, `evenIfTheJobWentOnToAThirdZone`, and the three that only lost their mark | Stricter |
+| `recovery-runs-a-false-state` | As strict. It is still caught |
+| `aHopUnderRevokedKeys…` | Weaker, since the job waits for an operator. [The promises](../../docs/promises.md#after-a-zone-is-restored) state that cost, and the sink cannot tell those records from a thief's |
+| `aRecoveryEndsWithoutSigningAgain…` | As strict about the Seal, and stricter about the job |
+| `andTheSnapshotFindsOut` | The old test could never pass. The new one fails with its planted bug |
+| `Script.skipCanariesTo` | As strict |
+| The new `thatTrustEnds…` | Nothing showed that its forged Admit could ever count. The planted bug `trust-in-revoked-keys-stays` now does |
+
+That reader changed two tests, which have had no second reading.
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `ExportIT`, where it lists the fields of `verify --json` | It expects `under_revoked_keys` too | Programs could not see that only the sink vouches for a record |
+| `RunbookIT.aJobIsDisputed` | Once the lost zone's keys are revoked, the audit must pass, name the second branches, and say that only the sink vouches. It had to be incomplete | [The fix](../bugs/revocation-breaks-a-lost-zones-lineages.md) |

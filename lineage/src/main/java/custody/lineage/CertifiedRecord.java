@@ -38,8 +38,8 @@ public final class CertifiedRecord {
   }
 
   /**
-   * Whether its signers' keys are revoked, and its zone has forgotten it in a restore. It then
-   * counts only because the sink has taken it.
+   * Whether its signers' keys are revoked, and its zone is lost or has forgotten it. It then counts
+   * only because the sink has taken it.
    */
   public boolean isUnderRevokedKeys() {
     return isUnderRevokedKeys;

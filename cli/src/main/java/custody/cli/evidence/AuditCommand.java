@@ -67,6 +67,9 @@ public final class AuditCommand implements Callable<Integer> {
         Text.count(report.jobs(), "job"),
         Text.count(report.records(), "record"),
         Text.count(report.checkpoints(), "checkpoint"));
+    if (report.underRevokedKeys() > 0) {
+      System.out.println(Timeline.restingOnSink(report.underRevokedKeys()));
+    }
     if (report.strandedJobs() > 0) {
       System.out.printf(
           "A write-off has stranded %s, which will never pay again.%n",

@@ -74,7 +74,7 @@ public final class Timeline {
   }
 
   static String restingOnSink(long records) {
-    return "Only the sink vouches for %s, which a restored zone signed with keys that are now revoked."
+    return "Only the sink vouches for %s, whose signing keys are revoked."
         .formatted(Text.count(records, "record"));
   }
 

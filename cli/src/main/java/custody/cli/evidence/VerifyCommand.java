@@ -50,10 +50,16 @@ public final class VerifyCommand implements Callable<Integer> {
   /**
    * Offline, nothing shows that the chain ends at its last record, so that is not called its head.
    */
-  record VerifiedUpTo(String job, int records, CustodyRecord lastRecord, boolean confirmed) {}
+  record VerifiedUpTo(
+      String job, int records, CustodyRecord lastRecord, boolean confirmed, int underRevokedKeys) {}
 
   record Verified(
-      String job, int records, CustodyRecord head, String strandedBy, boolean confirmed) {}
+      String job,
+      int records,
+      CustodyRecord head,
+      String strandedBy,
+      boolean confirmed,
+      int underRevokedKeys) {}
 
   @Override
   public Integer call() throws IOException {
@@ -85,21 +91,22 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private void report(Chain chain, @Nullable CustodyClient client) {
     int records = chain.records().size();
+    int underRevokedKeys = chain.recordsUnderRevokedKeys();
     CustodyRecord last = chain.records().getLast().record();
     if (client == null) {
       output.show(
-          new VerifiedUpTo(chain.job(), records, last, chain.isConfirmed()),
+          new VerifiedUpTo(chain.job(), records, last, chain.isConfirmed(), underRevokedKeys),
           () -> System.out.println(Timeline.verifiedUpTo(last, chain.isConfirmed())));
     } else {
       String strandedBy = requireHead(chain, client).getStrandedBy();
       output.show(
-          new Verified(chain.job(), records, last, strandedBy, chain.isConfirmed()),
+          new Verified(
+              chain.job(), records, last, strandedBy, chain.isConfirmed(), underRevokedKeys),
           () -> System.out.println(Timeline.verified(last, strandedBy)));
     }
-    if (chain.recordsUnderRevokedKeys() > 0) {
+    if (underRevokedKeys > 0) {
       System.err.println(
-          Text.printable(
-              chain.job() + ": " + Timeline.restingOnSink(chain.recordsUnderRevokedKeys())));
+          Text.printable(chain.job() + ": " + Timeline.restingOnSink(underRevokedKeys)));
     }
   }
 

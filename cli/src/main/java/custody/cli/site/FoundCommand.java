@@ -45,6 +45,11 @@ final class FoundCommand implements Callable<Integer> {
           members.stream()
               .map(it -> await(client.replica(own.name, it.getAddress(), client.timeout())))
               .toList();
+      if (isHalfFounded(replicas)) {
+        throw Failure.failed(
+            "%1$s has no leader, and only some of its replicas have data. If this command was interrupted, run `custody replica vouch %1$s NUMBER --accept-risk` for each that waits, and then this again. Otherwise see `custody status %1$s`",
+            own.name);
+      }
       isNew = replicas.stream().allMatch(it -> it.getTerm() == 0);
       if (isNew) {
         members.forEach(it -> await(client.vouch(own.name, it.getAddress())));
@@ -57,5 +62,12 @@ final class FoundCommand implements Callable<Integer> {
         Map.of("founded", isNew),
         "%s %s.".formatted(own.name, isNew ? "is founded" : "was founded already"));
     return Exit.OK;
+  }
+
+  /** A site that has lost most of its disks looks the same, so only its operator can tell. */
+  static boolean isHalfFounded(List<ReplicaInfo> replicas) {
+    return replicas.stream().noneMatch(it -> it.getRole() == ReplicaInfo.Role.LEADER)
+        && replicas.stream().anyMatch(it -> it.getTerm() > 0)
+        && replicas.stream().anyMatch(it -> it.getTerm() == 0);
   }
 }

@@ -317,7 +317,7 @@ class ExportIT {
         .exits(0)
         .says("up to z02's seal to z03", "does not show who holds it");
     assertThat(cluster.ok("verify", directory.resolve("export.jsonl"), "--json").json().keySet())
-        .containsExactly("job", "records", "last_record", "confirmed");
+        .containsExactly("job", "records", "last_record", "confirmed", "under_revoked_keys");
     cluster
         .run("verify", directory.resolve("export.jsonl"), "--ask-sink")
         .exits(1)

@@ -180,9 +180,8 @@ class RunbookIT {
     assertEveryLoanPaysItsTotal();
     eventually(() -> cluster.ok("status"));
     cluster.ok("audit").says("z01 is written off", "second branch that cannot pay: daily, forked");
-    // Both branches of "retired" are z01's, so then no record shows why z03 disputes it.
     revokeKeysOf("z01");
-    cluster.run("audit").exits(3).says("z01 is written off");
+    cluster.ok("audit").says("z01 is written off", "Only the sink vouches", "daily, forked");
     cluster.ok("up").says("2 zones");
   }
 

@@ -36,6 +36,7 @@ final class Audit {
   private long incompleteJobs;
   private long strandedJobs;
   private long records;
+  private long underRevokedKeys;
 
   private record Checked(
       int passed, List<Lineage> lineages, List<Finding> otherFindings, Set<String> forked) {}
@@ -81,7 +82,8 @@ final class Audit {
         findingCount,
         List.copyOf(findings),
         unreachable,
-        recoveredZones());
+        recoveredZones(),
+        underRevokedKeys);
   }
 
   private SortedMap<String, Instant> recoveredZones() {
@@ -157,6 +159,7 @@ final class Audit {
       jobs++;
       strandedJobs += lineage.strandedBy().isEmpty() ? 0 : 1;
       records += lineage.records().size();
+      underRevokedKeys += lineage.countUnderRevokedKeys();
       if (checked.forked().contains(lineage.job())
           && lineage.status() != Lineage.Status.BROKEN
           && forkedJobs.size() < FINDINGS_KEPT) {

@@ -20,6 +20,7 @@ import java.util.SortedMap;
  * @param unreachable each site that could not be read, with a reason that names it
  * @param recovered each zone that was recovered from a restore, and when. The audit does not hold
  *     it to its earlier tree and records
+ * @param underRevokedKeys how many of the records count only because the sink has taken them
  */
 public record AuditReport(
     Verdict verdict,
@@ -32,7 +33,8 @@ public record AuditReport(
     long findingCount,
     List<Finding> findings,
     SortedMap<String, String> unreachable,
-    SortedMap<String, Instant> recovered) {
+    SortedMap<String, Instant> recovered,
+    long underRevokedKeys) {
 
   /** One in which no zone was recovered. */
   public AuditReport(
@@ -57,7 +59,8 @@ public record AuditReport(
         findingCount,
         findings,
         unreachable,
-        Collections.emptySortedMap());
+        Collections.emptySortedMap(),
+        0);
   }
 
   /** A fault outweighs a site that could not be read. */

@@ -116,6 +116,11 @@ final class Inquiry {
     unreachable.put(zone, zone + (writtenOff.contains(zone) ? " is written off" : why));
   }
 
+  /** Whether the zone is known to be absent, declared lost or written off. */
+  boolean isLost(String zone) {
+    return lost.contains(zone);
+  }
+
   /** Whether it has read every site that it needed, apart from zones that are known to be lost. */
   boolean isComplete() {
     return lost.containsAll(unreachable.keySet());

@@ -100,13 +100,14 @@ final class ZoneRecords {
   }
 
   /**
-   * Z9: a zone that has forgotten a record cannot certify it again once its keys are revoked. The
-   * sink took it while those keys counted, or on the word of that zone's operator.
+   * Z9: a zone that is lost, or has forgotten a record, cannot certify it again once its keys are
+   * revoked. The sink took it while those keys counted, or on the word of that zone's operator.
    */
   private static boolean mayRestOnSink(Inquiry inquiry, CertifiedRecord taken) {
     CustodyRecord record = taken.record();
     return inquiry.rosters().objectionBesidesRevocation(taken.roster(), record) == null
-        && (inquiry.isRestored(record.getZone())
+        && (inquiry.isLost(record.getZone())
+            || inquiry.isRestored(record.getZone())
             || inquiry.wasRecoveredSince(record.getZone(), record));
   }
 

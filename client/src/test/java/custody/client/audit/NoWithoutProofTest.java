@@ -521,6 +521,29 @@ class NoWithoutProofTest {
         .hasMessageContaining("the sink must confirm");
   }
 
+  @Test
+  void soDoTheRecordsOfAZoneThatIsLost() {
+    forgetASealAndRevokeItsKeys();
+    kept.removeAll("z1");
+    federation.getZonesBuilder(0).setWrittenOff(true);
+
+    Lineage lineage = newAuditor().lineage("a");
+
+    assertThat(lineage.problem()).isEmpty();
+    assertThat(lineage.records())
+        .map(CertifiedRecord::isUnderRevokedKeys)
+        .containsExactly(true, true, false, false);
+    assertThat(newAuditor().audit(null, (_, _) -> {}).underRevokedKeys()).isEqualTo(2);
+  }
+
+  @Test
+  void butNotThoseOfAZoneThatOnlyDoesNotAnswer() {
+    forgetASealAndRevokeItsKeys();
+    down.add("z1");
+
+    assertThat(newAuditor().lineage("a").status()).isEqualTo(Lineage.Status.INCOMPLETE);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"never restored", "recovered earlier", "not at the sink"})
   void revokedKeysCertifyNothingElse(String how) {

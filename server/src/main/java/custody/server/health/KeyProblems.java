@@ -34,7 +34,7 @@ final class KeyProblems {
     }
     ZoneInfo zone = site.zone();
     if (zone != null) {
-      Roster roster = Roster.open(zone.getRoster(), site.name(), zone.getSite().getRootKey());
+      Roster roster = rosterOf(site, zone);
       checkRoster(zone.getSite(), roster, site.answers(), problems);
       checkQuorum(site, zone, roster, problems);
     }
@@ -52,6 +52,33 @@ final class KeyProblems {
     if (site.answered()) {
       checkDescriptions(site, newestVersions, problems);
     }
+  }
+
+  /** A zone that cannot sign even now loses nothing more, and a restart may be its cure. */
+  static void checkSignsWithout(int number, SiteReport site, List<Problem> problems) {
+    ZoneInfo zone = site.zone();
+    if (zone == null) {
+      return;
+    }
+    Roster roster = rosterOf(site, zone);
+    List<Integer> signers = signers(site, roster);
+    if (signers.contains(number) && signers.size() == roster.quorum()) {
+      problems.add(
+          NO_SPARE.saying(
+              "the zone has no spare signer, so no job could start there or leave. See `custody status %s`",
+              site.name()));
+    }
+  }
+
+  private static Roster rosterOf(SiteReport site, ZoneInfo zone) {
+    return Roster.open(zone.getRoster(), site.name(), zone.getSite().getRootKey());
+  }
+
+  private static List<Integer> signers(SiteReport site, Roster roster) {
+    return site.replicas().stream()
+        .filter(it -> it.serves() && it.info() != null && holdsKeyOf(roster, it.info()))
+        .map(ReplicaReport::number)
+        .toList();
   }
 
   static Map<String, Long> versionsKnownTo(List<SiteReport> sites) {
@@ -93,10 +120,7 @@ final class KeyProblems {
   /** The count warns a quiet zone, and the wait catches whatever the count cannot see. */
   private static void checkQuorum(
       SiteReport site, ZoneInfo zone, Roster roster, List<Problem> problems) {
-    long able =
-        site.replicas().stream()
-            .filter(it -> it.serves() && it.info() != null && holdsKeyOf(roster, it.info()))
-            .count();
+    long able = signers(site, roster).size();
     long serving = site.replicas().stream().filter(ReplicaReport::serves).count();
     if (able < Math.min(serving, roster.quorum())) {
       problems.add(

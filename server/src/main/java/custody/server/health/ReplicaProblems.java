@@ -42,12 +42,15 @@ public final class ReplicaProblems {
     }
   }
 
-  /** What is wrong with the site's replicas, but for one of them. */
+  /** What is wrong with the site's other replicas, if it must do without this one. */
   public static List<Problem> ofOthersThan(int number, SiteReport site) {
     var problems = new ArrayList<Problem>();
     site.replicas().stream()
         .filter(replica -> replica.number() != number)
         .forEach(replica -> checkServes(site, replica, problems));
+    if (problems.isEmpty()) {
+      KeyProblems.checkSignsWithout(number, site, problems);
+    }
     return problems;
   }
 

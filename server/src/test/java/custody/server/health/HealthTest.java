@@ -168,6 +168,24 @@ class HealthTest {
   }
 
   @Test
+  void aReplicaMayNotStopIfTheZoneWouldThenLackSigners() {
+    assertThat(obstaclesToStopping(1)).isEmpty();
+
+    replica(3).clearSigningKeys();
+    assertThat(obstaclesToStopping(1)).extracting(Problem::kind).containsExactly(Kind.NO_SPARE);
+    assertThat(obstaclesToStopping(3)).isEmpty();
+
+    // A restart may be the cure.
+    replica(2).clearSigningKeys();
+    assertThat(obstaclesToStopping(2)).isEmpty();
+  }
+
+  private List<Problem> obstaclesToStopping(int number) {
+    return ReplicaProblems.ofOthersThan(
+        number, new SiteReport(site, replicas(), zone.build(), null, ""));
+  }
+
+  @Test
   void aLostSignerWarnsAndTwoFailEvenInAQuietZone() {
     replica(2).clearSigningKeys().setSigningProblem("no token");
     assertKinds(Kind.SIGNER_LOST, Kind.NO_SPARE);
