@@ -8,7 +8,7 @@ It followed only `custody status` and the pages that it names. It had already re
 
 | Loss | Paying again after | Wrong turns |
 | --- | --- | --- |
-| A zone | About 17 s and one command. The jobs were home two minutes after the loss | The rebuild left out the worker's certificate, which is mended. Each empty replica advised `replica found`, which refused. `status` named only the policy as forgotten, so the jobs came home with no standby, and it then advised finalizing the sink |
+| A zone | About 17 s and one command. The jobs were home two minutes after the loss | The rebuild left out the worker's certificate, which is mended. Each empty replica advised `replica found`, which refused. `status` named only the policy as forgotten, which is mended too. So the jobs came home with no standby, and it then advised finalizing the sink |
 | The sink | 38 s | The command that `status` gives is refused without `--accept-risk`, by design. `status` still failed just after the recovery had ended |
 
 ## Found and fixed
