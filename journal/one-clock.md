@@ -62,7 +62,7 @@ A sick zone that stops jobs first loses three points, probably because a burst o
 | A deadline for the whole message | 4 MiB waited until it was due: 380 ms | Deadlines are for pieces, and the rest of a message is due at once |
 | Urgent bytes were charged up to three shards' time after each paced shard | With 39 links on one clock, clumps of them went free, and 3.8% of small messages were late. We first blamed routes that had begun behind a queue | Paced bytes earn an allowance, which keeps. Under 0.1% are late |
 | A route was narrow once another had refuted it | Stalls made every route narrow. The uplink then heard of no queue, and overflowed | Four reports in a row |
-| Two routes with a queue prove that it is the uplink's | Two behind one narrow link slowed a sound third to their 4 Mbit/s. Its pings were too few to refute them | A route that has passed their queue ignores an uplink that seems slower than 100 Mbit/s. One seed in eight still has one slow message |
+| Two routes with a queue prove that it is the uplink's | Two behind one narrow link slowed a sound third to their 4 Mbit/s. Its pings were too few to refute them | A route that has passed their queue ignores an uplink that seems slower than 100 Mbit/s. [Until it has passed, it is still slowed](bugs/narrow-routes-slow-a-quiet-one.md) |
 | The rate stopped falling once the queue was under 6 ms | A quiet route took the rest for its own delay, and the queue crept up. At 5 Mbit/s it ended full on two seeds of six | It is drained to 2 ms |
 | The probe followed a TCP turn | It measured the turn, and a narrow route got 55% of its rate | It goes first |
 | Spare turns went round one by one | On real packets, a route with TCP turns of 16 KiB got an eighth of its share beside messages of 500 KB | They go by bytes |
@@ -73,7 +73,39 @@ A sick zone that stops jobs first loses three points, probably because a burst o
 **This change was never timed by itself on real processes.** [The runs at a fifth](../docs/performance.md#emptying-a-zone) also have the TCP carrier, and their host withheld much CPU. A run of e6120eca was ended at its time limit of 260 s, with no figures.
 
 In the healthy run the states went at 58 to 325 Mbit/s for the first 35 s, and at over 600 only once the other moves had ended. The drain said that it waited for the link.
-The drill's proxy carries every route, so its waits for a core look like the uplink's queue. **We cannot rule out that the new pace yields more to such delays than the old one did.** The pace was not traced there, and that is the first thing to do next.
+The drill's proxy carries every route, so its waits for a core look like the uplink's queue. The pace was not traced there.
+
+## Short of CPU
+
+A second reader (a model) asked whether the new pace yields more to such delays than the old one did. **In simulation it yields less.**
+Four routes sent background states in datagrams through 500 Mbit/s for 12 s. Each late party stalled for up to 50 ms, and then ran for 50 on average. These are single runs of a throwaway harness on `Wan`, with large socket buffers.
+
+| Who is late | Mbit/s before 2c1f90b8 | Now |
+| --- | --- | --- |
+| The receivers | 421 | 441 |
+| A proxy that holds packets, and then lets all go | 432 | 440 |
+| A proxy whose link stops meanwhile | 213 | 222 |
+| The sender | 277 | 336 |
+| Sender, receivers and the first proxy, on three seeds | 149 to 160 | 276 to 317 |
+| The same, but each runs for only 10 ms between stalls | 25 | 63 |
+| Nobody, but one receiver dies | 427 | 435 |
+
+So both paces take enough stalls for a queue, as the last but one row shows. The new one was back at its full rate 2 to 4 s after the stalls had ended.
+Neither reading nor a count of flushes found a loop that spins, even with 13 of 39 peers dead. `Wan` has no QUIC, so this says nothing of handshakes or of Netty.
+
+**TCP's turns did starve.** A route asked for four turns ahead, which is mostly 64 KiB, and its thread had to run before it could ask for more. So each wait for a core bounded the route, with the uplink's queue empty.
+The estimate rises only with what arrives, so it stayed low too. A turn was always outstanding, so the drain would have blamed the link.
+A route now asks for 20 ms of its rate, which is what the clock lets datagrams make up for. In `TcpTurnsTest` the thread waits for up to 20 ms, and then runs for 3 on average. On four seeds:
+
+| Routes through 1 Gbit/s | Share, %: four turns | 20 ms | Queue's p99 in ms: four turns | 20 ms |
+| --- | --- | --- | --- | --- |
+| 1 | 10 to 11 | 92 to 93 | 0 | 21 to 30 |
+| 4 | 33 to 35 | 93 to 94 | 3 | 24 to 30 |
+| 39 | 91 | 91 | 28 to 34 | 26 to 30 |
+| 4, with a thread that never waits | 95 | 95 | 12 to 14 | 11 to 14 |
+
+That fits the slow drain, but **nothing shows that it was the cause, and the change has not been timed on real processes.** The test's sockets always have room. Real ones that were full can now let 20 ms go at once.
+With a late thread at 20 Mbit/s, four turns on each of four routes can fill a queue of 50 ms, before and after this change.
 
 ## A drain that gave up
 

@@ -24,7 +24,7 @@ The rules are in [the manual](../docs/protocol.md#states-over-tcp), and the code
 | Choice | Why |
 | --- | --- |
 | TCP has no pace of its own. It asks the coded link for turns | [Four estimates](send-ahead.md#1-can-tcp-carry-it) for TCP alone had failed. The link already times its datagrams, and [its clock](one-clock.md) puts stopped jobs first |
-| Nothing asks which congestion control a socket has | CUBIC is fast on a clean link, and BBR is slow behind a firewall. A message takes a socket that has room. If the clock has given four turns that no socket could use, it goes in datagrams |
+| Nothing asks which congestion control a socket has | CUBIC is fast on a clean link, and BBR is slow behind a firewall. A message takes a socket that has room. If the clock has given [20 ms of turns](one-clock.md#short-of-cpu), and at least four, that no socket could use, it goes in datagrams |
 | A late socket is closed, and its messages are sent again | "Whichever has room" is not enough. An empty socket always has room, and CUBIC would then take 80 s over 4 MiB on the longest route (computed). A batch may arrive twice, which the protocol already allows |
 | Sockets are added only when each has delivered | Or a route with CUBIC would begin 64 messages before the first was late |
 | A whole message takes one socket | Slices on many sockets would need putting together, and one stalled socket would hold up every message |

@@ -20,7 +20,7 @@ final class Clock {
   private static final long EARLY_US = 2000;
 
   /** A sender that has waited for a core makes up for this much of the wait. */
-  private static final long CATCH_UP_US = 20_000;
+  static final long CATCH_UP_US = 20_000;
 
   /** Urgent messages are charged too, but leave the others this much of the rate. */
   private static final double LEAST_PACED_SHARE = 0.25;

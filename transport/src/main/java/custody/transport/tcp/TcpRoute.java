@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.MessageLite;
 import custody.api.carrier.Frame;
 import custody.transport.coded.CodedLink;
+import custody.transport.coded.TcpTurns;
 import custody.transport.quic.Frames;
 import custody.transport.quic.QuicCall;
 import io.grpc.Metadata;
@@ -40,13 +41,8 @@ public final class TcpRoute<O extends MessageLite, I extends MessageLite> implem
   private static final int MOST_SOCKETS_OF_PROCESS = 256;
   private static final int FIRST_SOCKETS = 2;
 
-  /** What a socket is given at once. The least is one record of TLS. */
-  private static final int LEAST_SLICE_BYTES = 16 << 10;
-
+  /** What a socket is given at once. */
   private static final int MOST_SLICE_BYTES = 64 << 10;
-
-  /** A turn on the link's clock is a millisecond. So many are asked for ahead, or saved up. */
-  private static final int TURNS = 4;
 
   /** A socket is mostly full for less than this, and a byte costs the coded link ten times more. */
   private static final long WAIT_FOR_SOCKET_NANOS = MILLISECONDS.toNanos(50);
@@ -180,30 +176,25 @@ public final class TcpRoute<O extends MessageLite, I extends MessageLite> implem
     }
     isWorking = true;
     try {
-      int turnBytes = turnBytes();
+      var turns = TcpTurns.at(link.unsent().bytesPerSecond());
       for (SendingSocket socket; grantedBytes > 0 && (socket = nextToWrite()) != null; ) {
-        int written = socket.write(Math.min(turnBytes, MOST_SLICE_BYTES));
+        int written = socket.write(Math.min(turns.bytes(), MOST_SLICE_BYTES));
         grantedBytes -= written;
         unwrittenBytes -= written;
       }
-      while (!waiting.isEmpty() && (!hasSocket() || isTcpTooSlow(turnBytes))) {
+      while (!waiting.isEmpty() && (!hasSocket() || isTcpTooSlow(turns))) {
         dialMore();
         sendCoded(waiting.remove());
         // It comes once the coded link has sent that message.
         askForTurn(0);
       }
-      while (grantedBytes + askedBytes < Math.min(unwrittenBytes, (long) TURNS * turnBytes)) {
-        askForTurn(turnBytes);
+      while (grantedBytes + askedBytes < Math.min(unwrittenBytes, turns.aheadBytes())) {
+        askForTurn(turns.bytes());
       }
     } finally {
       isWorking = false;
       hasUnsent = unwrittenBytes > 0 || askedTurns > 0;
     }
-  }
-
-  private int turnBytes() {
-    long slices = link.unsent().bytesPerSecond() / 1000 / LEAST_SLICE_BYTES;
-    return LEAST_SLICE_BYTES * Math.clamp(slices, 1, 64);
   }
 
   private void askForTurn(int bytes) {
@@ -241,9 +232,9 @@ public final class TcpRoute<O extends MessageLite, I extends MessageLite> implem
   }
 
   /** Whether the clock has given all the turns that are saved up, and no socket could use them. */
-  private boolean isTcpTooSlow(int turnBytes) {
+  private boolean isTcpTooSlow(TcpTurns turns) {
     return askedTurns == 0
-        && grantedBytes >= Math.min(unwrittenBytes, (long) TURNS * turnBytes)
+        && grantedBytes >= Math.min(unwrittenBytes, turns.aheadBytes())
         && System.nanoTime() - waiting.element().sinceNanos > WAIT_FOR_SOCKET_NANOS;
   }
 

@@ -4,6 +4,7 @@ import static custody.transport.coded.Wan.MS;
 import static custody.transport.coded.Wan.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.knownbug.KnownBug;
 import custody.transport.coded.Wan.End;
 import custody.transport.coded.Wan.Flow;
 import custody.transport.coded.Wan.Wire;
@@ -155,6 +156,25 @@ class OneClockTest {
     wan.run(35 * SECOND);
 
     assertThat(states.percentileMs(100)).isLessThan(40 + 150);
+  }
+
+  @Test
+  @KnownBug(value = "narrow-routes-slow-a-quiet-one", failsWith = "the state's time")
+  void norOneThatHasSentNothing() {
+    Wire narrow = wan.new Wire();
+    narrow.mbit = 4;
+    narrow.behind = uplink;
+    for (int tripMs : List.of(20, 40)) {
+      wan.connect(process, narrow, new Crowd(), wan.new Wire(), tripMs * MS)
+          .sendBacklog(new Flow(), 12 << 20);
+    }
+    End sound = wan.connect(process, uplink, new Crowd(), wan.new Wire(), 80 * MS);
+    wan.run(8 * SECOND);
+    var state = new Flow();
+    sound.send(state, 256 << 10);
+    wan.run(5 * SECOND);
+
+    assertThat(state.percentileMs(100)).as("the state's time").isLessThan(40 + 150);
   }
 
   @ParameterizedTest
