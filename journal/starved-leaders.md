@@ -2,7 +2,7 @@
 
 **Problem.** After [the first round](short-of-cpu.md), `bad-day` still collapsed on 20 cores, and a move still took 37 ms of CPU.
 
-**Result.** In a model of 8 zones the collapse became a slowdown. **At full size it did not: on 20 cores the cluster still collapses, and one run on 32 broke promise 4.** Every figure is from one run, unless it says otherwise.
+**Result.** In a model of 8 zones the collapse became a slowdown. **At full size on 20 cores the cluster still collapses.** On 32 cores its p99 fell from 21 s to 8, but one run on a busy host broke promise 4. Every figure is from one run, unless it says otherwise.
 
 ## Where a move's CPU goes
 
@@ -74,7 +74,18 @@ These ran on 32 cores of another make of processor than the first round's. The c
 | `bad-day --seed 6101` | 7.9, 52.5 | **35.4,** with 48 violations. No payment was doubled, lost or early | 930 |
 | `uneven --seed 9341`, stopped after 21 s of traffic | 0.218, **1.523** | | 248 |
 
-Before any fault the traffic took 21 cores there, where it had taken 16 to 18.
+Before any fault the traffic took 21 cores there, where it had taken 16 to 18 in the first round.
+
+That had no control, so we ran the first 87 s of `bad-day --seed 6101` three times more, in one sitting. Stalls and answers were not checked, and the times leave out moves that were still open.
+
+| Code | Moves done | Handoff p50, p99, s | Rejoining: median, most, s | Zones' restarts, s of compiling | Waited, s |
+| --- | --- | --- | --- | --- | --- |
+| Before, e6120eca | 36,252 | 2.4, 20.9 | 3.3, 10.9 | 260 | 137 |
+| **After** | 41,987 | 1.3, 8.0 | 1.6, 6.6 | 179 | 1 |
+| After, without the longer gap | 40,047 | 1.1, 12.0 | 1.9, 6.0 | 166 | 2 |
+
+So the new code is no worse, and the stall of 35 s probably came from the host. The first row's host was busier too, which overstates the gain. Before the faults all three took 18 to 19 cores.
+The old code made two needless second copies, and the new made none.
 
 **What the model left out.** On 20 cores:
 
