@@ -1,4 +1,4 @@
-# halted-sink-keeps-its-clients
+# A halted sink kept its clients
 
 **Found by** the [tester of delivery](../testers/0.5.0-delivery.md) (a model), in three runs of three.
 
@@ -6,4 +6,4 @@
 
 **Cause.** `SiteNews.nextToAsk` asks only the sites to which the client is connected, and opens another stream only if there is none. A halted sink answers, and does not know its successor.
 
-**Still open.** A site with no stream should also get a turn, at least while the client is connected to no zone. It has no test yet.
+**Fix.** A client with no stream to a zone opens one. `CustodyClientTest.aClientThatCallsOnlyTheSinkAlsoAsksAZoneForNews` failed before that.

@@ -11,7 +11,7 @@ A model tested [delivery](../delivery.md), `job history`, `job skip` and `ledger
 | After `--import-database`, a rejection that its job had already paid again was listed as one that no job could take | The sink ignored that the job's inbox was in doubt |
 | `custody deliver` did not learn of a recovered sink while the old, halted replicas still ran. It did within 2 s once they were stopped | A client asked for news only at sites to which it was connected |
 
-The first three are mended, and their scripts were run again at db4282d7, as was the run with faults, with another seed and 19,861 right payments. The last [is open](../bugs/halted-sink-keeps-its-clients.md).
+The first three are mended, and their scripts were run again at db4282d7, as was the run with faults, with another seed and 19,861 right payments. The last [was mended later](../bugs/halted-sink-keeps-its-clients.md).
 
 ## Tried
 

@@ -41,6 +41,6 @@ export const readSites = (inDetail) =>
 export const readLineage = (job) =>
   /** @type {Promise<Lineage>} */ (get(`lineage?${encodeURIComponent(job)}`, key()));
 
-/** @type {(job: string) => Promise<HistoryRow[]>} */
+/** @type {(job: string) => Promise<HistoryRow[] | string>} */
 export const readHistory = (job) =>
-  /** @type {Promise<HistoryRow[]>} */ (get(`history?${encodeURIComponent(job)}`, key()));
+  /** @type {Promise<HistoryRow[] | string>} */ (get(`history?${encodeURIComponent(job)}`, key()));

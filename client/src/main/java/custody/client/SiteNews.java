@@ -3,6 +3,7 @@ package custody.client;
 import com.google.common.collect.Maps;
 import custody.api.GetSitesRequest;
 import custody.api.Request;
+import custody.api.Shards;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -48,16 +49,18 @@ final class SiteNews {
   }
 
   /**
-   * Any one site may lack the news or hide it, so they take turns. With no stream, it opens one.
+   * Any one site may lack the news or hide it, so they take turns. A halted sink knows nothing of
+   * its successor, so with no stream to a zone it opens one.
    */
   private Optional<String> nextToAsk() {
     List<String> sites = List.copyOf(Maps.filterValues(sessions, Session::isConnected).keySet());
-    if (sites.isEmpty()) {
-      sites =
+    if (sites.stream().allMatch(Shards::isSink)) {
+      List<String> untried =
           client.directory().versions().keySet().stream()
               .filter(it -> !sessions.containsKey(it) && !client.isWrittenOff(it))
               .sorted()
               .toList();
+      sites = untried.isEmpty() ? sites : untried;
     }
     return sites.isEmpty()
         ? Optional.empty()

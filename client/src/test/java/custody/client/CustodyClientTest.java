@@ -106,6 +106,21 @@ class CustodyClientTest {
     assertThat(failure).hasMessageContaining("custody audit");
   }
 
+  /** A halted sink answers, but only a zone knows of the one that has replaced it. */
+  @Test
+  void aClientThatCallsOnlyTheSinkAlsoAsksAZoneForNews() throws InterruptedException {
+    for (String site : List.of("sink", "z01", "z02")) {
+      sites.serve(site, _ -> Reply.newBuilder());
+    }
+
+    await(client.sink().info());
+
+    for (int second = 0; second < 60 && sites.callers.size() == 1; second++) {
+      Thread.sleep(1000);
+    }
+    assertThat(sites.callers).hasSizeGreaterThan(1);
+  }
+
   @Test
   void usesASitesOwnCredentialsOrElseTheFirst() {
     sites.serve("z02", _ -> Reply.newBuilder());

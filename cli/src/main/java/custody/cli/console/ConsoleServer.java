@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import custody.cli.job.HistoryRows;
 import custody.cli.output.Json;
+import custody.client.CustodyException;
 import custody.server.http.HttpCall;
 import custody.server.http.HttpListener;
 import custody.server.http.Response;
@@ -85,11 +86,20 @@ final class ConsoleServer implements AutoCloseable {
         case "/api/key" -> json(pass.key());
         case "/api/overview" -> json(sites.apply(query));
         case "/api/lineage" -> json(lineages.apply(query));
-        case "/api/history" -> json(histories.apply(query));
+        case "/api/history" -> json(historyOrWhyNot(query));
         default -> notFound();
       };
     } catch (RuntimeException e) {
       return Response.error(Status.Code.UNAVAILABLE, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** An auditor may not read it, and a job may be out of reach. Neither is the console's fault. */
+  private Object historyOrWhyNot(String job) {
+    try {
+      return histories.apply(job);
+    } catch (CustodyException e) {
+      return String.valueOf(e.getMessage());
     }
   }
 

@@ -3,6 +3,7 @@ package custody.cli.process;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.VMOption;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.function.LongSupplier;
@@ -45,6 +46,8 @@ final class HeapSize {
 
   private long peakJobBytes;
   private long peakNanos;
+  private long seenCollections = -1;
+  private long collectedHeapBytes;
 
   /** Returns at once. It does nothing with another collector, or if the operator set a share. */
   static void follow(LongSupplier jobBytes) {
@@ -58,6 +61,8 @@ final class HeapSize {
         || jvm.getVMOption(MOST_FREE).getOrigin() != VMOption.Origin.DEFAULT) {
       return;
     }
+    boolean mayCollect =
+        Boolean.parseBoolean(jvm.getVMOption("ExplicitGCInvokesConcurrent").getValue());
     var size = new HeapSize();
     FreeShare inForce = null;
     while (true) {
@@ -71,8 +76,30 @@ final class HeapSize {
         jvm.setVMOption(MOST_FREE, Integer.toString(next.most()));
         jvm.setVMOption(LEAST_FREE, Integer.toString(next.least()));
       }
+      if (mayCollect
+          && size.hasGrownUncollected(Runtime.getRuntime().totalMemory(), collections())) {
+        System.gc();
+      }
       Uninterruptibles.sleepUninterruptibly(LOOK_EVERY);
     }
+  }
+
+  private static long collections() {
+    return ManagementFactory.getGarbageCollectorMXBeans().stream()
+        .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+        .sum();
+  }
+
+  /**
+   * After marking, G1 collects only once the young generation is full. Large states bypass that, so
+   * their garbage can grow the heap without limit.
+   */
+  boolean hasGrownUncollected(long heapBytes, long collections) {
+    if (collections != seenCollections) {
+      seenCollections = collections;
+      collectedHeapBytes = heapBytes;
+    }
+    return heapBytes - collectedHeapBytes > Math.max(32 * MIB, collectedHeapBytes / 8);
   }
 
   /** Below the target, even a full heap grows no further than that, and none shrinks. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import custody.api.ListPaymentsRequest;
 import custody.api.Payment;
+import custody.api.PaymentIds;
 import custody.api.RecordType;
 import custody.api.Request;
 import custody.cli.local.PaymentCheck;
@@ -116,7 +117,7 @@ class OffsiteLogIT {
     for (boolean more = true; more; ) {
       var list = ListPaymentsRequest.newBuilder().setAfter(after + payments.size());
       var page = shard.read(Request.newBuilder().setListPayments(list).build()).getListPayments();
-      payments.addAll(page.getPaymentsList());
+      page.getPaymentsList().stream().map(PaymentIds::addedTo).forEach(payments::add);
       more = page.getNext() != 0;
     }
     return payments;

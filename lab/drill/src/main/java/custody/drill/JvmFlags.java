@@ -26,7 +26,7 @@ final class JvmFlags {
   private static final String NODE_HEAP =
       """
       -Xms160m -XX:G1HeapRegionSize=1m -XX:G1NewSizePercent=15 -XX:G1MaxNewSizePercent=40
-      -XX:G1ReservePercent=15 -XX:MaxGCPauseMillis=30
+      -XX:G1ReservePercent=15 -XX:MaxGCPauseMillis=30 -XX:+ExplicitGCInvokesConcurrent
       -XX:G1MixedGCCountTarget=2 -XX:G1OldCSetRegionThresholdPercent=40
       """;
 
