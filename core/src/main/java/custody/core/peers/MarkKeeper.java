@@ -6,6 +6,7 @@ import custody.api.NewestMark;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.core.Feature;
+import custody.core.Store;
 import custody.core.log.Command;
 import custody.core.log.KeepMark;
 import custody.core.term.Term;
@@ -118,7 +119,8 @@ final class MarkKeeper {
             term.state().format().has(Feature.MARKS_BY_SOURCE) ? others : others.subList(0, 2),
             Comparator.comparingLong(it -> it.source.equals(source) ? -1 : it.mark.getPosition()));
     if (mark.getPosition() > place.mark.getPosition()) {
-      place.mark = mark;
+      // As parsed, it shares the bytes of its report, which may have a state of 4 MiB.
+      place.mark = Store.parse(mark.toByteString(), Mark.parser());
       place.source = source;
     }
     return Optional.of(place);

@@ -27,7 +27,7 @@ final class JvmFlags {
       """
       -Xms160m -XX:G1HeapRegionSize=1m -XX:G1NewSizePercent=15 -XX:G1MaxNewSizePercent=40
       -XX:G1ReservePercent=15 -XX:MaxGCPauseMillis=30 -XX:+ExplicitGCInvokesConcurrent
-      -XX:G1MixedGCCountTarget=2 -XX:G1OldCSetRegionThresholdPercent=40
+      -XX:G1MixedGCCountTarget=2 -XX:G1OldCSetRegionThresholdPercent=40 -XX:MaxTenuringThreshold=2
       """;
 
   private static final String SINK_HEAP =

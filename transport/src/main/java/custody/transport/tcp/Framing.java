@@ -2,12 +2,15 @@ package custody.transport.tcp;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.MethodDescriptor.Marshaller;
 import io.grpc.MethodDescriptor.PrototypeMarshaller;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
@@ -51,7 +54,13 @@ abstract class Framing extends ChannelInboundHandlerAdapter {
   static <M> M parse(ByteBuf bytes, Marshaller<M> marshaller)
       throws InvalidProtocolBufferException {
     var prototype = (MessageLite) ((PrototypeMarshaller<M>) marshaller).getMessagePrototype();
-    return (M) requireNonNull(prototype).getParserForType().parseFrom(bytes.nioBuffer());
+    // A parser would copy a direct buffer whole, and then each state again.
+    CodedInputStream in =
+        UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(bytes)).newCodedInput();
+    in.enableAliasing(true);
+    M message = (M) requireNonNull(prototype).getParserForType().parseFrom(in);
+    in.checkLastTagWas(0);
+    return message;
   }
 
   static void require(boolean holds, String otherwise) throws IOException {
