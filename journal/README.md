@@ -97,6 +97,7 @@ Each note records one design decision: the problem, the options with their numbe
 | [deciding-a-write-off](deciding-a-write-off.md) | Making a write-off's list exact |
 | [restored-zones](restored-zones.md) | How a zone notices that it was restored. **Superseded** in part by [silent-zones](silent-zones.md) |
 | [silent-zones](silent-zones.md) | Why a restored zone signs nothing |
+| [revoked-keys](revoked-keys.md) | Why a record that the sink has taken outlasts a revocation |
 | [recovering-a-zone](recovering-a-zone.md) | Getting a restored zone's jobs to pay again |
 | [recovery-claims](recovery-claims.md) | Why a zone signs its claim to be recovering |
 | [marks](marks.md) | How a restored sink is noticed. **Superseded** in part by [cold-start-gate](cold-start-gate.md) |
@@ -127,6 +128,7 @@ Each note records one design decision: the problem, the options with their numbe
 | [full-size](full-size.md) | Forty zones on one machine, from cold |
 | [overload](overload.md) | Refusing a flood quickly. **Superseded** in part by [runs](runs.md) |
 | [short-of-cpu](short-of-cpu.md) | The loop that made a busy machine collapse |
+| [starved-leaders](starved-leaders.md) | What a leader does while it is starved, and cheaper restarts |
 | [two-cores](two-cores.md) | Restarting on two cores |
 | [putting-off-optimizing](putting-off-optimizing.md) | Making the JVM's compiler wait. It is not in the product |
 | [collectors](collectors.md) | The garbage collector and its flags |
@@ -138,6 +140,9 @@ Each note records one design decision: the problem, the options with their numbe
 | Note | Subject |
 | --- | --- |
 | [health](health.md) | One verdict on health for `status`, the console and the alerts |
+| [leading-the-way](leading-the-way.md) | How `status` leads an operator through a lost site |
+| [senders](senders.md) | A role that may only send, and protection through maintenance |
+| [spreading-descriptions](spreading-descriptions.md) | How signed descriptions reach workers and clients |
 | [console](console.md) | Where the console runs, and what it shows |
 | [import](import.md) | Importing millions of jobs |
 | [stated-counts](stated-counts.md) | Why a file's owner states its count |

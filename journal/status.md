@@ -1,70 +1,67 @@
 # Status of 0.5.0
 
-Format 7 is open. [Where the time goes](where-the-time-goes.md) has the main job at full size. All testers and second readers are models.
+Format 7 is open. [Where the time goes](where-the-time-goes.md) has the main job at full size, and [the index](README.md) every decision. All testers and second readers are models.
 
 ## Open: money, answers or data
 
-The README's known issues have every open bug. These come first.
+The README's known issues have every open bug with a known cause.
 
-| Bug | Shown by | Harm |
-| --- | --- | --- |
-| [takeover-from-a-lost-jobs-copy](bugs/takeover-from-a-lost-jobs-copy.md) | A script | After a zone and the sink both lose a Create, a new job with that id can make the old one's payments |
-| [first-state-is-not-believed](bugs/first-state-is-not-believed.md) | One seed in 6,000 | `zone recover` lists a job from before format 7 as lost, though a zone has its first state |
-| [revocation-breaks-a-recovered-zones-lineages](bugs/revocation-breaks-a-recovered-zones-lineages.md) | Real processes. It has no test | Lineages stop verifying, which breaks promise 3 |
-| [snapshot-with-new-keys-misses-its-restore](bugs/snapshot-with-new-keys-misses-its-restore.md) | A script. It came with [the rule for retiring keys](retiring-keys.md) | The zone never finds out, and keeps its old policy |
-| [old-leader-trusts-a-new-worker](bugs/old-leader-trusts-a-new-worker.md) | Real processes. It came with [canaries](canaries.md) | In mid-upgrade, a drain stops all its jobs on a broken worker, and exits with 0 |
-| "Revoked hop" and "Forgotten Seal" | Scripts | A job stops for good, or cannot be retired |
-| [import-pays-a-lettered-trailer](bugs/import-pays-a-lettered-trailer.md) | Generated files | With no `--count`, a plausible row that is no job still pays |
-
-Four of these are records under revoked or replaced keys that a restored zone forgot. Look for one rule.
+- [With no `--count`](bugs/import-pays-a-lettered-trailer.md), an import can pay a plausible row that is no job. Only a count can tell.
+- Restores with `offsite=none`, or back to 0.3.1, can pay twice.
+- `status` does not count the bank's answers in a stranded job's inbox. For a lost zone, its count of copies is only an upper bound.
+- **A new cost:** [a record that only the sink vouches for](revoked-keys.md) now verifies, with a mark. So a thief of revoked keys could forge marked history with the sink's help.
 
 ## What stands
 
 | Work | State |
 | --- | --- |
-| [A restored zone signs nothing](silent-zones.md), [canaries](canaries.md), typed causes, invariants, [names](names.md) | Landed. Together the first two removed about 460 lines, where we wanted 1,000, and fixes have added more. Canaries can stop eight jobs on a broken worker, or all live ones |
-| [Purge slots](purge-slots.md), [Seals that log only a hash](unstored-seals.md) | Landed. Replicas write 4.8 bytes a byte, from 7.4 |
-| [Sending states ahead](send-ahead.md) | Landed, over the UDP link. Large states stop less, and no drain is faster. Its list says what is left |
-| [The collector's flags](collectors.md) | A roomier heap broke the floor for memory, so zones' replicas have their old flags. Drills now use those, and **no drain has been timed with them and the new code** |
-| The cold drain of small jobs | [A third slower](collectors.md#the-cold-drain-and-a-leaders-death), at 3.4 to 3.7 s. The drill's change of collector may be why |
-| One estimate for the uplink; a cheaper job; takeovers' floors | Not begun |
-| [Overload](short-of-cpu.md) | The loop is named and weakened. `bad-day` stalled for 9.0 s on 32 cores, in one run, and still collapses on 20. A flood at three times capacity got 70% of the peak, in one run |
-| Delivery to the bank; the operator's features; the short manual | Not begun |
-
-The million-job drain took 263 s before this work, and 213 and 169 s after it, on machines of different speeds. The limit is 137 s. One UDP thread at the sender stands in the way, at 87 to 94% busy.
-It misses the floors for stops (251 ms over), other moves (215) and the latest payment (1.06 s). A takeover stalls its standbys' moves for 14 s.
+| The million-job drain | 152 and 154 s through 1 Gbit/s, or 90% of it. With no cap, 65 s. **Missed:** stops (568 and 622 ms over), other moves (697), the latest payment (1.9 s) and CPU (170 ns a byte). Both runs had [a starved receiver](bugs/drain-crowds-a-starved-receiver.md) |
+| A fifth, on one machine | No floor is shown to hold. The only run was on a starved host, and filled 37%. [The likely cause](one-clock.md) was fixed afterwards, and is only simulated |
+| The million-job takeover | 40 s, with other moves at 742 ms. Both floors hold, in one run |
+| [The cold drain](cost-of-a-job.md) | 1.15 times as fast as etcd, where the floor is 2. A leader with 50,000 jobs peaks at 521 MiB, where it is 512 |
+| A dead worker | Its floor of 12 s for 500,000 jobs is probably still missed |
+| [Overload](starved-leaders.md) | **Not cured.** `bad-day` collapses on 20 cores. On 32 it stalled for 35 s on a starved host, and looked better than before on a quiet one. A move's CPU is unchanged. A flood gets 88% of the peak |
+| [Delivery to the bank](delivery.md), [jobs' history](job-history.md) | Landed and tested. p99 is 260 ms at 20,000 a second, with no link delay. The outage of ten minutes ran only at 2,000 a second |
+| [Lost sites](leading-the-way.md), [senders](senders.md), [spreading descriptions](spreading-descriptions.md), [the chart](image-and-chart.md) | Landed. A tester met wrong turns, which were mended, and no new one has tried since. The chart was read by no tester |
+| The simpler rules | About 460 lines went, where we wanted 1,000 |
+| The short manual; the README's one screen | Not begun. The changelog is cut, and the journal has its index |
 
 ## Next
 
-1. The bugs above. Then 20,000 seeds on one commit.
-2. The scripts of known and earlier bugs, with their controls, and `drain-storm`. drain-sends-jobs-to-a-broken-worker now fails, since a canary stops. Four need `ledger init-archive DIR`: hung-archive-is-never-read-again, replay-from-archive-stalls-upgraded-jobs, future-payment-blocks-archive and archive-ignores-its-limit-after-a-failed-run.
-3. The check of promises from a record of requests. It has not run with format 7.
-4. A second carrier, or more threads, for states. Then small states' stops.
+1. Time the drain at a fifth, and the cold drain, on quiet cores. [The heap's flags and two limits](bugs/large-states-outlive-their-moves.md) changed after every timing above.
+2. The starved receiver. Then the table again, with the sick zone.
+3. 20,000 seeds on one commit. The check of promises from a record of requests, which has never run with format 7.
+4. The scripts of known and earlier bugs, with their controls, and `drain-storm`. drain-sends-jobs-to-a-broken-worker fails, since a canary stops. Four need `ledger init-archive DIR`: hung-archive-is-never-read-again, replay-from-archive-stalls-upgraded-jobs, future-payment-blocks-archive and archive-ignores-its-limit-after-a-failed-run.
+5. On 20 cores, UDP threads take 2.7 cores for 100 moves a second. Handshakes and redials are the suspects.
+6. A unit and a chart entry for `custody deliver`, which also needs the sink operator's certificate today.
+7. Second readers for [these tests](changed-tests/0.5.0-scripted-sites.md), and for `RunbookIT.aJobIsDisputed` and `ExportIT`.
 
 ## In this history, but not in this tree
 
 | Commit | What |
 | --- | --- |
-| d5016d56 | States go ahead over TCP, at a rate that it is told. Unmeasured |
 | e93f1769 | A killed command's waiting changes are dropped at once. Untested |
 | 2cbce440 | Rehearsals with no memory, which lost to canaries |
-| 1af35371, 1d1fe2fd | Scripts that measure overload and drains |
+| 1af35371, 1d1fe2fd, 5c68ff7c, 4f7fcfae | Scripts that measure overload and drains |
+| f41b6b34, 699ef36c | Trials for the cold drain |
 
 ## Where we differ from the plan
 
 - The sink takes retired keys from a zone only while its recovery is *searching*, and not whenever it is restored.
-- Two fixes to the clocks, df634b08 and a03a9d3c, are in no model. They were only read.
-- When a zone and the sink both lose a record, seeds excuse what [the promises](../docs/promises.md#after-a-zone-is-restored) now list for that case.
-- The late payments of uneven traffic did not show in `uneven`. Jobs that step faster than their round trip to the sink give the same pattern, but that is not confirmed as the cause.
+- Two fixes to the clocks, df634b08 and a03a9d3c, and the rule for revoked keys are in no model.
+- When a zone and the sink both lose a record, seeds excuse what [the promises](../docs/promises.md#after-a-zone-is-restored) list for that case.
+- Limits on states follow the heap or are constants, and do not follow the rate. The pace has 59 constants, where it had 57.
+- The late payments of uneven traffic did not show in `uneven`. Very fast jobs give the same pattern, but that is not confirmed as the cause.
 
 ## Leads
 
-- At 1 Mbit/s, a drain with states of 4 MiB gave up once in two runs. Going ahead may waste its patience.
-- A machine that vanished with a worker made payments 18 s late.
-- A drain blames the link when its own UDP thread is full.
-- On starved cores, `ImportIT`'s import once fell from 2,000 jobs a second to 200, and `RollingUpgradeIT` had a step 2.5 s late. Neither has been repeated or traced.
-- The planted bug sink-serves-with-no-log rests on few seeds, and was missed once as seeds changed.
+- A route of 340 ms once stayed near 2 Mbit/s for 12 s after its uplink widened.
+- With a backlog of 4.6 million payments, one read of the sink timed out in each of three runs.
+- In a draft of `evenIfTheZoneIsLost…`, an extra cut made a takeover's order return no absence. It was not traced.
+- A drill does not wait for reassigned jobs with a period of exactly 60 s, and then reports `HELD_JOB_PAYS`.
+- On starved cores, `RollingUpgradeIT` once had a step 2.5 s late.
+- The planted bug sink-serves-with-no-log rests on few seeds.
 
 ## No tester has tried
 
-[The testers' notes](testers) have each list. The main gaps: drains of live jobs, versions and the Node worker to a broken worker; sending ahead beside restores, full disks or its limits; the sink's newest fixes on real processes; gathering commands when short of CPU; takeovers with several shards, or without an order; Amazon's S3.
+[The testers' notes](testers) have each list. The main gaps: delivery with several shards or through a takeover; a drain to 39 receivers, or over a real network card; drains of live jobs to a broken worker; a starved leader's gathering; takeovers with several shards; Amazon's S3.

@@ -3,7 +3,37 @@
 The main job at full size: a zone of a million jobs and 17 GB is drained through 1 Gbit/s, while all jobs pay and 30,000 other moves a minute go on.
 Make this table again after each big change. [The benchmarks' page](../lab/benchmarks/README.md#where-the-time-went) has the commands, and defines the phases.
 
-## The table
+## The newest table
+
+These runs have [one pace](one-clock.md), [the TCP carrier](tcp-carrier.md) and the launcher's flags. The two builds differ little on this path. Each kept its promises. Pairs are p50 / p99, in ms over the links' delay. The limit is 137 s.
+
+| | [0902cce4](time-tables/drain-0902cce4.md) | [c8a08e60](time-tables/drain-c8a08e60.md) |
+| --- | --- | --- |
+| Time, s. The floor is 200, and the target 150 | 151.8 | 153.5 |
+| Share of the uplink that states filled, % | 90.4 | 89.4 |
+| Half of the receivers' workers had finished; 90%; the last, s | 150.3; 151.6; 151.7 | 152.3; 153.3; 153.3 |
+| Half of the jobs had started again; 90%, s | 70; 125 | 65; 120 |
+| A job's *stop*; *seal*; *certify* | 10 / 124; 7 / 30; 1 / 11 | 11 / 91; 8 / 47; 1 / 17 |
+| *cross*; *start* | 18 / 309; 25 / 310 | 18 / 325; 16 / 264 |
+| All that a job is stopped. The floor is 200 at p99 | 76 / **568** | 63 / **622** |
+| Its p99 for each receiver | **285, 417, 698, 224** | **202, 848,** 171, **223** |
+| CPU that the host withheld from each receiver's leader, cores of 6 | 0.3, 0.8, 1.6, 0.1 | 0.3, 1.6, 0.1, 0.4 |
+| Other moves' p99. The floor is 150 | **697** | **698** |
+| Latest payment, s. The floor is 1 | **1.37** | **1.86** |
+| The sending leader: idle; its UDP thread ran; its TCP thread, % | 59; 34; 23 | 52; 36; 25 |
+| CPU of the sender's three replicas, ns a byte | 24 | 25 |
+| CPU of all processes, with payments and other moves, ns a byte. The floor is 50 | **178** | **170** |
+
+**The link is now the limit, and no thread of the sender is near full.** The states need 137 s, and TCP's headers and resends, Seals and payments take most of the rest. With no cap, [8ebfd4d8 took 65 s](time-tables/no-cap-8ebfd4d8.md).
+
+**The tail of the stops is worse than before, and in both runs it follows the receiver whose host withheld the most CPU.** A drain [does not spare such a receiver](bugs/drain-crowds-a-starved-receiver.md). No run had four sound receivers, so we cannot say how much of the rise is the new code's.
+
+**The takeover** of [0902cce4](time-tables/takeover-0902cce4.md) took 40.1 s, from 68.9. The standbys' own moves had a p99 of 742 ms, from 14 s, and no leader changed. Half of the jobs had started by 17 s, and 90% by 30. The busiest threads were the sink's reader, at 62%, and the standbys' state and reader threads, which also waited for a core a fifth of the time.
+
+The first drain and the takeover ran at the same time, on separate machines, with `--seconds 220` and 170. The second drain had 180. These machines pass TCP in segments of 60 KB, which flatters it. The sick zone was not run again.
+[The heap's flags and two limits](bugs/large-states-outlive-their-moves.md) changed after these runs.
+
+## The earlier table
 
 Each column is one run on 19 machines, and links to all of its figures. Every run kept its promises. Pairs of times are p50 / p99, in ms over the links' delay.
 
@@ -49,7 +79,7 @@ So the floor of 200 s holds on the faster of these machines, and was missed on t
 
 What sending ahead did change is the stop of large states, which fell to about 50 ms at the median and under 200 at p99. States of up to 2 KiB now set the p99, at 270 to 293 ms.
 
-### What to fix next
+### What we chose to fix next
 
 1. **The uneven spread** below, which came with sending ahead.
 2. The UDP thread. Only a second carrier or more threads can pass 1 Gbit/s.

@@ -23,8 +23,8 @@ public final class AheadIntake {
   /** Of one sender, on disk. Most of a second of 10 Gbit/s. */
   static final int MOST_WAITING_BYTES = 1 << 30;
 
-  /** What all senders have on its way to the log may take one part in so many of the memory. */
-  private static final int MEMORY_PER_ARRIVING = 16;
+  /** Of all senders, on their way to the log. They are on the heap. */
+  private static final int MOST_ARRIVING_BYTES = 64 << 20;
 
   private final Term term;
   private final Arrivals arrivals;
@@ -103,7 +103,7 @@ public final class AheadIntake {
   public void receive(String zone, StatesAhead states, Arrivals.Answerer answerer) {
     if (!isWellFormed(states)) {
       answerer.refuse(Refused.invalid("these are not states that may be sent ahead"));
-    } else if (arrivingBytes >= term.host().memoryBytes() / MEMORY_PER_ARRIVING
+    } else if (arrivingBytes >= MOST_ARRIVING_BYTES
         || term.state().aheadStates().bytesFrom(zone) >= MOST_WAITING_BYTES) {
       answerer.refuse(Refused.overloaded("states that were sent ahead are waiting"));
     } else {

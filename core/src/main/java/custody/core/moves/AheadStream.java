@@ -57,7 +57,7 @@ final class AheadStream {
   private final Peeks peeks;
   private final UnstoredStates unstored;
   private final Neighbour neighbour;
-  private final Window window;
+  private final Window window = new Window(LEAST_WINDOW_BYTES, FIRST_WINDOW_BYTES, QUEUE_MS);
 
   /** Every batch that has moves left, and those of them that wait for the link or for Seals. */
   private final SequencedSet<AheadBatch> open = new LinkedHashSet<>();
@@ -81,8 +81,6 @@ final class AheadStream {
     this.peeks = peeks;
     this.unstored = unstored;
     this.neighbour = neighbour;
-    window =
-        new Window(LEAST_WINDOW_BYTES, FIRST_WINDOW_BYTES, term.host().memoryBytes() / 8, QUEUE_MS);
   }
 
   /** Whether the move should go this way. Memory that other routes keep is not waited for. */

@@ -11,17 +11,11 @@ final class Window {
 
   private final int leastBytes;
   private final int firstBytes;
-  private final long mostBytes;
   private final int queueMs;
   private double bytes;
 
   /** {@code queueMs} is how much longer than it must a run may take. */
   Window(int leastBytes, int firstBytes, int queueMs) {
-    this(leastBytes, firstBytes, MOST_BYTES, queueMs);
-  }
-
-  Window(int leastBytes, int firstBytes, long mostBytes, int queueMs) {
-    this.mostBytes = mostBytes;
     this.leastBytes = leastBytes;
     this.firstBytes = firstBytes;
     this.bytes = firstBytes;
@@ -52,6 +46,6 @@ final class Window {
         queuedMs <= queueMs
             ? Math.min(queueMs / queuedMs, MOST_GROWTH)
             : (double) (leastMs + queueMs) / tookMs;
-    bytes = Math.clamp(bytes + (growth - 1) * runBytes, leastBytes, (double) mostBytes);
+    bytes = Math.clamp(bytes + (growth - 1) * runBytes, leastBytes, MOST_BYTES);
   }
 }
