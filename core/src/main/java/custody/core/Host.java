@@ -44,6 +44,15 @@ public interface Host {
   default void askForTurnAfter(long ms) {}
 
   /**
+   * Runs a few milliseconds of a backlog's work when no input waits, so that no move queues behind
+   * more than that. Slices keep their order, and end with the term. The caller bounds how many
+   * wait. A host in which work takes no time runs it at once.
+   */
+  default void inSpareTime(Runnable slice) {
+    slice.run();
+  }
+
+  /**
    * Runs slow work on another thread, and then what it returns on this one, unless the leader has
    * been deposed. A host that has no other thread does both at once.
    */

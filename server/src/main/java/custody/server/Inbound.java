@@ -69,7 +69,7 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
       Predicate<I> isUnparsed,
       BiFunction<LeaderTerm, Consumer<O>, Handler<I>> newHandler) {
     this.stateMachine = stateMachine;
-    this.events = new OneAtATime(stateMachine.loop());
+    this.events = new OneAtATime(stateMachine.loop(), System::nanoTime);
     this.call = call;
     this.heartbeat = heartbeat;
     this.isUnparsed = isUnparsed;

@@ -203,7 +203,16 @@ final class LeaderTerm implements Host, Loop.Chores {
 
   @Override
   public void askForTurn() {
-    loop.execute(() -> {});
+    loop.askForTurn();
+  }
+
+  @Override
+  public void inSpareTime(Runnable slice) {
+    loop.inSpareTime(() -> {
+      if (!over) {
+        slice.run();
+      }
+    });
   }
 
   @Override

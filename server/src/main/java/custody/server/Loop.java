@@ -10,6 +10,7 @@ import custody.transport.Network;
 import io.netty.channel.EventLoop;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * Runs a replica's TCP sockets, Raft and state. The state's work is done in turns, one at a time:
  * whatever has arrived, and then a flush. Usually one thread does it all, and serves sockets and
  * Raft between turns, so that a lone move wakes no other. While the state is {@linkplain Busyness
- * busy}, its turns have a second thread.
+ * busy}, its turns have a second thread. Backlogs are worked off {@linkplain #inSpareTime in the
+ * turns that have no input}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A turn reports its own failure.
 final class Loop implements Executor, AutoCloseable {
@@ -35,6 +37,12 @@ final class Loop implements Executor, AutoCloseable {
 
   /** A turn's output is sent after this long, even if more input is waiting. */
   private static final long TURN_NANOS = MILLISECONDS.toNanos(2);
+
+  /** Input that never pauses leaves backlogs one turn in so many. */
+  static final int MOST_TURNS_WITHOUT_SPARE_WORK = 16;
+
+  /** A task that only causes a turn, and does not count as input. */
+  private static final Runnable NO_INPUT = () -> {};
 
   /** Raft waits for a turn that takes this long, so that a replica which hangs falls silent. */
   private static final int HUNG_MS = 100;
@@ -64,9 +72,11 @@ final class Loop implements Executor, AutoCloseable {
   private final Busyness busyness;
   private final Lock inTurn = new ReentrantLock(/* fair= */ true);
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> spareWork = new ArrayDeque<>();
   private final AtomicBoolean turnIsDue = new AtomicBoolean();
   private final Consumer<Throwable> onFailure;
   private @Nullable Chores chores;
+  private int turnsWithoutSpareWork;
   private boolean isTickDue;
   private boolean isAlarmSet;
   private volatile boolean isOnSecond;
@@ -122,6 +132,16 @@ final class Loop implements Executor, AutoCloseable {
     }
   }
 
+  /** From any thread. */
+  void askForTurn() {
+    execute(NO_INPUT);
+  }
+
+  /** Runs a slice of a backlog once all input has been taken and flushed. Call in a turn. */
+  void inSpareTime(Runnable slice) {
+    spareWork.add(slice);
+  }
+
   /** Once this returns, no turn runs beside Raft's tasks, so one of those may close the state. */
   void keepToOneThread() {
     mayUseSecond = false;
@@ -147,12 +167,17 @@ final class Loop implements Executor, AutoCloseable {
       long began = System.nanoTime();
       turnBeganNanos = began;
       busyness.beforeTurn(began);
-      Runnable task;
-      while (!closed && System.nanoTime() - began < TURN_NANOS && (task = tasks.poll()) != null) {
-        task.run();
+      boolean hadInput = runTasks(began + TURN_NANOS);
+      if (!closed
+          && !spareWork.isEmpty()
+          && (!hadInput || ++turnsWithoutSpareWork >= MOST_TURNS_WITHOUT_SPARE_WORK)) {
+        doSpareWork(began + TURN_NANOS);
       }
       if (!closed && chores != null) {
         doChores(chores);
+      }
+      if (!spareWork.isEmpty()) {
+        askForTurn();
       }
       busyness.afterTurn(System.nanoTime());
       chooseThread();
@@ -171,6 +196,25 @@ final class Loop implements Executor, AutoCloseable {
         thread.schedule(this::turn, 0, NANOSECONDS);
       }
     }
+  }
+
+  /** Returns whether any was input. */
+  @SuppressWarnings("ReferenceEquality") // It is a marker.
+  private boolean runTasks(long untilNanos) {
+    boolean hadInput = false;
+    Runnable task;
+    while (!closed && System.nanoTime() - untilNanos < 0 && (task = tasks.poll()) != null) {
+      task.run();
+      hadInput |= task != NO_INPUT;
+    }
+    return hadInput;
+  }
+
+  private void doSpareWork(long untilNanos) {
+    turnsWithoutSpareWork = 0;
+    do {
+      spareWork.remove().run();
+    } while (!spareWork.isEmpty() && tasks.isEmpty() && System.nanoTime() - untilNanos < 0);
   }
 
   private void chooseThread() {

@@ -200,6 +200,11 @@ final class ZoneWiring implements ZoneHost {
   }
 
   @Override
+  public void inSpareTime(Runnable slice) {
+    host.inSpareTime(slice);
+  }
+
+  @Override
   public void askForTurnAfter(long ms) {
     host.askForTurnAfter(ms);
   }

@@ -6,6 +6,7 @@ import custody.api.Head;
 import custody.api.JobCopy;
 import custody.api.Limits;
 import custody.core.Sidework;
+import custody.core.SpareWork;
 import custody.core.log.Command;
 import custody.core.log.StoreCopies;
 import custody.core.moves.Arrivals;
@@ -33,6 +34,7 @@ final class CopyLog {
   private final Arrivals arrivals;
   private final Queue<Batch> waiting = new ArrayDeque<>();
   private final Supplier<Long> leader;
+  private final SpareWork proposing;
   private long proposedBytes;
 
   private final class Batch {
@@ -102,6 +104,7 @@ final class CopyLog {
   CopyLog(Term term, Arrivals arrivals) {
     this.term = term;
     this.arrivals = arrivals;
+    this.proposing = new SpareWork(term.host(), this::proposeSome);
     this.leader =
         Suppliers.memoize(
             () -> term.host().randomBytes(Long.BYTES).asReadOnlyByteBuffer().getLong());
@@ -139,7 +142,17 @@ final class CopyLog {
   }
 
   void flush() {
-    while (!waiting.isEmpty() && proposedBytes < PROPOSED_BYTES) {
+    if (mayPropose()) {
+      proposing.request();
+    }
+  }
+
+  private boolean mayPropose() {
+    return !waiting.isEmpty() && proposedBytes < PROPOSED_BYTES;
+  }
+
+  private void proposeSome() {
+    while (mayPropose()) {
       Batch batch = waiting.remove();
       proposedBytes += batch.bytes();
       batch.judgeInTurn();

@@ -5,6 +5,7 @@ import custody.api.CopyCall;
 import custody.api.Limits;
 import custody.api.PeerAnswer;
 import custody.api.Reply;
+import custody.core.SpareWork;
 import custody.core.moves.Arrivals;
 import custody.core.moves.Fences;
 import custody.core.peers.Neighbours;
@@ -33,6 +34,8 @@ public final class Standbys {
   private final Fetcher fetcher;
   private final Giver giver;
   private final ProtectionView protection;
+  private final SpareWork copying;
+  private final SpareWork erasing;
 
   public Standbys(
       Term term, Neighbours neighbours, SinkLinks sink, Arrivals arrivals, RestoreCheck restores) {
@@ -51,6 +54,8 @@ public final class Standbys {
     fetcher = new Fetcher(term, neighbours, questions, log);
     giver = new Giver(term, questions);
     protection = new ProtectionView(term, sink, choices, copier);
+    copying = new SpareWork(term.host(), copier::tick);
+    erasing = new SpareWork(term.host(), this::reviewCopies);
   }
 
   public ProtectionView protection() {
@@ -150,14 +155,23 @@ public final class Standbys {
   public void tick() {
     questions.tick();
     if (hasNote()) {
-      copier.tick();
+      copying.request();
       reminders.tick();
       losses.tick();
     }
     fetcher.tick();
+    if (term.state().copies().isEmpty()) {
+      // There is next to nothing to do, which does not repay another turn.
+      reviewCopies();
+    } else {
+      erasing.request();
+    }
+    protection.tick();
+  }
+
+  private void reviewCopies() {
     sweep.tick();
     eraser.tick();
-    protection.tick();
   }
 
   public void flush() {

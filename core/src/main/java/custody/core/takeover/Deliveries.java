@@ -68,19 +68,21 @@ final class Deliveries {
                 .addBundles(term.state().archive().prove(certificate, leaves));
         calls.ask(
             Request.newBuilder().setAdvance(advance),
-            reply -> {
-              onReply(batch, reply.getAdvance());
-              onBehind.accept(
-                  reply.getAdvance().getJobsList().stream()
-                      .filter(it -> it.getResult() == Advanced.Result.BEHIND)
-                      .map(Advanced::getJob)
-                      .toList());
-            });
+            reply -> term.host().inSpareTime(() -> onReply(batch, reply.getAdvance(), onBehind)));
       }
     }
   }
 
-  private void onReply(TakeoverBatch batch, AdvanceReply reply) {
+  private void onReply(TakeoverBatch batch, AdvanceReply reply, Consumer<List<String>> onBehind) {
+    settle(batch, reply);
+    onBehind.accept(
+        reply.getJobsList().stream()
+            .filter(it -> it.getResult() == Advanced.Result.BEHIND)
+            .map(Advanced::getJob)
+            .toList());
+  }
+
+  private void settle(TakeoverBatch batch, AdvanceReply reply) {
     var answers = new HashMap<ByteString, Advanced>();
     reply.getJobsList().forEach(answer -> answers.put(answer.getHash(), answer));
     var settle = SettleTakeovers.newBuilder().setBatch(batch.getNumber());

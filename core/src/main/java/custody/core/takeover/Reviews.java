@@ -53,11 +53,11 @@ final class Reviews {
   void review(List<SinkJob> jobs, Consumer<Review> done) {
     underWay++;
     var review = new Review(context);
-    review.run(
-        jobs,
+    Runnable end =
         () -> {
           underWay--;
           done.accept(review);
-        });
+        };
+    context.term().host().inSpareTime(() -> review.run(jobs, end));
   }
 }

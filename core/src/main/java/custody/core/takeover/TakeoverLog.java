@@ -42,7 +42,7 @@ final class TakeoverLog {
             Command.newBuilder().setTakeover(next.step()),
             _ -> {
               proposed--;
-              proposeNext();
+              term.host().inSpareTime(this::proposeNext);
               next.onApplied().run();
             });
   }

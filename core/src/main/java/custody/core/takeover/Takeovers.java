@@ -4,6 +4,7 @@ import custody.api.Limits;
 import custody.api.Reply;
 import custody.api.ReviewMoves;
 import custody.core.Feature;
+import custody.core.SpareWork;
 import custody.core.moves.Arrivals;
 import custody.core.moves.Moves;
 import custody.core.peers.Neighbours;
@@ -34,6 +35,7 @@ public final class Takeovers {
   private final SinkLinks sink;
   private final Set<String> proposed = new HashSet<>();
   private final List<AtShard> shards = new ArrayList<>();
+  private final SpareWork work;
 
   /** {@code fetch} asks the other zones for the states of some jobs, and logs them as copies. */
   public Takeovers(
@@ -45,6 +47,7 @@ public final class Takeovers {
       Consumer<List<String>> fetch) {
     this.term = term;
     this.sink = sink;
+    this.work = new SpareWork(term.host(), this::work);
     var log = new TakeoverLog(term);
     for (SinkLink link : sink.all()) {
       Predicate<String> isOfShard = job -> sink.shards().indexOf(job) == link.shard();
@@ -102,6 +105,15 @@ public final class Takeovers {
   }
 
   public void tick() {
+    if (sink.all().stream().allMatch(link -> link.absences().isEmpty())) {
+      // There is next to nothing to do, which does not repay another turn.
+      work();
+    } else {
+      work.request();
+    }
+  }
+
+  private void work() {
     for (AtShard shard : shards) {
       if (canWork(shard)) {
         shard.calls().tick();

@@ -1,11 +1,13 @@
 package custody.core.workers;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import custody.api.JobReport;
 import custody.api.Order;
 import custody.api.RecordType;
 import custody.api.Start;
 import custody.api.Stop;
+import custody.core.SpareWork;
 import custody.core.Store;
 import custody.core.log.Command;
 import custody.core.log.Quarantine;
@@ -19,11 +21,13 @@ import custody.core.zone.ZoneState;
 import custody.lineage.Hashes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +47,11 @@ final class Scheduler {
 
   /** Of the orders to all workers together, since each Start holds its state in this heap. */
   private static final long UNOBEYED_BYTES = 96 << 20;
+
+  /** So much keeps a worker busy. A Stop, or a moved job's Start, waits behind all of it. */
+  private static final long UNOBEYED_BACKLOG_BYTES = 16 << 20;
+
+  private static final int BACKLOG_SLICE_MS = 4;
 
   /** So much may go to any worker, however far behind the others are. */
   private static final int LEAST_UNOBEYED_BYTES = 32 << 10;
@@ -73,6 +82,8 @@ final class Scheduler {
 
   private final Sweep sweep;
   private final Assignments assignments;
+  private final SpareWork backlog;
+  private boolean isStartingBacklog;
 
   /** The jobs in {@link #assignments}. */
   private final List<String> assigned = new ArrayList<>();
@@ -105,6 +116,7 @@ final class Scheduler {
     this.trials = new Trials(state.jobs());
     this.sweep = new Sweep(pool);
     this.assignments = new Assignments(state);
+    this.backlog = new SpareWork(pool.host, this::startBacklog);
     this.stops = new Stops(notes);
     state.workers().quarantined().keySet().forEach(this::review);
     state
@@ -315,21 +327,18 @@ final class Scheduler {
 
   void flush() {
     stateBytesThisTurn = 0;
-    unobeyedBytes = 0;
-    abandonedBytes = 0;
+    countUnobeyed();
     for (WorkerLink worker : pool.all()) {
-      unobeyedBytes += worker.unobeyedBytes();
-      abandonedBytes += pool.isLive(worker) ? 0 : worker.unobeyedBytes();
-    }
-    for (WorkerLink worker : pool.all()) {
-      startDeferred(worker.deferredMoves);
+      startDeferred(worker.deferredMoves, () -> true);
     }
     while (!toReview.isEmpty()) {
       bringInLine(toReview.remove());
     }
+    if (Iterables.any(pool.all(), Scheduler::canStartBacklog)) {
+      backlog.request();
+    }
     int starting = setAside.size();
     for (WorkerLink worker : pool.all()) {
-      startDeferred(worker.deferredOthers);
       for (String job = trials.next(worker); job != null; job = trials.next(worker)) {
         bringInLine(state.jobs().find(job));
       }
@@ -344,11 +353,51 @@ final class Scheduler {
     logAssignments();
   }
 
-  /** Tries a slice of them in each turn, for as long as any starts. */
-  private void startDeferred(DeferredStarts deferred) {
+  private void countUnobeyed() {
+    unobeyedBytes = 0;
+    abandonedBytes = 0;
+    for (WorkerLink worker : pool.all()) {
+      unobeyedBytes += worker.unobeyedBytes();
+      abandonedBytes += pool.isLive(worker) ? 0 : worker.unobeyedBytes();
+    }
+  }
+
+  private static boolean canStartBacklog(WorkerLink worker) {
+    return worker.deferredOthers.mayStart
+        && !worker.deferredOthers.jobs.isEmpty()
+        && hasRoomForBacklog(worker);
+  }
+
+  private static boolean hasRoomForBacklog(WorkerLink worker) {
+    return worker.unobeyedBytes() < UNOBEYED_BACKLOG_BYTES;
+  }
+
+  /** Serves the worker that has the least on its way, so that all are kept busy. */
+  private void startBacklog() {
+    stateBytesThisTurn = 0;
+    countUnobeyed();
+    long endsMs = pool.host.monotonicMs() + BACKLOG_SLICE_MS;
+    isStartingBacklog = true;
+    pool.all().stream()
+        .filter(Scheduler::canStartBacklog)
+        .min(Comparator.comparingLong(WorkerLink::unobeyedBytes))
+        .ifPresent(worker ->
+            startDeferred(
+                worker.deferredOthers,
+                () -> hasRoomForBacklog(worker) && pool.host.monotonicMs() < endsMs));
+    isStartingBacklog = false;
+    if (Iterables.any(pool.all(), Scheduler::canStartBacklog)) {
+      pool.host.askForTurn();
+    }
+  }
+
+  /** Tries at least one of them in each turn, for as long as any starts. */
+  private void startDeferred(DeferredStarts deferred, BooleanSupplier mayGoOn) {
     int before = deferred.mayStart ? deferred.jobs.size() : 0;
-    for (int left = Math.min(before, Sweep.GROUP_JOBS); left > 0 && !isTurnFull(); left--) {
+    int left = Math.min(before, Sweep.GROUP_JOBS);
+    for (boolean goesOn = true; left > 0 && goesOn && !isTurnFull(); left--) {
       bringInLine(state.jobs().find(deferred.jobs.removeFirst()));
+      goesOn = mayGoOn.getAsBoolean();
     }
     deferred.mayStart = deferred.jobs.size() < before || (before > 0 && isTurnFull());
     if (deferred.mayStart) {
@@ -481,9 +530,9 @@ final class Scheduler {
     DeferredStarts deferred = endsMove(job) ? worker.deferredMoves : worker.deferredOthers;
     if (stay.getSalt().isEmpty()) {
       decide(job, salting(job));
-    } else if (isBehind(worker, job)) {
+    } else if (isBehind(worker, job) || (!endsMove(job) && !hasRoomForBacklog(worker))) {
       deferred.jobs.add(id);
-    } else if (isTurnFull() && job.stateBytes() >= Store.LEAST_LARGE_BYTES) {
+    } else if (mustWaitForTurn(job)) {
       deferred.jobs.add(id);
       deferred.mayStart = true;
       pool.host.askForTurn();
@@ -515,6 +564,12 @@ final class Scheduler {
                       .setTrial(trial)));
       unobeyedBytes += worker.unobeyedBytes();
     }
+  }
+
+  /** Reading a state costs the leader's thread more than all else that a takeover does. */
+  private boolean mustWaitForTurn(ZoneJob job) {
+    return (isTurnFull() && job.stateBytes() >= Store.LEAST_LARGE_BYTES)
+        || (job.type() == RecordType.TAKEOVER && !isStartingBacklog);
   }
 
   /**
