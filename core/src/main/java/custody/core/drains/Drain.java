@@ -11,11 +11,13 @@ import custody.api.LeftJob;
 import custody.api.MoveReply;
 import custody.core.Feature;
 import custody.core.Setting;
+import custody.core.SpareWork;
 import custody.core.log.Command;
 import custody.core.log.LeaveBehind;
 import custody.core.moves.Cause;
 import custody.core.moves.Move;
 import custody.core.moves.Moves;
+import custody.core.moves.Run;
 import custody.core.moves.Outcomes;
 import custody.core.moves.Traffic;
 import custody.core.peers.Outbox;
@@ -90,6 +92,13 @@ final class Drain implements Move.Listener {
   private final DrainMeter meter = new DrainMeter();
   private final List<ZoneJob> later = new ArrayList<>();
   private final Deque<Runnable> awaitingNames = new ArrayDeque<>();
+  /**
+   * It stops one run's worth of jobs each time that the leader has caught up with its input. More
+   * would only stand stopped in the leader's queue, and stay in its heap for longer.
+   */
+  private final SpareWork allowRun;
+
+  private int allowedJobs = Run.MAX_JOBS;
   private Stage stage = Stage.MOVING;
   private int underWay;
   private double slotMs;
@@ -119,6 +128,7 @@ final class Drain implements Move.Listener {
     this.cause = new Cause(drain.getInfo().getRequestedBy(), Drains.reasonOf(plan), id);
     this.canaries = canaries;
     this.destinations = new DrainDestinations(term, moves, cause, canaries);
+    this.allowRun = new SpareWork(term.host(), () -> allowedJobs = Run.MAX_JOBS);
     this.left = new LeftJobs(term, id, this::hasGone);
     this.slotMs = (double) term.nowMs();
     this.retriedMs = term.nowMs();
@@ -281,7 +291,10 @@ final class Drain implements Move.Listener {
     destinations.stopThoseAhead();
     missedAhead.takeDue(nowMs, todo.isEmpty(), todo::addFirst);
     dueSoon.takeDue(nowMs, todo::addFirst);
-    takeTurn(nowMs, job -> (slotMs <= nowMs || dueSoon.wasPutOff(job)) && dealWith(job, gapMs));
+    takeTurn(
+        nowMs,
+        job ->
+            allowedJobs > 0 && (slotMs <= nowMs || dueSoon.wasPutOff(job)) && dealWith(job, gapMs));
     destinations.dispatch();
     if (hasProgressed || (slotMs > nowMs && !todo.isEmpty())) {
       hasProgressed = false;
@@ -396,6 +409,9 @@ final class Drain implements Move.Listener {
     if (destinations.offer(move, todo.size())) {
       underWay++;
       slotMs += hasHadSlot ? 0 : gapMs;
+      if (--allowedJobs == 0) {
+        allowRun.request();
+      }
       return true;
     }
     if (destinations.awaitsCanary(job)) {
