@@ -39,6 +39,9 @@ public abstract class ReplicaProcess implements Callable<Integer> {
                 options.directory, options.federation, options.settings, options.route()));
     started.complete(server);
     ProcessOptions.closeOnSignal(server);
+    if (this instanceof OfZone) {
+      HeapSize.follow(server::jobBytes);
+    }
     server.reportWarmingUntil(Practice.start(server));
     ProcessOptions.halt(server.awaitFailure());
     return Exit.FAILED;
