@@ -23,12 +23,14 @@ abstract class Term implements Host {
   final long number;
   private final SimulatedSite<?> site;
   private final Queue<Entry> uncommitted = new ArrayDeque<>();
+  private final Queue<Runnable> spareWork = new ArrayDeque<>();
   private final Timeline.Lane commits;
   private final Loop loop;
   private long monotonicSkewMs;
   private long wallSkewMs;
   private boolean deposed;
   private boolean workTakesTime;
+  private boolean isBehindWithInput;
   private long clockReads;
   private int turnsAskedFor;
   private long turns;
@@ -77,6 +79,26 @@ abstract class Term implements Host {
   /** Time otherwise stands still within a turn. From now on, work that watches the clock ends. */
   void letWorkTakeTime() {
     workTakesTime = true;
+  }
+
+  /** From now on it has spare time only when {@link #catchUpOnce} gives it some. */
+  void fallBehindWithInput() {
+    isBehindWithInput = true;
+  }
+
+  void catchUpOnce() {
+    for (int slices = spareWork.size(); slices > 0; slices--) {
+      spareWork.remove().run();
+    }
+  }
+
+  @Override
+  public void inSpareTime(Runnable slice) {
+    if (isBehindWithInput) {
+      spareWork.add(slice);
+    } else {
+      slice.run();
+    }
   }
 
   @Override

@@ -17,6 +17,7 @@ import custody.api.Request;
 import custody.api.WatchDrainRequest;
 import custody.core.Setting;
 import custody.lineage.Hashes;
+import custody.core.moves.Run;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,21 @@ class DrainTest extends Script {
     z1.operator.reopen().await();
     seconds(2);
     moveAndWait(holder, z1);
+  }
+
+  @Test
+  void aLeaderThatIsBehindWithItsInputStopsOneRunOfJobsEachTimeItCatchesUp() {
+    int jobs = 1 + createJobs(z1, "us", 2 * Run.MAX_JOBS + 100, 600_000).size();
+    z1.deliver(Term::fallBehindWithInput);
+    z1.operator.drain(plan("night"));
+
+    seconds(5);
+    assertThat(held(z1)).isEqualTo(jobs - Run.MAX_JOBS);
+    z1.deliver(Term::catchUpOnce);
+    seconds(5);
+    assertThat(held(z1)).isEqualTo(jobs - 2 * Run.MAX_JOBS);
+    z1.deliver(Term::catchUpOnce);
+    assertThat(awaitEnd(z1, "night").getDrain().getMoved()).isEqualTo(jobs);
   }
 
   @Test
