@@ -2,6 +2,7 @@ package custody.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.WireFormat;
@@ -33,6 +34,17 @@ public final class Fields {
   }
 
   public Fields text(int field, String value) {
+    int before = size;
+    int at = begin(field, value.length());
+    int allBits = 0;
+    for (int i = 0; i < value.length(); i++) {
+      allBits |= value.charAt(i);
+      bytes[at + i] = (byte) value.charAt(i);
+    }
+    if (allBits <= Ascii.MAX) {
+      return this;
+    }
+    size = before;
     byte[] encoded = value.getBytes(UTF_8);
     return bytes(field, encoded, 0, encoded.length);
   }

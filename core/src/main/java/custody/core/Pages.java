@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import custody.core.rows.Page;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +22,7 @@ public final class Pages {
   private record Encoded(byte[] bytes, int[] bounds) {
     ByteString item(int offset) {
       int start = bounds[2 * offset];
-      return ByteString.copyFrom(bytes, start, bounds[2 * offset + 1] - start);
+      return UnsafeByteOperations.unsafeWrap(bytes, start, bounds[2 * offset + 1] - start);
     }
   }
 

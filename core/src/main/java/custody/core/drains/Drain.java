@@ -342,7 +342,7 @@ final class Drain implements Move.Listener {
             : job.standing() == JobRow.Standing.RETIRED
                 || job.standing() == JobRow.Standing.LOST
                 || job.standing() == JobRow.Standing.SEALED;
-    return inTime && (job.isOwedTo(id) || !hasEndedDispute.test(job)) && selector.test(job);
+    return inTime && (!hasEndedDispute.test(job) || job.isOwedTo(id)) && selector.test(job);
   }
 
   /** A job that the drain does not take is named if that is only because its rule failed. */
