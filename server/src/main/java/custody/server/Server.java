@@ -41,6 +41,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +54,8 @@ public final class Server implements AutoCloseable {
 
   /** What {@link #close} must undo, the newest first. */
   private final Deque<Runnable> undo = new ArrayDeque<>();
+
+  private final AtomicLong jobBytes = new AtomicLong();
 
   private volatile @Nullable Front served;
 
@@ -99,6 +102,11 @@ public final class Server implements AutoCloseable {
   /** See {@link custody.replication.Replica#slowdown}. */
   public double slowdown() {
     return requireNonNull(served).slowdown();
+  }
+
+  /** Roughly the heap that a zone's jobs take at rest. */
+  public long jobBytes() {
+    return jobBytes.get();
   }
 
   /** Whether it has long done no work, and should be restarted. */
@@ -176,7 +184,8 @@ public final class Server implements AutoCloseable {
                         settings,
                         dialer,
                         notary,
-                        siblings));
+                        siblings,
+                        jobBytes::set));
     var front = new Front(member.getNumber(), config, stateMachine, notary, dialer, cities);
     if (cities.shouldLead()) {
       stateMachine.preferAsLeader();

@@ -22,6 +22,7 @@ import custody.transport.Dialer;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A zone: its state, its signing key and, while it leads, its streams to other sites. */
@@ -34,6 +35,7 @@ final class ZoneMachine implements Machine {
   private final Dialer dialer;
   private final Cosigners cosigners;
   private final Siblings siblings;
+  private final LongConsumer onJobBytes;
   private final ComparedShards compared = new ComparedShards();
 
   private @Nullable SiteStreams streams;
@@ -48,7 +50,8 @@ final class ZoneMachine implements Machine {
       Map<Setting, Integer> settings,
       Dialer dialer,
       Notary notary,
-      Siblings siblings) {
+      Siblings siblings,
+      LongConsumer onJobBytes) {
     this.name = name;
     this.federation = federation;
     this.foundingRoster = foundingRoster;
@@ -56,6 +59,7 @@ final class ZoneMachine implements Machine {
     this.dialer = dialer;
     this.cosigners = new Cosigners(notary, siblings);
     this.siblings = siblings;
+    this.onJobBytes = onJobBytes;
   }
 
   /** Only while this replica leads. */
@@ -116,6 +120,7 @@ final class ZoneMachine implements Machine {
   @Override
   public void onApplied() {
     cosigners.onApplied(requireNonNull(state));
+    onJobBytes.accept(requireNonNull(state).jobs().activeBytes());
   }
 
   private SiteStreams streams() {

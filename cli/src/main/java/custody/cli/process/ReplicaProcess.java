@@ -59,6 +59,9 @@ public abstract class ReplicaProcess implements Callable<Integer> {
     Server server = Server.start(config);
     started.complete(server);
     ProcessOptions.closeOnSignal(server);
+    if (this instanceof OfZone) {
+      HeapSize.follow(server::jobBytes);
+    }
     server.reportWarmingUntil(Practice.start(server));
     ProcessOptions.halt(server.awaitFailure());
     return Exit.FAILED;

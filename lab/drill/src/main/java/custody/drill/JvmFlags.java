@@ -25,8 +25,8 @@ final class JvmFlags {
 
   private static final String NODE_HEAP =
       """
-      -Xms160m -XX:G1HeapRegionSize=1m -XX:NewSize=48m -XX:MaxNewSize=64m
-      -XX:MinHeapFreeRatio=25 -XX:MaxHeapFreeRatio=35 -XX:MaxGCPauseMillis=50
+      -Xms160m -XX:G1HeapRegionSize=2m -XX:G1NewSizePercent=15 -XX:G1MaxNewSizePercent=40
+      -XX:G1ReservePercent=15 -XX:MaxGCPauseMillis=30
       -XX:G1MixedGCCountTarget=2 -XX:G1OldCSetRegionThresholdPercent=40
       """;
 
