@@ -204,7 +204,7 @@ final class Overlay {
 
     int latest(byte[] key) {
       if (size > slots.length / 2) {
-        slots = new long[Integer.highestOneBit(size) * 8];
+        slots = new long[Integer.highestOneBit(size) * 4];
         hashed = 0;
       }
       for (; hashed < size; hashed++) {
