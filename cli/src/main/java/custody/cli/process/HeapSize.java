@@ -62,7 +62,8 @@ final class HeapSize {
     FreeShare inForce = null;
     while (true) {
       FreeShare next =
-          size.shareFor(jobBytes.getAsLong(), Runtime.getRuntime().totalMemory(), System.nanoTime());
+          size.shareFor(
+              jobBytes.getAsLong(), Runtime.getRuntime().totalMemory(), System.nanoTime());
       if (!next.equals(inForce)) {
         inForce = next;
         // The JVM refuses a least share above the most.

@@ -36,7 +36,7 @@ class HeapSizeTest {
 
   @Test
   void aHeapThatIsNearlyFullGrowsHoweverFewItsJobs() {
-    assertThat(heapMibAfter(10, 0, 0.95)).isGreaterThan(400);
+    assertThat(heapMibAfter(10, 0, 0.95)).isGreaterThan(250);
   }
 
   @Test

@@ -174,11 +174,15 @@ public final class Advancer {
     }
   }
 
-  /** Nothing waits for the sink to have an Admit until its job is due. */
+  /**
+   * Nothing waits for the sink to have an Admit until its job is due. But a canary steps at once,
+   * and a whole drain waits for that.
+   */
   private boolean mayLinger(ZoneJob job) {
     return job.type() == RecordType.ADMIT
         && job.stoppedEpoch() == job.epoch() - 1
         && job.hasStay()
+        && !term.pool().isNewestCanary(job)
         && sink.waitMs(job.stay().getDueMs()) > NOT_DUE_FOR_MS;
   }
 

@@ -161,6 +161,9 @@ public final class FreeCapacity {
         best = pool.best(kind, shard, bytes, mayPay.and(isTrusted));
       }
     }
+    if (best != null && best.record.isUnproven(kind)) {
+      pool.newestCanary = job;
+    }
     return best != null && promise(best, kind, bytes) ? best.id : "";
   }
 

@@ -68,6 +68,8 @@ public final class WorkerPool {
   /** These may come back, so no new job, or other zone's, gets their room. */
   final Unplaced sealed = new Unplaced();
 
+  String newestCanary = "";
+
   private final Footprints footprints;
   private final OverdueArrivals overdueArrivals;
 
@@ -212,6 +214,11 @@ public final class WorkerPool {
   public boolean isFailing(ZoneJob job) {
     WorkerLink worker = links.get(job.worker());
     return worker != null && worker.failed.containsEntry(job.kind(), job.id());
+  }
+
+  /** Whether it is the last job that a drain sent to a worker which has yet to prove its kind. */
+  public boolean isNewestCanary(ZoneJob job) {
+    return job.id().equals(newestCanary);
   }
 
   /** Whether a worker here has the job's kind, or had it so lately that it may be restarting. */

@@ -118,6 +118,20 @@ final class CanariesTest extends Script {
   }
 
   @Test
+  void aCanaryThatIsNotDueHoldsUpADrainOnlyForItsOwnRoundTrips() {
+    var _ = createJobs(z3, "eu", 20, 600_000);
+    seconds(2);
+    z3.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2"));
+    until(() -> z2.view().countHeld() == 1);
+    long arrivedMs = world.time.nowMs();
+
+    until(() -> z3.view().countHeld() == 0);
+
+    // It took 490 ms while the Admit lingered, since the sink holds a step until it has that.
+    assertThat(world.time.nowMs() - arrivedMs).isLessThan(300);
+  }
+
+  @Test
   void aNewWorkerGetsItsShareBesideOneThatHasPaid() {
     createJobs(z1, "eu", 99, 3_600_000);
     createJobs(z3, "eu", 1, 1000);
