@@ -62,7 +62,7 @@ final class JvmFlags {
   static List<String> of(Node node, ClusterPlan plan) {
     var flags =
         new ArrayList<>(
-            isCrowded(plan) ? crowdedCollector(node, plan) : usualCollector(node, plan));
+            isCrowded(plan) && System.getenv("EXP_G1") == null || System.getenv("EXP_OLD") != null ? crowdedCollector(node, plan) : usualCollector(node, plan));
     flags.addAll(
         List.of(
             "-XX:+UseTransparentHugePages",
@@ -93,6 +93,11 @@ final class JvmFlags {
     }
     // Last, so that they win.
     flags.addAll(words(Objects.requireNonNullElse(System.getenv("CUSTODY_JAVA_OPTS"), "")));
+    flags.addAll(words(Objects.requireNonNullElse(System.getenv(node.isOfSink() ? "EXP_SINK" : node.isReplica() ? "EXP_NODE" : "EXP_WORKER"), "")));
+    flags.addAll(words(Objects.requireNonNullElse(System.getenv("EXP_ALL"), "")));
+    if (System.getenv("EXP_G1") != null) {
+      flags.removeAll(List.of(NO_PRACTICE, "-XX:TieredStopAtLevel=1"));
+    }
     return flags;
   }
 
