@@ -35,6 +35,6 @@ final class ExpectedFailure implements InvocationInterceptor {
       return;
     }
     throw new AssertionError(
-        "Known bug " + bug + " no longer shows. Remove its mark, and its row in the README");
+        "Known bug " + bug + " no longer shows. Remove its mark, and its row in the known issues");
   }
 }

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailure.class)
 public @interface KnownBug {
-  /** The bug's name, as in the README's known issues and in {@code journal/bugs/}. */
+  /** The name of the bug's account in {@code journal/bugs/}, to which the known issues link. */
   String value();
 
   /** Part of the failure's message, which no other assertion of the test can produce. */
