@@ -20,7 +20,7 @@ A new scene moves a job while every zone is cut off from the sink. With it, this
 
 ## The long runs
 
-This check held in both of the [runs with skewed clocks](../../docs/testing.md#results). Two others failed in the first, which had six cores that other work shared.
+This check held in both of the [runs with skewed clocks](#results-of-the-long-runs). Two others failed in the first, which had six cores that other work shared.
 
 Five moves were answered up to 69 s late, after a restart of every site that itself took 36 s. The three that we traced were paying in later epochs within 10 s of it. The client had 7,836 calls waiting, and their answers came at the same pace from all three zones: 108, 109 and 107 in one span of 5 s, and 288, 288 and 281 in another.
 So the queue was in the one thing that they share, which is the checker's process. We take the loosely dated records to have the same cause. The second run changed no option, and had priority for the cores.
@@ -33,3 +33,12 @@ So the queue was in the one thing that they share, which is the checker's proces
 | `--skew LIB --shards 2` | 02210bc4 | 104 | 2,600 | 94,226 | All 73 held |
 | `--from` a build of 5a3ab33f | 02210bc4 | 97, and 15 processes upgraded | 6,368 | 105,292 | All 70 held |
 | `--patient --skew LIB --shards 2` | 172f00eb | 103 | 2,864 | 146,846 | 74 held, and **`ENDED_EPOCH_PAYS_NOTHING` failed** |
+
+## Results of the long runs
+
+Both runs had `--patient --skew LIB --shards 2`, on a 32-core machine that other work overloaded. They lose 1% of packets, and more in bursts.
+
+| Commit | Faults | "Done" answers | Payments | Checks |
+| --- | --- | --- | --- | --- |
+| e209035e | 94 | 1,216 | 191,622 | 73 held. **`SETTLES_IN_30_S` and `CLOCKS_ARE_KNOWN` failed,** since the checker [fell behind](#the-long-runs) |
+| a391e4de, with priority over that work | 99 | 1,313 | 181,824 | All 75 held |
