@@ -64,6 +64,7 @@ Each note records one design decision: the problem, the options with their numbe
 | [parity](parity.md) | Parity against lost packets, and against bursts of them |
 | [overflows](overflows.md) | Full queues, drains that share a link, and blocked UDP |
 | [connections](connections.md) | One connection for each pair of processes |
+| [tuning](tuning.md) | The thresholds of flow control, links and replicas |
 
 ## Replicas
 
