@@ -36,7 +36,7 @@ The fourteen pages that were rewritten last grew from about 22,000 words to 28,0
 - The tutorial reached the bank in its last two steps, after an upgrade and a pause. It now does so in step 4, and a live job hears a rejection in step 6. The rest is optional.
 - `sink.md` had the proof of its clock rule amid the procedures. It keeps the table of what an operator sees, and the protocol has the rule and its limits.
 - The thresholds of flow control, links and the event loop moved to [tuning](tuning.md), since they change with every measurement. One such number was already stale: R18 said 128 MiB, where the code takes a quarter of the heap limit.
-- The aim was a quarter fewer words, and the result was about a seventh. Two fifths of these pages are specifications, which must stay whole, and further cuts elsewhere began to squeeze sentences again.
+- The aim was a quarter fewer words, and the result was a tenth, most of it moved to that note. Two fifths of these pages are specifications, which must stay whole, and further cuts elsewhere began to squeeze sentences again.
 
 ## How the pages were checked after 0.3.1
 
