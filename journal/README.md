@@ -180,7 +180,8 @@ Each note records one design decision: the problem, the options with their numbe
 | [interfaces](interfaces.md) | What each interface costs |
 | [figures-of-0.3](figures-of-0.3.md) | The figures of 0.3.0 and 0.3.1. **Superseded** in part by [release-figures](release-figures.md) |
 | [release-figures](release-figures.md) | The figures of 0.4.0 |
-| [earlier-changes](earlier-changes.md) | Every change of the releases up to 0.4.1 |
+| [earlier-changes](earlier-changes.md) | Every change of each release |
+| [fine-points](fine-points.md) | The reasons and rare cases that the operators' pages leave out |
 
 ## Folders
 

@@ -1,6 +1,50 @@
-# Every change of the releases up to 0.4.1
+# Every change of each release
 
 [The changelog](../CHANGELOG.md) has their upgrade steps and their main news. These are the full lists.
+
+## 0.5.0
+
+### New
+
+- **[Delivery to a bank](../docs/delivery.md).** Each payment has an id that never changes. `custody deliver` posts it to your endpoint, and brings a rejection back to its job. `custody ledger release` and `settle` close steps in doubt.
+- **[Standbys](../docs/standbys.md) and [takeovers](../docs/takeovers.md).** `custody standby set` keeps a copy of each job in another zone. If the zone is lost, `custody takeover` has those zones run its jobs, with the same ids and schedules. `drain --to-standbys` empties a zone without sending its states.
+- **[Senders](../docs/senders.md).** A service can instruct and query jobs of some kind or label with one certificate, wherever they move, and do nothing else.
+- **Maintenance keeps jobs protected.** A drain [hands over the standby copies](../docs/standbys.md#maintenance-of-a-standby) that its zone holds, and `status` fails while jobs have lost their protection.
+- **[Descriptions spread by themselves](../docs/sites.md#hand-out-a-new-description).** Workers, clients and zones learn of replaced replicas and authorities from the running sites. A recovered sink pays again with no command at any zone. `custody federation refresh` updates a federation file.
+- **[Metrics by kind of job](../docs/servers.md#health-and-logs)** cover inboxes, paused and failed jobs, and workers.
+- **A lost site, step by step.** `status`, the console and the alert say what a dead zone or sink leaves unpaid, and name the next command. `takeover --dry-run` [rehearses a takeover](../docs/takeovers.md#rehearse-a-takeover), and `takeover undo` [brings the jobs home](../docs/takeovers.md#bring-the-jobs-home). A takeover and a write-off take a `--reason`.
+- **[Recovery of the sink](../docs/disasters.md#the-sink-is-lost).** `custody ledger recover` rebuilds a destroyed or halted sink from its off-site log. That log can be in an S3 bucket, and the sink now trims it.
+- **[Recovery of a restored zone](../docs/disasters.md#a-zone-was-restored).** `custody zone recover` gets its jobs paying again.
+- **[Live jobs](../docs/live-jobs.md).** A job can take instructions, read the time and pay at a cut-off. Any job can be paused and queried, `custody job history` shows what it was told, `custody job skip` passes over a bad instruction, and `JobTester` runs it in a unit test.
+- **[Versions of jobs' code](../docs/versions.md).** `custody job upgrade` moves running jobs to a new version, and `custody code` chooses the builds that a zone runs.
+- **[Maintenance](../docs/operating.md#take-a-zone-down-for-maintenance).** `custody drain undo` brings a zone's jobs back. A drain shows its rate, its time left and what limits it. `--dry-run` says how many bytes must move, and about how long that takes.
+- **[Drains send large states first](../docs/drains.md#large-states-go-first),** and stop their jobs last. The receiver holds ciphertext for a moment before the job's Seal brings the key. Such states cross [by TCP](../docs/protocol.md#states-over-tcp) where that keeps up, so allow BBR on links that lose packets.
+- **[Auditing](../docs/auditing.md).** The sink signs exports and keeps every record, so exports and audits work without a lost zone.
+- **[A check of the database](../docs/sink.md#check-the-tables).** `custody ledger check-database` finds rows that differ from the ledger.
+- `custody job list` has `--status` and `--kind`, and `job show` says what a job waits for.
+- **[A site in three cities](../docs/deploying.md#three-cities),** with the settings `city` and `leader_city`.
+- **[An image and a Helm chart](../docs/kubernetes.md).** A replica can keep [its data apart from its keys](../docs/servers.md#keys-and-data-apart), and `custody replica may-stop` makes a rolling restart a loop. The systemd units are confined further, so a signing token that is a device needs `PrivateDevices=false`.
+- **Speed.** A drain of big states is about twice as fast, and a replica writes each state of 4 KiB or more only once. The zone that is drained does not write it at all. [Performance](../docs/performance.md) has the figures.
+
+### Fixed
+
+Each has an account in [bugs/](bugs).
+
+- Steps could be early after the sink's machines were stopped and then rebooted, or were slewed while it had no leader.
+- `clocks accept` could postpone steps without asking.
+- After a reboot of the sink, a zone's probe that came out of order could delay every schedule. One fast wall clock could make the next reboot wait for `clocks accept`.
+- A sender kept a job's state for as long as it did not hear from the receiver.
+- A restored sender could call a returned move done, and drop its job.
+- A job could stop in a sound zone if another zone changed its keys before it noticed its restore. The sink now retires old keys only once every zone has brought its copies of their records, or you revoke them.
+- `lineage visits` could say "never" for a zone that held a disputed copy.
+- `job import` could make a job of a total or a count, or make every job again from a file that a spreadsheet had saved. It also refused good files.
+- `job import` and other bulk commands timed out in their own queue when a zone was slow.
+- A job that kept moving was never paid.
+- If the sink lost its leader while a restarted replica was still replaying its log, all payments and moves stopped as after a cold start.
+- A replica that was killed and restarted was out of its callers' reach for seconds, and could give up the lead for that.
+- A change such as `job retire` or `job create` could take effect long after its call had timed out.
+- A halted sink confirmed a revocation that it could lose, and revoking the sink's certificates could lock out workers.
+- An archive whose storage was not mounted could hide payments, and a read-only off-site log could stop readers for minutes.
 
 ## 0.4.1
 
