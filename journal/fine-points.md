@@ -1,7 +1,7 @@
 # Fine points of operating 0.5.0
 
-The operators' pages had grown a sentence for every bug that was fixed, and a tester could not find the next command among them. They now say what to do and what you will see.
-This note has what they left out: reasons, inner timers, and rare cases that need no action. All of it is true of 0.5.0.
+The operators' pages had grown to 31,000 words, much of it reasons, inner timers and rare cases. They now say what to do and what you will see.
+This note keeps the passages that were cut or shortened for 0.5.0, as they stood, so parts of it repeat the manual.
 
 ## The command
 
@@ -173,12 +173,12 @@ A zone that names standbys also keeps a retired job's state until the sink knows
 From [its page](../docs/takeovers.md).
 
 A million jobs take [about a minute](../docs/performance.md#a-million-jobs). Those that are due go first, and the standbys' own moves go ahead of them all.
-   A standby copies its new jobs to its own standbys once they all run, or after a minute.
-   `status` and the console now report `zone_absent` for the sink, and so does the metric `custody_sink_zone_absent`.
+A standby copies its new jobs to its own standbys once they all run, or after a minute.
+After the order, `status` and the console report `zone_absent` for the sink, and so does the metric `custody_sink_zone_absent`.
 
 Before a takeover with no order, an election does not start the count of the silence again, but a new leader listens for 10 s itself. A process that has only just started counts from nothing.
 
-In a rehearsal: A replay covers up to 64 paid steps after the copy, and ends where the job's version changes. It pays nothing. A copy with no later step has only its hash checked.
+In a rehearsal, a replay covers up to 64 paid steps after the copy, and ends where the job's version changes. It pays nothing. A copy with no later step has only its hash checked.
 
 ## Writing off a zone
 
@@ -226,7 +226,7 @@ From [its page](../docs/runbook.md).
 
 A replica exits rather than give up an entry that it committed. Leaders can prove only their last 1,024 terms, so one that has missed more elections exits too.
 
-While a zone cannot sign: Moves to and from the zone wait, and their jobs keep running. But the zone takes up to 10 s to notice, and a move that begins in that time stops its job.
+While a zone cannot sign, moves to and from the zone wait, and their jobs keep running. But the zone takes up to 10 s to notice, and a move that begins in that time stops its job.
 
 ## Upgrading
 
@@ -328,5 +328,5 @@ A step that was reported and that the log lacks is **in doubt**. It never enters
 
 From [its page](../docs/restored-sink.md).
 
-After a cold start: A zone answers once it has heard from each of its workers, or has given that worker up. It must reach the shard itself, and not through a relay. A zone that is only declared lost is still asked.
+After a cold start, a zone answers once it has heard from each of its workers, or has given that worker up. It must reach the shard itself, and not through a relay. A zone that is only declared lost is still asked.
 If the shard changes its leader during the check, the check starts again.
