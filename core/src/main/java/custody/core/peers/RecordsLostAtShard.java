@@ -65,7 +65,9 @@ final class RecordsLostAtShard {
    */
   private long recordsBeforeRound = -1;
 
-  private boolean hasOfferedAll;
+  /** The same for the last round that has ended. What that showed holds while it is repeated. */
+  private long recordsBeforeLastRound = -1;
+
   private long workedMs;
 
   RecordsLostAtShard(Term term, SinkLink sink, Predicate<String> isOfShard, long fromLeaf) {
@@ -79,7 +81,7 @@ final class RecordsLostAtShard {
 
   /** Whether it has finished a round that had its copies too. */
   boolean hasOfferedAll() {
-    return hasOfferedAll;
+    return recordsBeforeLastRound >= 0;
   }
 
   /** Whether the shard has judged them all. */
@@ -94,12 +96,16 @@ final class RecordsLostAtShard {
   /** Sends the next call, given how many records the shard has, and reports how far it has got. */
   void send(int forRecovery, long recordsAtShard, ReportStepsRequest.Builder report) {
     if (isRoundOver()) {
-      hasOfferedAll = recordsBeforeRound >= 0;
-      if (nextRound.isEmpty()) {
-        report.setStage(Stage.DONE);
-        return;
-      } else if (recordsAtShard == recordsBeforeRound && term.nowMs() - workedMs < ROUND_EVERY_MS) {
-        report.setRefusedSince(recordsBeforeRound);
+      recordsBeforeLastRound = recordsBeforeRound;
+    }
+    if (isDone()) {
+      report.setStage(Stage.DONE);
+      return;
+    } else if (hasOfferedAll()) {
+      report.setRefusedSince(recordsBeforeLastRound);
+    }
+    if (isRoundOver()) {
+      if (recordsAtShard == recordsBeforeRound && term.nowMs() - workedMs < ROUND_EVERY_MS) {
         return;
       }
       nextRound.sort(Comparator.comparingLong(Own::leaf));

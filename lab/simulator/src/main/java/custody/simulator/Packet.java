@@ -28,6 +28,10 @@ record Packet(String from, String to, Message body, Runnable arrival) {
   }
 
   /** Whether it takes records to the sink, directly or through a peer. */
+  boolean isAdvanceForRecovery() {
+    return isAdvance() && advance().getRecovery() > 0;
+  }
+
   boolean isAdvance() {
     return advance().getBundlesCount() > 0;
   }

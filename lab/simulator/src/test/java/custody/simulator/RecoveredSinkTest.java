@@ -466,6 +466,31 @@ final class RecoveredSinkTest extends Script {
     assertPaysIn(z2);
   }
 
+  /** An excused zone offers its refused records again and again, which is no sign of more. */
+  @Test
+  void soItDoesIfTheZoneWasExcusedAndItsOffersAreSlow() {
+    SimulatedSite.Backup backup = z1.backUp();
+    reassignInZ1();
+    moveAndWait(z1, z2);
+    assertPaysIn(z2);
+    restore(z1, backup);
+    network.cut("z2", SINK);
+    replaceTheSink();
+    seconds(2);
+    recovery.excuse("z2");
+    awaitTheEnd();
+    network.heal("z2", SINK);
+    network.delay(Packet::isAdvanceForRecovery, 2000);
+
+    z2.operator.recover();
+
+    within(60_000, () -> !z2.view().recovery().getSearching());
+    assertThat(holds(z2)).as("z2 holds the lost branch").isFalse();
+    z1.operator.recover();
+    within(60_000, () -> !z1.view().recovery().getSearching());
+    assertPaysIn(z1);
+  }
+
   /** z1 has the Seal that brought the job back, but nobody has the Admit before it. */
   @Test
   void soItDoesIfAnAbortHasTakenThatRecordsPlace() {
