@@ -179,7 +179,7 @@ Each note records one design decision: the problem, the options with their numbe
 | [a-million-jobs](a-million-jobs.md) | The first million-job zone on separate machines. **Superseded** in part by [where-the-time-goes](where-the-time-goes.md) |
 | [interfaces](interfaces.md) | What each interface costs |
 | [figures-of-0.3](figures-of-0.3.md) | The figures of 0.3.0 and 0.3.1. **Superseded** in part by [release-figures](release-figures.md) |
-| [release-figures](release-figures.md) | The figures of 0.4.0 |
+| [release-figures](release-figures.md) | The raw runs for 0.5.0, and the figures of the builds before it |
 | [earlier-changes](earlier-changes.md) | Every change of each release |
 | [fine-points](fine-points.md) | The reasons and rare cases that the operators' pages leave out |
 

@@ -70,7 +70,7 @@ A sick zone that stops jobs first loses three points, probably because a burst o
 
 ## On real processes
 
-**This change was never timed by itself on real processes.** [The runs at a fifth](../docs/performance.md#emptying-a-zone) also have the TCP carrier, and their host withheld much CPU. A run of e6120eca was ended at its time limit of 260 s, with no figures.
+**This change was never timed by itself on real processes.** [The runs at a fifth](release-figures.md#emptying-a-zone) also have the TCP carrier, and their host withheld much CPU. A run of e6120eca was ended at its time limit of 260 s, with no figures.
 
 In the healthy run the states went at 58 to 325 Mbit/s for the first 35 s, and at over 600 only once the other moves had ended. The drain said that it waited for the link.
 The drill's proxy carries every route, so its waits for a core look like the uplink's queue. The pace was not traced there.

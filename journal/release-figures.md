@@ -1,11 +1,244 @@
-# The figures of 0.4.0
+# The figures of each release
 
-[The manual](../docs/performance.md) has each figure once. This file has the runs that were made for the release, and the comparisons with earlier releases.
+[The manual](../docs/performance.md) has each current figure once. This file has the raw runs for 0.5.0, and then the figures that those replaced.
+
+## Builds before 0.5.0
+
+These were the manual's figures while 0.5.0 was being built. **Their floors are those of that time,** and bold marks a miss of those. Unless a figure names its build, it is from one up to d0b71365, which had the features of 0.5.0 but not the fixes of 0.4.1. Unless a section says otherwise, it ran on one virtual machine of 32 cores.
+
+### Moves
+
+#### At full size on one machine
+
+Full size is 40 zones, 2 million jobs and 30,000 moves a minute with bursts. Round trips are up to 340 ms. The 163 processes use [the flags for sharing a machine](../docs/servers.md#sharing-a-machine).
+
+The scenario `uneven` has no warm-up traffic, and 30% of its moves have states of 16 to 256 KiB. These are seeds 72401 to 72403, at f26b1029.
+
+| Measure | Limit | Floor | Result |
+| --- | --- | --- | --- |
+| p99 handoff, ms | A round trip of 340 | 400 | **434, 1,551, 538** |
+| p99, ms over | | 150 | **258, 1,349, 345** |
+| p50, ms over | | | 28, 32, 29 |
+| CPU of all processes for a move, ms | [About 8](move-cost.md#the-limit-and-what-is-left), without payments or the drill | 25 | **34.8, 40.4, 35.8** |
+| Peak memory of all processes, GiB. About 10 of it is the drill's | | 80 | 69, 73, 67 |
+
+Two of those runs also miss the 500 ms of [promise 5](../docs/promises.md).
+
+One later run, of seed 7702 at 32d70220, had a p99 of 443 ms, a median of 47 ms over, and 38.5 ms of CPU for a move.
+
+The scenario `bad-day` kills every leader at once, and then drains a zone amid a hundred more faults. These are seeds 72421 and 72423 at 18f13767, and then seed 6101 at 32d70220, which [does less when short of CPU](../docs/architecture.md#short-of-cpu).
+
+| Measure | Floor | Result |
+| --- | --- | --- |
+| The longest that a move stayed stalled after its fault had healed, s. Promise 4 allows 30 | 10 | **21.5, 23.7;** 9.0 |
+| p99 handoff, s | | 48, 28; 8 |
+| The latest payment, s late | | 48, 41; 10 |
+
+On 20 cores, seed 8817 had a p99 handoff of **74 s** at that commit.
+
+At ec91689a, [on a slower and busier machine](starved-leaders.md#at-full-size), seed 6101 stalled for **35.4 s**, which breaks promise 4. Seed 8817 on 20 cores had a p99 of **169 s**.
+
+#### At full size on 19 machines
+
+Forty zones with 2 million jobs ran on machines of 8 cores, with no packet loss, standbys or off-site log. Each rate lasted 50 s. [The benchmarks' page](../lab/benchmarks/README.md#forty-zones) has the commands.
+The build was d6766164 with the change in ac5e47ea. The limit is a round trip of 340 ms, and the floor is 500.
+
+| Moves a minute | 30,000 | 120,000 | 200,000 | 300,000 | 400,000 |
+| --- | --- | --- | --- | --- | --- |
+| p99 handoff, ms | 383 | 400 | 387, 427 | 432, 454 | **607,** 477 |
+
+In the run that missed, the host withheld over a third of the busiest machine's CPU.
+
+#### When a leader dies
+
+This drill has five zones, 100,000 jobs and 30,000 moves a minute. It kills five leaders in turn, the sink's among them.
+
+```sh
+{
+  ./custody scenario peak --seconds 40 --seed 72422
+  jq -nc '["z01", "z02", "z03", "z05", "sink"] | to_entries[]
+    | {at_ms: (25000 + 7000 * .key), op: "kill", zone: .value, who: "leader", for_ms: 2000}'
+} | jq -cs 'sort_by(.at_ms)[]' | lab/benchmarks/figures /tmp/kills -
+```
+
+In one run at 18f13767, a site's moves paused for 32 to 365 ms. The floor is 600.
+
+#### On long links that lose packets
+
+Three zones traded 30,000 jobs a minute for 25 s, with states of up to 256 KiB and no warm-up traffic. Each link lost 3% of its packets. [The journal](measuring-evacuations.md#moves-on-long-lossy-links) has the scenario.
+
+| Measure | Limit | Floor | Result | Commits |
+| --- | --- | --- | --- | --- |
+| p99 handoff, ms | A round trip of 340 | 400 | 379, 380 | 89e02753, 337b3c0e |
+
+Two more runs were starved of CPU, and were ended before their reports. On [a busy machine](filling-the-link.md), earlier builds had **424** ms in an unchecked run, and 399.
+
+#### Beside etcd
+
+[The baseline](../lab/benchmarks/README.md#the-baseline) is etcd 3.5 with batched moves. It has no signatures, TLS, workers or payments.
+Each system drains 150,000 small jobs, with no delay on the links. A cold drain is the cluster's first traffic, but Custody's replicas have [warmed themselves up](../docs/servers.md#warming-up).
+The command is `lab/benchmarks/beside-etcd --measure cold,warm`. It ran at f26b1029, and under `taskset -c 0-5` at 18f13767.
+
+| Drain | Custody, s | etcd, s | Floor | Times as fast |
+| --- | --- | --- | --- | --- |
+| Cold, on 32 cores | 2.64, 2.54, 3.05 | 4.43, 4.18, 4.14 | 2 | **1.7, 1.6, 1.4** |
+| After 20 s of traffic, on 32 cores | 2.51 | 4.21 | | 1.7 |
+| Cold, on 6 cores | 7.98 | 6.35 | 1 | **0.8** |
+
+Those runs had the Parallel collector, which does not ship. With G1, [a later build](cost-of-a-job.md#the-cold-drain-on-32-cores) took 3.32 and 3.37 s on 32 cores, and etcd 3.86. That is **1.15** times as fast.
+
+### Emptying a zone
+
+The scenario [`evacuation`](../lab/scenarios/README.md#evacuations) drains 200,000 jobs with 3.4 GB of states through an uplink of 1 Gbit/s. Other zones trade 30,000 jobs a minute meanwhile. [Drills](../docs/drills.md#measuring-an-evacuation) defines each measure.
+These are seeds 72431 to 72433, at 88c25d7e.
+
+| Measure | Floor | Result |
+| --- | --- | --- |
+| Time, s. The bytes alone need 27 | | 43.0, 40.5, 45.9 |
+| Share of the uplink that the states filled, % | 70 | **64, 68, 60** |
+| A job's stop at p99, for the worst size up to 1 MiB, ms over | 300 | **434, 497, 552** |
+| The same at 4 MiB | 300 | **501, 541, 714** |
+| The latest payment of any job, s late | 1.5 | 0.69, 1.11, 1.05 |
+| Other moves' p99, ms over | 150 | **354, 474, 482** |
+
+All 18 replicas share one disk here. In [traced runs](slow-disk.md), the slow moves were waiting for its syncs.
+
+These later runs are one each, of seeds 81011 and 81012, with other moves for the first 45 s, or 30 in the sick zone. **The machine's host withheld much CPU, and unevenly,** so they do not show which build is faster. Every promise held.
+
+| Measure | Floor | 9e40831e | This release, with one pace for the uplink | The same in `sick-zone`, with 20,000 jobs |
+| --- | --- | --- | --- | --- |
+| Time, s | | 64 | 74 | 30 |
+| Share of the uplink, % | 75, or 70 if sick | **43** | **37** | **61** |
+| A job's stop at p99, for the worst size, ms over | 200 | **1,209** | **1,296** | **981** |
+| The latest payment, s late | 1 | **1.6** | **1.7** | 0.88 |
+| Other moves' p99, ms over | 150 | **877** | **992** | **486** |
+| Bytes on the uplink for a byte of state | | 1.15 | 1.09 | 1.18 |
+| Bytes written for a byte of state | 5.5 | **8.0** | 5.3 | **6.1** |
+| The disk alone, GB/s | | 3.0 | 1.5 | 1.8 |
+| The cores waited for the host, s in all | | 306 | 824 | 826 |
+
+The drill lost 129 packets of its own in the first. It gives TCP no real loss, which flatters the other two.
+
+In the scenario `cut-off`, 300,000 jobs fall due at one instant during that drain. This is seed 72433, at the same commit.
+
+| Measure | Floor | Result |
+| --- | --- | --- |
+| All 300,000 had paid after, s | 10 | 5.2 |
+| Share of the uplink, % | 70 | **59** |
+| A job's stop at p99, by size, ms over | 300 | **552 to 1,150** |
+| Other moves' p99, ms over | 150 | **708** |
+
+### A million jobs
+
+One zone held a million jobs, beside four others and the sink, on 19 virtual machines of 6 or 8 cores. Round trips were 10 to 340 ms, and links lost 1% of their packets.
+The other zones traded 30,000 jobs a minute, and all jobs together paid 25,000 times a second.
+[The benchmarks' page](../lab/benchmarks/README.md#on-separate-machines) has the commands. [The journal](a-million-jobs.md) has the limits of the method, and the runs that found bugs.
+
+**Drained, with all 17 GB through 1 Gbit/s.** The runs are of 0902cce4 and c8a08e60. In each, the host withheld over a quarter of one receiving leader's CPU. [The journal](where-the-time-goes.md) says where the time went.
+
+| Measure | Floor | Result |
+| --- | --- | --- |
+| Time, s. The bytes alone need 137 | 200 | 151.8, 153.5 |
+| Share of the uplink, % | 75 | 90, 89 |
+| A job's stop at p99, ms over | 200 | **568, 622** |
+| The latest payment, s late | 1 | **1.4, 1.9** |
+| Other moves' p99, ms over | 150 | **697, 698** |
+
+**Drained with no cap on the uplink.** One run of 8ebfd4d8 took 65 s, at 2.1 Gbit/s over TCP with BBR. At p99, jobs stopped for 772 ms over, and other moves took 538 ms over. The latest payment was 1.8 s late. Those links take segments of 60 KB, which [flatters TCP](tcp-carrier.md#on-separate-machines).
+
+**Drained, and then refilled.** The zone had half the bytes (8.6 GB) and half the uplink. A receiver's leader was killed in mid-drain. The runs are of 7ff824f7 and f26b1029.
+
+| Measure | Floor | Drain | Refill |
+| --- | --- | --- | --- |
+| Time, s. The bytes alone need 138 | 300 | 174, 191 | 184, 191 |
+| Share of the uplink, % | 70 | 79, 72 | 75, 72 |
+| A job's stop at p99, for the best size, ms over | 300 | 140, 185 | 273, **319** |
+| The same for the worst size | 300 | **734, 624** | **741, 761** |
+| The latest payment, s late | 1.5 | **1.6, 3.1** | 0.7, **2.3** |
+| Other moves' p99, ms over | 150 | 145, 128 | 115, 131 |
+
+**Sick, drained and refilled.** The zone had 17 GB, an uplink of 150 Mbit/s that lost 4%, and a replica down. Every other site was 175 ms from it. A receiver's leader was killed in each part, and the refill also lost a machine. The run is of f26b1029.
+
+| Measure | Floor | Drain | Refill |
+| --- | --- | --- | --- |
+| Time, s. The bytes alone need 915 | | 1,189 | 1,167 |
+| Share of the uplink, % | 60 | 77 | 78 |
+| A job's stop at p99, by size, ms over | 300 | Not known | **444 to 2,155** |
+| The latest payment, s late | 1.5 | **46.5** | **24.1** |
+| Other moves' p99, ms over | 150 | **169** | **237** |
+
+[A bug](bugs/drain-starves-a-workers-payments.md) made the drain's payments late, and was fixed after this run. In the refill, killing its leader left the zone with no majority for 14 s.
+
+After the fix of the late payments, the first 485 s of that drain were repeated at 08cc883d, with no leader killed. The share was 72%, and the latest payment was 1.04 s late. At p99, stops were up to **736** ms over, and other moves **255**.
+
+**Sick, and drained to four standbys.** The zone again had 17 GB, 150 Mbit/s with 4% loss, and a replica down.
+
+| Measure | Floor | Result |
+| --- | --- | --- |
+| Time, s | 180 | 49.5 |
+| A job's stop at p99, by size, s over | 0.3 | **1.6 to 6.6** |
+| The latest payment, s late | 1.5 | **6.1** |
+| Other moves' p99, s over | 0.15 | **1.8** |
+
+**Destroyed, and taken over by four standbys.** The zone had 17 GB.
+
+| Measure | Floor | Result |
+| --- | --- | --- |
+| From the order until every job had replayed and paid, s. The hardware allows about 15 | 90 | 40.1 |
+| The standbys' own moves in the whole run, p99, s | 1 | 0.74 |
+
+The drain to standbys was recorded in 20c16c16. The takeover is of 0902cce4.
+
+### Recovering the sink
+
+`lab/benchmarks/recovery` destroys a sink of 2 million jobs, and [recovers](../docs/disasters.md#the-sink-is-lost) it. The sink paid again 42 s after the first command, where the floor is 10 minutes.
+That is one run on 20 cores of a busy machine, recorded in 0a8f5ed1. The ledger had only 1.5 million payments, and an older one takes longer.
+
+### Instructions
+
+The scenario `instructions --seconds 15` sends 10,000 instructions a second beside 30,000 moves a minute. These are seed 61704 at 337b3c0e, and 72426 at 18f13767.
+
+| Measure | Limit | Floor | Result |
+| --- | --- | --- | --- |
+| From an instruction to its payment, p99, ms | The links take up to 262 | 362 | **452, 461** |
+
+### Delivery to the bank
+
+`lab/benchmarks/delivery 20000 25` has 100,000 jobs in four zones pay 20,000 times a second, for 25 s. [`custody deliver`](../docs/delivery.md) posts to the example bank over TLS, and that syncs each request. All run on one machine of 32 cores, with no link delay. These are three runs at 0e6190c7.
+
+| Measure | Limit | Floor | Result |
+| --- | --- | --- | --- |
+| From a payment until the bank has it, p99, ms | Shipping takes up to 200 | 1,000 | 257, 260, 254 |
+| Cores that `custody deliver` uses | | | 0.68, 0.68, 0.64 |
+| Its memory, MiB | | | 294, 289, 319 |
+
+In one run at 2,000 payments a second, the bank refused connections for ten minutes. The process had 251 MiB before, and 251 to 268 at the end of each minute. It caught up within 45 s. That outage has not been run at 20,000 a second.
+
+### Other figures
+
+These were taken while their features were being built, on part of a machine that ran other work. Each link leads to the method. The commit is the one that recorded the figure.
+
+| Measure | Floor | Result | Commit |
+| --- | --- | --- | --- |
+| [300,000 jobs that fall due together](fair-sink.md#the-cut-off-and-a-wrong-guess) in a small drain have all paid, s | 10 | 4.3 | b697b038 |
+| [50,000 transfers that a cut of 60 s stalled](filling-the-link.md#what-must-not-get-worse) are running, s after the heal | 3 | 2.6 | 1fb9aba7 |
+| [A dead worker's 500,000 jobs](groups-of-jobs.md#a-second-attempt-at-the-floor) run again, on 6 cores, s | 12 | **14.2 to 19.4,** in eight deaths | 5f9e5373 |
+| [Bytes written in a drain of 1 MiB states](state-store.md#what-each-change-gained), for each byte of state | 12 | 6.5 | 41141776 |
+| [Payments a second](fair-sink.md#the-rate-on-a-quiet-machine) at one warm shard, in thousands. Its leader's thread allows 320 | | 206, 224, 217 | 4f8d8688 |
+| The same before it is warm | | 168, 160, 155 | 4f8d8688 |
+| What [standby copies](standby-copies.md#measurements) add to p99 handoff, with 30,000 jobs, ms | 10 | 2 | ecd22209 |
+| What they add to CPU, % | 25 | 21 | ecd22209 |
+| p99 of a create that waits for its copy, s | 5 | 1.4 | 3a94721d |
+| The latest payment when [the city of the sink's leader is lost](recovering-the-sink.md#three-cities), s late | 5 | 1.0, 1.1 | a6d25f14, d3edb388 |
+
+## The runs at f26b1029
+
+These notes call that build 0.4.0, but its features came out only in 0.5.0.
 Earlier runs are in [move-cost.md](move-cost.md), [measuring-evacuations.md](measuring-evacuations.md) and [a-million-jobs.md](a-million-jobs.md). [figures-of-0.3.md](figures-of-0.3.md) has what the manual said before.
 
 Each set of runs had a new virtual machine with 32 AMD EPYC cores and no other work. Its host had other tenants. "Waited" is how long its cores waited for the host's, added over all 32.
 
-## Three releases at full size
+### Three releases at full size
 
 Each round ran 0.3.0 (7ea3871d), 0.3.1 (b6e5f822) and f26b1029 in that order, on one new seed. No run had a violation or a problem.
 
@@ -34,7 +267,7 @@ Each run asked for about 29,000 moves. A move was refused only if its job was st
 - Two runs of 0.3.1 did not collapse. Against those, a move takes 17% and 10% less CPU.
 - With the same flags, 0.3.1 takes no more memory than the new build. So the flags are what met that floor.
 
-## Beside etcd
+### Beside etcd
 
 `lab/benchmarks/beside-etcd --without etcd-signed` ran on the same machine, at f26b1029. Both systems' checks passed in each run.
 
@@ -50,7 +283,7 @@ Release 0.3.0 took 2.3 to 2.8 s on another machine, with no such wait. So this d
 
 On 6 cores of a second machine, one cold round ran at 18f13767 with seed 72424. Custody took 7.98 s and etcd 6.35, at 0.32 and 0.25 ms of CPU a move. **That is 0.8 times as fast, where the floor is 1.** An earlier run of 0.3.1 gave 0.55.
 
-## Faults and instructions
+### Faults and instructions
 
 These ran on the second machine, at 18f13767, with no older release beside them. No run had a violation or a problem.
 
@@ -69,11 +302,11 @@ These ran on the second machine, at 18f13767, with no older release beside them.
 
 **Both stalls are twice the 10.5 s of [the one earlier run](move-cost.md#the-second-attempt).** The seeds, the machine and the code all differ. This machine may have been slower, since the first had set up `uneven` in 46 to 48 s. We have not ruled out the code. There was no time for a third run.
 
-Five leaders were killed in `peak`, by [the manual's command](../docs/performance.md#when-a-leader-dies). From the shortest, the pauses were 32, 130, 320, 354 and 365 ms. All 30,001 moves were done, with a p99 of 465 ms, and the slowest took 839. The machine waited 7 s.
+Five leaders were killed in `peak`, by [the command above](#when-a-leader-dies). From the shortest, the pauses were 32, 130, 320, 354 and 365 ms. All 30,001 moves were done, with a p99 of 465 ms, and the slowest took 839. The machine waited 7 s.
 
 In `instructions --seconds 15 --seed 72426`, all 250,235 instructions were paid once and in order. They waited 277 ms at the median, 461 at p99 and 1,370 at most. Handoffs had a p99 of 371 ms. The machine waited 34 s.
 
-## Evacuation at a fifth
+### Evacuation at a fifth
 
 These ran on a third machine, in the order of the rows. The new build is 88c25d7e. No run had a violation or a problem, and the proxies lost no packet. Times of stops and moves are p99, in ms over.
 
@@ -94,6 +327,6 @@ In `cut-off`, all 300,000 jobs had paid 5,188 ms after the instant.
 
 That ratio may flatter it. Release 0.3.1 has now taken about 100 s on two machines, and [71 to 72 s on two others](measuring-evacuations.md). On those, its other moves were only 352 and 421 ms over, which is no worse than the new build's here. We do not know what separates the two kinds of run.
 
-## Not run
+### Not run
 
-The manual [lists the floors that were not measured](../docs/performance.md#not-measured). Besides those, `bad-day`, the killed leaders and the drains beside etcd did not alternate with older releases. The evacuation did not run on 0.3.0.
+`bad-day`, the killed leaders and the drains beside etcd did not alternate with older releases. The evacuation did not run on 0.3.0.
