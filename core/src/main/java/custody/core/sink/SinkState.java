@@ -209,6 +209,9 @@ public final class SinkState {
       case SET_SITE -> {
         trust.learn(request.getSetSite().getSite());
         recovery.addNewZones();
+        if (request.getSetSite().getSite().getWrittenOff()) {
+          delivery.onWrittenOff();
+        }
         yield reply.setSetSite(SetSiteReply.getDefaultInstance());
       }
       default -> throw new IllegalStateException("the sink's log holds a " + request.getCallCase());

@@ -19,6 +19,7 @@ import custody.api.ResolveInDoubtRequest;
 import custody.api.SetDeliveryRequest;
 import custody.api.SinkInfo;
 import custody.api.StepOfJob;
+import custody.api.WriteOffRequest;
 import custody.client.deliver.Bank.Outcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -307,6 +308,29 @@ final class DeliveryTest extends Script {
     until(() -> bank.repeats == bank.books.size());
     seconds(2);
     assertThat(info().getKeptAnswers()).isEqualTo(bank.books.size() - 1);
+  }
+
+  @Test
+  void soIsOneInTheInboxOfAJobThatAWriteOffStrands() {
+    bank.rejectedPercent = 100;
+    z1.operator.retire(JOB).await();
+    z2.operator.live().setPaused(LIVE, true).await();
+    begin();
+    seconds(3);
+    long keptBefore = info().getKeptAnswers();
+    assertThat(answersOf(LIVE)).isNotEmpty().allMatch(it -> it.getKeptBecause().isEmpty());
+
+    world.sites().forEach(site -> network.cut("z2", site.name));
+    var writeOff = WriteOffRequest.newBuilder().setZone("z2").setForce(true);
+    var _ = call(Request.newBuilder().setWriteOff(writeOff.setNoWait(true)));
+    seconds(30);
+
+    assertThat(answersOf(LIVE)).allMatch(it -> it.getKeptBecause().contains("stranded"));
+    assertThat(info().getKeptAnswers()).isEqualTo(keptBefore + answersOf(LIVE).size());
+    answersOf(LIVE).forEach(answer -> assertThat(dismiss(answer)).isEmpty());
+    assertThat(info().getKeptAnswers()).isEqualTo(keptBefore);
+    // The job is stranded, so it never settles.
+    world.expectForks();
   }
 
   private void begin() {

@@ -10,10 +10,12 @@ import custody.api.ListAnswersReply;
 import custody.api.ListAnswersRequest;
 import custody.core.Key;
 import custody.core.Store;
+import custody.core.sink.ledger.LedgerJob;
 import custody.core.sink.ledger.Tables;
 import custody.core.sink.reads.TablePage;
 import java.util.ArrayList;
-import java.util.function.UnaryOperator;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * D3: the bank's answers that no step has consumed. Each is in its job's inbox too, or is kept for
@@ -22,6 +24,7 @@ import java.util.function.UnaryOperator;
  */
 public final class BankAnswers {
   static final String ENDED = "the job has ended";
+  static final String STRANDED = "the job is stranded";
   static final String MAYBE_HEARD =
       "a recovery of the sink has lost whether this was already dealt with. Read the job's payments first";
 
@@ -62,48 +65,58 @@ public final class BankAnswers {
     add(answer.toBuilder().setKeptBecause("an operator skipped it").build());
   }
 
-  /** Keeps the answers that were still in the job's inbox. */
-  public void onRetired(String job, boolean isInboxInDoubt) {
+  /** Keeps the answers in the inbox of a job that is retired or stranded. */
+  public void keepInboxOf(LedgerJob job) {
+    if (job.live().getConsumed() == job.live().getAccepted()) {
+      return;
+    }
     var unheard = new ArrayList<AnswerForJob>();
     store.forEach(
-        Key.of(OPEN, job),
+        Key.of(OPEN, job.id()),
         AnswerForJob.parser(),
         (_, answer) -> {
           if (answer.getKeptBecause().isEmpty()) {
             unheard.add(answer);
           }
         });
-    String why = isInboxInDoubt ? MAYBE_HEARD : ENDED;
+    String why = job.live().getInboxInDoubt() ? MAYBE_HEARD : job.isRetired() ? ENDED : STRANDED;
     unheard.forEach(answer -> add(answer.toBuilder().setKeptBecause(why).build()));
   }
 
-  /**
-   * Returns why not, or empty.
-   *
-   * @param isStranded whether the job will never read its inbox
-   */
-  String dismiss(String job, String id, Decision decision, boolean isStranded) {
+  Set<String> jobsWithAnswersInInbox() {
+    var jobs = new TreeSet<String>();
+    store.forEach(
+        Key.of(OPEN),
+        AnswerForJob.parser(),
+        (_, answer) -> {
+          if (answer.getKeptBecause().isEmpty()) {
+            jobs.add(answer.getJob());
+          }
+        });
+    return jobs;
+  }
+
+  /** Returns why not, or empty. */
+  String dismiss(String job, String id, Decision decision) {
     AnswerForJob answer = store.get(key(OPEN, job, id), AnswerForJob.parser());
     if (answer == null) {
       AnswerForJob earlier = store.get(key(DISMISSED, job, id), AnswerForJob.parser());
       return earlier == null
           ? "no such answer is kept"
           : Decisions.refusalAfter(earlier.getDismissed(), "dismissed", decision);
-    } else if (answer.getKeptBecause().isEmpty() && !isStranded) {
+    } else if (answer.getKeptBecause().isEmpty()) {
       return "it is in the job's inbox, and the job may still act on it";
     }
     store.delete(key(OPEN, job, id));
     store.put(key(DISMISSED, job, id), answer.toBuilder().setDismissed(decision).build());
-    count(answer.getKeptBecause().isEmpty() ? 0 : -1);
+    count(-1);
     return "";
   }
 
-  ListAnswersReply.Builder list(ListAnswersRequest request, UnaryOperator<AnswerForJob> shown) {
+  ListAnswersReply.Builder list(ListAnswersRequest request) {
     char table = request.getDismissed() ? DISMISSED : OPEN;
     var page = TablePage.of(store, table, request.getFrom(), AnswerForJob.parser());
-    return ListAnswersReply.newBuilder()
-        .addAllAnswers(page.rows().stream().map(shown).toList())
-        .setNext(page.next());
+    return ListAnswersReply.newBuilder().addAllAnswers(page.rows()).setNext(page.next());
   }
 
   private void count(int more) {

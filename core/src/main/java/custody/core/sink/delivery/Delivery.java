@@ -24,8 +24,6 @@ import custody.lineage.InboxKey;
 
 /** Applies the logged calls of {@code custody deliver}, and those by which operators steer it. */
 public final class Delivery {
-  private static final String STRANDED = "the job is stranded";
-
   private final Ledger ledger;
   private final KnownSites trust;
   private final StepsInDoubt inDoubt;
@@ -119,7 +117,7 @@ public final class Delivery {
     } else if (job.isRetired() || job.isFinished()) {
       return BankAnswers.ENDED;
     } else if (job.isStranded(trust)) {
-      return STRANDED;
+      return BankAnswers.STRANDED;
     } else if (!job.isLive()) {
       return "the job takes no instructions";
     }
@@ -129,9 +127,7 @@ public final class Delivery {
   private DecisionsReply.Builder dismiss(SinkCall call) {
     var reply = DecisionsReply.newBuilder();
     for (var item : call.getRequest().getDismissAnswers().getAnswersList()) {
-      boolean isStranded = ledger.find(item.getJob()).isStranded(trust);
-      reply.addRefusals(
-          answers.dismiss(item.getJob(), item.getId(), call.getDecision(), isStranded));
+      reply.addRefusals(answers.dismiss(item.getJob(), item.getId(), call.getDecision()));
     }
     ledger.onDecided();
     return reply;
@@ -154,18 +150,15 @@ public final class Delivery {
     return place.listDelayed(request);
   }
 
-  /** A write-off strands its jobs without changing their rows. */
   public ListAnswersReply.Builder list(ListAnswersRequest request) {
-    return answers.list(
-        request,
-        answer ->
-            answer.getKeptBecause().isEmpty() && ledger.find(answer.getJob()).isStranded(trust)
-                ? answer.toBuilder()
-                    .setKeptBecause(
-                        ledger.find(answer.getJob()).live().getInboxInDoubt()
-                            ? BankAnswers.MAYBE_HEARD
-                            : STRANDED)
-                    .build()
-                : answer);
+    return answers.list(request);
+  }
+
+  /** A write-off strands its jobs without changing their rows. */
+  public void onWrittenOff() {
+    answers.jobsWithAnswersInInbox().stream()
+        .map(ledger::find)
+        .filter(job -> job.isStranded(trust))
+        .forEach(answers::keepInboxOf);
   }
 }

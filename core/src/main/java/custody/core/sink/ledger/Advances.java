@@ -178,6 +178,9 @@ public record Advances(
       }
       ledger.save(job);
       GrownLists.onExtended(job, trust, totals);
+      if (job.isStranded(trust)) {
+        ledger.inboxes().answers().keepInboxOf(job);
+      }
     }
     if (result == Result.FORKED) {
       totals.setForksRefused(totals.getForksRefused() + (isVoid(job, last.record()) ? 0 : 1));

@@ -64,8 +64,8 @@ public final class Inboxes {
     } else if (!job.isWoken() && woken.remove(id)) {
       store.delete(Key.of(WOKEN, id));
     }
-    if (job.isRetired() && job.live().getConsumed() < job.live().getAccepted()) {
-      answers.onRetired(id, job.live().getInboxInDoubt());
+    if (job.isRetired()) {
+      answers.keepInboxOf(job);
     }
   }
 
