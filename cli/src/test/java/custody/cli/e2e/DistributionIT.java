@@ -123,7 +123,7 @@ class DistributionIT {
   /** On systemd's scale, a unit with no restrictions has 9.6. */
   @Tag("systemd")
   @ParameterizedTest
-  @ValueSource(strings = {"node@", "sink@", "worker@", "targets"})
+  @ValueSource(strings = {"node@", "sink@", "worker@", "deliver", "targets"})
   void itsUnitsHaveAnExposureOfAtMostTwo(String name) throws IOException {
     Path unit = unpacked.resolve("deploy/systemd/custody-" + name + ".service");
     Programs.run(directory, "systemd-analyze", "security", "--offline=true", "--threshold=20", unit)
