@@ -290,12 +290,15 @@ final class ZoneClocks {
   private long voteByWallClockMs(Heard zone, Claim claim) {
     long timeMs = byWallClockMs(zone);
     long earlierMs = Math.min(claim.timeMs(), claim.wallMs() - metadata.note.getOffsetMs());
+    long behindMs = claim.wallMs() - zone.wallMs() - ageMs(zone);
     if (!isMeasured(zone) || timeMs < earlierMs - SKEW_MS) {
       return 0;
     } else if (timeMs < claim.timeMs() - SKEW_MS) {
       return Math.min(timeMs, earlierMs);
-    } else if (Math.abs(zone.wallMs() + ageMs(zone) - claim.wallMs()) <= SKEW_MS) {
-      return Math.min(timeMs, claim.timeMs()); // If it has gained, it was slow before.
+    } else if (Math.abs(behindMs) <= SKEW_MS) {
+      // If it has gained, it was slow before, and confirms no later date than it now shows.
+      boolean hasGained = timeMs > claim.timeMs() + TOLERANCE_MS;
+      return Math.min(timeMs, claim.timeMs() - (hasGained ? Math.max(0, behindMs) : 0));
     }
     boolean isBorneOut = timeMs <= claim.timeMs() + SKEW_MS || doesAnotherSay(timeMs, zone);
     return isBorneOut ? timeMs : 0;

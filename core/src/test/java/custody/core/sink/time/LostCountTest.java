@@ -885,14 +885,15 @@ final class LostCountTest {
     assertPaysNothing("have not confirmed");
   }
 
-  @Test
-  void aBlackoutThatSetsAZonesSlowClockRightNeedsNobody() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 5000})
+  void aBlackoutThatSetsAZonesSlowClockRightNeedsNobody(long shardAheadMs) {
     zones = zones.subList(0, 1);
     zones.getFirst().wallAheadMs = -120 * MINUTE_MS;
     begin(Format.NEWEST);
     zones.getFirst().isTold = false;
     zones.getFirst().wallAheadMs = 0;
-    rebootAll(20_000, 0);
+    rebootAll(20_000, shardAheadMs);
     run(15_000);
     assertOnTime();
   }
