@@ -19,6 +19,7 @@ import custody.core.log.SettleJobs;
 import custody.core.log.TakenOverJobs;
 import custody.core.log.TakeoverStep;
 import custody.core.peers.SinkLink;
+import custody.core.rows.JobRow.Standing;
 import custody.core.term.Term;
 import custody.core.zone.Transfer;
 import custody.core.zone.ZoneJob;
@@ -119,7 +120,7 @@ record TakenVerdicts(Term term, SinkLink shard) {
   /** Removes from the map each Seal that these records follow. */
   private void closeByRecords(OpenBundle records, Map<ByteString, Passed> bySeal) {
     boolean isCertified = term.state().trust().certifies(records.bundle().getCertificate());
-    var admits = new BitSet();
+    var verdicts = new BitSet();
     var takenOver = TakenOverJobs.newBuilder();
     for (int offset = 0; offset < records.records().size(); offset++) {
       CustodyRecord next = records.records().get(offset).record();
@@ -128,21 +129,29 @@ record TakenVerdicts(Term term, SinkLink shard) {
         takenOver.addJobs(next.getJob()).addEpochs(next.getEpoch());
       } else if (passed != null && next.getType() == RecordType.ADMIT) {
         if (isCertified) {
-          admits.set(offset);
+          verdicts.set(offset);
         } else {
           closeAsAdmitted(passed.transfer());
         }
+      } else if (passed != null && next.getType() == RecordType.ABORT) {
+        verdicts.set(offset, isCertified && hasGoneOnFrom(passed.transfer()));
       }
     }
-    if (!admits.isEmpty()) {
+    if (!verdicts.isEmpty()) {
       // The zone keeps these, for auditors and for a recovery of the sink.
-      var settle = SettleJobs.newBuilder().setVerdicts(records.select(admits.stream().toArray()));
+      var settle = SettleJobs.newBuilder().setVerdicts(records.select(verdicts.stream().toArray()));
       term.proposals().submit(Command.newBuilder().setSettle(settle));
     }
     if (takenOver.getJobsCount() > 0 && term.state().format().has(Feature.TAKEOVERS)) {
       var step = TakeoverStep.newBuilder().setTakenOver(takenOver);
       term.proposals().submit(Command.newBuilder().setTakeover(step));
     }
+  }
+
+  /** A recovery has taken the job past the Return that the zone forgot, so it signs no other. */
+  private boolean hasGoneOnFrom(Transfer transfer) {
+    ZoneJob job = jobOf(transfer);
+    return job.epoch() > transfer.epoch() && job.standing() != Standing.DISPUTED;
   }
 
   private void closeByHeads(List<Passed> passed) {

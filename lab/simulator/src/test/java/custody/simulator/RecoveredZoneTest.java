@@ -438,6 +438,26 @@ class RecoveredZoneTest extends Script {
     assertThat(world.books.hasTaken(JOB, it -> it.getType() == RecordType.RETURN)).isTrue();
   }
 
+  /** Only the sink still has the Abort, and the Return that z1 has forgotten. */
+  @Test
+  void aSealThatWasAbortedIsSettledThoughItsReceiverNeverAnswersAgain() {
+    Network.Tap lost = network.hold(it -> it.isEnvelope() && !it.isReclaim());
+    z1.operator.move(JOB, "z2");
+    until(() -> headAtSink() == RecordType.SEAL);
+    SimulatedSite.Backup backup = z1.backUp();
+    z1.operator.abort(JOB);
+    until(() -> headAtSink() == RecordType.RETURN);
+    lost.remove();
+    Network.Tap envelopes = network.hold(Packet::isEnvelope);
+    restore(z1, backup);
+
+    recover(z1);
+
+    within(120_000, () -> z1.view().unsettledSeals().isEmpty());
+    assertPaysIn(z1);
+    envelopes.remove();
+  }
+
   /** The job comes back on the branch of the forgotten Seal, but the sink takes the second. */
   @Test
   void aSealThatItStillHasIsNotSealedTwice() {
