@@ -2,6 +2,8 @@
 
 A tester (a model) who had written none of the product recorded what clients sent and heard while real processes failed. They then checked the record against each promise.
 
+Its client and checker have since grown into [`lab/promises/history`](../../lab/promises/history/README.md). Commit 473059e2 still has them as they are described here.
+
 No checked run had a payment or an instruction that was doubled, lost or wrong. The runs found three bugs:
 
 - [Waiting instructions fed an overload](../bugs/waiting-instructions-feed-an-overload.md) in the Java client. The tester fixed that, so that fix has had no independent check.
@@ -10,7 +12,7 @@ No checked run had a payment or an instruction that was doubled, lost or wrong. 
 
 ## The promises
 
-They come from the brief and [the manual](../../docs/promises.md). [`check.py`](release-check/check.py) has 59 checks, and this table names the main ones.
+They come from the brief and [the manual](../../docs/promises.md). `check.py` has 59 checks, and this table names the main ones.
 
 | Promise | Checks |
 | --- | --- |
@@ -33,7 +35,7 @@ They come from the brief and [the manual](../../docs/promises.md). [`check.py`](
 
 ## Method
 
-[`run`](release-check/run) starts three zones that are each other's standbys, and a sink with an off-site log. Its client shares no code with the product.
+`run` starts three zones that are each other's standbys, and a sink with an off-site log. Its client shares no code with the product.
 Each step pays a hash of all the steps and instructions before it, so a stale state changes every later payment. A reader follows the ledger throughout.
 
 Storms kill, pause and cut off processes, and restart replicas with empty or old disks. Four disasters follow the manual's steps: a zone or the sink is cut off or destroyed.

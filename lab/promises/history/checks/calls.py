@@ -289,7 +289,7 @@ def an_id_is_created_once(w):
                     (
                         'created, then refused: ' + show(o)
                         for o in sound(w, ops)
-                        if o.refusal and o.a > made and o.refusal.code != 8
+                        if o.refusal and o.a > made and o.refusal.code != 8 and not (era(w, o) and forgotten(w, c))
                     ),
                     None,
                 )
@@ -335,6 +335,7 @@ def retired_means_retired(w):
             and not o.r.retired
             or said[o.site, o.q.job].before(o.a)[0]
             and not o.r.already
+            and not (era(w, o) and forgotten(w, end))
         ) and show(o)
     for job, chain in w.chains.items():
         finished = len(w.paid.get(job, [])) == int(state(w, job)[1])

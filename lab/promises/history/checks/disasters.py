@@ -104,3 +104,11 @@ def a_step_in_doubt_is_closed_once(w):
 def the_manuals_steps_succeed(w):
     for x in w.procedures:
         yield not x['good'] and str(x)
+
+
+@check(lambda w: w.standbys.update(dict.fromkeys(w.zones, [])))
+def a_job_goes_only_to_a_named_standby(w):
+    """Or back to the zone that was sending it."""
+    for r in takeovers(w):
+        p = w.chains[r.job][r.position - 1]
+        yield r.zone not in w.standbys[p.zone] and (p.type, p.zone) != (L.SEAL, r.zone) and f'{r} follows {p}'
