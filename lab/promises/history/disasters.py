@@ -143,7 +143,14 @@ class Disasters:
         ]
         g.where |= dict.fromkeys(jobs, zone)
         g.live += [job for job in jobs if job[0] == 'v']
-        await self.copied()
+        uncopied = jobs
+        for _ in range(60):
+            await asyncio.sleep(0.5)
+            infos = await asyncio.gather(
+                *(self.client.ask(zone, 1, record=False, get_job=Z.GetJobRequest(job=job)) for job in uncopied)
+            )
+            if not (uncopied := [job for job, info in zip(uncopied, infos) if not (info and info.standby)]):
+                break
         entry = dict(kind='narrow_link', what=f'{zone} > {to}', sites=[zone, to], start=self.client.now(), end=None)
         scene = dict(zone=zone, to=to, name=name, jobs=jobs, struck=[])
         self.say('large drain', name, entry['what'], len(jobs), 'jobs')

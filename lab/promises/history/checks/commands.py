@@ -257,4 +257,8 @@ def commands_accuse_no_sound_cluster(w):
             or c.args[0] == 'verify'
             and any(f['kind'] == 'revoke' and f['start'] < c.t1 and f['end'] + 10 > c.t0 for f in w.faults)
         )
+        if 'has halted' in c.err + c.out and any(
+            f['kind'] == 'restore_sink' and f.get('on', INF) < c.t1 and c.t0 < f['off'] + 1 for f in w.faults
+        ):
+            continue
         yield c.code not in (0, 3, int(may_refuse)) and told(c) + short(c.out[-300:] * (c.args[0] == 'audit'))
