@@ -26,8 +26,8 @@ replicas:
   service: {type: ClusterIP, annotationsByNumber: {}}
   # No two replicas share a value of this label of their nodes.
   topologyKey: kubernetes.io/hostname
-  # A limit on CPU would stall a leader.
-  resources: {requests: {cpu: 2, memory: 4Gi}, limits: {memory: 4Gi}}
+  # A limit on CPU would stall a leader. The memory must exceed the heap, which is 4 GiB at a sink.
+  resources: {requests: {cpu: 2, memory: 6Gi}, limits: {memory: 6Gi}}
   javaOptions: ""
   env: []
   volumes: []

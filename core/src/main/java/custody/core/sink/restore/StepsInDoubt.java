@@ -334,7 +334,7 @@ public final class StepsInDoubt {
     } else if (paysNothing(step)) {
       return "it pays nothing, so there is nothing to decide";
     } else if (release && step.getEffectsCount() == 0) {
-      return "its payments are not known. Wait for its job to replay it, or settle it";
+      return "its payments are not known. If they are still unknown once its job pays again, settle it";
     }
     totals.setOpenInDoubt(totals.getOpenInDoubt() - 1);
     Payment.Builder resolved = step.toBuilder();
