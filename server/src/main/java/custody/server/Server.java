@@ -186,6 +186,7 @@ public final class Server implements AutoCloseable {
                         notary,
                         siblings,
                         jobBytes::set));
+    dialer.patience().follow(stateMachine.replica()::lastingSlowdown);
     var front = new Front(member.getNumber(), config, stateMachine, notary, dialer, cities);
     if (cities.shouldLead()) {
       stateMachine.preferAsLeader();

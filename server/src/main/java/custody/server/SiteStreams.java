@@ -107,7 +107,7 @@ final class SiteStreams implements AutoCloseable {
 
   /** As a follower, has streams to exactly these leaders, ready for when it leads. */
   void keepReady(PeerLeaders leaders) {
-    if (owner != null) {
+    if (owner != null || dialer.patience().isStarved()) {
       return;
     }
     List<String> zones = new ArrayList<>(leaders.getAddressesMap().keySet());

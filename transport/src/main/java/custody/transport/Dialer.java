@@ -6,6 +6,7 @@ import com.google.common.net.InetAddresses;
 import com.google.common.util.concurrent.MoreExecutors;
 import custody.api.Caller;
 import custody.api.Limits;
+import custody.transport.quic.Patience;
 import custody.transport.quic.Udp;
 import custody.transport.tcp.Tcp;
 import custody.transport.tcp.TcpRoute;
@@ -152,6 +153,10 @@ public final class Dialer implements AutoCloseable {
   /** For a stream to that site. Unless the owner chose a thread, QUIC's spares it two wake-ups. */
   EventLoop loopFor(String site) {
     return loops.equals(Network.LOOPS) && udp.mayReach(site) ? Udp.LOOP : loops.next();
+  }
+
+  public Patience patience() {
+    return udp.patience();
   }
 
   public Carriers carriers() {

@@ -1,6 +1,7 @@
 package custody.transport;
 
 import custody.transport.LeaderStream.Timing;
+import custody.transport.quic.Patience;
 
 /** Says when an accepted stream is due a heartbeat, and when its silence is suspect. */
 final class Heartbeats {
@@ -8,6 +9,7 @@ final class Heartbeats {
   // that proved harmless is tolerated the next time, and forgotten at a tenth of real time.
   private static final int FORGETTING_RATIO = 10;
 
+  private final Patience patience;
   private final long heartbeatNanos;
   private final long suspectNanos;
   private final long mostSlackNanos;
@@ -18,7 +20,8 @@ final class Heartbeats {
   private long heardNanos;
   private boolean expectingAnswer;
 
-  Heartbeats(Timing timing) {
+  Heartbeats(Timing timing, Patience patience) {
+    this.patience = patience;
     heartbeatNanos = timing.heartbeat().toNanos();
     suspectNanos = timing.suspectAfter().toNanos();
     mostSlackNanos = timing.mostSlack().toNanos();
@@ -74,7 +77,9 @@ final class Heartbeats {
 
   /** An answer is overdue, though that may not yet be worth the handshakes of a search. */
   long nanosUntilOverdue(long now) {
-    return expectingAnswer ? suspectNanos - (now - quietSinceNanos) : Long.MAX_VALUE;
+    return expectingAnswer
+        ? patience.stretch(suspectNanos) - (now - quietSinceNanos)
+        : Long.MAX_VALUE;
   }
 
   long nanosUntilSuspect(long now) {

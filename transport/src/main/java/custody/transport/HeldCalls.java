@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.MessageLite;
+import custody.transport.quic.Patience;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,13 +24,15 @@ final class HeldCalls<O extends MessageLite, I extends MessageLite> {
   private static final long LEISURE_MIN_NANOS = SECONDS.toNanos(1);
   private static final long LEISURE_MAX_NANOS = SECONDS.toNanos(3);
 
+  private final Patience patience;
   private final Function<String, Attempt<O, I>> open;
   private final Map<String, Attempt<O, I>> held = new HashMap<>();
   private final Map<String, Long> openedNanos = new HashMap<>();
   private long leisureNanos = System.nanoTime();
 
   /** The function makes a standby's call to an address. */
-  HeldCalls(Function<String, Attempt<O, I>> open) {
+  HeldCalls(Patience patience, Function<String, Attempt<O, I>> open) {
+    this.patience = patience;
     this.open = open;
   }
 
@@ -55,6 +58,9 @@ final class HeldCalls<O extends MessageLite, I extends MessageLite> {
   long tick(List<String> addresses, boolean wantsLeader, long now) {
     if (!addresses.containsAll(held.keySet())) {
       discardIf(it -> !addresses.contains(it.address));
+    }
+    if (patience.isStarved()) {
+      postpone(now);
     }
     long leisure = wantsLeader ? 0 : leisureNanos - now;
     long sleep = Long.MAX_VALUE;

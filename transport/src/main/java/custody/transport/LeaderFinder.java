@@ -39,9 +39,8 @@ final class LeaderFinder<O extends MessageLite, I extends MessageLite> {
   private final Attempt.Events<O, I> events;
   private final Supplier<List<String>> replicas;
   private final BooleanSupplier isOnDetour;
-  private final HeldCalls<O, I> quicStandbys =
-      new HeldCalls<>(address -> callByQuic(address, true));
-  private final HeldCalls<O, I> grpcStandbys = new HeldCalls<>(this::holdByGrpc);
+  private final HeldCalls<O, I> quicStandbys;
+  private final HeldCalls<O, I> grpcStandbys;
   private final FollowerQuestions<O, I> questions =
       new FollowerQuestions<>(address -> callByQuic(address, false));
   private final LeaderSearch<O, I> search;
@@ -63,6 +62,8 @@ final class LeaderFinder<O extends MessageLite, I extends MessageLite> {
     this.events = events;
     this.replicas = replicas;
     this.isOnDetour = isOnDetour;
+    quicStandbys = new HeldCalls<>(dialer.patience(), address -> callByQuic(address, true));
+    grpcStandbys = new HeldCalls<>(dialer.patience(), this::holdByGrpc);
     mayUseQuic = dialer.udp().mayReach(site);
     search = new LeaderSearch<>(replicas, this::newByGrpc, grpcStandbys::covers, this::udpReaches);
     search.setFallback(mayUseQuic);

@@ -103,7 +103,7 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
     this.method = method;
     this.handler = handler;
     this.heartbeat = method.parseRequest(InputStream.nullInputStream());
-    this.heartbeats = new Heartbeats(timing);
+    this.heartbeats = new Heartbeats(timing, dialer.patience());
     this.finder =
         new LeaderFinder<>(
             dialer, site, method, loop, new Events(), this::replicas, detour::isTaken);

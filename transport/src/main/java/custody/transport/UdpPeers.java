@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import custody.api.Caller;
 import custody.api.Site;
 import custody.transport.quic.Methods;
+import custody.transport.quic.Patience;
 import custody.transport.quic.QuicDialer;
 import custody.transport.quic.QuicPeer;
 import custody.transport.quic.Udp;
@@ -43,6 +44,7 @@ final class UdpPeers implements AutoCloseable {
   private final Map<String, QuicSslContext> tlsBySite = new ConcurrentHashMap<>();
   private final RateLimiter questions = RateLimiter.create(QUESTIONS_PER_SECOND);
   private final RateLimiter speedTests = RateLimiter.create(SPEED_TESTS_PER_SECOND);
+  private final Patience patience = new Patience();
   private final Methods served = new Methods();
   private @Nullable QuicDialer socket;
 
@@ -60,6 +62,10 @@ final class UdpPeers implements AutoCloseable {
 
   static boolean usesUdp(Caller caller) {
     return caller.role() == Caller.Role.PEER || caller.role() == Caller.Role.WORKER;
+  }
+
+  Patience patience() {
+    return patience;
   }
 
   /** What those that it dials may call in return. */
@@ -92,7 +98,7 @@ final class UdpPeers implements AutoCloseable {
    * A process that misses many leaders at once is slow or cut off itself, and must not add load.
    */
   boolean mayAskFollowers() {
-    return questions.tryAcquire();
+    return questions.tryAcquire((int) patience.stretch(1));
   }
 
   /** Nor may one whose links all lag make many handshakes to compare them with gRPC. */
@@ -139,6 +145,7 @@ final class UdpPeers implements AutoCloseable {
         _ ->
             new QuicPeer(
                 socket(),
+                patience,
                 Dials.PACER::add,
                 () -> resolve(address),
                 () -> tlsBySite.computeIfAbsent(site, this::tls)));

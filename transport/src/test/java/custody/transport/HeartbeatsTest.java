@@ -3,6 +3,7 @@ package custody.transport;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.transport.quic.Patience;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -10,7 +11,8 @@ class HeartbeatsTest {
   private static final long SECOND = SECONDS.toNanos(1);
 
   private final Heartbeats heartbeats =
-      new Heartbeats(new LeaderStream.Timing(Duration.ofMillis(250), Duration.ofSeconds(1)));
+      new Heartbeats(
+          new LeaderStream.Timing(Duration.ofMillis(250), Duration.ofSeconds(1)), new Patience());
 
   @Test
   void aFalseAlarmBuysPatienceThatWearsOff() {
@@ -30,7 +32,8 @@ class HeartbeatsTest {
     var ofWorker =
         new Heartbeats(
             new LeaderStream.Timing(
-                Duration.ofMillis(250), Duration.ofSeconds(1), Duration.ofSeconds(1)));
+                Duration.ofMillis(250), Duration.ofSeconds(1), Duration.ofSeconds(1)),
+            new Patience());
     long now = 0;
     ofWorker.restart(now);
     for (int streams = 0; streams < 5; streams++) {

@@ -68,6 +68,7 @@ public final class QuicPeer extends Channel {
   private static final long NOTICE_LIFE_US = 3_000_000;
 
   private final QuicDialer dialer;
+  private final Patience patience;
   private final Consumer<BooleanSupplier> pacer;
   private final Supplier<CompletionStage<InetSocketAddress>> address;
   private final Supplier<QuicSslContext> tls;
@@ -90,10 +91,12 @@ public final class QuicPeer extends Channel {
    */
   public QuicPeer(
       QuicDialer dialer,
+      Patience patience,
       Consumer<BooleanSupplier> pacer,
       Supplier<CompletionStage<InetSocketAddress>> address,
       Supplier<QuicSslContext> tls) {
     this.dialer = dialer;
+    this.patience = patience;
     this.pacer = pacer;
     this.address = address;
     this.tls = tls;
@@ -180,7 +183,7 @@ public final class QuicPeer extends Channel {
   }
 
   void onRestartNotice() {
-    noticeEndsUs = Udp.nowUs() + NOTICE_LIFE_US;
+    noticeEndsUs = Udp.nowUs() + patience.stretch(NOTICE_LIFE_US);
   }
 
   void onSilence() {
@@ -206,8 +209,8 @@ public final class QuicPeer extends Channel {
         connection.wire.keepAlive(isUrgent ? 0 : (now - silentSinceUs) / 2);
       }
       boolean hasRestarted = now < noticeEndsUs && silent.size() == present.size();
-      if (now >= mayDialUs
-          && (present.isEmpty() || hasRestarted || now - silentSinceUs > SLOW_HANDSHAKE_US)) {
+      boolean isLong = now - silentSinceUs > patience.stretch(SLOW_HANDSHAKE_US);
+      if (now >= mayDialUs && (present.isEmpty() || hasRestarted || isLong)) {
         keepDialling(now);
       }
     } else {
@@ -218,16 +221,16 @@ public final class QuicPeer extends Channel {
     }
     isMending = isWanted;
     if (isMending) {
-      Udp.LOOP.schedule(this::mend, MEND_US, MICROSECONDS);
+      Udp.LOOP.schedule(this::mend, patience.stretch(MEND_US), MICROSECONDS);
     }
   }
 
   private void noteSilence(long now) {
     silentSinceUs = Math.min(silentSinceUs, now);
-    unreachableAtUs = silentSinceUs + patienceUs();
+    unreachableAtUs = silentSinceUs + patience.stretch(usualWaitUs());
   }
 
-  private long patienceUs() {
+  private long usualWaitUs() {
     if (!present.isEmpty()) {
       return UNANSWERED_PROBE_US;
     }
@@ -240,7 +243,7 @@ public final class QuicPeer extends Channel {
   }
 
   private void keepDialling(long now) {
-    if (dial != null && now - dial.waitingSinceUs() > DIAL_LIFE_US) {
+    if (dial != null && now - dial.waitingSinceUs() > patience.stretch(DIAL_LIFE_US)) {
       dial.abandon();
       dial = null;
     }

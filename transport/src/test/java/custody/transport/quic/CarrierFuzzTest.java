@@ -120,7 +120,11 @@ class CarrierFuzzTest {
           var connection = new QuicConnection(new EmbeddedChannel(), () -> session, echo());
           var peer =
               new QuicPeer(
-                  Nobody.DIALER, _ -> {}, CompletableFuture::new, () -> requireNonNull(null));
+                  Nobody.DIALER,
+                  new Patience(),
+                  _ -> {},
+                  CompletableFuture::new,
+                  () -> requireNonNull(null));
           var call = new MadeCall<>(peer, SessionGrpc.getOpenMethod(), Runnable::run);
           call.request(2);
           connection.open(call);

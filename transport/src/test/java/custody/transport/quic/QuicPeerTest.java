@@ -18,7 +18,11 @@ class QuicPeerTest {
     try (var dialer = new QuicDialer(ByteBufAllocator.DEFAULT, List.of(), new Methods(), _ -> {})) {
       var peer =
           new QuicPeer(
-              dialer, turn -> turns.add(turn.getAsBoolean()), CompletableFuture::new, () -> null);
+              dialer,
+              new Patience(),
+              turn -> turns.add(turn.getAsBoolean()),
+              CompletableFuture::new,
+              () -> null);
       var call = new MadeCall<>(peer, SessionGrpc.getOpenMethod(), Runnable::run);
 
       Udp.LOOP.submit(() -> peer.open(call)).sync();
