@@ -26,7 +26,7 @@ replicas:
   service: {type: ClusterIP, annotationsByNumber: {}}
   # No two replicas share a value of this label of their nodes.
   topologyKey: kubernetes.io/hostname
-  # A limit on CPU would stall a leader. The memory must exceed the heap, which is 4 GiB at a sink.
+  # A limit on CPU would stall a leader. The heap may grow to half of the memory.
   resources: {requests: {cpu: 2, memory: 6Gi}, limits: {memory: 6Gi}}
   javaOptions: ""
   env: []
