@@ -33,6 +33,8 @@ A handoff has no time to send a lost packet again. So replicas and Java workers 
 
 If UDP does not get through, a link falls back to gRPC, and only the promise of speed lapses. `custody status ZONE` shows each link's transport, in the column `CARRIER`, and its loss.
 
+A replica that has for some seconds had under a quarter of the CPU that it asks for waits up to 2.5 times as long before it probes, questions or dials a silent peer. From 5.5 s for one of CPU, it also puts off the connections that only prepare for an election. [patient-links.md](patient-links.md) says why.
+
 ### Parity
 
 Each message gets enough parity to fail only one to three times in 1,000, at the link's measured loss of up to 10%. If it does fail, the sender sends more.
@@ -122,7 +124,7 @@ A replica measures how long it waits for a core. As that grows, it puts off warm
 
 | The leader | Detail |
 | --- | --- |
-| Is stalled for a third of its time | It hands over within seconds. A shortage of CPU that the follower shares does not count. If the follower gets under an eighth of the CPU that it asks for, the stall must last 10 s or more |
+| Is stalled for a third of its time | It hands over within seconds. A shortage of CPU that the follower shares does not count. The stall must last 10 s or more if the follower gets under an eighth of the CPU that it asks for, or the geometric mean of both shares is under that |
 | Is cut off, in either direction, from another site or from all of a site's workers | It hands over within seconds, or up to twenty times later if both are short of CPU. Replicas that each miss some zone's workers lead in turns of 10 to 20 s, so that every zone pays |
 | Cannot use the sink's [database or storage](../docs/sink.md#when-the-database-fails) | It tries each healthy replica that can, once in five minutes. If it can still reach the database, it first finishes any backup |
 | Is outside `leader_city` | See [Three cities](../docs/deploying.md#three-cities) |

@@ -80,8 +80,10 @@ final class LeaderTransferPolicy {
       return leaderLost >= ReplicaHealth.SLOW / 2 && ReplicaHealth.MARGIN * stalled() <= leaderLost;
     }
 
-    boolean hasWaitedOutStall() {
-      return slowdown() < STARVED_SLOWDOWN || leaderSlowTicks >= STARVED_STALL_TICKS;
+    /** The kernel favours a thread with little work, so an idle follower understates a shortage. */
+    boolean hasWaitedOutStall(double leadersSlowdown) {
+      double shared = Math.sqrt(slowdown() * Math.max(slowdown(), leadersSlowdown));
+      return shared < STARVED_SLOWDOWN || leaderSlowTicks >= STARVED_STALL_TICKS;
     }
 
     double slowdown() {
@@ -180,7 +182,7 @@ final class LeaderTransferPolicy {
     } else if (gain >= 0
         && lost >= ReplicaHealth.SLOW
         && heir.wasSpared()
-        && heir.hasWaitedOutStall()) {
+        && heir.hasWaitedOutStall(own.slowdown())) {
       reason = "this replica is stalled %.0f%% of the time".formatted(100 * Math.min(1, lost));
     } else if (isWell && advantage > 0 && heir.condition.getUntried() && isSettled) {
       reason = "it has a setting that this replica lacks, or cannot use";

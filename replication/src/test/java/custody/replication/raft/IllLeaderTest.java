@@ -103,6 +103,20 @@ class IllLeaderTest {
   }
 
   @Test
+  void replicasThatAreAllStarvedKeepTheirLeaderThoughIdleFollowersGetCoresSooner() {
+    for (int i = 0; i < 20; i++) {
+      world.runs().forEach(run -> run.slowdown = run.leads() ? 20 : 10);
+      world.pass(5 * SECOND);
+      world.followers().forEach(run -> run.slowdown = 4);
+      first.stallsPerTick = () -> 2;
+      world.pass(3 * SECOND);
+      first.stallsPerTick = () -> 0;
+    }
+
+    assertThat(elections()).isZero();
+  }
+
+  @Test
   void replicasThatAreAllStarvedKeepALeaderThatHearsOtherSitesSecondsLate() {
     world.runs().forEach(run -> run.slowdown = 10);
     world.followers().forEach(run -> run.hears = SITES);
