@@ -1,5 +1,6 @@
 package custody.core.moves;
 
+import com.google.common.primitives.Ints;
 import custody.api.Head;
 import custody.api.Limits;
 import custody.api.PeerAnswer;
@@ -36,6 +37,7 @@ public final class AheadIntake {
     final StatesAhead states;
     final Arrivals.Answerer answerer;
     final long number = arrivals.fences().onCall();
+    final long arrivedMs = term.nowMs();
     long policyVersion;
     int judged;
 
@@ -86,7 +88,8 @@ public final class AheadIntake {
     private void end(@Nullable Refused refusal) {
       arrivingBytes -= states.getSerializedSize();
       if (refusal == null) {
-        answerer.send(PeerAnswer.newBuilder());
+        int storingMs = Ints.saturatedCast(term.nowMs() - arrivedMs);
+        answerer.send(PeerAnswer.newBuilder().setStoringMs(storingMs));
       } else {
         answerer.refuse(refusal);
       }
