@@ -121,6 +121,7 @@ The questions were written before the machines were started. One test machine ca
 2. With no cap on the uplink, what rate does it reach, and what limits it?
 3. What do a sick zone and a takeover wait for?
 4. At 0902cce4: do the one pace, the TCP carrier and the growing heap together keep the floors at 1 Gbit/s? Does a takeover of a million jobs still stall its standbys' moves?
+5. At 473059e2: do the new heap flags and windows keep the floors, and what do the slowest jobs and moves wait for? Then the same for the last build, healthy, sick and with no cap.
 
 ```sh
 big-zone drain 1 --jobs 1000000 --seed 7001 --seconds 330    # then 280 and 230
