@@ -41,6 +41,7 @@ import java.util.stream.Stream;
 final class Evidence {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final int PAGES_AT_ONCE = 8;
 
   private final CustodyClient client;
   private final RecordFiles files;
@@ -127,7 +128,10 @@ final class Evidence {
                   .mapToObj(position ->
                       WantedRecord.newBuilder().setJob(job.getJob()).setPosition(position).build()))
           .gather(Gatherers.windowFixed(Limits.PAGE_ITEMS))
-          .mapToLong(wanted -> copyTakenRecords(shard, wanted, file))
+          .gather(
+              Gatherers.mapConcurrent(
+                  PAGES_AT_ONCE, wanted -> copyTakenRecords(shard, wanted, file)))
+          .mapToLong(Long::longValue)
           .sum();
     }
   }
