@@ -161,7 +161,7 @@ public final class Succession {
     return nextWriter(new ChainEnd.Of(head));
   }
 
-  private static String nextWriter(ChainEnd head) {
+  public static String nextWriter(ChainEnd head) {
     return head.type() == SEAL || head.type() == ABORT ? head.peer() : head.zone();
   }
 

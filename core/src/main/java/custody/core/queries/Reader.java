@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers, off the loop and one at a time, the queries that need only stored rows. */
 final class Reader {
-  private record Reading(long number, Answer answer, Function<Store, Reply.Builder> read) {}
+  private record Reading(
+      long number, long givenUpMs, Answer answer, Function<Store, Reply.Builder> read) {}
 
   private final Host host;
   private final Store store;
@@ -25,14 +26,22 @@ final class Reader {
     this.store = store;
   }
 
-  /** The rows that it reads will have all that has been applied so far. */
-  void add(Turns.Line line, Answer answer, Function<Store, Reply.Builder> read) {
-    waiting.add(line, new Reading(++added, answer, read));
+  /**
+   * The rows that it reads will have all that has been applied so far. It is refused if it has not
+   * begun by {@code givenUpMs}.
+   */
+  void add(Turns.Line line, long givenUpMs, Answer answer, Function<Store, Reply.Builder> read) {
+    waiting.add(line, new Reading(++added, givenUpMs, answer, read));
   }
 
   void flush() {
     while (!busy && !waiting.isEmpty()) {
       Reading next = waiting.next();
+      if (host.monotonicMs() > next.givenUpMs()) {
+        waiting.endTurn(true);
+        next.answer().send(Refused.overloaded(Turns.WAITING).reply());
+        continue;
+      }
       if (shared == null || next.number() > addedWhenShared) {
         shared = store.share();
         addedWhenShared = added;

@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  */
 public final class Turns {
   static final int WAITING_BYTES = 8 << 20;
-  private static final String WAITING = "reads are waiting";
+  static final String WAITING = "reads are waiting";
   private static final int REQUEST_BYTES = 1 << 20;
 
   /** A zone waits 5 s for heads, of which the link may take some. */
@@ -120,7 +120,10 @@ public final class Turns {
   }
 
   void addAside(Line line, Answer answer, Function<Store, Reply.Builder> read) {
-    reader.add(line, answer, read);
+    boolean isRepeated =
+        line.caller().role() == Caller.Role.PEER && line.call() == Request.CallCase.LIST_HEADS;
+    reader.add(
+        line, isRepeated ? host.monotonicMs() + ZONES_WAIT_MS : Long.MAX_VALUE, answer, read);
   }
 
   /** Works until the clock's next millisecond. Call it last in each flush. */

@@ -13,6 +13,7 @@ import custody.core.rows.TrustRow;
 import custody.core.sink.absence.Absences;
 import custody.core.sink.absence.LostZones;
 import custody.core.sink.ledger.Bundles;
+import custody.core.sink.ledger.Gaps;
 import custody.core.sink.ledger.HeldRow;
 import custody.core.sink.ledger.JobTable;
 import custody.core.sink.ledger.LedgerJob;
@@ -175,6 +176,10 @@ public class Ledger {
     LedgerJob job = find(row.getJob());
     job.load(row);
     save(job);
+  }
+
+  public Gaps gapsOf(String zone) {
+    return jobs.gapsOf(zone);
   }
 
   public void save(LedgerJob job) {

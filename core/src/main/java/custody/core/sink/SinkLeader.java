@@ -36,6 +36,7 @@ import custody.core.sink.absence.WriteOffHandler;
 import custody.core.sink.archive.Archive;
 import custody.core.sink.archive.ArchiveFiles;
 import custody.core.sink.delivery.DeliveryHandler;
+import custody.core.sink.ledger.Gaps;
 import custody.core.sink.ledger.LateReserves;
 import custody.core.sink.ledger.Overdue;
 import custody.core.sink.ledger.ReservationNews;
@@ -480,6 +481,7 @@ public final class SinkLeader implements Leader {
   }
 
   private void readHeads(Caller caller, Request request, Answer answer) {
+    String zone = request.getListHeads().getWaitingFor();
     turns.readAside(
         caller,
         request,
@@ -487,6 +489,7 @@ public final class SinkLeader implements Leader {
         () ->
             new HeadPage(
                     request.getListHeads(),
+                    state.trust().isZone(zone) ? state.ledger().gapsOf(zone) : new Gaps(),
                     state.trust().writtenOff(),
                     state.ledger().offset(),
                     nowByRowsMs())

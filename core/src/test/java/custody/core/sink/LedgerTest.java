@@ -16,6 +16,7 @@ import custody.api.SinkInfo;
 import custody.api.SinkJob;
 import custody.core.Key;
 import custody.core.MemoryStore;
+import custody.core.sink.ledger.Gaps;
 import custody.core.sink.reads.HeadPage;
 import custody.core.sink.time.Offset;
 import java.util.ArrayList;
@@ -61,7 +62,7 @@ final class LedgerTest {
     ledger.putJob(sealed.build());
     var listed = ListHeadsRequest.getDefaultInstance();
     assertThat(
-            new HeadPage(listed, List.of(), Offset.exact(0), 0)
+            new HeadPage(listed, new Gaps(), List.of(), Offset.exact(0), 0)
                 .read(ledger.store())
                 .getListHeads()
                 .getJobsList())
@@ -81,7 +82,9 @@ final class LedgerTest {
     var count = ListHeadsRequest.newBuilder().setWaitingFor("z1").setCountOnly(true).build();
 
     HeadsReply page =
-        new HeadPage(count, List.of(), Offset.exact(0), 0).read(ledger.store()).getListHeads();
+        new HeadPage(count, new Gaps(), List.of(), Offset.exact(0), 0)
+            .read(ledger.store())
+            .getListHeads();
 
     assertThat(page.getCount()).isEqualTo(each);
     assertThat(page.getJobsList()).isEmpty();

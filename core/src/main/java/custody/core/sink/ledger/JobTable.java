@@ -12,9 +12,12 @@ import custody.core.Key;
 import custody.core.Store;
 import custody.core.log.LastPayment;
 import custody.core.sink.time.Offset;
+import custody.lineage.Succession;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class JobTable {
   private static final char TABLE = Tables.JOBS;
   private static final char LAST_PAYMENTS = Tables.LAST_PAYMENTS;
-  private static final int SLICE_JOBS = 1000;
+  static final int SLICE_JOBS = 1000;
   private static final int BYTES_PER_BUCKET = 320;
 
   /** Only ids that were chosen to collide make a longer chain. */
@@ -44,6 +47,9 @@ public final class JobTable {
 
   /** It may still list some that have since been written. */
   private final List<LedgerJob> heldBack = new ArrayList<>();
+
+  /** By zone. Each is dropped as soon as a job that involves its zone is saved. */
+  private final Map<String, Gaps> gaps = new HashMap<>();
 
   private final Fields rowFields = new Fields();
   private final Fields headFields = new Fields();
@@ -165,7 +171,16 @@ public final class JobTable {
     store.put(Key.of(LAST_PAYMENTS, payment.getJob()), job.onPayment(payment, offset));
   }
 
+  /** What searches for the zone's jobs have learned, if it is still true. */
+  public Gaps gapsOf(String zone) {
+    return gaps.computeIfAbsent(zone, _ -> new Gaps());
+  }
+
   public void save(LedgerJob job) {
+    if (!gaps.isEmpty() && job.hasHead()) {
+      gaps.remove(job.zone());
+      gaps.remove(Succession.nextWriter(job));
+    }
     charge(job);
     if (!job.awaitsRecord()
         || heldBackBytes > Math.min(capacityBytes / 2, MOST_HELD_BACK_BYTES)
