@@ -37,6 +37,14 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
       return null;
     }
 
+    /**
+     * Whether the message shows that the caller has read more than it had. A handler that keeps a
+     * window full must say so, since the stream's queue may then never be empty.
+     */
+    default boolean acknowledgesMore(I message) {
+      return false;
+    }
+
     /** The caller has sent its last message. The handler ends the stream once it owes nothing. */
     default void onLastMessage(Runnable end) {
       end.run();
@@ -144,6 +152,7 @@ final class Inbound<I extends MessageLite, O extends MessageLite> extends Server
       } else if (isHeartbeat) {
         accept(heartbeat);
       } else {
+        unreadBytes = handler.acknowledgesMore(message) ? 0 : unreadBytes;
         handler.onMessage(message);
       }
     });

@@ -81,6 +81,15 @@ record Services(String site, SiteStateMachine stateMachine, Supplier<ReplicaInfo
         (caller, _, _, orders) -> {
           ZoneLeader leader = zone.wiring().leader();
           return new Inbound.Handler<WorkerReport>() {
+            private long obeyed;
+
+            @Override
+            public boolean acknowledgesMore(WorkerReport report) {
+              long before = obeyed;
+              obeyed = report.hasInventory() ? report.getInventory().getSequence() : before;
+              return obeyed > before;
+            }
+
             @Override
             public void onMessage(WorkerReport report) {
               leader.onWorkerReport(orders, report);
