@@ -190,6 +190,7 @@ Each note records one design decision: the problem, the options with their numbe
 | --- | --- |
 | [bugs](bugs) | An account of each bug: how it showed, its cause and its fix |
 | [promises/release-0.5.0.md](promises/release-0.5.0.md) | Each promise, whether the records of real processes under faults kept it, and what they cannot decide |
+| [The scripts of old bugs](scripts-of-old-bugs.md) | Which of the testers' scripts fail on 0.5.0, and why |
 | [promises](promises), [testers](testers) | What testers tried, found and had no time for. They are models |
 | [changed-tests](changed-tests) | Each test that was changed, why, and a second reader's verdict |
 | [join](join) | How two lines of work were merged into 0.5.0 |

@@ -9,3 +9,5 @@
 **Tests.** `ShardedSinkTest.aHaltedShardOf031IsNotReadAsWhole` and `norIsTheLedgerOfOneThatIsWaiting`. Both failed without the fix.
 
 **A second fix.** The replies of 0.3.1 to `ListHeads` do not say that it has halted, and those to `GetHeads` do not say that it is waiting. The tester of the sink (a model) showed both on real processes. A present shard now marks its replies `guarded`, and the client follows any other with `GetSink`. So all three reads have one rule. Both tests failed again until then. It costs one more call for each read of an older shard. No tester has tried it yet.
+
+**Open again in 0.5.0.** That release does not run beside 0.3.1, so `OldShardReads` and its tests were deleted. [The tester's script](../scripts-of-old-bugs.md) shows the short answers again.
