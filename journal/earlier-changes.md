@@ -75,6 +75,7 @@ Each has an account in [bugs/](bugs).
 - Two disks that are rolled back to before a site grew to five no longer outvote the other three.
 - Elections no longer put off a write-off, the suspension of a dead replica, the end of a stuck drain, or the checks of other zones' trees and of overdue jobs.
 - A replica that only its leader cannot reach is not suspended. A copy of a sink's rows goes on after a long cut.
+- A replica that is starved of CPU waits longer before it probes and dials its peers, and hands over less often.
 - A replica that is cut off from a zone's workers no longer leads for minutes, after other cuts or on a starved machine.
 - `replica remove` signs nothing while a newcomer is absent, and `replica apply` names the replicas that could not sign.
 - While nobody reads a server's log, other lines no longer crowd out those of administrative calls.
