@@ -10,6 +10,8 @@ import java.util.stream.Collectors;
 
 /** Words and numbers as people read them. */
 public final class Text {
+  private static final long NEVER_MS = Instant.parse("9999-12-31T00:00:00Z").toEpochMilli();
+
   private Text() {}
 
   /** Spells out the characters with which a user's text could drive a terminal or fake a line. */
@@ -72,6 +74,11 @@ public final class Text {
   public static String time(long unixMillis) {
     return DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX", Locale.ROOT)
         .format(Instant.ofEpochMilli(unixMillis).atOffset(ZoneOffset.UTC));
+  }
+
+  /** A wait that ends after the year 9999 has no deadline. */
+  public static boolean isNever(long unixMillis) {
+    return unixMillis > NEVER_MS;
   }
 
   /** IN_ANOTHER_MOVE as "in another move". */

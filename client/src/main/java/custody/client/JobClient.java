@@ -145,6 +145,11 @@ public final class JobClient {
           SinkJob at = await(holders.lookUp(job));
           if (!at.hasHead()) {
             throw Locator.unknown(job);
+          } else if (at.getStrandedBy().equals(at.getHead().getZone())) {
+            throw CustodyException.refused(
+                Status.Code.FAILED_PRECONDITION,
+                "%s is written off, and no other zone can read the history of %s. See `custody job show` and `custody payments`"
+                    .formatted(at.getStrandedBy(), job));
           }
           return await(client.call(at.getHead().getZone(), request)).getJobHistory();
         };

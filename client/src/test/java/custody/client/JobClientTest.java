@@ -94,6 +94,19 @@ class JobClientTest {
   }
 
   @Test
+  void theHistoryOfAStrandedJobIsNotAskedOfItsLostZone() {
+    Reply.Builder heads = heldBy("z01");
+    heads.getGetHeadsBuilder().getJobsBuilder(0).setStrandedBy("z01");
+    sites.serve("sink", _ -> heads.clone());
+    JobClient job = sites.client(Duration.ofSeconds(20), "z01/operator").job("j");
+
+    assertThatThrownBy(() -> job.inbox().forEach(_ -> {}))
+        .hasMessageContaining("z01 is written off");
+
+    assertThat(callsToZ01).isEmpty();
+  }
+
+  @Test
   void anInstructionLeavesASilentZoneOnceAnotherHasItsJob() {
     sites.serve("sink", _ -> heldBy(callsToZ01.isEmpty() ? "z01" : "z02"));
 

@@ -17,7 +17,6 @@ import custody.cli.output.Output;
 import custody.cli.output.Table;
 import custody.client.CustodyClient;
 import custody.lineage.Labels;
-import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +44,6 @@ public final class JobCommand {
   private static final String PAUSED = "paused";
   private static final List<String> STATUSES =
       List.of("running", "waiting", PAUSED, "failed", "sealed", "disputed", "stranded", "lost");
-
-  /** A wait that ends after the year 9999 has no deadline. */
-  private static final long NEVER_MS = Instant.parse("9999-12-31T00:00:00Z").toEpochMilli();
 
   @Command(name = "show", description = "Find a job, wherever it is.")
   void show(
@@ -208,11 +204,11 @@ public final class JobCommand {
     } else if (job.getPaused()) {
       return "`custody job resume`";
     } else if (!live.getWakes()) {
-      return job.getDueMs() > NEVER_MS ? "ever" : due;
+      return Text.isNever(job.getDueMs()) ? "ever" : due;
     } else if (live.getAccepted() > live.getConsumed()) {
       return "its worker, to take its instructions";
     }
-    return job.getDueMs() > NEVER_MS ? "an instruction" : "an instruction, or " + due;
+    return Text.isNever(job.getDueMs()) ? "an instruction" : "an instruction, or " + due;
   }
 
   private static Object[] cells(JobInfo job) {

@@ -1,5 +1,6 @@
 package custody.cli.output;
 
+import custody.api.LiveState;
 import custody.api.SinkJob;
 import custody.cli.Text;
 import java.util.stream.Stream;
@@ -10,7 +11,7 @@ public final class StoppedJobs {
 
   public static void print(Listing listing, String ifNone, Stream<SinkJob> jobs) {
     listing.print(
-        "job kind labels last_step next_due paused",
+        "job kind labels last_step next_due paused unconsumed",
         ifNone,
         rows ->
             jobs.forEach(job ->
@@ -19,7 +20,24 @@ public final class StoppedJobs {
                     job.getHead().getKind(),
                     job.getHead().getLabels(),
                     job.getLastStep(),
-                    job.getDueMs() == 0 ? "" : Text.time(job.getDueMs()),
-                    job.getPaused())));
+                    due(job.getDueMs()),
+                    job.getPaused(),
+                    unconsumed(job.getLive()))));
+  }
+
+  private static String due(long dueMs) {
+    return dueMs == 0 ? "" : Text.isNever(dueMs) ? "never" : Text.time(dueMs);
+  }
+
+  /** The numbers of the instructions that were acknowledged, and that no step will carry out. */
+  private static String unconsumed(LiveState live) {
+    long first = live.getConsumed() + 1;
+    if (live.getInboxInDoubt()) {
+      return "in doubt from " + first;
+    } else if (first > live.getAccepted()) {
+      return "";
+    }
+    long skipped = live.getSkippedInInbox();
+    return first + " to " + live.getAccepted() + (skipped == 0 ? "" : " (" + skipped + " skipped)");
   }
 }

@@ -445,6 +445,9 @@ class ExportIT {
 
     records.subList(SEAL - 1, SEAL + 1).forEach(line -> line.addProperty("forgotten", true));
     verify(text()).forEach(result -> result.exits(0).says("Only the sink vouches for 2"));
+    Result json =
+        Custody.in(directory).run("verify", "export.jsonl", "--federation", "keys.json", "--json");
+    assertThat(json.exits(0).json().get("under_revoked_keys").getAsInt()).isEqualTo(2);
 
     heading.remove(confirmation);
     verify(text()).forEach(result -> result.exits(1).says("only revoked keys certify"));

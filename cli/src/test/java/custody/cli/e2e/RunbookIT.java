@@ -181,7 +181,12 @@ class RunbookIT {
     eventually(() -> cluster.ok("status"));
     cluster.ok("audit").says("z01 is written off", "second branch that cannot pay: daily, forked");
     revokeKeysOf("z01");
-    cluster.ok("audit").says("z01 is written off", "Only the sink vouches", "daily, forked");
+    cluster
+        .ok("audit")
+        .says(
+            "z01 is written off",
+            "Only the sink vouches",
+            "second branch that cannot pay: daily, forked");
     cluster.ok("up").says("2 zones");
   }
 
