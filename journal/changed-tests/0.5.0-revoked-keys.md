@@ -25,9 +25,16 @@ A model that wrote none of those changes compared each old test with the new one
 | `Script.skipCanariesTo` | As strict |
 | The new `thatTrustEnds…` | Nothing showed that its forged Admit could ever count. The planted bug `trust-in-revoked-keys-stays` now does |
 
-That reader changed two tests, which have had no second reading.
+That reader changed two tests.
 
 | Test | Change | Why |
 | --- | --- | --- |
 | `ExportIT`, where it lists the fields of `verify --json` | It expects `under_revoked_keys` too | Programs could not see that only the sink vouches for a record |
 | `RunbookIT.aJobIsDisputed` | Once the lost zone's keys are revoked, the audit must pass, name the second branches, and say that only the sink vouches. It had to be incomplete | [The fix](../bugs/revocation-breaks-a-lost-zones-lineages.md) |
+
+Another reader (a model) checked those two, and tightened both.
+
+| Test | Verdict |
+| --- | --- |
+| `ExportIT` | As strict, since the list of fields is still exact. But no test read the new field's value. `acceptARevokedKeyOnly…` now requires 2 |
+| `RunbookIT.aJobIsDisputed` | It follows the new rule, whose cost [the manual](../../docs/auditing.md#revoked-keys) and the known issues state. `NoWithoutProofTest` holds the cases in which revoked keys still count for nothing. It now requires the words "second branch that cannot pay" too, as it does before the revocation |

@@ -10,6 +10,7 @@ import custody.api.Caller;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.GetDrainReply;
+import custody.api.GetTakenRecordsRequest;
 import custody.api.GetTakeoverObstaclesRequest;
 import custody.api.GetZoneRequest;
 import custody.api.LeftJob;
@@ -27,6 +28,7 @@ import custody.api.Shards;
 import custody.api.WriteOffReply;
 import custody.api.WriteOffRequest;
 import custody.core.Setting;
+import custody.knownbug.KnownBug;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -722,6 +724,26 @@ class TakeoverTest extends Script {
     assertThat(isWrittenOff(z1)).isTrue();
     // The job is stranded, so it never settles.
     world.expectForks();
+  }
+
+  @Test
+  @StartsWithFormat(
+      number = 6,
+      sites = {"sink-1-of-2", "sink-2-of-2"})
+  @KnownBug(value = "older-records-die-with-their-zone", failsWith = "copies of the Create")
+  void aJobFromBeforeTheUpgradeKeepsItsLineageWithoutItsZone() {
+    world.sinks.forEach(SimulatedSink::finalizeFormat);
+    seconds(60);
+    takeOver(z1);
+    awaitTakeoverBy(z3);
+
+    var create = GetTakenRecordsRequest.newBuilder();
+    create.addRecordsBuilder().setJob(JOB).setPosition(0);
+    SimulatedSink shard = world.sinks.get(world.shards.indexOf(JOB));
+    Reply reply = call(shard, Request.newBuilder().setGetTakenRecords(create));
+
+    assertThat(reply.hasGetTakenRecords()).isTrue();
+    assertThat(reply.getGetTakenRecords().getBundlesList()).as("copies of the Create").hasSize(1);
   }
 
   /** With no standby, z1 is lost without ever being absent. */
