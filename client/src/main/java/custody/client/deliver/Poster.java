@@ -75,11 +75,15 @@ final class Poster {
     return open == 0;
   }
 
-  /** Whether some request has ended, and the last one reached the bank. */
+  /** Whether some request has ended, and the bank does not count as unreachable. */
   boolean isConnected() {
     return isConnected;
   }
 
+  /**
+   * Only an answer ends this. A failed request does not, since with TLS 1.3 a refused certificate
+   * often looks like a broken connection.
+   */
   long unreachableMs() {
     return unreachableSinceMs == Long.MAX_VALUE ? 0 : clockMs.getAsLong() - unreachableSinceMs;
   }
@@ -151,6 +155,7 @@ final class Poster {
     switch (result) {
       case Bank.Answered(var answers) -> {
         setProblem("");
+        unreachableSinceMs = Long.MAX_VALUE;
         for (JobQueue queue : batch) {
           hasAnswered |= take(queue, answers, nowMs);
         }
@@ -164,11 +169,11 @@ final class Poster {
       }
       case Bank.Unreachable(String why) -> {
         setProblem(why);
+        unreachableSinceMs = Math.min(unreachableSinceMs, nowMs);
         lane.waiting().addAll(batch);
       }
     }
-    isConnected = !(result instanceof Bank.Unreachable);
-    unreachableSinceMs = isConnected ? Long.MAX_VALUE : Math.min(unreachableSinceMs, nowMs);
+    isConnected = unreachableSinceMs == Long.MAX_VALUE;
     if (hasAnswered) {
       firstTries.backoff().onSuccess();
       retryBackoff.onSuccess();

@@ -39,6 +39,7 @@ class DelivererTest implements Shard, Bank {
   private boolean answersWith500;
   private boolean isDown;
   private int bankMs = 10;
+  private int turnsLeft;
   private long through;
   private long paid;
 
@@ -65,6 +66,27 @@ class DelivererTest implements Shard, Bank {
     isDown = false;
     play(10, 0, 1);
     assertAllIsPaid();
+  }
+
+  /** With TLS 1.3, a bank that refuses its certificate often just resets the connection. */
+  @Test
+  void itGivesWayThoughSomeOfItsAttemptsToConnectLookLikeFailedRequests() {
+    answersWith500 = true;
+    for (int second = 0; second < 40; second++) {
+      isDown = second % 10 < 5;
+      play(1, 10, 100);
+    }
+
+    assertThat(turnsLeft).isOne();
+  }
+
+  /** Each new turn would begin its search for the payment that is to blame again. */
+  @Test
+  void butNotIfItAlwaysConnects() {
+    answersWith500 = true;
+    play(100, 10, 100);
+
+    assertThat(turnsLeft).isZero();
   }
 
   @Test
@@ -175,6 +197,7 @@ class DelivererTest implements Shard, Bank {
           .setLastSequence(ledger.size());
     } else if (request.hasDeliver()) {
       Note note = request.getDeliver().getNote();
+      turnsLeft += note.getLeaves() ? 1 : 0;
       through = Math.max(through, note.getThrough());
       for (DelayedJob job : note.getDelayedList()) {
         var _ = job.getStep() > 0 ? delayed.add(job.getJob()) : delayed.remove(job.getJob());
