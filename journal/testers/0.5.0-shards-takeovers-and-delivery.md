@@ -20,7 +20,8 @@ A model tested these on real processes, on one busy machine. It had three zones,
 | Eight takeovers of killed or frozen zones, and their undoing. Six recoveries of a shard fell amid them, three beside its halted replicas. Deliverers froze, and random processes were killed | 113,271 payments and 1,580 instructions were right. The audit passed |
 | Answers and instructions waited in paused and failed jobs' inboxes through a takeover and its undoing | Each was consumed once. Skips, repeated keys, queries and histories worked in the standby |
 | Answers came before and after their jobs were stranded | All were kept, and could be dismissed |
+| With one shard, a job was retired with an answer and an instruction in its inbox | The command named both, and the answer was kept |
 
 ## Not tried
 
-Cut links, as opposed to frozen processes. A takeover by consent, more than two shards, a database, the archive, full inboxes and real load. Retiring a job with answers in its inbox was only read: beside a silent zone, `job retire` asked for `--zone`.
+Cut links, as opposed to frozen processes. A takeover by consent, more than two shards, a database, the archive, full inboxes and real load.
