@@ -122,3 +122,21 @@ A receiver gains nothing, since its heap is small until its jobs have come. **A 
 
 No flag will close the gap, since under half of a leader is heap. The rest, at rest on four cores, was the start-up cache (87 MiB, for 13,600 classes of every kind of process), `malloc` (61), libraries (36) and compiled code (about 30).
 Of a live heap of 100 MiB, the jobs were 21, and the buffers of unwritten rows can be 25. **Try next a start-up cache for zones' replicas alone.**
+
+### The last trials
+
+These are of 2915be41, which promotes after two collections. Four runs of `GrowthBenchmark 500000` shared one quiet machine, each on eight cores.
+
+| Flags | Leader: median, peak, MiB | Followers' peaks | CPU a move, µs |
+| --- | --- | --- | --- |
+| **Those that ship** | 471, **530** | 463, 466 | 616 |
+| `HeapSize` starts from 64 MiB, not 96 | 443, **513** | 446, 445 | 648 |
+| That, marking from 45% | 469, **523** | 449, 439 | 632 |
+| That start, a reserve of 25%, and a young generation of 10 to 30% | 460, 510 | 450, 440 | 667 |
+
+The lower target saves followers about 20 MiB, and costs 3 to 8% more CPU. **None is kept.** Runs of one build differ by 20 MiB, so a single 510 does not meet the floor, and a late change would have outdated every drain that we had timed.
+
+A leader's log of collections shows why the target matters little. Its live data is about 85 MiB, but a drain adds up to 75 of old garbage before marking has ended, and G1 then grows the heap past any target.
+
+**A start-up cache for zones alone would not close the gap either.** By a count of the cache's classes, those of the sink, workers and commands are about a tenth, or 9 MiB. 69 of its 86 MiB are resident because the JVM moves it to a random address, which [we keep](start-up.md).
+What is left is to promote less: [three tenths](off-the-loop.md#memory) of what a drain allocates outlives a young collection.

@@ -67,3 +67,16 @@ The drill gives replicas huge pages, which the launcher does not. One run withou
 The sender's state thread is the limit. It computes for 2.0 to 2.1 s of the drain, or 14 µs a job, and is paused for 0.4. The first and last moves add 0.45.
 Twice etcd needs about 8 µs and no pauses. The profile is still flat: applying is a third, choosing and stopping jobs a seventh, and no method that we wrote is over 2%.
 So small savings will not reach the floor. The leader would have to keep a run's jobs in columns, or share its turns among threads. Neither the sink's cost nor the workers' was changed.
+
+## The last look
+
+At 2915be41 [the drain took 3.4 to 3.8 s](release-figures.md#the-cold-drain), which is as fast as etcd or a little faster, and 0.6 to 1.0 s slower than 0.4.1 under its own drill. **We gained nothing.** We profiled once more, on busy cores, and tried two flags on quiet ones.
+
+- The sending leader allocates 10 KB for each job, and no method of ours allocates over 5% of that. Parsing the receivers' verdicts takes a sixth, on other threads. So no one change would make its pauses much rarer.
+- Its turns are as flat as before. The two largest costs are calls through interfaces and finding a job by its id, at about 4% each.
+
+| Trial, one run each | Drain, s | Verdict |
+| --- | --- | --- |
+| The drill's flags, three runs | 3.79, 3.39, 3.44 | |
+| No huge pages at zones' replicas, as the launcher has it | 3.54 | Within the noise. So the drill's huge pages do not flatter this figure by much, as we had feared |
+| A heap of 768 MiB at the sender from its start, a third of it young | 3.21 | Left out. It saves 0.2 to 0.6 s for about 330 MiB, and is still far from the floor of 1.7 s |

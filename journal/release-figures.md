@@ -2,6 +2,62 @@
 
 [The manual](../docs/performance.md) has each current figure once. This file has the raw runs for 0.5.0, and then the figures that those replaced.
 
+## The runs for 0.5.0
+
+One new virtual machine of 32 AMD EPYC cores ran all of these, in the order of the rounds. The build is 2915be41, with switches for JVM flags that were off unless a row says so. [The script](patches/release-runs.patch) has those too. No run had a violation or a problem.
+0.4.1 is 2a10812d, and the first working version is 3835439. Each ran under its own drill, so with its own JVM flags. "Withheld" is the CPU that the host kept from the timed part, in seconds over all cores.
+
+### The cold drain
+
+Each drain began a second after the set-up. The seeds were 9101 to 9103, which for Custody change only the jobs' names.
+
+| Round | System, in order | Time, s | CPU a move, ms | Largest replica, MiB | Disk a move on a replica, B | Withheld |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | etcd | 4.54 | 0.28 | | | 0 |
+| | First | 7.76 | 0.96 | 783 | 648 | 11.6 |
+| | 0.4.1 | 2.84 | 0.42 | 756 | 813 | 0.9 |
+| | **0.5.0** | 3.79 | 0.57 | 625 | 945 | 0.5 |
+| | 0.5.0, with no huge pages at zones' replicas, as the launcher has it | 3.54 | 0.49 | 654 | 1,063 | 0 |
+| | 0.5.0, with a heap of 768 MiB at the sender | 3.21 | 0.47 | 972 | 880 | 0 |
+| 2 | etcd | 3.40 | 0.23 | | | 0 |
+| | First | 5.88 | 0.74 | 781 | 717 | 0 |
+| | **0.5.0** | 3.39 | 0.49 | 660 | 857 | 0.1 |
+| | 0.4.1 | 2.60 | 0.38 | 752 | 854 | 0 |
+| 3 | etcd | 3.42 | 0.23 | | | 0 |
+| | First | 6.06 | 0.76 | 779 | 677 | 0 |
+| | 0.4.1 | 2.80 | 0.40 | 735 | 774 | 0 |
+| | **0.5.0** | 3.44 | 0.50 | 619 | 969 | 0.1 |
+
+A drill of 0.4.1 or later waits a minute for every job's next payment before it checks them. To save time, the next drill began during that wait. So each such run but the first of its round shared the machine with one or two clusters that only paid. etcd and the first version always ran alone.
+The disk is read just after the drain, with the log still on it. One run passed the floor of 1 KiB by that measure, and the long runs under [memory](#memory) took under half of it.
+
+### Forty zones
+
+| Seed | Build | Handoff p50 / p99 / most, ms | Over, p50 / p99 | CPU a move; the drill's part, ms | Peak GiB; with the drill | Latest payment, s | Withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 9111 | 0.4.1 | 210 / 721 / 1,087 | 27 / 496 | 38.9; 2.9 | 75.7; 84.9 | 0.80 | 0.4 |
+| 9111 | **0.5.0** | 229 / 693 / 1,253 | 42 / 458 | 37.1; 3.3 | 62.6; 87.9 | 0.62 | 33.6 |
+| 9112 | **0.5.0** | 213 / 485 / 812 | 39 / 225 | 35.7; 2.9 | 63.1; 81.9 | 0.64 | 0.5 |
+
+Every move was done. We had time for three runs, and not for the six that we planned.
+**The drill itself now takes 19 to 25 GiB,** where 0.4.1's takes 9, and that alone misses the floor for memory. The peak covers the whole drill, with its final check. We did not find when or why it grows.
+
+### Lossy links, dead leaders and a cut
+
+These three ran at one time, with seed 9121. **That was a mistake:** their replicas did not finish warming up in the 45 s that a drill waits.
+
+| Scenario | Moves done | Handoff p50 / p99 / most, ms | Also |
+| --- | --- | --- | --- |
+| `long-links` | All 12,642 | 282 / 521 / 794 | |
+| `peak`, with five leaders killed | All 30,136 | 229 / 524 / 966 | Pauses of 445, 400, 188, 366 and 29 ms |
+| `timeout-race` | 37,451 of 58,849 | | At most 9,988 unsettled, which all ran 1.3 s after the heal |
+
+**`timeout-race` no longer seals 50,000 transfers.** `Pace` now lets a burst of small moves pass its windows only up to a first window's worth, and the other moves wait with their jobs running. The scenario also puts off calling a zone silent, so their line probably fills and refuses the rest. That is from reading the code.
+
+### Memory
+
+`GrowthBenchmark 500000` ran [with four sets of flags](collectors.md#the-last-trials). With those that ship, a leader peaked at 530 MiB, and replicas had 186 to 229 MB on disk.
+
 ## Builds before 0.5.0
 
 These were the manual's figures while 0.5.0 was being built. **Their floors are those of that time,** and bold marks a miss of those. Unless a figure names its build, it is from one up to d0b71365, which had the features of 0.5.0 but not the fixes of 0.4.1. Unless a section says otherwise, it ran on one virtual machine of 32 cores.
