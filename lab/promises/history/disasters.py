@@ -10,7 +10,7 @@ import shutil
 import signal
 import subprocess
 
-from api import INSTRUCTION_SECRET, B, K, L, Z
+from api import INSTRUCTION_SECRET, B, K, L, Z, shard
 from cluster import BANK_URL
 from faults import both
 from load import D
@@ -42,7 +42,7 @@ class Disasters:
         """Runs a step of the manual. It is run again after exit 3, or up to `tries` times where the manual says so."""
         for attempt in range(1, 6):
             began = self.client.now()
-            r = await asyncio.to_thread(self.cluster.cli, *args, timeout=300)
+            r = await asyncio.to_thread(self.cluster.cli, *args, timeout=150)
             text = (r.stdout[-500:] + r.stderr[-1500:]).strip()
             self.say(
                 'custody',
@@ -219,6 +219,8 @@ class Disasters:
         order = self.client.spawn(self.cli('takeover', zone, '--reason', event['kind'], may_exit=(0, 1)))
         while not order.done() and not (await self.info(self.cluster.sinks[0])).absences:
             await asyncio.sleep(0.02)
+        if event['kind'] == 'blink_zone':
+            self.cluster.cut('zone')
         before = (await self.info(standby)).tree_size
         while not order.done() and (await self.info(standby)).tree_size <= before + 20:
             await asyncio.sleep(0.02)
@@ -228,7 +230,12 @@ class Disasters:
         def ends(head):
             return {L.SEAL: [head.zone, head.peer], L.ABORT: [head.peer], L.RETIRE: []}.get(head.type, [head.zone])
 
-        event['left'] = [job for job, row in (await self.heads()).items() if zone in ends(row.head)]
+        rows = await self.heads()
+        # At a shard that hears the zone again, the jobs that it has are its own.
+        absent = [s for s in self.cluster.sinks if any(x.zone == zone for x in (await self.info(s)).absences)]
+        event['left'] = [
+            job for job, row in rows.items() if zone in ends(row.head) and shard(job, self.cluster.sinks) in absent
+        ]
         self.say(len(event['left']), 'jobs are left')
         await self.export('without ' + zone)
         await asyncio.sleep(5)
@@ -248,15 +255,19 @@ class Disasters:
         event.update(undo_ended=self.client.now(), undo_said=r.stdout + r.stderr)
         await fault
 
-    async def cut_zone(self, zone):
+    async def cut_zone(self, zone, kind='cut_zone'):
         """The zone is alive throughout, and its clients still reach it. One of its workers still reaches the sink."""
         c = self.cluster
-        event = self.begin('cut_zone', zone)
+        event = self.begin(kind, zone)
         inside = c.replicas[zone] + c.workers[zone]
         c.cut('zone', both(inside[:-1], [p for p in c.all_replicas + c.all_workers if p not in inside]))
         await self.take_over(event)
         c.cut('zone')
         await self.bring_home(event)
+
+    async def blink_zone(self, zone):
+        """As cut_zone, but the zone is back as soon as a shard has logged its absence."""
+        await self.cut_zone(zone, 'blink_zone')
 
     async def lose_disks(self, kind, zone):
         """Puts back a snapshot that was taken under load some seconds before, or else nothing."""

@@ -39,7 +39,7 @@ def spoil_a_loss(w):
 def only_a_new_job_is_left_or_lost(w):
     """Every other job had time for its copy. Those that a takeover leaves are named."""
     for x in zone_losses(w):
-        if 'ordered' in x:
+        if 'ordered' in x and x['kind'] != 'blink_zone':
             yield not any(x['ordered'] < when(w, r) < x['back'] for r in takeovers(w)) and 'nothing was taken over'
         for job in x['left']:
             yield job not in x['said'].split() and f'{job} was left, and not named'
