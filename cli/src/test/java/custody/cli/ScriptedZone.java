@@ -21,22 +21,30 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs commands against a zone z01 whose answers a test gives. No sink answers. */
+/**
+ * Runs commands against a zone z01 whose answers a test gives. No sink answers, unless a test plays
+ * it instead.
+ */
 abstract class ScriptedZone extends SessionGrpc.SessionImplBase {
   @TempDir Path home;
   @AutoClose Listener zone;
 
   abstract Reply.Builder answer(Request request);
 
+  String playedSite() {
+    return "z01";
+  }
+
   @BeforeEach
   void start() throws IOException {
     String address = Loopback.freeAddress();
-    List<Site> sites =
-        List.of(
-            SiteKeys.create(home.resolve("z01"), "z01", List.of(address)),
-            SiteKeys.create(home.resolve("sink"), "sink", List.of(Loopback.freeAddress())));
+    List<Site> sites = new ArrayList<>();
+    for (String name : List.of("z01", "sink")) {
+      String at = name.equals(playedSite()) ? address : Loopback.freeAddress();
+      sites.add(SiteKeys.create(home.resolve(name), name, List.of(at)));
+    }
     FederationFile.write(home.resolve("federation.json"), FederationFile.of(sites));
-    var credentials = Credentials.load(home.resolve("z01/replica-1"));
+    var credentials = Credentials.load(home.resolve(playedSite() + "/replica-1"));
     var directory = new Directory(FederationFile.of(sites));
     zone = Listener.start(address, credentials, directory, List.of(bindService()));
   }

@@ -31,10 +31,17 @@ final class TakeoverLeftovers {
   /** Each zone that cannot be asked, with the reason that stands in for its answers. */
   private final Map<String, String> unasked = new HashMap<>();
 
+  /** Why a job is left, if no zone gives a reason. */
+  private final String otherwise;
+
   TakeoverLeftovers(CustodyClient client, String absentZone) {
     this.client = client;
     this.absentZone = absentZone;
     var sink = await(client.sink().info());
+    otherwise =
+        sink.getEndedAbsencesList().stream().anyMatch(it -> it.getZone().equals(absentZone))
+            ? absentZone + " is back, and keeps it"
+            : "no standby has heard that " + absentZone + " is absent";
     for (Absence absence : sink.getAbsencesList()) {
       absences.put(absence.getZone(), absence);
       unasked.put(absence.getZone(), absence.getZone() + " is absent too");
@@ -64,10 +71,10 @@ final class TakeoverLeftovers {
             page.stream(), ask(zone, page).stream(), (head, why) -> add(reasons, head, why));
       }
     });
-    Set<String> unheard = Set.of("no standby has heard that " + absentZone + " is absent");
+    Set<String> fallback = Set.of(otherwise);
     return jobs.stream()
         .map(job ->
-            new Takeover.Left(job, String.join("; ", reasons.getOrDefault(job.getJob(), unheard))))
+            new Takeover.Left(job, String.join("; ", reasons.getOrDefault(job.getJob(), fallback))))
         .toList();
   }
 

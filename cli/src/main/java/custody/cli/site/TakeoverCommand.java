@@ -103,13 +103,15 @@ public final class TakeoverCommand implements Runnable {
   private boolean awaitEnd(Takeover takeover) {
     long total = takeover.countRemaining();
     long left = total;
+    // The count of a zone that is back rises and falls for ever.
+    long fewest = total;
     var sinceProgress = Stopwatch.createStarted();
     try (var progress = new ProgressBar("Taking over", 0)) {
       while (left > 0 && sinceProgress.elapsed().compareTo(patience) < 0) {
         Uninterruptibles.sleepUninterruptibly(POLL);
-        long before = left;
         left = takeover.countRemaining();
-        if (left < before) {
+        if (left < fewest) {
+          fewest = left;
           sinceProgress.reset().start();
         }
         total = Math.max(total, left);
