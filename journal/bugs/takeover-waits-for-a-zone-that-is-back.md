@@ -6,6 +6,6 @@
 
 **Cause.** The command counted the zone's jobs each second, and took any count below the one before for progress. The count of a working zone rises and falls.
 
-**Fix.** Only a count below all earlier ones is progress. A job whose zone the sink has heard again is listed with `z02 is back, and keeps it`.
+**Fix.** The command stops waiting once every shard has heard the zone again, and lists its jobs with `z02 is back, and keeps it`. Until then, only a count below all earlier ones is progress. That second rule alone was the first try, and the command still took 62 to 147 s.
 
 **Tests.** Both of `TakeoverCommandTest`'s failed before the fix. On real processes, run `lab/promises/history/run OUT --script blink_zone:z02`. With `cut_zone`, where the heal comes later, the command always ended.

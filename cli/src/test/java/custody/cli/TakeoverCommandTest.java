@@ -18,25 +18,30 @@ class TakeoverCommandTest extends ScriptedZone {
 
   private final AtomicInteger counts = new AtomicInteger();
 
+  private volatile boolean isStillAbsentAtAShard;
+
   @Test
   void aCountThatRisesAndFallsIsNoProgress() {
+    isStillAbsentAtAShard = true;
+
     assertThat(run("takeover", "z01", "--patience=3s")).isEqualTo(Exit.FAILED);
 
     assertThat(counts).hasValueLessThan(MOST_COUNTS);
   }
 
   @Test
-  void itSaysThatTheZoneIsBack() {
+  void itEndsAtOnceAndSaysThatTheZoneIsBack() {
     PrintStream before = System.out;
     var out = new ByteArrayOutputStream();
     System.setOut(new PrintStream(out, true, UTF_8));
     try {
-      assertThat(run("takeover", "z01", "--patience=1s")).isEqualTo(Exit.FAILED);
+      assertThat(run("takeover", "z01")).isEqualTo(Exit.FAILED);
     } finally {
       System.setOut(before);
     }
 
     assertThat(out.toString(UTF_8)).contains("z01 is back, and keeps it");
+    assertThat(counts).hasValue(1);
   }
 
   @Override
@@ -51,6 +56,9 @@ class TakeoverCommandTest extends ScriptedZone {
       reply.getOrderTakeoverBuilder().getAbsenceBuilder().setZone("z01").setNumber(1);
     } else if (request.hasGetSink()) {
       reply.getGetSinkBuilder().addEndedAbsencesBuilder().setZone("z01").setEnded(true);
+      if (isStillAbsentAtAShard) {
+        reply.getGetSinkBuilder().addAbsencesBuilder().setZone("z01");
+      }
     } else if (request.getListHeads().getCountOnly()) {
       int count = counts.getAndIncrement();
       reply.getListHeadsBuilder().setCount(count < MOST_COUNTS ? 1 + count % 2 : 0);

@@ -55,6 +55,13 @@ public final class Takeover {
     return client.sink().shards().stream().flatMap(shard -> shard.waitingFor(zone));
   }
 
+  /** Whether the sink has heard the zone again, so that no shard lets its jobs be taken over. */
+  public boolean isZoneBack() {
+    var sink = await(client.sink().info());
+    return sink.getAbsencesList().stream().noneMatch(it -> it.getZone().equals(zone))
+        && sink.getEndedAbsencesList().stream().anyMatch(it -> it.getZone().equals(zone));
+  }
+
   /** A job that has not been taken over, and why not. */
   public record Left(SinkJob job, String why) {}
 

@@ -103,11 +103,13 @@ public final class TakeoverCommand implements Runnable {
   private boolean awaitEnd(Takeover takeover) {
     long total = takeover.countRemaining();
     long left = total;
-    // The count of a zone that is back rises and falls for ever.
+    // If only some shards hear the zone again, its count rises and falls for ever.
     long fewest = total;
     var sinceProgress = Stopwatch.createStarted();
     try (var progress = new ProgressBar("Taking over", 0)) {
-      while (left > 0 && sinceProgress.elapsed().compareTo(patience) < 0) {
+      while (left > 0
+          && sinceProgress.elapsed().compareTo(patience) < 0
+          && !takeover.isZoneBack()) {
         Uninterruptibles.sleepUninterruptibly(POLL);
         left = takeover.countRemaining();
         if (left < fewest) {
