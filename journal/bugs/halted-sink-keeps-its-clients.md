@@ -6,4 +6,4 @@
 
 **Cause.** `SiteNews.nextToAsk` asks only the sites to which the client is connected, and opens another stream only if there is none. A halted sink answers, and does not know its successor.
 
-**Fix.** A client with no stream to a zone opens one. `CustodyClientTest.aClientThatCallsOnlyTheSinkAlsoAsksAZoneForNews` failed before that.
+**Fix.** A client with no stream to a zone opens one. `CustodyClientTest.aClientThatCallsOnlyTheSinkAlsoAsksAZoneForNews` failed before that. On real processes, delivery now resumed within 4 s while the halted replicas ran (one run).

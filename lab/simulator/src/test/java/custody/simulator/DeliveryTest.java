@@ -53,7 +53,7 @@ final class DeliveryTest extends Script {
 
   static LongStream seeds() {
     long from = Long.getLong("delivery.from", 1);
-    return LongStream.range(from, from + Long.getLong("delivery.seeds", 8));
+    return LongStream.range(from, from + Long.getLong("delivery.seeds", 12));
   }
 
   @ParameterizedTest
