@@ -37,7 +37,7 @@ These figures are from earlier releases on [8-core AMD EPYC machines](separate-m
 | | Replica of one of 8 shards | 0.8 | 1.9 GiB | 1.3 GiB for 11 million payments |
 
 Those 8 shards needed eight machines. On three they took under 200,000 of the 333,000 payments a second.
-Later releases are untried at that size, except that 200 zones of 0.3.0 on 15 machines, started at once, saturated them and never became ready.
+Later releases are untried at that size, except that 200 zones of 0.3.0 on 15 machines, started at once, saturated them and never became ready. Those of 0.5.0 [were ready within 198 s](bugs/K26.md#in-050).
 
 A replica serves as soon as it is ready. It is **warm** later, once the JVM has optimized the code of moves and drains. Until then moves take more CPU.
 

@@ -71,3 +71,11 @@ With 150 senders and a queue of 20 ms, the seeds 1 to 12 offered 10.7 to 16.4 Mb
 `lab/benchmarks/overload 0-2 3 10 20` is that flood. No test shows it, since in simulated time a leader never waits for a core.
 
 A refusal says that the move changed nothing, and a call may be the repeat of one that is sealed. So only the thread that owns the state can refuse it. Sockets' threads could end the stream without that claim, but its caller would then send all its calls again.
+
+## In 0.5.0
+
+**200 zones now start, but slowly.** We repeated the trial once at d2713013, with 800 processes on 15 machines of 8 cores, real round trips and 1% loss. The machines were nearly full, and UDP threads took over 3 cores on each.
+After 150 s one zone still heard none of the others, and the drill gave up. By 198 s every site was well. A second drill then created 200,000 jobs and made 30,000 moves in a minute, with a p99 of 1,399 ms and no other promise broken.
+We did not isolate which change helped. One is that [a starved replica waits longer](../patient-links.md) before it dials again.
+
+**The slow refusals remain.** In a flood on cold code their p99 was 966 ms, and the slowest took 1.4 s.
