@@ -96,9 +96,7 @@ class LeftoversIT {
       eventually(() -> {
         assertThat(stream.sendInBulk(PeerCall.newBuilder().setId(1).setAhead(states).build()))
             .isTrue();
-        assertThat(answers.poll(30, SECONDS))
-            .extracting(answer -> answer.toBuilder().clearStoringMs().build())
-            .isEqualTo(PeerAnswer.newBuilder().setId(1).build());
+        assertThat(answers.poll(30, SECONDS)).isEqualTo(PeerAnswer.newBuilder().setId(1).build());
       });
     }
   }

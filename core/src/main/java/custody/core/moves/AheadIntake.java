@@ -1,6 +1,5 @@
 package custody.core.moves;
 
-import com.google.common.primitives.Ints;
 import custody.api.Head;
 import custody.api.Limits;
 import custody.api.PeerAnswer;
@@ -37,7 +36,6 @@ public final class AheadIntake {
     final StatesAhead states;
     final Arrivals.Answerer answerer;
     final long number = arrivals.fences().onCall();
-    final long arrivedMs = term.nowMs();
     long policyVersion;
     int judged;
 
@@ -88,8 +86,7 @@ public final class AheadIntake {
     private void end(@Nullable Refused refusal) {
       arrivingBytes -= states.getSerializedSize();
       if (refusal == null) {
-        int storingMs = Ints.saturatedCast(term.nowMs() - arrivedMs);
-        answerer.send(PeerAnswer.newBuilder().setStoringMs(storingMs));
+        answerer.send(PeerAnswer.newBuilder());
       } else {
         answerer.refuse(refusal);
       }

@@ -57,7 +57,6 @@ final class AheadStream {
   private final Peeks peeks;
   private final UnstoredStates unstored;
   private final Neighbour neighbour;
-  private final Throttle throttle;
   private final Window window = new Window(LEAST_WINDOW_BYTES, FIRST_WINDOW_BYTES, QUEUE_MS);
 
   /** Every batch that has moves left, and those of them that wait for the link or for Seals. */
@@ -77,13 +76,11 @@ final class AheadStream {
   /** The policies, this zone's and the destination's, by which the unsent batches were judged. */
   private List<Long> judgedBy = List.of();
 
-  AheadStream(
-      Term term, Peeks peeks, UnstoredStates unstored, Neighbour neighbour, Throttle throttle) {
+  AheadStream(Term term, Peeks peeks, UnstoredStates unstored, Neighbour neighbour) {
     this.term = term;
     this.peeks = peeks;
     this.unstored = unstored;
     this.neighbour = neighbour;
-    this.throttle = throttle;
   }
 
   /** Whether the move should go this way. Memory that other routes keep is not waited for. */
@@ -154,22 +151,16 @@ final class AheadStream {
       usualMs = QUEUE_MS;
     }
     if (filling == null || filling.bytes + move.stateBytes > batchBytes) {
-      if (isFull()
-          || !throttle.mayBegin()
-          || !channel().isOpen()
-          || !peeks.hasRoom()
-          || !unstored.hasRoom()) {
+      if (isFull() || !channel().isOpen() || !peeks.hasRoom() || !unstored.hasRoom()) {
         return false;
       }
       dropIfJudgedByOldPolicies();
       filling = new AheadBatch(term, cause);
       open.add(filling);
       batchBytes = Math.min(MOST_BATCH_BYTES, limitBytes() / BATCHES_IN_WINDOW);
-      batchBytes = Math.min(batchBytes, throttle.mostBatchBytes());
     }
     AheadBatch batch = filling;
     batch.add(move);
-    throttle.onBegun(move);
     openBytes += move.stateBytes;
     neighbour.room().onSent(move.footprint);
     // A job that pays before its Stop has sent its state in vain.
@@ -223,7 +214,6 @@ final class AheadStream {
                 if (answer.hasRefusal()) {
                   onLost();
                 } else if (open.contains(batch)) {
-                  throttle.onStored(batch, answer.getStoringMs());
                   onStored(batch, measuresWindow);
                 }
               }

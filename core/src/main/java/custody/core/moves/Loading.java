@@ -82,9 +82,6 @@ public final class Loading {
     move.hadFailed = term.pool().isFailing(move.job);
     freeCapacity--;
     spareBytes -= move.footprint;
-    if (move.ahead == null) {
-      route.throttle().onBegun(move);
-    }
     route.admit(run, move);
     all.remember(move);
     return true;
@@ -117,9 +114,7 @@ public final class Loading {
         break;
       }
     }
-    boolean isAllowed =
-        move.ahead == null ? route.throttle().mayBegin() : route.throttle().mayStop();
-    if (!isAllowed || route.pace().bottleneck(Traffic.BACKLOG) != null) {
+    if (route.pace().bottleneck(Traffic.BACKLOG) != null) {
       return null;
     }
     filling.add(new Run(term, route, cause, Traffic.BACKLOG, Traffic.isSmall(move.stateBytes)));

@@ -26,7 +26,6 @@ public final class MoveRoute {
   private final Pace pace;
   private final Waiting waiting;
   private final Admission admission;
-  private final Throttle throttle;
   private final AheadStream ahead;
   private final Durations handoffs = Handoffs.histogram();
   private final Outbox<Move, PeerCall, PeerAnswer> express;
@@ -55,8 +54,7 @@ public final class MoveRoute {
     this.pace = new Pace(term, all.sealing, all.uplink, neighbour, all.destinations().sink());
     this.waiting = new Waiting(term, all, this);
     this.admission = new Admission(term, neighbour, all.destinations().sink());
-    this.throttle = new Throttle(term, all.drained);
-    this.ahead = new AheadStream(term, all.peeks(), all.unstored, neighbour, throttle);
+    this.ahead = new AheadStream(term, all.peeks(), all.unstored, neighbour);
     var packer = new EnvelopePacker(term, neighbour.zone(), neighbour.room());
     this.express = new Outbox<>(term.host(), () -> neighbour.channel(Lane.EXPRESS), packer);
     this.bulk = new Outbox<>(term.host(), () -> neighbour.channel(Lane.BULK), packer);
@@ -76,10 +74,6 @@ public final class MoveRoute {
 
   Admission admission() {
     return admission;
-  }
-
-  Throttle throttle() {
-    return throttle;
   }
 
   AheadStream ahead() {
@@ -106,8 +100,7 @@ public final class MoveRoute {
 
   /** What a drain's next run waits for, or null if it may start. */
   public @Nullable Limit drainLimit() {
-    Limit limit =
-        isOpen() && throttle.mayBegin() ? pace.bottleneck(Traffic.BACKLOG) : Limit.DESTINATION;
+    Limit limit = isOpen() ? pace.bottleneck(Traffic.BACKLOG) : Limit.DESTINATION;
     limit = limit == null ? ahead.bottleneck() : limit;
     return limit == Limit.LINK && term.host().uplinkQueue().isThreadFull() ? Limit.SENDER : limit;
   }

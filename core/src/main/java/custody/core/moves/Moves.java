@@ -50,7 +50,6 @@ public final class Moves {
 
   final Sealing sealing = new Sealing();
   final UplinkRoom uplink;
-  final RecentRate drained;
   final UnstoredStates unstored;
 
   private final Term term;
@@ -82,7 +81,6 @@ public final class Moves {
   public Moves(Term term, Neighbours neighbours, Destinations destinations, Workers workers) {
     this.term = term;
     this.uplink = new UplinkRoom(term, sealing);
-    this.drained = new RecentRate(term.nowMs());
     this.unstored = new UnstoredStates(term.host().memoryBytes() / 4);
     this.ticks = new Rota(term.host());
     this.flushes = new Rota(term.host());

@@ -42,7 +42,6 @@ abstract class SimulatedSite<T extends Term> {
   private boolean applying;
   private long terms;
   private int quorumDelayMs = 2;
-  private @Nullable Disk disk;
 
   SimulatedSite(World world, String name) {
     this.world = world;
@@ -78,16 +77,6 @@ abstract class SimulatedSite<T extends Term> {
   void setQuorumDelay(int delayMs) {
     world.trace.note("%s commits in %d ms", name, delayMs);
     quorumDelayMs = delayMs;
-  }
-
-  /** With none, entries take no time to write. */
-  void setDisk(@Nullable Disk next) {
-    disk = next;
-  }
-
-  /** Returns how long the entry takes to reach the disk. */
-  int write(Entry entry) {
-    return disk == null ? 0 : disk.write(entry.getSerializedSize());
   }
 
   void onNextProposal(Runnable action) {

@@ -99,7 +99,7 @@ abstract class Term implements Host {
     uncommitted.add(entry);
     site.onProposal();
     commits.after(
-        site.quorumDelayMs() + world.core.spendOn(site.name, entry) + site.write(entry),
+        site.quorumDelayMs() + world.core.spendOn(site.name, entry),
         () -> whileLeading(() -> site.commit(uncommitted.remove(), leader()::apply)));
   }
 
