@@ -8,4 +8,6 @@
 
 **It needs speed work:** a shorter queue would slow the drain unless its stages get faster. No fix was tried.
 
+**In 0.5.0** the windows aim at 150 ms, and large states go ahead. The latest payment was 1.2 to 1.9 s late with a million jobs, and 1.6 to 3.5 s [at a fifth](../slow-receivers.md#at-a-fifth), against a floor of 1 s. At a fifth, stops were that long only while the disk was slow.
+
 **Test.** `SpeedDrills.paymentsStayOnTime…` is marked as a known bug, and is run by name.

@@ -9,6 +9,6 @@ A model that wrote none of these changes compared each old test with the new one
 | `Books`, in the simulator | A job whose whole chain is lost starts again at version 1, and is not paused | As strict. It already did so when a part was lost |
 | `LostCountTest`, `DistributionIT` | One more case each | Stricter |
 | `InboundTest`, `HeartbeatsTest`, `QuicPeerTest`, `CarrierFuzzTest`, `LedgerTest` | New arguments or message types | As strict |
-| `LeftoversIT` | It compares the receiver's answer without the new `storing_ms`. With that field it failed | As strict. The field is a measured time, and a refusal, any other field or no answer still fails it |
+| `LeftoversIT` | It compares the receiver's answer without the new `storing_ms`. With that field it failed. The field and this change were [both taken out](../slow-receivers.md) later | As strict. The field is a measured time, and a refusal, any other field or no answer still fails it |
 | `ScriptedZone` | A test may play the sink instead | As strict. The other tests still play z01 |
 | `only_a_new_job_is_left_or_lost`, in the checker of promises | It does not require a takeover in the new fault `blink_zone` | As strict for the other faults. That zone returns as its takeover begins |

@@ -8,7 +8,7 @@ A model read the last changes to the product before the release, and [their test
 | --- | --- |
 | On real processes, the sink is recovered while its old replicas are frozen, and they then run again | `custody deliver` found the new sink in 4 s, with an old federation file. One run |
 | The JVM with the sink's flags, and 400 MiB to 256 GiB of memory | The heap is half of that, up to 4 GiB |
-| In the simulator, a drain of 48 MB through 8 MB/s, while every receiver's log stalls | `Throttle` makes it 1.7 to 2.3 times as long. See below |
+| In the simulator, a drain of 48 MB through 8 MB/s, while every receiver's log stalls | `Throttle` makes it 1.7 to 2.3 times as long. See below. It was [taken out](../slow-receivers.md) later |
 
 | Longest stall | Round trip | Jobs pay every | With `Throttle` | Without |
 | --- | --- | --- | --- | --- |
