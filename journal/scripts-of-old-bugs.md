@@ -10,7 +10,9 @@ Each bug that a tester (a model) reported came with a script, which shows it on 
 | The bugs of 0.4.1, and of the work that was joined to it | dd707d1c | 25 | 24 | 1 | 0 |
 | Those with `--control`, which leaves out the trigger | dd707d1c | 25 | 25 | 0 | 0 |
 
-`./custody demo` passed at 2915be41. The 32 cores were shared, with a load average of about 100, so these runs say nothing about speed. No unchanged script was repeated to make it pass.
+Later commits changed clocks, recoveries, listings, drains and handovers. So scripts on those subjects ran again, as copies where there is one: 25 at 92b1bd03, and 28 at f565ec82. All passed. `./custody demo` passed at 2915be41 and f565ec82.
+
+The 32 cores were shared, with a load average of about 100, so these runs say nothing about speed. The table counts each unchanged script's first run.
 
 ## Scripts that still show harm
 
@@ -34,7 +36,7 @@ Each failed unchanged, and its copy passes.
 | `bad-sector-is-never-repaired` | Large states are in RocksDB's tables | Damages a file of values |
 | `transfers-misses-moves-sealed-between-pages` | `move --file` opens 4,000 calls at once. It now opens 500 until some are answered | Runs eight such commands. It still fails on 0.4.0 |
 | `import-pays-summary-rows` | The sink has a move's Admit by the time the command has exited. An Admit may now wait 200 ms for company | Waits up to 5 s. The Admit was there at the fourth look, and looks were 50 ms apart |
-| `next-format-stops-sink-followers` | Twelve restarts of the leader bring each replica to lead. But a leader hands over to the follower that it judges fastest, as in 0.4.1, and the upgraded one never led. Busy cores are the likely cause, but we did not log the choices | Pauses the other follower during the handover. It still fails on 0.3.1 |
+| `next-format-stops-sink-followers` | Twelve restarts of the leader bring each replica to lead. But a leader hands over to the follower that it judges fastest, as in 0.4.1, and the upgraded one never led. Busy cores are the likely cause: at a load average of 30 the script passed unchanged, in one run. The failed run kept no log of the choices | Pauses the other follower during the handover. It still fails on 0.3.1 |
 | `visits-says-never-for-a-move-that-a-takeover-voided` | Dropping packets to a zone's ports cuts it off. See below | Drops both directions of every flow |
 
 Two more passed unchanged, but proved nothing, since `ledger archive` refused their empty directory: `future-payment-blocks-archive` and `archive-ignores-its-limit-after-a-failed-run`. Both also pass with `ledger init-archive`.
