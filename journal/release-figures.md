@@ -58,6 +58,22 @@ These three ran at one time, with seed 9121. **That was a mistake:** their repli
 
 `GrowthBenchmark 500000` ran [with four sets of flags](collectors.md#the-last-trials). With those that ship, a leader peaked at 530 MiB, and replicas had 186 to 229 MB on disk.
 
+## Evacuation at 473059e2
+
+`evacuation --seconds 45` ran on other machines of 32 cores. No run had a violation. 9e40831e has neither the TCP carrier nor states sent ahead, and its drill has its own JVM flags. It alternated with the first two runs. "Waited" is how long the cores waited for the host's.
+
+| Seed | Build | Time, s | Share, % | Worst size's stop; other moves, p99, ms over | Latest payment, s | Written for a byte | Disk, GB/s | Waited, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 96301 | **473059e2** | 34.6 | 79.4 | 974; 1,079 | 1.57 | 5.1 | 1.7 | 12 |
+| 96302 | | 35.8 | 76.6 | 1,256; 1,387 | 1.86 | 5.2 | 1.6 | 10 |
+| 96311 | | 36.1 | 76.0 | 1,449; 1,341 | 2.13 | 5.3 | 1.6 | 17 |
+| 96312 | | 37.3 | 73.6 | 2,551; 2,166 | 3.51 | 5.2 | 1.7 | 11 |
+| 96301 | 9e40831e | 42.4 | 64.7 | 518; 297 | 0.72 | 8.0 | 0.64 | 59 |
+| 96302 | | 43.9 | 62.5 | 586; 520 | 0.86 | 8.0 | 1.7 | 7 |
+| 96303 | | 41.5 | 66.1 | 777; 490 | 0.83 | 7.9 | 1.5 | 9 |
+
+The release is faster and writes less, **but its tails are worse.** In two traced runs they came from one slow spell of the shared disk. Outside it, stops had a p99 of at most 165 ms over, and other moves 142.
+
 ## Builds before 0.5.0
 
 These were the manual's figures while 0.5.0 was being built. **Their floors are those of that time,** and bold marks a miss of those. Unless a figure names its build, it is from one up to d0b71365, which had the features of 0.5.0 but not the fixes of 0.4.1. Unless a section says otherwise, it ran on one virtual machine of 32 cores.
