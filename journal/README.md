@@ -34,6 +34,7 @@ Each note records one design decision: the problem, the options with their numbe
 | Note | Subject |
 | --- | --- |
 | [where-the-time-goes](where-the-time-goes.md) | The million-job drain at full size, and what limits it |
+| [whole-estate](whole-estate.md) | 40 zones and 4 million jobs on 41 machines, rising rates, and a dead worker |
 | [runs](runs.md) | Moves as runs, with one window for each destination |
 | [pacing](pacing.md) | When a drain stops a job |
 | [filling-the-link](filling-the-link.md) | How a drain fills an uplink without a queue. **Superseded** in part by [one-clock](one-clock.md) |

@@ -5,6 +5,45 @@ Make this table again after each big change. [The benchmarks' page](../lab/bench
 
 ## The newest table
 
+473059e2 has the drain of 0.5.0. The release's own commit was not run. d2713013 added [a throttle for slow receivers](slow-receivers.md), which lost and was taken out.
+Each column is one run, and each kept its promises. Pairs are p50 / p99, in ms over the links' delay. The limit is 137 s.
+
+| | [473059e2](time-tables/drain-473059e2.md) | [With the throttle](time-tables/drain-d2713013.md) | [The same, with a starved worker](time-tables/starved-worker-d2713013.md) |
+| --- | --- | --- | --- |
+| Time, s. The floor is 200, and the target 150 | 157.3 | **203.1** | **246.8** |
+| Share of the uplink that states filled, %. The floor is 75 | 87 | **68** | **56** |
+| Half of the receivers' workers had finished; the last, s | 156.2; 157.1 | 201.1; 203.0 | 245.5; 246.6 |
+| A job's *stop*; *seal*; *certify* | 14 / 125; 11 / 69; 1 / 31 | 13 / 122; 12 / 70; 1 / 27 | 12 / 149; 9 / 82; 1 / 22 |
+| *cross*; *start* | 23 / 271; 21 / 262 | 21 / 295; 23 / 263 | 23 / 156; 23 / 612 |
+| All that a job is stopped. The floor is 200 at p99 | 84 / **562** | 85 / **576** | 86 / **826** |
+| Its p99 for each receiver | **752, 302, 467, 292** | **997, 309, 362, 544** | **723, 1,210, 1,235, 739** |
+| Thousands of jobs that each got | 245, 250, 253, 252 | 52, 382, 240, 326 | 368, 162, 98, 371 |
+| CPU that the host withheld from each one's leader, cores of 6 | 2.0, 0.3, 0.9, 0.1 | 3.2, 0.4, 1.5, 0.9 | 0.4, 1.2, 2.5, 0.1 |
+| The same from the sink's leader | 0.4 | 1.8 | 1.0 |
+| Other moves' p99. The floor is 150 | **789** | **1,212** | **586** |
+| Latest payment, s. The floor is 1 | **1.27** | **2.69** | **9.13** |
+| What the drain said that it waited for, % | The link 100 | The receivers 85, the link 15 | The receivers 87, the link 10 |
+| CPU of all processes, with payments and other moves, ns a byte. The floor is 50 | **180** | **218** | **228** |
+
+**The drain keeps its time and misses its floors for stops, and the tail follows the CPU that hosts withhold.** At 473059e2 the slowest 1% of jobs spent a median of 338 ms in *cross* and 323 in *start*, and only 28 in *stop*.
+Other moves' p99 was 870 to 900 ms over on routes from the starved receiver, and 670 to 780 on routes to it. Between the two soundest receivers it was still 260, and in the quietest ten seconds 226. So the floor of 150 would probably be missed on sound hosts too.
+
+**The throttle spared the starved receiver, but the drain lost a fifth of the uplink and its tail was no shorter.** The hosts were worse in that run, and the sender changed its leader once. We had no budget for a control beside it, so how much of the loss is the throttle's is not known.
+
+**One starved worker slows the whole drain.** In the third run the host withheld 4.6 to 5.4 of the 8 cores of one of the sender's machines for a minute. Its worker had a third of the jobs, and all four routes fell to 200 Mbit/s together. We had killed that machine's replica just before the run.
+
+| Run | Result | Most withheld from a leader, cores of 6 |
+| --- | --- | --- |
+| [Sick](time-tables/sick-473059e2.md), at 473059e2: 150 Mbit/s, 4% loss, a follower dead. Cancelled after 180 s | States filled 83% in the steady stretches, and 78% with the 11.5 s that the cancel took to answer. Stops were 62 / 168, other moves' p99 **264**, and the latest payment **1.2 s** late | 1.0, the sink's. Other moves' p99 was 76 to 130 while it had its cores |
+| [Sick](time-tables/sick-d2713013.md), with the throttle | 79%. Stops were 68 / **366**, other moves' p99 **1,464**, and the latest payment **3.0 s** late | 3.3, a receiver's |
+| [No cap](time-tables/no-cap-d2713013.md), with the throttle | **115.5 s,** waiting for the receivers 98% of the time. Stops were 112 / **963**. It was not run at 473059e2 | 2.5, a receiver's |
+| [The takeover](time-tables/takeover-d2713013.md), at d2713013 | 71.9 s, where the floor is 90 and an earlier run took 40. The standbys' own moves had a p99 of **1.4 s,** and 0.6 before the order. One standby changed its leader. We did not find why it was slower, beyond the hosts | 1.4 at a standby, and 1.3 at the sink |
+
+The runs of 473059e2 had seed 7001 and `--seconds 180`. Those of d2713013 had new seeds, and round trips of 10, 43, 93 and 340 ms. Two to four runs went side by side on separate machines, with up to 900 cores in all, and **may have starved each other's hosts.**
+No sick drain was run to its end, which would take 19 minutes. [The whole estate](whole-estate.md) has a drain to 39 receivers.
+
+## With one pace and the TCP carrier
+
 These runs have [one pace](one-clock.md), [the TCP carrier](tcp-carrier.md) and the launcher's flags. The two builds differ little on this path. Each kept its promises. Pairs are p50 / p99, in ms over the links' delay. The limit is 137 s.
 
 | | [0902cce4](time-tables/drain-0902cce4.md) | [c8a08e60](time-tables/drain-c8a08e60.md) |

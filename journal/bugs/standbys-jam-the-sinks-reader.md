@@ -17,7 +17,7 @@ Earlier takeovers had four standbys and a million rows, and never met it.
 | **Refuse a zone's page that has waited 3 s** | Chosen. It ends the feedback, as it already did for `GetHeads` |
 | **Remember the runs of 1,000 ids in which no job involves the zone** (`Gaps`) | Chosen. All searches share them. They are forgotten as soon as a job that involves the zone is saved |
 
-We restarted the jammed sink's replicas in turn with both changes. `custody status` then took 1.7 s, and the heads were copied in under a minute. The two changes were not timed apart. In the second run the drill's count ended in time.
+We restarted the jammed sink's replicas in turn with both changes. `custody status` then took 1.7 s, and the heads were copied in about a minute. The two changes were not timed apart. In the second run the drill's count ended in time.
 
 **What is left.** If thousands of jobs cannot be taken over and their ids are scattered, there are few gaps. The standbys then keep the reader busy, and other reads wait for up to 3 s each. That was not run.
 
