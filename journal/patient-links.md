@@ -2,7 +2,7 @@
 
 **Problem.** After [two](short-of-cpu.md) [rounds](starved-leaders.md), `bad-day` still collapsed on 20 cores. The zones' UDP threads took 2.7 cores for 100 moves a second, and we did not know what they carried.
 
-**Result.** They carried mostly probes, questions and dials that lateness had caused. A starved replica now sends about half as many. **That does not cure 20 cores,** where [restarts need more CPU than there is](#what-stands-in-the-way). Every figure is from one run.
+**Result.** They carried mostly probes, questions and dials that lateness had caused. A first form of the rule below about halved the probes. **The product still collapses on 20 cores, and showed no gain there,** since [restarts need more CPU than there is](#what-stands-in-the-way). On 32 cores it stalled for 18.8 s, where the floor is 15. Every figure is from one run.
 
 ## What the links carried
 
@@ -54,6 +54,29 @@ The first form lengthened waits up to fivefold, and left the time before a strea
 
 In the two runs leaders handed over 15 times, each for its own stall. Each leader's slowdown was at the limit of 20, and its heir's was 3 to 8, on the same cores. The kernel favours a thread with little work, so an idle follower understates a shortage.
 A stall had to last 10 s only if the follower's slowdown was over 8. Now the geometric mean of the two counts too. A new case in `IllLeaderTest` failed without that. None of the 15 had a sync that was overdue.
+
+## At full size
+
+These are the only runs of the product's rule, at 27854d87. They had no control. We had wanted six on 32 cores, and three on 20.
+
+| `bad-day` | Longest stall | Handoff p50, p99 | Handovers | Rejoining: median, most | The cores waited for their host |
+| --- | --- | --- | --- | --- | --- |
+| Seed 6101, on 32 cores | **18.8 s** | 3.1 s, 31.8 s | 17 | 2.4 s, 11.5 s | 385 s |
+| Seed 8817, held to 20 | Not checked | **27.5 s, 112 s** | 10 | 7.9 s, 40 s | 120 s |
+
+The first run had no violation, and no payment was doubled, lost or early. The latest payment was 34 s late. Leaders still handed over 17 times, so the geometric mean did not end that.
+In the second, the last requested move was done about 50 s after the traffic. The drill had not called it settled 107 s after, when we stopped it, and we did not find what it waited for.
+
+In seconds 15 to 105 the second run did 177 moves a second. The run with no rule did 190, and the first form 258, both on a quieter host. **So the product's rule may be weaker than its first form, or that gain was chance.**
+
+## A flood
+
+`lab/benchmarks/overload`'s program ran twice on four cores of a shared machine, for 6 s at each rate. Its first round warms the code, and is left out: there a flood got only 2,219 and 2,757 moves a second done.
+
+![Moves done against moves offered](flood-rates.svg)
+
+In the whole run a drain moved 5,262 jobs a second. At two, three and five times that, the zone did 8,166, 9,372 and 9,023, so the last is 96% of the peak. The other run met our time limit after three times, where it did 91% of its peak.
+Every move was done within 500 ms again at most 1.0 s after a flood. We changed nothing for floods, and [the round before](starved-leaders.md#a-flood) had 88%.
 
 ## What stands in the way
 
