@@ -32,3 +32,4 @@ No test shows it, since tests judge no speed, and in simulated time work takes n
 
 A leader that waits for cores now [lets commands gather](../short-of-cpu.md#bursts). One run of `uneven` then had a p99 of 443 ms, against 492. That is too few to close this.
 A later one, [on a slower machine](../starved-leaders.md#at-full-size), had 1,523 ms in its first 21 s. Its late moves were all in one burst, and waited longest for their verdicts.
+Two runs of this release had 693 and 485 ms, against 721 for 0.4.1. The host withheld CPU from the first. [performance.md](../../docs/performance.md) has them.
