@@ -228,8 +228,9 @@ def forgotten(w, r):
     )
 
 
-def while_restored(w, zone, t):
-    return any(x['site'] == zone and x.get('forgot', INF) < t < x['end'] + 1 for x in w.events)
+def while_restored(w, zone, t0, t1):
+    """Whether the zone ran on a backup at some time between these."""
+    return any(x['site'] == zone and x.get('forgot', INF) < t1 and t0 < x['end'] + 1 for x in w.events)
 
 
 def lost_with_sink(w, o, sequence):

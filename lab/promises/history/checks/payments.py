@@ -61,18 +61,17 @@ def each_step_once_from_the_right_state(w):
 
 @check(lambda w: put(w.paid['j0'][-1], epoch=1))
 def only_the_open_epoch_pays(w):
-    """Only in a restored zone may two workers share an epoch."""
+    """An epoch may change its worker only while its zone runs on a backup."""
     for job, payments in w.paid.items():
-        epoch, worker = 0, ''
+        epoch, worker, since = 0, '', 0
         for p in payments:
             if p.in_doubt:
                 continue
             r = w.opened.get((job, p.epoch))
-            shared = (
-                p.epoch == epoch and p.worker != worker and not while_restored(w, p.zone, p.time_ms / 1000 - w.wall)
-            )
+            t = p.time_ms / 1000 - w.wall
+            shared = p.epoch == epoch and p.worker != worker and not while_restored(w, p.zone, since, t)
             yield (not r or r.zone != p.zone or p.epoch < epoch or shared) and short(p)
-            epoch, worker = p.epoch, p.worker
+            epoch, worker, since = p.epoch, p.worker, t
 
 
 @check(lambda w: put(first(w.seals.values()), step=10**8))
@@ -83,7 +82,7 @@ def seals_hold_only_paid_steps(w):
             if r.type == L.SEAL:
                 yield not before <= r.step <= bisect.bisect_right(epochs, r.epoch) and str(r)
                 before = r.step
-            elif r.type == L.TAKEOVER or while_restored(w, r.zone, when(w, r)):
+            elif r.type == L.TAKEOVER or while_restored(w, r.zone, when(w, r), when(w, r)):
                 before = 0  # It goes on from an older state.
 
 
