@@ -37,28 +37,31 @@ They come from the brief, [the manual's list](../../docs/promises.md) and the fe
 
 ## The runs
 
-Each had three zones of three replicas, on six cores that other work shared. The last column is by the checks as they are now, unless it says otherwise.
+Each had three zones of three replicas, on six cores that other work shared. The last column allows for the [changes to the checks](#checks-that-were-changed-after-they-broke).
 
 | Seed | Commit | Shards | What it played | Calls | Seals | Payments | Broken checks |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 7001 | 473059e2 | 1 | Storms and a write-off, with 0.4.1's client and its 62 checks | | 4,044 | 75,016 | None |
+| 7001 | 473059e2 | 1 | Storms and a write-off, with 0.4.1's client and its 62 checks | 29,375 | 4,044 | 54,660 | None |
 | 7002 | 473059e2 | 2 | Two large drains, and storms | 43,211 | 6,395 | 74,148 | One drain moved nothing, so no state went ahead. Zones now stay open for it |
 | 7003 | 473059e2 | 2 | `cut_zone`, `lose_sink`, `restore_zone`, a cancelled large drain, `lose_zone` | 65,250 | 6,459 | 95,754 | None |
 | 7004 | 473059e2 | 1 | `cut_sink`, `destroy_zone`, and three large drains that lose their sender, the sink and their receiver | 105,282 | 9,966 | 177,077 | None |
 | 7005 | a4c48f2d | 2 | The harsher storms, with delay, the archive, changes of keys and a restored sink | 103,119 | 11,267 | 148,467 | `jobs_pay_again`, see below |
 | 7006 | a4c48f2d | 2 | Three disasters amid storms, and then a takeover while a shard is lost | 145,675 | 9,049 | 177,972 | Two, both by the bug |
-| 7007 | a4c48f2d | 1 | `blink_zone`, to repeat the bug | | | | One, by the bug |
+| 7007 | a4c48f2d | 1 | `blink_zone`, to repeat the bug | 53,556 | 6,938 | 86,555 | One, by the bug |
 | 7008 | The first try at the fix | 2 | `blink_zone` three times | | | | Stopped by mistake, and not checked |
 | 7009 | 27854d87 | 1 | Storms on clocks that differ, a cancelled large drain, and the wait for erasure | 20,348 | 2,082 | 36,306 | None |
 | 7010 | 27854d87 | 1 | A large drain's receiver and its sender are each restored, and `blink_zone` | 46,194 | 5,340 | 75,850 | None |
-FINAL
+| 7011 | f565ec82 | 2 | As 7005, but with no kill of every process, and with a cancelled large drain | 66,754 | 7,870 | 87,959 | None |
+| 7012 | f2aa4743 | 2 | Storms, three large drains, and all seven kinds of disaster | 138,366 | 13,795 | 215,650 | None |
+
+Run 7012 had 774 takeovers of jobs, 531 steps in doubt, 3,721 acknowledged calls of the sender, and 313,448 payments at the bank. Of its 300 large states, 183 were found only as ciphertext at their receivers. One job was lost, as the manual allows: it was created under 5 s before its zone was restored.
 
 **In run 7005, 22 jobs paid again up to 36 s after a heal,** where `jobs_pay_again` allows 30. The manual promises no such bound for payments, but the check stays as it is.
-All 21 replicas and workers had been killed, and were started together on those six cores. Small jobs paid after 20 to 27 s. The late jobs that the tester looked at had large states, and had to replay 10 to 73 steps. No run repeated this on idle cores.
+All 21 replicas and workers had been killed, and were started together on those six cores. Small jobs paid after about 20 to 27 s. All the late jobs had large states, and had to replay 10 to 73 steps. No run repeated this on idle cores.
 
 ## Can the checks fail?
 
-`check --spoil` changes the record once for each check, which must then report more faults. SPOIL
+`check --spoil` changes the record once for each check, which must then report more faults. Each of the 91 did so on at least one of the records 7002, 7004, 7005, 7009 and 7011. On 7009 the change for `job_list_has_each_job_once` could not be made, since it found no whole list to spoil.
 
 ## Checks that were changed after they broke
 

@@ -335,7 +335,7 @@ def retired_means_retired(w):
             and not o.r.retired
             or said[o.site, o.q.job].before(o.a)[0]
             and not o.r.already
-            and not (era(w, o) and forgotten(w, end))
+            and not (here and era(w, o) and forgotten(w, end))
         ) and show(o)
     for job, chain in w.chains.items():
         finished = len(w.paid.get(job, [])) == int(state(w, job)[1])
