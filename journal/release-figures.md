@@ -52,6 +52,15 @@ These three ran at one time, with seed 9121. **That was a mistake:** their repli
 | `peak`, with five leaders killed | All 30,136 | 229 / 524 / 966 | Pauses of 445, 400, 188, 366 and 29 ms |
 | `timeout-race` | 37,451 of 58,849 | | At most 9,988 unsettled, which all ran 1.3 s after the heal |
 
+`long-links` then ran twice at f834071f on another machine, with warm replicas. The second run began while the first fetched its evidence. All moves were done, with no violation.
+
+| Seed | Handoff p50 / p99 / most, ms | Over, p50 / p99 | Withheld |
+| --- | --- | --- | --- |
+| 9131 | 282 / **420** / 775 | 47 / 110 | 7.8 |
+| 9132 | 280 / **417** / 775 | 42 / 97 | 0.2 |
+
+**Both miss the floor of 400,** where [earlier builds](measuring-evacuations.md#moves-on-long-lossy-links) had medians of 252 and 255, and p99s of 379 and 380. We wrote the scenario anew from that description, and ran no earlier build beside it. So this may be a loss of about 30 ms, and its cause is not known.
+
 **`timeout-race` no longer seals 50,000 transfers.** `Pace` now lets a burst of small moves pass its windows only up to a first window's worth, and the other moves wait with their jobs running. The scenario also puts off calling a zone silent, so their line probably fills and refuses the rest. That is from reading the code.
 
 ### Memory
