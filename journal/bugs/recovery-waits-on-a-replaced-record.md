@@ -1,6 +1,6 @@
 # A zone's recovery waits on a record that the sink has replaced
 
-**Open.** Seed 1306550 shows it at 53dd6624 with cfef2f14 picked onto it, and was the only one of about 19,000 to fail there. No payment was doubled, lost or early.
+**Open.** Seed 1306550 shows it, and was the only one of 20,000 to fail. No payment was doubled, lost or early.
 
 **How it shows.** The sink is destroyed, and both zones of a move are restored from backups. One zone's `zone recover` never ends, and that zone still shows a job that the other rightly holds.
 
@@ -12,4 +12,4 @@ So `LostBranches` does not find the sink behind, and `Repairs.refuseRivalOf` fin
 **Next.** Have `refuseRivalOf` also refuse a record that comes just after a firm head, and does not name its hash. We found this after the rules of 0.5.0 were fixed, and it risks no money or data, so it waits.
 This is the fourth bug in giving up a lost branch. Comparing hashes with the sink's chain, and not positions, might replace both rules.
 
-**No test shows it.** Without [the throttle](../slow-receivers.md) that seed plays another run, though the recovery's code is the same. In a script that built the same positions, the recovery ended. So the trigger has a part that we have not found.
+**Test.** `FailingSeedsTest` replays that seed, which a change to the simulator can make play another run. In a script that built the same positions, the recovery ended. So the trigger has a part that we have not found.
