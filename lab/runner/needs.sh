@@ -7,6 +7,7 @@ needs=(
   "git git build"
   "ip iproute2 build"
   "shellcheck shellcheck shellcheck"
+  "flake8 flake8 flake8"
   "gcc gcc gcc"
   "gcc gcc spin"
   "g++ g++ spin"

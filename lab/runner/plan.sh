@@ -27,7 +27,7 @@ checks() {
   done
 }
 
-lint_jobs() { checks java-lint/build shell-lint/shellcheck console-lint/node; }
+lint_jobs() { checks java-lint/build shell-lint/shellcheck python-lint/flake8 console-lint/node; }
 
 every_job() {
   local class
