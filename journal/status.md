@@ -31,6 +31,7 @@
 | A dead worker | 11.2 s for 500,000 small jobs | Over a minute with 9 GB of states |
 | [The cold drain](cost-of-a-job.md) | | 1.0 to 1.2 times etcd's speed, and **slower than 0.4.1**. A leader peaks at 530 MiB |
 | [Overload](patient-links.md) | A flood gets 96% of the peak | **Not cured.** `bad-day` stalled for 18.8 s on 32 cores, and collapses on 20. In `uneven`, a move's CPU, the memory, and p99 in one run of two |
+| Lossy links of 340 ms | | A p99 of 417 and 420 ms, where the floor is 400 and earlier builds had 380 |
 | [Delivery](delivery.md) | 260 ms at 20,000 a second | |
 | The simpler rules | | About 460 lines went, where we wanted 1,000 |
 
@@ -59,7 +60,7 @@ Most of these are one or two runs, on hosts that withheld CPU unevenly, and none
 - The sink takes retired keys from a zone only while its recovery is *searching*, and not whenever it is restored.
 - Three fixes to the clocks (df634b08, a03a9d3c and 7fca92e8), and the rule for revoked keys, are in no model.
 - When a zone and the sink both lose a record, seeds excuse what [the promises](../docs/promises.md#after-a-zone-is-restored) list for that case.
-- The promise about instructions now names `custody job skip` as an exception. A write-off also leaves them unconsumed, and its list counts them.
+- The promise about instructions now names two more acts of an operator as exceptions: `custody job skip`, and a write-off, whose list counts what is left unconsumed.
 - Limits on states follow the heap or are constants, and do not follow the rate.
 - The late payments of uneven traffic did not show in `uneven`. Very fast jobs give the same pattern, but that is not confirmed as the cause.
 - The manual shrank by only about an eighth. The chart does not run `custody deliver`, which needs the certificate of the sink's operator.
