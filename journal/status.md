@@ -15,7 +15,7 @@
 
 | Check | Result |
 | --- | --- |
-| [A record of real processes](promises/release-0.5.0.md), on the release's protocol | None of 91 checks broke. It cannot decide promise 5. In an earlier run, large jobs paid again 36 s after every process had been killed |
+| [A record of real processes](promises/release-0.5.0.md), on the release's protocol | None of 91 checks broke, but a second reader found one too loose, on exit codes. It cannot decide promise 5. In an earlier run, large jobs paid again 36 s after every process had been killed |
 | Seeds 1300001 to 1320000, on the release's core | One fails: [a zone's recovery does not end](bugs/recovery-waits-on-a-replaced-record.md). None doubled, lost or hastened a payment |
 | [The scripts of old bugs](scripts-of-old-bugs.md) | 25 recent ones pass with their controls, one of them only with a tighter cut. Of 178 older ones, 166 pass, 8 pass once adapted, and 4 show known issues |
 | [A newcomer](testers/0.5.0-newcomer.md) | Totals were exact through a drain, a lost zone and two lost sinks. Most paths had a wrong turn. The manual is mended, and no second newcomer has tried it |
@@ -53,7 +53,7 @@ Most of these are one or two runs, on hosts that withheld CPU unevenly, and none
 | d5a1dbcc | The throttle for slow receivers |
 | aae174d9 | Counters of the links' work, and a bolder form of patient links |
 | 1af35371, 1d1fe2fd, 5c68ff7c, 4f7fcfae, e2322082, ca23de1b, 845e844e | Scripts that measure overload and drains |
-| f41b6b34, 699ef36c | Trials for the cold drain |
+| f41b6b34, 699ef36c, 2a58c29d | Trials for the cold drain, and the runs of the release |
 
 ## Where we differ from the plan
 

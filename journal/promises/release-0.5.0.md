@@ -65,7 +65,7 @@ All 21 replicas and workers had been killed, and were started together on those 
 
 ## Checks that were changed after they broke
 
-Each time, the tester judged that the manual allows what the record showed. Nobody else has read these changes.
+Each time, the tester judged that the manual allows what the record showed.
 
 | The check now allows | Because |
 | --- | --- |
@@ -75,6 +75,9 @@ Each time, the tester judged that the manual allows what the record showed. Nobo
 | A job's final step is in doubt, and so is not marked as final | Such a line has no effects or flags |
 | Marks gain 2⁴⁴ after a recovery | [Formats](../../docs/formats.md#the-off-site-log) says so |
 | `custody audit` exits with 1 while the sink runs on a backup | The sink has halted |
+
+A second reader (a model) found the first three and the fifth in the manual as it stood before these runs. For the fourth it found "no effects" there, but nothing on flags.
+**It found the last looser than the manual,** which gives exit code 3 for a halted sink. While the sink runs on a backup, the check accepts any exit code from any command that says "has halted". That is not narrowed yet, since the records are gone. So `audit`'s exit code then may be wrong.
 
 ## What a record cannot decide
 
