@@ -7,7 +7,7 @@ import custody.core.term.Term;
  * moves all wait for that log. Other receivers then get its share.
  *
  * <p>It goes by the time that the receiver says it took to store states that went ahead. So a lossy
- * link or a slow sender does not count against it.
+ * link or a slow sender does not count against it. See journal/slow-receivers.md.
  */
 final class Throttle {
   /** The receiver may take this long, and twice its least. A move waits for two such logs. */
@@ -21,13 +21,16 @@ final class Throttle {
 
   private static final int MOST_REST_MS = 1000;
 
-  /** However slow its receivers are, a zone must be emptied. Cuts leave drains this much. */
+  /** However slow its receivers are, a zone must be emptied. Cuts leave drains about this much. */
   private static final double LEAST_SHARE_OF_UPLINK = 0.4;
 
-  private static final double CUT = 0.7;
+  private static final double CUT = 0.3;
 
-  /** After a cut the rate grows with the square of the time, and by the uplink's in this long. */
-  private static final double REGAINED_IN_MS = 5000;
+  /** As in TCP's CUBIC, the limit soon returns to the rate that met a queue, and lingers there. */
+  private static final double RETURNS_IN_MS = 1500;
+
+  /** It then grows with the square of the time, and by the uplink's rate in this long. */
+  private static final double GROWS_IN_MS = 4000;
 
   /** A job costs the receiver about as much work as so many bytes of state. */
   private static final int JOB_BYTES = 16 << 10;
@@ -45,7 +48,7 @@ final class Throttle {
   private long restUntilMs;
 
   private long cutMs;
-  private double cutBytesPerMs = Double.POSITIVE_INFINITY;
+  private double lateAtBytesPerMs = Double.POSITIVE_INFINITY;
 
   /** When the limit will have carried all the work so far. */
   private double carriedMs;
@@ -97,15 +100,19 @@ final class Throttle {
     restUntilMs = Math.max(restUntilMs, nowMs + (long) Math.min(lateMs, MOST_REST_MS));
     // A batch that began before the last cut says nothing of the rate since.
     if (batch.beganMs > cutMs) {
-      double leastCut = LEAST_SHARE_OF_UPLINK * uplinkBytesPerMs() / drained.bytesPerMs(nowMs);
-      cutBytesPerMs = Math.max(CUT, leastCut) * Math.min(work.bytesPerMs(nowMs), limitBytesPerMs());
+      double toLeastShare = LEAST_SHARE_OF_UPLINK * uplinkBytesPerMs() / drained.bytesPerMs(nowMs);
+      lateAtBytesPerMs =
+          Math.max(1, toLeastShare / (1 - CUT))
+              * Math.min(work.bytesPerMs(nowMs), limitBytesPerMs());
       cutMs = nowMs;
     }
   }
 
   private double limitBytesPerMs() {
-    double regained = (term.nowMs() - cutMs) / REGAINED_IN_MS;
-    return cutBytesPerMs + regained * regained * uplinkBytesPerMs();
+    double sinceMs = (double) (term.nowMs() - cutMs);
+    double toReturn = Math.max(0, 1 - sinceMs / RETURNS_IN_MS);
+    double grown = Math.max(0, sinceMs - RETURNS_IN_MS) / GROWS_IN_MS;
+    return lateAtBytesPerMs * (1 - CUT * toReturn * toReturn) + grown * grown * uplinkBytesPerMs();
   }
 
   /** 0 if the carrier does not know it. */
