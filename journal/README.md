@@ -37,6 +37,7 @@ Each note records one design decision: the problem, the options with their numbe
 | [runs](runs.md) | Moves as runs, with one window for each destination |
 | [pacing](pacing.md) | When a drain stops a job |
 | [filling-the-link](filling-the-link.md) | How a drain fills an uplink without a queue. **Superseded** in part by [one-clock](one-clock.md) |
+| [slow-receivers](slow-receivers.md) | Why a drain slows for a receiver whose log lags, and what that costs |
 | [one-clock](one-clock.md) | One pace for a process's whole uplink, in place of one for each route |
 | [evacuation](evacuation.md) | What held the first evacuations back |
 | [send-ahead](send-ahead.md) | Sending a state as ciphertext before its job stops |

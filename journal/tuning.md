@@ -23,6 +23,8 @@ Requested moves come in bursts, so they may have four times as much on the link 
 A drain mixes small and medium states, which keeps both the link and the sites busy. Once an eighth of it is done, it spaces the states over 256 KiB evenly among the rest.
 If the link would add 30 ms or more to a stop, the drain skips a job that is about to pay, and tries it again 300 ms later. It stops the job at the fourth try in any case.
 
+A receiver is late once it takes 40 ms, plus twice its least time, to store states that went ahead. The drain then stops no job for it for as long as it was late, up to a second, and cuts its rate by 30%. [Slow receivers](slow-receivers.md) has the rest.
+
 A zone sends a message again only if it was refused, its stream was replaced, or the peer has shown that it lacks it. So a busy peer gets no duplicates. New messages and repeats take turns.
 
 If the sink answers but is three seconds behind with a zone's records, that zone seals nothing more. Drains to a zone also wait while over 256 KiB of its records queue for the sink.
