@@ -167,6 +167,7 @@ final class LeaderTerm implements Host, Loop.Chores {
 
   @Override
   public void propose(Entry entry) {
+    custody.transport.Diag.count("entries");
     entries.run(entry.getSerializedSize(), () -> replica.propose(term, EntryCodec.encode(entry)));
   }
 

@@ -163,6 +163,7 @@ final class Loop implements Executor, AutoCloseable {
       thread.execute(this::turn);
       return;
     }
+    custody.transport.Diag.count("turns");
     inTurn.lock();
     try {
       long began = System.nanoTime();

@@ -216,6 +216,7 @@ public final class Server implements AutoCloseable {
       stateMachine.replica().askForTurn();
     }
     served = front;
+    loop.thread().scheduleWithFixedDelay(() -> custody.transport.Diag.slowdown = stateMachine.replica().slowdown(), 0, 1, TimeUnit.SECONDS);
     LOG.info("Replica {} of {} listens on {}", member.getNumber(), site, address);
     failBesideAnOldRelease(new SiteSurvey(dialer, requireNonNull(directory.site(site))));
     refreshWhileLeaderless(

@@ -113,6 +113,7 @@ final class SiteStreams implements AutoCloseable {
     List<String> zones = new ArrayList<>(leaders.getAddressesMap().keySet());
     Collections.shuffle(zones);
     int most = peers.size() + NEW_STREAMS_AT_ONCE;
+    if (custody.transport.Diag.isStarved()) return;
     for (String zone : zones) {
       if (peers.containsKey(zone) || peers.size() < most) {
         expect(zone, leaders.getAddressesOrThrow(zone));

@@ -110,6 +110,7 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
     if (closed || connection == null) {
       return;
     }
+    Diag.count(isGrpc() ? "ask.g" : standby ? "ask.held" : "ask.q");
     // From the root context, or the call would end with whichever call happened to cause it.
     var previous = Context.ROOT.attach();
     try {
@@ -198,6 +199,7 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
 
   void write(O message) {
     if (call != null && !closed) {
+      Diag.sent(message);
       call.sendMessage(message);
       writtenBytes.addAndGet(message.getSerializedSize());
       releaseIfFlushed();

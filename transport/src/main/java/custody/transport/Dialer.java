@@ -80,6 +80,7 @@ public final class Dialer implements AutoCloseable {
    */
   public void connectSibling(
       String name, String address, ChannelHandler handler, Runnable onReached) {
+    Diag.count("sibling");
     connections.add(
         BareSockets.dial(
             BareSockets.SIBLING,
@@ -119,6 +120,7 @@ public final class Dialer implements AutoCloseable {
 
   private ManagedChannel dial(
       String site, String address, SslContext tls, EventLoop loop, Runnable onReached) {
+    Diag.count(site.equals(credentials.caller().site()) ? "g.own" : "g.dial");
     var target = Addresses.parse(address);
     var proxy = route.proxyFor(site.equals(credentials.caller().site()));
     var builder =

@@ -56,6 +56,7 @@ final class HeldCalls<O extends MessageLite, I extends MessageLite> {
     if (!addresses.containsAll(held.keySet())) {
       discardIf(it -> !addresses.contains(it.address));
     }
+    if (!wantsLeader && Diag.isStarved()) postpone(now);
     long leisure = wantsLeader ? 0 : leisureNanos - now;
     long sleep = Long.MAX_VALUE;
     for (String address : addresses) {

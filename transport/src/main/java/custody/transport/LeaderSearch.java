@@ -172,7 +172,7 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
   private boolean dialIfDue(String address, long now) {
     // Where UDP reaches its siblings, a silent replica is most likely dead. They say if it leads.
     boolean awaitsName =
-        isFallback && now - beganNanos < BUSY_NANOS && replicas.get().stream().anyMatch(udpReaches);
+        isFallback && now - beganNanos < Diag.stretch(BUSY_NANOS) && replicas.get().stream().anyMatch(udpReaches);
     return !awaitsName && dialUnlessAnswering(address, now);
   }
 
@@ -181,7 +181,7 @@ final class LeaderSearch<O extends MessageLite, I extends MessageLite> {
     if (address.isEmpty()
         || answering(address, now)
         || (hasStandby.test(address) && (!active || now - beganNanos < STANDBY_GRACE_NANOS))
-        || (last != null && now - last < (isFallback ? FALLBACK_NANOS : ROUND_MIN_NANOS))) {
+        || (last != null && now - last < (isFallback ? Diag.stretch(FALLBACK_NANOS) : ROUND_MIN_NANOS))) {
       return false;
     }
     lastDialNanos.put(address, now);

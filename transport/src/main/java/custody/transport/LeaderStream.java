@@ -466,6 +466,8 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
 
   private void switchTo(Attempt<O, I> leader, long now) {
     var old = current;
+    Diag.count(leader.isGrpc() ? "sw.g" : "sw.q");
+    if (old != null && old.address.equals(leader.address) && old.term() == leader.term()) Diag.count("sw.same");
     if (old != null && old.address.equals(leader.address) && old.term() == leader.term()) {
       // The leader was there all along, so the old stream may only have been slow.
       heartbeats.heard(now);

@@ -92,6 +92,7 @@ public final class QuicDialer implements AutoCloseable {
 
   /** The peer hears of the outcome later, unless it abandons the dial. */
   Dial dial(QuicPeer peer, CompletionStage<InetSocketAddress> address, QuicSslContext tls) {
+    custody.transport.Diag.count("q.dial");
     var dial = new Dial(peer);
     address.thenAcceptAsync(far -> socket.addListener(_ -> dial.connect(far, tls)), Udp.LOOP);
     return dial;
@@ -139,6 +140,7 @@ public final class QuicDialer implements AutoCloseable {
     void repeatIfOlderThan(long ageUs) {
       if (Udp.nowUs() - sentUs > ageUs && !unanswered.isEmpty()) {
         sentUs = Udp.nowUs();
+        custody.transport.Diag.count(isAnswered ? "q.rreply" : "q.rhello");
         copier.repeat(unanswered.element());
         unanswered.add(unanswered.remove());
       }
@@ -205,6 +207,7 @@ public final class QuicDialer implements AutoCloseable {
       } else if (failure != null) {
         peer.onDialFailed(Status.UNAVAILABLE.withDescription("QUIC").withCause(failure));
       } else {
+        custody.transport.Diag.count("q.ok");
         hasConnected = true;
         requireNonNull(connection).keepUp();
         peer.onDialled(connection);

@@ -93,11 +93,12 @@ public final class QuicListener implements AutoCloseable {
   private final class Accept extends ChannelInitializer<QuicChannel> {
     @Override
     protected void initChannel(QuicChannel connection) {
+      custody.transport.Diag.count("q.begun");
       handshakes.add(connection);
       if (handshakes.size() > MOST_HANDSHAKES) {
         handshakes.removeFirst().close();
       }
-      var deadline = Udp.LOOP.schedule(() -> connection.close(), HANDSHAKE_SECONDS, SECONDS);
+      var deadline = Udp.LOOP.schedule(() -> connection.close(), custody.transport.Diag.stretch(HANDSHAKE_SECONDS), SECONDS);
       Runnable over =
           () -> {
             handshakes.remove(connection);
@@ -110,6 +111,7 @@ public final class QuicListener implements AutoCloseable {
             @Override
             public void channelActive(ChannelHandlerContext context) {
               over.run();
+              custody.transport.Diag.count("q.served");
               onConnection.accept(connection);
               context.fireChannelActive();
               // The dialer learns that the handshake is done from our next packet. QUIC would

@@ -192,6 +192,7 @@ public final class QuicPeer extends Channel {
 
   /** Repeats for as long as a call waits in a silence. */
   private void mend() {
+    custody.transport.Diag.count("q.mend");
     long now = Udp.nowUs();
     List<QuicConnection> silent = present.stream().filter(it -> it.wire.isSilent()).toList();
     boolean isWanted =
@@ -207,7 +208,7 @@ public final class QuicPeer extends Channel {
       }
       boolean hasRestarted = now < noticeEndsUs && silent.size() == present.size();
       if (now >= mayDialUs
-          && (present.isEmpty() || hasRestarted || now - silentSinceUs > SLOW_HANDSHAKE_US)) {
+          && (present.isEmpty() || hasRestarted || now - silentSinceUs > custody.transport.Diag.stretch(SLOW_HANDSHAKE_US))) {
         keepDialling(now);
       }
     } else {
@@ -218,13 +219,13 @@ public final class QuicPeer extends Channel {
     }
     isMending = isWanted;
     if (isMending) {
-      Udp.LOOP.schedule(this::mend, MEND_US, MICROSECONDS);
+      Udp.LOOP.schedule(this::mend, custody.transport.Diag.stretch(MEND_US), MICROSECONDS);
     }
   }
 
   private void noteSilence(long now) {
     silentSinceUs = Math.min(silentSinceUs, now);
-    unreachableAtUs = silentSinceUs + patienceUs();
+    unreachableAtUs = silentSinceUs + custody.transport.Diag.stretch(patienceUs());
   }
 
   private long patienceUs() {
@@ -240,7 +241,7 @@ public final class QuicPeer extends Channel {
   }
 
   private void keepDialling(long now) {
-    if (dial != null && now - dial.waitingSinceUs() > DIAL_LIFE_US) {
+    if (dial != null && now - dial.waitingSinceUs() > custody.transport.Diag.stretch(DIAL_LIFE_US)) {
       dial.abandon();
       dial = null;
     }
@@ -258,6 +259,7 @@ public final class QuicPeer extends Channel {
       return false;
     }
     awaitsTurn = false;
+    if (!present.isEmpty()) custody.transport.Diag.count(Udp.nowUs() < noticeEndsUs ? "q.notice" : "q.beside");
     dial = dialer.dial(this, address.get(), tls.get());
     noteSilence(Udp.nowUs());
     return true;

@@ -327,6 +327,7 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     if (open == null) {
       return;
     }
+    custody.transport.Diag.count(datagram.hasShard() ? "d.shard" : datagram.getSequence() == 0 ? "d.report" : isSilent() ? "d.sprobe" : "d.probe");
     datagramsLeft--;
     open.write(Datagrams.write(datagram, open.alloc()));
     if (datagram.getSerializedSize() <= HALF_PACKET_BYTES && datagram.hasShard()) {
