@@ -42,3 +42,4 @@ print([(round(t),w[-1],m[:7]) for t,w,m in R if w.startswith('sink') and re.sear
 if late:
   z=C.Counter([m[2] for m in late]+[m[3] for m in late]).most_common(1)[0][0]
   print(z,' '.join('%d:%s:%s'%(t,w[-1],m.split()[0][:6] if 'listens' not in m else 'up') for t,w,m in R if w.startswith(z+'-r') and re.search('^Leading|listens|copied|copying|handing|No longer',m))[:350])
+print('hand',' '.join('%d%s'%(t,''.join(re.findall(r'\[(.*?)\]',m)).replace(' ','').replace('0.','.')) for t,w,m in R if 'handing over' in m)[:450])

@@ -75,6 +75,8 @@ final class RaftReplica<E> implements Replica {
   private volatile double cpuWaitShare;
   private volatile @Nullable Throwable failure;
   private boolean retiring;
+  private double dOverdue;
+  private double dStall;
   private boolean mustEraseDamaged;
 
   RaftReplica(
@@ -312,6 +314,8 @@ final class RaftReplica<E> implements Replica {
     StallMeter.Lateness late = stalls.read();
     raft.onCpu(late.working(), late.waiting());
     raft.onDelay(late.delay());
+    dOverdue += ((syncer.isOverdue() ? 1 : 0) - dOverdue) / 30;
+    dStall += (Math.min(4, late.stall()) - dStall) / 30;
     raft.onStall(Math.max(late.stall(), syncer.isOverdue() ? 1 : 0));
     for (String site : List.copyOf(heard)) {
       heard.remove(site);
@@ -513,7 +517,7 @@ final class RaftReplica<E> implements Replica {
 
     @Override
     public void onHandingOver(Member heir, String reason) {
-      LOG.info("handing over to replica {}, since {}", heir.getNumber(), reason);
+      LOG.info("handing over to replica {}, since {}", heir.getNumber(), reason + " [o%.1f s%.1f]".formatted(dOverdue, dStall));
     }
 
     @Override

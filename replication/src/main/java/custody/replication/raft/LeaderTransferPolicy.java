@@ -181,7 +181,7 @@ final class LeaderTransferPolicy {
         && lost >= ReplicaHealth.SLOW
         && heir.wasSpared()
         && heir.hasWaitedOutStall()) {
-      reason = "this replica is stalled %.0f%% of the time".formatted(100 * Math.min(1, lost));
+      reason = "this replica is stalled %.0f%% of the time".formatted(100 * Math.min(1, lost)) + " [x%.0f h%.0f]".formatted(own.slowdown(), heir.slowdown());
     } else if (isWell && advantage > 0 && heir.condition.getUntried() && isSettled) {
       reason = "it has a setting that this replica lacks, or cannot use";
     } else if (isWell && advantage == 0 && heir.condition.getWantsTurn() && isSettled) {
