@@ -48,7 +48,7 @@ final class Link {
     silentTicks = heard ? 0 : silentTicks + 1;
     unheardTicks = heard ? 0 : unheardTicks + 1;
     boolean down = call == null || call.isClosed();
-    if (silentTicks >= (down ? REDIAL_TICKS : Math.max(patienceTicks, graceTicks))) {
+    if (silentTicks >= (down ? Math.max(REDIAL_TICKS, Boolean.getBoolean("calm") ? graceTicks / 4 : 0) : Math.max(patienceTicks, graceTicks))) {
       dial();
     } else if (call != null && silentTicks % PING_TICKS == PING_TICKS - 1) {
       call.send(ReplicaSocket.PING);
