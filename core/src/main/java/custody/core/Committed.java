@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** A log entry, with the work on it that needs no state already done, so any thread can do that. */
 public final class Committed {
   /** The newest format of entry that this release can apply. */
-  public static final int FORMAT = 7;
+  public static final int FORMAT = 8;
 
   private final Entry entry;
   private @Nullable ByteString bytes;

@@ -51,9 +51,9 @@ class RollingUpgradeIT {
   private static final int JOBS = 60;
   private static final int LATE_MS = 2000;
   private static final int LATE_AFTER_A_KILL_MS = 30_000;
-  private static final String OLD_RELEASE = "0.4.1";
-  private static final int OLD_FORMAT = 6;
-  private static final int NEW_FORMAT = 7;
+  private static final String OLD_RELEASE = "0.5.0";
+  private static final int OLD_FORMAT = 7;
+  private static final int NEW_FORMAT = 8;
   private static final String SHARD = "sink-1-of-2";
   private static final List<String> ZONES = List.of("z01", "z02");
 
@@ -87,7 +87,7 @@ class RollingUpgradeIT {
     Stream<String> rows = IntStream.range(0, JOBS).mapToObj(RollingUpgradeIT::rowOf);
     Files.write(
         cluster.file("jobs.csv"), Stream.concat(Stream.of("job,state_base64"), rows).toList());
-    oldCommand.ok("job", "import", "jobs.csv", "--zone=z01");
+    oldCommand.ok("job", "import", "jobs.csv", "--zone=z01", "--count=" + JOBS);
     cluster
         .run("status")
         .says("The release is %s, and the format is %d".formatted(OLD_RELEASE, OLD_FORMAT));
@@ -141,16 +141,16 @@ class RollingUpgradeIT {
     recoverAShard();
   }
 
-  /** Each third state is of over 4 KiB, which format 7 stores in another way. */
+  /** Each third state is of over 4 KiB, which is stored in another way. */
   private static String rowOf(int number) {
     String job = "job-" + number;
     ByteString state = SettlementJob.initialState(job, number % 3 == 0 ? 8192 : 256, 1000);
     return job + "," + Base64.getEncoder().encodeToString(state.toByteArray());
   }
 
-  /** Builds it from this repository's history, unless CUSTODY_0_4_1 names a built checkout. */
+  /** Builds it from this repository's history, unless CUSTODY_0_5_0 names a built checkout. */
   private Path checkoutOfTheOldRelease() {
-    String given = System.getenv("CUSTODY_0_4_1");
+    String given = System.getenv("CUSTODY_0_5_0");
     var script =
         new Custody(Custody.ROOT.resolve("lab/release/build"), cluster.custody().directory());
     return Path.of(given != null ? given : script.ok().out().strip());
@@ -181,7 +181,7 @@ class RollingUpgradeIT {
     }
   }
 
-  /** The leader of z02 must hand the worker's jobs to another in entries that 0.4.1 can apply. */
+  /** The leader of z02 must hand the worker's jobs to another in entries that 0.5.0 can apply. */
   private void killAWorker() {
     eventually(() -> {
       keepDraining();
@@ -389,7 +389,7 @@ class RollingUpgradeIT {
   /** An old disk stands for a replica that went back just before the entry reached it. */
   private void checkTheOldReleaseRefuses(Node replica) {
     stop(replica);
-    checkEnds(replica, older, "has format 7 and this release reads up to 6");
+    checkEnds(replica, older, "has format 8 and this release reads up to 7");
     newer.restoreDisk(replica);
     checkTakesNothingNew(replica);
     newer.start(replica);
@@ -404,8 +404,8 @@ class RollingUpgradeIT {
             .content()
             .contains(
                 older.crash(replica).isPresent()
-                    ? "the log has entries of format 7; run a newer release"
-                    : "these rows have format 7, and the caller reads up to"));
+                    ? "the log has entries of format 8; run a newer release"
+                    : "these rows have format 8, and the caller reads up to"));
     stop(replica);
   }
 

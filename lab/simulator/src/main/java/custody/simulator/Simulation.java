@@ -31,7 +31,8 @@ public final class Simulation {
       Set<Rarity> reached,
       @Nullable Violation violation) {}
 
-  static final Format LAST_RELEASE = new Format(6);
+  static final Format LAST_RELEASE = new Format(7);
+  private static final Format BEFORE_TAKEOVERS = new Format(6);
 
   /** How long a lie keeps a recovery from beginning. */
   private static final int LIE_MS = 11_000;
@@ -56,7 +57,7 @@ public final class Simulation {
 
   private final boolean losesSink;
 
-  /** Whether the sites work at the last release's format first, and are all finalized then. */
+  /** Whether the sites work at an earlier format first, and are all finalized then. */
   private final boolean upgrades;
 
   private int bigDrains;
@@ -83,7 +84,7 @@ public final class Simulation {
     hasLiveJobs = shape.percent(hasDisasters ? 50 : 25) && format.has(Feature.LIVE_JOBS);
     namesStandbys = hasDisasters || (shape.percent(25) && format.has(Feature.STANDBYS));
     upgrades = hasDisasters && shape.percent(30);
-    Format first = upgrades ? LAST_RELEASE : format;
+    Format first = !upgrades ? format : shape.percent(50) ? LAST_RELEASE : BEFORE_TAKEOVERS;
     if (!first.equals(Format.NEWEST)) {
       world.sites().forEach(site -> world.startingFormats.put(site.name, first));
     }

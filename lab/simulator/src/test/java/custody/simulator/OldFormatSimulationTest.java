@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class OldFormatSimulationTest {
   /** The last release's replicas run beside this build's until the site is finalized. */
   @ParameterizedTest
-  @CsvSource({"4, 2001, 60", "6, 1001, 120"})
+  @CsvSource({"4, 2001, 60", "6, 1001, 120", "7, 3001, 120"})
   void theyKeepEveryPromiseAndTheLastReleaseMakesTheSameRowsOfTheirLogs(
       int format, long firstSeed, int seeds) throws Exception {
     try (URLClassLoader release = loadLastRelease()) {
@@ -93,7 +93,7 @@ class OldFormatSimulationTest {
   }
 
   private static Path lastRelease() throws IOException, InterruptedException {
-    String given = System.getenv("CUSTODY_0_4_1");
+    String given = System.getenv("CUSTODY_0_5_0");
     if (given != null) {
       return Path.of(given);
     }

@@ -7,11 +7,11 @@ import java.util.Optional;
 
 /** What a site's replicas say of their releases, and so whether the site can be finalized. */
 public final class Releases {
-  /** That of 0.4.1. A site with an older format needs a stop to come to this release. */
-  private static final int OLDEST_ROLLING_FORMAT = 6;
+  /** That of 0.5.0. A site with an older format needs a stop to come to this release. */
+  private static final int OLDEST_ROLLING_FORMAT = 7;
 
   private static final String WAYS_UP =
-      "Stop every site before you start this release, or upgrade to 0.4.1 and finalize first. See docs/upgrading.md";
+      "Stop every site before you start this release, or upgrade to 0.5.0 and finalize first. See docs/upgrading.md";
 
   private Releases() {}
 

@@ -463,22 +463,22 @@ class HealthTest {
   }
 
   @Test
-  void onlyASiteOfFormat6CanBeUpgradedWhileItRuns() {
-    replica(1).setRelease("0.4.1").setNewestFormat(6);
-    zone.setFormat(6);
+  void onlyASiteOfFormat7CanBeUpgradedWhileItRuns() {
+    replica(1).setRelease("0.5.0").setNewestFormat(7);
+    zone.setFormat(7);
     assertThat(problems()).isEmpty();
 
-    replica(1).setRelease("0.4.0").setNewestFormat(5);
-    zone.setFormat(5);
+    replica(1).setRelease("0.4.1").setNewestFormat(6);
+    zone.setFormat(6);
     assertKinds(Kind.UPGRADE_NEEDS_STOP);
   }
 
   @Test
-  void aReplicaJoinsNoSiteInWhichOneOf040Serves() {
-    replica(2).setRelease("0.4.1").setNewestFormat(6);
-    replica(3).setRelease("0.4.0").setNewestFormat(5);
+  void aReplicaJoinsNoSiteInWhichOneOf041Serves() {
+    replica(2).setRelease("0.5.0").setNewestFormat(7);
+    replica(3).setRelease("0.4.1").setNewestFormat(6);
     assertThat(Releases.objectionToJoining(replicas()).orElseThrow())
-        .contains("replica 3 runs 0.4.0", "Stop every site");
+        .contains("replica 3 runs 0.4.1", "Stop every site");
 
     replica(3).setRole(Role.WAITING);
     assertThat(Releases.objectionToJoining(replicas())).isEmpty();
