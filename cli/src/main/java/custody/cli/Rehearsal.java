@@ -18,7 +18,7 @@ final class Rehearsal {
   private static final String COMMANDS =
       """
       job create first --zone z01 --label tier=gold --every 100ms
-      job import JOBS --zone z01 --every 100ms
+      job import JOBS --count 500 --zone z01 --every 100ms
       policy set z02 --enter kind!='none'
       move first --to z02
       job show first

@@ -21,7 +21,7 @@ final class CsvLines extends AbstractIterator<CsvLines.Line> {
    *
    * @param offset where in the text it starts
    */
-  record Line(long number, List<String> cells, int offset, boolean followsEmptyRow) {}
+  record Line(long number, List<String> cells, int offset) {}
 
   private static final CharMatcher BREAK = CharMatcher.anyOf("\r\n");
 
@@ -89,7 +89,7 @@ final class CsvLines extends AbstractIterator<CsvLines.Line> {
 
   @Override
   protected @Nullable Line computeNext() {
-    for (boolean followsEmptyRow = false; ; followsEmptyRow = true) {
+    while (true) {
       long number = linesBefore + parser.getCurrentLineNumber() + 1;
       try {
         if (!records.hasNext()) {
@@ -102,7 +102,7 @@ final class CsvLines extends AbstractIterator<CsvLines.Line> {
       CSVRecord record = records.next();
       if (!record.stream().map(Columns::trim).allMatch(it -> it.isEmpty() || it.equals("```"))) {
         int offset = (int) record.getCharacterPosition();
-        return new Line(number, record.toList(), offset, followsEmptyRow);
+        return new Line(number, record.toList(), offset);
       }
     }
   }

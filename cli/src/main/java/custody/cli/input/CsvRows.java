@@ -1,7 +1,6 @@
 package custody.cli.input;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.collect.Streams;
 import custody.cli.input.CsvLines.Line;
 import custody.cli.output.Formulas;
 import java.io.IOException;
@@ -14,7 +13,6 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -40,6 +38,14 @@ final class CsvRows {
   private static final Pattern NO_VALUE =
       Pattern.compile("=\".*\"|#[¡¿]?\\p{Lu}[\\p{Lu}/0_.]*[!?]|#N/?[ADV]|#{3,}|Err:\\d{3}");
 
+  /** The line that psql and Markdown draw under a header. */
+  private static final Pattern RULE =
+      Pattern.compile("[^\\p{L}\\p{N}\\p{So}]+|[\\h\\u2500-\\u257f]+");
+
+  /** Markdown's markup around an id, which would make a second job of it. */
+  private static final Pattern MARKUP =
+      Pattern.compile("[*`].*|_.+_|~.+~|<\\w+>.*</\\w+>|\\[.*\\]\\(.*\\)|.*\\\\.*");
+
   /** The columns whose bytes a job reads, and which must stay as they were written. */
   private static final Set<String> VERBATIM = Set.of("state", "body");
 
@@ -47,14 +53,8 @@ final class CsvRows {
 
   private final List<@Nullable String> names;
   private final int width;
-  private final Notes notes;
+  private final int keyColumn;
   private final int verbatimColumn;
-
-  /** In a file of instructions, the column that names their jobs. Otherwise -1. */
-  private final int addressColumn;
-
-  private final List<Integer> amountColumns;
-  private final Totals totals = new Totals();
   private final Oddities oddities;
   private final RowSink sink;
   private final Columns columns;
@@ -64,19 +64,11 @@ final class CsvRows {
   /** The fewest cells that a line below the header has had, or 0. */
   private int fewestCells;
 
-  private CsvRows(
-      List<@Nullable String> names, Columns columns, Iterable<List<String>> rows, RowSink sink) {
+  private CsvRows(List<@Nullable String> names, Columns columns, RowSink sink) {
     this.names = names;
     this.width = names.size() - (int) names.reversed().stream().takeWhile(""::equals).count();
-    int keyColumn = names.indexOf(columns.key());
-    this.notes = new Notes(keyColumn, width, Streams.stream(rows));
+    this.keyColumn = names.indexOf(columns.key());
     this.verbatimColumn = VERBATIM.stream().mapToInt(names::indexOf).max().orElseThrow();
-    this.addressColumn = columns.key().equals(RowFile.JOB) ? -1 : names.indexOf(RowFile.JOB);
-    // Beside a state, labels hold days, terms and ranks, which often add up by chance.
-    this.amountColumns =
-        verbatimColumn >= 0
-            ? List.of(verbatimColumn)
-            : IntStream.range(0, width).filter(i -> i != keyColumn && isRead(i)).boxed().toList();
     this.oddities = new Oddities(columns.key());
     this.columns = columns;
     this.sink = sink;
@@ -94,14 +86,8 @@ final class CsvRows {
       sink.problem(header.linesBefore() + 1, String.valueOf(e.getMessage()));
       return;
     }
-    Iterable<List<String>> all =
-        () ->
-            Streams.stream(new CsvLines(table, header.format(), 0, _ -> {}))
-                .map(Line::cells)
-                .filter(cells -> !cells.equals(headings) && !Notes.isRule(cells))
-                .iterator();
-    var rows = new CsvRows(names, columns, all, sink);
-    if (lines.hasNext() && Notes.isRule(lines.peek().cells())) {
+    var rows = new CsvRows(names, columns, sink);
+    if (lines.hasNext() && RULE.matcher(String.join("", lines.peek().cells())).matches()) {
       rows.fewestCells = lines.next().cells().size();
     }
     while (lines.hasNext()) {
@@ -114,10 +100,9 @@ final class CsvRows {
             "it repeats the header, so another file's title may be joined to the line above. Check that line and remove this one, or import each file by itself");
       }
     }
-    rows.requireTitles(text, header);
+    rows.readTitles(text, header);
     if (columns.idsAreNew()) {
       rows.oddities.report(sink);
-      rows.totals.report(sink);
     }
   }
 
@@ -126,21 +111,14 @@ final class CsvRows {
         sink.problem(line, "a quoted cell does not end properly. Double each \" inside it");
   }
 
-  private void requireTitles(String text, Header header) {
+  private void readTitles(String text, Header header) {
     CSVFormat lenient = header.format().builder().setLenientEof(true).setTrailingData(true).get();
     var above = new CsvLines(text.substring(0, header.offset()), lenient, 0, badQuotes(sink));
-    long next = header.linesBefore() + 1;
-    boolean isSetApart = false;
-    for (Line line : Streams.stream(above).toList().reversed()) {
-      boolean emptyRowFollows = next > line.number() + 1;
-      isSetApart |= emptyRowFollows;
-      if (!notes.isTitle(line.cells(), emptyRowFollows)
-          && (!isSetApart || totals.couldHave(notes.idOf(line.cells())))) {
-        sink.doubt(
-            line.number(), "it is above the header, and may be a row. If it is, move it below");
-      }
-      next = line.number();
-    }
+    above.forEachRemaining(line -> sink.title(line.number(), idOf(line.cells())));
+  }
+
+  private String idOf(List<String> cells) {
+    return keyColumn < cells.size() ? Columns.trim(cells.get(keyColumn)) : "";
   }
 
   private void read(Line row, CsvLines lines) {
@@ -151,8 +129,8 @@ final class CsvRows {
       if (!footer.group(1).equals(Long.toString(count))) {
         sink.problem(
             line,
-            "it counts %s rows, and the file has %d. Export it again, or remove this line"
-                .formatted(footer.group(1), count));
+            "it counts %s rows, and the file has another number. Export it again"
+                .formatted(footer.group(1)));
       }
       isCounted = true;
       return;
@@ -161,7 +139,7 @@ final class CsvRows {
     // Where every row ends with a separator, as in Markdown, a last one without it was cut.
     int leastCells = lines.hasNext() ? width : Math.clamp(fewestCells, width, names.size());
     fewestCells = fewestCells == 0 ? cells.size() : Math.min(fewestCells, cells.size());
-    String id = notes.idOf(cells);
+    String id = idOf(cells);
     if (isCounted) {
       sink.problem(line, "it follows the count of rows, so it may be a note. Remove one of them");
     } else if (cells.size() == 1 && width > 1) {
@@ -197,7 +175,7 @@ final class CsvRows {
           line,
           id
               + " is a number that a tool rounded or reformatted. Format its column as text, or use JSON Lines");
-    } else if (columns.idsAreNew() && Notes.isMarkedUp(id)) {
+    } else if (columns.idsAreNew() && MARKUP.matcher(id).matches()) {
       sink.problem(
           line,
           "it has Markdown's markup. Remove that or, if it is part of the id, use JSON Lines");
@@ -211,13 +189,7 @@ final class CsvRows {
           "its %s has spaces around it. Remove them or, if they are part of it, quote the cell or use JSON Lines"
               .formatted(names.get(verbatimColumn)));
     } else {
-      if ((columns.idsAreNew() || Notes.isLone(cells))
-          && notes.isDoubtful(cells, row.followsEmptyRow())) {
-        sink.doubt(line, "it may be a total or a note");
-      }
-      boolean isAddressed = addressColumn >= 0 && !isBlank(cells.get(addressColumn));
-      totals.add(line, id, amountColumns.stream().map(cells::get).toList(), isAddressed);
-      oddities.add(row, id, IntStream.range(0, width).filter(this::isRead).mapToObj(cells::get));
+      oddities.add(row, id);
       readCells(line, cells);
     }
   }

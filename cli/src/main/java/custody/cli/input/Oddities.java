@@ -3,7 +3,6 @@ package custody.cli.input;
 import com.google.common.base.CharMatcher;
 import custody.cli.input.CsvLines.Line;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Finds what is harmless in a row, and shows as a flaw only beside all the others. */
 final class Oddities {
@@ -19,8 +18,6 @@ final class Oddities {
   /** A file with no final line break joins its last cell to the next file's first heading. */
   private final Pattern joined;
 
-  private long rowsWithKey;
-  private long lineWithKey;
   private long firstJoinedLine;
   private boolean isLastJoined;
   private long zerosPastKept;
@@ -32,16 +29,11 @@ final class Oddities {
     this.joined = Pattern.compile("(?is).*[^-_./:\\h]" + Pattern.quote(key) + "\"?");
   }
 
-  /** Takes the next row, and those of its cells that are not ignored. */
-  void add(Line row, String id, Stream<String> cells) {
+  void add(Line row, String id) {
     // With more columns, the joined row has too many cells.
     isLastJoined = row.cells().size() == 1 && joined.matcher(id).matches();
     if (isLastJoined && firstJoinedLine == 0) {
       firstJoinedLine = row.number();
-    }
-    if (cells.anyMatch(cell -> Columns.trim(cell).equalsIgnoreCase(key))) {
-      rowsWithKey++;
-      lineWithKey = row.number();
     }
     if (id.length() > KEPT_DIGITS && CharMatcher.inRange('0', '9').matchesAllOf(id)) {
       hasDigitPastKept |= !CharMatcher.is('0').matchesAllOf(id.substring(KEPT_DIGITS));
@@ -51,11 +43,6 @@ final class Oddities {
   }
 
   void report(RowSink sink) {
-    if (rowsWithKey == 1) {
-      sink.doubt(
-          lineWithKey,
-          "it alone has a cell \"%s\", so it may be another file's header".formatted(key));
-    }
     // No heading follows the last id, so if that ends in the same way, the ids are just named so.
     if (firstJoinedLine != 0 && !isLastJoined) {
       sink.problem(firstJoinedLine, "it ends with \"%s\", so %s".formatted(key, JOINED));

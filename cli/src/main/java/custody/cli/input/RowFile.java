@@ -1,5 +1,6 @@
 package custody.cli.input;
 
+import custody.api.Limits;
 import custody.cli.Errors;
 import custody.cli.Failure;
 import custody.cli.Text;
@@ -50,7 +51,7 @@ public final class RowFile {
   @Mixin Controls controls = new Controls();
 
   /**
-   * Reads the file, or standard input if it is "-".
+   * Reads the file, or standard input if it is "-". Each row makes money move, so it needs a count.
    *
    * @param columns those that it may have. No two rows may have the same value in the first.
    * @param parser throws IllegalArgumentException for a bad row
@@ -68,14 +69,15 @@ public final class RowFile {
    */
   public <T> List<T> readInstructions(
       Path file, List<String> columns, String job, Function<Row, T> parser) throws IOException {
+    controls.requireCount();
     var known = new Columns(columns, ignored, /* idsAreNew= */ true);
     return read(file, known, () -> new Found<>(known.key(), job, _ -> false, parser));
   }
 
   /**
-   * As {@link #read}, for jobs that exist. A note makes none, so a full row may have any id.
+   * As {@link #read}, for jobs that exist. A note names none, so it needs no count.
    *
-   * @param exists asked about an id that looks rounded or padded
+   * @param exists asked about an id that looks rounded or padded, or stands above the header
    */
   public <T> List<T> readExisting(
       Path file, List<String> columns, Predicate<String> exists, Function<Row, T> parser)
@@ -112,20 +114,12 @@ public final class RowFile {
     }
     if (found.bad.count() > 0) {
       throw Failure.badInput(
-          "%s has %s, so nothing was done:%s%s",
-          file,
-          Text.count(found.bad.count(), "bad line"),
-          found.bad,
-          controls.count == null && found.doubted.count() > 0 ? "\n" + Controls.ADVICE : "");
+          "%s has %s, so nothing was done:%s",
+          file, Text.count(found.bad.count(), "bad line"), found.bad);
     }
     Optional<String> mismatch = found.tally.mismatch();
     if (mismatch.isPresent()) {
-      throw Failure.badInput(
-          "%s %s, so nothing was done. Compare it with its source%s%s",
-          file,
-          mismatch.get(),
-          found.doubted.count() > 0 ? ", these lines first:" : "",
-          found.doubted);
+      throw Failure.badInput("%s %s. Nothing was done", file, mismatch.get());
     }
     return found.values;
   }
@@ -151,7 +145,6 @@ public final class RowFile {
     private final List<T> values = new ArrayList<>();
     private final Controls.Tally tally = controls.new Tally();
     private final BadLines bad = new BadLines();
-    private final BadLines doubted = new BadLines();
 
     Found(String key, String defaultJob, Predicate<String> exists, Function<Row, T> parser) {
       this.key = key;
@@ -195,10 +188,9 @@ public final class RowFile {
     }
 
     @Override
-    public void doubt(long line, String why) {
-      doubted.add(line, why);
-      if (controls.count == null) {
-        bad.add(line, why);
+    public void title(long line, String id) {
+      if (controls.count == null && Limits.isName(id) && exists.test(id)) {
+        problem(line, "it is above the header, and names a job. Move it below, or remove it");
       }
     }
   }

@@ -6,6 +6,6 @@ interface RowSink {
 
   void problem(long line, String problem);
 
-  /** For a line that may have been taken wrongly for a row, or for none. A count settles that. */
-  void doubt(long line, String why);
+  /** For a line above the header, with what it has where an id would be. */
+  void title(long line, String id);
 }

@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
     description = "Create the jobs listed in a CSV or JSON Lines file. Safe to run again.",
     footer = {
       "%nColumns: job, and any of zone, kind, labels (a=1,b=2), label:KEY, state (text) and"
-          + " state_base64. The options fill in what a row leaves out."
+          + " state_base64. The options fill in what a row leaves out. --count is required."
     })
 final class ImportCommand implements Callable<Integer> {
   private static final List<String> COLUMNS =

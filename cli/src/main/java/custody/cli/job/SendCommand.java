@@ -65,7 +65,7 @@ final class SendCommand implements Callable<Integer> {
   @Option(
       names = "--file",
       paramLabel = "FILE",
-      description = "Read many instructions from CSV or JSON Lines.")
+      description = "Read many instructions from CSV or JSON Lines. It needs --count.")
   @Nullable Path file;
 
   @Option(names = "--dry-run", description = "Only check the file.")

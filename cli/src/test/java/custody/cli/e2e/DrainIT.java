@@ -245,6 +245,7 @@ class DrainIT {
         Files.writeString(CLUSTER.file(set), "job\n" + rows),
         "--zone",
         zone,
+        "--count=" + count,
         "-l",
         "set=" + set);
     // A zone that an earlier test closed has to be heard from again.

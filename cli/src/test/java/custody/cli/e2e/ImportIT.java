@@ -31,7 +31,7 @@ class ImportIT {
         Files.writeString(
             CLUSTER.file("big.csv"),
             "\ufeffMarch;;\r\n;;\r\nJob;Zone;Label:test\r\n" + rows + ";;\r\n");
-    Object[] command = {"job", "import", file, "--every", "1d"};
+    Object[] command = {"job", "import", file, "--count=100000", "--every", "1d"};
 
     try (Custody.Running _ = CLUSTER.custody().start(command)) {
       eventually(() -> CLUSTER.ok("job", "show", "big-0"));
@@ -95,7 +95,7 @@ class ImportIT {
         "job,zone,label:city,label:form\n%1$s,z01,Zürich,%3$s\n%2$s,z02,Genève,%3$s\n"
             .formatted(a, b, saving);
 
-    give(saving, jobs, "job", "import", "--every=1d").says("2 imported");
+    give(saving, jobs, "job", "import", "--count=2", "--every=1d").says("2 imported");
     give(saving, "job,to,reason\n%s,z02,näher\n%s,z01,fermé\n".formatted(a, b), "move", "--file")
         .says("2 done");
     give(saving, "job\n%s\n%s\n".formatted(a, b), "move", "--to=z02", "--file")
@@ -124,7 +124,8 @@ class ImportIT {
     List<String> ids = IntStream.range(0, 5000).mapToObj(i -> "-" + i).toList();
     Path file =
         Files.writeString(CLUSTER.file("signed.csv"), "job\n" + String.join("\n", ids) + "\n");
-    CLUSTER.ok("job", "import", file, "--zone", "z01", "-l", "test=list", "--every", "1d");
+    CLUSTER.ok(
+        "job", "import", file, "--count=5000", "--zone", "z01", "-l", "test=list", "--every", "1d");
 
     try (Custody.Running drain =
         CLUSTER.custody().start("drain", "z01", "-l", "test=list", "--per-minute", 30_000)) {
@@ -160,7 +161,7 @@ class ImportIT {
             "job,zone,labels\nfine,z01,\nlost,z07,\nodd,z01,gold\n" + "x".repeat(129) + ",z01,\n");
 
     CLUSTER
-        .run("job", "import", file)
+        .run("job", "import", file, "--count=4")
         .exits(2)
         .says(
             "3 bad lines",
@@ -177,7 +178,17 @@ class ImportIT {
         IntStream.range(0, 300).mapToObj(i -> "heavy-" + i + "," + state + "\n").collect(joining());
     Path file = Files.writeString(CLUSTER.file("heavy.csv"), "job,state\n" + rows);
     CLUSTER
-        .ok("job", "import", file, "--zone", "z01", "--kind", "idle", "--timeout", "2m")
+        .ok(
+            "job",
+            "import",
+            file,
+            "--count=300",
+            "--zone",
+            "z01",
+            "--kind",
+            "idle",
+            "--timeout",
+            "2m")
         .says("300 imported");
   }
 
@@ -191,15 +202,15 @@ class ImportIT {
         Files.writeString(
             CLUSTER.file("moves.csv"), "Job\tTo\tReason\nj1\tz02\tcloser\nj2\tz02\t\n");
 
-    CLUSTER.ok("job", "import", file, "--zone", "z01").says("2 imported");
+    CLUSTER.ok("job", "import", file, "--count=2", "--zone", "z01").says("2 imported");
     CLUSTER.ok("move", "--file", moves).says("2 done");
-    CLUSTER.ok("job", "import", file, "--zone", "z01").says("2 already there");
+    CLUSTER.ok("job", "import", file, "--count=2", "--zone", "z01").says("2 already there");
     CLUSTER.ok("move", "--file", moves).says("2 already there");
     CLUSTER.ok("job", "show", "j1").says("z02", "tier=gold");
 
     Files.writeString(file, "{\"job\":\"j1\",\"labels\":{\"tier\":\"tin\"}}\n{\"job\":\"j3\"}\n");
     CLUSTER
-        .run("job", "import", file, "--zone", "z01")
+        .run("job", "import", file, "--count=2", "--zone", "z01")
         .exits(1)
         .says("line 1: j1: id taken", "1 imported");
     Files.writeString(moves, "job,to\nj3,z02\nj4,z02\n");

@@ -192,7 +192,14 @@ class RestoredSinkIT {
       lastSteps.forEach(
           (loan, step) -> rows.append("%s,%d at once\n".formatted(loan, OWED - step)));
       Files.writeString(fresh.file("jobs.csv"), rows);
-      eventually(() -> fresh.ok("job", "import", "jobs.csv", "--zone=z01", "--kind=loan"));
+      eventually(() ->
+          fresh.ok(
+              "job",
+              "import",
+              "jobs.csv",
+              "--zone=z01",
+              "--kind=loan",
+              "--count=" + lastSteps.size()));
       for (String loan : LOANS) {
         long owed = OWED - requireNonNull(lastSteps.get(loan));
         eventually(() -> fresh.ok("job", "show", loan).says("retired"));

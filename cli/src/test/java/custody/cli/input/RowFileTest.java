@@ -8,6 +8,7 @@ import custody.cli.Exit;
 import custody.cli.Failure;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.math.BigDecimal;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import net.jqwik.api.constraints.Chars;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +36,11 @@ class RowFileTest {
 
   @TempDir Path directory;
   private RowFile reader = new RowFile();
+
+  @BeforeEach
+  void stateTheUsualCount() {
+    give("--count", "2");
+  }
 
   @ParameterizedTest
   @ValueSource(
@@ -87,42 +95,12 @@ class RowFileTest {
         "'// March\n{\"job\":\"a\"}'    | line 1: JSON Lines has no comments",
         "'{\"job\":\"a\",}'            | goes wrong after \"job\"",
         "'{\"labels\":{\"cap\":NaN}}'  | goes wrong after \"labels.cap\"",
-        "'a,z01\njob,zone\nx,z01' | line 1: it is above the header",
-        "'_r_,z01\njob,zone\nx,z01' | line 1: it is above the header",
-        "'**r**,z01\njob,zone\nx,z01' | line 1: it is above the header",
-        "'a\njob\nx' | line 1: it is above the header",
-        "'Loan 1\njob\nloan 2' | line 1: it is above the header",
-        "'Loan 1\njob' | line 1: it is above the header",
         "'job,zone,state\na,z01,x\nb,z0' | line 3: it has 2 of 3 cells",
         "'job,state,\na,1250,JPY' | line 2: cell 3 has no heading",
         "'job,state,zone\na,1250,JPY,' | line 2: it has 4 cells under 3 headings",
         "'job|state|zone\na|1250|JPY|' | line 2: it has 4 cells under 3 headings",
         "'job\tzone\na\t\"\nb\tx\nc\t\"' | line 2: a cell in quotes may be several rows",
         "'job|zone\na|\"\nb|\"' | line 2: a cell in quotes may be several rows",
-        "'job,label:sum\na,1\nTotal,1' | line 3: it may be a total",
-        "'job;state\nloan-1;300\nloan-2;400\n合計;700' | line 4: its 700 is the sum",
-        "'job;state\nann;1.250,50\nbo;400\nGesamt;1.650,5' | line 4: its 1.650,5 is the sum",
-        "'job;state\nann;€1,250.50\nbo;-€50\nRazem;€1,200.50' | line 4: its €1,200.50 is the sum",
-        "'job;state\nann;1 000 EUR\nbo;2 000 EUR\nИтого;3 000 EUR' | line 4: its 3 000 EUR is the sum",
-        "'job;state\nloan 1;3\nloan 2;4\nSumme 2027;7' | line 4: its 7 is the sum",
-        "'job;state\nTotaal;7\nloan-1;3\nloan-2;4' | line 2: its 7 is the sum",
-        "'job;state\na-1;3\na-2;4\nNord;7\nb-1;5\nb-2;6\nSüd;11\nc-1;1' | line 7: its 11 is the sum",
-        "'job;state\na-1;3\nNord;3\nb-1;5' | line 3: its 3 is the sum",
-        "'job;state\nloan-1;x\nloan-2;y\nAnzahl;2' | line 4: its 2 is the count",
-        "'job;state\nloan-1;3\nloan-2;5\nMittelwert;4\nAnzahl;2' | line 5: it ends the file",
-        "'job;state\n1001;300\n1002;400\n2;700' | line 4: it ends the file",
-        "'job;state\n1001;300\n1002;400\n2;' | line 4: it ends the file",
-        "'job;state\nann;310\nbo;420\ncy;561\nMittelwert;430,33' | line 5: its 430,33 is the average",
-        "'job;state\nann;310\nbo;420\nAnzahl;2' | line 4: its 2 is the count",
-        "'job;state\nann;300.40\nbo;400.35\nGesamt;701' | line 4: its 701 is the sum",
-        "'job;state\nann;33.33\nbo;33.33\ncy;33.33\nGesamt;100.00' | line 5: its 100.00 is the sum",
-        "'job;state\nann;300\nbo;(100)\ncy;450\nSaldo;650' | line 5: its 650 is the sum",
-        "'job;state\nann;300\nbo;100-\ncy;450\nSaldo;650' | line 5: its 650 is the sum",
-        "'job,state\nq-1,1\nq-2,2\nT-1,3\nq-3,4\nT-2,4' | line 4: its 3 is the sum",
-        "'job,state\nq-1,1\nT-1,1\nq-2,2\nq-3,4\nT-2,6' | line 6: its 6 is the sum",
-        "'job,state\nNord,7\na-1,3\na-2,4\nSüd,11\na-3,5\na-4,6' | line 2: its 7 is the sum",
-        "'job,state\na-1,3\na-2,4\nSüd,11\na-3,5\na-4,6' | line 4: its 11 is the sum",
-        "'job,state\nh-1,3\nnote,job\nlate-1,h-3' | line 3: it alone has a cell",
         "'job\n123456789012345000\n223456789012345000' | line 3: every long id has only zeros",
         "'job,state\nd-1,3\nd-2,\"\nd-3,4\nd-4,\"' | line 3: a cell in quotes may be several rows",
         "'job,state,zone\nd-2,\",x\nd-4,\",y' | line 2: a cell in quotes may be several rows",
@@ -135,45 +113,16 @@ class RowFileTest {
         "'job\nloan-1job\nloan-2job\nloan-3' | line 2: it ends with \"job\"",
         "'job\n9b1d-1e2fjob\n1b1d-1e22' | line 2: it ends with \"job\"",
         "'\"job\"\n\"rent-2\"\"job\"\n\"rent-3\"' | line 2: it ends with \"job\"",
-        "'job;state\nann;100 zł\nbo;320 zł\nRazem;420 zł' | line 4: its 420 zł is the sum",
-        "'job;state\nann;R$ 10\nbo;R$ 32\nSoma;R$ 42' | line 4: its R$ 42 is the sum",
-        "'job;state\nann;Rs1,00,000\nbo;Rs500\nKul;Rs1,00,500' | line 4: its Rs1,00,500 is the sum",
-        "'job;state\nann;300\nbo;-300\nSaldo;0' | line 4: its 0 is the sum",
-        "'job;state\n1;300\n50;400\n70;5\n3;705' | line 5: its 705 is the sum",
-        "'job\n1\n50\n70\n3' | line 5: it ends the file",
-        "'job;state\nann;R70\nbo;R350\nTotaal;R420' | line 4: its R420 is the sum",
-        "'job;state\nann;Rs. 1,250\nbo;Rs. 70\nKul;Rs. 1,320' | line 4: its Rs. 1,320 is the sum",
-        "'job\nloan-1\nloan-2\n2027-03-01' | line 4: it ends the file",
-        "'job\n1001\n1002\n01.03.2027' | line 4: it ends the file",
-        "'job\nloan-1\nloan-2\nEOF' | line 4: it ends the file",
-        "'job\nann\nbo\n2' | line 4: it ends the file",
         "'job\n=\"00123\"' | line 2: =\"00123\" is a spreadsheet",
         "'job,state\na,#REF!' | line 2: #REF! is a spreadsheet",
         "'job,state\na,#ЗНАЧ!' | line 2: #ЗНАЧ! is a spreadsheet",
         "'job,label:x\na,#N/A' | line 2: #N/A is a spreadsheet",
         "'job,state\na,1.25E+12' | line 2: 1.25E+12 is a number that a tool rounded",
-        "'job\na\n\n(2 rows)' | line 4: it counts 2 rows, and the file has 1",
-        "'job\n# exported 7 January\na\nb' | line 2: it may be a total or a note",
-        "'job\n# exported' | line 2: it may be a total or a note",
-        "'job\n#a\n#b\nc' | line 2: it may be a total or a note",
-        "'job\n---\na\nChecked by Anna' | line 4: it may be a total or a note",
-        "'job\na\n---\nb' | line 3: it may be a total or a note",
-        "'job\nLoan 1\n\nChecked by Anna' | line 4: it may be a total or a note",
-        "'job,label:sum\nLoan 1,1\nGrand Total (2),3' | line 3: it may be a total",
-        "'job,zone\nUnique id,Where it starts\na,z01' | line 2: it may be a total or a note",
+        "'job\na\n\n(2 rows)' | line 4: it counts 2 rows, and the file has another number",
         "'job\n1.2345678901234568e+17' | a number that a tool rounded",
         "'job\n1e+05' | a number that a tool rounded",
         "'job\n1.2345678901234568E17' | a number that a tool rounded",
         "'job\n12345.0' | a number that a tool rounded",
-        "'job,state\nLN20411,500\nLN20412,720\nLN20413,180\nTOTAL2027,1400' | line 5: its 1400 is the sum",
-        "'job,state\nD100001,500\nD100002,720\nT000002,1220' | line 4: its 1220 is the sum",
-        "'job,state\nSO700101,500\nSO700102,720\nTRL000002,1300' | line 4: it ends the file",
-        "'job,label:c,state\n1,Al,500\n2,Bo,720\n3,Cy,180\n4,Total,1400' | line 5: its 1400 is the sum",
-        "'job,state\nloan-1,1\nloan-2,2\nloan-3,1\nCount_2027,3' | line 5: its 3 is the count",
-        "'job,state\n701,500\n702,720\n20270331,' | line 4: it ends the file",
-        "'job,state\nLN-1,500\nLN-2,720\n999999,81234' | line 4: it ends the file",
-        "'job,label:amount\nann,300\nbo,400\nSumma,700' | line 4: its 700 is the sum",
-        "'loan-1,5\n\njob,state\nloan-2,6\nloan-3,7' | line 1: it is above the header",
         "'{\"job\":1.2345678901234568e+17}' | may have been rounded",
         "'{\"job\":123456789012345680}' | may have been rounded",
         "'{\"job\":\"a\",\"state\":1250.0}' | may have been rounded",
@@ -189,7 +138,6 @@ class RowFileTest {
         "'job\n[a](x)\n[b](y)' | line 2: it has Markdown",
         "'job\nb\\_1' | line 2: it has Markdown",
         "'job\na\n~~~' | line 3: it has Markdown",
-        "'job\nLoan 1\nEUR Total' | line 3: it may be a total or a note",
         "'job\n---\na\n(1 row)\n\nRESET' | line 6: it follows the count of rows",
         "'job\n-1.2345678901234568e+17' | a number that a tool rounded",
         "'job\tstate\na\t\\N' | line 2: it has a backslash",
@@ -222,8 +170,8 @@ class RowFileTest {
   @Test
   void anIgnoredColumnCountsForNothing() throws IOException {
     reader.ignored = List.of("rank");
-    assertThat(read("job,rank\nnorth,1\nsouth,2\neast,3\nwest,job\n")).hasSize(4);
-    assertThat(read("job\trank\nnorth\t\\N\n")).hasSize(1);
+    assertReads(4, "job,rank\nnorth,1\nsouth,2\neast,3\nwest,job\n");
+    assertReads(1, "job\trank\nnorth\t\\N\n");
   }
 
   @ParameterizedTest
@@ -234,8 +182,8 @@ class RowFileTest {
         "job,state\npayroll-2027-weekly,420\npayroll-2027-monthly,9100\npayroll-directors,800",
         "EXTRACT\nEntity;Example Bank\nDate;31.03.2027\n\njob;state\n701;100\n702;170\n703;90",
       })
-  void aBanksOrdinaryFileNeedsNoCount(String text) throws IOException {
-    assertThat(read(text)).hasSize(3);
+  void aBanksOrdinaryFileIsRead(String text) throws IOException {
+    assertReads(3, text);
   }
 
   @ParameterizedTest
@@ -248,27 +196,39 @@ class RowFileTest {
         "Entity,Bank\njob,state\nann,1\nbo,5\ncy,9",
         "job\nloan-1\nloan-2\nrent\n(3 rows)",
       })
-  void aRightCountEndsEveryDoubtAndAWrongOneRefusesTheFile(String text) throws IOException {
-    assertThatThrownBy(() -> read(text)).hasMessageContaining("add --count N.");
-
+  void onlyTheRightCountLetsAFileIn(String text) throws IOException {
+    give();
+    assertThatThrownBy(() -> read(text)).hasMessageContaining("give --count N");
     give("--count", "2");
-    assertThatThrownBy(() -> read(text)).hasMessageContainingAll("more rows than", "\n  line ");
+    assertThatThrownBy(() -> read(text)).hasMessageContaining("more rows than --count 2");
     give("--count", "4");
     assertThatThrownBy(() -> read(text)).hasMessageContaining("fewer rows than --count 4");
     give("--count", "3");
     assertThat(read(text)).hasSize(3);
   }
 
-  @Test
-  void noRefusalGivesAFigureThatWouldLetATrailerIn() {
-    String text = "job,state\na-1,500\na-2,720\na-3,180\nEOF,100\n";
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "job,state\nLN-20410,100\nLN-20411,500\nLN-20412,720\nLN-20413,180\n",
+        "job,state\na-1,500\na-2,720\na-3,180\nEOF,100\n"
+      })
+  void aBalanceOrATrailerIsRefusedWithNoFigureThatWouldLetItIn(String text) {
     for (String options : List.of("", "--count 3", "--count 4 --sum state=1400")) {
       give(Splitter.on(' ').omitEmptyStrings().splitToStream(options).toArray(String[]::new));
       assertThatThrownBy(() -> read(text))
-          .hasMessageContaining("line 5: it ends the file")
+          .isInstanceOfSatisfying(
+              Failure.class, it -> assertThat(it.exitCode()).isEqualTo(Exit.BAD_INPUT))
           .message()
           .doesNotContain("has 4", "count 4", "1500");
     }
+  }
+
+  @Test
+  void instructionsAndJsonLinesNeedACountToo() {
+    give();
+    assertThatThrownBy(() -> readInstructions("a,net-1,1")).hasMessageContaining("give --count N");
+    assertThatThrownBy(() -> read("{\"job\":\"a\"}")).hasMessageContaining("give --count N");
   }
 
   @ParameterizedTest
@@ -279,19 +239,14 @@ class RowFileTest {
         "invoice-1,net-1,100\ninvoice-2,net-1,40\nrefund-1,net-1,140",
       })
   void ordinaryInstructionsAreRead(String rows) throws IOException {
+    give("--count", "3");
     assertThat(readInstructions(rows)).hasSize(3);
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "'a,net-1,1\na,,2' | line 3: a is also on line 2",
-        "'INV7001,,100\nINV7002,,40\nTOTAL2027,,140' | line 4: its 140 is the sum",
-        "'INV1,n,100\nINV2,n,40\nINV3,n,15\nTOTAL2027,n,155' | line 5: its 155 is the sum",
-      })
-  void aKeyTwiceForOneJobIsRefusedAndSoIsATotal(String rows, String cause) {
-    assertThatThrownBy(() -> readInstructions(rows)).hasMessageContaining(cause);
+  @Test
+  void aKeyTwiceForOneJobIsRefused() {
+    assertThatThrownBy(() -> readInstructions("a,net-1,1\na,,2"))
+        .hasMessageContaining("line 3: a is also on line 2");
   }
 
   private List<Row> readInstructions(String rows) throws IOException {
@@ -309,13 +264,87 @@ class RowFileTest {
 
   @Test
   void aControlSumFindsACutInTheLastAmount() throws IOException {
-    give("--sum", "State=1550.5");
+    give("--count", "2", "--sum", "State=1550.5");
     assertThat(read("job;state\nc-1;300,50\nc-2;1.250")).hasSize(2);
-    assertThat(read("{\"job\":\"c-1\",\"state\":\"1550.50\"}")).hasSize(1);
     assertThatThrownBy(() -> read("job;state\nc-1;300,50\nc-2;1"))
         .hasMessageContaining("does not add up to --sum State=1550.5");
     assertThatThrownBy(() -> read("job;state\nc-1;1550,50\nc-2;"))
         .hasMessageContaining("line 3: it has no amount");
+    assertReads(1, "{\"job\":\"c-1\",\"state\":\"1550.50\"}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        ".47 | 0.47",
+        "-.47 | -0.47",
+        "\u201330.00 | -30",
+        "+30 | 30",
+        "(30.00) | -30",
+        "30.00- | -30",
+        "-€50 | -50",
+        "R$ -1,250.50 | -1250.5",
+        "1.250,50 € | 1250.5",
+        "1 250 EUR | 1250",
+        "CHF 1'250.5 | 1250.5",
+        "1,00,000 | 100000",
+        "0.250 | 0.25",
+        "000140050 | 140050",
+      })
+  void aSumReadsAnAmountInOneWay(String cell, BigDecimal value) throws IOException {
+    String text = "job;state\na;" + cell;
+    give("--count=1", "--sum=state=" + value);
+    assertThat(read(text)).hasSize(1);
+    for (BigDecimal other :
+        List.of(value.negate(), value.movePointRight(2), value.movePointRight(3))) {
+      give("--count=1", "--sum=state=" + other);
+      assertThatThrownBy(() -> read(text)).hasMessageContaining("does not add up");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "30.00 DR",
+        "30 DBT",
+        "30.-",
+        "1.5k",
+        "(30",
+        "-(30)",
+        "1,2,3",
+        "03.01.2027",
+        "5,50"
+      })
+  void aSumRefusesTheLineOfAnAmountThatItCannotRead(String cell) {
+    give("--count=2", "--sum=state=130");
+    assertThatThrownBy(() -> read("job;state\na;100.00\nb;" + cell))
+        .hasMessageContaining("line 3: it has no amount");
+  }
+
+  @Test
+  void aSumAsksWhatAMarkBeforeThreeDigitsMeans() throws IOException {
+    String text = "job;state\na;500\nb;1,250";
+    for (String sum : List.of("1750", "501.25")) {
+      give("--count=2", "--sum=state=" + sum);
+      assertThatThrownBy(() -> read(text)).hasMessageContainingAll("line 3", "--decimal-mark");
+    }
+    give("--count=2", "--sum=state=1750", "--decimal-mark=.");
+    assertThat(read(text)).hasSize(2);
+    give("--count=2", "--sum=state=1750", "--decimal-mark=,");
+    assertThatThrownBy(() -> read(text)).hasMessageContaining("does not add up");
+  }
+
+  @Test
+  void aLineAboveAListOfJobsThatExistIsRefusedOnlyIfItNamesOne() throws IOException {
+    Path file = Files.writeString(directory.resolve("moves.csv"), "May\njob,zone\na,z01\né,z02\n");
+    give();
+
+    assertThat(reader.readExisting(file, COLUMNS, _ -> false, RowFileTest::describe))
+        .isEqualTo(CLEAN);
+    assertThatThrownBy(() -> reader.readExisting(file, COLUMNS, "May"::equals, row -> row))
+        .hasMessageContaining("line 1: it is above the header");
   }
 
   @ParameterizedTest
@@ -338,23 +367,6 @@ class RowFileTest {
     give("--count", "2");
     assertThatThrownBy(() -> read("job\n\"" + id + "\"\n40012903\n"))
         .hasMessageContainingAll("line 2: ", "use JSON Lines");
-  }
-
-  @Test
-  void aRowThatIsNumberedLikeTheOthersMayEqualTheirSum() throws IOException {
-    assertThat(read("job,state\nloan-1,300\nloan-2,400\nloan-3,700\n")).hasSize(3);
-    assertThat(read("job,state\n9f3c-77a1,1\n04be-c2d9,2\ne810-5b6f,3\n")).hasSize(3);
-    assertThat(read("job,state\nann,300\nbo,300\ncy,300\n")).hasSize(3);
-    assertThat(read("job,state\nann,0\nbo,0\ncy,0\n")).hasSize(3);
-    assertThat(read("job\npayroll\nloan-1\nloan-2\n")).hasSize(3);
-    assertThat(read("job\n3m\nacme\nbeta\n")).hasSize(3);
-    assertThat(read("job\npayroll\nloan-1\nloan-2\nrent\n")).hasSize(4);
-    assertThat(read("job,state\n1,100\n2,200\n3,300\n")).hasSize(3);
-    assertThat(read("job\n1\n3\n2\n")).hasSize(3);
-    assertThat(read("job,state\nin-1,5\nout-1,5\nin-2,7\nout-2,7\n")).hasSize(4);
-    assertThat(read("job,state\na-1,1\na-2,2\nb-1,3\nb-2,9\n")).hasSize(4);
-    assertThat(read("job,state\nann,20\nbo,10\ncy,45\ndi,5\ned,20\n")).hasSize(5);
-    assertThat(read("job\n1001\n1002\n2003\n")).hasSize(3);
   }
 
   @Test
@@ -384,6 +396,7 @@ class RowFileTest {
   void aStateKeepsItsBytes() throws IOException {
     String text = "job,state,zone\na,\"  12 \",z01\r\nb, \"x,\ny \" , z01\nc,\" \",\nd,1 2, z01\n";
     Path file = Files.writeString(directory.resolve("jobs.csv"), text);
+    give("--count", "4");
     assertThat(reader.<String>read(file, COLUMNS, row -> row.cells().getOrDefault("state", "")))
         .containsExactly("  12 ", "x,\ny ", " ", "1 2");
   }
@@ -392,20 +405,21 @@ class RowFileTest {
   void aLabelThatIsWrittenOutInJsonMayBeEmpty() throws IOException {
     String text = "{\"job\":\"a\",\"labels\":{\"pinned\":\"\",\"tier\":null},\"label:x\":\"\"}";
     Path file = Files.writeString(directory.resolve("jobs.jsonl"), text);
+    give("--count", "1");
     assertThat(reader.read(file, COLUMNS, Row::cells))
         .containsExactly(Map.of("job", "a", "label:pinned", ""));
   }
 
   @Test
   void idsThatOnlyResembleNotesOrNumbersAreRead() throws IOException {
-    assertThat(read("job\nLoan 1\nLoan 2\n")).hasSize(2);
-    assertThat(read("job,state\nzone,1\na,job\nb,job\n")).hasSize(3);
-    assertThat(read("job\n\"a;1\"\n\"b|2\"\n")).hasSize(2);
-    assertThat(read("job\n123456789012345000\n123456789012345001\n")).hasSize(2);
-    assertThat(read("job\n#1001\n#1002\n")).hasSize(2);
-    assertThat(read("job\ntotal-eur\nsummit\n12e45\n1.5\n123456789012345678\n")).hasSize(5);
-    assertThat(read("{\"job\":1001}\n{\"job\":\"Total\"}\n{\"job\":\"1.0\"}")).hasSize(3);
-    assertThat(read("job\tstate\na\t\"x\\ty\"\n")).hasSize(1);
+    assertReads(2, "job\nLoan 1\nLoan 2\n");
+    assertReads(3, "job,state\nzone,1\na,job\nb,job\n");
+    assertReads(2, "job\n\"a;1\"\n\"b|2\"\n");
+    assertReads(2, "job\n123456789012345000\n123456789012345001\n");
+    assertReads(2, "job\n#1001\n#1002\n");
+    assertReads(5, "job\ntotal-eur\nsummit\n12e45\n1.5\n123456789012345678\n");
+    assertReads(3, "{\"job\":1001}\n{\"job\":\"Total\"}\n{\"job\":\"1.0\"}");
+    assertReads(1, "job\tstate\na\t\"x\\ty\"\n");
   }
 
   @Test
@@ -423,6 +437,7 @@ class RowFileTest {
   void idsComeBackAsTheyWereListed() throws IOException {
     String listed = "job,zone\n'-1,a\n''=x,b\n'tis,c\nloan 1,d\nTotal,e\n1.0,f\n1e+5,g\n";
     Path file = Files.writeString(directory.resolve("moves.csv"), listed);
+    give();
     assertThat(reader.readExisting(file, COLUMNS, "1e+5"::equals, RowFileTest::describe))
         .containsExactly(
             "-1 in a",
@@ -476,8 +491,10 @@ class RowFileTest {
   void anyTextIsReadOrRefusedCleanly(
       @ForAll("headers") String header,
       @ForAll @Chars({'a', ',', ';', '"', '\n', '\r', '{', '}', ':', ' ', '\\'}) String body,
-      @ForAll boolean endsItsLine)
+      @ForAll boolean endsItsLine,
+      @ForAll @IntRange(min = 1, max = 3) int count)
       throws IOException {
+    give("--count=" + count);
     Path file =
         Files.writeString(
             Files.createTempFile("rows", ".txt"), header + body + (endsItsLine ? "\n" : ""));
@@ -496,6 +513,11 @@ class RowFileTest {
   Arbitrary<String> headers() {
     return Arbitraries.of(
         "", "job\n", "job,zone\n", "job;zone;state\r\n", "{\"job\":", "{\"labels\":{");
+  }
+
+  private void assertReads(int count, String text) throws IOException {
+    reader.controls.count = (long) count;
+    assertThat(read(text)).hasSize(count);
   }
 
   private void give(String... options) {
