@@ -1,13 +1,13 @@
-# Older records die with their zone
+# Older records died with their zone
 
-**Open. Found by** a tester (a model), on real processes, in a federation that it had upgraded from 0.4.1.
+**Found by** a tester of upgrades (a model), on real processes, in a federation that it had upgraded from 0.4.1.
 
-**How it shows.** A zone is destroyed, taken over and rebuilt as the manual says. Every payment is right. But all 31 jobs that the zone had from before the upgrade then lack a record, so `lineage export` refuses them for good. `custody audit` exits with 3 while the zone is absent, and with 1 once it is rebuilt. It lists at most 1,000 faults, so in a large zone these would hide any others. Jobs that were created after finalizing keep their lineages.
+**How it showed.** A zone is destroyed, taken over and rebuilt as the manual says. Every payment is right. But each job that the zone had from before the upgrade then lacks a record, so `lineage export` refuses it for good, and `custody audit` fails. That breaks promise 3.
 
-**Cause.** The sink keeps a record only if it takes it at format 7. Of earlier ones it has the hashes. Nothing hands those records to it later, and a standby's copy has none. A Seal and its verdict survive at the move's other end, but a Create or a Reassign has no other copy.
+**Cause.** The sink kept a record only if it took it at format 7. Of earlier ones it had the hashes, and nothing handed it the bytes later. A Seal and its verdict survive at the move's other end, but a Create or a Reassign has no other copy.
 
-**Why it is open.** The fix is a new rule: each zone sends its earlier records to the sink, which keeps those whose hashes it has. That was found too late to be modelled for this release. A later format can add it, since the hashes are kept for ever. Having the audit excuse such records would only hide the loss.
+**Fix.** As a shard reaches format 8, it notes that each zone owes it its history, if it has any bare hash. The zones offer theirs a page at a time, and the shard keeps any record whose hash it has and whose bytes it lacks (`OwedRecords`, `OldRecordOffers`). That also repairs a shard that already had format 7. `status` warns until it is done. [The design](../old-records.md) has the options.
 
-**Meanwhile,** export the lineages after finalizing. Such an export still verifies after the zone is rebuilt.
+**Cost.** The sink grows by all old records, and by a row of about 40 bytes for each. Each zone sends its whole history once, including the records that the sink has already. Records of a zone that was destroyed before this stay lost, unless another zone has copies.
 
-**Test.** `TakeoverTest.aJobFromBeforeTheUpgradeKeepsItsLineageWithoutItsZone`.
+**Tests.** `TakeoverTest.aJobFromBeforeTheUpgradeKeepsItsLineageWithoutItsZone`, which failed before. `OldRecordsTest` adds format 7, elections, a recovery of the sink half way, a lost zone and a restored one. The seeds no longer excuse a record from before an upgrade, unless its zone is lost.

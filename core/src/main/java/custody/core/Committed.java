@@ -1,6 +1,7 @@
 package custody.core;
 
 import com.google.protobuf.ByteString;
+import custody.api.AdvanceRequest;
 import custody.api.Bundle;
 import custody.api.Envelopes;
 import custody.api.Parcel;
@@ -60,12 +61,9 @@ public final class Committed {
       } else if (command.hasUndecidedSettle()) {
         openToCertify(command.getUndecidedSettle());
       } else if (command.hasSinkCall()) {
-        command
-            .getSinkCall()
-            .getRequest()
-            .getAdvance()
-            .getBundlesList()
-            .forEach(this::openToCertify);
+        AdvanceRequest advance = command.getSinkCall().getRequest().getAdvance();
+        advance.getBundlesList().forEach(this::openToCertify);
+        advance.getOldRecords().getBundlesList().forEach(this::open);
       }
     }
   }

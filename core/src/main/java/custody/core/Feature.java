@@ -96,6 +96,9 @@ public enum Feature {
   /** A drain sends large states ahead, encrypted, and stops their jobs last. */
   STATES_AHEAD(7),
 
+  /** The sink asks the zones for the records of which it has only the hashes. */
+  OLD_RECORDS(8),
+
   /** A zone honours senders, and tells its peers which. */
   SENDERS(7),
   /** A drain counts bytes, and can be undone. */

@@ -7,6 +7,7 @@ import com.google.protobuf.BytesValue;
 import custody.api.Payment;
 import custody.core.Key;
 import custody.core.Store;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The rows that 0.2.0's sink wrote, one for each payment and record. They are read in place. */
 public final class Format1Ledger {
@@ -25,6 +26,13 @@ public final class Format1Ledger {
 
   public static void purgePayments(Store store, long deletedThrough) {
     store.purgeDeletedFrom(PAYMENTS, Key.of(PAYMENTS, deletedThrough + 1));
+  }
+
+  public static boolean hasRecords(Store store) {
+    var found = new AtomicBoolean();
+    store.scan(
+        Key.of(HASHES), Key.of(HASHES), BytesValue.parser(), (_, _) -> found.getAndSet(true));
+    return found.get();
   }
 
   public static ByteString recordHash(Store store, String job, long position) {

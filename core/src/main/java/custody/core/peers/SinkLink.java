@@ -67,6 +67,7 @@ public final class SinkLink {
   private final Stoppage stoppage = new Stoppage();
   private final TimeWitness time;
   private final AdvertAtShard advert;
+  private final OldRecordOffers oldRecords;
   private final Channel<Request, Said> direct;
 
   /** One for each peer, since a fence through another says nothing of the calls before it. */
@@ -125,6 +126,7 @@ public final class SinkLink {
     this.neighbours = neighbours;
     this.marks = new MarkKeeper(term, shard);
     this.advert = new AdvertAtShard(term.state());
+    this.oldRecords = new OldRecordOffers(term, this, job -> shards.indexOf(job) == shard);
     this.time = new TimeWitness(term.host());
     this.liveness = new Liveness(term::nowMs, () -> UNREACHABLE_AFTER_MS);
     this.direct =
@@ -566,6 +568,7 @@ public final class SinkLink {
       adoptedRoster = reply.getAdvance().getAdoptedRosterVersion();
       recoveryChallenge = reply.getAdvance().getRecoveryChallenge();
       believesRecovery = reply.getAdvance().getBelievesRecovery();
+      oldRecords.onReply(reply.getAdvance());
       probed.accept(reply.getAdvance());
     }
   }
@@ -634,6 +637,7 @@ public final class SinkLink {
     if (recovery != null) {
       recovery.tick();
     }
+    oldRecords.tick();
     if (coldStartReply.tick() || shipping.isWaiting() || term.nowMs() - probedMs >= IDLE_PROBE_MS) {
       probedMs = term.nowMs();
       liveness.onAsked();

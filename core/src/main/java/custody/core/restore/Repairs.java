@@ -1,7 +1,9 @@
 package custody.core.restore;
 
+import com.google.protobuf.ByteString;
 import custody.api.AdvanceReply;
 import custody.api.Advanced;
+import custody.api.CustodyRecord;
 import custody.api.GetTakenRecordsRequest;
 import custody.api.Head;
 import custody.api.Limits;
@@ -216,15 +218,22 @@ final class Repairs {
   }
 
   /**
-   * The sink cannot judge a branch that passes through keys which have since been replaced. But a
-   * record in the place of its head is refused for certain, unless that head is an Abort (Z1).
+   * Whether the record says that another stands in the place of the sink's head, by being there or
+   * by following it. The sink refuses such a record for certain, unless that head can give way
+   * (Z1).
    */
+  static boolean contradicts(Head head, ByteString hash, CustodyRecord record) {
+    long distance = record.getPosition() - head.getPosition();
+    return (distance == 0 || distance == 1)
+        && !(distance == 0 ? hash : record.getPrevious()).equals(head.getHash())
+        && head.getType() != RecordType.ABORT
+        && head.getType() != RecordType.TAKEOVER;
+  }
+
+  /** The sink cannot judge a branch that passes through keys which have since been replaced. */
   private void refuseRivalOf(Head head, ZoneJob job) {
     for (Unconfirmed rival : Confirmations.firstBranch(job.unconfirmed(), zone.archive())) {
-      if (rival.position() == head.getPosition()
-          && !rival.hash().equals(head.getHash())
-          && head.getType() != RecordType.ABORT
-          && head.getType() != RecordType.TAKEOVER) {
+      if (contradicts(head, rival.hash(), zone.archive().record(rival.place()))) {
         var refusal =
             Advanced.newBuilder()
                 .setJob(job.id())

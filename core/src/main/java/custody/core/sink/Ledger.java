@@ -239,6 +239,10 @@ public class Ledger {
     return hashes.add(job, position, hash, previous, bundle);
   }
 
+  public RecordHashes hashes() {
+    return hashes;
+  }
+
   public Absences absences() {
     return absences;
   }

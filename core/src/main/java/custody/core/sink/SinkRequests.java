@@ -136,6 +136,7 @@ public final class SinkRequests {
     AdvanceRequest advance = request.getAdvance();
     return request.hasAdvance()
         && advance.getBundlesCount() == 0
+        && !advance.hasOldRecords()
         && !advance.getFence()
         && advance.getStandbyNote().isEmpty()
         && !offersRoster.test(advance);

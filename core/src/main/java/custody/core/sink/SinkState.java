@@ -10,6 +10,7 @@ import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.api.WriteOffRequest;
 import custody.core.Committed;
+import custody.core.Feature;
 import custody.core.Format;
 import custody.core.KnownSites;
 import custody.core.Refused;
@@ -112,6 +113,10 @@ public final class SinkState {
     isNew = false;
     if (!format().isAtLeast(entry.format())) {
       ledger.setBack().onFormat(format(), new Format(entry.format()), ledger.note());
+      if (!format().has(Feature.OLD_RECORDS)
+          && new Format(entry.format()).has(Feature.OLD_RECORDS)) {
+        advances.owed().begin();
+      }
       ledger.putTotals(totals.setFormat(entry.format()).build());
     }
     var replies = new ArrayList<Reply.Builder>(entry.commands().size());
@@ -244,6 +249,8 @@ public final class SinkState {
               totals
                   .clone()
                   .setFormat(format().number())
+                  .clearOwedOldRecords()
+                  .addAllOwedOldRecords(advances.owed().places())
                   .setArchived(ledger.payments().freed())
                   .setFederation(Shards.federationOf(trust.sites()))
                   .addAllStandbyNotes(trust.standbyNotes())

@@ -29,6 +29,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,8 +80,15 @@ public final class ZoneArchive {
     return tree;
   }
 
-  long copies() {
+  /** How many bundles of other zones it keeps. They are numbered from 1. */
+  public long copies() {
     return copies;
+  }
+
+  public List<Place> placesInCopy(long number) {
+    return IntStream.range(0, copy(number).records().size())
+        .mapToObj(offset -> Place.newBuilder().setCopy(number).setIndex(offset).build())
+        .toList();
   }
 
   /** Returns its leaf. */

@@ -41,7 +41,7 @@ final class Books {
 
     final Set<ByteString> replacedAborts = new HashSet<>();
 
-    /** The sink has no copy of a record that it took before it was finalized. */
+    /** The sink must ask the zones for the records that it took before it was finalized. */
     long firstKeptPosition;
 
     ByteString state = ByteString.EMPTY;
@@ -116,10 +116,11 @@ final class Books {
         .forEach(it -> it.firstKeptPosition = requireNonNull(it.head).getPosition() + 1);
   }
 
-  boolean mustKeep(HashedRecord hashed) {
+  /** A zone that is lost may not have offered its earlier records yet. */
+  boolean mustKeep(HashedRecord hashed, boolean isWriterLost) {
     String job = hashed.record().getJob();
     return hasTaken(job, hashed.hash())
-        && hashed.record().getPosition() >= account(job).firstKeptPosition;
+        && (!isWriterLost || hashed.record().getPosition() >= account(job).firstKeptPosition);
   }
 
   void expectCreate(ByteString state) {

@@ -275,12 +275,19 @@ final class Settling {
 
   /** Z8: the sink alone gives enough to verify the chain. */
   private void checkSinkHasWholeChains(SimulatedSink shard) {
+    await(
+        Promise.VERIFIABLE,
+        PROMISED_MS,
+        () ->
+            shard.ledger().totals().getOwedOldRecordsList().stream()
+                .filter(it -> !world.writeOffs.isLost(it.getZone()))
+                .map(it -> it.getZone() + " owes its old records to " + shard.name));
     var request = GetTakenRecordsRequest.newBuilder();
     var wanted = new HashSet<ByteString>();
     chains().stream()
         .filter(chain -> world.shards.siteOf(chain.job()).equals(shard.name))
         .flatMap(chain -> chain.records().stream())
-        .filter(world.books::mustKeep)
+        .filter(it -> world.books.mustKeep(it, world.writeOffs.isLost(it.record().getZone())))
         .limit(Limits.PAGE_ITEMS)
         .forEach(it -> {
           request

@@ -225,8 +225,12 @@ abstract class SimulatedSite<T extends Term> {
 
   /** Raises the site to the newest format, under a new leader. */
   void finalizeFormat() {
+    finalizeFormat(Format.NEWEST);
+  }
+
+  void finalizeFormat(Format format) {
     depose().loop().kill();
-    commit(Format.NEWEST.entry(World.START_OF_TIME_MS), restart(store.rows()));
+    commit(format.entry(World.START_OF_TIME_MS), restart(store.rows()));
     elect();
   }
 

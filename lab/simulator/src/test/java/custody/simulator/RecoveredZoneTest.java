@@ -18,6 +18,7 @@ import custody.api.Request;
 import custody.api.RetireJobRequest;
 import custody.api.UndoDrainRequest;
 import custody.api.ZoneInfo;
+import custody.core.Format;
 import custody.lineage.HashedRecord;
 import custody.lineage.Hashes;
 import custody.lineage.Succession;
@@ -411,7 +412,7 @@ class RecoveredZoneTest extends Script {
   private void createAJobAndThenFinalizeTheSink() {
     z1.operator.create("old", "eu", 3_600_000, PayingJob.FOR_EVER).await();
     until(() -> world.books.steps("old") > 0);
-    world.sinks.getFirst().finalizeFormat();
+    world.sinks.getFirst().finalizeFormat(new Format(7));
     seconds(2);
     z1.operator.setStandbys(0, "z3").await();
     z2.operator.setStandbys(0, "z3").await();

@@ -28,7 +28,6 @@ import custody.api.Shards;
 import custody.api.WriteOffReply;
 import custody.api.WriteOffRequest;
 import custody.core.Setting;
-import custody.knownbug.KnownBug;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -730,7 +729,6 @@ class TakeoverTest extends Script {
   @StartsWithFormat(
       number = 6,
       sites = {"sink-1-of-2", "sink-2-of-2"})
-  @KnownBug(value = "older-records-die-with-their-zone", failsWith = "copies of the Create")
   void aJobFromBeforeTheUpgradeKeepsItsLineageWithoutItsZone() {
     world.sinks.forEach(SimulatedSink::finalizeFormat);
     seconds(60);

@@ -30,6 +30,7 @@ import static java.util.Comparator.comparingLong;
 import custody.api.Alarm;
 import custody.api.DrainInfo;
 import custody.api.GrownList;
+import custody.api.HistoryPlace;
 import custody.api.JobCount;
 import custody.api.LinkInfo;
 import custody.api.Losses;
@@ -359,6 +360,14 @@ public final class Health {
                   ? ""
                   : ", and waits for the records of "
                       + String.join(", ", lost.getWaitingForList())));
+    }
+    if (sink.getOwedOldRecordsCount() > 0) {
+      problems.add(
+          CHANGE_UNFINISHED.saying(
+              "it is fetching the records from before its upgrade from %s. Until it has them, a lost zone takes its own with it. See \"Finalize\" in docs/upgrading.md",
+              sink.getOwedOldRecordsList().stream()
+                  .map(HistoryPlace::getZone)
+                  .collect(Collectors.joining(", "))));
     }
     for (GrownList list : sink.getGrownListsList()) {
       if (list.getAdded() > list.getNoted()) {

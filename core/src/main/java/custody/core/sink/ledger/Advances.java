@@ -70,7 +70,12 @@ public record Advances(
     if (adopted != null && ledger.has(Feature.ZONE_RECOVERY)) {
       reply.setAdoptedRosterVersion(adopted.version());
     }
+    owed().wantedFrom(request.getZone()).ifPresent(reply::setWantedOldRecords);
     return view.getVersion() == request.getViewVersion() ? reply : reply.setView(view);
+  }
+
+  public OwedRecords owed() {
+    return new OwedRecords(shard, ledger, trust, totals);
   }
 
   private LastSeen.Builder lastSeen(AdvanceRequest request) {
@@ -121,6 +126,7 @@ public record Advances(
       trust.learn(trust.openStandbyNote(request.getZone(), request.getStandbyNote()));
     }
     if (request.getBundlesCount() == 0) {
+      owed().apply(call, entry);
       return emptyReply(request);
     }
     var offered = new OfferedRecords(shard, ledger, trust, call);

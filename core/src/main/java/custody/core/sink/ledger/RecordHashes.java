@@ -3,6 +3,7 @@ package custody.core.sink.ledger;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UInt64Value;
 import com.google.protobuf.UnsafeByteOperations;
+import custody.api.CustodyRecord;
 import custody.api.SinkJob;
 import custody.core.Key;
 import custody.core.Pages;
@@ -14,12 +15,14 @@ import java.nio.ByteBuffer;
 /**
  * The hash of every record, in the order that they were taken and numbered from 1. Each is followed
  * by the number of its job's one before, or by 0 if that is not here. From format 7 on, the number
- * of its bundle in {@link Bundles} comes after that.
+ * of its bundle in {@link Bundles} comes after that. An earlier record's bundle comes later, if at
+ * all, and is noted by job and position.
  */
 public final class RecordHashes {
   private static final ByteString COUNT = Key.of(Tables.RECORD_COUNT);
   private static final char PAGES = Tables.RECORD_HASHES;
   private static final char MILESTONES = Tables.RECORD_MILESTONES;
+  private static final char LATE = Tables.LATE_BUNDLES;
   private static final int IN_PAGE = 128;
   private static final int BUNDLE_AT = Hashes.BYTES + Long.BYTES;
 
@@ -75,7 +78,21 @@ public final class RecordHashes {
   public long bundleOf(SinkJob job, long position) {
     long number = numberOf(job, position);
     ByteString item = number == 0 ? ByteString.EMPTY : pages.get(number - 1);
-    return item.size() > BUNDLE_AT ? item.asReadOnlyByteBuffer().slice().getLong(BUNDLE_AT) : 0;
+    if (item.size() > BUNDLE_AT) {
+      return item.asReadOnlyByteBuffer().slice().getLong(BUNDLE_AT);
+    }
+    UInt64Value late = store.get(Key.of(LATE, job.getJob(), position), UInt64Value.parser());
+    return late == null ? 0 : late.getValue();
+  }
+
+  /** For a record of which only the hash was kept. */
+  void addLateBundle(CustodyRecord record, long bundle) {
+    store.put(Key.of(LATE, record.getJob(), record.getPosition()), UInt64Value.of(bundle));
+  }
+
+  /** Whether any record was taken without its bundle. Those come before all the others. */
+  boolean hasBareHashes() {
+    return (count > 0 && pages.get(0).size() == BUNDLE_AT) || Format1Ledger.hasRecords(store);
   }
 
   public long numberOf(SinkJob job, long position) {

@@ -67,6 +67,7 @@ public final class Tables {
   static final char RECORD_COUNT = 'n';
   static final char RECORD_HASHES = 'r';
   static final char RECORD_MILESTONES = 'k';
+  static final char LATE_BUNDLES = 'y';
 
   // Recovery
   public static final char RECOVERY = 'g';
