@@ -28,6 +28,16 @@ public interface Host {
     return 1;
   }
 
+  /** How much disk a majority of the site's replicas have free. It may be a moment old. */
+  default long freeDiskBytes() {
+    return 1L << 48;
+  }
+
+  /** How much heap a majority of the site's replicas may use. */
+  default long replicaHeapBytes() {
+    return 1L << 48;
+  }
+
   /** Appends to the log. Entries are applied in this order until the leader is deposed. */
   void propose(Entry entry);
 

@@ -31,7 +31,13 @@ public final class Proposals<R> {
   /** How long an unhurried command waits for an entry to ride in. */
   private static final int LINGER_MS = 1000;
 
-  private record Proposal<R>(Command command, Consumer<R> applied, boolean needsNext) {}
+  /**
+   * @param jobs how many it may add to a zone
+   */
+  private record Proposal<R>(Command command, int jobs, Consumer<R> applied, boolean needsNext) {}
+
+  /** What is kept of a command in flight. */
+  private record Proposed<R>(int bytes, int jobs, Consumer<R> applied) {}
 
   private final Host host;
   private final Supplier<Format> format;
@@ -40,12 +46,14 @@ public final class Proposals<R> {
   private final Gathering gathering;
 
   // A listener for each command in flight, and a flag for each entry.
-  private final Queue<Consumer<R>> proposed = new ArrayDeque<>();
+  private final Queue<Proposed<R>> proposed = new ArrayDeque<>();
   private final Queue<Boolean> inFlightHasBulk = new ArrayDeque<>();
   private int entriesInFlight = ENTRIES_IN_FLIGHT;
   private int bulkEntriesInFlight;
   private long dueMs = Long.MAX_VALUE;
   private boolean hasNewCommand;
+  private long unappliedBytes;
+  private long unappliedJobs;
 
   /** Each entry states the format that the site has when it is proposed. */
   public Proposals(Host host, Supplier<Format> format) {
@@ -77,7 +85,7 @@ public final class Proposals<R> {
 
   /** Submits a small command, which will be in one entry with the one that is submitted next. */
   public void submitWithNext(Command.Builder command) {
-    ordered.add(new Proposal<>(command.build(), _ -> {}, /* needsNext= */ true));
+    ordered.add(new Proposal<>(command.build(), /* jobs= */ 0, _ -> {}, /* needsNext= */ true));
   }
 
   /** Submits a command that nobody is waiting for. It keeps its place in the order. */
@@ -94,8 +102,29 @@ public final class Proposals<R> {
       bulk.add(whole, applied);
     }
     for (Piece piece : pieces) {
-      bulk.add(Command.newBuilder().setPiece(piece).build(), piece.getLast() ? applied : _ -> {});
+      Command part = Command.newBuilder().setPiece(piece).build();
+      if (piece.getLast()) {
+        bulk.add(new Proposal<>(part, jobsAddedBy(whole), applied, /* needsNext= */ false));
+      } else {
+        bulk.add(part, _ -> {});
+      }
     }
+  }
+
+  private static int jobsAddedBy(Command command) {
+    return (command.hasCreate() ? 1 : 0)
+        + command.getReceive().getEnvelopes().getParcelsCount()
+        + command.getTakeover().getWrite().getJobsCount();
+  }
+
+  /** The disk that a majority will have free, once all that has been submitted is in the log. */
+  public long freeDiskBytes() {
+    return host.freeDiskBytes() - unappliedBytes;
+  }
+
+  /** How many jobs the commands that have yet to be applied may add to a zone. */
+  public long unappliedJobs() {
+    return unappliedJobs;
   }
 
   /** Whether so much is waiting that new work should be refused. */
@@ -170,7 +199,10 @@ public final class Proposals<R> {
       bulkEntriesInFlight--;
     }
     for (R result : results) {
-      proposed.remove().accept(result);
+      Proposed<R> command = proposed.remove();
+      unappliedBytes -= command.bytes();
+      unappliedJobs -= command.jobs();
+      command.applied().accept(result);
     }
   }
 
@@ -181,6 +213,10 @@ public final class Proposals<R> {
         "the bulk count equals its entries");
     verify(
         ordered.waiting.isEmpty() || dueMs != Long.MAX_VALUE, "a waiting command is due some time");
+    verify(
+        unappliedBytes
+            == ordered.bytes + bulk.bytes + proposed.stream().mapToLong(Proposed::bytes).sum(),
+        "the disk that is reserved equals the unapplied commands");
     ordered.checkInvariants();
     bulk.checkInvariants();
   }
@@ -193,12 +229,14 @@ public final class Proposals<R> {
     int wholeCommands;
 
     void add(Command command, Consumer<R> applied) {
-      add(new Proposal<>(command, applied, /* needsNext= */ false));
+      add(new Proposal<>(command, jobsAddedBy(command), applied, /* needsNext= */ false));
     }
 
     void add(Proposal<R> proposal) {
       waiting.add(proposal);
       bytes += proposal.command().getSerializedSize();
+      unappliedBytes += proposal.command().getSerializedSize();
+      unappliedJobs += proposal.jobs();
       wholeCommands += isUnfinished(proposal.command()) ? 0 : 1;
     }
 
@@ -222,7 +260,8 @@ public final class Proposals<R> {
         Proposal<R> next = waiting.remove();
         needsNext = next.needsNext();
         commands.add(next.command());
-        proposed.add(next.applied());
+        proposed.add(
+            new Proposed<>(next.command().getSerializedSize(), next.jobs(), next.applied()));
         bytes -= next.command().getSerializedSize();
         if (!isUnfinished(next.command())) {
           wholeCommands--;

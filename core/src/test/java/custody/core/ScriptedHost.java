@@ -15,6 +15,18 @@ public final class ScriptedHost implements Host {
   public double cpuWaitShare;
   public long slewedMs;
   public long suspendedMs;
+  public long freeDiskBytes = Host.super.freeDiskBytes();
+  public long replicaHeapBytes = Host.super.replicaHeapBytes();
+
+  @Override
+  public long freeDiskBytes() {
+    return freeDiskBytes;
+  }
+
+  @Override
+  public long replicaHeapBytes() {
+    return replicaHeapBytes;
+  }
 
   @Override
   public double cpuWaitShare() {

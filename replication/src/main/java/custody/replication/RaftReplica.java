@@ -8,6 +8,7 @@ import custody.replication.disk.CorruptionException;
 import custody.replication.disk.SegmentLog;
 import custody.replication.link.Mesh;
 import custody.replication.link.Peers;
+import custody.replication.proto.Capacity;
 import custody.replication.proto.Frame;
 import custody.replication.proto.Member;
 import custody.replication.proto.Message;
@@ -70,6 +71,7 @@ final class RaftReplica<E> implements Replica {
   private final Set<String> heard = ConcurrentHashMap.newKeySet();
   private volatile View view;
   private volatile List<Member> stragglers = List.of();
+  private volatile Capacity capacity;
   private volatile double slowdown = 1;
   private volatile double lastingSlowdown = 1;
   private volatile double cpuWaitShare;
@@ -85,6 +87,7 @@ final class RaftReplica<E> implements Replica {
       Consumer<Throwable> onFailure) {
     this.machine = machine;
     this.storage = storage;
+    capacity = ownCapacity();
     holdsSecrets = config.purge();
     mustEraseDamaged = holdsSecrets;
     peers = config.peers();
@@ -250,6 +253,18 @@ final class RaftReplica<E> implements Replica {
   }
 
   @Override
+  public Capacity capacity() {
+    return capacity;
+  }
+
+  private Capacity ownCapacity() {
+    return Capacity.newBuilder()
+        .setFreeDiskBytes(storage.directory().freeBytes())
+        .setHeapBytes(Runtime.getRuntime().maxMemory())
+        .build();
+  }
+
+  @Override
   public Status status() {
     View now = view;
     if (threads.isStopped()) {
@@ -322,7 +337,9 @@ final class RaftReplica<E> implements Replica {
     if (machine.isCondemned()) {
       raft.condemn();
     }
+    raft.setCapacity(ownCapacity());
     raft.tick();
+    capacity = raft.capacity();
     stragglers = raft.stragglers();
     slowdown = raft.slowdown();
     lastingSlowdown = raft.lastingSlowdown();

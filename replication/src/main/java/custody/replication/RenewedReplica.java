@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import custody.replication.disk.DataDirectory;
+import custody.replication.proto.Capacity;
 import custody.replication.proto.Position;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -176,6 +177,11 @@ final class RenewedReplica implements Replica {
   @Override
   public double cpuWaitShare() {
     return current.cpuWaitShare();
+  }
+
+  @Override
+  public Capacity capacity() {
+    return current.capacity();
   }
 
   @Override

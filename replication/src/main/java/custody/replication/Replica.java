@@ -1,6 +1,7 @@
 package custody.replication;
 
 import com.google.protobuf.ByteString;
+import custody.replication.proto.Capacity;
 import io.grpc.ServerServiceDefinition;
 import io.netty.channel.ChannelHandler;
 import java.util.List;
@@ -91,6 +92,9 @@ public interface Replica extends AutoCloseable {
 
   /** The share of the last few ticks in which its thread had work, and waited for a core. */
   double cpuWaitShare();
+
+  /** As of the last tick: its own or, if it leads, that of the poorest in the best majority. */
+  Capacity capacity();
 
   /** Hands over leadership, if this replica has it, and stops. Blocks; not for the loop. */
   @Override

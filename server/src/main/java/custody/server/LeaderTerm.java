@@ -238,4 +238,14 @@ final class LeaderTerm implements Host, Loop.Chores {
   public double cpuWaitShare() {
     return replica.cpuWaitShare();
   }
+
+  @Override
+  public long freeDiskBytes() {
+    return replica.capacity().getFreeDiskBytes();
+  }
+
+  @Override
+  public long replicaHeapBytes() {
+    return replica.capacity().getHeapBytes();
+  }
 }

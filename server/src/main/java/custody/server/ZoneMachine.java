@@ -70,7 +70,6 @@ final class ZoneMachine implements Machine {
   @Override
   public void load(Store store) {
     state = new ZoneState(name, store, new SecureRandom().nextLong());
-    state.routing().fitInHeap(Runtime.getRuntime().maxMemory());
     rollCall = new RollCall(state);
   }
 

@@ -255,4 +255,14 @@ final class ZoneWiring implements ZoneHost {
   public double cpuWaitShare() {
     return host.cpuWaitShare();
   }
+
+  @Override
+  public long freeDiskBytes() {
+    return host.freeDiskBytes();
+  }
+
+  @Override
+  public long replicaHeapBytes() {
+    return host.replicaHeapBytes();
+  }
 }

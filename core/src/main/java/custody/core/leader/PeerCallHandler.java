@@ -139,6 +139,7 @@ final class PeerCallHandler {
             .setShardsReachable(sink.reachable())
             .addAllSites(term.state().trust().newerThan(listener.ping().getUnreachedSitesMap()))
             .addAllRooms(freeCapacity.offer())
+            .setSpare(term.state().room().describe())
             .setRoomInDoubt(freeCapacity.areInDoubt() || freeCapacity.areWithheld())
             .setRestored(term.state().restoration().isRestored())
             .setCongested(sink.isCongested())

@@ -125,6 +125,11 @@ record ZoneStatus(
   }
 
   @Override
+  public @Nullable String lackInReplicas(String job, String to, long jobs, long stateBytes) {
+    return moves.destinations().lackInReplicas(term.state().jobs().find(job), to, jobs, stateBytes);
+  }
+
+  @Override
   public long room(String zone, String kind) {
     return moves.destinations().room(zone, kind);
   }
@@ -180,7 +185,8 @@ record ZoneStatus(
             .setUnconfirmed(state.jobs().countUnconfirmed())
             .setUncertifiedMs(term.certifier().uncertifiedMs())
             .setUnconfirmedMs(term.jobs().unconfirmedMs())
-            .setFull(state.routing().isFull())
+            .setFull(state.room().isFull())
+            .setSpare(state.room().describe())
             .setClosed(state.isClosed())
             .setRestored(state.restoration().finding())
             .setSinkReachable(sink().isReachable())

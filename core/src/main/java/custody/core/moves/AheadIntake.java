@@ -64,6 +64,12 @@ public final class AheadIntake {
                 .build();
         objection = term.ruleTime().spend(() -> term.state().routing().objectionToEntry(job, zone));
       }
+      if (objection == null) {
+        objection =
+            term.state()
+                .room()
+                .lackForCopies(states.getCiphertextsCount(), states.getSerializedSize());
+      }
       if (objection != null) {
         end(Refused.notNow(objection));
       } else if (judged < states.getKindsCount()) {

@@ -17,6 +17,7 @@ import custody.core.workers.WorkerPool;
 import custody.core.zone.Obstacle;
 import custody.core.zone.Restoration;
 import custody.core.zone.ZoneJob;
+import custody.core.zone.ZoneRoom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -146,7 +147,8 @@ public record Destinations(
     if (!term.pool().knowsSizeOf(find(job))) {
       return "the job's worker has not said how much room it takes";
     }
-    return room.isInDoubt() && !fits(job, room, aheadBytes)
+    return room.isInDoubt()
+            && (!fits(job, room, aheadBytes) || lackInReplicas(find(job), zone, 0, 0) != null)
         ? zone + " has not said that it has room"
         : null;
   }
@@ -172,7 +174,8 @@ public record Destinations(
             && neighbours.get(to).room().uncomparedShards() == 0
             && shardsLostIn(to, job.getKind()) == 0
             && sink.all().stream().allMatch(shard -> shard.accepts(to) && shard.canAdvance())
-        ? neighbours.get(to).room().freeBytes(job.getKind()) - Footprint.of(Limits.STATE_BYTES)
+        ? Math.min(room(to, job.getKind()), neighbours.get(to).room().spareDiskBytes())
+            - Footprint.of(Limits.STATE_BYTES)
         : 0;
   }
 
@@ -202,8 +205,27 @@ public record Destinations(
     if (room.lacks(kind)) {
       return isRun(job, neighbour -> neighbour.room().runs(kind)) ? lacksKind(to, kind) : null;
     }
+    String lack = room.isInDoubt() ? null : lackInReplicas(find(job), to, 0, 0);
+    if (lack != null) {
+      return lack;
+    }
     boolean isFull = !room.hasNoWorker() && !room.isInDoubt() && !fits(job, room, aheadBytes);
     return isFull ? WorkerPool.fullMessage(to) : null;
+  }
+
+  /**
+   * Why that zone's replicas have no room for the job, if this zone first sent so many others, with
+   * so many bytes of states. A state takes the place of its copy.
+   */
+  public @Nullable String lackInReplicas(ZoneJob job, String to, long jobs, long stateBytes) {
+    PeerRoom room = neighbours.get(to).room();
+    if (!job.isCopiedIn(to)
+        && ZoneRoom.diskBytesOf(jobs + 1, stateBytes + job.stateBytes()) > room.spareDiskBytes()) {
+      return ZoneRoom.lackOfDisk(to);
+    } else if (jobs < room.spareJobs()) {
+      return null;
+    }
+    return room.spareDiskBytes() > 0 ? ZoneRoom.lackOfHeap(to) : ZoneRoom.lackOfDisk(to);
   }
 
   private boolean fits(Head job, PeerRoom room, long aheadBytes) {

@@ -3,6 +3,7 @@ package custody.core.peers;
 import custody.api.Code;
 import custody.api.Pong;
 import custody.api.Room;
+import custody.api.SpareRoom;
 import custody.core.term.RestoreCheck;
 import custody.core.zone.AcceptedCode;
 import java.util.List;
@@ -11,15 +12,20 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What another zone's workers can still take: what it last said, less what has been sent since. */
+/** What another zone can still take: what it last said, less what has been sent since. */
 public final class PeerRoom {
   private static final long MOST_BYTES = 1L << 48;
 
   private static final long STALE_BYTES = 1 << 20;
 
+  /** A leader of 0.5.0 offers no worker's room once it is full, and says no more. */
+  private static final SpareRoom UNSAID =
+      SpareRoom.newBuilder().setJobs(MOST_BYTES).setDiskBytes(MOST_BYTES).build();
+
   private final AcceptedCode ownCode;
   private List<Code> code = List.of();
   private @Nullable List<Room> rooms;
+  private SpareRoom spare = UNSAID;
   private boolean inDoubt = true;
   private boolean cannotSign;
   private boolean congested;
@@ -39,6 +45,7 @@ public final class PeerRoom {
   /** Jobs that still have no verdict may be counted twice, which errs on the safe side. */
   void onHeard(Pong pong) {
     rooms = pong.getRoomsList();
+    spare = pong.hasSpare() ? pong.getSpare() : UNSAID;
     code = pong.getCodeList();
     inDoubt = pong.getRoomInDoubt();
     cannotSign = pong.getCannotSign();
@@ -186,6 +193,16 @@ public final class PeerRoom {
       }
     }
     return Math.max(0, bytes - spentBytes);
+  }
+
+  /** How many more jobs its replicas can hold, if they already have the states. */
+  public long spareJobs() {
+    return Math.clamp(spare.getJobs(), 0, MOST_BYTES);
+  }
+
+  /** What its replicas' disks can still take of new jobs and copies. */
+  public long spareDiskBytes() {
+    return Math.clamp(spare.getDiskBytes(), 0, MOST_BYTES) - spentBytes;
   }
 
   /** J4: the code that this zone accepts and that one does not, worded to follow its name. */

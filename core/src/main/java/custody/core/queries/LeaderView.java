@@ -36,6 +36,9 @@ public interface LeaderView {
    */
   @Nullable String objection(Head job, String to, Policy own, long aheadBytes);
 
+  /** Why its replicas could not take the job after so many others, with so many bytes of states. */
+  @Nullable String lackInReplicas(String job, String to, long jobs, long stateBytes);
+
   /** How much more that zone's workers of the kind can take. */
   long room(String zone, String kind);
 

@@ -32,6 +32,39 @@ public final class Previews {
 
   private record Room(String zone, String name) {}
 
+  /** What a dry run has sent so far. */
+  private final class Planned {
+    final Policy policy;
+    final Map<Room, Long> footprints = new HashMap<>();
+    final Map<String, Long> jobs = new HashMap<>();
+    final Map<String, Long> newStateBytes = new HashMap<>();
+
+    Planned(Policy policy) {
+      this.policy = policy;
+    }
+
+    long bytesBefore(Head job, String zone) {
+      return footprints.getOrDefault(roomFor(job, zone), 0L);
+    }
+
+    @Nullable String objection(Head job, String zone) {
+      String objection = leader.objection(job, zone, policy, bytesBefore(job, zone));
+      return objection != null
+          ? objection
+          : leader.lackInReplicas(
+              job.getJob(),
+              zone,
+              jobs.getOrDefault(zone, 0L),
+              newStateBytes.getOrDefault(zone, 0L));
+    }
+
+    void add(Head job, ZoneJob held, String zone) {
+      footprints.merge(roomFor(job, zone), leader.footprint(job.getJob()), Long::sum);
+      jobs.merge(zone, 1L, Long::sum);
+      newStateBytes.merge(zone, held.isCopiedIn(zone) ? 0L : held.stateBytes(), Long::sum);
+    }
+  }
+
   private final ZoneState state;
   private final LeaderView leader;
 
@@ -90,7 +123,7 @@ public final class Previews {
     Predicate<Head> selector = routing.selector(plan);
     Function<Head, @Nullable LeftJob> failures = routing.failures(plan);
     var preview = DrainPreview.newBuilder().setStateBytes(0);
-    var plannedBytes = new HashMap<Room, Long>();
+    var planned = new Planned(policy);
     return scan(
         job -> {
           LeftJob failed = failures.apply(job);
@@ -103,11 +136,8 @@ public final class Previews {
             place(
                 job,
                 plan.getToStandbys(),
-                plan.getToStandbys()
-                    ? preferStandby(job, destinations, policy, plannedBytes)
-                    : destinations,
-                policy,
-                plannedBytes,
+                plan.getToStandbys() ? preferStandby(job, destinations, planned) : destinations,
+                planned,
                 preview.setMatching(preview.getMatching() + 1));
           }
         },
@@ -115,14 +145,9 @@ public final class Previews {
   }
 
   /** Only the job's standby, if that is a destination and would take it. */
-  private List<String> preferStandby(
-      Head job, List<String> destinations, Policy policy, Map<Room, Long> plannedBytes) {
+  private List<String> preferStandby(Head job, List<String> destinations, Planned planned) {
     String standby = state.jobs().find(job.getJob()).standby();
-    if (!destinations.contains(standby)) {
-      return destinations;
-    }
-    long aheadBytes = plannedBytes.getOrDefault(roomFor(job, standby), 0L);
-    return leader.objection(job, standby, policy, aheadBytes) == null
+    return destinations.contains(standby) && planned.objection(job, standby) == null
         ? List.of(standby)
         : destinations;
   }
@@ -131,16 +156,15 @@ public final class Previews {
       Head job,
       boolean usesCopies,
       List<String> destinations,
-      Policy policy,
-      Map<Room, Long> plannedBytes,
+      Planned planned,
       DrainPreview.Builder preview) {
     var objections = new ArrayList<String>();
     String emptiest = null;
     double least = Double.MAX_VALUE;
     for (String zone : destinations) {
-      long bytes = plannedBytes.getOrDefault(roomFor(job, zone), 0L);
+      long bytes = planned.bytesBefore(job, zone);
       double filled = filled(bytes, Math.max(0, leader.room(zone, job.getKind()) - bytes));
-      String objection = filled < least ? leader.objection(job, zone, policy, bytes) : null;
+      String objection = filled < least ? planned.objection(job, zone) : null;
       if (objection != null) {
         objections.add(objection);
       } else if (filled < least) {
@@ -150,8 +174,8 @@ public final class Previews {
     }
     if (emptiest != null) {
       preview.putDestinations(emptiest, preview.getDestinationsOrDefault(emptiest, 0) + 1);
-      plannedBytes.merge(roomFor(job, emptiest), leader.footprint(job.getJob()), Long::sum);
       ZoneJob held = state.jobs().find(job.getJob());
+      planned.add(job, held, emptiest);
       if (!usesCopies || !held.isCopiedIn(emptiest)) {
         preview.setStateBytes(preview.getStateBytes() + held.stateBytes());
       }

@@ -29,6 +29,7 @@ import custody.core.workers.WorkerPool;
 import custody.core.zone.Governance;
 import custody.core.zone.Transfer;
 import custody.core.zone.ZoneJob;
+import custody.core.zone.ZoneRoom;
 import custody.core.zone.ZoneState;
 import custody.lineage.HashedRecord;
 import custody.lineage.LineageException;
@@ -111,6 +112,8 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
       throws InvalidProtocolBufferException {
     Head like = null;
     String byRule = null;
+    int admitted = 0;
+    long admittedBytes = 0;
     FreeCapacity freeCapacity = workers.freeCapacity();
     BitSet paying = BitSet.valueOf(envelopes.getPaying().asReadOnlyByteBuffer());
     for (int offset = 0; offset < envelopes.getParcelsCount(); offset++) {
@@ -139,15 +142,18 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
       long footprint = Footprints.toStart(stateBytes, parcel.getFootprintBytes());
       String kind = like.getKind();
       boolean isPaying = paying.get(offset);
+      String refusal =
+          byRule != null
+              ? byRule
+              : lackOfRoom(seal, parcel, admitted + 1, admittedBytes + parcel.getState().size());
       String worker = "";
-      if (byRule == null) {
+      if (refusal == null) {
         worker =
             isPaying
                 ? freeCapacity.chooseForPaying(seal.getJob(), kind, footprint)
                 : freeCapacity.choose(seal.getJob(), kind, footprint);
       }
-      String refusal = byRule;
-      if (byRule == null && worker.isEmpty() && (isPaying || workers.has(kind))) {
+      if (refusal == null && worker.isEmpty() && (isPaying || workers.has(kind))) {
         if (freeCapacity.areWorthWaitingFor()) {
           freeCapacity.cancel();
           throw Refused.unavailable(
@@ -162,8 +168,22 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
       if (refusal != null) {
         causes.put(seal.getJob(), causeOfAbort(parcel, /* isByRule= */ byRule != null));
         run.getEnvelopesBuilder().setParcels(offset, Parcel.getDefaultInstance());
+      } else {
+        admitted++;
+        admittedBytes += parcel.getState().size();
       }
     }
+  }
+
+  /** The counts are of this job, and of those that the same command admits before it. */
+  private @Nullable String lackOfRoom(CustodyRecord seal, Parcel parcel, int jobs, long bytes) {
+    ZoneRoom room = zone.room();
+    String lack = room.lackForNew(jobs, bytes);
+    boolean takesNoMoreDisk =
+        lack != null
+            && (parcel.hasAhead() || zone.copies().find(seal.getJob()) != null)
+            && room.mayReplace(bytes);
+    return takesNoMoreDisk ? room.lackForStored(jobs) : lack;
   }
 
   private static AbortCause causeOfAbort(Parcel parcel, boolean isByRule) {

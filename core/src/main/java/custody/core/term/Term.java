@@ -30,6 +30,9 @@ public record Term(
     JobNotes notes,
     JobView jobs,
     WorkerPool pool) {
+  public Term {
+    state.room().measureBy(host, proposals);
+  }
 
   public Term(long number, ZoneState state, ZoneHost host, Map<Setting, Integer> settings) {
     this(

@@ -134,7 +134,7 @@ public final class FreeCapacity {
 
   /** The room of those of the workers, which have these kinds, that offer it for just some. */
   private long offeredBytes(List<WorkerLink> workers, List<String> kinds, List<String> some) {
-    return pool.state.routing().isFull()
+    return pool.state.room().spareJobs() == 0
         ? 0
         : spareBytes(workers, kinds, OFFERED_PERCENT, it -> notOutdone(it, kinds).equals(some));
   }

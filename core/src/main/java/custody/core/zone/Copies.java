@@ -51,6 +51,10 @@ public final class Copies {
     return countByHolder.isEmpty();
   }
 
+  long count() {
+    return countByHolder.values().stream().mapToLong(Long::longValue).sum();
+  }
+
   public Map<String, Long> countByHolder() {
     return Collections.unmodifiableMap(countByHolder);
   }

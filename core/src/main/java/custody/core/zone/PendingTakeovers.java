@@ -31,6 +31,10 @@ public final class PendingTakeovers {
     return !jobs.isEmpty() && jobs.contains(job);
   }
 
+  int count() {
+    return jobs.size();
+  }
+
   public Collection<TakeoverBatch> batches() {
     return Collections.unmodifiableCollection(batches.values());
   }

@@ -29,26 +29,11 @@ import org.jspecify.annotations.Nullable;
  * only the leader asks it about rules (R15).
  */
 public final class Routing {
-  /** The rest is for what a leader and a drain keep of each job, for queues and for garbage. */
-  private static final int HEAP_PER_JOB_BYTE = 4;
-
   private final ZoneState zone;
   private final Rules rules = new Rules();
-  private long heapBytes = Long.MAX_VALUE;
 
   Routing(ZoneState zone) {
     this.zone = zone;
-  }
-
-  /**
-   * The zone takes no more jobs than fit, since every replica would die of them, at every start.
-   */
-  public void fitInHeap(long bytes) {
-    heapBytes = bytes;
-  }
-
-  public boolean isFull() {
-    return zone.jobs().activeBytes() > heapBytes / HEAP_PER_JOB_BYTE;
   }
 
   /** Why the job may not be sealed to a known zone, by this zone's policy and that one's advert. */
@@ -106,14 +91,12 @@ public final class Routing {
         : zone.peers().get(name).getAdvert().getPolicy();
   }
 
-  /** Why it would not admit a job that they allow. */
+  /** Why it would not admit a job that they allow, even if it had the job's state. */
   public @Nullable String objectionToArrival(String from, boolean reclaimed) {
     if (reclaimed) {
       return "reclaimed by " + from;
-    } else if (isFull()) {
-      return zone.name() + " is full";
     }
-    return zone.isClosed() ? closedMessage(zone.name()) : null;
+    return zone.isClosed() ? closedMessage(zone.name()) : zone.room().lackForStored(1);
   }
 
   /** Whether that zone's newest known policy refuses the job, so that its state must stay here. */
@@ -131,10 +114,9 @@ public final class Routing {
       throw Refused.notNow(
           closedMessage(zone.name()) + "; reopen it, or create the job in another zone");
     }
-    if (isFull()) {
-      throw Refused.notNow(
-          zone.name()
-              + " is full; create the job in another zone, or raise -Xmx for this one's replicas");
+    String lack = zone.room().lackForNew(1, job.getState().size());
+    if (lack != null) {
+      throw Refused.notNow(lack + "; give them more, or create the job in another zone");
     }
     Head head = Head.newBuilder().setKind(job.getKind()).setLabels(job.getLabels()).build();
     String objection = rules.objectionToStay(zone.policy(), head, zone.name());

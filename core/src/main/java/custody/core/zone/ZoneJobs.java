@@ -242,6 +242,11 @@ public final class ZoneJobs {
     return activeBytes;
   }
 
+  /** With no job, it guesses. */
+  long meanActiveBytes() {
+    return (activeBytes + 2 * BYTES_BESIDE_TEXT) / (activeJobs().size() + 1);
+  }
+
   /** An equal string, which is likely to be one that other jobs have. */
   String shared(String text) {
     return texts.get(text, Function.identity());

@@ -65,6 +65,7 @@ public final class ZoneState {
   private final Restoration restoration;
   private final HopRecords hopRecords = new HopRecords();
   private final Routing routing = new Routing(this);
+  private final ZoneRoom room = new ZoneRoom(this);
   private final Format1 format1 = new Format1(this);
   private boolean changed;
 
@@ -554,6 +555,10 @@ public final class ZoneState {
 
   public Routing routing() {
     return routing;
+  }
+
+  public ZoneRoom room() {
+    return room;
   }
 
   HopRecords hopRecords() {

@@ -263,6 +263,11 @@ class QueriesTest {
     }
 
     @Override
+    public @Nullable String lackInReplicas(String job, String to, long jobs, long stateBytes) {
+      return null;
+    }
+
+    @Override
     public long room(String zone, String kind) {
       return 1 << 30;
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import custody.replication.proto.Appended;
+import custody.replication.proto.Capacity;
 import custody.replication.proto.Floor;
 import custody.replication.proto.Member;
 import custody.replication.proto.Membership;
@@ -52,6 +53,7 @@ final class Leadership {
   private final Timers timers;
   private final Map<Member, FollowerFeed> feeds = new HashMap<>();
   private final Suspensions suspensions;
+  private final Capacities capacities = new Capacities();
   private final Queue<Barrier> confirmed = new ArrayDeque<>();
   private final List<Runnable> unasked = new ArrayList<>();
   private final LeaderTransferPolicy transferPolicy;
@@ -132,6 +134,13 @@ final class Leadership {
   /** The voters that lack the term's first entry, or one that was committed a second or two ago. */
   List<Member> stragglers() {
     return otherVoters().filter(voter -> stored(voter) < Math.max(termStart, overdue)).toList();
+  }
+
+  Capacity capacity() {
+    return capacities.ofMajority(
+        node.replicaHealth.capacity(),
+        otherVoters().filter(this::isInTouch).toList(),
+        node.membership().getVotersCount());
   }
 
   long pinnedAfter() {
@@ -290,6 +299,7 @@ final class Leadership {
 
   void onReport(Member member, Appended answer) {
     transferPolicy.onReport(member, answer.getCondition());
+    capacities.onReport(member, answer.getCondition());
     answer.getHeardList().forEach(suspensions::onAnswer);
   }
 

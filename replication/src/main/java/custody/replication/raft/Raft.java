@@ -3,6 +3,7 @@ package custody.replication.raft;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import custody.replication.proto.Append;
+import custody.replication.proto.Capacity;
 import custody.replication.proto.Member;
 import custody.replication.proto.Membership;
 import custody.replication.proto.Message;
@@ -108,6 +109,17 @@ public final class Raft {
   public List<Member> stragglers() {
     Leadership leadership = leadership();
     return leadership == null ? List.of() : leadership.stragglers();
+  }
+
+  /** If it leads, that of the poorest replica in the best majority. Otherwise its own. */
+  public Capacity capacity() {
+    Leadership leadership = leadership();
+    return leadership == null ? node.replicaHealth.capacity() : leadership.capacity();
+  }
+
+  /** This replica's own, which it tells its leader. */
+  public void setCapacity(Capacity capacity) {
+    node.replicaHealth.setCapacity(capacity);
   }
 
   /** The election timeout as it now stands. */

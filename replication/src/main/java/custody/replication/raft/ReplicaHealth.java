@@ -1,5 +1,6 @@
 package custody.replication.raft;
 
+import custody.replication.proto.Capacity;
 import custody.replication.proto.Condition;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -63,6 +64,7 @@ final class ReplicaHealth {
   private double stalledByOffice;
   private boolean wantsTurn;
   private int equipment;
+  private Capacity capacity = Capacities.UNMEASURED;
   private boolean isInLeadersCity;
   private long untriedAt = WARM_TICKS;
 
@@ -91,6 +93,14 @@ final class ReplicaHealth {
 
   void setEquipment(int equipment) {
     this.equipment = equipment;
+  }
+
+  Capacity capacity() {
+    return capacity;
+  }
+
+  void setCapacity(Capacity capacity) {
+    this.capacity = capacity;
   }
 
   void setInLeadersCity(boolean isThere) {
@@ -217,6 +227,7 @@ final class ReplicaHealth {
             .addAllHeard(unreported)
             .setMissed(missed.size())
             .setEquipment(equipment)
+            .setCapacity(capacity)
             .setInLeadersCity(isInLeadersCity)
             .setUntried(now >= untriedAt)
             .setWantsTurn(wantsTurn && now >= WARM_TICKS)
