@@ -99,6 +99,9 @@ public enum Feature {
   /** The sink asks the zones for the records of which it has only the hashes. */
   OLD_RECORDS(8),
 
+  /** A zone stores each kind's first build, and knows a build by all that its jobs can read. */
+  PINNED_BUILDS(8),
+
   /** A zone honours senders, and tells its peers which. */
   SENDERS(7),
   /** A drain counts bytes, and can be undone. */
