@@ -33,8 +33,12 @@ record Choices(
 
   /** T3: whether the note names the standby, and both zones' rules let the job go there. */
   boolean allows(Head job, String standby) {
-    return named().contains(standby)
-        && term.state().routing().objectionToCopy(job, term.state().name(), standby) == null;
+    return named().contains(standby) && !bars(job, standby);
+  }
+
+  /** Whether either zone's rules keep the job's state out of that zone. */
+  boolean bars(Head job, String zone) {
+    return term.state().routing().objectionToCopy(job, term.state().name(), zone) != null;
   }
 
   /** Those that {@link #allows}, from one that depends on the job, so that copies are spread. */
@@ -123,8 +127,11 @@ record Choices(
     return !hasLostCopies(standby) && !isAbsent(standby);
   }
 
+  /** A shard that is down cannot end an absence, so its last word counts only if all are down. */
   private boolean isAbsent(String standby) {
-    return sink.all().stream().anyMatch(shard -> shard.absenceOf(standby) != null);
+    return sink.all().stream()
+        .anyMatch(shard ->
+            shard.absenceOf(standby) != null && (shard.isReachable() || sink.reachable() == 0));
   }
 
   boolean hasLostCopies(String standby) {

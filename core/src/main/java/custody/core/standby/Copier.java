@@ -98,9 +98,19 @@ final class Copier implements CopyStream.Listener {
     } else if (choices.rollCall().doubts(job)) {
       return CopyReport.NOT_REPLACED_YET;
     }
-    return choices.mayChangeCopy(id, asker) && (choices.isProtected(job) || !expectsCopy(job))
+    return choices.mayChangeCopy(id, asker)
+            && (choices.isProtected(job) || endsLastCopy(job, asker))
         ? CopyReport.NOT_NEEDED
         : CopyReport.NOT_REPLACED_YET;
+  }
+
+  /**
+   * T13: a job's last copy goes only if no standby may have its next, or if the rules bar the job
+   * from where that copy is. A standby that is silent, slow or restored may yet take the next.
+   */
+  private boolean endsLastCopy(ZoneJob job, String keeper) {
+    return choices.allowedFor(job.head()).stream().allMatch(term.state().trust()::isWrittenOff)
+        || (!expectsCopy(job) && choices.bars(job.head(), keeper));
   }
 
   /** Whether a job that has no copy should have one soon. */

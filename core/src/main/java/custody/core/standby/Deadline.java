@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * T13: how long other zones keep a job's older states while its holder tries to copy it. The time
+ * T13: how long a copy that the rules bar is kept while its holder tries to make the next. The time
  * runs from the job's arrival, or from the last change of leader or rules if that is later. It is
  * counted in ticks, so a leader that was frozen has used none of it.
  */

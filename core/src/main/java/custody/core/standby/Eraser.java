@@ -126,7 +126,7 @@ final class Eraser {
       var byZone = new TreeMap<String, List<String>>();
       for (String job : copies.keySet()) {
         SinkJob atSink = heads.get(job);
-        if (atSink == null) {
+        if (atSink == null || atSink.getHeadUnshipped()) {
           add(job);
         } else if (hasEndedWithItsZone(atSink)) {
           erase(job);

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 
 /** Changes standby notes at random, and checks what zones do with copies. */
 final class StandbyCopies {
-  /** A holder may give up on a copy after this long. */
+  /** A copy that the rules bar may go after this long, though the job has no other. */
   private static final int PATIENCE_MS = 120_000;
 
   private final World world;
@@ -75,8 +75,10 @@ final class StandbyCopies {
 
   private boolean mayRelease(ZoneView holder, String job, String asker) {
     String standby = holder.standbyOf(job);
+    Head head = holder.head(job);
     return standby.isEmpty()
-        ? holder.standbysFor(holder.head(job)).isEmpty() || world.time.nowMs() > PATIENCE_MS
+        ? holder.standbysFor(head).isEmpty()
+            || (world.time.nowMs() > PATIENCE_MS && !holder.mayMove(head, asker))
         : !standby.equals(asker);
   }
 

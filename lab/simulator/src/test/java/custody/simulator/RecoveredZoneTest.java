@@ -349,9 +349,9 @@ class RecoveredZoneTest extends Script {
     network.cut("z1", "z3");
     assertThat(z1.operator.move("old", "z2").outcome()).isEqualTo(Outcome.DONE);
     z1.operator.setStandbys(0).await();
+    z2.operator.setStandbys(0).await();
     within(300_000, () -> !z1.view().hasStateOf("old"));
     SimulatedSite.Backup backup = z1.backUp();
-    z2.operator.setStandbys(0).await();
     assertThat(z2.operator.move("old", "z1").outcome()).isEqualTo(Outcome.DONE);
     within(300_000, () -> !z2.view().hasStateOf("old"));
     restore(z1, backup);

@@ -147,30 +147,74 @@ final class StandbyCopiesTest extends Script {
   }
 
   @Test
-  void aHolderThatCannotCopyLetsTheSenderEraseAfterTwoMinutes() {
+  void theLastCopiesStayForAsLongAsTheHoldersStandbyIsSilent() {
     protectIn(z2);
     z2.operator.setStandbys(0, "z3").await();
     seconds(2);
     network.cut("z2", "z3");
     moveAndWait(z1, z2);
-    seconds(110);
+
+    seconds(400);
+
     assertThat(hasCopy(z1)).isTrue();
-    until(() -> !hasCopy(z1));
     assertThat(z2.operator.getJob(JOB).await().getGetJob().getUnprotected())
         .isEqualTo("z3 is silent");
   }
 
   @Test
+  void aStandbyThatReturnsErasesNoCopyUntilTheNextIsStored() {
+    String job = protectASleeperInZ2();
+    Network.Tap copies = network.hold(packet -> copyCall(packet).hasStore());
+    network.cut("z1", "z2");
+    within(150_000, () -> z1.view().standbyOf(job).isEmpty());
+
+    network.heal("z1", "z2");
+    seconds(200);
+
+    assertThat(zonesWithACopyOf(job)).containsExactly("z2");
+    copies.deliver();
+  }
+
+  @Test
+  void norDoesAStandbyThatWasReplaced() {
+    String job = protectASleeperInZ2();
+    Network.Tap copies = network.hold(packet -> copyCall(packet).hasStore());
+
+    z1.operator.setStandbys(0, "z3").await();
+    seconds(300);
+
+    assertThat(zonesWithACopyOf(job)).containsExactly("z2");
+    copies.deliver();
+    until(() -> zonesWithACopyOf(job).equals(List.of("z3")));
+  }
+
+  @Test
+  void aLastCopyThatTheRulesBarIsErasedAfterTwoMinutes() {
+    moveOneWayToAZoneThatCannotCopy();
+
+    seconds(110);
+    assertThat(hasCopy(z1)).isTrue();
+    until(() -> !hasCopy(z1));
+  }
+
+  @Test
   void aJumpOfTheHoldersClockDoesNotUseUpThoseMinutes() {
+    moveOneWayToAZoneThatCannotCopy();
+    seconds(2);
+
+    requireNonNull(z2.leader()).jumpClocks(600_000, 0);
+    seconds(60);
+
+    assertThat(hasCopy(z1)).isTrue();
+  }
+
+  private void moveOneWayToAZoneThatCannotCopy() {
     protectIn(z2);
     z2.operator.setStandbys(0, "z3").await();
+    z2.operator.setPolicy(Policy.newBuilder().setLeave("to != 'z1'")).await();
     seconds(2);
     network.cut("z2", "z3");
     moveAndWait(z1, z2);
-    seconds(2);
-    requireNonNull(z2.leader()).jumpClocks(600_000, 0);
-    seconds(60);
-    assertThat(hasCopy(z1)).isTrue();
   }
 
   @Test

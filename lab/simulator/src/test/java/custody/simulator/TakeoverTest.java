@@ -305,6 +305,20 @@ class TakeoverTest extends Script {
   }
 
   @Test
+  void aShardThatIsDownDoesNotKeepItAbsent() {
+    z3.operator.setStandbys(0, "z2").await();
+    seconds(5);
+    takeOver(z3);
+    until(() -> z1.view().standbyOf(JOB).isEmpty());
+    SimulatedSink other = world.sinks.get(1 - world.shards.indexOf(JOB));
+
+    network.heal();
+    world.zones().forEach(zone -> network.cut(zone.name, other.name));
+
+    until(() -> z1.view().standbyOf(JOB).equals("z3"));
+  }
+
+  @Test
   void aZoneThatIsHeardOrNamesNoStandbyIsNotTakenOver() {
     assertThat(order(world.sinks.getFirst(), z1).getOrderTakeover().getWaitMs()).isPositive();
     assertThat(order(world.sinks.getFirst(), z3).getRefusal().getMessage()).contains("no standbys");
