@@ -67,7 +67,7 @@ final class Screening {
   private final LiveScreening live;
   private final Shipper shipper;
   private boolean wantsRound;
-  private boolean hasLiveJobs;
+  private boolean awaitsShipping;
   private long round;
 
   Screening(
@@ -83,7 +83,7 @@ final class Screening {
     this.request = request;
     this.archive = archive;
     this.shipper = shipper;
-    this.live = new LiveScreening(steps, calendar, shipper);
+    this.live = new LiveScreening(steps, calendar, zone);
     steps.expect(request.getWrite());
   }
 
@@ -111,14 +111,34 @@ final class Screening {
         item.answer = Steps.notYet(job);
       }
       items.add(item);
-      hasLiveJobs |= item.write.hasInput();
+      awaitsShipping |= awaitsShipping(item.write);
       wantsRound |= item.needsAnchor || (item.isNext && dueMs(item, job) > calendar.reachedMs());
     }
     return wantsRound;
   }
 
-  boolean hasLiveJobs() {
-    return hasLiveJobs;
+  /** Whether any of its steps is confirmed only once it is shipped. */
+  boolean awaitsShipping() {
+    return awaitsShipping;
+  }
+
+  /**
+   * S9. Nothing else records what a live job's step saw. After a final step the zone erases the
+   * job's state, so no replay could show what that step paid.
+   */
+  private static boolean awaitsShipping(Write write) {
+    return write.hasInput() || write.getFinishes();
+  }
+
+  private Written.Builder onceShipped(Write write, Written.Builder written) {
+    LedgerJob job = steps.job(write.getJob());
+    if (!(job.isLive() || job.isFinished()) || job.lastSequence() <= shipper.lastPayment()) {
+      return written;
+    }
+    return switch (written.getResult()) {
+      case PAID, REPEATED, EARLY, OTHER_INPUT -> Steps.notYet(job).setWaitMs(shipper.hurry());
+      default -> written;
+    };
   }
 
   /** Whether it needs no newer reading of the clocks than the calendar has. */
@@ -168,7 +188,11 @@ final class Screening {
     for (Item item : items) {
       Written.Builder written = item.answer == null ? logged.next().toBuilder() : item.answer;
       if (item.write.hasInput()) {
-        written = live.onceShipped(item.write, written);
+        written = live.inOpenEpoch(item.write, written);
+      }
+      if (awaitsShipping(item.write) || written.getResult() == Result.REPEATED) {
+        // The answer to a repeat tells of the job's last step too.
+        written = onceShipped(item.write, written);
       }
       complete(item, written);
       if (item.write.hasInput()) {
@@ -199,7 +223,7 @@ final class Screening {
       item.answer = versionsFor(job, write);
       return;
     } else if (LiveScreening.onlyAsks(write)) {
-      item.answer = live.answer(job, zone, write);
+      item.answer = live.answer(job, write);
       return;
     }
     Written.Builder verdict = steps.judge(job, zone, write);

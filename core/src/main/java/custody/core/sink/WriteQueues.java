@@ -37,7 +37,7 @@ final class WriteQueues {
   /** Further entries in flight would only be smaller, and each costs a sync. */
   private static final int MS_BETWEEN_ENTRIES = 3;
 
-  /** Other jobs' answers wait with a live job's, so a slow storage must not hold that for long. */
+  /** S9: other jobs' answers wait too, so a slow storage must not hold a reply for long. */
   private static final int LONGEST_WAIT_FOR_SHIPPING_MS = 50;
 
   private record Unshipped(long payment, long untilMs, Runnable answer) {}
@@ -173,7 +173,7 @@ final class WriteQueues {
 
   private void answer(Screened screened, Reply.Builder ofLogged) {
     window.release(screened.bytes());
-    if (screened.screening().hasLiveJobs() && shipper.isAboutToShipPayments()) {
+    if (screened.screening().awaitsShipping() && shipper.isAboutToShipPayments()) {
       // S9: answering now would cost the worker a round trip, to ask again.
       var _ = shipper.hurry();
       long untilMs = host.monotonicMs() + LONGEST_WAIT_FOR_SHIPPING_MS;

@@ -1,19 +1,29 @@
 package custody.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.Caller;
 import custody.api.GetHeadsRequest;
+import custody.api.JobHistoryRequest;
+import custody.api.JobHistoryRequest.Part;
 import custody.api.KnownStep;
 import custody.api.ListPaymentsRequest;
 import custody.api.MoveReply.Outcome;
 import custody.api.Payment;
+import custody.api.ReadJobRequest;
 import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.ReportStepsRequest;
 import custody.api.Request;
+import custody.api.SinkJob;
 import custody.api.StepInput;
+import custody.api.Write;
+import custody.api.WriteRequest;
+import custody.api.Written;
+import java.util.HashSet;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -237,6 +247,52 @@ final class RecoveredLiveJobTest extends Script {
     assertThat(inputs()).hasSize(2);
     assertThat(z1.operator.getJob(LIVE).await().getGetJob().getProblem()).contains("in doubt");
     z1.operator.retire(LIVE).await();
+  }
+
+  @Test
+  void aWorkerOfAnotherZoneGetsNoInputByWritingEarlyInTheNextEpoch() {
+    createLive(HOUR_MS);
+    SinkJob row = requireNonNull(sink.ledger().job(LIVE));
+    long dueMs = Math.max(row.getDueMs(), row.getLive().getUntilMs());
+    var write =
+        Write.newBuilder()
+            .setJob(LIVE)
+            .setEpoch(row.getHead().getEpoch() + 1)
+            .setStep(2)
+            .setStateHash(row.getHead().getHash())
+            .setInput(StepInput.newBuilder().setTimeMs(dueMs));
+    var request =
+        Request.newBuilder().setWrite(WriteRequest.newBuilder().addWrites(write).setWorker("w"));
+    var worker = new Caller("z2", Caller.Role.WORKER, "w");
+
+    Written heard = new Call(world, sink, worker, request.build()).await().getWrite().getResults(0);
+
+    assertThat(heard.getInputsList()).isEmpty();
+    assertThat(heard.getResult()).isEqualTo(Written.Result.NOT_YET);
+  }
+
+  @Test
+  void aZoneReadsNoInboxOfAJobThatLeftWhileItsCallWaited() {
+    createLive(HOUR_MS);
+    var history = JobHistoryRequest.newBuilder().setJob(LIVE).setPart(Part.INBOX);
+    var read = Request.newBuilder().setReadJob(ReadJobRequest.newBuilder().setHistory(history));
+    var replica = new Caller("z1", Caller.Role.PEER, "1");
+    var holdersWhenFound = new HashSet<String>();
+    Consumer<Reply> onReply =
+        reply -> {
+          if (reply.getReadJob().getFound()) {
+            holdersWhenFound.add(requireNonNull(sink.ledger().job(LIVE)).getHead().getZone());
+          }
+        };
+
+    z1.operator.move(LIVE, "z2");
+    for (int ms = 0; ms < 1000; ms++) {
+      sink.deliver(term -> term.leader().onRequest(replica, read.build(), onReply));
+      world.time.runFor(1);
+    }
+
+    assertThat(z2.view().holds(LIVE)).isTrue();
+    assertThat(holdersWhenFound).containsExactly("z1");
   }
 
   private void createLive(int periodMs) {

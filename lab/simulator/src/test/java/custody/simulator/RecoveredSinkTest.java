@@ -128,13 +128,13 @@ final class RecoveredSinkTest extends Script {
   }
 
   @Test
-  void aJobThatTouredAndAJobThatWasCreatedAndEndedKeepTheirChains() {
+  void aJobThatTouredAndAJobThatRanToItsEndKeepTheirChains() {
     for (SimulatedZone[] hop : new SimulatedZone[][] {{z1, z2}, {z2, z3}, {z3, z1}, {z1, z3}}) {
       moveAndWait(hop[0], hop[1]);
       assertPaysIn(hop[1]);
     }
     z2.operator.create("short", "eu", 100, 3).await();
-    until(() -> z2.view().hasRetired("short"));
+    until(() -> world.books.steps("short") == 3);
     seconds(5);
     List<SinkJob> before = List.of(row(JOB), row("short"));
 
@@ -143,10 +143,15 @@ final class RecoveredSinkTest extends Script {
 
     assertThat(sink.ledger().recordHash(row(JOB), 8))
         .isEqualTo(before.getFirst().getHead().getHash());
-    assertThat(row("short").getHead()).isEqualTo(before.getLast().getHead());
-    assertThat(stepsInDoubt("short")).containsExactly(1L, 2L, 3L);
+    until(() -> row("short").getHead().getType() == RecordType.RETIRE);
+    assertThat(sink.ledger().recordHash(row("short"), 0))
+        .isEqualTo(before.getLast().getHead().getHash());
+    assertThat(stepsInDoubt("short")).containsExactly(1L, 2L);
+    assertThat(row("short").getLastStep()).isEqualTo(3);
     assertPaysIn(z3);
-    assertEveryLostStepIsInDoubt();
+    assertThat(stepsInDoubt(JOB))
+        .isEqualTo(LongStream.rangeClosed(shippedSteps + 1, paidSteps).boxed().toList());
+    assertThat(recovery.stepsPaidAgain()).as("the final step, which nobody heard of").isOne();
   }
 
   @Test

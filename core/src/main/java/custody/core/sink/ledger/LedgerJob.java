@@ -17,7 +17,6 @@ import custody.api.PaymentIds;
 import custody.api.RecordType;
 import custody.api.SinkJob;
 import custody.api.Versions;
-import custody.api.Write;
 import custody.core.Fields;
 import custody.core.KnownSites;
 import custody.core.Store;
@@ -319,11 +318,7 @@ public final class LedgerJob implements ChainEnd {
     return type == null || type == RecordType.SEAL || type == RecordType.ABORT;
   }
 
-  /** Whether its head is the record that the write names, and lets that zone write. */
-  boolean isOpenTo(String writer, Write write) {
-    return epoch == write.getEpoch() && isOpenTo(writer, write.getOpening());
-  }
-
+  /** Whether its head is this record, and lets that zone write. */
   public boolean isOpenTo(String writer, ByteString opening) {
     return type != null && Succession.opensEpoch(type) && hasHash(opening) && zone.equals(writer);
   }
@@ -398,11 +393,11 @@ public final class LedgerJob implements ChainEnd {
   }
 
   /**
-   * S9: a step that the job has certainly reached, which its zone may report to a recovery. A live
-   * job's last step may be unshipped, but the one before it never is.
+   * S9: a step that the job has certainly reached, which its zone may report to a recovery. It is
+   * never a step that waits for the off-site log: a live job's last, or any job's final one.
    */
   public long lastStepToTell() {
-    return isLive() ? lastStep - 1 : lastStep;
+    return isLive() || (finished && !isRetired()) ? lastStep - 1 : lastStep;
   }
 
   public long lastSequence() {

@@ -212,9 +212,14 @@ public final class Steps {
     return Fingerprints.of(repeated.toByteArray()) == job.lastFingerprint ? repeated : null;
   }
 
+  /** Whether this record opened the job's present epoch, and for this zone. */
+  public boolean isOpen(LedgerJob job, String zone, ByteString opening) {
+    return job.isOpenTo(zone, opening) && !job.isStranded(trust);
+  }
+
   /** Null if the write's epoch is open to that zone. */
   public Written.@Nullable Builder refusalOfEpoch(LedgerJob job, String zone, Write write) {
-    if (job.isOpenTo(zone, write) && !job.isStranded(trust)) {
+    if (job.epoch() == write.getEpoch() && isOpen(job, zone, write.getOpening())) {
       return null;
     }
     return notYet(job).setResult(mayOpen(job, write.getEpoch()) ? Result.NOT_YET : Result.STALE);

@@ -70,7 +70,8 @@ public final class InstructionHandler {
         .getSinkCallBuilder()
         .setCalendarMs(calendar.estimateMs())
         .setOffsetMs(calendar.offsetMs());
-    proposals.submit(command, reply -> counted.send(withPosition(withInputs(request, reply))));
+    proposals.submit(
+        command, reply -> counted.send(withPosition(withInputs(zone, request, reply))));
   }
 
   /** The zone waits for its shipping too. */
@@ -106,16 +107,18 @@ public final class InstructionHandler {
     return reply;
   }
 
-  private Reply.Builder withInputs(Request request, Reply.Builder reply) {
+  private Reply.Builder withInputs(String zone, Request request, Reply.Builder reply) {
     List<Addition> additions = request.getAddInstructions().getAdditionsList();
-    var budget = new InputBudget();
+    var inputs = new InputsInReply(state.steps(), zone);
     for (int i = 0; reply.hasAddInstructions() && i < additions.size(); i++) {
       Added.Builder added = reply.getAddInstructionsBuilder().getResultsBuilder(i);
       if (added.hasWoken()) {
         LedgerJob job = state.ledger().find(additions.get(i).getJob());
-        if (job.isWoken() && budget.hasRoom()) {
+        if (job.isWoken()) {
           LiveStep step = state.steps().liveStep(job, calendar.offsetMs());
-          added.setWoken(budget.spend(job, step.offer(calendar)));
+          inputs
+              .give(job, additions.get(i).getOpening(), () -> List.of(step.offer(calendar)))
+              .forEach(added::setWoken);
         }
       }
     }

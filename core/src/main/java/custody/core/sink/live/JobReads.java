@@ -26,15 +26,28 @@ public record JobReads(Ledger ledger, Turns turns, PaymentReads payments) {
       throw Refused.invalid("after is past every number; use 0, or the next of an earlier page");
     }
     ledger.lostZones().checkSender(zone.site(), request);
+    // The job may move while the read waits for its turn, or for the archive.
+    Answer checked =
+        answer.through(
+            reply -> answer.send(mayRead(zone, history) ? reply.toBuilder() : notFound()));
+    if (!mayRead(zone, history)) {
+      answer.send(notFound());
+    } else if (history.getPart() == JobHistoryRequest.Part.STEPS) {
+      readSteps(zone, history, ledger.find(history.getJob()).lastStep(), checked);
+    } else {
+      turns.read(
+          zone, request, checked, () -> Reply.newBuilder().setReadJob(instructions(history)));
+    }
+  }
+
+  private boolean mayRead(Caller zone, JobHistoryRequest history) {
     LedgerJob job = ledger.find(history.getJob());
     // An Abort is the record of a zone that refused the job.
-    if (!job.hasHead() || job.type() == RecordType.ABORT || !job.zone().equals(zone.site())) {
-      answer.send(Reply.newBuilder().setReadJob(ReadJobReply.getDefaultInstance()));
-    } else if (history.getPart() == JobHistoryRequest.Part.STEPS) {
-      readSteps(zone, history, job.lastStep(), answer);
-    } else {
-      turns.read(zone, request, answer, () -> Reply.newBuilder().setReadJob(instructions(history)));
-    }
+    return job.hasHead() && job.type() != RecordType.ABORT && job.zone().equals(zone.site());
+  }
+
+  private static Reply.Builder notFound() {
+    return Reply.newBuilder().setReadJob(ReadJobReply.getDefaultInstance());
   }
 
   private void readSteps(Caller zone, JobHistoryRequest history, long lastStep, Answer answer) {

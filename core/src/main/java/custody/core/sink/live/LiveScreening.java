@@ -1,5 +1,8 @@
 package custody.core.sink.live;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Lists;
 import custody.api.Payment;
 import custody.api.StepInput;
 import custody.api.Write;
@@ -7,8 +10,8 @@ import custody.api.Written;
 import custody.api.Written.Result;
 import custody.core.sink.ledger.LedgerJob;
 import custody.core.sink.ledger.Steps;
-import custody.core.sink.shipping.Shipper;
 import custody.core.sink.time.Calendar;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a {@code Screening} that only live jobs need: it tells workers what steps see. */
@@ -24,13 +27,14 @@ public final class LiveScreening {
 
   private final Steps steps;
   private final Calendar calendar;
-  private final Shipper shipper;
-  private final InputBudget budget = new InputBudget();
+  private final String zone;
+  private final InputsInReply inputs;
 
-  public LiveScreening(Steps steps, Calendar calendar, Shipper shipper) {
+  public LiveScreening(Steps steps, Calendar calendar, String zone) {
     this.steps = steps;
     this.calendar = calendar;
-    this.shipper = shipper;
+    this.zone = zone;
+    this.inputs = new InputsInReply(steps, zone);
   }
 
   public static boolean onlyAsks(Write write) {
@@ -38,7 +42,7 @@ public final class LiveScreening {
   }
 
   /** Answers a write that only asks. {@link #addNextInput} completes it if the step is new. */
-  public Written.Builder answer(LedgerJob job, String zone, Write question) {
+  public Written.Builder answer(LedgerJob job, Write question) {
     Written.Builder refusal = steps.refusalOfEpoch(job, zone, question);
     if (refusal != null) {
       return refusal;
@@ -51,12 +55,15 @@ public final class LiveScreening {
     } else if (question.getStep() < 1 || question.getStep() > job.lastStep() + 1) {
       return written.setResult(Result.OUT_OF_ORDER);
     }
-    if (question.getStep() <= job.lastStep() && budget.hasRoom()) {
-      for (Payment paid : steps.payments(job, question.getStep(), REPLAYED_STEPS)) {
-        written.addInputs(budget.spend(job, inputOf(paid)));
-      }
+    if (question.getStep() <= job.lastStep()) {
+      written.addAllInputs(
+          inputs.give(job, question.getOpening(), () -> paidInputs(job, question.getStep())));
     }
     return written.setResult(Result.OTHER_INPUT);
+  }
+
+  private List<StepInput> paidInputs(LedgerJob job, long fromStep) {
+    return Lists.transform(steps.payments(job, fromStep, REPLAYED_STEPS), LiveScreening::inputOf);
   }
 
   /** A job may have become live with a new version of its code. */
@@ -88,17 +95,11 @@ public final class LiveScreening {
     return input == null ? 0 : next(job).dueMs(input);
   }
 
-  /**
-   * S9: a worker hears of a live job's step only once it is shipped. Nothing else records what that
-   * step saw, so a recovery must never find a state that depends on a step which it lacks.
-   */
-  public Written.Builder onceShipped(Write write, Written.Builder written) {
-    LedgerJob job = steps.job(write.getJob());
-    if (!job.isLive() || job.lastSequence() <= shipper.lastPayment()) {
-      return written;
-    }
+  /** These verdicts depend on the job's inbox, so only the zone whose epoch is open gets them. */
+  public Written.Builder inOpenEpoch(Write write, Written.Builder written) {
     return switch (written.getResult()) {
-      case PAID, REPEATED, EARLY, OTHER_INPUT -> Steps.notYet(job).setWaitMs(shipper.hurry());
+      case EARLY, OTHER_INPUT, INVALID ->
+          requireNonNullElse(steps.refusalOfEpoch(steps.job(write.getJob()), zone, write), written);
       default -> written;
     };
   }
@@ -116,24 +117,30 @@ public final class LiveScreening {
       return;
     }
     written.setLastStep(job.lastStep());
-    if (wanted != job.lastStep() + 1 || job.isFinished() || !budget.hasRoom()) {
+    List<StepInput> given =
+        wanted == job.lastStep() + 1 && !job.isFinished()
+            ? inputs.give(job, write.getOpening(), () -> List.of(offerAfter(write, job)))
+            : List.of();
+    if (given.isEmpty()) {
       written.clearWaitMs();
       return;
     }
-    StepInput input = next(job).offer(calendar);
-    boolean triedToFinish =
-        write.getFinishes() && write.getInput().getConsumed() >= input.getConsumed();
-    if (triedToFinish && job.live().getAccepted() > input.getConsumed()) {
-      input = next(job).offerAll(calendar);
-    }
+    StepInput input = given.getFirst();
     long waitMs = calendar.waitMs(next(job).dueMs(input));
     long countedWaitMs = calendar.waitMs(job.dueMs(steps.offset(calendar.offsetMs())));
     waitMs = Math.min(waitMs, Math.max(countedWaitMs, RETRY_FOR_DATE_MS));
     // An early write is never sent again at once, unless its job has been woken since.
     boolean staysEarly = written.getResult() == Result.EARLY && next(job).dueMs(input) > 0;
-    written
-        .addInputs(budget.spend(job, input))
-        .setWaitMs(staysEarly && waitMs == 0 ? written.getWaitMs() : waitMs);
+    written.addInputs(input).setWaitMs(staysEarly && waitMs == 0 ? written.getWaitMs() : waitMs);
+  }
+
+  private StepInput offerAfter(Write write, LedgerJob job) {
+    StepInput input = next(job).offer(calendar);
+    boolean triedToFinish =
+        write.getFinishes() && write.getInput().getConsumed() >= input.getConsumed();
+    return triedToFinish && job.live().getAccepted() > input.getConsumed()
+        ? next(job).offerAll(calendar)
+        : input;
   }
 
   private LiveStep next(LedgerJob job) {
