@@ -102,6 +102,9 @@ public enum Feature {
   /** A zone stores each kind's first build, and knows a build by all that its jobs can read. */
   PINNED_BUILDS(8),
 
+  /** A live job's instants do not come sooner when the sink's clocks are set forward. */
+  COUNTED_INSTANTS(8),
+
   /** A zone honours senders, and tells its peers which. */
   SENDERS(7),
   /** A drain counts bytes, and can be undone. */

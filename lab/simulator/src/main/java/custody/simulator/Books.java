@@ -324,6 +324,9 @@ final class Books {
     timetable.onPayment(
         payment,
         !account.isLive && step instanceof Step.Continue next ? next.delay() : Duration.ZERO);
+    if (account.isLive) {
+      timetable.onLiveStep(payment, step);
+    }
     account.stateHashes.add(payment.getStateHash());
     account.previousState = account.state;
     account.state = ByteString.EMPTY;

@@ -5,6 +5,7 @@ import custody.api.AcceptClocksRequest.OverdueSteps;
 import custody.api.Caller;
 import custody.api.FinalizeRequest;
 import custody.api.Request;
+import custody.core.Feature;
 import custody.core.Key;
 import custody.core.log.ShardNote;
 import custody.core.log.ZoneClock;
@@ -122,6 +123,9 @@ final class ClockFaults {
     world.trace.note("clock %d of %s is %d ms ahead", machine.number, shard.name, aheadMs);
     long stepMs = Math.abs(aheadMs - machine.wallAheadMs());
     world.timetable.onClockSet(stepMs);
+    if (!shard.ledger().has(Feature.COUNTED_INSTANTS)) {
+      world.timetable.onJumpsConfirmable(stepMs);
+    }
     if (stepMs <= UNNOTICED_MS) {
       world.timetable.excuseLate(stepMs);
     }

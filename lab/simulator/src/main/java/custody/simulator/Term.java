@@ -74,6 +74,7 @@ abstract class Term implements Host {
   void jumpClocks(long monotonicMs, long wallMs) {
     monotonicSkewMs += monotonicMs;
     wallSkewMs += wallMs;
+    world.timetable.onJumpsConfirmable(Math.max(0, wallMs));
   }
 
   /** Time otherwise stands still within a turn. From now on, work that watches the clock ends. */

@@ -7,6 +7,7 @@ import custody.api.Bundle;
 import custody.api.CustodyRecord;
 import custody.api.Payment;
 import custody.api.RecordType;
+import custody.client.worker.Step;
 import custody.core.Committed;
 import custody.lineage.OpenBundle;
 import custody.promises.Promise;
@@ -45,6 +46,9 @@ final class Timetable {
 
     long promisedBeforeMs;
 
+    /** Of a live job: its next step is not before this, unless an instruction wakes it. */
+    long notBeforeMs;
+
     Schedule(long dueMs) {
       this.dueMs = dueMs;
     }
@@ -60,6 +64,7 @@ final class Timetable {
   private long excusedEarlyMs;
   private long excusedLateMs;
   private long clocksSetByMs;
+  private long confirmableMs;
 
   Timetable(Timeline time) {
     this.time = time;
@@ -82,6 +87,36 @@ final class Timetable {
   /** A live job that sees a wrong date may name an instant that is wrong by as much. */
   void onClockSet(long byMs) {
     clocksSetByMs += byMs;
+  }
+
+  /** The sink may take this much of a jump of its date for a correction. */
+  void onJumpsConfirmable(long byMs) {
+    confirmableMs += byMs;
+  }
+
+  /** By the true time, a live job's instants and the delays that follow them are never early. */
+  void onLiveStep(Payment payment, Step step) {
+    Schedule schedule = schedule(payment.getJob());
+    boolean mayBeWoken = payment.getInput().getInstructionsCount() > 0;
+    long earlyMs = mayBeWoken ? 0 : schedule.notBeforeMs - time.nowMs();
+    Promise.NEVER_EARLY.require(
+        earlyMs <= 2 * excusedEarlyMs + Math.min(clocksSetByMs, confirmableMs),
+        "step %d of the live job %s was paid %d ms early",
+        payment.getStep(),
+        payment.getJob(),
+        earlyMs);
+    schedule.notBeforeMs =
+        switch (step) {
+          case Step.Await it -> it.deadline().toEpochMilli() - World.START_OF_TIME_MS;
+          case Step.SleepUntil it -> it.instant().toEpochMilli() - World.START_OF_TIME_MS;
+          case Step.Continue it when !mayBeWoken && schedule.notBeforeMs > 0 ->
+              schedule.notBeforeMs + it.delay().toMillis();
+          default -> 0;
+        };
+    if (step instanceof Step.Await) {
+      // The sink's due time is later than the instant, while it doubts a jump of its date.
+      schedule.namedMs = schedule.notBeforeMs;
+    }
   }
 
   /** A first step is due when the sink first hears of its job's Create. */
@@ -137,6 +172,7 @@ final class Timetable {
   /** Only for a live job, whose delays are not added up here. */
   void forgetLastStep(String job) {
     schedule(job).promisedMs = schedule(job).promisedBeforeMs;
+    schedule(job).notBeforeMs = 0;
   }
 
   /** A recovery may have lost the job's due time, and its schedule then begins again. */

@@ -327,6 +327,55 @@ class LiveJobTest extends Script {
   }
 
   @Test
+  void clocksThatStayFastBringNoLaterInstantForward() {
+    createLive(MINUTE_MS);
+    requireNonNull(sink.leader()).shiftEveryClock(50 * MINUTE_MS);
+
+    within(4 * MINUTE_MS, () -> steps().size() == 4);
+
+    assertThat(world.time.nowMs()).isBetween(3L * MINUTE_MS - 100, 3L * MINUTE_MS + 1000);
+    requireNonNull(sink.leader()).shiftEveryClock(-50 * MINUTE_MS);
+    within(2 * MINUTE_MS, () -> steps().size() == 5);
+    assertThat(world.time.nowMs()).isBetween(4L * MINUTE_MS - 100, 4L * MINUTE_MS + 1000);
+  }
+
+  @Test
+  void norADelayThatBeginsMeanwhile() {
+    createLive(MINUTE_MS);
+    requireNonNull(sink.leader()).shiftEveryClock(50 * MINUTE_MS);
+    seconds(5);
+    long sentMs = world.time.nowMs();
+    sendAndCheck(z1, ListeningJob.DELAY);
+
+    within(2 * MINUTE_MS, () -> steps().size() == 3);
+
+    assertThat(world.time.nowMs() - sentMs).isBetween(MINUTE_MS - 100L, MINUTE_MS + 1000L);
+    requireNonNull(sink.leader()).shiftEveryClock(-50 * MINUTE_MS);
+  }
+
+  @Test
+  void aJumpThatPutsTheClocksRightDelaysOnlyTheInstantThatIsAwaited() {
+    requireNonNull(sink.leader()).shiftEveryClock(-20_000);
+    createLive(MINUTE_MS);
+    until(() -> steps().size() == 2);
+    requireNonNull(sink.leader()).shiftEveryClock(20_000);
+
+    within(3 * MINUTE_MS, () -> steps().size() == 4);
+
+    assertThat(world.time.nowMs()).isBetween(2L * MINUTE_MS - 100, 2L * MINUTE_MS + 1000);
+  }
+
+  @Test
+  void theZonesSlowClocksDelayNoInstant() {
+    createLive(MINUTE_MS);
+    world.zones().forEach(it -> requireNonNull(it.leader()).jumpClocks(0, -20 * MINUTE_MS));
+
+    within(4 * MINUTE_MS, () -> steps().size() == 4);
+
+    assertThat(world.time.nowMs()).isBetween(3L * MINUTE_MS - 100, 3L * MINUTE_MS + 1000);
+  }
+
+  @Test
   void norDoesNamingItUnderFastClocks() {
     requireNonNull(sink.leader()).shiftEveryClock(9 * MINUTE_MS);
     createLive(10 * MINUTE_MS);

@@ -23,6 +23,7 @@ import custody.core.sink.live.LiveStep;
 import custody.core.sink.reads.SliceOver;
 import custody.core.sink.restore.StepsInDoubt;
 import custody.core.sink.time.Clocks;
+import custody.core.sink.time.ForwardJumps;
 import custody.core.sink.time.Offset;
 import custody.lineage.Hashes;
 import custody.lineage.Receipts;
@@ -411,7 +412,7 @@ public final class Steps {
       nextDueMs =
           live == null || input == null
               ? job.dueMs(offset) + delayMs(write)
-              : live.take(write, input);
+              : live.take(write, input, dateOf(call, timeMs));
     }
     Payment payment = newPayment(call, job, write, timeMs, nextDueMs);
     written.setLastStep(write.getStep()).setDueMs(givenDueMs(payment));
@@ -421,6 +422,15 @@ public final class Steps {
       ledger.pay(job, payment.toBuilder().setInput(input).build(), offset);
       ledger.save(job);
     }
+  }
+
+  private LiveStep.@Nullable Date dateOf(SinkCall call, long timeMs) {
+    ShardNote note = ledger.note();
+    return note == null || !ledger.has(Feature.COUNTED_INSTANTS)
+        ? null
+        : new LiveStep.Date(
+            timeMs,
+            ForwardJumps.unconfirmedMs(note, call.getOffsetMs(), ledger.lostZones()::contains));
   }
 
   /** What the next step waits for. A first one waits for nothing, however the clocks differ. */

@@ -91,27 +91,47 @@ public record LiveStep(Inboxes inboxes, LedgerJob job, Offset offset) {
     return isWoken(input) ? 0 : Math.max(Steps.nextDueMs(job, offset), job.live().getUntilMs());
   }
 
-  /** Records an input that {@link #accept} gave, and returns when the step after it falls due. */
-  public long take(Write write, StepInput input) {
+  /**
+   * The shard's date as a step is paid.
+   *
+   * @param aheadMs how far it may be ahead of the true date
+   */
+  public record Date(long nowMs, long aheadMs) {}
+
+  /**
+   * Records an input that {@link #accept} gave, and returns when the step after it falls due.
+   *
+   * @param date null before format 8, which counts from an instant as if no clock had been set
+   */
+  public long take(Write write, StepInput input, @Nullable Date date) {
     long timeMs = input.getTimeMs();
-    long untilMs =
-        write.getUntilMs() == 0 ? 0 : Math.max(Steps.bounded(write.getUntilMs()), timeMs);
-    long nextDueMs = nextDueMs(write, timeMs, untilMs);
+    long namedMs = Steps.bounded(write.getUntilMs());
+    long untilMs = namedMs == 0 ? 0 : Math.max(namedMs, timeMs);
+    long nextDueMs;
+    if (untilMs == 0) {
+      nextDueMs = delayBeginsMs(timeMs, date) + Steps.delayMs(write);
+    } else if (untilMs == job.live().getUntilMs()) {
+      // A job that goes on waiting for the same instant keeps its count of the time that is left.
+      nextDueMs = job.dueMs(offset);
+    } else {
+      nextDueMs = Math.max(untilMs, namedMs + (date == null ? 0 : date.aheadMs()));
+    }
     LiveState.Builder live = job.live().toBuilder();
     inboxes.consume(job.id(), live, input.getInstructionsList());
     job.setLive(live.setTimeMs(timeMs).setUntilMs(untilMs).setWakes(write.getWakes()).build());
     return nextDueMs;
   }
 
-  private long nextDueMs(Write write, long timeMs, long untilMs) {
-    long lastUntilMs = job.live().getUntilMs();
-    if (untilMs > 0) {
-      // A job that goes on waiting for the same instant keeps its count of the time that is left.
-      return untilMs == lastUntilMs ? job.dueMs(offset) : untilMs;
+  /** When the step that saw this time fell due. The date may have jumped past what it saw. */
+  private long delayBeginsMs(long timeMs, @Nullable Date date) {
+    long untilMs = job.live().getUntilMs();
+    long scheduledMs = untilMs > 0 ? untilMs : job.dueMs(offset);
+    long seenMs = job.live().getWakes() ? Math.min(timeMs, scheduledMs) : scheduledMs;
+    if (date == null || untilMs == 0) {
+      return seenMs;
     }
-    long scheduledMs = lastUntilMs > 0 ? lastUntilMs : job.dueMs(offset);
-    return (job.live().getWakes() ? Math.min(timeMs, scheduledMs) : scheduledMs)
-        + Steps.delayMs(write);
+    long jumpedMs = job.dueMs(offset) - untilMs;
+    return Math.max(seenMs, Math.min(seenMs + jumpedMs, date.nowMs()));
   }
 
   private boolean isWoken(StepInput input) {

@@ -2,6 +2,7 @@ package custody.core.sink.time;
 
 import static custody.core.sink.time.Clocks.TOLERANCE_MS;
 
+import com.google.common.primitives.Longs;
 import custody.api.AcceptClocksRequest.OverdueSteps;
 import custody.core.Adjustments;
 import custody.core.Feature;
@@ -365,6 +366,11 @@ final class Timekeeper {
   private void moveDate(long byMs) {
     if (byMs != 0) {
       long offsetMs = offsetMs() + byMs;
+      if (format.get().has(Feature.COUNTED_INSTANTS)) {
+        metadata
+            .edit()
+            .setLowestOffsetMs(Longs.min(offsetMs, offsetMs(), metadata.note.getLowestOffsetMs()));
+      }
       metadata
           .edit()
           .setOffsetMs(offsetMs)
