@@ -105,6 +105,12 @@ public enum Feature {
   /** A live job's instants do not come sooner when the sink's clocks are set forward. */
   COUNTED_INSTANTS(8),
 
+  /** A shard stores where in its log it last changed what it knows of each site. */
+  SITE_CHANGES(8),
+
+  /** A shard believes the replay of a step in doubt only as far as a hash proves it. */
+  PROVEN_REPLAYS(8),
+
   /** A zone honours senders, and tells its peers which. */
   SENDERS(7),
   /** A drain counts bytes, and can be undone. */
