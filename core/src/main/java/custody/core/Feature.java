@@ -114,7 +114,16 @@ public enum Feature {
   /** A zone honours senders, and tells its peers which. */
   SENDERS(7),
   /** A drain counts bytes, and can be undone. */
-  DRAIN_UNDO(7);
+  DRAIN_UNDO(7),
+
+  /** A standby takes a job over though a recovered sink has lost the job's visit to it. */
+  LOST_VISITS(8),
+
+  /** A zone that is declared lost is absent even if it names no standby. */
+  BARE_ABSENCES(8),
+
+  /** A sender keeps a state for the receiver's standby even if it names no standby itself. */
+  KEPT_FOR_RECEIVERS(8);
 
   private final int format;
 
