@@ -33,6 +33,11 @@ public interface Host {
     return 1L << 48;
   }
 
+  /** How much of that takes no new work. Only simulated disks are small enough to need less. */
+  default long diskMarginBytes() {
+    return DiskRoom.MARGIN_BYTES;
+  }
+
   /** How much heap a majority of the site's replicas may use. */
   default long replicaHeapBytes() {
     return 1L << 48;

@@ -117,9 +117,8 @@ public final class Proposals<R> {
         + command.getTakeover().getWrite().getJobsCount();
   }
 
-  /** The disk that a majority will have free, once all that has been submitted is in the log. */
-  public long freeDiskBytes() {
-    return host.freeDiskBytes() - unappliedBytes;
+  long unappliedBytes() {
+    return unappliedBytes;
   }
 
   /** How many jobs the commands that have yet to be applied may add to a zone. */

@@ -140,7 +140,10 @@ final class PeerCallHandler {
             .addAllSites(term.state().trust().newerThan(listener.ping().getUnreachedSitesMap()))
             .addAllRooms(freeCapacity.offer())
             .setSpare(term.state().room().describe())
-            .setRoomInDoubt(freeCapacity.areInDoubt() || freeCapacity.areWithheld())
+            .setRoomInDoubt(
+                freeCapacity.areInDoubt()
+                    || freeCapacity.areWithheld()
+                    || standbys.maySoonFreeDisk())
             .setRestored(term.state().restoration().isRestored())
             .setCongested(sink.isCongested())
             .setCannotSign(term.certifier().isStuck())

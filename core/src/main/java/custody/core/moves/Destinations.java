@@ -219,13 +219,17 @@ public record Destinations(
    */
   public @Nullable String lackInReplicas(ZoneJob job, String to, long jobs, long stateBytes) {
     PeerRoom room = neighbours.get(to).room();
-    if (!job.isCopiedIn(to)
-        && ZoneRoom.diskBytesOf(jobs + 1, stateBytes + job.stateBytes()) > room.spareDiskBytes()) {
+    boolean fitsOnDisk =
+        job.standby().equals(to)
+            ? ZoneRoom.diskBytesOf(jobs + 1, job.stateBytes()) <= room.replacementBytes()
+            : ZoneRoom.diskBytesOf(jobs + 1, stateBytes + job.stateBytes())
+                <= room.spareDiskBytes();
+    if (!fitsOnDisk) {
       return ZoneRoom.lackOfDisk(to);
     } else if (jobs < room.spareJobs()) {
       return null;
     }
-    return room.spareDiskBytes() > 0 ? ZoneRoom.lackOfHeap(to) : ZoneRoom.lackOfDisk(to);
+    return ZoneRoom.lackOfHeap(to);
   }
 
   private boolean fits(Head job, PeerRoom room, long aheadBytes) {

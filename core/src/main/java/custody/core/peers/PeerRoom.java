@@ -20,7 +20,11 @@ public final class PeerRoom {
 
   /** A leader of 0.5.0 offers no worker's room once it is full, and says no more. */
   private static final SpareRoom UNSAID =
-      SpareRoom.newBuilder().setJobs(MOST_BYTES).setDiskBytes(MOST_BYTES).build();
+      SpareRoom.newBuilder()
+          .setJobs(MOST_BYTES)
+          .setDiskBytes(MOST_BYTES)
+          .setReplacementBytes(MOST_BYTES)
+          .build();
 
   private final AcceptedCode ownCode;
   private List<Code> code = List.of();
@@ -203,6 +207,11 @@ public final class PeerRoom {
   /** What its replicas' disks can still take of new jobs and copies. */
   public long spareDiskBytes() {
     return Math.clamp(spare.getDiskBytes(), 0, MOST_BYTES) - spentBytes;
+  }
+
+  /** The same, of states that take the place of its copies. */
+  public long replacementBytes() {
+    return Math.clamp(spare.getReplacementBytes(), 0, MOST_BYTES) - spentBytes;
   }
 
   /** J4: the code that this zone accepts and that one does not, worded to follow its name. */

@@ -61,7 +61,7 @@ public final class Previews {
     void add(Head job, ZoneJob held, String zone) {
       footprints.merge(roomFor(job, zone), leader.footprint(job.getJob()), Long::sum);
       jobs.merge(zone, 1L, Long::sum);
-      newStateBytes.merge(zone, held.isCopiedIn(zone) ? 0L : held.stateBytes(), Long::sum);
+      newStateBytes.merge(zone, held.standby().equals(zone) ? 0L : held.stateBytes(), Long::sum);
     }
   }
 

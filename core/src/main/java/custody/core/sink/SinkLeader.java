@@ -20,6 +20,7 @@ import custody.core.Allowance;
 import custody.core.Answer;
 import custody.core.Barriers;
 import custody.core.Committed;
+import custody.core.DiskRoom;
 import custody.core.Feature;
 import custody.core.Finalization;
 import custody.core.Host;
@@ -79,6 +80,7 @@ public final class SinkLeader implements Leader {
 
   private final SinkState state;
   private final Proposals<Reply.Builder> proposals;
+  private final SinkRoom room;
   private final ShardMetadata metadata;
   private final Processes processes;
   private final DatabaseCopy database;
@@ -123,6 +125,7 @@ public final class SinkLeader implements Leader {
       ByteString secret) {
     this.state = state;
     this.proposals = new Proposals<>(host, state::format);
+    this.room = new SinkRoom(state.shard().site(), new DiskRoom(host, proposals));
     this.barriers = new Barriers(host);
     this.recoveringZones = new RecoveringZones(state, secret);
     this.reservationNews = new ReservationNews(state.ledger());
@@ -296,6 +299,7 @@ public final class SinkLeader implements Leader {
   /** R14: every call passes the gate here. */
   private void admit(Caller caller, Request marked, Answer answer) {
     Request request = marks.admit(caller, marked);
+    room.check(request);
     if (SinkRequests.passesShutGate(request)
         || (gate.mayDecide() && recovery.wants(caller, request))) {
       serve(caller, request, answer);

@@ -43,6 +43,7 @@ final class CopyLog {
     final Consumer<Set<String>> onStored;
     final StoreCopies.Builder command = StoreCopies.newBuilder();
     int judged;
+    long acceptedBytes;
 
     Batch(String holder, List<Checked> copies, Consumer<Set<String>> onStored) {
       this.holder = holder;
@@ -64,14 +65,20 @@ final class CopyLog {
       if (command.getPolicyVersion() != policyVersion) {
         command.clear().setPolicyVersion(policyVersion);
         judged = 0;
+        acceptedBytes = 0;
       }
       for (; judged < copies.size() && !term.ruleTime().isUp(); judged++) {
         Head head = copies.get(judged).head();
+        long bytes = acceptedBytes + copies.get(judged).copy().getState().size();
+        if (!term.state().room().mayStore(head.getJob(), command.getCopiesCount() + 1L, bytes)) {
+          continue;
+        }
         Routing routing = term.state().routing();
         // Z4: a job that is this zone's already does not enter it.
         if (head.getZone().equals(term.state().name())
             || term.ruleTime().spend(() -> routing.objectionToEntry(head, head.getZone()))
                 == null) {
+          acceptedBytes = bytes;
           command
               .addCopies(copies.get(judged).copy())
               .addKinds(head.getKind())
@@ -119,8 +126,8 @@ final class CopyLog {
   }
 
   /**
-   * Stores the copies that are whole and that the zone's rules allow, and tells the listener their
-   * jobs. The caller bounds what waits.
+   * Stores the copies that are whole, fit and are allowed by the zone's rules, and tells the
+   * listener their jobs. The caller bounds what waits.
    *
    * @param holder as in a CopyRow
    */

@@ -66,9 +66,16 @@ final class CopyReceiver {
                   waitingBytes -= bytes;
                   reply.accept(
                       acknowledging(jobs, stored)
-                          .setProblem(heads.isEmpty() ? "cannot reach the sink" : ""));
+                          .setProblem(problem(heads, stored.size() < jobs.size())));
                   fences.onAnswered(number);
                 }));
+  }
+
+  private String problem(Map<String, SinkJob> heads, boolean leftSomeOut) {
+    if (heads.isEmpty()) {
+      return "cannot reach the sink";
+    }
+    return leftSomeOut && term.state().room().isShortOfDisk() ? "is short of disk" : "";
   }
 
   private CopyAnswer.Builder acknowledging(List<String> jobs, Set<String> stored) {

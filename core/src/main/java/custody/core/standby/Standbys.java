@@ -30,6 +30,7 @@ public final class Standbys {
   private final Reports reports;
   private final Eraser eraser;
   private final CopySweep sweep;
+  private final ReplacedCopies replaced;
   private final LossCheck losses;
   private final Fetcher fetcher;
   private final Giver giver;
@@ -50,6 +51,7 @@ public final class Standbys {
     reports = new Reports(term, neighbours, questions, copier);
     eraser = new Eraser(term, sink, questions, reports);
     sweep = new CopySweep(term, reports, eraser);
+    replaced = new ReplacedCopies(term, eraser);
     losses = new LossCheck(term, choices, questions);
     fetcher = new Fetcher(term, neighbours, questions, log);
     giver = new Giver(term, questions);
@@ -130,9 +132,16 @@ public final class Standbys {
 
   /** The job has a new record, or the sink has answered about it. */
   public void onChanged(ZoneJob job) {
-    if (job.standing() == JobRow.Standing.HELD && hasNote()) {
-      copier.onChanged(job);
+    if (job.standing() == JobRow.Standing.HELD) {
+      replaced.onHeld(job);
+      if (hasNote()) {
+        copier.onChanged(job);
+      }
     }
+  }
+
+  public boolean maySoonFreeDisk() {
+    return replaced.maySoonFreeDisk();
   }
 
   public void onCheckpointed(ZoneJob job) {

@@ -126,7 +126,7 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
         like = Succession.headAfter(null, HashedRecord.parse(bytes));
         byRule = rulings.objectionTo(like);
         if (byRule == null) {
-          byRule = zone.routing().objectionToArrival(like.getZone(), isReclaim(parcel));
+          byRule = zone.routing().lastingObjectionToArrival(like.getZone(), isReclaim(parcel));
         }
       }
       if (parcel.getState().size() >= Store.LEAST_LARGE_BYTES && hasVerdict(bytes)) {
@@ -154,15 +154,15 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
                 : freeCapacity.choose(seal.getJob(), kind, footprint);
       }
       if (refusal == null && worker.isEmpty() && (isPaying || workers.has(kind))) {
+        String unknown = zone.name() + " has yet to hear how much room its workers have";
         if (freeCapacity.areWorthWaitingFor()) {
           freeCapacity.cancel();
-          throw Refused.unavailable(
-              zone.name() + " has yet to hear how much room its workers have");
+          throw Refused.unavailable(unknown);
+        } else if (isPaying && freeCapacity.includeUnsound(kind, footprint)) {
+          refusal = WorkerPool.unsoundMessage(zone.name(), kind);
+        } else {
+          refusal = freeCapacity.areUnknown() ? unknown : WorkerPool.fullMessage(zone.name());
         }
-        refusal =
-            isPaying && freeCapacity.includeUnsound(kind, footprint)
-                ? WorkerPool.unsoundMessage(zone.name(), kind)
-                : WorkerPool.fullMessage(zone.name());
       }
       run.addRefusals(Objects.requireNonNullElse(refusal, "")).addWorkers(worker);
       if (refusal != null) {
@@ -178,12 +178,9 @@ public record Decisions(ZoneState zone, WorkerPool workers) {
   /** The counts are of this job, and of those that the same command admits before it. */
   private @Nullable String lackOfRoom(CustodyRecord seal, Parcel parcel, int jobs, long bytes) {
     ZoneRoom room = zone.room();
-    String lack = room.lackForNew(jobs, bytes);
-    boolean takesNoMoreDisk =
-        lack != null
-            && (parcel.hasAhead() || zone.copies().find(seal.getJob()) != null)
-            && room.mayReplace(bytes);
-    return takesNoMoreDisk ? room.lackForStored(jobs) : lack;
+    return parcel.hasAhead() || room.mayStore(seal.getJob(), jobs, bytes)
+        ? room.lackForStored(jobs)
+        : ZoneRoom.lackOfDisk(zone.name());
   }
 
   private static AbortCause causeOfAbort(Parcel parcel, boolean isByRule) {

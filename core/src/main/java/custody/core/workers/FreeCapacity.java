@@ -65,9 +65,15 @@ public final class FreeCapacity {
     return pool.isUnsettled() || !doubted.isEmpty() || lastMetMs > allAliveMs;
   }
 
+  /** Whether it has yet to learn what its own jobs need, or what its workers have. */
+  public boolean areUnknown() {
+    return pool.isNeedUnknown() || !pool.hasHeardAll();
+  }
+
   /** Whether a sealed job that does not fit should come again. A crash loop's doubt never ends. */
   public boolean areWorthWaitingFor() {
-    return pool.isUnsettled() || (areInDoubt() && !pool.hasCrashLoop());
+    return !pool.hasLongBeenInDoubt()
+        && (pool.isUnsettled() || (areInDoubt() && !pool.hasCrashLoop()));
   }
 
   /** What other zones are told: the room that is offered, for each set of kinds. */

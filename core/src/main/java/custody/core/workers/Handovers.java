@@ -347,7 +347,8 @@ final class Handovers {
     for (int i = 0; i < rows.size(); i++) {
       Head head = rows.get(i).getHead();
       Checkpoint checkpoint = checkpoints.get(i);
-      if (checkpoint.getStep() > 0) {
+      if (checkpoint.getStep() > 0
+          && pool.state.room().mayReplace(checkpoint.getSerializedSize())) {
         commands.add(Stops.storing(head.getJob(), head.getEpoch(), checkpoint));
       }
       // A move may have asked for the job meanwhile, and it names this epoch.

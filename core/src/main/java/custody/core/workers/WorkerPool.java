@@ -62,6 +62,12 @@ public final class WorkerPool {
   /** Two deaths within this time, of workers that were not yet steady, are a crash loop. */
   private static final int CRASH_LOOP_MS = 60_000;
 
+  /** A sealed job runs nowhere, and placing a million jobs takes longer than promise 4 allows. */
+  private static final int LONGEST_DOUBT_FOR_SEALS_MS = 10_000;
+
+  /** A shorter break in the doubt may fall between two tries of a sender. */
+  private static final int LEAST_CERTAINTY_MS = 1000;
+
   final ZoneState state;
   final Host host;
   final Proposals<Applied> proposals;
@@ -90,6 +96,8 @@ public final class WorkerPool {
   private final Set<WorkerLink> dropped = new HashSet<>();
 
   private boolean wasInDoubt;
+  private long doubtBeganMs;
+  private long lastInDoubtMs;
 
   /** When a worker was last dropped, which for all that a new leader knows is as it begins. */
   private long droppedMs;
@@ -108,6 +116,8 @@ public final class WorkerPool {
     this.overdueArrivals = new OverdueArrivals(host);
     this.tickedMs = host.monotonicMs();
     this.droppedMs = tickedMs;
+    this.doubtBeganMs = tickedMs;
+    this.lastInDoubtMs = tickedMs;
     for (WorkerInfo worker : state.workers().all()) {
       WorkerLink link = links.computeIfAbsent(worker.getId(), WorkerLink::new);
       link.silentMs = -GRACE_MS;
@@ -452,6 +462,16 @@ public final class WorkerPool {
       wasInDoubt = !wasInDoubt;
       changes++;
     }
+    if (wasInDoubt) {
+      lastInDoubtMs = nowMs;
+    } else if (nowMs - lastInDoubtMs >= LEAST_CERTAINTY_MS) {
+      doubtBeganMs = nowMs;
+    }
+  }
+
+  /** Whether its room has been in doubt for so long that no sealed job may wait any more. */
+  boolean hasLongBeenInDoubt() {
+    return tickedMs - doubtBeganMs >= LONGEST_DOUBT_FOR_SEALS_MS;
   }
 
   boolean hasCrashLoop() {

@@ -391,7 +391,9 @@ public final class Workers {
   }
 
   private void store(ZoneJob job, JobReport report) {
-    if (checkpointBytes > CHECKPOINT_BYTES_IN_FLIGHT || pool.proposals.isBulkBacklogged()) {
+    if (checkpointBytes > CHECKPOINT_BYTES_IN_FLIGHT
+        || pool.proposals.isBulkBacklogged()
+        || !state.room().mayReplace(report.getSerializedSize())) {
       return;
     }
     Checkpoint proved = Stops.proved(report, job.salt()).build();

@@ -93,10 +93,16 @@ public final class Routing {
 
   /** Why it would not admit a job that they allow, even if it had the job's state. */
   public @Nullable String objectionToArrival(String from, boolean reclaimed) {
+    String objection = lastingObjectionToArrival(from, reclaimed);
+    return objection != null ? objection : zone.room().lackForStored(1);
+  }
+
+  /** The same but for a lack of room, which may pass with no new advert. */
+  public @Nullable String lastingObjectionToArrival(String from, boolean reclaimed) {
     if (reclaimed) {
       return "reclaimed by " + from;
     }
-    return zone.isClosed() ? closedMessage(zone.name()) : zone.room().lackForStored(1);
+    return zone.isClosed() ? closedMessage(zone.name()) : null;
   }
 
   /** Whether that zone's newest known policy refuses the job, so that its state must stay here. */

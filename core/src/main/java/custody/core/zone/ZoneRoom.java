@@ -3,7 +3,7 @@ package custody.core.zone;
 import custody.api.Footprint;
 import custody.api.Limits;
 import custody.api.SpareRoom;
-import custody.core.DiskMargin;
+import custody.core.DiskRoom;
 import custody.core.Host;
 import custody.core.Proposals;
 import java.util.function.LongSupplier;
@@ -21,7 +21,8 @@ public final class ZoneRoom {
 
   private final ZoneState zone;
   private LongSupplier heapBytes = () -> AMPLE;
-  private LongSupplier freeDiskBytes = () -> AMPLE;
+  private LongSupplier diskForNewWork = () -> AMPLE;
+  private LongSupplier diskForUpkeep = () -> AMPLE;
   private LongSupplier unappliedJobs = () -> 0;
 
   ZoneRoom(ZoneState zone) {
@@ -31,7 +32,9 @@ public final class ZoneRoom {
   /** A leader calls this as it takes office. */
   public void measureBy(Host host, Proposals<?> proposals) {
     heapBytes = host::replicaHeapBytes;
-    freeDiskBytes = proposals::freeDiskBytes;
+    var disk = new DiskRoom(host, proposals);
+    diskForNewWork = disk::forNewWork;
+    diskForUpkeep = disk::forUpkeep;
     unappliedJobs = proposals::unappliedJobs;
   }
 
@@ -54,6 +57,15 @@ public final class ZoneRoom {
     return diskBytesOf(jobs, 0) > upkeepBytes() ? lackOfDisk(zone.name()) : null;
   }
 
+  /**
+   * Whether it can store a state of this job, which takes the place of any copy of it. The counts
+   * include the other states of the same command.
+   */
+  public boolean mayStore(String job, long copies, long stateBytes) {
+    return lackForCopies(copies, stateBytes) == null
+        || (mayReplace(stateBytes) && zone.copies().find(job) != null);
+  }
+
   /** Whether it can store states that replace others, whose disk comes free only later. */
   public boolean mayReplace(long stateBytes) {
     return stateBytes <= upkeepBytes();
@@ -66,11 +78,29 @@ public final class ZoneRoom {
 
   /** Whether it may refuse even one new job. */
   public boolean isFull() {
-    return lackForNew(1, Limits.STATE_BYTES) != null;
+    return spareJobs() == 0 || isShortOfDisk();
+  }
+
+  public boolean isShortOfDisk() {
+    return isShortOfDisk(spareDiskBytes());
+  }
+
+  /** Whether less than another margin is left, so that it is worth freeing disk early. */
+  public boolean isGettingShortOfDisk() {
+    return spareDiskBytes() < DiskRoom.MARGIN_BYTES;
+  }
+
+  /** Whether so little may be too little for one job. */
+  public static boolean isShortOfDisk(long spareDiskBytes) {
+    return spareDiskBytes < diskBytesOf(1, Limits.STATE_BYTES);
   }
 
   public SpareRoom describe() {
-    return SpareRoom.newBuilder().setJobs(spareJobs()).setDiskBytes(spareDiskBytes()).build();
+    return SpareRoom.newBuilder()
+        .setJobs(spareJobs())
+        .setDiskBytes(spareDiskBytes())
+        .setReplacementBytes(Math.max(0, upkeepBytes()))
+        .build();
   }
 
   /** What new jobs or copies take of {@link SpareRoom#getDiskBytes}. */
@@ -88,16 +118,12 @@ public final class ZoneRoom {
 
   /** Each job keeps enough for the records of its leaving, and each copy for its takeover. */
   private long spareDiskBytes() {
-    long kept = diskBytesOf(zone.jobs().activeJobs().size() + zone.copies().count(), 0);
-    return Math.max(0, freeDiskBytes() - DiskMargin.FOR_NEW_WORK - kept);
+    long jobs = zone.jobs().activeJobs().size() + zone.copies().count() + comingJobs();
+    return Math.max(0, diskForNewWork.getAsLong() - diskBytesOf(jobs, 0));
   }
 
   private long upkeepBytes() {
-    return freeDiskBytes() - DiskMargin.FOR_UPKEEP;
-  }
-
-  private long freeDiskBytes() {
-    return freeDiskBytes.getAsLong() - diskBytesOf(comingJobs(), 0);
+    return diskForUpkeep.getAsLong() - diskBytesOf(comingJobs(), 0);
   }
 
   /** Every replica would die of more, at every start. They are taken to be like those it has. */

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import custody.core.Committed;
-import custody.core.DiskMargin;
+import custody.core.DiskRoom;
 import custody.core.MemoryStore;
 import custody.core.Proposals;
 import custody.core.ScriptedHost;
@@ -62,7 +62,7 @@ class FullZoneTest {
 
   @Test
   void statesThatAreOnTheirWayToTheLogTakeTheirDisk() {
-    host.freeDiskBytes = DiskMargin.FOR_NEW_WORK + 7 * MIB;
+    host.freeDiskBytes = DiskRoom.MARGIN_BYTES + 7 * MIB;
     CreateJob next = create(2 * MIB).getCreate();
     for (int i = 0; i < 3; i++) {
       zone.routing().checkMayCreate(next);
@@ -75,12 +75,12 @@ class FullZoneTest {
 
   @Test
   void aZoneThatTakesNothingNewStillTakesOverAndStoresCheckpoints() {
-    host.freeDiskBytes = DiskMargin.FOR_NEW_WORK;
+    host.freeDiskBytes = DiskRoom.MARGIN_BYTES;
     assertThat(zone.room().lackForCopies(1, 0)).isNotNull();
     assertThat(zone.room().lackForStored(100_000)).isNull();
     assertThat(zone.room().mayReplace(4 * MIB)).isTrue();
 
-    host.freeDiskBytes = DiskMargin.FOR_UPKEEP;
+    host.freeDiskBytes = DiskRoom.MARGIN_BYTES / 2;
     assertThat(zone.room().lackForStored(1)).isEqualTo(ZoneRoom.lackOfDisk("z1"));
     assertThat(zone.room().mayReplace(1)).isFalse();
   }

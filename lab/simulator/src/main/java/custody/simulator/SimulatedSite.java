@@ -33,6 +33,7 @@ abstract class SimulatedSite<T extends Term> {
 
   final World world;
   final String name;
+  final SimulatedDisk disk = new SimulatedDisk(this);
   private final List<Entry> log = new ArrayList<>();
   private final List<T> deposed = new ArrayList<>();
   private MemoryStore store = new MemoryStore();
@@ -104,6 +105,7 @@ abstract class SimulatedSite<T extends Term> {
 
   void commit(Entry entry, Consumer<Committed> apply) {
     log.add(entry);
+    disk.onCommitted(entry);
     var committed = new Committed(entry);
     beforeApply(committed);
     applying = true;

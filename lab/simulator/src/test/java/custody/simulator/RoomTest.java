@@ -195,6 +195,30 @@ final class RoomTest extends Script {
   }
 
   @Test
+  void aSealedJobGoesBackInTimeIfItsReceiverTakesLongToLearnItsRoom() {
+    replaceWorker(z2, TWENTY_JOBS);
+    network.cut("z1", "z2");
+    Call move = z1.operator.move(JOB, "z2");
+    until(() -> z1.view().countUnsettledTo("z2") == 1);
+    // As with a million jobs, its list is not over for a minute.
+    worker(z2)
+        .setMistake(report ->
+            report.hasInventory()
+                ? report.toBuilder()
+                    .setInventory(report.getInventory().toBuilder().clearComplete())
+                    .build()
+                : report);
+    z2.replaceLeader();
+    network.heal();
+
+    within(15_000, () -> z1.view().countUnsettledTo("z2") == 0);
+
+    assertThat(move.await().getMove().getDetail()).contains("has yet to hear how much room");
+    assertPaysIn(z1);
+    worker(z2).setMistake(report -> report);
+  }
+
+  @Test
   void aRestartedWorkersRoomIsForTheJobsThatItHad() {
     List<String> own = fillZ2WhileZ1HasJobsForIt();
     worker(z2).kill();

@@ -40,6 +40,7 @@ import custody.api.SinkInfo;
 import custody.api.Versions;
 import custody.api.WorkerInfo;
 import custody.api.ZoneInfo;
+import custody.core.zone.ZoneRoom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -225,7 +226,10 @@ public final class Health {
     if (zone.getFull()) {
       problems.add(
           ZONE_FULL.saying(
-              "it is full, and takes no more jobs. Move some out, or give its replicas more heap"));
+              "it is full, and takes no more jobs. Move some out, or give its replicas more %s",
+              zone.hasSpare() && ZoneRoom.isShortOfDisk(zone.getSpare().getDiskBytes())
+                  ? "disk"
+                  : "heap"));
     }
     if (zone.getOutOfPlace() > 0) {
       problems.add(
