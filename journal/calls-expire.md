@@ -13,6 +13,7 @@ A leader begins no change once its caller has stopped waiting.
 Three handlers keep lines of their own, and check as a call leaves the line: creates, instructions and moves.
 
 - Copies that have joined one call keep it alive until the last of them expires.
+- A call also expires when its stream ends. A client that has only dialled again repeats it, and a command that was killed does not.
 - An expired move stays in its line, and is dropped only when it would start. So a caller that repeats with short timeouts keeps its place, and its patience still ends.
 - An expiry is not logged as the move's outcome. If it were, a program with a deadline of 5 s and a patience of two minutes would hear `GAVE_UP` after 5 s.
 - The answer is `DEADLINE_EXCEEDED`, and not a refusal that says "nothing changed". An instruction may have been sent once already.

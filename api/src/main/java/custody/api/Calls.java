@@ -45,7 +45,7 @@ public final class Calls {
     return content.build();
   }
 
-  /** Whether it is an operator's call that may change something. */
+  /** Whether it is an operator's call that may change something. A new call must be listed. */
   public static boolean changes(Request request) {
     return switch (request.getCallCase()) {
       case CREATE_JOB,
@@ -80,7 +80,41 @@ public final class Calls {
       case SET_POLICY -> !request.getSetPolicy().getDryRun();
       case WRITE_OFF -> !request.getWriteOff().getDryRun();
       case FINALIZE -> !request.getFinalize().getDryRun();
-      default -> false;
+      case GET_JOB,
+          LIST_JOBS,
+          LIST_TRANSFERS,
+          GET_POLICY,
+          PREVIEW_DRAIN,
+          GET_DRAIN,
+          WATCH_DRAIN,
+          GET_RECORDS,
+          LIST_RECORDS,
+          GET_CONSISTENCY,
+          GET_ZONE,
+          GET_TAKEOVER_OBSTACLES,
+          PREVIEW_TAKEOVER,
+          REPLAY_COPY,
+          GET_SITES,
+          RESERVE,
+          ADVANCE,
+          WRITE,
+          GET_HEADS,
+          LIST_HEADS,
+          GET_TAKEN_RECORDS,
+          LIST_PAYMENTS,
+          GET_SINK,
+          QUERY_JOB,
+          ADD_INSTRUCTIONS,
+          JOB_HISTORY,
+          READ_JOB,
+          DROP_INSTRUCTION,
+          REPORT_STEPS,
+          LIST_IN_DOUBT,
+          DELIVER,
+          LIST_DELAYED,
+          LIST_ANSWERS,
+          CALL_NOT_SET ->
+          false;
     };
   }
 }

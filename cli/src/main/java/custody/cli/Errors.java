@@ -6,6 +6,7 @@ import custody.client.audit.IncompleteException;
 import custody.core.Refused;
 import custody.drill.DrillException;
 import custody.keys.ChangeException;
+import custody.transport.Changes;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -27,8 +28,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
 public final class Errors {
   private Errors() {}
 
-  static int report(Throwable error) {
-    Failure failure = explain(error);
+  static int report(Throwable error, Changes changes) {
+    Failure failure = explain(error).after(changes);
     System.err.println("custody: " + Text.printableLines(messageOf(failure)));
     if (failure.exitCode() == Exit.BUG) {
       LoggerFactory.getLogger(Errors.class).error("This is a bug in Custody", error);
@@ -92,7 +93,7 @@ public final class Errors {
       case INVALID_ARGUMENT, NOT_FOUND -> new Failure(Exit.BAD_INPUT, message);
       case DEADLINE_EXCEEDED, UNAVAILABLE, RESOURCE_EXHAUSTED, DATA_LOSS ->
           new Failure(Exit.NO_ANSWER, message);
-      default -> new Failure(Exit.FAILED, message);
+      default -> new Failure(Exit.FAILED, message, /* isRefusal= */ true);
     };
   }
 

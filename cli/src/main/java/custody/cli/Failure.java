@@ -1,14 +1,21 @@
 package custody.cli;
 
 import com.google.errorprone.annotations.FormatMethod;
+import custody.transport.Changes;
 
 /** Ends a command with an exit code, and a message that names the cause and the fix. */
 public final class Failure extends RuntimeException {
   private final int exitCode;
+  private final boolean isRefusal;
 
   public Failure(int exitCode, String message) {
+    this(exitCode, message, /* isRefusal= */ exitCode == Exit.BAD_INPUT);
+  }
+
+  Failure(int exitCode, String message, boolean isRefusal) {
     super(message);
     this.exitCode = exitCode;
+    this.isRefusal = isRefusal;
   }
 
   @FormatMethod
@@ -24,7 +31,17 @@ public final class Failure extends RuntimeException {
   /** The same failure, with a line of advice after it. */
   @FormatMethod
   public Failure advising(String format, Object... arguments) {
-    return new Failure(exitCode, getMessage() + "\n" + format.formatted(arguments));
+    return new Failure(exitCode, getMessage() + "\n" + format.formatted(arguments), isRefusal);
+  }
+
+  /** A refusal says that nothing changed, so it cannot end a command that has changed something. */
+  Failure after(Changes changes) {
+    return isRefusal && changes.mayHaveHappened()
+        ? new Failure(
+            Exit.NO_ANSWER,
+            getMessage()
+                + "\nPart of this command may have taken effect. Mend the cause, and run it again")
+        : this;
   }
 
   public int exitCode() {

@@ -34,8 +34,10 @@ import custody.cli.zone.PolicyCommand;
 import custody.cli.zone.StatusCommand;
 import custody.cli.zone.TransfersCommand;
 import custody.cli.zone.ZoneCommand;
+import custody.transport.Changes;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -148,16 +150,17 @@ public final class Main {
     var line = new CommandLine(new Main());
     line.getCommandSpec().version("custody " + Main.class.getPackage().getImplementationVersion());
     commands.forEach(line::addSubcommand);
+    var changes = new Changes();
     return line.setExpandAtFiles(false)
         .setAllowSubcommandsAsOptionParameters(true)
         .setCaseInsensitiveEnumValuesAllowed(true)
-        .setExecutionStrategy(Main::execute)
+        .setExecutionStrategy(parsed -> execute(parsed, changes))
         .setParameterExceptionHandler(Errors::reportUsage)
-        .setExecutionExceptionHandler((error, _, _) -> Errors.report(error));
+        .setExecutionExceptionHandler((error, _, _) -> Errors.report(error, changes));
   }
 
   /** Only the last command runs, so `drain --dry-run cancel` would drop its --dry-run. */
-  private static int execute(ParseResult parsed) {
+  private static int execute(ParseResult parsed, Changes changes) {
     requireDecoded(parsed);
     for (ParseResult outer = parsed; outer.hasSubcommand(); outer = outer.subcommand()) {
       boolean asksForHelp = outer.isUsageHelpRequested() || outer.isVersionHelpRequested();
@@ -168,7 +171,14 @@ public final class Main {
             "put every option and argument after `" + inner.qualifiedName() + "`");
       }
     }
-    return new CommandLine.RunLast().execute(parsed);
+    Supplier<Integer> run = () -> new CommandLine.RunLast().execute(parsed);
+    return isServer(parsed) ? run.get() : changes.during(run);
+  }
+
+  /** Its exit code 2 tells a service manager not to restart it, whatever it has written. */
+  private static boolean isServer(ParseResult parsed) {
+    Object command = parsed.asCommandLineList().getLast().getCommand();
+    return command instanceof ReplicaProcess || command instanceof WorkerCommand;
   }
 
   /** A garbled rule or label would be taken, and would match nothing. */

@@ -168,7 +168,7 @@ public final class Sites {
 
     public void throwIfAny() {
       if (!messages.isEmpty()) {
-        throw new Failure(exitCode, String.join("\n", messages));
+        throw new Failure(exitCode, String.join("\n", messages), exitCode < Exit.NO_ANSWER);
       }
     }
   }

@@ -71,7 +71,7 @@ public final class RepeatedCommands {
         && !arg.originalStringValues().stream().allMatch(path -> path.startsWith("/"));
   }
 
-  private static Result capture(CommandLine parser, String[] args) {
+  static Result capture(CommandLine parser, String[] args) {
     PrintStream realOut = System.out;
     PrintStream realErr = System.err;
     var out = new ByteArrayOutputStream();

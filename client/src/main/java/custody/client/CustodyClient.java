@@ -21,6 +21,7 @@ import custody.api.RetryJobRequest;
 import custody.api.Shards;
 import custody.api.Site;
 import custody.api.VouchRequest;
+import custody.transport.Changes;
 import custody.transport.Credentials;
 import custody.transport.Dialer;
 import custody.transport.Directory;
@@ -68,6 +69,7 @@ public final class CustodyClient implements AutoCloseable {
   private final Mover mover = new Mover(this, locator);
   private final Holders holders = new Holders(this);
   private final SiteNews news = new SiteNews(this, sessions);
+  private final Changes ownersChanges = Changes.current();
   private volatile @Nullable Thread watch;
   private @Nullable Thread newsWatch;
   private boolean closed;
@@ -165,7 +167,10 @@ public final class CustodyClient implements AutoCloseable {
 
   private CompletableFuture<Reply> submit(
       String site, Request request, Duration timeout, boolean waitOutOverload) {
-    return attempt(() -> session(site).submit(request, timeout, waitOutOverload));
+    return Operation.send(
+        request,
+        ownersChanges,
+        () -> attempt(() -> session(site).submit(request, timeout, waitOutOverload)));
   }
 
   /** Ends the upgrade of a zone or of one shard. It needs that site's own operator. */
@@ -358,7 +363,8 @@ public final class CustodyClient implements AutoCloseable {
     }
   }
 
+  /** Runs blocking steps as one {@link Operation}. */
   static <T> CompletableFuture<T> inBackground(Supplier<T> steps) {
-    return CompletableFuture.supplyAsync(steps, Thread::startVirtualThread);
+    return CompletableFuture.supplyAsync(() -> Operation.run(steps), Thread::startVirtualThread);
   }
 }

@@ -27,6 +27,11 @@ public final class CustodyException extends StatusRuntimeException {
     return new CustodyException(code, message, false);
   }
 
+  /** The same failure, with more sentences. */
+  CustodyException adding(String sentences) {
+    return new CustodyException(code(), getMessage() + ". " + sentences, refused);
+  }
+
   public Status.Code code() {
     return getStatus().getCode();
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Iterables;
 import custody.api.Limits;
 import custody.api.SinkJob;
+import custody.api.Texts;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +33,8 @@ final class HeadLookups {
   }
 
   CompletableFuture<SinkJob> read(String job) {
-    if (job.length() > Limits.NAME_CHARS) {
-      // It could make the call too big, and so fail the others.
+    if (!Limits.isName(job) || Texts.hasHalfCharacter(job)) {
+      // No job has such an id, and it could fail the call that it shares with others.
       return CompletableFuture.failedFuture(Locator.unknown(job));
     }
     Lookup lookup = add(job);

@@ -161,24 +161,14 @@ public final class JobClient {
   private List<AcceptedInstruction> deliver(Request request) {
     var watch = Stopwatch.createStarted();
     Supplier<Duration> timeLeft = () -> client.timeout().minus(watch.elapsed());
-    var hasTried = new AtomicBoolean();
     Supplier<Optional<List<AcceptedInstruction>>> attempt =
         () -> {
           String zone = holders.of(job).orElseGet(() -> holderOf(unended()));
-          var accepted = sendAt(zone, request, Comparators.max(timeLeft.get(), holders.patience()));
-          hasTried.set(true);
-          return accepted;
+          return sendAt(zone, request, Comparators.max(timeLeft.get(), holders.patience()));
         };
-    try {
-      return Polling.until(
-              attempt, it -> it.isPresent() || !timeLeft.get().isPositive(), client.timeout())
-          .orElseThrow(this::notRunning);
-    } catch (CustodyException e) {
-      throw e.isRefusal() && hasTried.get()
-          ? CustodyException.unanswered(
-              e.code(), e.getMessage() + ". An earlier try may have reached it")
-          : e;
-    }
+    return Polling.until(
+            attempt, it -> it.isPresent() || !timeLeft.get().isPositive(), client.timeout())
+        .orElseThrow(this::notRunning);
   }
 
   /** Keeps one call open while the zone has the job. A second copy would add to an overload. */

@@ -429,10 +429,10 @@ final class Session implements LeaderStream.Handler<Replies> {
       clock.doubt(now);
     } else if (code == Refusal.Code.RESOURCE_EXHAUSTED) {
       unread.onOverload(call.destination(), now);
-      call.whyRefused = reply.getRefusal().getMessage();
     } else {
       return false;
     }
+    call.whyRefused = reply.getRefusal().getMessage();
     // While another copy may yet take effect, "this changed nothing" would be a lie.
     if (!call.waitOutOverload && !call.hasStrayCopy) {
       return false;

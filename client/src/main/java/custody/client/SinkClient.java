@@ -134,9 +134,10 @@ public final class SinkClient {
     return new Takeover(client, zone, progress);
   }
 
-  /** Tells every shard. After a failure, even a refusal, some may have taken it: repeat it. */
+  /** Tells every shard. After a failure that is no refusal, some may have taken it: repeat it. */
   public CompletableFuture<SetSiteReply> setSite(Site site) {
-    return all(shards(), shard -> shard.setSite(site)).thenApply(List::getFirst);
+    return CustodyClient.inBackground(
+        () -> CustodyClient.await(all(shards(), shard -> shard.setSite(site))).getFirst());
   }
 
   static SinkInfo total(List<SinkInfo> shards) {

@@ -4,6 +4,7 @@ import static custody.client.CustodyClient.await;
 
 import custody.api.OrderTakeoverReply;
 import custody.api.SinkJob;
+import custody.transport.Changes;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.List;
@@ -39,15 +40,22 @@ public final class Takeover {
 
   /** The same, with a reason for each job's lineage. */
   public void order(String reason) {
-    client.sink().shards().stream()
+    var _ = Operation.run(() -> orderAtEveryShard(reason));
+  }
+
+  private List<ShardClient> orderAtEveryShard(String reason) {
+    Changes ofOrder = Changes.current();
+    List<ShardClient> shards = client.sink().shards();
+    shards.stream()
         .gather(
             Gatherers.mapConcurrent(
-                client.sink().shards().size(), shard -> tryOrder(shard, reason)))
+                shards.size(), shard -> ofOrder.during(() -> tryOrder(shard, reason))))
         .flatMap(Optional::stream)
         .toList()
         .forEach(failure -> {
           throw failure;
         });
+    return shards;
   }
 
   /** The jobs that the zone still holds, or that are on their way to or from it. */

@@ -15,6 +15,7 @@ import custody.api.WriteOffReply;
 import custody.api.WriteOffReply.Stage;
 import custody.api.WriteOffRequest;
 import custody.api.ZoneInfo;
+import custody.transport.Changes;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.Collection;
@@ -119,23 +120,20 @@ public final class WriteOff {
 
   private <T> T sayingWhatIsDone(Supplier<T> steps) {
     try {
-      return steps.get();
+      return Operation.run(steps);
     } catch (CustodyException e) {
       down.clear();
-      if (declared.isEmpty() && e.isRefusal()) {
-        throw CustodyException.refused(
-            e.code(), e.getMessage() + ". Nothing was changed. " + WARNING);
-      }
       String done =
           declared.isEmpty()
               ? "No shard is known to have declared " + zone + " lost"
               : zone + " is declared lost at " + String.join(", ", declared);
-      throw CustodyException.unanswered(e.code(), String.join(". ", e.getMessage(), done, WARNING));
+      throw e.adding((e.isRefusal() ? "Nothing was changed" : done) + ". " + WARNING);
     }
   }
 
   private Map<String, SinkInfo> readShards() {
     var infos = new LinkedHashMap<String, SinkInfo>();
+    declared.forEach(_ -> Changes.current().add());
     ask(
         client.directory().shards().sites(),
         ShardClient::info,
@@ -146,6 +144,7 @@ public final class WriteOff {
               .forEach(list -> added.put(name, list.getAdded()));
           if (stageIn(info, zone) != Stage.IN_SERVICE) {
             declared.add(name);
+            Changes.current().add(); // This goes on with an earlier attempt.
           }
         });
     return infos;

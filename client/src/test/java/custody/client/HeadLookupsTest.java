@@ -75,11 +75,13 @@ class HeadLookupsTest {
 
   @Test
   void anIdThatNoJobCanHaveIsKeptOutOfTheCalls() {
-    var read = lookups.read("j".repeat(Limits.NAME_CHARS + 1));
+    for (String id : List.of("j".repeat(Limits.NAME_CHARS + 1), "till-\uD83D", "", "a\n")) {
+      var read = lookups.read(id);
 
-    assertThat(calls).isEmpty();
-    assertThatThrownBy(() -> await(read))
-        .isInstanceOfSatisfying(
-            CustodyException.class, e -> assertThat(e.code()).isEqualTo(Status.Code.NOT_FOUND));
+      assertThat(calls).isEmpty();
+      assertThatThrownBy(() -> await(read))
+          .isInstanceOfSatisfying(
+              CustodyException.class, e -> assertThat(e.code()).isEqualTo(Status.Code.NOT_FOUND));
+    }
   }
 }

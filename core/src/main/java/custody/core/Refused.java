@@ -48,11 +48,14 @@ public final class Refused extends RuntimeException {
     return new Refused(Refusal.Code.RESOURCE_EXHAUSTED, message);
   }
 
-  /** Alone among these, it leaves open what an earlier step of the call has changed. */
   public static Refused expired() {
-    return new Refused(
-        Refusal.Code.DEADLINE_EXCEEDED,
+    return inDoubt(
         "the call's time was up, so the leader went no further with it; it is safe to repeat");
+  }
+
+  /** Alone among these, it leaves open what an earlier step or copy of the call has changed. */
+  public static Refused inDoubt(String message) {
+    return new Refused(Refusal.Code.DEADLINE_EXCEEDED, message);
   }
 
   public String reason() {

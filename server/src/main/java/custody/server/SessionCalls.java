@@ -36,6 +36,7 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
   private @Nullable Doubt doubt;
   private int waitingBytes;
   private long unanswered;
+  private boolean isClosed;
   private Runnable onAllAnswered = () -> {};
 
   SessionCalls(Caller caller, Origin origin, LeaderTerm leaderTerm, Consumer<Replies> stream) {
@@ -90,12 +91,22 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
         leaderTerm.onRequest(
             caller,
             request,
-            () -> expiresMs != 0 && clockMs() >= expiresMs,
+            () -> hasExpired(expiresMs),
             leaderTerm.answeredCalls().watch(request, from, replies));
       } else {
         accept(Reply.newBuilder().setRefusal(Calls.ASK_AGAIN).setId(request.getId()).build());
       }
     }
+  }
+
+  /** Nobody can hear an answer on a closed stream. A caller that still wants one sends a repeat. */
+  private boolean hasExpired(long expiresMs) {
+    return isClosed || (expiresMs != 0 && clockMs() >= expiresMs);
+  }
+
+  @Override
+  public void onClosed() {
+    isClosed = true;
   }
 
   private long clockMs() {

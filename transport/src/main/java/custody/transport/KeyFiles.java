@@ -72,6 +72,7 @@ public final class KeyFiles {
       Path draft = draft(file, text, "rw-------");
       try {
         Files.createLink(file, draft);
+        Changes.current().add();
       } finally {
         Files.delete(draft);
       }
@@ -85,7 +86,12 @@ public final class KeyFiles {
 
   public static void rename(Path file, Path to) {
     try {
+      boolean isSame =
+          Files.isRegularFile(to) && Files.isReadable(to) && Files.mismatch(file, to) < 0;
       Files.move(file, to, ATOMIC_MOVE);
+      if (!isSame) {
+        Changes.current().add();
+      }
       sync(parentOf(to));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + to + ": " + e, e);

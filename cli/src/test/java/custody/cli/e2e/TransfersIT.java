@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.Caller;
 import custody.api.JobInfo;
+import custody.api.TransferInfo;
 import custody.cli.local.PaymentCheck;
 import custody.client.CustodyClient;
 import custody.drill.ClusterPlan;
@@ -108,6 +109,22 @@ class TransfersIT {
     processes.awaitReady();
     eventually(() -> custody.ok("job", "show", "stuck").says("z01", "running"));
     custody.ok("transfers").says("No unsettled");
+  }
+
+  @Test
+  void aMoveThatIsStillWaitingWhenItsCommandIsKilledDoesNotBegin() {
+    custody.ok("job", "create", "stays", "--zone", "z01");
+    List<Fault> cut = cut();
+    eventually(() -> assertThat(await(client.zone("z01").info()).getLinks(0).getSilent()).isTrue());
+    try (var _ = custody.start("move", "stays", "--to", "z02", "--timeout", "5m")) {
+      eventually(() ->
+          assertThat(client.zone("z01").transfers("z02")).anyMatch(TransferInfo::getUnsealed));
+    }
+
+    cut.forEach(Fault::heal);
+
+    eventually(() -> assertThat(client.zone("z01").transfers("z02")).isEmpty());
+    assertThat(await(client.zone("z01").job("stays")).getEpoch()).isEqualTo(1);
   }
 
   /** The list of transfers also has moves that still wait. */

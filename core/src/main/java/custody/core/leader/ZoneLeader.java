@@ -147,6 +147,7 @@ public final class ZoneLeader implements Leader {
     rotations = new Rotations(term, sink);
     peersRotations = new PeersRotations(term, neighbours);
     retiredCopies = new RetiredCopies(term);
+    sends = new SendHandler(term, sink, workers);
     var zoneStatus =
         new ZoneStatus(
             term,
@@ -157,10 +158,10 @@ public final class ZoneLeader implements Leader {
             writeOffs,
             standbys.protection(),
             recoveries,
+            sends,
             this::withProgress);
     queries = new Queries(state, host, term.barriers(), zoneStatus);
     senders = new SenderHandler(term, sink.shards());
-    sends = new SendHandler(term, sink, workers);
     histories = new HistoryHandler(term, sink);
     jobQueries = new QueryHandler(term, sink, workers);
     peerCalls = new PeerCallHandler(term, sink, restores, queries, arrivals, aheadIntake, standbys);

@@ -1,5 +1,7 @@
 package custody.core.live;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import custody.api.AddInstructionsReply;
 import custody.api.AddInstructionsRequest;
 import custody.api.AddInstructionsRequest.Addition;
@@ -33,15 +35,39 @@ public final class SendHandler {
   private static final int CALL_BYTES = 256 << 10;
 
   /** Compared by identity, since two callers may send the same. */
-  private static final class Sending {
+  private final class Sending {
     final Addition addition;
     final List<String> keys;
     final Answer answer;
+
+    /** How many have left for the sink with no word that they did nothing. */
+    int copies;
 
     Sending(Addition addition, List<String> keys, Answer answer) {
       this.addition = addition;
       this.keys = keys;
       this.answer = answer;
+    }
+
+    /** Every answer goes through here. Only an acceptance speaks for the copies that are left. */
+    void end(Reply.Builder reply) {
+      sent.remove(addition.getJob(), this);
+      if (copies == 0 || reply.getSendToJob().getAcceptedCount() > 0) {
+        answer.send(reply);
+      } else {
+        String why = reply.hasRefusal() ? " (" + reply.getRefusal().getMessage() + ")" : "";
+        answer.send(
+            Refused.inDoubt(
+                    "the sink may have accepted these instructions, but its answer was lost%s; send them again with the same keys, or see `custody job history`"
+                        .formatted(why))
+                .reply());
+      }
+    }
+
+    /** Takes the sink's answer to the newest copy. */
+    void onAnswered(Reply.Builder reply) {
+      copies--;
+      end(reply);
     }
   }
 
@@ -49,6 +75,9 @@ public final class SendHandler {
   private final SinkLinks sink;
   private final Workers workers;
   private final List<Outbox<Sending, Request, SinkLink.Said>> outboxes;
+
+  /** By job, those that have left for the sink and have no answer yet. */
+  private final SetMultimap<String, Sending> sent = HashMultimap.create();
 
   /** By shard, so that a dead one holds up only its own jobs. */
   private final Allowance<Integer> open = new Allowance<>(96 << 20, "instructions are being sent");
@@ -107,6 +136,20 @@ public final class SendHandler {
     Inputs.atMost("the call", bytes, Limits.BATCH_INSTRUCTION_BYTES, "bytes of instructions");
   }
 
+  /**
+   * Why a change of the job may still act though its caller has given up, or "". An earlier leader
+   * may have sent one, so a silent shard is reason enough.
+   */
+  public String lateChange(String job) {
+    if (!sink.of(job).isReachable()) {
+      return "%s does not hear the sink, so a change of this job that timed out may still arrive there"
+          .formatted(term.state().name());
+    }
+    return sent.get(job).stream().anyMatch(it -> it.answer.hasExpired())
+        ? "an instruction whose caller has given up is on its way to the sink, and may still be accepted"
+        : "";
+  }
+
   /** Takes the sink's reminder of jobs that have not stepped since they were woken. */
   public void onStillWoken(List<String> jobs) {
     jobs.forEach(job -> workers.wake(Wake.newBuilder().setJob(job)));
@@ -129,8 +172,10 @@ public final class SendHandler {
     while (!line.isEmpty() && bytes < CALL_BYTES && batch.size() < Limits.PAGE_ITEMS) {
       Sending next = line.removeFirst();
       if (next.answer.hasExpired()) {
-        next.answer.send(Refused.expired().reply());
+        next.end(Refused.expired().reply());
       } else {
+        next.copies++;
+        sent.put(next.addition.getJob(), next);
         batch.add(next);
         call.addAdditions(next.addition);
         bytes += next.addition.getSerializedSize();
@@ -150,7 +195,7 @@ public final class SendHandler {
 
   private void onReply(List<Sending> batch, Reply reply) {
     if (reply.hasRefusal()) {
-      batch.forEach(it -> it.answer.send(Reply.newBuilder().setRefusal(reply.getRefusal())));
+      batch.forEach(it -> it.onAnswered(Reply.newBuilder().setRefusal(reply.getRefusal())));
       return;
     }
     AddInstructionsReply said = reply.getAddInstructions();
@@ -179,7 +224,7 @@ public final class SendHandler {
       Sending sending = batch.get(i);
       Added added = results.get(i);
       String job = sending.addition.getJob();
-      sending.answer.send(
+      sending.onAnswered(
           switch (added.getResult()) {
             case ENDED ->
                 Refused.notNow(job + " has ended, so it takes no more instructions").reply();

@@ -4,6 +4,7 @@ import static custody.api.MoveReply.Outcome.DONE;
 import static custody.api.MoveReply.Outcome.GAVE_UP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import custody.api.Caller;
 import custody.api.Calls;
@@ -13,6 +14,7 @@ import custody.api.RecordType;
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.SendToJobRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -89,11 +91,60 @@ class ExpiredCallsTest extends Script {
   }
 
   @Test
-  void anInstructionThatWaitedForTheSinkIsNotAccepted() {
+  void anInstructionThatMayStillReachTheSinkIsShownAsItsJobsProblem() {
+    createCard();
+    Network.Tap held = network.hold(it -> it.body() instanceof Request r && r.hasAddInstructions());
+    Call late = z1.operator.live().send("card", List.of("late"));
+    world.time.runFor(100);
+    assertThat(problemOfCard()).isEmpty();
+
+    late.giveUp();
+
+    assertThat(held.packets()).isNotEmpty();
+    assertThat(problemOfCard()).contains("may still be accepted");
+    cutZ1FromTheSink();
+    z1.replaceLeader();
+    seconds(5);
+    assertThat(problemOfCard()).contains("may still arrive");
+    healAndWait();
+    assertThat(problemOfCard()).isEmpty();
+  }
+
+  @Test
+  void anInstructionWhoseFirstAnswerWasLostIsNotRefused() {
+    createCard();
+    Network.Tap lost = network.hold(it -> it.body() instanceof Reply r && r.hasAddInstructions());
+    var send = SendToJobRequest.newBuilder().setJob("card");
+    send.addInstructionsBuilder().setKey("once").setBody(ByteString.copyFromUtf8("once"));
+    var replies = new ArrayList<Reply>();
+    z1.call(
+        Call.CLIENT,
+        new Caller("z1", Caller.Role.OPERATOR, "ada"),
+        Request.newBuilder().setSendToJob(send).build(),
+        replies::add);
+    until(() -> !lost.packets().isEmpty());
+    z1.operator.retire("card").await();
+
+    lost.remove();
+
+    until(() -> !replies.isEmpty());
+    assertThat(replies.getFirst().getRefusal().getCode()).isEqualTo(Refusal.Code.DEADLINE_EXCEEDED);
+  }
+
+  private String problemOfCard() {
+    return z1.operator.getJob("card").await().getGetJob().getProblem();
+  }
+
+  private void createCard() {
     world.sinks.getFirst().setUpOffsiteLog();
     world.sinks.getFirst().replaceLeader();
     z1.operator.createLive("card", "eu", 1000).await();
     awaitPayment("card");
+  }
+
+  @Test
+  void anInstructionThatWaitedForTheSinkIsNotAccepted() {
+    createCard();
     cutZ1FromTheSink();
     Network.Tap sent =
         network.record(it -> it.body() instanceof Request r && r.hasAddInstructions());

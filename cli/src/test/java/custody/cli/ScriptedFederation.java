@@ -1,0 +1,157 @@
+package custody.cli;
+
+import custody.api.Calls;
+import custody.api.JobInfo;
+import custody.api.RecordType;
+import custody.api.Replies;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.Requests;
+import custody.api.SessionGrpc;
+import custody.api.Site;
+import custody.cli.e2e.Result;
+import custody.client.CustodyClient;
+import custody.keys.SiteKeys;
+import custody.loopback.Loopback;
+import custody.transport.Credentials;
+import custody.transport.Directory;
+import custody.transport.FederationFile;
+import custody.transport.Listener;
+import custody.transport.Route;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Two zones and two shards over real TLS, whose answers a test gives. */
+final class ScriptedFederation implements AutoCloseable {
+  static final List<String> SITES = List.of("z01", "z02", "sink-1-of-2", "sink-2-of-2");
+
+  /** As an answer, it ends the stream instead, so that the client dials and asks again. */
+  static final Reply LOST = Reply.newBuilder().setId(-1).build();
+
+  interface Script {
+    /** Null leaves the request unanswered. */
+    @Nullable Reply answer(String site, Request request);
+  }
+
+  final Path home;
+  final Directory directory;
+  volatile Script script = this::calmAnswer;
+
+  private final List<Listener> listeners = new ArrayList<>();
+
+  ScriptedFederation(Path home) throws IOException {
+    this.home = home;
+    var sites = new ArrayList<Site>();
+    for (String name : SITES) {
+      sites.add(SiteKeys.create(home.resolve(name), name, List.of(Loopback.freeAddress())));
+    }
+    FederationFile.write(home.resolve("federation.json"), FederationFile.of(sites));
+    directory = new Directory(FederationFile.of(sites));
+    for (Site site : sites) {
+      listeners.add(
+          Listener.start(
+              site.getReplicas(0).getAddress(),
+              Credentials.load(home.resolve(site.getName()).resolve("replica-1")),
+              directory,
+              List.of(new Service(site.getName()).bindService())));
+    }
+  }
+
+  /** z01 runs every job that is asked for. Any other reply is as empty as it can be. */
+  Reply calmAnswer(String site, Request request) {
+    var reply = Reply.newBuilder();
+    var field =
+        Calls.replyField(
+            Request.getDescriptor().findFieldByNumber(request.getCallCase().getNumber()));
+    reply.setField(field, reply.newBuilderForField(field).build());
+    switch (request.getCallCase()) {
+      case GET_HEADS -> {
+        reply.getGetHeadsBuilder().setGuarded(true);
+        for (String job : request.getGetHeads().getJobsList()) {
+          var head = reply.getGetHeadsBuilder().addJobsBuilder().setJob(job).getHeadBuilder();
+          head.setJob(job).setType(RecordType.CREATE).setZone("z01").setEpoch(1).setKind("loan");
+        }
+      }
+      case LIST_HEADS -> reply.getListHeadsBuilder().setGuarded(true);
+      case LIST_PAYMENTS -> reply.getListPaymentsBuilder().setLastSequence(0);
+      case GET_JOB -> {
+        var job =
+            reply
+                .getGetJobBuilder()
+                .setJob(request.getGetJob().getJob())
+                .setZone(site)
+                .setKind("loan");
+        job.setStatus(site.equals("z01") ? JobInfo.Status.RUNNING : JobInfo.Status.DEPARTED);
+        job.setEpoch(site.equals("z01") ? 1 : 0);
+      }
+      case GET_SINK -> reply.getGetSinkBuilder().setFederation(directory.federation());
+      case GET_ZONE -> reply.getGetZoneBuilder().setSite(Sites.site(directory, site));
+      default -> {}
+    }
+    return reply.build();
+  }
+
+  CustodyClient client(Duration timeout) {
+    var operators = SITES.stream().map(it -> Credentials.load(home.resolve(it + "/operator")));
+    return new CustodyClient(directory, operators.toList(), _ -> Route.DIRECT, timeout);
+  }
+
+  /** Runs a command in this JVM. Its words are separated by spaces. */
+  Result run(String command) {
+    String[] args =
+        Stream.concat(Stream.of(command.split(" ")), Stream.of("--home=" + home))
+            .toArray(String[]::new);
+    return RepeatedCommands.capture(Main.withEveryCommand(), args);
+  }
+
+  @Override
+  public void close() {
+    listeners.forEach(Listener::close);
+  }
+
+  private final class Service extends SessionGrpc.SessionImplBase {
+    private final String site;
+
+    Service(String site) {
+      this.site = site;
+    }
+
+    @Override
+    public StreamObserver<Requests> open(StreamObserver<Replies> caller) {
+      Script played = script;
+      caller.onNext(Replies.getDefaultInstance());
+      return new StreamObserver<>() {
+        private boolean hasEnded;
+
+        @Override
+        public void onNext(Requests batch) {
+          for (Request request : batch.getRequestsList()) {
+            Reply reply = hasEnded ? null : played.answer(site, request);
+            if (LOST.equals(reply)) {
+              hasEnded = true;
+              caller.onError(Status.UNAVAILABLE.asException());
+            } else if (reply != null) {
+              caller.onNext(
+                  Replies.newBuilder()
+                      .addReplies(reply.toBuilder().setId(request.getId()))
+                      .build());
+            }
+          }
+        }
+
+        @Override
+        public void onError(Throwable gone) {}
+
+        @Override
+        public void onCompleted() {}
+      };
+    }
+  }
+}
