@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** J4: the rules for versions that workers, zones and the sink share. */
 public final class Versions {
@@ -73,15 +74,32 @@ public final class Versions {
 
   private static boolean match(Code one, Code other) {
     return one.getVersion() == other.getVersion()
-        && (one.equals(other)
+        && (one.getFingerprint().equals(other.getFingerprint())
             || one.getFingerprint().isEmpty()
-            || other.getFingerprint().isEmpty());
+            || other.getFingerprint().isEmpty()
+            || formerly(one).equals(other)
+            || formerly(other).equals(one));
+  }
+
+  /** The build as 0.5.0 knows it. */
+  public static Code formerly(Code build) {
+    return build.getFormerFingerprint().isEmpty()
+        ? build
+        : build.toBuilder()
+            .setFingerprint(build.getFormerFingerprint())
+            .clearFormerFingerprint()
+            .build();
+  }
+
+  public static List<Code> formerly(List<Code> builds) {
+    return builds.stream().map(Versions::formerly).toList();
   }
 
   public static boolean isValid(Code code) {
     return Limits.isName(code.getKind())
         && code.getVersion() >= FIRST
         && code.getVersion() <= HIGHEST
-        && (code.getFingerprint().isEmpty() || Limits.isName(code.getFingerprint()));
+        && Stream.of(code.getFingerprint(), code.getFormerFingerprint())
+            .allMatch(it -> it.isEmpty() || Limits.isName(it));
   }
 }

@@ -1,27 +1,24 @@
 package custody.client.worker;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import custody.api.Limits;
 import custody.api.Versions;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.function.Supplier;
-import java.util.jar.JarFile;
 import java.util.stream.Stream;
 
 /** Finds the kinds of job that a worker can run. */
 public final class Jobs {
-  private static final String SERVICE_FILE = "META-INF/services/" + Job.class.getName();
+  static final String SERVICE_FILE = "META-INF/services/" + Job.class.getName();
 
   private Jobs() {}
 
@@ -29,7 +26,8 @@ public final class Jobs {
    * Loads every {@link Job} that the class path or one of the jars declares as a service. Some jars
    * may be the others' libraries. They are searched in order, before the class path. If several
    * declare jobs, each of those looks in its own first, and then in the libraries. If two jars have
-   * the same version of a job, the first one's is used.
+   * the same version of a job, the first one's is used. Each jar is read once, so a later change of
+   * its file changes nothing.
    *
    * @throws IllegalArgumentException if a jar is unreadable, two disagree on a class, or the jars
    *     add no working job
@@ -38,39 +36,12 @@ public final class Jobs {
     if (jars.isEmpty()) {
       return providers(Job.class.getClassLoader()).stream().map(Jobs::make).toList();
     }
-    var declared = new LinkedHashMap<Path, List<String>>();
-    JarClasses classes = JarClasses.ofCode();
-    for (Path jar : jars) {
-      try (var file = new JarFile(jar.toFile())) {
-        List<String> own = file.getEntry(SERVICE_FILE) == null ? null : declaredIn(file);
-        // A jar that declares an earlier one's job has another version of it, and its own classes.
-        if (own == null
-            || declared.values().stream().allMatch(it -> Collections.disjoint(it, own))) {
-          classes.add(file);
-        }
-        if (own != null) {
-          declared.put(jar, own);
-        }
-      } catch (IOException e) {
-        throw unreadable(jar, e);
-      }
-    }
-    if (declared.isEmpty()) {
-      throw new IllegalArgumentException(
-          "no job is declared in %s: list your Job classes in its %s"
-              .formatted(jars, SERVICE_FILE));
-    }
-    List<Path> libraries = jars.stream().filter(jar -> !declared.containsKey(jar)).toList();
-    // With several jars of jobs, nothing says whose a library is.
-    checkAgree(
-        libraries, declared.size() > 1 ? JarClasses.ofCodeAndResources() : JarClasses.ofCode());
+    var given = new GivenJars(jars);
+    Map<JarCopy, List<String>> declared = given.declared;
     var loaded = new LinkedHashMap<String, Loaded>();
     declared.forEach((jar, own) -> {
-      List<Path> order = declared.size() == 1 ? jars : ownFirst(jar, libraries, jars);
-      String fingerprint =
-          BuildFingerprints.of(Stream.concat(Stream.of(jar), libraries.stream()).toList());
       var found = new LinkedHashMap<String, Loaded>();
-      for (ServiceLoader.Provider<Job> provider : providers(new JobLoader(order, fingerprint))) {
+      for (ServiceLoader.Provider<Job> provider : providers(new JobLoader(given.pathOf(jar)))) {
         String name = provider.type().getName();
         if (own.contains(name) || declared.values().stream().noneMatch(it -> it.contains(name))) {
           Job job = make(provider);
@@ -81,14 +52,14 @@ public final class Jobs {
         found.keySet().stream()
             .flatMap(key -> Stream.ofNullable(loaded.get(key)))
             .filter(it -> own.contains(it.className()))
-            .forEach(earlier -> checkAgree(List.of(earlier.jar(), jar), JarClasses.ofCode()));
+            .forEach(earlier -> given.checkAgree(List.of(earlier.jar(), jar), JarClasses.ofCode()));
       }
       found.forEach(loaded::putIfAbsent);
     });
     return loaded.values().stream().map(Loaded::job).toList();
   }
 
-  private record Loaded(Job job, Path jar) {
+  private record Loaded(Job job, JarCopy jar) {
     String className() {
       return job.getClass().getName();
     }
@@ -101,41 +72,6 @@ public final class Jobs {
               .toList();
       return !versions.isEmpty() && !versions.contains(job.version());
     }
-  }
-
-  /** A library that is named before the jar may be meant to override it, or to serve another. */
-  private static List<Path> ownFirst(Path jar, List<Path> libraries, List<Path> jars) {
-    for (Path earlier : jars.subList(0, jars.indexOf(jar))) {
-      if (libraries.contains(earlier)) {
-        checkAgree(List.of(earlier, jar), JarClasses.ofCodeAndResources());
-      }
-    }
-    return Stream.of(List.of(jar), libraries, jars).flatMap(List::stream).distinct().toList();
-  }
-
-  private static List<String> declaredIn(JarFile jar) throws IOException {
-    try (var in = jar.getInputStream(jar.getEntry(SERVICE_FILE))) {
-      return new String(in.readAllBytes(), UTF_8)
-          .lines()
-          .map(line -> line.replaceFirst("#.*", "").strip())
-          .filter(line -> !line.isEmpty())
-          .toList();
-    }
-  }
-
-  private static void checkAgree(List<Path> libraries, JarClasses entries) {
-    for (Path jar : libraries) {
-      try {
-        entries.addWithItsLibraries(jar);
-      } catch (IOException e) {
-        throw unreadable(jar, e);
-      }
-    }
-  }
-
-  static IllegalArgumentException unreadable(Path jar, IOException e) {
-    return new IllegalArgumentException(
-        "cannot read %s as a jar (%s): give the path of a built jar".formatted(jar, e), e);
   }
 
   private static List<ServiceLoader.Provider<Job>> providers(ClassLoader loader) {

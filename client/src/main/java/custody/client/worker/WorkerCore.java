@@ -11,6 +11,7 @@ import custody.api.Replies;
 import custody.api.Reply;
 import custody.api.Requests;
 import custody.api.Shards;
+import custody.api.Versions;
 import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
 import java.util.ArrayList;
@@ -85,13 +86,14 @@ public final class WorkerCore {
    * Describes one version of a kind. Call it before any order. A kind that is not described has
    * only version 1, and is not live.
    */
-  public void addCode(Job job, String fingerprint) {
+  public void addCode(Job job, Fingerprints fingerprints) {
     runs.versionsOf(job.kind()).add(job);
     code.add(
         Code.newBuilder()
             .setKind(job.kind())
             .setVersion(job.version())
-            .setFingerprint(fingerprint)
+            .setFingerprint(fingerprints.present())
+            .setFormerFingerprint(fingerprints.former())
             .build());
   }
 
@@ -272,6 +274,7 @@ public final class WorkerCore {
 
   private Inventory.Builder inventory(long nowMs) {
     WorkerStatus status = status(nowMs);
+    List<Code> formerCode = Versions.formerly(code);
     return runs.describeKinds(Inventory.newBuilder(), nowMs)
         .setRoomBytes(status.roomBytes())
         .setUsedBytes(status.usedBytes())
@@ -289,7 +292,8 @@ public final class WorkerCore {
         .addAllSinkAuthorities(sinkAuthorities)
         .putAllSiteVersions(siteVersions)
         .addAllKinds(kinds)
-        .addAllCode(code)
+        .addAllCode(formerCode)
+        .addAllBuilds(code.equals(formerCode) ? List.of() : code)
         .addAllMarks(marks())
         .addAllReportedRecoveries(stepReports.stream().map(StepReport::reported).toList())
         .setTerm(term)

@@ -94,7 +94,7 @@ final class WorkerLoop {
   WorkerLoop(String id, Table<String, Integer, Job> jobs, Dialer dialer, WorkerConfig config) {
     this.core =
         new WorkerCore(id, jobs.rowKeySet(), dialer.directory().shards(), config.roomBytes());
-    jobs.values().forEach(job -> core.addCode(job, BuildFingerprints.of(job)));
+    jobs.values().forEach(job -> core.addCode(job, Fingerprints.of(job)));
     this.jobs = jobs;
     this.queries = new QueryRunner(config.stepTimeout(), this::wake, it -> onComputed(it, nowMs()));
     this.status = core.status(0);

@@ -49,7 +49,7 @@ class JarVersionsTest {
   }
 
   private static String fingerprint(Path jar) {
-    return BuildFingerprints.of(Jobs.load(List.of(jar)).getFirst());
+    return Fingerprints.of(Jobs.load(List.of(jar)).getFirst()).present();
   }
 
   /** Each has a manifest of its own. */

@@ -2,12 +2,14 @@ package custody.core.leader;
 
 import custody.api.Advert;
 import custody.api.Caller;
+import custody.api.Code;
 import custody.api.GetConsistencyRequest;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
 import custody.api.Ping;
 import custody.api.Pong;
 import custody.api.Request;
+import custody.api.Versions;
 import custody.core.Answer;
 import custody.core.Refused;
 import custody.core.moves.AheadIntake;
@@ -20,6 +22,7 @@ import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
 import custody.core.workers.FreeCapacity;
 import custody.core.zone.Restoration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -133,6 +136,8 @@ final class PeerCallHandler {
     FreeCapacity freeCapacity = term.pool().freeCapacity();
     // A leader of 0.4.1 lacks this field, and sends a job each second for as long as one is wanted.
     boolean countsCanaries = listener.ping().getRosterVersion() > 0;
+    List<Code> builds = term.state().workers().code().all();
+    List<Code> code = Versions.formerly(builds);
     var pong =
         Pong.newBuilder()
             .setSentMs(listener.ping().getSentMs())
@@ -147,7 +152,8 @@ final class PeerCallHandler {
             .setRestored(term.state().restoration().isRestored())
             .setCongested(sink.isCongested())
             .setCannotSign(term.certifier().isStuck())
-            .addAllCode(term.state().workers().code().all())
+            .addAllCode(code)
+            .addAllBuilds(builds.equals(code) ? List.of() : builds)
             .putAllKindsUnpayable(term.pool().unpayableKinds())
             .putAllSoundRoom(freeCapacity.soundRoom())
             .addAllKindsToTest(freeCapacity.kindsToTest(countsCanaries))

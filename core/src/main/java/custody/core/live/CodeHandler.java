@@ -23,9 +23,13 @@ public record CodeHandler(Term term) {
       throw Refused.overloaded("commands are waiting");
     }
     List<Code> before = accepted();
+    SetCodeRequest.Builder change = request.toBuilder();
+    if (!term.state().format().has(Feature.PINNED_BUILDS)) {
+      change.setCode(Versions.formerly(request.getCode()));
+    }
     term.proposals()
         .submit(
-            Command.newBuilder().setSetCode(request),
+            Command.newBuilder().setSetCode(change),
             applied -> {
               var reply = SetCodeReply.newBuilder().setChanged(!accepted().equals(before));
               if (reply.getChanged()) {

@@ -50,7 +50,7 @@ public final class PeerRoom {
   void onHeard(Pong pong) {
     rooms = pong.getRoomsList();
     spare = pong.hasSpare() ? pong.getSpare() : UNSAID;
-    code = pong.getCodeList();
+    code = pong.getBuildsCount() > 0 ? pong.getBuildsList() : pong.getCodeList();
     inDoubt = pong.getRoomInDoubt();
     cannotSign = pong.getCannotSign();
     congested = pong.getCongested();

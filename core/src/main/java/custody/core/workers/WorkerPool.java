@@ -392,6 +392,8 @@ public final class WorkerPool {
         || inventory.getSinkAuthoritiesCount() > Shards.MOST
         || inventory.getCodeCount() > MAX_KINDS
         || !inventory.getCodeList().stream().allMatch(Versions::isValid)
+        || inventory.getBuildsCount() > MAX_KINDS
+        || !inventory.getBuildsList().stream().allMatch(Versions::isValid)
         || !inventory.getKindsList().stream().allMatch(Limits::isName)
         || (links.size() >= MAX_WORKERS && !links.containsKey(id))) {
       return null;
@@ -402,9 +404,10 @@ public final class WorkerPool {
     unsettled |= inventory.getComplete();
     isNeedUnknown |= inventory.getComplete() && isLive(worker);
     WorkerInfo logged = state.workers().get(id);
-    List<Code> code =
-        state.format().has(Feature.CODE_VERSIONS) ? inventory.getCodeList() : List.of();
-    if (!worker.leaving && !(isLive(worker) && logged.getCodeList().equals(code))) {
+    List<Code> code = codeOf(inventory);
+    boolean isLogged =
+        isLive(worker) && logged.getCodeList().equals(code) && !bringsNewKind(inventory);
+    if (!worker.leaving && !isLogged) {
       // A live worker is logged again only for its code, as when the zone is finalized.
       worker.metMs = isLive(worker) ? worker.metMs : worker.heardMs;
       judgeAge(worker);
@@ -412,6 +415,21 @@ public final class WorkerPool {
       change(worker, Command.newBuilder().setJoinWorker(info.addAllCode(code)));
     }
     return worker;
+  }
+
+  /** As much of it as the zone's format has. */
+  private List<Code> codeOf(Inventory inventory) {
+    if (!state.format().has(Feature.CODE_VERSIONS)) {
+      return List.of();
+    } else if (!state.format().has(Feature.PINNED_BUILDS)) {
+      return Versions.formerly(inventory.getCodeList());
+    }
+    return inventory.getBuildsCount() > 0 ? inventory.getBuildsList() : inventory.getCodeList();
+  }
+
+  private boolean bringsNewKind(Inventory inventory) {
+    return state.format().has(Feature.PINNED_BUILDS)
+        && inventory.getKindsList().stream().anyMatch(state.workers().code()::isNew);
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingInt;
 
 import custody.api.Code;
 import custody.api.Versions;
+import custody.api.WorkerInfo;
 import custody.api.ZoneInfo;
 import custody.core.Key;
 import custody.core.Refused;
@@ -38,13 +39,21 @@ public final class AcceptedCode {
         (_, row) -> byKind.put(row.getCode(0).getKind(), row.getCodeList()));
   }
 
+  /** It leaves out the kinds that have just what {@link Versions#ofKind} gives an unlisted one. */
   public List<Code> all() {
-    return byKind.values().stream().flatMap(List::stream).toList();
+    return byKind.values().stream().filter(it -> !isBlank(it)).flatMap(List::stream).toList();
+  }
+
+  private static boolean isBlank(List<Code> builds) {
+    return builds.isEmpty()
+        || (builds.size() == 1
+            && builds.getFirst().getVersion() == Versions.FIRST
+            && builds.getFirst().getFingerprint().isEmpty());
   }
 
   /** See {@link Versions#lack}. */
   public Optional<String> lackOf(String kind, Collection<Code> offered) {
-    return offered.isEmpty() && byKind.isEmpty()
+    return offered.isEmpty() && isBlank(byKind.getOrDefault(kind, List.of()))
         ? Optional.empty()
         : Versions.lack(kind, of(kind), offered);
   }
@@ -76,20 +85,61 @@ public final class AcceptedCode {
     return of(kind).stream().anyMatch(code -> code.getVersion() == version);
   }
 
-  /** Only the oldest version is taken, since the zone's other workers may lack the rest. */
+  /** Whether the next worker that brings this kind sets its first build. */
+  public boolean isNew(String kind) {
+    return !byKind.containsKey(kind) && byKind.size() < MOST_BUILDS;
+  }
+
+  /** Below format 8, a first version with no fingerprint leaves its kind new. */
   void addNewKinds(List<Code> offered) {
     for (Code code : offered) {
-      String kind = code.getKind();
-      Code oldest = Collections.min(Versions.ofKind(kind, offered), comparingInt(Code::getVersion));
-      if (!byKind.containsKey(kind) && !of(kind).contains(oldest) && byKind.size() < MOST_BUILDS) {
+      Code oldest = oldest(code.getKind(), offered);
+      if (isNew(code.getKind()) && !isBlank(List.of(oldest))) {
         put(List.of(oldest));
       }
     }
   }
 
+  /**
+   * Takes a worker's first build of each new kind, and the fingerprint of each accepted build that
+   * has none yet, or only its former one.
+   *
+   * @param logged the code with which the same process joined before, if it did
+   */
+  void pin(WorkerInfo worker, List<Code> logged) {
+    for (String kind : worker.getKindsList()) {
+      if (isNew(kind)) {
+        put(List.of(oldest(kind, worker.getCodeList())));
+      }
+    }
+    for (Code build : worker.getCodeList()) {
+      var builds = new ArrayList<>(byKind.getOrDefault(build.getKind(), List.of()));
+      Code former = Versions.formerly(build);
+      if (builds.isEmpty() || builds.contains(build)) {
+        continue;
+      }
+      if (isBlank(builds) && build.getVersion() == Versions.FIRST) {
+        put(List.of(build));
+      } else if (builds.contains(former)) {
+        builds.set(builds.indexOf(former), build);
+        put(builds);
+      } else if (logged.contains(former)
+          && Versions.formerly(builds).contains(former)
+          && all().size() < MOST_BUILDS) {
+        // It has run as an accepted build, though another worker's jars differ from its own.
+        add(build);
+      }
+    }
+  }
+
+  /** Only the oldest version is taken, since the zone's other workers may lack the rest. */
+  private static Code oldest(String kind, List<Code> offered) {
+    return Collections.min(Versions.ofKind(kind, offered), comparingInt(Code::getVersion));
+  }
+
   void add(Code code) {
     var builds = new ArrayList<>(of(code.getKind()));
-    if (builds.contains(code)) {
+    if (builds.contains(code) || Versions.formerly(builds).contains(code)) {
       return;
     }
     List<Code> earlier =

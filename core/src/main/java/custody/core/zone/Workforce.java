@@ -6,6 +6,8 @@ import com.google.common.collect.Table;
 import custody.api.SetCodeRequest;
 import custody.api.Versions;
 import custody.api.WorkerInfo;
+import custody.core.Feature;
+import custody.core.Format;
 import custody.core.Key;
 import custody.core.Refused;
 import custody.core.Store;
@@ -81,8 +83,12 @@ public final class Workforce {
     return Objects.requireNonNullElse(unaccepted.get(worker, kind), List.of());
   }
 
-  void join(WorkerInfo worker) {
-    code.addNewKinds(worker.getCodeList());
+  void join(WorkerInfo worker, Format format) {
+    if (format.has(Feature.PINNED_BUILDS)) {
+      code.pin(worker, get(worker.getId()).getCodeList());
+    } else {
+      code.addNewKinds(worker.getCodeList());
+    }
     live.put(worker.getId(), worker);
     index();
   }

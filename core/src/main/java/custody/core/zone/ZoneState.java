@@ -282,7 +282,7 @@ public final class ZoneState {
       }
       case RETIRE -> holder.retire(command.getRetire());
       case SET_CODE -> workers.setCode(command.getSetCode());
-      case JOIN_WORKER -> workers.join(command.getJoinWorker());
+      case JOIN_WORKER -> workers.join(command.getJoinWorker(), format());
       case QUARANTINE -> workers.quarantine(command.getQuarantine(), usesFormat4());
       case NOTE_SIZES -> sizes().note(command.getNoteSizes());
       case DROP_WORKER -> workers.drop(command.getDropWorker());

@@ -42,7 +42,8 @@ record LiveCalls(World world, SimulatedZone zone) {
 
   @CanIgnoreReturnValue
   Call accept(String kind, int version) {
-    var code = Code.newBuilder().setKind(kind).setVersion(version).setFingerprint(zone.build);
+    var code = Code.newBuilder().setKind(kind).setVersion(version);
+    code.setFingerprint(zone.build.present()).setFormerFingerprint(zone.build.former());
     return zone.operator.call(
         Request.newBuilder().setSetCode(SetCodeRequest.newBuilder().setCode(code)));
   }

@@ -13,6 +13,7 @@ import custody.api.Site;
 import custody.api.WorkerOrders;
 import custody.api.WorkerReport;
 import custody.client.worker.Computed;
+import custody.client.worker.Fingerprints;
 import custody.client.worker.Job;
 import custody.client.worker.Task;
 import custody.client.worker.WorkerCore;
@@ -79,7 +80,7 @@ final class SimulatedWorker {
   void addVersion(int version) {
     versions.add(version);
     core.addCode(LaterVersion.of(new PayingJob(), version), zone.build);
-    core.addCode(LaterVersion.of(new ListeningJob(), version), "");
+    core.addCode(LaterVersion.of(new ListeningJob(), version), Fingerprints.NONE);
   }
 
   long epochOf(String job) {

@@ -10,6 +10,7 @@ import custody.api.PeerAnswer;
 import custody.api.PeerCall;
 import custody.api.Policy;
 import custody.api.RecordType;
+import custody.client.worker.Fingerprints;
 import custody.core.Committed;
 import custody.core.MemoryStore;
 import custody.core.log.Command;
@@ -56,7 +57,7 @@ final class SimulatedZone extends SimulatedSite<ZoneTerm> {
   boolean givesAbortCauses = true;
 
   /** The fingerprint of the paying job that new workers get. */
-  String build = "";
+  Fingerprints build = Fingerprints.NONE;
 
   private Runnable onUnstoredSeal = () -> {};
 

@@ -9,6 +9,7 @@ import custody.api.MoveReply;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SetCodeRequest;
+import custody.client.worker.Fingerprints;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -168,6 +169,63 @@ final class VersionsTest extends Script {
   }
 
   @Test
+  void aKindWithNoFingerprintDoesNotAcceptItsNextVersionByItself() {
+    z1.oldestVersion = 2;
+    z1.newestVersion = 2;
+    z1.addWorker();
+    seconds(2);
+
+    assertThat(z1.view().accepts(KIND, 1)).isTrue();
+    assertThat(z1.view().accepts(KIND, 2)).isFalse();
+    assertPaysIn(z1);
+    z1.workers().getLast().kill();
+    z1.oldestVersion = 1;
+    z1.newestVersion = 1;
+  }
+
+  @Test
+  @StartsWithFormat(
+      number = 7,
+      sites = {"z1", "z2"})
+  void aBuildThatWasAcceptedByItsFormerFingerprintPaysOnAndIsPinned() {
+    var build = new Fingerprints("present", "former");
+    restartWith(z1, "former");
+    restartWith(z2, "former");
+    restartWith(z1, build);
+    assertPaysIn(z1);
+
+    z1.finalizeFormat();
+    assertPaysIn(z1);
+    moveAndWait(z1, z2);
+    moveAndWait(z2, z1);
+    restartWith(z1, "former");
+    assertPaysIn(z1);
+
+    restartWith(z1, new Fingerprints("changed", "former"));
+    assertPaysNothingFor(20);
+    restartWith(z1, build);
+    assertPaysIn(z1);
+  }
+
+  @Test
+  @StartsWithFormat(number = 7, sites = "z1")
+  void eachBuildThatRunsAsTheZoneIsFinalizedIsPinned() {
+    var builds = List.of(new Fingerprints("one", "former"), new Fingerprints("other", "former"));
+    restartWith(z1, builds.getFirst());
+    z1.build = builds.getLast();
+    z1.addWorker();
+    seconds(1);
+
+    z1.finalizeFormat();
+    seconds(2);
+
+    for (Fingerprints build : builds) {
+      restartWith(z1, build);
+      assertPaysIn(z1);
+    }
+  }
+
+  @Test
   void aNewVersionTakesNoStepUntilItsFirstStepIsShipped() {
     SimulatedOffsite offsite = sink.setUpOffsiteLog();
     var recovery = new SinkRecovery(world, sink);
@@ -200,6 +258,10 @@ final class VersionsTest extends Script {
   }
 
   private void restartWith(SimulatedZone zone, String build) {
+    restartWith(zone, new Fingerprints(build, ""));
+  }
+
+  private void restartWith(SimulatedZone zone, Fingerprints build) {
     zone.workers().forEach(SimulatedWorker::kill);
     zone.build = build;
     zone.addWorker();

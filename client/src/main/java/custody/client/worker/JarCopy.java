@@ -1,0 +1,138 @@
+package custody.client.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparing;
+
+import com.google.common.base.Splitter;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.jar.Attributes;
+import java.util.jar.Attributes.Name;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
+import java.util.jar.Manifest;
+import java.util.zip.ZipFile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A jar as it was when the worker read it. The copy is an open file with no name, so nothing can
+ * change it, and it ends with the process.
+ */
+final class JarCopy {
+  /** The rest of a manifest differs from one compilation to the next, so no job is shown it. */
+  private static final List<Name> SHOWN =
+      List.of(
+          Name.MULTI_RELEASE,
+          Name.SPECIFICATION_TITLE,
+          Name.SPECIFICATION_VERSION,
+          Name.SPECIFICATION_VENDOR,
+          Name.IMPLEMENTATION_TITLE,
+          Name.IMPLEMENTATION_VERSION,
+          Name.IMPLEMENTATION_VENDOR);
+
+  final Path original;
+
+  /** As jobs see it. */
+  final Manifest manifest = new Manifest();
+
+  /** What its manifest names as its class path. */
+  final List<Path> libraries;
+
+  /** Of each entry's name, and of what {@link #open} gives for it. */
+  final String hash;
+
+  /** See {@link Fingerprints#former}. */
+  final String formerHash;
+
+  private final JarFile file;
+
+  /** Throws {@link IllegalArgumentException} if the file is no jar, or cannot be copied. */
+  static JarCopy of(Path jar) {
+    try (InputStream in = Files.newInputStream(jar)) {
+      Path copy = Files.createTempFile("custody-jobs", ".jar");
+      try {
+        try (OutputStream out = Files.newOutputStream(copy)) {
+          in.transferTo(out);
+        }
+        int mode = ZipFile.OPEN_READ | ZipFile.OPEN_DELETE;
+        return new JarCopy(
+            jar, new JarFile(copy.toFile(), /* verify= */ true, mode, JarFile.runtimeVersion()));
+      } finally {
+        Files.deleteIfExists(copy);
+      }
+    } catch (IOException e) {
+      throw new IllegalArgumentException(
+          "cannot read %s as a jar (%s): give the path of a built jar, and leave room for its copy in %s"
+              .formatted(jar, e, System.getProperty("java.io.tmpdir")),
+          e);
+    }
+  }
+
+  private JarCopy(Path original, JarFile file) throws IOException {
+    this.original = original;
+    this.file = file;
+    Attributes all =
+        Objects.requireNonNullElseGet(file.getManifest(), Manifest::new).getMainAttributes();
+    manifest.getMainAttributes().put(Name.MANIFEST_VERSION, "1.0");
+    SHOWN.stream()
+        .filter(all::containsKey)
+        .forEach(name -> manifest.getMainAttributes().put(name, all.get(name)));
+    libraries =
+        Splitter.on(' ')
+            .omitEmptyStrings()
+            .splitToStream(Objects.requireNonNullElse(all.getValue(Name.CLASS_PATH), ""))
+            .map(original.toUri()::resolve)
+            .filter(it -> "file".equals(it.getScheme()))
+            .map(Path::of)
+            .toList();
+    Hasher present = Hashing.sha256().newHasher().putBoolean(file.isMultiRelease());
+    Hasher former = Hashing.sha256().newHasher();
+    for (JarEntry entry : entries()) {
+      byte[] name = entry.getName().getBytes(UTF_8);
+      byte[] bytes = read(entry);
+      present.putInt(name.length).putBytes(name).putInt(bytes.length).putBytes(bytes);
+      if (JarClasses.isCode(entry.getName()) || JarClasses.isCodeOrResource(entry.getName())) {
+        former.putBytes(name).putBytes(bytes).putLong(bytes.length);
+      }
+    }
+    hash = present.hash().toString();
+    formerHash = former.hash().toString();
+  }
+
+  /** In order of name, with those for every release of Java. */
+  List<JarEntry> entries() {
+    return file.stream().sorted(comparing(JarEntry::getName)).toList();
+  }
+
+  /** The entry that this release of Java takes for the name. */
+  @Nullable JarEntry find(String name) {
+    return file.getJarEntry(name);
+  }
+
+  InputStream open(JarEntry entry) throws IOException {
+    if (!entry.getName().equalsIgnoreCase(JarFile.MANIFEST_NAME)) {
+      return file.getInputStream(entry);
+    }
+    var shown = new ByteArrayOutputStream();
+    manifest.write(shown);
+    return new ByteArrayInputStream(shown.toByteArray());
+  }
+
+  byte[] read(JarEntry entry) {
+    try (InputStream in = open(entry)) {
+      return in.readAllBytes();
+    } catch (IOException e) {
+      throw new IllegalArgumentException(
+          "cannot read %s in %s (%s): build that jar again".formatted(entry, original, e), e);
+    }
+  }
+}
