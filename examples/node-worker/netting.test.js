@@ -18,9 +18,9 @@ function stepWith(state, sent) {
 }
 
 test('an amount that came after the cut-off is not paid', () => {
-  const paying = stepWith(START, { 5000: '100', 15_000: '7' });
+  const paying = stepWith(START, { 5000: '100', 15000: '7' });
   assert.equal(paying.effects[0]?.amount, 100);
-  assert.deepEqual(stepWith(paying.state, { 15_000: '8' }), { effects: [] });
+  assert.deepEqual(stepWith(paying.state, { 15000: '8' }), { effects: [] });
 });
 
 test('nor is one that came after an early close', () => {

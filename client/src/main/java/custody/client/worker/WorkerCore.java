@@ -151,7 +151,7 @@ public final class WorkerCore {
         case QUERY -> onQuery(order.getQuery());
         case PEEK -> runs.peek(order.getPeek(), nowMs);
         case REHEARSE -> runs.rehearse(order.getRehearse());
-        case ORDER_NOT_SET -> {}
+        case STORED, ORDER_NOT_SET -> {}
       }
     }
     if (orders.getSendInventory()) {
