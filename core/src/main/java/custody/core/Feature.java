@@ -111,6 +111,9 @@ public enum Feature {
   /** A shard believes the replay of a step in doubt only as far as a hash proves it. */
   PROVEN_REPLAYS(8),
 
+  /** A site keeps what a written-off zone's root key last signed, and hands it out. */
+  LOST_ZONES_KEYS(8),
+
   /** A zone honours senders, and tells its peers which. */
   SENDERS(7),
   /** A drain counts bytes, and can be undone. */
