@@ -161,7 +161,7 @@ public final class ZoneLeader implements Leader {
             sends,
             this::withProgress);
     queries = new Queries(state, host, term.barriers(), zoneStatus);
-    senders = new SenderHandler(term, sink.shards());
+    senders = new SenderHandler(term, sink);
     histories = new HistoryHandler(term, sink);
     jobQueries = new QueryHandler(term, sink, workers);
     peerCalls = new PeerCallHandler(term, sink, restores, queries, arrivals, aheadIntake, standbys);
@@ -383,6 +383,7 @@ public final class ZoneLeader implements Leader {
   public void onSinkReply(int shard, Reply reply) {
     sink.get(shard).onReply(reply);
     sends.onStillWoken(reply.getAdvance().getWokenList());
+    neighbours.onSitesFromSink(reply.getGetSites().getSitesList());
     standbys.onSinkReply(reply);
     takeovers.onSinkReply(shard, reply);
     if (reply.getGetHeads().getTimeMs() > 0) {
@@ -525,7 +526,8 @@ public final class ZoneLeader implements Leader {
     if (open) {
       term.certifier().tick();
       restores.tick();
-      neighbours.askAboutUnreached(sink);
+      senders.tick();
+      neighbours.askForSiteNews(sink);
       neighbours.tick();
       sink.all().forEach(SinkLink::tick);
       takeovers.tick();

@@ -36,6 +36,8 @@ public final class SendHandler {
 
   /** Compared by identity, since two callers may send the same. */
   private final class Sending {
+    final Caller caller;
+    final ZoneJob job;
     final Addition addition;
     final List<String> keys;
     final Answer answer;
@@ -43,7 +45,9 @@ public final class SendHandler {
     /** How many have left for the sink with no word that they did nothing. */
     int copies;
 
-    Sending(Addition addition, List<String> keys, Answer answer) {
+    Sending(Caller caller, ZoneJob job, Addition addition, List<String> keys, Answer answer) {
+      this.caller = caller;
+      this.job = job;
       this.addition = addition;
       this.keys = keys;
       this.answer = answer;
@@ -117,7 +121,7 @@ public final class SendHandler {
     addition.setCallId(request.getCallId() == 0 ? random : request.getCallId());
     List<String> keys =
         request.getInstructionsList().stream().map(SendToJobRequest.Item::getKey).toList();
-    outboxes.get(shard).add(new Sending(addition.build(), keys, counted));
+    outboxes.get(shard).add(new Sending(caller, job, addition.build(), keys, counted));
   }
 
   private static void check(SendToJobRequest request) {
@@ -171,8 +175,13 @@ public final class SendHandler {
     int bytes = 0;
     while (!line.isEmpty() && bytes < CALL_BYTES && batch.size() < Limits.PAGE_ITEMS) {
       Sending next = line.removeFirst();
-      if (next.answer.hasExpired()) {
-        next.end(Refused.expired().reply());
+      // J6: it may have waited for long, and its sender may have been withdrawn meanwhile.
+      Refused objection =
+          next.answer.hasExpired()
+              ? Refused.expired()
+              : term.state().senders().objection(next.caller, next.job);
+      if (objection != null) {
+        next.end(objection.reply());
       } else {
         next.copies++;
         sent.put(next.addition.getJob(), next);

@@ -1,5 +1,6 @@
 package custody.core.live;
 
+import com.google.protobuf.TextFormat;
 import custody.api.Caller;
 import custody.api.QueryJobReply;
 import custody.api.Reply;
@@ -8,15 +9,16 @@ import custody.api.SendToJobReply;
 import custody.api.SenderGrant;
 import custody.api.SetSenderReply;
 import custody.api.SetSenderRequest;
-import custody.api.Shards;
 import custody.core.Allowance;
 import custody.core.Answer;
 import custody.core.Feature;
 import custody.core.Inputs;
 import custody.core.Refused;
 import custody.core.log.Command;
+import custody.core.peers.SinkLinks;
 import custody.core.rows.JobRow;
 import custody.core.term.Term;
+import custody.core.zone.Restoration;
 import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import java.util.List;
@@ -25,15 +27,17 @@ import java.util.function.Consumer;
 /** J6: changes the senders that the zone honours, and holds their calls to that. */
 public final class SenderHandler {
   private final Term term;
-  private final Shards shards;
+  private final SinkLinks sink;
 
   /** By sender and shard, since even a sender with no grant can make calls wait here. */
   private final Allowance<List<Object>> open =
       new Allowance<>(32 << 20, "of this sender's calls are waiting");
 
-  public SenderHandler(Term term, Shards shards) {
+  private int withdrawing;
+
+  public SenderHandler(Term term, SinkLinks sink) {
     this.term = term;
-    this.shards = shards;
+    this.sink = sink;
   }
 
   public void onRequest(SetSenderRequest request, Answer answer) {
@@ -83,7 +87,7 @@ public final class SenderHandler {
                 ? request.getQueryJob().getJob()
                 : request.getSendToJob().getJob());
     Answer counted =
-        open.take(List.of(caller, shards.indexOf(id)), request.getSerializedSize(), answer);
+        open.take(List.of(caller, sink.shards().indexOf(id)), request.getSerializedSize(), answer);
     term.barriers()
         .after(
             counted,
@@ -91,14 +95,34 @@ public final class SenderHandler {
               ZoneJob job = term.state().jobs().findActive(id);
               if (job == null || job.standing() != JobRow.Standing.HELD) {
                 counted.send(notHere(request));
-              } else if (term.state().senders().honours(caller, job)) {
-                serve.accept(counted);
-              } else {
-                throw Refused.denied(
-                    "%s may not send to or query %s in %s; that zone's operator can run `custody sender allow %s/%s`"
-                        .formatted(caller, id, term.state().name(), caller.site(), caller.name()));
+                return;
+              } else if (!sink.of(id).hasCompared()) {
+                // It may be running on a backup, from before the sender was withdrawn.
+                throw Refused.unavailable(Restoration.notCompared(term.state().name()));
               }
+              Refused objection = term.state().senders().objection(caller, job);
+              if (objection != null) {
+                throw objection;
+              }
+              serve.accept(counted);
             });
+  }
+
+  /** A restored zone withdraws every sender, so that its recovery brings none of them back. */
+  public void tick() {
+    ZoneState zone = term.state();
+    if (withdrawing > 0 || !zone.restoration().isLogged() || !zone.senders().areFromBackup()) {
+      return;
+    }
+    for (SenderGrant grant : zone.senderGrants()) {
+      term.host()
+          .note(
+              "Withdrawing a grant from the backup: "
+                  + TextFormat.printer().emittingSingleLine(true).printToString(grant));
+      withdrawing++;
+      var withdrawal = SetSenderRequest.newBuilder().setGrant(grant).setWithdraw(true);
+      term.proposals().submit(Command.newBuilder().setSetSender(withdrawal), _ -> withdrawing--);
+    }
   }
 
   /** Whatever the grants, since the job may have left, and its new zone decides. */

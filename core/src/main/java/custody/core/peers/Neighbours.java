@@ -1,5 +1,6 @@
 package custody.core.peers;
 
+import custody.api.Site;
 import custody.core.term.Term;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -62,10 +63,11 @@ public final class Neighbours {
     }
   }
 
-  /** Has the pings ask for news of each zone and shard that does not answer. */
-  public void askAboutUnreached(SinkLinks sink) {
+  /** Asks the sink for newer descriptions, and has the pings ask about sites that do not answer. */
+  public void askForSiteNews(SinkLinks sink) {
     if (term.nowMs() >= newsAtMs) {
       newsAtMs = term.nowMs() + NEWS_EVERY_MS;
+      sink.all().forEach(siteNews::askIfDue);
       siteNews.setUnreached(
           Stream.concat(
               all.stream()
@@ -75,6 +77,10 @@ public final class Neighbours {
                   .filter(it -> !it.isReachable())
                   .map(it -> sink.shards().site(it.shard()))));
     }
+  }
+
+  public void onSitesFromSink(List<Site> newer) {
+    newer.forEach(siteNews::learn);
   }
 
   public void tick() {

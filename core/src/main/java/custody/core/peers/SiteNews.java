@@ -1,8 +1,11 @@
 package custody.core.peers;
 
+import custody.api.GetSitesRequest;
+import custody.api.Request;
 import custody.api.Site;
 import custody.core.log.Command;
 import custody.core.term.Term;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -10,11 +13,15 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * R19: finds out from the peers where a site has moved. A site tells all others of a change, so
- * this matters only to a zone that was down or cut off then.
+ * R19: finds out that a site has moved, or has revoked an authority. A site tells all others of a
+ * change, so this matters only to a zone that was down or cut off then, or was restored. It asks
+ * the sink about every site, and its peers about those that it cannot reach.
  */
 final class SiteNews {
+  private static final int ASK_SINK_EVERY_MS = 10_000;
+
   private final Term term;
+  private final Map<Integer, Long> askedMs = new HashMap<>();
   private final Set<String> beingLogged = new HashSet<>();
   private Map<String, Long> unreached = Map.of();
 
@@ -36,10 +43,29 @@ final class SiteNews {
     unreached = versions;
   }
 
-  /** The zone is never among those that it asks about, so no peer can change its replicas. */
+  /** A site that it still reaches may have revoked one of its two authorities. */
+  void askIfDue(SinkLink shard) {
+    Long lastMs = askedMs.get(shard.shard());
+    if (!shard.serves()) {
+      askedMs.remove(shard.shard());
+    } else if (lastMs == null || term.nowMs() - lastMs >= ASK_SINK_EVERY_MS) {
+      askedMs.put(shard.shard(), term.nowMs());
+      var known = GetSitesRequest.newBuilder();
+      term.state().trust().sites().forEach(it -> known.putVersions(it.getName(), it.getVersion()));
+      shard.askAside(Request.newBuilder().setGetSites(known));
+    }
+  }
+
   void onOffered(Site site) {
+    if (unreached.containsKey(site.getName())) {
+      learn(site);
+    }
+  }
+
+  /** No other site can change this zone's replicas. */
+  void learn(Site site) {
     String name = site.getName();
-    if (unreached.containsKey(name)
+    if (!name.equals(term.state().name())
         && !beingLogged.contains(name)
         && term.state().trust().isSupersededBy(site)) {
       beingLogged.add(name);

@@ -12,13 +12,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The senders that the zone honours, and those that a job would lose in another zone. */
 public record Senders(ZoneState zone) {
   /** They go into the zone's advert. */
   private static final int MOST_BYTES = 64 << 10;
 
-  public boolean honours(Caller sender, ZoneJob job) {
+  /** Why the caller may not send to or query the job, or null. Only senders need a grant. */
+  public @Nullable Refused objection(Caller caller, ZoneJob job) {
+    if (caller.role() != Caller.Role.SENDER) {
+      return null;
+    } else if (areFromBackup()) {
+      return zone.restoration().refusal("it honours no sender");
+    }
+    return honours(caller, job)
+        ? null
+        : Refused.denied(
+            "%s may not send to or query %s in %s; that zone's operator can run `custody sender allow %s/%s`"
+                .formatted(caller, job.id, zone.name(), caller.site(), caller.name()));
+  }
+
+  /** Whether any grant may have been withdrawn since. Until it has new keys, none can be added. */
+  public boolean areFromBackup() {
+    return zone.restoration().isRestored() && !zone.restoration().hasNewKeys();
+  }
+
+  private boolean honours(Caller sender, ZoneJob job) {
     return SenderGrants.allow(
         zone.senderGrants(),
         SenderGrants.of(sender.site(), sender.name(), job.kind, Labels.decode(job.labels)));

@@ -23,6 +23,7 @@ import custody.api.SetSenderRequest;
 import custody.api.SinkJob;
 import custody.core.Access;
 import custody.core.Refused;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -73,16 +74,88 @@ class SendersTest extends Script {
     seconds(3);
     assertThat(send(z1, "a").await().getSendToJob().getAcceptedCount()).isOne();
 
-    z1.operator
-        .call(
-            Request.newBuilder()
-                .setSetSender(
-                    SetSenderRequest.newBuilder()
-                        .setGrant(EU.toBuilder().clearLabels())
-                        .setWithdraw(true)))
-        .await();
+    withdraw();
 
     assertDenied(send(z1, "b").await());
+  }
+
+  @Test
+  void anInstructionThatWaitsInTheZoneEndsWithItsSendersWithdrawal() {
+    allow(z1, EU);
+    network.cut("z1", SINK);
+    seconds(4);
+    Call waiting = send(z1, "stolen");
+    seconds(1);
+
+    withdraw();
+    network.heal();
+
+    assertDenied(waiting.await());
+    seconds(5);
+    assertThat(world.books.live(LIVE).consumed()).isZero();
+  }
+
+  @Test
+  void oneThatMayHaveReachedTheSinkIsNotCalledDenied() {
+    allow(z1, EU);
+    network.cut("z1", SINK);
+    var replies = new ArrayList<Reply>();
+    z1.call(Call.CLIENT, GATEWAY, sending("begun").build(), replies::add);
+    seconds(4);
+
+    withdraw();
+    network.heal();
+
+    until(() -> !replies.isEmpty());
+    assertThat(replies.getFirst().getRefusal().getCode()).isEqualTo(Refusal.Code.DEADLINE_EXCEEDED);
+  }
+
+  @Test
+  void aRestoreBringsNoSenderBackEvenOnceTheZoneIsRecovered() {
+    allow(z1, EU);
+    SimulatedSite.Backup backup = z1.backUp();
+    withdraw();
+    seconds(5);
+
+    network.cut("z1", SINK);
+    network.cut("z1", "z2");
+    network.cut("z1", "z3");
+    z1.restore(backup);
+    Call beforeItKnows = send(z1, "a");
+    seconds(5);
+    network.heal();
+    until(() -> z1.view().hasLoggedRestore());
+    assertThat(beforeItKnows.await().hasRefusal()).isTrue();
+    assertThat(send(z1, "b").await().getRefusal().getMessage()).contains("honours no sender");
+    assertThat(query(z1).await().getRefusal().getMessage()).contains("honours no sender");
+
+    worker(z1).kill();
+    z1.addWorker();
+    seconds(3);
+    z1.operator.recover();
+    until(() -> !z1.view().recovery().getSearching());
+    assertDenied(send(z1, "c").await());
+    assertThat(world.books.live(LIVE).consumed()).isZero();
+
+    allow(z1, EU);
+    until(() -> z1.view().unconfirmedRecords(LIVE) == 0);
+    assertThat(send(z1, "d").await().getSendToJob().getAcceptedCount()).isOne();
+  }
+
+  @Test
+  void aZoneThatHasNotComparedSinceItsColdStartHonoursNoSenderYet() {
+    allow(z1, EU);
+    network.cut("z1", SINK);
+    network.cut("z1", "z2");
+    network.cut("z1", "z3");
+    z1.restore(z1.backUp());
+
+    assertThat(query(z1).await().getRefusal().getMessage()).contains("has not heard from the sink");
+  }
+
+  private void withdraw() {
+    var withdrawal = SetSenderRequest.newBuilder().setGrant(EU).setWithdraw(true);
+    z1.operator.call(Request.newBuilder().setSetSender(withdrawal)).await();
   }
 
   @Test
@@ -212,9 +285,13 @@ class SendersTest extends Script {
   }
 
   private Call send(SimulatedZone zone, String key) {
+    return call(zone, sending(key));
+  }
+
+  private static Request.Builder sending(String key) {
     var send = SendToJobRequest.newBuilder().setJob(LIVE);
     send.addInstructionsBuilder().setKey(key).setBody(ByteString.copyFromUtf8(key));
-    return call(zone, Request.newBuilder().setSendToJob(send));
+    return Request.newBuilder().setSendToJob(send);
   }
 
   private Call query(SimulatedZone zone) {

@@ -2,6 +2,7 @@ package custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.Caller;
 import custody.api.GetSitesRequest;
 import custody.api.PeerAnswer;
 import custody.api.Pong;
@@ -27,6 +28,17 @@ class SpreadingSitesTest extends Script {
     tell(z2, z3.keys.revoking(9));
 
     within(5000, () -> z1.view().versionOf("z3") == 2);
+  }
+
+  @Test
+  void itLearnsFromTheSinkOfARevocationByASiteThatItStillReaches() {
+    var set = SetSiteRequest.newBuilder().setSite(z2.keys.revoking(9));
+    var operator = new Caller(SINK, Caller.Role.OPERATOR, "ada");
+    new Call(world, world.sinks.getFirst(), operator, Request.newBuilder().setSetSite(set).build())
+        .await();
+
+    within(15_000, () -> z1.view().versionOf("z2") == 2);
+    assertThat(z2.view().versionOf("z2")).as("no other site changes a zone's own").isOne();
   }
 
   @Test
