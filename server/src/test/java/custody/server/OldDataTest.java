@@ -58,7 +58,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Opens what each release wrote. The script {@code fixtures/record} tells the story in the data.
  */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0-format-2", "0.3.0", "0.3.1", "0.4.0", "0.4.1"})
+@ValueSource(
+    strings = {"0.1.0", "0.2.0", "0.3.0-format-2", "0.3.0", "0.3.1", "0.4.0", "0.4.1", "0.5.0"})
 class OldDataTest {
   private final String release;
   private final Path home;
