@@ -27,14 +27,19 @@ public record SiteDirectory(Path path) {
 
   /** Signs and writes the site's description at its next version. */
   public Site publish(Site.Builder changed) {
-    NoteSigner root = SigningKeys.read(rootKey());
-    if (!root.verifierKey().equals(changed.getRootKey())) {
-      throw new IllegalArgumentException(
-          rootKey() + " is not the root key that " + siteFile() + " names: restore the right one");
-    }
+    NoteSigner root = rootSignerOf(changed.getRootKey());
     Site next = Descriptions.sign(changed.setVersion(changed.getVersion() + 1).build(), root);
     FederationFile.writeSite(siteFile(), next);
     return next;
+  }
+
+  NoteSigner rootSignerOf(String verifierKey) {
+    NoteSigner root = SigningKeys.read(rootKey());
+    if (!root.verifierKey().equals(verifierKey)) {
+      throw new IllegalArgumentException(
+          rootKey() + " is not the root key that " + siteFile() + " names: restore the right one");
+    }
+    return root;
   }
 
   /**

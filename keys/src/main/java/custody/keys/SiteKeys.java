@@ -126,7 +126,7 @@ public final class SiteKeys {
   }
 
   /** The description that {@link #replaceReplicas} would sign. Changes nothing. */
-  public static Site withNewReplicas(Path directory, List<String> addresses) {
+  public static Site planNewReplicas(Path directory, List<String> addresses) {
     var keys = new SiteDirectory(directory);
     Site site = keys.signedSite();
     int number = keys.lastNumber();
@@ -135,6 +135,9 @@ public final class SiteKeys {
       next.addReplicas(Member.newBuilder().setNumber(++number).setAddress(address));
     }
     FederationFile.checkReplicas(next);
+    var _ = keys.rootSignerOf(site.getRootKey());
+    var _ = keys.issuingAuthority();
+    next.getReplicasList().forEach(member -> requireUnused(keys.replica(member.getNumber())));
     return next.build();
   }
 
@@ -144,7 +147,7 @@ public final class SiteKeys {
    */
   public static Site replaceReplicas(Path directory, List<String> addresses, int recovery) {
     var keys = new SiteDirectory(directory);
-    Site next = withNewReplicas(directory, addresses);
+    Site next = planNewReplicas(directory, addresses);
     keys.useNumbersUpTo(next.getReplicasList().getLast().getNumber());
     for (Member member : next.getReplicasList()) {
       makeReplica(keys, next.getName(), member);

@@ -12,6 +12,7 @@ import custody.cli.output.Output;
 import custody.client.CustodyClient;
 import custody.client.ShardClient;
 import java.time.Duration;
+import java.util.function.LongFunction;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -47,16 +48,25 @@ final class BackupCommand implements Runnable {
 
   /** Returns once the shard has finished another backup. Each call asks again, for a new leader. */
   static OffsiteInfo backUp(ShardClient shard) {
+    return backUp(shard.name(), before -> await(shard.backUpAfter(before)));
+  }
+
+  static OffsiteInfo backUp(String shard, LongFunction<OffsiteInfo> askForOneAfter) {
     long before = 0;
+    long failuresBefore = Long.MAX_VALUE;
     while (true) {
-      OffsiteInfo log = await(shard.backUpAfter(before));
+      OffsiteInfo log = askForOneAfter.apply(before);
       // A new leader says 0 until it has looked for the newest backup.
       before = before == 0 ? log.getBackup() : before;
       String problem = log.getProblem().isEmpty() ? log.getBackupProblem() : log.getProblem();
+      if (problem.isEmpty() && log.getFailedBackups() > failuresBefore) {
+        problem = log.getUpkeepProblem();
+      }
+      failuresBefore = log.getFailedBackups();
       if (log.getBackup() > before) {
         return log;
       } else if (!problem.isEmpty()) {
-        throw Failure.failed("%s cannot back up to its off-site log: %s", shard.name(), problem);
+        throw Failure.failed("%s cannot back up to its off-site log: %s", shard, problem);
       }
       Uninterruptibles.sleepUninterruptibly(POLL);
     }

@@ -1,30 +1,30 @@
 package custody.cli.ledger;
 
-import static custody.client.CustodyClient.await;
-
 import custody.api.Member;
 import custody.api.RecoveryInfo;
 import custody.api.Shards;
-import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.cli.ConnectionOptions;
+import custody.cli.Errors;
+import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Text;
 import custody.cli.output.Output;
 import custody.cli.output.Table;
 import custody.cli.site.Federations;
 import custody.client.CustodyClient;
-import custody.client.CustodyException;
 import custody.core.offsite.Offsite;
 import custody.core.offsite.Storage;
 import custody.core.sink.restore.LogClaim;
 import custody.keys.SiteDirectory;
 import custody.keys.SiteKeys;
+import custody.lineage.Descriptions;
 import custody.server.offsite.OffsiteLocation;
+import custody.transport.Directory;
+import custody.transport.FederationFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -42,9 +42,6 @@ import picocli.CommandLine.Parameters;
             + " then tells the zones, follows the recovery and reports the steps in doubt. Either run can"
             + " be stopped and repeated. Do not restart workers first. See docs/disasters.md.")
 final class RecoverCommand implements Runnable {
-  /** A shard that serves answers well within this. */
-  private static final Duration PATIENCE = Duration.ofSeconds(3);
-
   @Parameters(index = "0", paramLabel = "SHARD", description = "sink, or a shard like sink-1-of-4.")
   String shard = "";
 
@@ -96,23 +93,64 @@ final class RecoverCommand implements Runnable {
           connection.home().directory(), shard);
     }
     Site site = new SiteDirectory(keys).site();
-    addToFederationFile(site);
-    int firstNumber = SiteKeys.withNewReplicas(keys, addresses).getReplicas(0).getNumber();
-    RecoveryInfo recovery;
     try {
       var claim = new LogClaim(storage, shard, Thread::startVirtualThread);
-      recovery = claim.pending();
-      if (recovery == null || !wasMadeFor(recovery, site)) {
-        requireConsent();
-        System.err.println(
-            "Reading every file that the recovery needs. Nothing is claimed until they prove whole.");
-        recovery = claim.take(firstNumber, System.currentTimeMillis(), importsDatabase);
-        site = SiteKeys.replaceReplicas(keys, addresses, recovery.getNumber());
+      RecoveryInfo recovery = claim.pending();
+      if (recovery != null && wasMadeFor(recovery, site)) {
         addToFederationFile(site);
+        explain(recovery, site, keys);
+        return;
       }
+      int firstNumber = check(keys, site);
+      System.err.println(
+          "Reading every file that the recovery needs. Nothing is claimed until they prove whole.");
+      makeReplicas(
+          keys,
+          claim.take(site.getRootKey(), firstNumber, System.currentTimeMillis(), importsDatabase));
     } catch (IOException e) {
       throw Failure.failed(
           "cannot recover from the off-site log at %s: %s", storage, Offsite.reasonOf(e));
+    }
+  }
+
+  /** Checks all but the log, since a claim cannot be undone. Returns the first new number. */
+  private int check(Path keys, Site site) {
+    var _ = SiteKeys.planNewReplicas(keys, addresses);
+    var directory = new Directory(FederationFile.read(connection.home().federationFile()));
+    var _ = directory.learnIfSigned(site);
+    Site newest;
+    try (CustodyClient client = connection.open(directory, LostShard.PATIENCE)) {
+      var lost = new LostShard(client, shard);
+      newest = lost.description();
+      lost.requireNoSignOfLife();
+    }
+    if (!accepted) {
+      throw Failure.badInput(
+          "the present replicas of %s can never serve again, and the steps that they have not shipped will be in doubt."
+              + " If a majority of their disks may come back, wait for those. To go ahead, add --accept-risk",
+          shard);
+    }
+    boolean isOld = Descriptions.supersedes(newest, site);
+    Federations.checkCurrent(connection.home().federationFile(), isOld ? newest : site);
+    if (isOld) {
+      FederationFile.writeSite(keys.resolve(SiteKeys.SITE), newest);
+      System.err.printf(
+          "%s had version %d of the description, and now has version %d, as the other sites do.%n",
+          keys.resolve(SiteKeys.SITE), site.getVersion(), newest.getVersion());
+    }
+    return SiteKeys.planNewReplicas(keys, addresses).getReplicas(0).getNumber();
+  }
+
+  private void makeReplicas(Path keys, RecoveryInfo recovery) {
+    Site site;
+    try {
+      site = SiteKeys.replaceReplicas(keys, addresses, recovery.getNumber());
+      addToFederationFile(site);
+    } catch (RuntimeException e) {
+      throw new Failure(
+          Exit.NO_ANSWER,
+          "the off-site log is claimed, so the old replicas of %s can never serve again. But making the new ones failed: %s. Mend that, and run this again"
+              .formatted(shard, Errors.messageOf(Errors.explain(e))));
     }
     explain(recovery, site, keys);
   }
@@ -125,29 +163,6 @@ final class RecoverCommand implements Runnable {
     return site.getReplicas(0).getNumber() == recovery.getFirstReplica()
         && recovery.getImportsDatabase() == importsDatabase
         && site.getReplicasList().stream().map(Member::getAddress).toList().equals(addresses);
-  }
-
-  private void requireConsent() {
-    SinkInfo running = askShard();
-    if (running != null && running.getHalted().isEmpty() && running.getOffsite().getBegun()) {
-      throw Failure.badInput(
-          "%1$s is running, so nothing was changed. To follow a recovery that has begun, run `custody ledger recover %1$s`."
-              + " To begin one all the same, stop its replicas first",
-          shard);
-    } else if (!accepted) {
-      throw Failure.badInput(
-          "the present replicas of %s can never serve again, and the steps that they have not shipped will be in doubt."
-              + " If a majority of their disks may come back, wait for those. To go ahead, add --accept-risk",
-          shard);
-    }
-  }
-
-  private @Nullable SinkInfo askShard() {
-    try (CustodyClient client = connection.open(PATIENCE)) {
-      return await(client.sink().shard(shard).info());
-    } catch (CustodyException _) {
-      return null;
-    }
   }
 
   private void explain(RecoveryInfo recovery, Site site, Path keys) {

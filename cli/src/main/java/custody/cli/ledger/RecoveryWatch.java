@@ -22,18 +22,20 @@ import custody.client.CustodyException;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Tells the other sites of a shard's new replicas, and follows its recovery to the end. */
 final class RecoveryWatch {
-  private static final Duration PATIENCE = Duration.ofSeconds(3);
   private static final Duration POLL = Duration.ofMillis(200);
 
   private final ConnectionOptions connection;
   private final String shard;
   private final Output output;
   private final Map<String, CompletableFuture<Reply>> announcements = new HashMap<>();
+  private final Set<String> refusals = new HashSet<>();
   private String shown = "";
 
   RecoveryWatch(ConnectionOptions connection, String shard, Output output) {
@@ -43,8 +45,12 @@ final class RecoveryWatch {
   }
 
   void run() {
-    try (CustodyClient client = connection.open(PATIENCE)) {
+    try (CustodyClient client = connection.open(LostShard.PATIENCE)) {
       Site site = Sites.site(client.directory(), shard);
+      if (site.getReplicas(0).getNumber() == 1) {
+        // Another operator may have begun it.
+        site = new LostShard(client, shard).description();
+      }
       if (site.getReplicas(0).getNumber() == 1) {
         throw notBegun();
       }
@@ -61,6 +67,16 @@ final class RecoveryWatch {
         Request.newBuilder().setSetSite(SetSiteRequest.newBuilder().setSite(site)).build();
     for (String other : Sites.names(client.directory())) {
       CompletableFuture<Reply> last = announcements.get(other);
+      if (last != null
+          && last.isCompletedExceptionally()
+          && last.exceptionNow() instanceof CustodyException refusal
+          && refusal.isRefusal()
+          && refusals.add(other + refusal.getMessage())) {
+        System.err.println(
+            Text.printable(
+                "%s has not taken the new description of %s: %s"
+                    .formatted(other, shard, refusal.getMessage())));
+      }
       if (!other.equals(shard) && (last == null || last.isCompletedExceptionally())) {
         announcements.put(other, client.call(other, request));
       }

@@ -33,7 +33,7 @@ public final class Federations {
   }
 
   /** Fails unless a change that starts from this description could be added. */
-  static void checkCurrent(Path file, Site site) {
+  public static void checkCurrent(Path file, Site site) {
     Directory directory = read(file);
     learn(file, directory, site);
     if (Sites.site(directory, site.getName()).getWrittenOff()) {

@@ -13,13 +13,16 @@ import custody.api.Payment;
 import custody.api.SinkJob;
 import custody.client.CustodyClient;
 import custody.client.worker.Step;
+import custody.core.sink.restore.LogClaim;
 import custody.drill.LocalCluster;
 import custody.drill.LocalPostgres;
 import custody.drill.Node;
 import custody.drill.job.SettlementJob;
+import custody.server.offsite.OffsiteLocation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -73,6 +76,8 @@ class RecoveryIT {
     cluster.run(manual("ledger recover sink --from")).exits(2).says("sink is running");
     cluster.run("ledger", "recover", "sink").exits(2).says("no recovery of sink has begun");
 
+    Path description = cluster.home().resolve("sink/site.json");
+    String oldDescription = Files.readString(description);
     Path oldFile = runWorkersOnACopyOfTheFile();
     try (var bystander = CustodyClient.open(oldFile, cluster.home().resolve("z01/auditor"))) {
       destroyItInADrain();
@@ -85,6 +90,10 @@ class RecoveryIT {
                 .says("`custody federation refresh`")
                 .out())
         .doesNotContain("no leader");
+    cluster.ok("ledger", "recover", "sink", "--federation", oldFile).says("sink is recovered");
+    // The next recovery begins from a backup of the operator's files.
+    Files.writeString(description, oldDescription);
+    Files.writeString(cluster.home().resolve("federation.json"), Files.readString(oldFile));
     cutItOffAndLetItRunOn();
     destroyItWhileAZoneIsDown();
     destroyItWithTheEndOfItsLog();
@@ -123,12 +132,25 @@ class RecoveryIT {
     started.add(drain);
     eventually(() -> assertThat(jobsIn("z02")).hasSizeGreaterThan(1));
     killReplicas();
+    checkThatAnUnusableKeyClaimsNothing();
 
     beginRecovery();
     cluster.ok(manual("ledger recover sink\n")).says("sink is recovered", "steps in doubt");
 
     awaitPayments(JOBS);
     eventually(() -> assertThat(jobsIn("z02")).hasSize(JOBS.size() / 2));
+  }
+
+  private void checkThatAnUnusableKeyClaimsNothing() throws IOException {
+    Path key = cluster.home().resolve("sink/root/root.key");
+    var permissions = Files.getPosixFilePermissions(key);
+    Files.setPosixFilePermissions(key, PosixFilePermissions.fromString("rw-r--r--"));
+
+    cluster.run(manual("ledger recover sink --from")).exits(2).says("root.key");
+
+    assertThat(new LogClaim(OffsiteLocation.of(offsite).storage("sink"), "sink").pending())
+        .isNull();
+    Files.setPosixFilePermissions(key, permissions);
   }
 
   private void cutItOffAndLetItRunOn() throws IOException {

@@ -1,6 +1,7 @@
 package custody.cli.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.Headers;
@@ -12,6 +13,7 @@ import custody.server.offsite.OffsiteLocation;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -54,6 +56,7 @@ final class S3StorageTest {
   private final HttpsServer server =
       HttpsServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
   private final Storage storage;
+  private volatile String codeOfAbsence = "NoSuchKey";
 
   S3StorageTest() throws IOException {
     server.setHttpsConfigurator(new HttpsConfigurator(tls));
@@ -109,6 +112,17 @@ final class S3StorageTest {
   }
 
   @Test
+  void onlyTheStoresOwnCodeSaysThatAFileIsAbsent() throws IOException {
+    assertThat(storage.read("file")).isNull();
+
+    codeOfAbsence = "NoRoute";
+
+    assertThatIOException().isThrownBy(() -> storage.read("file"));
+    assertThatIOException().isThrownBy(() -> storage.exists("file"));
+    assertThatIOException().isThrownBy(() -> storage.list("folder"));
+  }
+
+  @Test
   void eachWriteHasItsChecksum() throws IOException, GeneralSecurityException {
     assertThat(storage.create("file", CONTENTS)).isTrue();
 
@@ -135,7 +149,13 @@ final class S3StorageTest {
       if (stored != null && stored.containsKey(WRITER)) {
         exchange.getResponseHeaders().put(WRITER, stored.get(WRITER));
       }
-      exchange.sendResponseHeaders(stored == null ? 404 : 200, -1);
+      if (stored == null && exchange.getRequestMethod().equals("GET")) {
+        exchange.sendResponseHeaders(404, 0);
+        String error = "<Error><Code>%s</Code></Error>".formatted(codeOfAbsence);
+        exchange.getResponseBody().write(error.getBytes(StandardCharsets.UTF_8));
+      } else {
+        exchange.sendResponseHeaders(stored == null ? 404 : 200, -1);
+      }
     }
   }
 

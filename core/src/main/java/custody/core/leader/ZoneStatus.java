@@ -198,6 +198,7 @@ record ZoneStatus(
             .setRestored(state.restoration().finding())
             .setSinkReachable(sink().isReachable())
             .addAllShardsNotPaying(sink().notPaying())
+            .putAllShardSilenceMs(sink().silenceMs())
             .setPolicy(state.policy())
             .addAllSenders(state.senderGrants())
             .setRoster(state.roster().note())

@@ -9,6 +9,7 @@ import custody.core.log.BackupPart;
 import custody.lineage.Hashes;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackupFiles {
   static final String BACKUPS = "backups";
+  private static final String MANIFEST = "manifest" + SUFFIX;
   private static final int PART_BYTES = 4 << 20;
 
   /** A backup that is whole. */
@@ -111,6 +113,29 @@ public final class BackupFiles {
     return new InOrder<>(1, backup.manifest().getPartsCount(), threads, it -> read(backup, it));
   }
 
+  /** The value of one row, or null if the backup has none. It reads only a few parts. */
+  public @Nullable ByteString find(Backup backup, ByteString key) throws IOException {
+    Comparator<ByteString> order = ByteString.unsignedLexicographicalComparator();
+    long first = 1;
+    long last = backup.manifest().getPartsCount();
+    while (first <= last) {
+      long middle = (first + last) / 2;
+      List<BackupPart.Row> rows = read(backup, middle).getRowsList();
+      if (rows.isEmpty() || order.compare(key, rows.getFirst().getKey()) < 0) {
+        last = middle - 1;
+      } else if (order.compare(key, rows.getLast().getKey()) > 0) {
+        first = middle + 1;
+      } else {
+        return rows.stream()
+            .filter(row -> row.getKey().equals(key))
+            .findAny()
+            .map(BackupPart.Row::getValue)
+            .orElse(null);
+      }
+    }
+    return null;
+  }
+
   BackupPart read(Backup backup, long number) throws IOException {
     String name = partOf(backup.number(), number);
     BackupPart part = files.read(name, BackupPart.parser());
@@ -160,10 +185,20 @@ public final class BackupFiles {
   }
 
   private void deleteUnlessWhole(long number, List<Long> parts) throws IOException {
-    if (whole(number) == null) {
+    if (isUnfinished(number)) {
       for (long part : parts) {
         storage.delete(partOf(number, part));
       }
+    }
+  }
+
+  /** Storage may fail to show a manifest that it has, so one failed read is no proof. */
+  private boolean isUnfinished(long number) throws IOException {
+    try {
+      return files.read(manifestOf(number), BackupManifest.parser()).getPartsCount() == 0;
+    } catch (BadFile _) {
+      List<String> names = storage.list(folderOf(number));
+      return !names.isEmpty() && !names.contains(MANIFEST);
     }
   }
 
@@ -224,7 +259,7 @@ public final class BackupFiles {
   }
 
   private static String manifestOf(long number) {
-    return folderOf(number) + "/manifest" + SUFFIX;
+    return folderOf(number) + "/" + MANIFEST;
   }
 
   private static String uselessMarkOf(long number) {

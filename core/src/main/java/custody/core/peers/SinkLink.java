@@ -31,6 +31,7 @@ import custody.core.zone.Restoration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -221,6 +222,10 @@ public final class SinkLink {
 
   boolean hasLatelyStopped() {
     return stoppage.isRecent(term.nowMs());
+  }
+
+  OptionalLong silenceMs() {
+    return stoppage.silenceMs(term.nowMs());
   }
 
   public boolean isReachable() {

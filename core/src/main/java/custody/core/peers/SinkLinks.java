@@ -6,6 +6,8 @@ import custody.api.Shards;
 import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** The link to each of the sink's shards. */
@@ -88,6 +90,14 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
         .filter(SinkLink::hasLatelyStopped)
         .map(link -> shards.sites().get(link.shard()))
         .toList();
+  }
+
+  /** By shard, how long ago it last answered a probe, if it has. */
+  public Map<String, Long> silenceMs() {
+    var byShard = new TreeMap<String, Long>();
+    all.forEach(link ->
+        link.silenceMs().ifPresent(ms -> byShard.put(shards.sites().get(link.shard()), ms)));
+    return byShard;
   }
 
   /** Whether every shard is. */

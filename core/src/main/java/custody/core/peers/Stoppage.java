@@ -3,6 +3,7 @@ package custody.core.peers;
 import custody.api.Reply;
 import custody.core.Feature;
 import custody.core.Format;
+import java.util.OptionalLong;
 
 /**
  * When a shard last took no payments. Steps that are overdue just after that are not a worker's
@@ -25,6 +26,11 @@ final class Stoppage {
       stoppedMs = nowMs;
     }
     answeredMs = nowMs;
+  }
+
+  /** How long ago the shard last answered a probe, if it has. */
+  OptionalLong silenceMs(long nowMs) {
+    return answeredMs > nowMs ? OptionalLong.empty() : OptionalLong.of(nowMs - answeredMs);
   }
 
   boolean isRecent(long nowMs) {

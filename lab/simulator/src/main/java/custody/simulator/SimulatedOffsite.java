@@ -3,6 +3,7 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import custody.api.Shards;
 import custody.core.Committed;
 import custody.core.MemoryStore;
 import custody.core.log.Command;
@@ -235,7 +236,13 @@ final class SimulatedOffsite {
     try {
       var _ =
           new LogClaim(storage, shard.site())
-              .take(4, World.START_OF_TIME_MS + world.time.nowMs(), importsDatabase);
+              .take(
+                  Shards.sinksIn(world.federation())
+                      .get(world.shards.sites().indexOf(shard.site()))
+                      .getRootKey(),
+                  4,
+                  World.START_OF_TIME_MS + world.time.nowMs(),
+                  importsDatabase);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -112,9 +112,7 @@ record Outages(List<SiteReport> sites, Map<String, JobCount> counts) {
   }
 
   private String adviseOnShard(SiteReport site) {
-    if (zones()
-        .anyMatch(
-            it -> it.getSinkReachable() && !it.getShardsNotPayingList().contains(site.name()))) {
+    if (zones().anyMatch(it -> SiteReport.hears(it, site.name()))) {
       return "A zone still reaches it, so ask again. If that stays so, check this machine's link to it";
     } else if (countWithData(site) > site.replicas().size() / 2) {
       return describeStop(site) + RESTART;

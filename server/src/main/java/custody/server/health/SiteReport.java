@@ -29,6 +29,9 @@ public record SiteReport(
     @Nullable ZoneInfo zone,
     @Nullable SinkInfo sink,
     String error) {
+  /** A zone probes each shard twice a second. */
+  private static final long HEARD_MS = 2000;
+
   /** What to ask its leader. */
   public static Request question(Site site) {
     return Shards.isSink(site.getName())
@@ -91,5 +94,10 @@ public record SiteReport(
 
   public List<ReplicaInfo> answers() {
     return replicas.stream().map(ReplicaReport::info).filter(Objects::nonNull).toList();
+  }
+
+  /** Whether the shard has answered that zone within the last few probes. */
+  public static boolean hears(ZoneInfo zone, String shard) {
+    return Long.compareUnsigned(zone.getShardSilenceMsOrDefault(shard, HEARD_MS), HEARD_MS) < 0;
   }
 }

@@ -8,6 +8,7 @@ import custody.core.offsite.BackupFiles.Backup;
 import custody.core.offsite.Storage;
 import custody.core.sink.Shard;
 import custody.core.sink.SinkState;
+import custody.core.sink.restore.LogClaim;
 import custody.core.sink.restore.Rebuild;
 import custody.replication.rows.OfflineRows;
 import custody.server.RebuiltRows;
@@ -16,7 +17,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiConsumer;
 
-/** The proof that one backup and the log after it lead to the very rows of the next backup. */
+/**
+ * The proof that a recovery would take the log, and that one backup and the log after it lead to
+ * the very rows of the next backup.
+ */
 public record BackupCheck(String shard, long fromBackup, long toBackup, long rows, long payments) {
   /**
    * Fails unless they do.
@@ -26,6 +30,19 @@ public record BackupCheck(String shard, long fromBackup, long toBackup, long row
    * @param scratch a directory to build the rows in, which is then deleted
    */
   public static BackupCheck run(
+      Storage storage,
+      String shard,
+      long number,
+      long timeMs,
+      Path scratch,
+      BiConsumer<Long, Long> progress)
+      throws IOException {
+    BackupCheck compared = compare(storage, shard, number, timeMs, scratch, progress);
+    new LogClaim(storage, shard, Thread::startVirtualThread).check();
+    return compared;
+  }
+
+  static BackupCheck compare(
       Storage storage,
       String shard,
       long number,

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -64,8 +66,12 @@ record S3Storage(Supplier<S3Client> client, String bucket, String prefix, Durati
       return true;
     }
     HeadObjectResponse taken = head(name);
+    if (taken == null) {
+      throw new IOException(
+          "the bucket says both that it has %s, and that it has not".formatted(name));
+    }
     // Servers differ in the case of a key.
-    return taken != null && taken.metadata().containsValue(token);
+    return taken.metadata().containsValue(token);
   }
 
   private boolean put(String name, ByteString contents, String token) throws IOException {
@@ -83,7 +89,7 @@ record S3Storage(Supplier<S3Client> client, String bucket, String prefix, Durati
         (s3, limit) -> s3.putObject(request.overrideConfiguration(limit).build(), body);
     for (int conflicts = 0; ; conflicts++) {
       try {
-        return unless(HTTP_PRECON_FAILED, contents.size(), put) != null;
+        return unless(it -> hasStatus(it, HTTP_PRECON_FAILED), contents.size(), put) != null;
       } catch (IOException e) {
         if (!hasStatus(e.getCause(), HTTP_CONFLICT) || conflicts == MOST_CONFLICTS) {
           throw e;
@@ -93,14 +99,18 @@ record S3Storage(Supplier<S3Client> client, String bucket, String prefix, Durati
     }
   }
 
+  /** The answer to a HEAD has no error code, so only a GET can say that the object is absent. */
   @Override
   public boolean exists(String name) throws IOException {
-    return head(name) != null;
+    return head(name) != null || read(name) != null;
   }
 
   private @Nullable HeadObjectResponse head(String name) throws IOException {
-    return ifFound((s3, limit) ->
-        s3.headObject(it -> it.bucket(bucket).key(prefix + name).overrideConfiguration(limit)));
+    return unless(
+        it -> hasStatus(it, HTTP_NOT_FOUND),
+        0,
+        (s3, limit) ->
+            s3.headObject(it -> it.bucket(bucket).key(prefix + name).overrideConfiguration(limit)));
   }
 
   @Override
@@ -142,12 +152,14 @@ record S3Storage(Supplier<S3Client> client, String bucket, String prefix, Durati
                 it -> it.bucket(bucket).key(prefix + name).overrideConfiguration(limit)));
   }
 
+  /** A gateway with no route also answers 404, and so does a store that lacks the bucket. */
   private <T> @Nullable T ifFound(Call<T> call) throws IOException {
-    return unless(HTTP_NOT_FOUND, 0, call);
+    return unless(NoSuchKeyException.class::isInstance, 0, call);
   }
 
-  /** Returns null if the server answers with this status. */
-  private <T> @Nullable T unless(int status, int sentBytes, Call<T> call) throws IOException {
+  /** Returns null if the server gives the expected error. */
+  private <T> @Nullable T unless(Predicate<SdkException> isExpected, int sentBytes, Call<T> call)
+      throws IOException {
     try {
       try {
         return makeWithin(patience.multipliedBy(1 + sentBytes / BYTES_PER_PATIENCE), call);
@@ -155,7 +167,7 @@ record S3Storage(Supplier<S3Client> client, String bucket, String prefix, Durati
         return makeWithin(LONGEST_CALL, call);
       }
     } catch (SdkException e) {
-      if (hasStatus(e, status)) {
+      if (isExpected.test(e)) {
         return null;
       }
       throw new IOException(e.getMessage(), e);

@@ -75,6 +75,7 @@ class OutagesTest {
   @Test
   void aDeadSinkIsToBeRecoveredUnlessAZoneReachesIt() {
     Site shard = z02.toBuilder().setName("sink").build();
+    standby.putShardSilenceMs("sink", 31_000);
     standby.setHeld(7).addWorkersBuilder().setOverdueMs(31_000);
     for (SiteReport lost : List.of(down(shard), empty(shard))) {
       assertThat(judge(lost, Map.of(), standby()))
@@ -84,7 +85,8 @@ class OutagesTest {
               "restart no worker",
               "`custody ledger recover sink --from");
     }
-    standby.setSinkReachable(true);
+    // It has only just begun to pay again.
+    standby.putShardSilenceMs("sink", 500).addShardsNotPaying("sink");
     assertThat(judge(down(shard), Map.of(), standby())).doesNotContain("ledger recover");
   }
 

@@ -36,7 +36,7 @@ final class ReleasedLogTest {
   void itsEntriesLeadToTheVeryRowsThatThatReleaseComputed() throws IOException {
     long timeMs = requireNonNull(new BackupFiles(storage).newest()).manifest().getTimeMs();
 
-    var check = BackupCheck.run(storage, "sink", 2, timeMs, home.resolve("rows"), (_, _) -> {});
+    var check = BackupCheck.compare(storage, "sink", 2, timeMs, home.resolve("rows"), (_, _) -> {});
 
     assertThat(check.fromBackup()).isOne();
     assertThat(check.payments()).isGreaterThan(100);
@@ -68,9 +68,20 @@ final class ReleasedLogTest {
     var last = log.last();
 
     assertThatIOException()
-        .isThrownBy(() -> new LogClaim(storage, "sink").take(4, 1, /* importsDatabase= */ false))
+        .isThrownBy(
+            () -> new LogClaim(storage, "sink").take("", 4, 1, /* importsDatabase= */ false))
         .withMessageContaining("custody finalize");
     assertThat(log.last()).isEqualTo(last);
+  }
+
+  @Test
+  void soItFailsTheCheckOfItsBackups() throws IOException {
+    long timeMs = requireNonNull(new BackupFiles(storage).newest()).manifest().getTimeMs();
+
+    assertThatIOException()
+        .isThrownBy(
+            () -> BackupCheck.run(storage, "sink", 2, timeMs, home.resolve("rows"), (_, _) -> {}))
+        .withMessageContaining("custody finalize");
   }
 
   private List<Command> commands() throws IOException {

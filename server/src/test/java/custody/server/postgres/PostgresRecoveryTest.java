@@ -165,7 +165,8 @@ final class PostgresRecoveryTest {
     calls.term().depose();
     sink.offsite = log = from;
     Storage storage = OffsiteLocation.of(from).storage("sink");
-    recovery = new LogClaim(storage, "sink").take(1, Calls.TIME_MS, importsDatabase).getNumber();
+    recovery =
+        new LogClaim(storage, "sink").take("", 1, Calls.TIME_MS, importsDatabase).getNumber();
     var rows = new MemoryStore();
     var _ = Rebuild.from(storage, Shard.WHOLE, rows);
     sink.restore(rows.rows());

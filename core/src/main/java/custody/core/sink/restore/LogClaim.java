@@ -6,6 +6,8 @@ import custody.api.RecoveryInfo;
 import custody.core.Committed;
 import custody.core.Feature;
 import custody.core.Format;
+import custody.core.Key;
+import custody.core.Store;
 import custody.core.log.Command;
 import custody.core.log.OffsiteEnd;
 import custody.core.log.OffsiteFile;
@@ -16,6 +18,8 @@ import custody.core.offsite.InOrder;
 import custody.core.offsite.LogCheck;
 import custody.core.offsite.LogFiles;
 import custody.core.offsite.Storage;
+import custody.core.rows.TrustRow;
+import custody.core.sink.ledger.Tables;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,15 +32,16 @@ import org.jspecify.annotations.Nullable;
  * after it, so no reader gets another payment from them. They also halt, since they lack its mark.
  */
 public final class LogClaim {
-  /** A shard leaves 200 ms between its files, so only a backlog wins so many races. */
-  private static final int MOST_TRIES = 1000;
-
   /** The log has reached it, since a backup of it counts only then. So it finalizes nothing. */
   private static final Format FORMAT = new Format(Feature.SINK_RECOVERY.format());
 
   private static final String NOT_FINALIZED =
       "it has no backup from after the upgrade was finished with `custody finalize`, and a recovery"
-          + " needs one. Nothing was changed. Bring back the replicas' disks";
+          + " needs one. Finalize the shard or, if it is lost, bring back its replicas' disks";
+
+  private static final String GROWS =
+      "it is still growing, so the shard is running, and nothing was claimed. To begin a recovery all"
+          + " the same, stop its replicas first";
 
   private final Storage storage;
   private final String shard;
@@ -44,6 +49,9 @@ public final class LogClaim {
   private final LogFiles log;
   private final BackupFiles backups;
   private final ByteString logId;
+
+  /** The log's end as this was made. A log that has grown since is of a shard that still runs. */
+  private final OffsiteFile last;
 
   public LogClaim(Storage storage, String shard) throws IOException {
     this(storage, shard, Runnable::run);
@@ -56,7 +64,7 @@ public final class LogClaim {
     this.shard = shard;
     log = new LogFiles(storage);
     backups = new BackupFiles(storage);
-    OffsiteFile last = last();
+    last = last();
     logId = lacksOnlyItsHeader(last.getLogId()) ? last.getLogId() : log.id(shard);
     LogFiles.requireOf(logId, last);
   }
@@ -70,9 +78,8 @@ public final class LogClaim {
   }
 
   /** The recovery that has claimed the log, if its replicas have yet to add a file. */
-  public @Nullable RecoveryInfo pending() throws IOException {
-    OffsiteFile last = log.last();
-    return last == null ? null : in(last);
+  public @Nullable RecoveryInfo pending() {
+    return in(last);
   }
 
   /** The recovery that this file begins, if any. */
@@ -87,33 +94,56 @@ public final class LogClaim {
         .orElse(null);
   }
 
-  /** Begins a recovery. It claims nothing if a rebuild would need a missing or damaged file. */
-  public RecoveryInfo take(int firstReplica, long nowMs, boolean importsDatabase)
+  /** Fails if a rebuild would need a missing or damaged file. It changes nothing. */
+  public void check() throws IOException {
+    var _ = usableBackup();
+  }
+
+  /**
+   * Begins a recovery, unless the {@link #check} fails or the log has grown.
+   *
+   * @param rootKey of the shard that the caller means to recover
+   */
+  public RecoveryInfo take(String rootKey, int firstReplica, long nowMs, boolean importsDatabase)
       throws IOException {
+    if (!log.endsWith(last.getEnd().getFile())) {
+      throw new IOException(GROWS);
+    }
     if (!log.hasHeader()) {
       var _ = log.createHeader(shard, logId);
     }
     Backup backup = usableBackup();
-    for (int tries = 0; tries < MOST_TRIES; tries++) {
-      OffsiteFile last = last();
-      RecoveryInfo begun =
-          RecoveryInfo.newBuilder()
-              .setNumber(Marks.recovery(last.getMark()) + 1)
-              .setTimeMs(nowMs)
-              .setLogEndMs(lastEntryMs(last, backup))
-              .setFirstReplica(firstReplica)
-              .setImportsDatabase(importsDatabase)
-              .build();
-      if (log.append(fileAfter(last, begun, backup))) {
-        return begun;
-      }
+    requireOwnedBy(rootKey, backup);
+    RecoveryInfo begun =
+        RecoveryInfo.newBuilder()
+            .setNumber(Marks.recovery(last.getMark()) + 1)
+            .setTimeMs(nowMs)
+            .setLogEndMs(lastEntryMs(backup))
+            .setFirstReplica(firstReplica)
+            .setImportsDatabase(importsDatabase)
+            .build();
+    if (!log.append(fileAfter(last, begun, backup))) {
+      throw new IOException(GROWS);
     }
-    throw new IOException("the shard keeps adding files to it. Stop its replicas first");
+    return begun;
+  }
+
+  /**
+   * Every undivided sink has the same name, so only its key tells one federation's from another's.
+   */
+  private void requireOwnedBy(String rootKey, Backup backup) throws IOException {
+    ByteString row = backups.find(backup, Key.of(Tables.TRUST, shard));
+    if (row == null
+        || !Store.parse(row, TrustRow.parser()).getSite().getRootKey().equals(rootKey)) {
+      throw new IOException(
+          "it is the log of another federation's %s, which has another root key. Check the path"
+              .formatted(shard));
+    }
   }
 
   /** The newest that will do. Reading all may take long, but a claim cannot be undone. */
   private Backup usableBackup() throws IOException {
-    long lastFile = last().getEnd().getFile();
+    long lastFile = last.getEnd().getFile();
     List<Backup> all = backups.all();
     var flaws = new ArrayList<String>();
     for (Backup backup : all.stream().filter(Backup::allowsRecovery).toList()) {
@@ -134,19 +164,23 @@ public final class LogClaim {
   }
 
   private OffsiteFile last() throws IOException {
-    OffsiteFile last = log.last();
-    if (last == null) {
+    OffsiteFile file = log.last();
+    if (file == null) {
       throw new IOException("no entries are there. Check the path, and mount its storage");
     }
-    return last;
+    return file;
   }
 
   /** Each new leader writes a file that may have no entry. */
-  private long lastEntryMs(OffsiteFile last, Backup backup) throws IOException {
+  private long lastEntryMs(Backup backup) throws IOException {
     OffsiteFile file = last;
     while (file.getEntriesCount() == 0
         && file.getEnd().getFile() > backup.manifest().getNextFile()) {
       file = log.read(file.getEnd().getFile() - 1);
+    }
+    RecoveryInfo earlierClaim = in(file);
+    if (earlierClaim != null) {
+      return earlierClaim.getLogEndMs();
     }
     return file.getEntriesCount() == 0
         ? backup.manifest().getTimeMs()

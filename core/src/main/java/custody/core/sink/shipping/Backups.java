@@ -85,6 +85,7 @@ final class Backups {
   /** Why the backup in use has not been replaced, though it is outdated. */
   private String attemptFailure = "";
 
+  private long failedAttempts;
   private String trimFailure = "";
 
   /** For the log that the shard has now. It takes over the problem of the log before, if any. */
@@ -116,6 +117,7 @@ final class Backups {
 
   void describe(OffsiteInfo.Builder info) {
     info.setBackupProblem(problem())
+        .setFailedBackups(failedAttempts)
         .setUpkeepProblem(attemptFailure.isEmpty() ? trimFailure : attemptFailure);
     if (isScheduled()) {
       info.setBackupEveryMs(offsite.backupEveryMs());
@@ -232,6 +234,7 @@ final class Backups {
     if (inUse == null) {
       onFailed(reason);
     } else {
+      failedAttempts++;
       attemptFailure = "a new backup has failed: " + reason;
       nextAttemptMs = host.monotonicMs() + RETRY_MS;
     }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.common.collect.Sets;
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import custody.api.ArchivePaymentsReply;
 import custody.api.ArchivePaymentsRequest;
@@ -35,6 +36,7 @@ import custody.core.offsite.BackupFiles;
 import custody.core.offsite.LogFiles;
 import custody.core.offsite.MemoryStorage;
 import custody.core.offsite.Offsite;
+import custody.core.offsite.Storage;
 import custody.core.sink.Ledger;
 import custody.core.sink.PayingSink;
 import custody.core.sink.Shard;
@@ -1210,6 +1212,75 @@ final class ShipperTest {
   }
 
   @Test
+  void aLogThatStillGrowsIsNotClaimed() throws IOException {
+    payInFiles(1);
+    var claim = new LogClaim(storage, Shard.WHOLE.site());
+    payInFiles(1);
+
+    assertThatIOException()
+        .isThrownBy(() -> claim.take("", 4, shard.sink.nowMs(), /* importsDatabase= */ false))
+        .withMessageContaining("still growing");
+
+    assertThat(new LogClaim(storage, Shard.WHOLE.site()).pending()).isNull();
+  }
+
+  @Test
+  void norIsTheLogOfAnotherFederationsSink() throws IOException {
+    shard.pay(200, "x".repeat(60_000));
+    shard.pass(2000);
+    backUp();
+    assertThat(requireNonNull(new BackupFiles(storage).newest()).manifest().getPartsCount())
+        .isGreaterThan(2);
+    var claim = new LogClaim(storage, Shard.WHOLE.site());
+
+    assertThatIOException()
+        .isThrownBy(() -> claim.take("another key", 4, 1, /* importsDatabase= */ false))
+        .withMessageContaining("another federation");
+
+    assertThat(claim.take("", 4, 1, /* importsDatabase= */ false).getNumber()).isOne();
+  }
+
+  @Test
+  void aSecondClaimSaysWhereTheLogEndedBeforeTheFirst() throws IOException {
+    payInFiles(1);
+    long nowMs = shard.sink.nowMs();
+
+    var first = new LogClaim(storage, Shard.WHOLE.site()).take("", 4, nowMs + 60_000, false);
+    var second = new LogClaim(storage, Shard.WHOLE.site()).take("", 7, nowMs + 120_000, false);
+
+    assertThat(second.getLogEndMs()).isEqualTo(first.getLogEndMs()).isLessThanOrEqualTo(nowMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aManifestThatIsMisreadCostsNoBackupItsParts(boolean seemsMissing) throws IOException {
+    payInFiles(1);
+    Storage misreading =
+        Reflection.newProxy(
+            Storage.class,
+            (_, method, arguments) ->
+                method.getName().equals("read") && arguments[0].toString().contains("manifest")
+                    ? (seemsMissing ? null : ByteString.copyFromUtf8("<html>Bad gateway</html>"))
+                    : method.invoke(storage, arguments));
+
+    assertThat(new BackupFiles(misreading).abandonUnfinished()).isEqualTo(2);
+
+    assertThat(storage.files()).containsKey(firstPartOf(1));
+  }
+
+  @Test
+  void eachFailedTryToReplaceABackupIsCounted() {
+    payInFiles(1);
+    storage.refuseNew("backups/");
+
+    var _ = shard.call(Request.newBuilder().setBackUp(BackUpRequest.newBuilder().setAfter(1)));
+    shard.pass(15_000);
+
+    assertThat(shard.log().getFailedBackups()).isEqualTo(2);
+    assertThat(shard.log().getUpkeepProblem()).contains("full");
+  }
+
+  @Test
   void aLogThatHasLostItsHeaderIsReportedAndCanStillBeRecovered() throws IOException {
     storage.files().remove("header.pb.gz");
     shard.pass(3000);
@@ -1277,7 +1348,7 @@ final class ShipperTest {
 
   private void claim() throws IOException {
     var claim = new LogClaim(storage, Shard.WHOLE.site());
-    var _ = claim.take(4, shard.sink.nowMs(), /* importsDatabase= */ false);
+    var _ = claim.take("", 4, shard.sink.nowMs(), /* importsDatabase= */ false);
   }
 
   private List<Long> backupNumbers() throws IOException {
