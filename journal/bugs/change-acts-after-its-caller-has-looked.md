@@ -10,6 +10,6 @@
 
 A deadline by the sink's clock was rejected. It cannot know of a Ctrl-C.
 
-**Tests.** `ExpiredCallsTest.anInstructionThatMayStillReachTheSinkIsShownAsItsJobsProblem`, and `TransfersIT.aMoveThatIsStillWaitingWhenItsCommandIsKilledDoesNotBegin`.
+**Tests.** `ExpiredCallsTest.anInstructionThatMayStillReachTheSinkIsShownAsItsJobsProblem`, and `TransfersIT.aCreateThatIsStillWaitingWhenItsClientIsClosedDoesNotBegin`.
 
 **What is left.** After a heal, the zone may hear the sink on a new connection before the kernel has delivered what was written to the old one.

@@ -37,6 +37,7 @@ public record RosterChange(SiteChange change, boolean acceptsRisk) {
   /** The revoked keys' past signatures then count for nothing either. */
   public Outcome apply(List<String> revoked) {
     Site zone = change.description();
+    revoked.forEach(key -> checkOwner(zone, key));
     long lastSigned = Rotation.roster(change.directory()).version();
     change.tellItself();
     Roster before = change.sites().roster(zone.getName());
@@ -63,7 +64,6 @@ public record RosterChange(SiteChange change, boolean acceptsRisk) {
     }
     checkDistinct(keys);
     checkNoneRevived(zone, before, keys);
-    revoked.forEach(key -> checkOwner(zone, key));
     Site revoking = zone.toBuilder().addAllRevokedKeys(revoked).build();
     keys.forEach(key -> checkNotRevoked(revoking, key, obstacleByKey.get(key)));
     // A roster that was signed but never installed is superseded too.

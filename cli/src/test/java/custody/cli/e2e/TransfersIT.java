@@ -1,5 +1,6 @@
 package custody.cli.e2e;
 
+import com.google.protobuf.ByteString;
 import static custody.cli.e2e.Cluster.eventually;
 import static custody.client.CustodyClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -112,19 +113,22 @@ class TransfersIT {
   }
 
   @Test
-  void aMoveThatIsStillWaitingWhenItsCommandIsKilledDoesNotBegin() {
-    custody.ok("job", "create", "stays", "--zone", "z01");
-    List<Fault> cut = cut();
-    eventually(() -> assertThat(await(client.zone("z01").info()).getLinks(0).getSilent()).isTrue());
-    try (var _ = custody.start("move", "stays", "--to", "z02", "--timeout", "5m")) {
-      eventually(() ->
-          assertThat(client.zone("z01").transfers("z02")).anyMatch(TransferInfo::getUnsealed));
+  void aCreateThatIsStillWaitingWhenItsClientIsClosedDoesNotBegin() {
+    List<Fault> cut = List.of(network.cut("z01", Caller.SINK), network.cut(Caller.SINK, "z01"));
+    try (var gone =
+        CustodyClient.open(
+            processes.layout().federationFile(),
+            processes.layout().credentials("z01", Caller.Role.OPERATOR))) {
+      var _ = gone.create("z01", "unwanted", "first", Map.of(), ByteString.EMPTY);
+      // The leader reads one client's calls in order.
+      await(gone.zone("z01").info());
     }
+    custody.ok("policy", "show", "z01");
 
     cut.forEach(Fault::heal);
 
-    eventually(() -> assertThat(client.zone("z01").transfers("z02")).isEmpty());
-    assertThat(await(client.zone("z01").job("stays")).getEpoch()).isEqualTo(1);
+    custody.ok("job", "create", "later", "--zone", "z01");
+    custody.ok("job", "create", "unwanted", "--zone", "z01").says("Created");
   }
 
   /** The list of transfers also has moves that still wait. */
