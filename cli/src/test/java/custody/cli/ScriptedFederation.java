@@ -1,8 +1,11 @@
 package custody.cli;
 
 import custody.api.Calls;
+import custody.api.GetReplicaRequest;
 import custody.api.JobInfo;
 import custody.api.RecordType;
+import custody.api.ReplicaGrpc;
+import custody.api.ReplicaInfo;
 import custody.api.Replies;
 import custody.api.Reply;
 import custody.api.Request;
@@ -60,7 +63,7 @@ final class ScriptedFederation implements AutoCloseable {
               site.getReplicas(0).getAddress(),
               Credentials.load(home.resolve(site.getName()).resolve("replica-1")),
               directory,
-              List.of(new Service(site.getName()).bindService())));
+              List.of(new Service(site.getName()).bindService(), new Replica(site).bindService())));
     }
   }
 
@@ -114,6 +117,25 @@ final class ScriptedFederation implements AutoCloseable {
   @Override
   public void close() {
     listeners.forEach(Listener::close);
+  }
+
+  private static final class Replica extends ReplicaGrpc.ReplicaImplBase {
+    private final Site site;
+
+    Replica(Site site) {
+      this.site = site;
+    }
+
+    @Override
+    public void getReplica(GetReplicaRequest request, StreamObserver<ReplicaInfo> caller) {
+      caller.onNext(
+          ReplicaInfo.newBuilder()
+              .setSite(site.getName())
+              .setNumber(1)
+              .setRole(ReplicaInfo.Role.LEADER)
+              .build());
+      caller.onCompleted();
+    }
   }
 
   private final class Service extends SessionGrpc.SessionImplBase {

@@ -61,9 +61,12 @@ class TakeoverCommandTest extends ScriptedZone {
       }
     } else if (request.getListHeads().getCountOnly()) {
       int count = counts.getAndIncrement();
-      reply.getListHeadsBuilder().setCount(count < MOST_COUNTS ? 1 + count % 2 : 0);
+      reply
+          .getListHeadsBuilder()
+          .setGuarded(true)
+          .setCount(count < MOST_COUNTS ? 1 + count % 2 : 0);
     } else if (request.hasListHeads()) {
-      var job = reply.getListHeadsBuilder().addJobsBuilder().setJob("a");
+      var job = reply.getListHeadsBuilder().setGuarded(true).addJobsBuilder().setJob("a");
       job.getHeadBuilder().setJob("a").setZone("z01").setType(RecordType.CREATE);
     }
     return reply;

@@ -155,6 +155,10 @@ public final class CustodyClient implements AutoCloseable {
         .thenApply(reply -> {
           if (reply.hasRefusal()) {
             throw CustodyException.refused(reply.getRefusal());
+          } else if (lacksItsGuard(request, reply)) {
+            throw CustodyException.unanswered(
+                Status.Code.FAILED_PRECONDITION,
+                site + " runs a release before 0.4.1, whose answer may be incomplete: upgrade it");
           }
           return reply;
         });
@@ -171,6 +175,17 @@ public final class CustodyClient implements AutoCloseable {
         request,
         ownersChanges,
         () -> attempt(() -> session(site).submit(request, timeout, waitOutOverload)));
+  }
+
+  /** A missing field would be read as "no payments", and a restored sink's heads as current. */
+  private static boolean lacksItsGuard(Request request, Reply reply) {
+    return switch (reply.getResultCase()) {
+      case LIST_PAYMENTS -> !reply.getListPayments().hasLastSequence();
+      case LIST_HEADS -> !reply.getListHeads().getGuarded();
+      case GET_HEADS ->
+          !reply.getGetHeads().getGuarded() && request.getGetHeads().getOverdueByMs() == 0;
+      default -> false;
+    };
   }
 
   /** Ends the upgrade of a zone or of one shard. It needs that site's own operator. */
@@ -204,9 +219,12 @@ public final class CustodyClient implements AutoCloseable {
         .thenApply(Reply::getCreateJob);
   }
 
-  /** The job as the zone that holds it, sealed it or retired it sees it. Needs no sink. */
+  /**
+   * The job as the zone that holds it, sealed it or retired it sees it. Only the sink knows its
+   * steps, instructions and pause. If that cannot tell, {@code sink_problem} says why.
+   */
   public CompletableFuture<JobInfo> locate(String job) {
-    return inBackground(() -> locator.locate(job));
+    return inBackground(() -> locator.describe(job));
   }
 
   /** Moves a job from wherever it is, at most once. */

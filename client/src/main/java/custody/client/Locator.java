@@ -37,6 +37,9 @@ final class Locator {
   /** The reads at one shard for the moves to one destination. */
   private record Line(String shard, String destination) {}
 
+  /** The job as its shard has it, or else why that is unknown. */
+  record AtSink(@Nullable SinkJob job, String problem) {}
+
   private final CustodyClient client;
   private final Batches<Line, SinkJob> batches =
       new Batches<>((line, jobs, timeout) -> heads(line.shard(), jobs, timeout));
@@ -49,11 +52,22 @@ final class Locator {
     return locate(job, askSink(job));
   }
 
-  JobInfo locate(String job, @Nullable SinkJob atSink) {
-    if (atSink == null) {
-      return askEveryZone(job);
+  JobInfo locate(String job, AtSink atSink) {
+    SinkJob known = atSink.job();
+    return known == null
+        ? askEveryZone(job).toBuilder().setSinkProblem(atSink.problem()).build()
+        : withSinksPart(find(job, known), known);
+  }
+
+  /** The same, but it shows nothing of the sink's that a recovery could undo. */
+  JobInfo describe(String job) {
+    AtSink atSink = askSink(job);
+    SinkJob known = atSink.job();
+    if (known == null || !known.getUnshipped()) {
+      return locate(job, atSink);
     }
-    return withSinksPart(find(job, atSink), atSink);
+    var get = GetHeadsRequest.newBuilder().addJobs(job).setOnceShipped(true);
+    return locate(job, askSink(job, shard -> heads(shard, get, shortPatience()).get(job)));
   }
 
   static JobInfo withSinksPart(JobInfo job, SinkJob atSink) {
@@ -99,15 +113,15 @@ final class Locator {
   }
 
   /**
-   * Null if the job's shard does not answer soon, or refuses because it may be out of date. Throws
-   * if it has never heard of the job.
+   * Unknown if the job's shard does not answer soon, or refuses because it may be out of date.
+   * Throws if it has never heard of the job.
    */
-  @Nullable SinkJob askSink(String job) {
+  AtSink askSink(String job) {
     return askSink(job, shard -> askAlone(shard, job));
   }
 
   /** The same, in one call with other moves to the same destination. */
-  @Nullable SinkJob askSink(MoveRequest move) {
+  AtSink askSink(MoveRequest move) {
     String job = move.getJob();
     return askSink(
         job,
@@ -123,12 +137,12 @@ final class Locator {
         });
   }
 
-  private @Nullable SinkJob askSink(String job, Function<String, @Nullable SinkJob> askShard) {
+  private AtSink askSink(String job, Function<String, @Nullable SinkJob> askShard) {
     SinkJob found;
     try {
       found = askShard.apply(client.directory().shards().siteOf(job));
     } catch (CustodyException e) {
-      return null;
+      return new AtSink(null, e.getMessage());
     }
     if (found == null
         || found.getReleased()
@@ -138,7 +152,7 @@ final class Locator {
     if (!found.getStrandedBy().isEmpty()) {
       client.onWrittenOff(found.getStrandedBy());
     }
-    return found;
+    return new AtSink(found, "");
   }
 
   private @Nullable SinkJob askAlone(String shard, String job) {
@@ -146,10 +160,14 @@ final class Locator {
   }
 
   private Map<String, SinkJob> heads(String shard, List<String> jobs, Duration timeout) {
-    var request = Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addAllJobs(jobs));
-    Reply reply = await(client.call(shard, request.build(), timeout));
+    return heads(shard, GetHeadsRequest.newBuilder().addAllJobs(jobs), timeout);
+  }
+
+  private Map<String, SinkJob> heads(String shard, GetHeadsRequest.Builder get, Duration timeout) {
+    Reply reply = await(client.call(shard, Request.newBuilder().setGetHeads(get).build(), timeout));
     var byId = new HashMap<String, SinkJob>();
-    Streams.forEachPair(jobs.stream(), reply.getGetHeads().getJobsList().stream(), byId::put);
+    Streams.forEachPair(
+        get.getJobsList().stream(), reply.getGetHeads().getJobsList().stream(), byId::put);
     return byId;
   }
 

@@ -14,6 +14,7 @@ import custody.api.SinkJob;
 import custody.lineage.Succession;
 import io.grpc.Status;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -133,8 +134,9 @@ final class Mover {
   private Pin pinOf(MoveRequest request, boolean mayBeRepeat) {
     String job = request.getJob();
     long epoch = request.getEpoch();
-    SinkJob atSink = locator.askSink(request);
-    JobInfo now = locator.locate(job, atSink);
+    Locator.AtSink asked = locator.askSink(request);
+    SinkJob atSink = asked.job();
+    JobInfo now = locator.locate(job, asked);
     // Any number of senders may have yet to hear that the job went on.
     long passed = 0;
     while (now.getStatus() == JobInfo.Status.SEALED
@@ -246,18 +248,25 @@ final class Mover {
             Mover::isSettled,
             client.timeout());
     if (isSettled(reply)) {
-      // Instructions may have come until the sink took the Retire.
-      SinkJob atSink =
-          reply.getRetired() && reply.getJob().getStatus() == JobInfo.Status.RETIRED
-              ? locator.askSink(job)
-              : null;
-      return atSink == null
-          ? reply
-          : reply.toBuilder().setJob(Locator.withSinksPart(reply.getJob(), atSink)).build();
+      return reply.getRetired() && reply.getJob().getStatus() == JobInfo.Status.RETIRED
+          ? reply.toBuilder().setJob(withItsInbox(job, reply.getJob())).build()
+          : reply;
     }
     throw CustodyException.refused(
         Status.Code.FAILED_PRECONDITION,
         "the job \"" + job + "\" is in a move that has not settled: retire it afterwards");
+  }
+
+  /** Instructions may have come until the sink took the Retire, and no step will consume them. */
+  private JobInfo withItsInbox(String job, JobInfo retired) {
+    try {
+      return Locator.withSinksPart(retired, await(client.sink().heads(List.of(job))).getFirst());
+    } catch (CustodyException e) {
+      throw CustodyException.unanswered(
+          e.code(),
+          "%s is retired, but only the sink can say which instructions it never consumed, so ask again: %s"
+              .formatted(job, e.getMessage()));
+    }
   }
 
   /** J3: an earlier request may have timed out before its Retire was safe. */
@@ -300,14 +309,15 @@ final class Mover {
   }
 
   private Pin pin(MoveRequest request) {
-    var atSink = locator.askSink(request);
+    Locator.AtSink asked = locator.askSink(request);
+    SinkJob atSink = asked.job();
     if (atSink != null
         && atSink.getStrandedBy().isEmpty()
         && client.directory().site(atSink.getHead().getZone()) != null
         && Succession.opensEpoch(atSink.getHead().getType())) {
       return new Pin(atSink.getHead().getZone(), atSink.getHead().getEpoch());
     }
-    return new Pin(locator.locate(request.getJob(), atSink));
+    return new Pin(locator.locate(request.getJob(), asked));
   }
 
   private static CustodyException lostOutcome(String whyStranded) {

@@ -70,6 +70,13 @@ public final class ShardClient {
     return heads(ListHeadsRequest.newBuilder().setAllowIncomplete(allowIncomplete));
   }
 
+  /** This shard's part of {@link SinkClient#headsPast}. */
+  Stream<SinkJob> headsPast(String prefix) {
+    var list = ListHeadsRequest.newBuilder().setAllowIncomplete(allowIncomplete);
+    return headPages(list.setAfter(prefix), HeadsReply::getJobsList)
+        .takeWhile(job -> job.getJob().startsWith(prefix));
+  }
+
   /** This shard's part of {@link SinkClient#stranded}. */
   public Stream<SinkJob> stranded(String zone) {
     return heads(ListHeadsRequest.newBuilder().setStrandedBy(zone))
@@ -104,10 +111,11 @@ public final class ShardClient {
 
   private <T> Stream<T> headPages(
       ListHeadsRequest.Builder list, Function<HeadsReply, List<T>> items) {
+    String start = list.getAfter();
     return PagedStream.of(
-        "",
+        start,
         after -> call(Request.newBuilder().setListHeads(list.setAfter(after)), Reply::getListHeads),
-        HeadsReply::getNext,
+        page -> page.getNext().isEmpty() ? start : page.getNext(),
         items);
   }
 

@@ -96,6 +96,11 @@ public final class SinkClient {
     return merge(ShardClient::heads, BY_ID);
   }
 
+  /** The jobs whose ids begin with this text and go on past it, in order of id. */
+  public Stream<SinkJob> headsPast(String prefix) {
+    return merge(shard -> shard.headsPast(prefix), BY_ID);
+  }
+
   /**
    * One job's payments, or the whole ledger if the id is empty, oldest first. It has all that were
    * made before this call, and ends however fast more arrive. Sequences count within a shard, so

@@ -95,7 +95,8 @@ class CustodyClientTest {
   @Test
   void aJobThatItsZoneHasForgottenIsReferredToTheAudit() {
     var atSink = SinkJob.newBuilder().setHead(Head.newBuilder().setJob("j").setZone("z01"));
-    serveSink(_ -> Reply.newBuilder().setGetHeads(HeadsReply.newBuilder().addJobs(atSink)));
+    serveSink(_ ->
+        Reply.newBuilder().setGetHeads(HeadsReply.newBuilder().setGuarded(true).addJobs(atSink)));
     for (String zone : List.of("z01", "z02")) {
       sites.serve(zone, _ -> job("j", zone, JobInfo.Status.DEPARTED, 0));
     }
@@ -585,7 +586,10 @@ class CustodyClientTest {
   void aJobThatTheSinkNeverHeardOfIsNotFound() {
     serveSink(_ ->
         Reply.newBuilder()
-            .setGetHeads(HeadsReply.newBuilder().addJobs(SinkJob.newBuilder().setJob("j"))));
+            .setGetHeads(
+                HeadsReply.newBuilder()
+                    .setGuarded(true)
+                    .addJobs(SinkJob.newBuilder().setJob("j"))));
     assertThat(failure(client.move("j", "z02", ""))).hasMessageContaining("no job \"j\"");
   }
 

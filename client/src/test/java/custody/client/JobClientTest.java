@@ -55,7 +55,7 @@ class JobClientTest {
   private static Reply.Builder heldBy(String zone) {
     var head = Head.newBuilder().setJob("j").setType(RecordType.ADMIT).setZone(zone);
     var job = SinkJob.newBuilder().setJob("j").setHead(head);
-    return Reply.newBuilder().setGetHeads(HeadsReply.newBuilder().addJobs(job));
+    return Reply.newBuilder().setGetHeads(HeadsReply.newBuilder().setGuarded(true).addJobs(job));
   }
 
   private AcceptedInstruction send(Duration timeout) {

@@ -207,12 +207,13 @@ class ShardedSinkTest {
       List<String> asked = request.getGetHeads().getJobsList();
       var heads = asked.stream().map(ShardedSinkTest::reserved).toList();
       return jobs.containsAll(asked)
-          ? reply.setGetHeads(HeadsReply.newBuilder().addAllJobs(heads))
+          ? reply.setGetHeads(HeadsReply.newBuilder().setGuarded(true).addAllJobs(heads))
           : refusal();
     } else if (request.hasListHeads()) {
       String job = jobs.get(jobs.indexOf(request.getListHeads().getAfter()) + 1);
       String next = job.equals(jobs.getLast()) ? "" : job;
-      return reply.setListHeads(HeadsReply.newBuilder().addJobs(reserved(job)).setNext(next));
+      return reply.setListHeads(
+          HeadsReply.newBuilder().setGuarded(true).addJobs(reserved(job)).setNext(next));
     } else if (request.hasListPayments()) {
       long after = request.getListPayments().getAfter();
       var page = ListPaymentsReply.newBuilder().setNext(after + 1 < timesMs.length ? after + 1 : 0);

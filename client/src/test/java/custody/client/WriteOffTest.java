@@ -81,7 +81,7 @@ class WriteOffTest {
           .setName("z02")
           .setWrittenOff(declaredAt.contains(shard));
     } else {
-      reply.setListHeads(HeadsReply.getDefaultInstance());
+      reply.setListHeads(HeadsReply.newBuilder().setGuarded(true));
     }
     return reply;
   }

@@ -24,6 +24,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -43,6 +44,10 @@ public final class KnownSites {
   private final Map<String, Roster> rosters = new ConcurrentHashMap<>();
   private final Map<String, StandbyNote> standbyNotes = new ConcurrentHashMap<>();
   private final Map<String, Integer> writeOffNumbers = new HashMap<>();
+
+  /** What each written-off zone's root key last signed. Only those who verify exports use it. */
+  private final Map<String, Site> lastSigned = new ConcurrentSkipListMap<>();
+
   private final Consumer<TrustRow> save;
   private int revision;
 
@@ -51,6 +56,9 @@ public final class KnownSites {
     for (TrustRow row : rows) {
       Site site = row.getSite();
       put(site, row.getWriteOffNumber());
+      if (row.hasLastSigned()) {
+        lastSigned.put(site.getName(), row.getLastSigned());
+      }
       if (!row.getStandbyNote().isEmpty()) {
         standbyNotes.put(site.getName(), openStandbyNote(site.getName(), row.getStandbyNote()));
       }
@@ -108,8 +116,13 @@ public final class KnownSites {
 
   public Reply.Builder answer(GetSitesRequest request) {
     Inputs.atMost("the request", request.getVersionsCount(), Limits.PAGE_ITEMS, "sites");
-    return Reply.newBuilder()
-        .setGetSites(GetSitesReply.newBuilder().addAllSites(newerThan(request.getVersionsMap())));
+    var reply = GetSitesReply.newBuilder().addAllSites(newerThan(request.getVersionsMap()));
+    // The version of a write-off does not show what its holder lacks.
+    lastSigned.values().stream()
+        .filter(it -> request.containsVersions(it.getName()))
+        .filter(it -> it.getRevokedKeysCount() + it.getRetiredRostersCount() > 0)
+        .forEach(reply::addSites);
+    return Reply.newBuilder().setGetSites(reply);
   }
 
   /** Whether a description that some peer passed on may be logged. */
@@ -147,6 +160,9 @@ public final class KnownSites {
       throw Refused.denied(
           "a description cannot write off %1$s; the sink's operator runs `custody federation write-off %1$s`"
               .formatted(Inputs.name("a site's name", site.getName())));
+    }
+    if (known != null && Descriptions.isSignedByLost(site, known)) {
+      return;
     }
     check(site);
     requireSigned(site);
@@ -222,6 +238,28 @@ public final class KnownSites {
     } else {
       check(site);
       take(site);
+    }
+  }
+
+  /** The same, but a written-off zone can still revoke its keys, if the format has that. */
+  public void learn(Site site, Format format) {
+    Site known = sites.get(site.getName());
+    if (known == null || !format.has(Feature.LOST_ZONES_KEYS)) {
+      learn(site);
+    } else if (Descriptions.isSignedByLost(site, known)) {
+      Site before = lastSigned.getOrDefault(site.getName(), known);
+      if (Descriptions.revives(before, site)) {
+        throw Refused.notNow(
+            "this description of %s frees a key that is revoked; start from the newest site.json"
+                .formatted(site.getName()));
+      }
+      lastSigned.put(site.getName(), site);
+      save(known);
+    } else {
+      if (site.getWrittenOff() && Descriptions.isSigned(known)) {
+        lastSigned.put(site.getName(), known);
+      }
+      learn(site);
     }
   }
 
@@ -392,9 +430,10 @@ public final class KnownSites {
     revision++;
     Roster roster = rosters.get(site.getName());
     StandbyNote standbys = standbyNotes.get(site.getName());
+    var row = TrustRow.newBuilder();
+    Optional.ofNullable(lastSigned.get(site.getName())).ifPresent(row::setLastSigned);
     save.accept(
-        TrustRow.newBuilder()
-            .setSite(site)
+        row.setSite(site)
             .setRoster(roster == null ? "" : roster.note())
             .setStandbyNote(standbys == null ? "" : standbys.note())
             .setWriteOffNumber(writeOffNumbers.getOrDefault(site.getName(), 0))

@@ -8,6 +8,7 @@ import custody.api.Caller;
 import custody.api.Certificate;
 import custody.api.Cosignature;
 import custody.api.Federation;
+import custody.api.GetSitesRequest;
 import custody.api.Member;
 import custody.api.Site;
 import custody.core.rows.TrustRow;
@@ -73,6 +74,29 @@ class KnownSitesTest {
     assertThatThrownBy(() -> trust.learn(site.toBuilder().setTlsAuthority("other").build()))
         .hasMessageContaining("send a higher one");
     assertThat(saved).isEmpty();
+  }
+
+  @Test
+  void aWrittenOffZonesRevocationsAreKeptAndHandedOut() {
+    Site signed =
+        Descriptions.sign(site.toBuilder().setVersion(3).addRevokedKeys("a").build(), root);
+    Site later =
+        Descriptions.sign(signed.toBuilder().setVersion(4).addRevokedKeys("b").build(), root);
+    var asked = GetSitesRequest.newBuilder().putVersions("z1", Long.MAX_VALUE).build();
+    trust.learn(signed, Format.NEWEST);
+    trust.learn(Descriptions.writtenOff(signed), Format.NEWEST);
+    assertThat(trust.answer(asked).getGetSites().getSitesList()).containsExactly(signed);
+    assertThatThrownBy(() -> trust.learn(later, new Format(7))).hasMessageContaining("written off");
+
+    trust.checkOffered(later);
+    trust.learn(later, Format.NEWEST);
+
+    var restarted = new KnownSites(List.of(saved.getLast()), saved::add);
+    for (Site bad : List.of(signed, Descriptions.sign(later, newKey))) {
+      assertThatThrownBy(() -> restarted.learn(bad, Format.NEWEST)).isInstanceOf(Refused.class);
+    }
+    assertThat(restarted.answer(asked).getGetSites().getSitesList()).containsExactly(later);
+    assertThat(restarted.site("z1")).isEqualTo(Descriptions.writtenOff(signed));
   }
 
   @Test

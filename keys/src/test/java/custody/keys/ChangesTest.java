@@ -1,5 +1,6 @@
 package custody.keys;
 
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -85,6 +86,22 @@ class ChangesTest {
     Files.copy(old, certificate, REPLACE_EXISTING);
 
     assertThat(accepts(site, zone.resolve("operator"))).isTrue();
+  }
+
+  @Test
+  void aRunningProcessTakesNoRenewalFromAnEarlierAuthority() throws IOException {
+    Path holder = zone.resolve("operator");
+    Path oldKey = Files.copy(holder.resolve("tls.key"), home.resolve("old.key"), COPY_ATTRIBUTES);
+    Path oldCertificate = Files.copy(holder.resolve("tls.crt"), home.resolve("old.crt"));
+    rotate();
+    Site site = Rotation.dropOldAuthorities(zone);
+    Credentials running = Credentials.load(holder);
+
+    Files.move(oldKey, holder.resolve("tls.key"), REPLACE_EXISTING);
+    Files.move(oldCertificate, holder.resolve("tls.crt"), REPLACE_EXISTING);
+
+    assertThat(accepts(site, holder)).isFalse();
+    assertThat(Trust.of(site).accepts(running)).isTrue();
   }
 
   @Test

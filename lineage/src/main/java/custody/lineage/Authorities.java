@@ -48,6 +48,18 @@ public final class Authorities {
     return generations(site).max().orElse(0);
   }
 
+  /** 0 if it has none. */
+  public static long generation(X500Principal authority) {
+    return generationIn(authority).findFirst().orElse(0);
+  }
+
+  private static LongStream generationIn(X500Principal name) {
+    return GENERATION
+        .matcher(name.getName())
+        .results()
+        .mapToLong(it -> Long.parseLong(it.group(1)));
+  }
+
   private static OptionalLong oldestGeneration(Site site) {
     return generations(site).min();
   }
@@ -56,8 +68,7 @@ public final class Authorities {
   private static LongStream generations(Site site) {
     try {
       return parse(site.getTlsAuthority()).stream()
-          .flatMap(it -> GENERATION.matcher(it.getSubjectX500Principal().getName()).results())
-          .mapToLong(name -> Long.parseLong(name.group(1)));
+          .flatMapToLong(it -> generationIn(it.getSubjectX500Principal()));
     } catch (CertificateException _) {
       return LongStream.empty();
     }

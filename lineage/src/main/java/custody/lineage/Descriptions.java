@@ -161,6 +161,15 @@ public final class Descriptions {
         && !revives(known, site);
   }
 
+  /** Whether the root key of a zone that is written off signed this description of it. */
+  public static boolean isSignedByLost(Site site, Site known) {
+    return known.getWrittenOff()
+        && !site.getWrittenOff()
+        && site.getName().equals(known.getName())
+        && site.getRootKey().equals(known.getRootKey())
+        && isSigned(site);
+  }
+
   private static boolean freesNumber(Site earlier, Site later) {
     return highestNumber(later) < highestNumber(earlier)
         || later.getReplicasList().stream().anyMatch(it -> hasRemoved(earlier, it.getNumber()));

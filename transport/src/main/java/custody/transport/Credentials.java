@@ -1,6 +1,7 @@
 package custody.transport;
 
 import custody.api.Caller;
+import custody.lineage.Authorities;
 import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -92,6 +93,10 @@ public final class Credentials {
     if (!pair.caller().equals(caller)) {
       throw new GeneralSecurityException("the new one belongs to " + pair.caller());
     }
+    if (generationOf(pair) < generationOf(newest)) {
+      throw new GeneralSecurityException(
+          "the new one is from an earlier authority, as when root/ comes from an old backup");
+    }
     Trust.checkDates(pair.certificate(), caller, Instant.now());
     var signature = Signature.getInstance("SHA256withECDSA");
     signature.initSign(pair.key());
@@ -101,6 +106,10 @@ public final class Credentials {
       throw new GeneralSecurityException(KEY + " is not the key of the new " + CERTIFICATE);
     }
     return pair;
+  }
+
+  private static long generationOf(Pair pair) {
+    return Authorities.generation(pair.certificate().getIssuerX500Principal());
   }
 
   private static Pair read(Path directory) {

@@ -86,7 +86,8 @@ public final class Directory {
    */
   public synchronized boolean learnIfSigned(Site site) {
     Site known = sites.get(site.getName());
-    if (known == null || !Descriptions.supersedes(site, known)) {
+    if (known == null
+        || !(Descriptions.supersedes(site, known) || Descriptions.isSignedByLost(site, known))) {
       return false;
     }
     try {

@@ -56,7 +56,9 @@ final class CreateCommand implements Runnable {
       CreateJobRequest request = defaults.request(job, kind, defaults.labels.get(), state);
       CreateJobReply reply =
           await(client.create(zone, request.toBuilder().setWaitForCopy(waitForCopy).build()));
-      if (!reply.getSame()) {
+      if (reply.getUncompared()) {
+        throw Failure.failed("%s: %s", job, uncompared(reply));
+      } else if (!reply.getSame()) {
         throw Failure.failed(
             "the id %s is taken by %s. See `custody job show` before you create anything in its place",
             job, rival(reply, zone));
@@ -79,6 +81,11 @@ final class CreateCommand implements Runnable {
                 : reply.getUnprotected());
       }
     }
+  }
+
+  static String uncompared(CreateJobReply reply) {
+    return "it is already there, with this kind and these labels, but %s has lost its first state. Do not create it again under another id"
+        .formatted(reply.getZone());
   }
 
   /** Only the zone that created a job can compare it with a request. */

@@ -7,6 +7,7 @@ import custody.api.CreateJobRequest;
 import custody.cli.ConnectionOptions;
 import custody.cli.Sites;
 import custody.cli.input.LabelOptions;
+import custody.cli.input.LostZeros;
 import custody.cli.input.Row;
 import custody.cli.input.RowFile;
 import custody.cli.output.Output;
@@ -43,6 +44,7 @@ final class ImportCommand implements Callable<Integer> {
 
   @Mixin JobDefaults defaults;
   @Mixin RowFile rows;
+  @Mixin NumberedNames numbers;
   @Mixin ConnectionOptions connection;
   @Mixin Output output;
 
@@ -60,6 +62,8 @@ final class ImportCommand implements Callable<Integer> {
     try (CustodyClient client = connection.open()) {
       Map<String, String> labels = defaults.labels.get();
       List<NewJob> jobs = rows.read(file, COLUMNS, row -> parse(row, labels, client));
+      numbers.checkIds(
+          client, file, jobs.stream().map(it -> new LostZeros.Name(it.line(), it.job())));
       if (dryRun) {
         return Bulk.checked(jobs, "job", output);
       }
@@ -105,7 +109,9 @@ final class ImportCommand implements Callable<Integer> {
   }
 
   private static Bulk.Outcome outcome(NewJob job, CreateJobReply reply) {
-    if (!reply.getSame()) {
+    if (reply.getUncompared()) {
+      return Bulk.Outcome.bad("not compared", CreateCommand.uncompared(reply));
+    } else if (!reply.getSame()) {
       return Bulk.Outcome.bad("id taken", "by " + CreateCommand.rival(reply, job.zone()));
     }
     return Bulk.Outcome.good(

@@ -8,6 +8,7 @@ import custody.api.QueryJobReply;
 import custody.api.RetireJobReply;
 import custody.api.RetryJobReply;
 import custody.cli.ConnectionOptions;
+import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.Text;
@@ -18,6 +19,7 @@ import custody.cli.output.Table;
 import custody.client.CustodyClient;
 import custody.lineage.Labels;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -53,6 +55,16 @@ public final class JobCommand {
     try (CustodyClient client = connection.open()) {
       JobInfo info = await(client.locate(job));
       output.show(info, () -> describe(info).print());
+      requireSinksPart(info);
+    }
+  }
+
+  static void requireSinksPart(JobInfo job) {
+    if (!job.getSinkProblem().isEmpty()) {
+      throw new Failure(
+          Exit.NO_ANSWER,
+          "only the sink knows the steps, instructions, version and pause of %s: %s"
+              .formatted(job.getJob(), job.getSinkProblem()));
     }
   }
 
@@ -72,8 +84,6 @@ public final class JobCommand {
       @Mixin Listing listing) {
     if (status != null && !STATUSES.contains(status)) {
       throw Failure.badInput("--status must be one of %s", String.join(", ", STATUSES));
-    } else if (PAUSED.equals(status) && zone != null) {
-      throw Failure.badInput("only the sink knows which jobs are paused, so leave --zone out");
     }
     Predicate<JobInfo> isWanted =
         job -> (kind == null || kind.equals(job.getKind())) && (status == null || has(job, status));
@@ -185,14 +195,19 @@ public final class JobCommand {
   }
 
   private static Object status(JobInfo job) {
-    return job.getPaused() && job.getStatus() == JobInfo.Status.RUNNING ? PAUSED : job.getStatus();
+    if (job.getStatus() != JobInfo.Status.RUNNING) {
+      return job.getStatus();
+    } else if (!job.getSinkProblem().isEmpty()) {
+      return "running or paused";
+    }
+    return job.getPaused() ? PAUSED : job.getStatus();
   }
 
   /** A job can be paused whatever else it is. */
   private static boolean has(JobInfo job, String status) {
     return status.equals(PAUSED)
         ? job.getPaused()
-        : status(job).toString().equalsIgnoreCase(status);
+        : status(job).toString().toLowerCase(Locale.ROOT).startsWith(status);
   }
 
   /** What its next step waits for, if the job is running. */
@@ -236,8 +251,10 @@ public final class JobCommand {
     table.addIfSet("Labels", Labels.encode(job.getLabelsMap()));
     table.addIfSet("Destination", job.getDestination());
     table.addIfSet("Worker", job.getWorker());
-    table.add("Last step", job.getLastStep());
-    table.addIfSet("Waits for", waitsFor(job));
+    if (job.getSinkProblem().isEmpty()) {
+      table.add("Last step", job.getLastStep());
+      table.addIfSet("Waits for", waitsFor(job));
+    }
     if (job.hasLive()) {
       LiveState live = job.getLive();
       table.add(

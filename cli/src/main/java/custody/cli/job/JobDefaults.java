@@ -7,18 +7,17 @@ import custody.api.CreateJobRequest;
 import custody.api.Limits;
 import custody.api.ZoneInfo;
 import custody.cli.input.LabelOptions;
+import custody.cli.input.Spelling;
 import custody.cli.input.Times;
 import custody.client.CustodyClient;
 import custody.client.Polling;
 import custody.core.Inputs;
 import custody.drill.job.SettlementJob;
-import java.text.Normalizer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,12 +25,6 @@ import picocli.CommandLine.Option;
 /** What a new job is, unless its row in a file says otherwise. */
 final class JobDefaults {
   private static final int SETTLEMENT_STATE_BYTES = 256;
-
-  /** Joiners belong to the spelling of some scripts, but not beside ASCII. U+202E can be seen. */
-  private static final Pattern INVISIBLE =
-      Pattern.compile(
-          "[\\p{Cf}&&[^\\u200c\\u200d\\u202e]]|^\\h|\\h$"
-              + "|(^|\\p{ASCII})[\\u200c\\u200d]|[\\u200c\\u200d]($|\\p{ASCII})");
 
   /** A zone has no worker for a moment after it, its leader or its only worker starts. */
   private static final Duration WAIT_FOR_A_WORKER = Duration.ofSeconds(10);
@@ -93,8 +86,8 @@ final class JobDefaults {
     var _ = Inputs.name("a job's id", job);
     var _ = Inputs.name("a job's kind", kind);
     var _ = Inputs.labels(labels);
-    requireOneSpelling(job);
-    labels.forEach((key, value) -> requireOneSpelling(key + "=" + value));
+    var _ = Spelling.requireOne(job);
+    labels.forEach((key, value) -> Spelling.requireOne(key + "=" + value));
     Inputs.atMost("the state", state.size(), Limits.STATE_BYTES, "bytes");
     return CreateJobRequest.newBuilder()
         .setJob(job)
@@ -103,18 +96,6 @@ final class JobDefaults {
         .putAllLabels(new TreeMap<>(labels))
         .setState(state)
         .build();
-  }
-
-  /**
-   * A tool that saves a file again may spell it otherwise, with no change to be seen. That would
-   * make a second job, or slip one past a rule. Mending it here could double a job that exists.
-   */
-  private static void requireOneSpelling(String text) {
-    if (!Normalizer.isNormalized(text, Normalizer.Form.NFC) || INVISIBLE.matcher(text).find()) {
-      throw new IllegalArgumentException(
-          "\"%s\" has a detached accent or an invisible character, so it is not what it looks like. Type it again, or save the file as Unicode NFC"
-              .formatted(text));
-    }
   }
 
   private ByteString defaultState(String job, String kind) {

@@ -1,9 +1,14 @@
 package custody.cli.job;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
+import custody.api.Caller;
 import custody.api.Head;
 import custody.api.JobInfo;
 import custody.api.JobInfo.Status;
+import custody.api.Limits;
 import custody.api.RecordType;
 import custody.api.Shards;
 import custody.api.SinkJob;
@@ -23,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +56,7 @@ final class JobList {
   private final CustodyClient client;
   private final Map<String, String> labels;
   private final ArrayDeque<Coming> coming = new ArrayDeque<>();
-  private final Map<String, CustodyException> silentZones = new HashMap<>();
+  private final Map<String, CustodyException> silentSites = new HashMap<>();
   private final List<Sighting> ofOneJob = new ArrayList<>();
 
   JobList(CustodyClient client, Map<String, String> labels) {
@@ -65,7 +71,7 @@ final class JobList {
     try {
       Sites.merge(
           sites,
-          this::sightings,
+          site -> zone == null ? sightings(site) : withPauses(sightings(site)),
           BY_ID,
           sighting -> {
             if (!ofOneJob.isEmpty() && BY_ID.compare(ofOneJob.getFirst(), sighting) != 0) {
@@ -78,8 +84,8 @@ final class JobList {
       endJob();
       passOn(0, each);
     }
-    if (!silentZones.isEmpty()) {
-      throw silentZones.values().iterator().next();
+    if (!silentSites.isEmpty()) {
+      throw silentSites.values().iterator().next();
     }
   }
 
@@ -96,6 +102,31 @@ final class JobList {
             new Sighting(
                 JobInfo.newBuilder().setJob(job.getJob()).setPaused(job.getPaused()).build(),
                 job.getHead()));
+  }
+
+  /** Only the sink knows of a pause. If it cannot tell, the list goes on, and fails at its end. */
+  private Stream<Sighting> withPauses(Stream<Sighting> ofAZone) {
+    return ofAZone
+        .map(Sighting::job)
+        .gather(Gatherers.windowFixed(Limits.PAGE_ITEMS))
+        .flatMap(this::withPauses)
+        .map(job -> new Sighting(job, null));
+  }
+
+  private Stream<JobInfo> withPauses(List<JobInfo> page) {
+    if (!silentSites.containsKey(Caller.SINK)) {
+      try {
+        List<String> ids = page.stream().map(JobInfo::getJob).toList();
+        return Streams.zip(
+            page.stream(),
+            CustodyClient.await(client.sink().heads(ids)).stream(),
+            (job, atSink) -> job.toBuilder().setPaused(atSink.getPaused()).build());
+      } catch (CustodyException e) {
+        silentSites.put(Caller.SINK, e);
+      }
+    }
+    String problem = requireNonNull(silentSites.get(Caller.SINK)).getMessage();
+    return page.stream().map(job -> job.toBuilder().setSinkProblem(problem).build());
   }
 
   /** Whether the sink has a record of a job with exactly this id. */
@@ -153,7 +184,7 @@ final class JobList {
       coming.add(new Coming(row.getZone(), true, CompletableFuture.completedFuture(row)));
     }
     Head head = choice.toLookUp();
-    if (head != null && !isWrittenOff(head.getZone()) && !silentZones.containsKey(head.getZone())) {
+    if (head != null && !isWrittenOff(head.getZone()) && !silentSites.containsKey(head.getZone())) {
       coming.add(new Coming(head.getZone(), false, client.locate(head.getJob())));
     }
   }
@@ -175,7 +206,7 @@ final class JobList {
           each.accept(job);
         }
       } catch (CustodyException e) {
-        silentZones.putIfAbsent(next.zone(), e);
+        silentSites.putIfAbsent(next.zone(), e);
       }
     }
   }

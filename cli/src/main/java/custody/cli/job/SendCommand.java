@@ -2,6 +2,8 @@ package custody.cli.job;
 
 import static custody.client.CustodyClient.await;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import custody.api.AcceptedInstruction;
 import custody.api.Limits;
@@ -10,8 +12,10 @@ import custody.cli.ConnectionOptions;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.input.InputFiles;
+import custody.cli.input.LostZeros;
 import custody.cli.input.Row;
 import custody.cli.input.RowFile;
+import custody.cli.input.Spelling;
 import custody.cli.output.Output;
 import custody.client.CustodyClient;
 import custody.client.JobClient;
@@ -72,6 +76,7 @@ final class SendCommand implements Callable<Integer> {
   boolean dryRun;
 
   @Mixin RowFile rows;
+  @Mixin NumberedNames numbers;
   @Mixin ConnectionOptions connection;
   @Mixin Output output;
 
@@ -116,6 +121,16 @@ final class SendCommand implements Callable<Integer> {
       throw Failure.badInput("with --file, each row gives its own key and body");
     }
     List<Line> lines = rows.readInstructions(file, COLUMNS, job, this::parse);
+    ListMultimap<String, LostZeros.Name> numbered = ArrayListMultimap.create();
+    lines.stream()
+        .filter(it -> LostZeros.isNumber(it.instruction().getKey()))
+        .forEach(
+            it -> numbered.put(it.job(), new LostZeros.Name(it.line(), it.instruction().getKey())));
+    if (!numbered.isEmpty()) {
+      try (CustodyClient client = connection.open()) {
+        numbers.checkKeys(client, file, numbered);
+      }
+    }
     if (dryRun) {
       return Bulk.checked(lines, "instruction", output);
     }
@@ -175,7 +190,10 @@ final class SendCommand implements Callable<Integer> {
   private static Item checked(String to, String name, ByteString bytes) {
     Inputs.name("the job's id", to);
     Inputs.atMost("the instruction", bytes.size(), Limits.JOB_MESSAGE_BYTES, "bytes");
-    return Item.newBuilder().setKey(Inputs.name("the key", name)).setBody(bytes).build();
+    return Item.newBuilder()
+        .setKey(Spelling.requireOne(Inputs.name("the key", name)))
+        .setBody(bytes)
+        .build();
   }
 
   private static List<InCall> inCalls(CustodyClient client, List<Line> lines) {

@@ -8,6 +8,7 @@ import custody.api.SenderGrants;
 import custody.api.SetSenderRequest;
 import custody.api.Shards;
 import custody.cli.ConnectionOptions;
+import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.input.LabelOptions;
@@ -107,7 +108,8 @@ public final class SenderCommand {
     SenderGrant grant = change.grant(Objects.requireNonNullElse(kind, ""), labels.get());
     try (CustodyClient client = change.connection.open()) {
       change.make(client, SetSenderRequest.newBuilder().setGrant(grant).build());
-      List<String> lacking = zonesWhose(client, grants -> !SenderGrants.allow(grants, grant));
+      List<String> lacking =
+          zonesWhose(glance(client), grants -> !SenderGrants.allow(grants, grant));
       if (!lacking.isEmpty()) {
         System.err.printf(
             "Those jobs can no longer move from here to %s, until the operators there run this too.%n",
@@ -121,11 +123,20 @@ public final class SenderCommand {
     SenderGrant grant = change.grant("", Map.of());
     try (CustodyClient client = change.connection.open()) {
       change.make(client, SetSenderRequest.newBuilder().setGrant(grant).setWithdraw(true).build());
+      List<SiteReport> zones = glance(client);
       List<String> still =
-          zonesWhose(client, grants -> grants.stream().anyMatch(it -> mayShareAHolder(it, grant)));
+          zonesWhose(zones, grants -> grants.stream().anyMatch(it -> mayShareAHolder(it, grant)));
       if (!still.isEmpty()) {
         System.err.printf(
             "It still has a grant in %s. See `custody sender list`.%n", String.join(", ", still));
+      }
+      List<String> silent =
+          zones.stream().filter(it -> !it.answered()).map(SiteReport::name).toList();
+      if (!silent.isEmpty()) {
+        throw new Failure(
+            Exit.NO_ANSWER,
+            "it may still have a grant in %s, which did not answer. Have the operators there run this too"
+                .formatted(String.join(", ", silent)));
       }
     }
   }
@@ -163,15 +174,20 @@ public final class SenderCommand {
     }
   }
 
-  /** Of the zones that answer soon. */
-  private static List<String> zonesWhose(
-      CustodyClient client, Predicate<List<SenderGrant>> grants) {
+  private static List<SiteReport> glance(CustodyClient client) {
     List<String> zones = Sites.zones(client.directory(), null);
     return zones.stream()
         .gather(
             Gatherers.mapConcurrent(
                 zones.size(),
                 it -> SiteReports.ask(client, Sites.site(client.directory(), it), GLANCE)))
+        .toList();
+  }
+
+  /** Of the zones that answered. */
+  private static List<String> zonesWhose(
+      List<SiteReport> zones, Predicate<List<SenderGrant>> grants) {
+    return zones.stream()
         .filter(it -> it.zone() != null && grants.test(it.zone().getSendersList()))
         .map(SiteReport::name)
         .toList();

@@ -78,6 +78,7 @@ final class UpgradeCommand implements Callable<Integer> {
 
   private Chosen named(CustodyClient client, String id) {
     JobInfo job = await(client.locate(id));
+    JobCommand.requireSinksPart(job);
     if (!job.getKind().equals(kind)) {
       throw Failure.failed("%s has the kind %s, so no job was upgraded", id, job.getKind());
     }

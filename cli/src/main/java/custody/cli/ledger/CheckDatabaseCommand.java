@@ -16,6 +16,7 @@ import custody.server.postgres.Connector;
 import custody.server.postgres.DatabaseFailure;
 import custody.server.postgres.Sql;
 import custody.server.postgres.TableCheck;
+import custody.server.postgres.TableCheck.Difference;
 import custody.transport.KeyFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -79,15 +80,21 @@ final class CheckDatabaseCommand implements Callable<Integer> {
       ShardClient shard = client.sink().shard(shardIn(client));
       long first = from != null ? from : savedPlace(shard.name()) + 1;
       var tables = new TableCheck(sql);
-      long owed = Math.min(through, lastShipped(shard));
       // It is read before the ledger, which then has all that the sink had put there.
-      long last =
-          Math.min(
-              through, Await.poll(FEED_PATIENCE, POLL, tables::lastSequence, it -> it >= owed));
+      long highest = tables.lastSequence(through);
+      SinkInfo sink = CustodyClient.await(shard.info());
+      long owed = Math.min(through, lastShipped(sink));
+      long end = Math.min(through, sink.getPayments());
+      long last = Await.poll(FEED_PATIENCE, POLL, () -> tables.lastSequence(end), it -> it >= owed);
       listing.print(
           "sequence line table problem",
           "No row differs.",
-          rows -> compare(shard, tables, first, last, rows));
+          rows -> {
+            compare(shard, tables, first, last, rows);
+            if (highest > end && highest >= first && differences < MOST_DIFFERENCES) {
+              listPastTheEnd(shard, tables, Math.max(first, end + 1), highest, rows);
+            }
+          });
       System.err.printf(
           "Compared %s of %s from sequence %d, and found %s.%s%n",
           Text.count(checked, "step"),
@@ -108,8 +115,7 @@ final class CheckDatabaseCommand implements Callable<Integer> {
     return differences == 0 ? Exit.OK : Exit.FAILED;
   }
 
-  private static long lastShipped(ShardClient shard) {
-    SinkInfo sink = CustodyClient.await(shard.info());
+  private static long lastShipped(SinkInfo sink) {
     return sink.getOffsite().getBegun() ? sink.getOffsite().getSequence() : sink.getPayments();
   }
 
@@ -125,21 +131,32 @@ final class CheckDatabaseCommand implements Callable<Integer> {
       ShardClient shard, TableCheck tables, long first, long last, Listing.Rows rows) {
     Iterator<Payment> ledger =
         shard.paymentsAfter(first - 1).takeWhile(it -> it.getSequence() <= last).iterator();
-    // A forged row may have a sequence below the ledger's first, or past its last.
+    // A forged row may have a sequence below the ledger's first.
     long pageFrom = first == 1 ? Long.MIN_VALUE : first;
     do {
       List<Payment> page = nextPage(ledger);
       long pageThrough = ledger.hasNext() ? page.getLast().getSequence() : last;
-      for (var each : tables.compare(pageFrom, pageThrough, page)) {
-        rows.add(each.sequence(), each.line(), each.table(), each.problem());
-        differences++;
-      }
+      tables.compare(pageFrom, pageThrough, page).forEach(it -> list(it, rows));
       checked += page.size();
       if (differences == 0 && placeFile != null && !page.isEmpty()) {
         KeyFiles.write(placeFile, shard.name() + " " + page.getLast().getSequence() + "\n");
       }
       pageFrom = pageThrough + 1;
     } while (ledger.hasNext() && differences < MOST_DIFFERENCES);
+  }
+
+  /** The sink adds rows meanwhile, so a row is extra only if the ledger lacks it afterwards. */
+  private void listPastTheEnd(
+      ShardClient shard, TableCheck tables, long first, long highest, Listing.Rows rows) {
+    List<Difference> between = tables.compare(first, highest - 1, List.of());
+    long end = CustodyClient.await(shard.info()).getPayments();
+    between.stream().filter(it -> it.sequence() > end).forEach(it -> list(it, rows));
+    tables.compare(highest, highest, List.of()).forEach(it -> list(it, rows));
+  }
+
+  private void list(Difference difference, Listing.Rows rows) {
+    rows.add(difference.sequence(), difference.line(), difference.table(), difference.problem());
+    differences++;
   }
 
   private static List<Payment> nextPage(Iterator<Payment> ledger) {

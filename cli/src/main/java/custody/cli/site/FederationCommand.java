@@ -14,6 +14,7 @@ import custody.cli.Sites;
 import custody.cli.Text;
 import custody.cli.output.Output;
 import custody.client.CustodyClient;
+import custody.keys.SiteKeys;
 import custody.transport.Directory;
 import custody.transport.FederationFile;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -63,7 +65,7 @@ public final class FederationCommand {
   void refresh(@Mixin ConnectionOptions connection, @Mixin Output output) {
     try (CustodyClient client = connection.open(Duration.ofSeconds(5))) {
       Directory directory = client.directory();
-      Map<String, Long> filed = directory.versions();
+      var filed = new Directory(directory.federation());
       var answered = new TreeSet<String>();
       // What one round learns may be the way to a site that did not answer in it.
       for (Map<String, Long> before = Map.of(); !before.equals(directory.versions()); ) {
@@ -84,7 +86,7 @@ public final class FederationCommand {
       }
       List<Site> newer =
           Shards.sitesIn(directory.federation()).stream()
-              .filter(it -> it.getVersion() > filed.getOrDefault(it.getName(), 0L))
+              .filter(it -> !it.equals(filed.site(it.getName())))
               .toList();
       Path file = connection.home().federationPath();
       if (newer.isEmpty()) {
@@ -92,14 +94,36 @@ public final class FederationCommand {
             directory.federation(),
             "%s is as new as what is known to %s.".formatted(file, String.join(", ", answered)));
       } else {
+        newer.stream().filter(Site::getWrittenOff).forEach(it -> Federations.writeOff(file, it));
         output.say(
             Federations.add(file, newer),
             "%s now has %s."
                 .formatted(
-                    file,
-                    newer.stream()
-                        .map(it -> "version " + it.getVersion() + " of " + it.getName())
-                        .collect(joining(", "))));
+                    file, newer.stream().map(FederationCommand::news).collect(joining(", "))));
+      }
+      requireLostZonesKeys(client, answered);
+    }
+  }
+
+  private static String news(Site site) {
+    return site.getWrittenOff()
+        ? "the keys that " + site.getName() + " has given up"
+        : "version " + site.getVersion() + " of " + site.getName();
+  }
+
+  /** A site keeps no signed description of a zone that it wrote off before format 8. */
+  private static void requireLostZonesKeys(CustodyClient client, Set<String> answered) {
+    List<String> shards = answered.stream().filter(Shards::isSink).limit(1).toList();
+    var atSink = Sites.ask(shards, it -> client.sink().shard(it).info());
+    for (Site lost : Sites.newestIn(List.copyOf(atSink.values())).zones()) {
+      Site filed = client.directory().site(lost.getName());
+      if (lost.getWrittenOff()
+          && filed != null
+          && !filed.getRevokedKeysList().containsAll(lost.getRevokedKeysList())) {
+        throw new Failure(
+            Exit.NO_ANSWER,
+            "%s revoked keys before it was written off, and no site can prove that. Get its last site.json, for `custody federation add`"
+                .formatted(lost.getName()));
       }
     }
   }
@@ -113,7 +137,8 @@ public final class FederationCommand {
       @Mixin ConnectionOptions connection,
       @Mixin Output output) {
     try (CustodyClient client = connection.open()) {
-      Site site = Sites.site(client.directory(), name);
+      Site filed = Sites.site(client.directory(), name);
+      Site site = filed.getWrittenOff() ? lastSigned(connection.home(), name) : filed;
       List<String> operated = connection.operatedSites(client.directory());
       Announcement told = Announcement.to(operated, client, site);
       if (told.told().isEmpty()) {
@@ -122,5 +147,16 @@ public final class FederationCommand {
       }
       output.say(told, told.toString());
     }
+  }
+
+  /** The federation file has no signature over what a zone revokes after its write-off. */
+  private static Site lastSigned(Home home, String zone) {
+    Path file = home.site(zone).resolve(SiteKeys.SITE);
+    if (!Files.exists(file)) {
+      throw Failure.badInput(
+          "%s is written off, so only its own signed description can be announced. Put that in %s",
+          zone, file);
+    }
+    return FederationFile.readSite(file);
   }
 }

@@ -89,7 +89,7 @@ public final class KeysCommand {
               description = "Who it is, as lineages will say.")
           String name) {
     Path into = own.directory().resolve(name);
-    Caller holder = SiteKeys.issue(own.directory(), role, name, into);
+    Caller holder = SiteKeys.issue(own.issuingDirectory(), role, name, into);
     own.output.say(
         Map.of("holder", holder.toString(), "directory", into.toString()),
         "Issued %s. Its holder passes a copy of %s as %s."
@@ -195,7 +195,7 @@ public final class KeysCommand {
       name = "renew-tls",
       description = "Give every holder a new key and certificate from the same authority.")
   void renewTls(@Mixin OwnSite own) {
-    sayRenewed(own, Rotation.renewCertificates(own.directory()), "");
+    sayRenewed(own, Rotation.renewCertificates(own.issuingDirectory()), "");
   }
 
   @Command(

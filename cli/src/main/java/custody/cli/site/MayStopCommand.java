@@ -54,13 +54,11 @@ final class MayStopCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     List<String> obstacles;
     try (CustodyClient client = connection.open()) {
-      Site site = Sites.site(client.directory(), name);
-      var _ = ReplicaCommand.member(site, number);
       var waited = Stopwatch.createStarted();
-      obstacles = obstaclesIn(SiteReports.ask(client, site, client.timeout()));
+      obstacles = obstaclesIn(ask(client));
       while (!obstacles.isEmpty() && waited.elapsed().compareTo(wait) < 0) {
         Thread.sleep(PAUSE);
-        obstacles = obstaclesIn(SiteReports.ask(client, site, client.timeout()));
+        obstacles = obstaclesIn(ask(client));
       }
     }
     String verdict =
@@ -71,6 +69,23 @@ final class MayStopCommand implements Callable<Integer> {
         Map.of("may_stop", obstacles.isEmpty(), "obstacles", obstacles),
         "Replica %d of %s %s".formatted(number, name, verdict));
     return obstacles.isEmpty() ? Exit.OK : Exit.FAILED;
+  }
+
+  /** The site may have more replicas than the federation file lists. */
+  private SiteReport ask(CustodyClient client) {
+    Site filed = Sites.site(client.directory(), name);
+    SiteReport report = SiteReports.ask(client, filed, client.timeout());
+    Site own =
+        report.zone() != null
+            ? report.zone().getSite()
+            : report.sink() != null ? Sites.newestIn(List.of(report.sink())).site(name) : null;
+    if (own == null || own.getVersion() <= filed.getVersion()) {
+      var _ = ReplicaCommand.member(filed, number);
+      return report;
+    }
+    client.directory().learn(own);
+    var _ = ReplicaCommand.member(own, number);
+    return SiteReports.ask(client, own, client.timeout());
   }
 
   /** Every other replica must be well, so that a loop ends at the first that does not come back. */

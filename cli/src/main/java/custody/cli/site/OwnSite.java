@@ -7,6 +7,8 @@ import custody.cli.Failure;
 import custody.cli.output.Output;
 import custody.keys.SiteChange;
 import custody.keys.SiteKeys;
+import custody.lineage.Authorities;
+import custody.transport.Directory;
 import custody.transport.FederationFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,6 +41,19 @@ final class OwnSite {
   /** Its description as last edited here, which the site itself may not have yet. */
   Site description() {
     return FederationFile.readSite(directory().resolve(SiteKeys.SITE));
+  }
+
+  /** The same as {@link #directory}, for issuing certificates, which needs no running site. */
+  Path issuingDirectory() {
+    Path file = connection.home().federationPath();
+    Site own = description();
+    Site filed = Files.exists(file) ? new Directory(FederationFile.read(file)).site(name) : null;
+    if (filed != null && Authorities.revives(filed, own)) {
+      throw Failure.badInput(
+          "%s has an authority that %s shows as revoked, so it is from an old backup. Put back the newest root/ and site.json",
+          directory(), file);
+    }
+    return directory();
   }
 
   boolean isSink() {

@@ -15,6 +15,7 @@ import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.Text;
 import custody.cli.input.LabelOptions;
+import custody.cli.input.Spelling;
 import custody.cli.output.Listing;
 import custody.cli.output.Output;
 import custody.client.CustodyClient;
@@ -167,7 +168,10 @@ public final class DrainCommand implements Callable<Integer> {
       throw Failure.badInput("--unless is empty, which would take every job. Give a rule");
     }
     return DrainPlan.newBuilder()
-        .setId(id != null ? id : "drain-" + UUID.randomUUID().toString().substring(0, 8))
+        .setId(
+            id != null
+                ? Spelling.requireOne(id)
+                : "drain-" + UUID.randomUUID().toString().substring(0, 8))
         .putAllLabels(labels.get())
         .setUnless(Objects.requireNonNullElse(unless, ""))
         .addAllTo(to.stream().map(name -> Sites.zone(directory, name)).toList())

@@ -8,6 +8,7 @@ import custody.api.Shards;
 import custody.api.Site;
 import custody.cli.ConnectionOptions;
 import custody.cli.Exit;
+import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.Text;
 import custody.cli.output.Output;
@@ -57,16 +58,30 @@ public final class StatusCommand implements Callable<Integer> {
       List<SiteReport> all =
           followMoves(client, withWitnesses(client, askAll(client, shown)), filed);
       List<SiteReport> answers = all.subList(0, shown.size());
-      var health = new Health(all, countJobs(client, Health.zonesToCount(all), answers));
+      Map<String, JobCount> counts = countJobs(client, Health.zonesToCount(all), answers);
+      var health = new Health(all, counts);
       List<SiteStatus> sites = answers.stream().map(it -> SiteStatus.of(it, health)).toList();
+      int exitCode;
       if (site == null || sites.size() > 1) {
-        int exitCode = showAll(sites, WriteOffStatus.findAll(client.directory(), answers));
+        exitCode = showAll(sites, WriteOffStatus.findAll(client.directory(), answers));
         Sites.requireListed(
             client.directory(),
             answers.stream().flatMap(it -> Stream.ofNullable(it.zone())).toList());
-        return exitCode;
+      } else {
+        exitCode = showOne(client, sites.getFirst());
       }
-      return showOne(client, sites.getFirst());
+      for (SiteReport zone : answers) {
+        if (exitCode == Exit.OK
+            && health.isStopped(zone)
+            && !counts.containsKey(zone.name())
+            && !health.isWrittenOff(zone)) {
+          throw new Failure(
+              Exit.NO_ANSWER,
+              "only the sink can confirm that %s has no job. See `custody status sink`"
+                  .formatted(zone.name()));
+        }
+      }
+      return exitCode;
     }
   }
 
@@ -116,7 +131,7 @@ public final class StatusCommand implements Callable<Integer> {
         .toList();
   }
 
-  /** A count that fails is left out, since the advice holds without it. */
+  /** A count that fails is left out. */
   private static Map<String, JobCount> countJobs(
       CustodyClient client, List<String> down, List<SiteReport> shown) {
     var counts = new HashMap<String, JobCount>();

@@ -145,6 +145,11 @@ class JobHistoryIT {
         UPDATE custody.feed SET sequence = 0; DELETE FROM custody.steps; DELETE FROM custody.payments
         """);
     check().exits(3).says("ends at sequence 0, and should have reached 3");
+    sql(
+        "INSERT INTO custody.payments (sequence, line, job, step, payer, payee, amount, currency, reference) VALUES (99, 1, 'till', 1, 'a', 'eve', 9, 'EUR', 'x')");
+    assertThat(check("--csv").exits(1).out().lines().skip(1))
+        .as("the rows that the sink has yet to write are not accused")
+        .containsExactly("99,1,payments,the ledger has no such row");
   }
 
   private Result check(String... options) {

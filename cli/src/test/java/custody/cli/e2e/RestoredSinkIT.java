@@ -176,9 +176,10 @@ class RestoredSinkIT {
     return books;
   }
 
+  /** A list is whole, but exits with 3 if the halted sink would have to say what is paused. */
   private static List<String> listLoans(Cluster cluster) {
     return Stream.of("z01", "z02")
-        .flatMap(zone -> cluster.ok("job", "list", "--zone", zone, "--json").jsonLines().stream())
+        .flatMap(zone -> cluster.run("job", "list", "--zone", zone, "--json").jsonLines().stream())
         .map(row -> row.get("job").getAsString())
         .toList();
   }

@@ -101,7 +101,7 @@ class ShardsIT {
       cluster.ok("move", OF_FIRST, "--to=z02");
       awaitMorePayments(OF_FIRST);
       cluster.ok("lineage", "show", OF_FIRST).says("Verified");
-      cluster.ok("job", "show", OF_SECOND).says("z02");
+      cluster.run("job", "show", OF_SECOND).exits(3).says("z02", "running or paused", SECOND);
 
       cluster.run("lineage", "show", OF_SECOND, "--timeout=2s").exits(3).says("incomplete", SECOND);
       eventually(() -> cluster.run("status").exits(1).says("by 1 job, not counting " + SECOND));

@@ -1,13 +1,12 @@
 package custody.cli.e2e;
 
-import com.google.protobuf.ByteString;
 import static custody.cli.e2e.Cluster.eventually;
 import static custody.client.CustodyClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import custody.api.Caller;
 import custody.api.JobInfo;
-import custody.api.TransferInfo;
 import custody.cli.local.PaymentCheck;
 import custody.client.CustodyClient;
 import custody.drill.ClusterPlan;

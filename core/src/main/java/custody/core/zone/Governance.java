@@ -95,7 +95,7 @@ public record Governance(ZoneState zone, long timeMs) {
   }
 
   void learnSite(Site site) {
-    zone.trust().learn(site);
+    zone.trust().learn(site, zone.format());
     if (site.getName().equals(zone.name())) {
       zone.readvertise();
     }

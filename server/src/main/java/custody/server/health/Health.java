@@ -60,6 +60,7 @@ public final class Health {
   private final Map<String, Long> newestVersions;
   private final RestoredZones restored;
   private final List<String> shutShards;
+  private final Map<String, JobCount> counts;
   private final Outages outages;
   private final List<SiteReport> sites;
 
@@ -76,6 +77,7 @@ public final class Health {
    */
   public Health(List<SiteReport> sites, Map<String, JobCount> counts) {
     this.sites = sites;
+    this.counts = counts;
     outages = new Outages(sites, counts);
     newestVersions = KeyProblems.versionsKnownTo(sites);
     restored = new RestoredZones(sites);
@@ -92,9 +94,14 @@ public final class Health {
                     BinaryOperator.maxBy(comparingLong(LinkInfo::getAdvertVersion))));
   }
 
-  /** Whether it is a zone that was emptied and is now down. No job waits for such a zone. */
+  /**
+   * Whether it is a zone that was emptied and is now down. Its peers may have missed that it was
+   * opened again, so only the sink's count shows that no job waits for it.
+   */
   public boolean isStopped(SiteReport site) {
+    JobCount count = counts.get(site.name());
     return !site.answered()
+        && (count == null || count.jobs() == 0)
         && site.replicas().stream().noneMatch(ReplicaReport::distrusted)
         && lastHeard.getOrDefault(site.name(), LinkInfo.getDefaultInstance()).getEmptied();
   }
@@ -108,7 +115,7 @@ public final class Health {
         && !zone.getClosed();
   }
 
-  /** The zones that are down by a fault, if the sink can count their jobs. */
+  /** The zones that are down, if the sink can count their jobs. */
   public static List<String> zonesToCount(List<SiteReport> sites) {
     var health = new Health(sites);
     List<SiteReport> shards = sites.stream().filter(it -> Shards.isSink(it.name())).toList();
@@ -116,12 +123,13 @@ public final class Health {
       return List.of();
     }
     return sites.stream()
-        .filter(it ->
-            !it.answered()
-                && !health.isStopped(it)
-                && health.newestVersions.getOrDefault(it.name(), 0L) < Long.MAX_VALUE)
+        .filter(it -> !it.answered() && !health.isWrittenOff(it))
         .map(SiteReport::name)
         .toList();
+  }
+
+  public boolean isWrittenOff(SiteReport site) {
+    return newestVersions.getOrDefault(site.name(), 0L) == Long.MAX_VALUE;
   }
 
   /** The worst first. A site is well only if there are none. */

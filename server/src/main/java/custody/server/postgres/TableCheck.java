@@ -44,16 +44,20 @@ public final class TableCheck {
     this.tables = new SqlTables(sql);
   }
 
-  /** The highest sequence that any row has, or that the sink has noted as fed. */
-  public long lastSequence() {
+  /** The highest sequence, up to this one, that any row has or that the sink has noted as fed. */
+  public long lastSequence(long most) {
     sql.begin(CONNECTION_NAME);
     long last =
         sql.query(
                 """
-                SELECT greatest(0, (SELECT max(sequence) FROM custody.feed),
-                  (SELECT max(sequence) FROM custody.steps), (SELECT max(sequence) FROM custody.payments))
+                SELECT greatest(0, (SELECT max(sequence) FROM custody.feed WHERE sequence <= ?),
+                  (SELECT max(sequence) FROM custody.steps WHERE sequence <= ?),
+                  (SELECT max(sequence) FROM custody.payments WHERE sequence <= ?))
                 """,
-                row -> row.getLong(1))
+                row -> row.getLong(1),
+                most,
+                most,
+                most)
             .getFirst();
     sql.commit();
     return last;

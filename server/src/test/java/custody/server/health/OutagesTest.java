@@ -104,6 +104,15 @@ class OutagesTest {
   }
 
   @Test
+  void aZoneIsNotStoppedOnItsPeersWordIfTheSinkCountsJobsInIt() {
+    standby.addLinksBuilder().setZone("z02").setEmptied(true);
+
+    assertThat(Health.zonesToCount(List.of(down(z02), standby(), sink()))).containsExactly("z02");
+    assertThat(judgeZone(down(z02), JobCount.NONE)).isEmpty();
+    assertThat(judgeZone(down(z02), LATE)).contains("2,001 jobs");
+  }
+
+  @Test
   void onlyAServingSinkIsAskedToCount() {
     assertThat(Health.zonesToCount(List.of(down(z02), standby(), sink()))).containsExactly("z02");
     sink.setAwaiting("waits");

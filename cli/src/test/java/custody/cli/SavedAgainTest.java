@@ -1,0 +1,119 @@
+package custody.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.Calls;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.cli.e2e.Result;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A file that a tool has saved again pays nothing twice. */
+class SavedAgainTest {
+  private static final List<String> JOBS = List.of("00412877", "903", "till");
+
+  @TempDir Path home;
+  @AutoClose ScriptedFederation sites;
+  private final List<Request> changes = new CopyOnWriteArrayList<>();
+
+  @BeforeEach
+  void start() throws IOException {
+    sites = new ScriptedFederation(home);
+    sites.script = this::answer;
+  }
+
+  /** The job "till" has consumed the key 0417, and has 418 in its inbox. */
+  private Reply answer(String site, Request request) {
+    Reply.Builder reply = sites.calmAnswer(site, request).toBuilder();
+    switch (request.getCallCase()) {
+      case GET_HEADS ->
+          reply.getGetHeadsBuilder().getJobsBuilderList().stream()
+              .filter(it -> !JOBS.contains(it.getJob()))
+              .forEach(it -> it.clearHead());
+      case LIST_HEADS ->
+          JOBS.stream()
+              .filter(it -> it.compareTo(request.getListHeads().getAfter()) > 0)
+              .filter(it -> sites.directory.shards().siteOf(it).equals(site))
+              .forEach(it ->
+                  reply.getListHeadsBuilder().addJobsBuilder().setJob(it).setReservedBy("z01"));
+      case JOB_HISTORY -> {
+        var history = reply.getJobHistoryBuilder().setFound(true);
+        switch (request.getJobHistory().getPart()) {
+          case STEPS -> history.addStepsBuilder().addInstructionsBuilder().setKey("0417");
+          case INBOX -> history.addInstructionsBuilder().setKey("418");
+          default -> {}
+        }
+      }
+      case CREATE_JOB -> reply.getCreateJobBuilder().setSame(true);
+      case SEND_TO_JOB ->
+          request
+              .getSendToJob()
+              .getInstructionsList()
+              .forEach(_ -> reply.getSendToJobBuilder().addAcceptedBuilder());
+      default -> {}
+    }
+    if (Calls.changes(request)) {
+      changes.add(request);
+    }
+    return reply.build();
+  }
+
+  private Result importing(String first, String second, String options) throws IOException {
+    Path file =
+        Files.writeString(home.resolve("jobs.csv"), "job\n%s\n%s\n".formatted(first, second));
+    return sites.run("job import " + file + " --count=2 --zone=z01 --kind=loan" + options);
+  }
+
+  private Result sending(String key, String options) throws IOException {
+    Path file = Files.writeString(home.resolve("sends.csv"), "key,body\nfirst,1\n" + key + ",2\n");
+    return sites.run("job send till --file=" + file + " --count=2" + options);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"loan,412877", "loan,0412877", "loan,0903", "007,7"})
+  void anIdThatDiffersOnlyByLeadingZerosNeedsTheOperatorsWord(String first, String second)
+      throws IOException {
+    importing(first, second, "").exits(2).says("line 3: " + second + " differs from");
+    assertThat(changes).isEmpty();
+
+    importing(first, second, " --new-numbers").exits(0);
+  }
+
+  @Test
+  void namesThatAreTakenOrHaveNoTwinGoThrough() throws IOException {
+    importing("00412877", "903", "").exits(0);
+    importing("00412878", "904", "").exits(0);
+    for (String key : List.of("0417", "418", "0419", "Z\u00fcrich-0417")) {
+      sending(key, "").exits(0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"417", "00418"})
+  void aKeyThatDiffersOnlyByLeadingZerosNeedsTheSendersWord(String key) throws IOException {
+    sending(key, "").exits(2).says("line 3: " + key + " differs from");
+    assertThat(changes).isEmpty();
+
+    sending(key, " --new-numbers").exits(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Zu\u0308rich-0417", "INV-\u200b0418", "\u200eINV-0419"})
+  void aKeyThatIsNotWhatItLooksLikeIsRefused(String key) throws IOException {
+    sending(key, "").exits(2).says("line 3: ", "invisible character");
+    sites.run("job send till --body=2 --key=" + key).exits(2);
+
+    assertThat(changes).isEmpty();
+  }
+}

@@ -1,0 +1,145 @@
+package custody.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.JobInfo;
+import custody.api.Refusal;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.SinkJob;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a site did not say is never shown as "no", "none" or zero. */
+class UnknownAnswersTest {
+  @TempDir Path home;
+  @AutoClose ScriptedFederation sites;
+
+  @BeforeEach
+  void start() throws IOException {
+    sites = new ScriptedFederation(home);
+  }
+
+  /** z01 lists the job "j", and retires it when it is asked to. */
+  private void answer(BiConsumer<Request, Reply.Builder> change) {
+    sites.script =
+        (site, request) -> {
+          Reply.Builder reply = sites.calmAnswer(site, request).toBuilder();
+          if (request.hasListJobs() && site.equals("z01")) {
+            reply
+                .getListJobsBuilder()
+                .addJobsBuilder()
+                .setJob("j")
+                .setStatus(JobInfo.Status.RUNNING);
+          } else if (request.hasRetireJob()) {
+            reply
+                .getRetireJobBuilder()
+                .setRetired(true)
+                .getJobBuilder()
+                .setStatus(JobInfo.Status.RETIRED);
+          }
+          change.accept(request, reply);
+          return reply.build();
+        };
+  }
+
+  private void haveTheSinkSay(Consumer<SinkJob.Builder> change) {
+    answer((request, reply) -> {
+      if (request.hasGetHeads()) {
+        reply.getGetHeadsBuilder().getJobsBuilderList().forEach(change);
+      }
+    });
+  }
+
+  private static void refuse(Reply.Builder reply) {
+    reply.getRefusalBuilder().setCode(Refusal.Code.DATA_LOSS).setMessage("the sink has halted");
+  }
+
+  private void haltTheSink() {
+    answer((request, reply) -> {
+      if (request.hasGetHeads()) {
+        refuse(reply);
+      }
+    });
+  }
+
+  @Test
+  void aJobIsNotShownAsRunningAtStepZeroWithoutTheSink() {
+    haltTheSink();
+
+    String shown =
+        sites.run("job show j").exits(3).says("z01", "running or paused", "halted").out();
+
+    assertThat(shown).doesNotContain("Last step");
+  }
+
+  @Test
+  void aJobIsNotShownAsARecoveryCouldUndo() {
+    answer((request, reply) -> {
+      if (request.getGetHeads().getOnceShipped()) {
+        refuse(reply);
+      } else if (request.hasGetHeads()) {
+        reply.getGetHeadsBuilder().getJobsBuilder(0).setUnshipped(true).setLastStep(7);
+      }
+    });
+
+    assertThat(sites.run("job show j").exits(3).out()).doesNotContain("Last step");
+  }
+
+  @Test
+  void aZonesListAsksTheSinkForPauses() {
+    haveTheSinkSay(job -> job.setPaused(true));
+    sites.run("job list --zone=z01 --status=running").exits(0).says("No jobs");
+    sites.run("job list --zone=z01 --status=paused --csv").exits(0).says("j,");
+
+    haltTheSink();
+    sites.run("job list --zone=z01").exits(3).says("running or paused", "halted");
+  }
+
+  @Test
+  void aRetirementSaysThatItsInboxIsUnknown() {
+    haltTheSink();
+
+    sites.run("job retire j --zone=z01").exits(3).says("j is retired", "never consumed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"payments", "payments j", "job list"})
+  void aListFromASinkThatIsTooOldFails(String command) {
+    answer((request, reply) -> {
+      if (request.hasListPayments()) {
+        reply.getListPaymentsBuilder().clearLastSequence();
+      } else if (request.hasListHeads()) {
+        reply.getListHeadsBuilder().clearGuarded();
+      }
+    });
+
+    sites.run(command).exits(3).says("upgrade it");
+  }
+
+  @Test
+  void aWithdrawalNamesTheZonesThatDidNotAnswer() {
+    sites.script = (site, request) -> site.equals("z02") ? null : sites.calmAnswer(site, request);
+
+    sites.run("sender withdraw z01/gateway --zone=z01").exits(3).says("a grant in z02, which");
+  }
+
+  @Test
+  void aJobWhoseFirstStateIsLostIsNotCalledAnother() {
+    answer((request, reply) -> {
+      if (request.hasCreateJob()) {
+        reply.getCreateJobBuilder().setZone("z01").setUncompared(true);
+      }
+    });
+
+    sites.run("job create j --zone=z01 --kind=loan").exits(1).says("it is already there");
+  }
+}
