@@ -15,6 +15,7 @@ import custody.core.peers.Outbox;
 import custody.core.peers.SinkLinks;
 import custody.core.rows.CopyRow;
 import custody.core.term.Term;
+import custody.core.zone.ZoneState;
 import custody.lineage.Succession;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,7 +26,7 @@ import java.util.SequencedSet;
 import java.util.TreeMap;
 
 /**
- * T4: erases the copies that are no longer needed. There is one way to do that, and no timer.
+ * T4: erases the copies that are no longer needed. No timer does that, but for {@link Loans}.
  *
  * <ol>
  *   <li>Read the copy's serial.
@@ -128,7 +129,7 @@ final class Eraser {
         SinkJob atSink = heads.get(job);
         if (atSink == null || atSink.getHeadUnshipped()) {
           add(job);
-        } else if (hasEndedWithItsZone(atSink)) {
+        } else if (hasEndedWithItsZone(atSink) || isKeptAgainstTheStayRule(atSink)) {
           erase(job);
         } else if (atSink.hasHead()) {
           byZone
@@ -138,6 +139,16 @@ final class Eraser {
       }
       var unanswered = new Countdown(byZone.size(), this::log);
       byZone.forEach((zone, jobs) -> reports.ask(zone, jobs, this::onReport, unanswered));
+    }
+
+    /** T13: however the job left, its sender keeps no state that its own rule forbids. */
+    private boolean isKeptAgainstTheStayRule(SinkJob job) {
+      ZoneState zone = term.state();
+      CopyRow copy = requireNonNull(copies.get(job.getJob()));
+      return job.hasHead()
+          && copy.getHolder().equals(zone.name())
+          && !Succession.holder(job.getHead()).equals(zone.name())
+          && zone.routing().objectionToStay(job.getHead()) != null;
     }
 
     /** A zone that is written off can report nothing. */

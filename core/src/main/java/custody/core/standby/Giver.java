@@ -86,13 +86,26 @@ final class Giver {
 
   /** T13: the holder's note and rules decide, with the asker's. This zone's own do not. */
   private boolean mayHave(String asker, SinkJob job) {
-    Head head = byHolder(job.getHead());
+    Head head = byLatestHolder(job.getHead());
     if (head.getZone().equals(asker)) {
       // Z4: the holder has lost its own state in a restore.
       return head.getType() != RecordType.RETIRE;
     }
     return term.state().trust().isStandby(head.getZone(), asker)
         && term.state().routing().objectionToCopy(head, head.getZone(), asker) == null;
+  }
+
+  /**
+   * A receiver may have been destroyed before the sink had its Admit, which this zone has heard.
+   */
+  private Head byLatestHolder(Head head) {
+    CopyRow copy =
+        head.getType() == RecordType.SEAL ? term.state().copies().find(head.getJob()) : null;
+    return copy != null
+            && copy.getLentTo().equals(head.getPeer())
+            && copy.getEpoch() == head.getEpoch()
+        ? head.toBuilder().setZone(head.getPeer()).build()
+        : byHolder(head);
   }
 
   private @Nullable JobCopy stateOf(String id) {

@@ -14,6 +14,7 @@ import custody.core.rows.JobRow;
 import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
 import custody.core.zone.ZoneJob;
+import custody.core.zone.ZoneState;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -30,6 +31,7 @@ public final class Standbys {
   private final Reports reports;
   private final Eraser eraser;
   private final CopySweep sweep;
+  private final Loans loans;
   private final ReplacedCopies replaced;
   private final LossCheck losses;
   private final Fetcher fetcher;
@@ -51,6 +53,7 @@ public final class Standbys {
     reports = new Reports(term, neighbours, questions, copier);
     eraser = new Eraser(term, sink, questions, reports);
     sweep = new CopySweep(term, reports, eraser);
+    loans = new Loans(term, neighbours, eraser);
     replaced = new ReplacedCopies(term, eraser);
     losses = new LossCheck(term, choices, questions);
     fetcher = new Fetcher(term, neighbours, questions, log);
@@ -113,6 +116,11 @@ public final class Standbys {
           call.getReview().getJobsList().forEach(eraser::add);
         }
       }
+      case OFFER -> {
+        if (areIds(call.getOffer().getJobsList())) {
+          fetcher.fetch(call.getOffer().getJobsList(), (_, _) -> {});
+        }
+      }
       case CALL_NOT_SET -> {}
     }
   }
@@ -152,7 +160,13 @@ public final class Standbys {
 
   public void onLetGo(ZoneJob job, boolean isKept) {
     reminders.add(job.standby(), job.id());
-    if (isKept) {
+    ZoneState zone = term.state();
+    boolean isLent = isKept && zone.trust().standbysOf(zone.name()).isEmpty();
+    if (isLent) {
+      loans.add(job);
+    }
+    // A loan ends by itself, which costs less than a review. Only a stay rule must end it sooner.
+    if (isKept && !(isLent && zone.policy().getStay().isEmpty())) {
       eraser.add(job.id());
     }
   }
@@ -179,6 +193,7 @@ public final class Standbys {
   }
 
   private void reviewCopies() {
+    loans.tick();
     sweep.tick();
     eraser.tick();
   }

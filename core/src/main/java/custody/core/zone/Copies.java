@@ -167,16 +167,23 @@ public final class Copies {
   /** Turns the state of a stay that is ending into a copy. It rewrites no state. */
   void keep(ZoneJob job) {
     if (job.hasStay) {
-      keep(job, States.of(job));
+      keep(job, States.of(job), CopyRow.newBuilder());
     }
   }
 
   /** The same for a state that a transfer still needs, which is therefore stored twice. */
   void keepBesideTransfer(ZoneJob job) {
-    keep(job, zone.states().put(zone.states().get(job)));
+    keep(job, zone.states().put(zone.states().get(job)), CopyRow.newBuilder());
   }
 
-  private void keep(ZoneJob job, StoredState state) {
+  /** As {@link #keep}, but only for the moments that the job's receiver needs to copy it (T13). */
+  void lend(ZoneJob job, String receiver, long timeMs) {
+    if (job.hasStay) {
+      keep(job, States.of(job), CopyRow.newBuilder().setLentTo(receiver).setLentMs(timeMs));
+    }
+  }
+
+  private void keep(ZoneJob job, StoredState state, CopyRow.Builder row) {
     CopyRow old = find(job.id);
     if (old != null && !mayReplace(old, job.epoch, job.stay().getSalt())) {
       zone.states().erase(state);
@@ -185,8 +192,7 @@ public final class Copies {
     Stay stay = job.stay();
     replace(
         old,
-        CopyRow.newBuilder()
-            .setJob(job.id)
+        row.setJob(job.id)
             .setHolder(zone.name())
             .setKind(job.kind)
             .setLabels(job.labels)

@@ -70,6 +70,11 @@ public final class Routing {
             true);
   }
 
+  /** Why this zone's rule does not let the job be here, or null if it does. */
+  public @Nullable String objectionToStay(Head job) {
+    return rules.objectionToStay(zone.policy(), job, zone.name());
+  }
+
   /** Why this zone's rules would not admit the job from that one, or null if they would. */
   public @Nullable String objectionToEntry(Head job, String from) {
     return rules.objectionToEntry(zone.policy(), job, from, zone.name());

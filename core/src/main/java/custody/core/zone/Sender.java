@@ -240,8 +240,7 @@ record Sender(ZoneState zone, RecordWriter recordWriter) {
   }
 
   private void depart(ZoneJob job, Transfer transfer) {
-    boolean willBeCopied = !zone.trust().standbysOf(transfer.peer()).isEmpty();
-    recordWriter.letGo(transfer.sealed, willBeCopied && !Governance.isEviction(transfer.drain()));
+    letGo(transfer);
     if (job.standing == Standing.SEALED && job.isStillAwayBy(transfer)) {
       job.standing = Standing.DEPARTED;
       job.setSalt(ByteString.EMPTY);
@@ -250,6 +249,21 @@ record Sender(ZoneState zone, RecordWriter recordWriter) {
     zone.drains().onAdmitted(job, transfer);
     close(job, transfer);
     zone.jobs().save(job);
+  }
+
+  /** T13: the job may have no other state outside its receiver until that has made a copy. */
+  private void letGo(Transfer transfer) {
+    boolean mayKeep =
+        !zone.trust().standbysOf(transfer.peer()).isEmpty()
+            && !Governance.isEviction(transfer.drain());
+    if (mayKeep
+        && zone.trust().standbysOf(zone.name()).isEmpty()
+        && zone.format().has(Feature.KEPT_FOR_RECEIVERS)) {
+      zone.copies().lend(transfer.sealed, transfer.peer(), recordWriter.timeMs());
+      recordWriter.changes().onLetGo(transfer.sealed, /* isKept= */ true);
+    } else {
+      recordWriter.letGo(transfer.sealed, mayKeep);
+    }
   }
 
   private void bringBack(

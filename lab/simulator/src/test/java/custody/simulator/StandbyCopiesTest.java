@@ -8,6 +8,7 @@ import custody.api.Caller;
 import custody.api.CopyCall;
 import custody.api.CopyReport;
 import custody.api.CreateJobRequest;
+import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.JobCopies;
 import custody.api.JobCopy;
@@ -238,6 +239,23 @@ final class StandbyCopiesTest extends Script {
     z1.operator.setPolicy(Policy.newBuilder().setStay(ONLY_US)).await();
     until(() -> z1.view().hasHeardAdmit(JOB, 1));
     assertThat(hasCopy(z1)).isFalse();
+  }
+
+  @Test
+  void norDoesAMoveByNameOfAJobThatTheStayRuleForbids() {
+    protectIn(z3);
+    z2.operator.setStandbys(0, "z3").await();
+    List.of("z2", "z3").forEach(zone -> network.cut("z1", zone));
+    seconds(5);
+    z1.operator.setPolicy(Policy.newBuilder().setStay(ONLY_US)).await();
+    z1.operator.updateDrain("policy-1", DrainInfo.State.PAUSED).await();
+    network.heal();
+    network.cut("z2", "z3");
+
+    moveAndWait(z1, z2);
+
+    within(15_000, () -> !hasCopy(z1));
+    z1.operator.updateDrain("policy-1", DrainInfo.State.RUNNING).await();
   }
 
   @Test

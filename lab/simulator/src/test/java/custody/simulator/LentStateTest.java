@@ -1,0 +1,91 @@
+package custody.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import custody.api.Caller;
+import custody.api.OrderTakeoverRequest;
+import custody.api.PeerCall;
+import custody.api.RecordType;
+import custody.api.Request;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** T13: z1 names no standby, and moves a job to z2, none of whose copies get through. */
+class LentStateTest extends Script {
+  LentStateTest() {
+    world.sinks.getFirst().setUpOffsiteLog();
+  }
+
+  @BeforeEach
+  void holdCopiesBack() {
+    z2.operator.setStandbys(0, "z3").await();
+    seconds(5);
+    var _ = network.hold(it -> it.body() instanceof PeerCall call && call.getCopies().hasStore());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theJobOutlivesItsReceiverThoughTheSenderErasesInTime(boolean sinkHasAdmit) {
+    var _ = network.hold(it -> !sinkHasAdmit && it.from().equals("z2") && it.isAdvance());
+    moveAndWait(z1, z2);
+    seconds(1);
+    loseZ2();
+
+    seconds(45);
+    assertThat(z1.view().hasStateOf(JOB)).isFalse();
+
+    takeZ2OverInto(z3);
+  }
+
+  @Test
+  void aSenderThatIsTheReceiversStandbyKeepsItAsSuch() {
+    z2.operator.setStandbys(0, "z1").await();
+    seconds(2);
+    moveAndWait(z1, z2);
+    loseZ2();
+
+    seconds(100);
+
+    takeZ2OverInto(z1);
+  }
+
+  @Test
+  void electionsDoNotPutOffTheErasure() {
+    moveAndWait(z1, z2);
+
+    for (int election = 0; election < 3; election++) {
+      assertThat(z1.view().hasStateOf(JOB)).isTrue();
+      z1.replaceLeader();
+      seconds(15);
+    }
+
+    assertThat(z1.view().hasStateOf(JOB)).isFalse();
+  }
+
+  @Test
+  @StartsWithFormat(number = 7, sites = "z1")
+  void aSenderThatIsNotFinalizedKeepsNothing() {
+    moveAndWait(z1, z2);
+
+    assertThat(z1.view().hasStateOf(JOB)).isFalse();
+  }
+
+  private void loseZ2() {
+    world.sites().forEach(site -> network.cut("z2", site.name));
+  }
+
+  private void takeZ2OverInto(SimulatedZone standby) {
+    var order = OrderTakeoverRequest.newBuilder().setZone("z2");
+    new Call(
+            world,
+            world.sinks.getFirst(),
+            new Caller(SINK, Caller.Role.OPERATOR, "ada"),
+            Request.newBuilder().setOrderTakeover(order).build())
+        .await();
+    until(() -> requireNonNull(world.books.head(JOB)).getType() == RecordType.TAKEOVER);
+    assertPaysIn(standby);
+  }
+}
