@@ -114,6 +114,11 @@ public enum Feature {
   /** A site keeps what a written-off zone's root key last signed, and hands it out. */
   LOST_ZONES_KEYS(8),
 
+  /**
+   * A shard notes each zone's latest date, and gives a second date to recoveries and standby notes.
+   */
+  SECOND_DATES(8),
+
   /** A zone honours senders, and tells its peers which. */
   SENDERS(7),
   /** A drain counts bytes, and can be undone. */

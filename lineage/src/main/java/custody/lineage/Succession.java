@@ -33,6 +33,11 @@ public final class Succession {
     return epoch - epoch % TAKEOVER_STEP;
   }
 
+  /** How many Takeovers a chain has that has reached this epoch. */
+  public static long countTakeovers(long epoch) {
+    return epoch / TAKEOVER_STEP;
+  }
+
   /** Why {@code next} may not follow {@code head} (null for an empty chain), or null if it may. */
   public static @Nullable String objection(@Nullable Head head, HashedRecord next) {
     CustodyRecord record = next.record();

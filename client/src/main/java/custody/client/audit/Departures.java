@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toMap;
 
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
+import custody.api.Head;
 import custody.api.Limits;
 import custody.api.RecordType;
 import custody.api.SinkJob;
@@ -39,6 +40,9 @@ final class Departures {
 
   /** The Seals that the zone's tree has. They are noted only if it may lack some. */
   private final Set<ByteString> inTree = new HashSet<>();
+
+  /** Why a lineage lacks a Takeover that its job has had, or "". */
+  private String hiddenTakeover = "";
 
   Departures(Inquiry inquiry, String zone, Instant from, Instant until) {
     this.inquiry = inquiry;
@@ -75,11 +79,29 @@ final class Departures {
     String doubt = inquiry.whyNoWitness(zone, period.from());
     if (!doubt.isEmpty()) {
       throw new IncompleteException(doubt);
+    } else if (!hiddenTakeover.isEmpty()) {
+      throw new IncompleteException(hiddenTakeover);
+    }
+  }
+
+  /** A job's epoch says how often it was taken over. No other gap can hide a departure. */
+  private void checkTakeovers(Lineage lineage) {
+    Head head = lineage.head();
+    long found =
+        lineage.records().stream()
+            .filter(it -> it.record().getType() == RecordType.TAKEOVER)
+            .count();
+    if (head != null
+        && !lineage.isVerified()
+        && found < Succession.countTakeovers(head.getEpoch())) {
+      hiddenTakeover =
+          "a takeover of %s cannot be read: %s".formatted(lineage.job(), lineage.problem());
     }
   }
 
   /** Passes on the departures that the zone's tree lacks. */
   private void findIn(Lineage lineage, boolean mayLackSeals, Consumer<Departure> each) {
+    checkTakeovers(lineage);
     for (CertifiedRecord found : lineage.records()) {
       CustodyRecord record = found.record();
       boolean isOwn = record.getZone().equals(zone);
@@ -115,7 +137,7 @@ final class Departures {
                             || inquiry.mayHaveForgotten(seal.getPeer(), dateOf(seal))))
             .toList();
     List<Lineage> lineages = fetcher.fetch(inDoubt);
-    // A shard has each Takeover and all that follows it, so no other gap can hide one.
+    lineages.forEach(this::checkTakeovers);
     byJob.keySet().stream().map(inquiry.shards()::siteOf).forEach(inquiry::requireReachable);
     return lineages.stream().collect(toMap(Lineage::job, it -> it));
   }

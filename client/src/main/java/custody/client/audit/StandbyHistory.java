@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import custody.api.DatedStandbyNote;
 import custody.api.GetZoneRequest;
+import custody.api.Limits;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkInfo;
@@ -94,11 +95,17 @@ public final class StandbyHistory {
     var since = new TreeMap<String, Instant>();
     for (DatedStandbyNote dated : notes) {
       StandbyNote note = inquiry.rosters().openStandbyNote(dated.getNote());
-      Instant time = Instant.ofEpochMilli(dated.getTimeMs());
+      // Where the zone's clock and the sink's disagree, either may be the right one.
+      long ownMs = dated.getTimeMs();
+      long sinkMs = dated.getSinkTimeMs();
+      long otherMs =
+          sinkMs != 0 && Math.abs(sinkMs - ownMs) > Limits.DATES_AGREE_MS ? sinkMs : ownMs;
+      Instant earliest = Instant.ofEpochMilli(Math.min(ownMs, otherMs));
+      Instant latest = Instant.ofEpochMilli(Math.max(ownMs, otherMs));
       Maps.filterKeys(since, standby -> !note.names(standby))
-          .forEach((standby, from) -> periods.add(new Period(standby, from, time)));
+          .forEach((standby, from) -> periods.add(new Period(standby, from, latest)));
       since.keySet().retainAll(note.standbys());
-      note.standbys().forEach(standby -> since.putIfAbsent(standby, time));
+      note.standbys().forEach(standby -> since.putIfAbsent(standby, earliest));
     }
     since.forEach((standby, from) -> periods.add(new Period(standby, from, null)));
     return periods;

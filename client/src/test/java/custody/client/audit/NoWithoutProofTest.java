@@ -842,6 +842,26 @@ class NoWithoutProofTest {
   }
 
   @Test
+  void norDoesOneThatWasFastOnlyAsTheStandbyWasNamed() {
+    movedToZ2();
+    nameStandby("z1", "z3", DAY);
+    notes.put("z1", notes.get("z1").removeFirst().toBuilder().setSinkTimeMs(5).build());
+
+    assertThat(standbyVisits()).singleElement().matches(it -> it.overlaps(time(15), time(16)));
+  }
+
+  @Test
+  void aTakeoverByAZoneThatTheFederationFileLacksIsNotPassedOver() {
+    voidAMoveToZ3(0);
+    nameStandby("z1", "z2", 0);
+    federation.removeZones(1);
+
+    assertThatThrownBy(() -> newAuditor().departures("z1", Instant.MIN, Instant.MAX, _ -> {}))
+        .isInstanceOf(IncompleteException.class)
+        .hasMessageContaining("a takeover of a cannot be read");
+  }
+
+  @Test
   void anAuditAsksEachZoneAfreshAtItsEnd() {
     movedToZ2();
     write(30, "z2", RecordType.RETIRE, "");

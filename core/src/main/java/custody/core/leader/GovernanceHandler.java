@@ -312,7 +312,8 @@ record GovernanceHandler(
                 .setSetRoster(
                     SetRosterReply.newBuilder()
                         .setVersion(term.state().roster().version())
-                        .setLatestTimeMs(term.state().latestTimeMs())));
+                        .setLatestTimeMs(
+                            Math.max(term.state().latestTimeMs(), sink.latestRecordMs()))));
   }
 
   void setStandbys(SetStandbysRequest request, Answer answer) {
@@ -336,7 +337,9 @@ record GovernanceHandler(
       term.state().routing().checkEveryZoneHas(Feature.TAKEOVERS, "naming a standby");
     }
     term.commit(
-        Command.newBuilder().setSetStandbys(request.getNote()),
+        Command.newBuilder()
+            .setSetStandbys(request.getNote())
+            .setSinkTimeMs(term.state().format().has(Feature.SECOND_DATES) ? sink.dateMs() : 0),
         answer,
         () ->
             Reply.newBuilder()

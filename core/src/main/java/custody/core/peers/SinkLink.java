@@ -116,6 +116,7 @@ public final class SinkLink {
   private long probedMs = Long.MIN_VALUE / 2;
   private long calendarMs;
   private long calendarHeardMs;
+  private long latestRecordMs;
   private long standbyNoteVersion = -1;
 
   SinkLink(Term term, Neighbours neighbours, RestoreCheck restores, Shards shards, int shard) {
@@ -265,8 +266,16 @@ public final class SinkLink {
     if (calendarMs == 0) {
       return Math.clamp(dueMs - term.host().wallMs(), 0, LONGEST_UNCHECKED_WAIT_MS);
     }
-    long shardMs = calendarMs + term.nowMs() - calendarHeardMs;
-    return Math.max(0, dueMs - Math.max(shardMs, term.host().wallMs()));
+    return Math.max(0, dueMs - Math.max(dateMs(), term.host().wallMs()));
+  }
+
+  /** The shard's date, or 0 until it has told this leader. */
+  long dateMs() {
+    return calendarMs == 0 ? 0 : calendarMs + term.nowMs() - calendarHeardMs;
+  }
+
+  long latestRecordMs() {
+    return latestRecordMs;
   }
 
   /** The format that the shard has told this leader directly, or 4 until it has. */
@@ -574,6 +583,7 @@ public final class SinkLink {
       recoveryChallenge = reply.getAdvance().getRecoveryChallenge();
       believesRecovery = reply.getAdvance().getBelievesRecovery();
       oldRecords.onReply(reply.getAdvance());
+      latestRecordMs = reply.getAdvance().getLastSeen().getLatestTimeMs();
       probed.accept(reply.getAdvance());
     }
   }

@@ -100,6 +100,16 @@ public record SinkLinks(Shards shards, List<SinkLink> all) {
     return byShard;
   }
 
+  /** The date by the sink's clocks, or 0 until a shard has told this leader. */
+  public long dateMs() {
+    return all.stream().mapToLong(SinkLink::dateMs).max().orElse(0);
+  }
+
+  /** The latest date of this zone's records at the sink. A restored zone may lack that record. */
+  public long latestRecordMs() {
+    return all.stream().mapToLong(SinkLink::latestRecordMs).max().orElse(0);
+  }
+
   /** Whether every shard is. */
   public boolean isReachable() {
     return all.stream().allMatch(SinkLink::isReachable);

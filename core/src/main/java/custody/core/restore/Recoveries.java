@@ -81,6 +81,10 @@ public final class Recoveries {
         .setZoneRecovery(
             ZoneRecoveryStep.newBuilder()
                 .setBegin(caller.toString())
+                .setNotBeforeMs(
+                    term.state().format().has(Feature.SECOND_DATES)
+                        ? Math.max(sink.dateMs(), sink.latestRecordMs())
+                        : 0)
                 .setTrustsRevokedKeys(request.getTrustRevokedKeys()));
   }
 

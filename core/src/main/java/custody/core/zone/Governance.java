@@ -112,12 +112,12 @@ public record Governance(ZoneState zone, long timeMs) {
     }
   }
 
-  void setStandbys(String text) {
+  void setStandbys(String text, long sinkTimeMs) {
     StandbyNote note = zone.trust().openStandbyNote(zone.name(), text);
     note.standbys().forEach(zone.routing()::checkZone);
     if (zone.trust().learn(note)) {
       zone.onDated(timeMs);
-      zone.archive().append(note, timeMs);
+      zone.archive().append(note, timeMs, sinkTimeMs);
       zone.readvertise();
     } else if (!zone.standbyNote().equals(text)) {
       throw Refused.notNow(

@@ -22,7 +22,9 @@ record Repairer(ZoneState zone, RecordWriter recordWriter) {
     switch (step.getStepCase()) {
       case BEGIN ->
           restoration.beginRecovery(
-              step.getBegin(), step.getTrustsRevokedKeys(), recordWriter.timeMs());
+              step.getBegin(),
+              step.getTrustsRevokedKeys(),
+              Math.max(recordWriter.timeMs(), step.getNotBeforeMs()));
       case REPAIR -> step.getRepair().getJobsList().forEach(this::repair);
       case END_RESTORED -> restoration.endRestored(step.getEndRestored());
       case END_SEARCH -> restoration.endSearch(step.getEndSearch());

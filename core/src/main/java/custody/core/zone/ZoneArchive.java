@@ -103,11 +103,16 @@ public final class ZoneArchive {
   }
 
   /** So is a standby note. */
-  void append(StandbyNote note, long timeMs) {
+  void append(StandbyNote note, long timeMs, long sinkTimeMs) {
     long leaf = tree.size();
     store.put(
         Key.of(Keys.STANDBY_NOTES, leaf),
-        DatedStandbyNote.newBuilder().setNote(note.note()).setTimeMs(timeMs).setLeaf(leaf).build());
+        DatedStandbyNote.newBuilder()
+            .setNote(note.note())
+            .setTimeMs(timeMs)
+            .setSinkTimeMs(sinkTimeMs)
+            .setLeaf(leaf)
+            .build());
     appendNote(note.note());
   }
 

@@ -297,7 +297,8 @@ public final class ZoneState {
       case SET_SENDER -> senders().apply(command.getSetSender());
       case LEARN_SITE -> governance.learnSite(command.getLearnSite());
       case SET_ROSTER -> governance.setRoster(command.getSetRoster());
-      case SET_STANDBYS -> governance.setStandbys(command.getSetStandbys());
+      case SET_STANDBYS ->
+          governance.setStandbys(command.getSetStandbys(), command.getSinkTimeMs());
       case STORE_COPIES -> {
         return new Applied(null, copies.store(command.getStoreCopies()));
       }

@@ -232,6 +232,36 @@ class RecoveredZoneTest extends Script {
   }
 
   @Test
+  void itsRecoveryAndItsOldKeysEndAfterEveryRecordThatItHasForgotten() {
+    SimulatedSite.Backup backup = z1.backUp();
+    requireNonNull(z1.leader()).jumpClocks(0, 86_400_000);
+    moveAndWait(z1, z2);
+    long sealedMs = world.lineages.of(JOB).get(1).getTimeMs();
+    restore(z1, backup);
+    seconds(1);
+
+    assertThat(z1.operator.forceNewKeys().await().getSetRoster().getLatestTimeMs())
+        .isGreaterThanOrEqualTo(sealedMs);
+    recover(z1);
+
+    assertThat(z1.view().recovery().getTimeMs()).isGreaterThanOrEqualTo(sealedMs);
+  }
+
+  @Test
+  void aSlowClockDoesNotBackdateItsRecovery() {
+    SimulatedSite.Backup backup = z1.backUp();
+    moveAndWait(z1, z2);
+    restore(z1, backup);
+    requireNonNull(z1.leader()).jumpClocks(0, -600_000);
+    seconds(10);
+    long beganMs = World.START_OF_TIME_MS + world.time.nowMs();
+
+    recover(z1);
+
+    assertThat(z1.view().recovery().getTimeMs()).isGreaterThan(beganMs - 1000);
+  }
+
+  @Test
   void aSecondRestoreNeedsASecondRecovery() {
     restoreToBeforeARestart();
     recover(z1);

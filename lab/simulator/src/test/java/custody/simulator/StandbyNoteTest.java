@@ -1,9 +1,11 @@
 package custody.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.Caller;
 import custody.api.FinalizeRequest;
+import custody.api.GetZoneRequest;
 import custody.api.ListRecordsRequest;
 import custody.api.Request;
 import custody.api.SetStandbysRequest;
@@ -12,6 +14,22 @@ import org.junit.jupiter.api.Test;
 
 /** A zone names its standbys in a signed note, which its peers and the sink learn. */
 final class StandbyNoteTest extends Script {
+  @Test
+  void aNoteHasTheSinksDateBesideTheZones() {
+    requireNonNull(z1.leader()).jumpClocks(0, 86_400_000);
+    long namedMs = World.START_OF_TIME_MS + world.time.nowMs();
+
+    z1.operator.setStandbys(0, "z3").await();
+
+    var ask =
+        Request.newBuilder().setGetZone(GetZoneRequest.newBuilder().setWithStandbyNotes(true));
+    var auditor = new Caller("z1", Caller.Role.AUDITOR, "ada");
+    assertThat(new Call(world, z1, auditor, ask.build()).await().getGetZone().getStandbyNotesList())
+        .last()
+        .matches(it -> it.getTimeMs() >= namedMs + 86_400_000)
+        .matches(it -> Math.abs(it.getSinkTimeMs() - namedMs) < 1000);
+  }
+
   @Test
   void theNoteIsALeafOfTheTreeAndEverySiteLearnsIt() {
     long leaf = z1.view().treeSize();

@@ -86,6 +86,7 @@ public record Advances(
             .setCheckpoint(checkpoint)
             .setAdvertVersion(advert.getVersion())
             .setAdvertTag(advert.getTag())
+            .setLatestTimeMs(ledger.checkpoints().latestMsOf(request.getZone()))
             .setStandbyNoteVersion(trust.standbyNoteVersion(request.getZone()));
     Certificate earlier = ledger.checkpoints().earlierOf(request.getZone());
     if (earlier.getSize() > 0) {
@@ -251,6 +252,9 @@ public record Advances(
     }
     if (ledger.has(Feature.LIVE_JOBS)) {
       job.setPaused(Pauses.isPausedAfter(record.record(), job.isPaused()));
+    }
+    if (ledger.has(Feature.SECOND_DATES)) {
+      ledger.checkpoints().onTaken(record.record());
     }
     if (ledger.has(Feature.CODE_VERSIONS)) {
       job.setVersions(Upgrades.after(record.record(), job.versions()));

@@ -84,6 +84,7 @@ public final class Tables {
   public static final char CHECKPOINTS = 'C';
   public static final char ROSTERS_AHEAD = 'K';
   public static final char ADVERTS = 'V';
+  public static final char LATEST_DATES = 'x';
 
   private Tables() {}
 }

@@ -2,9 +2,11 @@ package custody.core.sink.restore;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
+import com.google.protobuf.UInt64Value;
 import custody.api.AdvanceRequest;
 import custody.api.AdvertNews;
 import custody.api.Certificate;
+import custody.api.CustodyRecord;
 import custody.core.Checkpoints;
 import custody.core.Feature;
 import custody.core.Format;
@@ -28,6 +30,7 @@ public final class ZoneCheckpoints {
   private static final char ROSTERS_AHEAD = Tables.ROSTERS_AHEAD;
 
   private static final char ADVERTS = Tables.ADVERTS;
+  private static final char DATES = Tables.LATEST_DATES;
 
   private final Store store;
   private final Map<String, Certificate> largest = new HashMap<>();
@@ -38,6 +41,11 @@ public final class ZoneCheckpoints {
   /** Nearly every advance brings a larger one, so rows are written once for each batch. */
   private final Set<String> changed = new HashSet<>();
 
+  /** By zone, the latest date of a record. It is written in the same way. */
+  private final Map<String, Long> latestMs = new HashMap<>();
+
+  private final Set<String> redated = new HashSet<>();
+
   public ZoneCheckpoints(Store store) {
     this.store = store;
     store.forEach(
@@ -46,7 +54,13 @@ public final class ZoneCheckpoints {
         (key, row) ->
             (key.equals(earlierKey(row.getZone())) ? largestUnderEarlierKeys : largest)
                 .put(row.getZone(), row));
+    store.forEach(
+        Key.of(DATES),
+        UInt64Value.parser(),
+        (key, row) -> latestMs.put(Key.name(key), row.getValue()));
     store.holdBack(() -> {
+      redated.forEach(zone -> store.put(Key.of(DATES, zone), UInt64Value.of(latestMsOf(zone))));
+      redated.clear();
       changed.forEach(zone -> store.put(Key.of(TABLE, zone), of(zone)));
       changed.clear();
     });
@@ -64,6 +78,18 @@ public final class ZoneCheckpoints {
   /** Empty if the shard has none. */
   public Certificate of(String zone) {
     return largest.getOrDefault(zone, Certificate.getDefaultInstance());
+  }
+
+  /** A restored zone has forgotten its latest records, and its clock may be behind their dates. */
+  public long latestMsOf(String zone) {
+    return latestMs.getOrDefault(zone, 0L);
+  }
+
+  public void onTaken(CustodyRecord record) {
+    if (record.getTimeMs() > latestMsOf(record.getZone())) {
+      latestMs.put(record.getZone(), record.getTimeMs());
+      redated.add(record.getZone());
+    }
   }
 
   /** The roster of that checkpoint, if the shard had not adopted it, or "". */
