@@ -161,7 +161,8 @@ async function execute(run) {
     const isWoken =
       waitMs > 0 && (await doze(Math.min(waitMs, LONGEST_SLEEP_MS), run.alarm?.signal));
     if (!isHeld(run)) return;
-    if (isWoken) input = undefined;
+    // Instructions may have come meanwhile, and a step that lacks them might fail.
+    if (waitMs > 0) input = undefined;
     if (isWoken || !run.alarm) run.alarm = new AbortController();
     run.computing = step + 1;
     const next = takesInput

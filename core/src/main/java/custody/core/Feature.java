@@ -119,6 +119,9 @@ public enum Feature {
    */
   SECOND_DATES(8),
 
+  /** A live job that sleeps may take any part of its inbox in a step. */
+  SPLIT_INBOXES(8),
+
   /** A zone honours senders, and tells its peers which. */
   SENDERS(7),
   /** A drain counts bytes, and can be undone. */

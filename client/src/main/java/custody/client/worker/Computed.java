@@ -40,6 +40,9 @@ public sealed interface Computed {
   /** The step is ending the worker's process, and would end any other's. */
   record Fatal(Task task, String problem) implements Computed {}
 
+  /** A live job's new step made too many effects. It may make fewer with fewer instructions. */
+  record Overflowed(Task task, String problem) implements Computed {}
+
   /** Other sites see only {@code publicProblem}, which holds nothing of the state (R16). */
   record Failed(Task task, String problem, String publicProblem) implements Computed {
     Failed(Task task, String publicProblem) {

@@ -41,7 +41,7 @@ final class JobQueries {
     var run = new RunningJob(start.build(), copy.getKind(), code, 0);
     run.versions = copy.getVersions();
     run.inputs = new LiveInputs();
-    run.inputs.onAnswer(copy.getInputsList());
+    run.inputs.onAnswer(copy.getInputsList(), /* areDue= */ true);
     waiting.add(new Waiting(query, run));
   }
 

@@ -16,13 +16,50 @@ final class LiveInputs {
   /** From the zone. It may overtake the sink's answer to the step before. */
   private @Nullable StepInput wake;
 
+  /**
+   * Whether the sink gave the new step's input as due. Otherwise more instructions may have come.
+   */
+  private boolean isDue;
+
+  /** The step that made too many effects, if one has, and the most instructions to try it with. */
+  private long limitedStep;
+
+  private int mostInstructions;
+
   /** The inputs of the steps after this one. If there are none, the worker must ask. */
   List<StepInput> after(long step) {
     return !known.isEmpty() && known.getFirst().getStep() == step + 1 ? known : List.of();
   }
 
-  void onAnswer(List<StepInput> inputs) {
+  void onAnswer(List<StepInput> inputs, boolean areDue) {
     known = inputs;
+    isDue = areDue;
+  }
+
+  boolean isDue() {
+    return isDue;
+  }
+
+  /** Forgets the new step's input if the job may never have to take that one, and says so. */
+  boolean dropGuess() {
+    known = isDue ? known : List.of();
+    return !isDue;
+  }
+
+  /** Forgets that step's input, to ask for half of it. Returns false if it cannot be halved. */
+  boolean halve(long step) {
+    int count = known.getFirst().getInstructionsCount();
+    mostInstructions = (limitedStep == step ? Math.min(count, mostInstructions) : count) / 2;
+    limitedStep = step;
+    known = List.of();
+    return mostInstructions > 0;
+  }
+
+  /** For the input of this step. */
+  StepInput question(long step) {
+    return StepInput.newBuilder()
+        .setMostInstructions(step == limitedStep ? mostInstructions : 0)
+        .build();
   }
 
   void onWake(StepInput input) {
@@ -36,7 +73,7 @@ final class LiveInputs {
     if (input == null || (input.getStep() > 0 && input.getStep() <= step)) {
       return false;
     }
-    known = List.of(input);
+    onAnswer(List.of(input), /* areDue= */ false);
     return true;
   }
 

@@ -69,7 +69,7 @@ final class Rehearsals {
           end(run, Effects.objection(stepped.writes().getFirst().getEffectsList()) == null);
       // A step that says how much room it needs has been computed.
       case Computed.Stalled(_, long neededBytes) -> end(run, neededBytes > 0);
-      case Computed.Failed _ -> end(run, false);
+      case Computed.Failed _, Computed.Overflowed _ -> end(run, false);
       // If the zone heard that a fatal step had failed, it would have the next worker try it.
       default -> {}
     }

@@ -313,10 +313,29 @@ final class RunningJobs {
       case Computed.PutBack _ -> requireNonNull(run.window).putBack(run);
       case Computed.Answered _ -> throw new IllegalStateException("only a query is answered");
       case Computed.Slow _ -> windows.onSlow(run);
-      case Computed.Failed(_, String problem, String publicProblem) ->
+      case Computed.Failed(Task task, String problem, String publicProblem) -> {
+        if (task.takesOfferedInput() && requireNonNull(run.inputs).dropGuess()) {
+          askAgain(run, nowMs);
+        } else {
           fail(run, problem, publicProblem, false);
+        }
+      }
+      case Computed.Overflowed(_, String problem) -> {
+        LiveInputs inputs = requireNonNull(run.inputs);
+        if (inputs.dropGuess() || inputs.halve(run.step + 1)) {
+          askAgain(run, nowMs);
+        } else {
+          fail(run, problem);
+        }
+      }
       case Computed.Fatal(_, String problem) -> fail(run, problem, problem, true);
     }
+  }
+
+  /** J2: a job fails only for an input that its step must take. */
+  private void askAgain(RunningJob run, long nowMs) {
+    run.leaveWindow();
+    compute(run, nowMs);
   }
 
   void pay(RunningJob run, Computed.Stepped stepped) {

@@ -46,8 +46,11 @@ final class SinkAnswers {
       run.notYetWaitMs = 0;
     }
     boolean skipped = stepped.writes().getFirst().getStep() > run.step + 1;
+    boolean wasGuess =
+        run.inputs != null && stepped.task().takesOfferedInput() && !run.inputs.isDue();
     if (run.inputs != null) {
-      run.inputs.onAnswer(written.getInputsList());
+      boolean areDue = written.getInputsCount() > 0 ? written.getWaitMs() == 0 : !wasGuess;
+      run.inputs.onAnswer(written.getInputsList(), areDue);
     }
     switch (written.getResult()) {
       case OTHER_INPUT -> {
@@ -97,6 +100,10 @@ final class SinkAnswers {
       }
       case STALE -> runs.onFenced(run);
       case INVALID -> {
+        if (wasGuess) {
+          runs.compute(run, nowMs);
+          return;
+        }
         String refused = "step " + write.getStep() + " was refused by the sink";
         runs.fail(run, refused + ": it " + written.getProblem(), refused, false);
       }

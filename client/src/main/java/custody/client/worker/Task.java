@@ -45,6 +45,7 @@ public final class Task {
   /** Of the steps to compute, if the job is live. */
   private final @Nullable List<StepInput> inputs;
 
+  private final @Nullable StepInput question;
   private final Room room;
 
   /** Null once a replay is under way, since putting it back would lose its progress. */
@@ -80,6 +81,7 @@ public final class Task {
     this.stateVersion = run.versionAt(fromStep);
     this.inputs =
         run.inputs == null || !run.code.isLive(version) ? null : run.inputs.after(fromStep);
+    this.question = run.inputs == null ? null : run.inputs.question(fromStep + 1);
     this.run = run;
     this.room = room;
     this.window = fromStep == run.step ? run.window : null;
@@ -124,6 +126,11 @@ public final class Task {
     return asksVersions || (inputs != null && inputs.isEmpty());
   }
 
+  /** Whether it computes a live job's new step, from an input that the sink has offered. */
+  boolean takesOfferedInput() {
+    return inputs != null && !onlyAsks() && fromStep >= lastPaidStep;
+  }
+
   /** A live job's next step cannot be tried beside its replay, since its input is not known yet. */
   boolean endsTrial() {
     if (asksVersions || version != run.versionAt(Long.MAX_VALUE)) {
@@ -139,11 +146,11 @@ public final class Task {
     } else if (window != null && window.isFullOfResults()) {
       return new Computed.PutBack(this);
     } else if (asksVersions) {
-      Write question = heading(fromStep + 1).setAsksVersions(true).build();
-      return new Computed.Stepped(this, List.of(question), fromState);
+      Write asking = heading(fromStep + 1).setAsksVersions(true).build();
+      return new Computed.Stepped(this, List.of(asking), fromState);
     } else if (inputs != null && inputs.isEmpty()) {
-      Write question = heading(fromStep + 1).setInput(StepInput.getDefaultInstance()).build();
-      return new Computed.Stepped(this, List.of(question), fromState);
+      Write asking = heading(fromStep + 1).setInput(requireNonNull(question)).build();
+      return new Computed.Stepped(this, List.of(asking), fromState);
     }
     ByteString state = fromState;
     long number = fromStep + 1;
@@ -154,7 +161,12 @@ public final class Task {
         throw new BadStep("is not deterministic: two upgrades of one state gave different results");
       }
       for (int bytes = 0; ; number++) {
-        Step step = checked(step(job, state, number));
+        Step step = step(job, state, number);
+        String excess = takesOfferedInput() ? StepLimits.excessOfEffects(step) : null;
+        if (excess != null) {
+          return new Computed.Overflowed(this, "step " + number + " " + excess);
+        }
+        var _ = checked(step);
         if (computesTwice && !agree(step, checked(step(job, state, number)))) {
           throw new BadStep(
               "is not deterministic: two calls with one state gave different results");

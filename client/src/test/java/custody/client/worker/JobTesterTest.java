@@ -53,6 +53,28 @@ class JobTesterTest {
   }
 
   @Test
+  void aBacklogThatMakesTooManyEffectsTakesSeveralSteps() {
+    var twice =
+        new LiveJob() {
+          @Override
+          public String kind() {
+            return "twice";
+          }
+
+          @Override
+          public Step step(ByteString state, StepContext context) {
+            return new Step.Await(
+                Collections.nCopies(2 * context.instructions().size(), EFFECT), state, Instant.MAX);
+          }
+        };
+    var tester = new JobTester(twice, ByteString.EMPTY, CUT_OFF);
+
+    tester.send(Collections.nCopies(600, ByteString.EMPTY));
+
+    assertThat(tester.effects()).hasSize(1200);
+  }
+
+  @Test
   void runsAJobToItsCutOffAndNoSooner() throws Exception {
     JobTester job = start(() -> 0);
     job.send("100", "20");

@@ -89,7 +89,8 @@ class ReplayTest {
     run.inputs = new LiveInputs();
     run.inputs.onAnswer(
         List.of(
-            StepInput.newBuilder().setStep(1).build(), StepInput.newBuilder().setStep(2).build()));
+            StepInput.newBuilder().setStep(1).build(), StepInput.newBuilder().setStep(2).build()),
+        /* areDue= */ true);
 
     assertThat(new Task(run, new Room(Bench.ROOM_BYTES)).compute(live))
         .isInstanceOfSatisfying(

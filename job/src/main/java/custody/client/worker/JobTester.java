@@ -198,12 +198,13 @@ public final class JobTester {
   }
 
   private void step() {
-    List<Instruction> batch = inbox.subList(0, countNextBatch());
-    Instant time = batch.size() < inbox.size() ? batch.getLast().time() : now;
-    var context =
-        new StepContext(id, PaymentIds.tag(id, ByteString.EMPTY), taken.size() + 1L, time, batch);
-    batch.clear();
+    StepContext context = nextContext(countNextBatch());
     Step step = compute(job, state, context);
+    while (context.instructions().size() > 1 && StepLimits.excessOfEffects(step) != null) {
+      context = nextContext(context.instructions().size() / 2);
+      step = compute(job, state, context);
+    }
+    inbox.subList(0, context.instructions().size()).clear();
     String objection = objectionTo(step);
     if (objection != null) {
       throw new AssertionError("step " + context.number() + " " + objection);
@@ -221,6 +222,13 @@ public final class JobTester {
           case Step.Finish _ -> Instant.MAX;
         };
     wakeIfAwaiting();
+  }
+
+  private StepContext nextContext(int instructions) {
+    List<Instruction> batch = inbox.subList(0, instructions);
+    Instant time = batch.size() < inbox.size() ? batch.getLast().time() : now;
+    return new StepContext(
+        id, PaymentIds.tag(id, ByteString.EMPTY), taken.size() + 1L, time, batch);
   }
 
   private int countNextBatch() {

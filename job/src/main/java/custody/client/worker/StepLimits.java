@@ -25,6 +25,11 @@ final class StepLimits {
     return Effects.excess(step.effects());
   }
 
+  /** The one objection for which a live job's step is tried with half of its instructions. */
+  static @Nullable String excessOfEffects(@Nullable Step step) {
+    return step == null ? null : Effects.excess(step.effects());
+  }
+
   /** An earlier release may have paid such a step, and its replay must pass. */
   static @Nullable String objectionIfNew(Step step) {
     return step.effects().stream().anyMatch(Effects::hasHalfCharacter)

@@ -91,7 +91,7 @@ final class LiveBooks {
     advanceTo(next, payment);
     Instant earliest =
         switch (last) {
-          case Step.SleepUntil it when instructions.size() < 1000 -> it.instant();
+          case Step.SleepUntil it when !mayBePartOfInbox(instructions) -> it.instant();
           case Step.Await it when instructions.isEmpty() -> it.deadline();
           case null, default -> next;
         };
@@ -102,6 +102,15 @@ final class LiveBooks {
     beforeLast = last;
     last = new ListeningJob().step(state, steps.getLast());
     return requireNonNull(last);
+  }
+
+  /** Whether they fill a step, or twice as many would make too many effects. */
+  private static boolean mayBePartOfInbox(List<Instruction> instructions) {
+    return instructions.size() >= 1000
+        || instructions.stream()
+                .filter(it -> it.body().toStringUtf8().startsWith(ListeningJob.PAY))
+                .count()
+            >= 250;
   }
 
   private void advanceTo(Instant next, Payment payment) {

@@ -28,6 +28,8 @@ import custody.client.worker.StepContext;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** J1 to J3 and J5: instructions, instants, pauses and queries. */
 class LiveJobTest extends Script {
@@ -74,6 +76,42 @@ class LiveJobTest extends Script {
   }
 
   /** JavaScript rounds an integer that is over 2^53. */
+  @ParameterizedTest
+  @ValueSource(strings = {"awaits", ListeningJob.SLEEP})
+  void aBacklogThatMakesTooManyEffectsTakesSeveralSteps(String waiting) {
+    createLive(MINUTE_MS);
+    sendAndCheck(z1, waiting);
+    until(() -> consumed() == 1);
+
+    sendAndCheck(z1, manyKeys(ListeningJob.PAY));
+
+    within(2 * MINUTE_MS, () -> consumed() == 1001);
+    assertThat(steps()).extracting(it -> it.instructions().size()).endsWith(500, 500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {ListeningJob.THROWS, ListeningJob.OVERDRAWS})
+  void aJobThatSleepsDoesNotFailOnAnEmptyInboxThatItNeverHad(String job) {
+    createLive(MINUTE_MS);
+    z1.operator.createLive(job, "eu", MINUTE_MS).await();
+    until(() -> world.books.steps(job) == 1);
+
+    assertThat(z1.operator.live().send(job, List.of("quote")).await().hasSendToJob()).isTrue();
+
+    within(2 * MINUTE_MS, () -> world.books.steps(job) == 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {ListeningJob.THROWS, ListeningJob.OVERDRAWS})
+  void butItDoesOnOneThatItHas(String job) {
+    z1.operator.createLive(job, "eu", MINUTE_MS).await();
+
+    seconds(70);
+
+    assertThat(z1.operator.getJob(job).await().getGetJob().getProblem()).startsWith("step 2 ");
+    z1.operator.retire(job).await();
+  }
+
   @Test
   void aWorkerThatHoldsIdsAsDoublesAnswersEachQueryInALateTerm() {
     List<String> jobs = createJobs(z1, "eu", 10, HOUR_MS);

@@ -97,7 +97,7 @@ public final class Steps {
   }
 
   public LiveStep liveStep(LedgerJob job, long offsetMs) {
-    return new LiveStep(ledger.inboxes(), job, offset(offsetMs));
+    return new LiveStep(ledger.inboxes(), job, offset(offsetMs), ledger.has(Feature.SPLIT_INBOXES));
   }
 
   public void expect(WriteRequest request) {

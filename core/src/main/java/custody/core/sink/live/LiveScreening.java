@@ -140,7 +140,7 @@ public final class LiveScreening {
         write.getFinishes() && write.getInput().getConsumed() >= input.getConsumed();
     return triedToFinish && job.live().getAccepted() > input.getConsumed()
         ? next(job).offerAll(calendar)
-        : input;
+        : next(job).cut(input, write.getInput().getMostInstructions());
   }
 
   private LiveStep next(LedgerJob job) {

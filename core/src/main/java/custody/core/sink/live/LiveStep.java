@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * it. It has then consumed every instruction with an earlier time. Several inputs can meet that
  * rule. The first that is paid is recorded, and every replay must use it.
  */
-public record LiveStep(Inboxes inboxes, LedgerJob job, Offset offset) {
+public record LiveStep(Inboxes inboxes, LedgerJob job, Offset offset, boolean splitsAnyInbox) {
   /** The time that the step sees unless it is woken, or 0 if the job has no schedule yet. */
   private long deadlineMs() {
     LiveState live = job.live();
@@ -46,6 +46,15 @@ public record LiveStep(Inboxes inboxes, LedgerJob job, Offset offset) {
     List<EncryptedInstruction> batch = fullBatch(calendar);
     long timeMs = lastTimeMs(batch);
     return input(batch.size(), mayPrecedeDeadline(batch) ? timeMs : Math.max(timeMs, deadlineMs()));
+  }
+
+  /** An offered input with at most so many of its instructions, if a step may see that. */
+  StepInput cut(StepInput offered, int most) {
+    if (most <= 0 || most >= offered.getInstructionsCount()) {
+      return offered;
+    }
+    List<EncryptedInstruction> first = offered.getInstructionsList().subList(0, most);
+    return mayPrecedeDeadline(first) ? input(most, lastTimeMs(first)) : offered;
   }
 
   /** The write's input with its instructions, or null if the step may not have seen that. */
@@ -143,7 +152,8 @@ public record LiveStep(Inboxes inboxes, LedgerJob job, Offset offset) {
     LiveState live = job.live();
     boolean leavesSome = live.getConsumed() + batch.size() < live.getAccepted();
     return !batch.isEmpty()
-        && (live.getWakes() || (leavesSome && batch.size() == fullBatch().size()));
+        && (live.getWakes()
+            || (leavesSome && (splitsAnyInbox || batch.size() == fullBatch().size())));
   }
 
   private List<EncryptedInstruction> fullBatch() {
