@@ -11,6 +11,7 @@ import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.RetireJobReply;
 import custody.api.RetireJobRequest;
+import custody.api.SinkJob;
 import custody.api.Versions;
 import custody.core.Allowance;
 import custody.core.Answer;
@@ -21,6 +22,7 @@ import custody.core.log.Command;
 import custody.core.log.CreateJob;
 import custody.core.log.RetireJob;
 import custody.core.moves.Arrivals;
+import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
 import custody.core.queries.LeaderView;
 import custody.core.rows.Episode;
@@ -34,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers requests to create and retire jobs. */
 final class JobHandler {
+  private static final String RETIRE_IN_DOUBT =
+      "the sink was recovered, and has yet to show that it kept the job's end; ask again";
+
   private static final int CREATING_BYTES = 96 << 20;
 
   private final Term term;
@@ -312,6 +317,7 @@ final class JobHandler {
   private void retire(RetireJob retire, Answer answer) {
     String job = retire.getJob();
     boolean already = isRetired(term.state().jobs().get(job));
+    int recovery = sink.of(job).recoveries();
     term.proposals()
         .submit(
             Command.newBuilder().setRetire(retire),
@@ -320,9 +326,7 @@ final class JobHandler {
               if (applied.refusal() != null) {
                 answer.send(applied.refusal().reply());
               } else if (row.getStanding() == JobRow.Standing.RETIRED) {
-                Runnable reply =
-                    () -> term.logged().after(() -> answer.send(retired(job, already)));
-                term.jobs().awaitEnd(job, _ -> sink.of(job).afterShipped(reply));
+                term.jobs().awaitEnd(job, _ -> confirmRetire(job, already, recovery, answer));
               } else if (row.getStanding() == JobRow.Standing.HELD
                   || (row.getStanding() == JobRow.Standing.STRANDED && row.hasStay())) {
                 retire(retire, answer);
@@ -330,6 +334,29 @@ final class JobHandler {
                 answer.send(retired(job, already));
               }
             });
+  }
+
+  /** S2. An earlier call's Retire may be from before a recovery, which may have lost it. */
+  private void confirmRetire(String job, boolean already, int recovery, Answer answer) {
+    SinkLink shard = sink.of(job);
+    Runnable reply = () -> term.logged().after(() -> answer.send(retired(job, already)));
+    Runnable onLost = () -> answer.send(Refused.inDoubt(RETIRE_IN_DOUBT).reply());
+    if (!already || recovery == 0) {
+      shard.afterShipped(recovery, reply, onLost);
+      return;
+    }
+    shard.askHeads(
+        List.of(job),
+        heads -> {
+          SinkJob atSink = heads.getFirst();
+          if (atSink.getHead().getType() == RecordType.RETIRE
+              || !isRetired(term.state().jobs().get(job))) {
+            shard.afterShipped(recovery, reply, onLost);
+          } else {
+            onLost.run();
+          }
+        },
+        onLost);
   }
 
   /** A stranded job's chain takes no Retire. Its state is erased, but its write-off lists it. */

@@ -76,6 +76,7 @@ public record ChangeHandler(Term term, SinkLinks sink) {
       throw Refused.overloaded("commands are waiting");
     }
     Consumer<Boolean> onDone = done -> answer.send(reply.apply(done));
+    int recovery = sink.of(id).recoveries();
     term.proposals()
         .submit(
             Command.newBuilder().setChange(change),
@@ -85,19 +86,24 @@ public record ChangeHandler(Term term, SinkLinks sink) {
               } else if (applied.leaves().length == 0) {
                 onDone.accept(false);
               } else {
-                term.jobs().watch(id, () -> answerIfJudged(id, applied.leaves()[0], onDone));
+                term.jobs()
+                    .watch(id, () -> answerIfJudged(id, applied.leaves()[0], recovery, onDone));
               }
             });
   }
 
-  private boolean answerIfJudged(String id, long leaf, Consumer<Boolean> onDone) {
+  private boolean answerIfJudged(String id, long leaf, int recovery, Consumer<Boolean> onDone) {
     if (term.jobs().awaits(term.state().jobs().find(id), leaf)) {
       return false;
     }
     // A job that has left again may have been disputed on its way, so its caller must ask the sink.
     long epoch = term.state().archive().record(leaf).getEpoch();
     boolean isTaken = isHeldSince(id, epoch);
-    sink.of(id).afterShipped(() -> onDone.accept(isTaken && isHeldSince(id, epoch)));
+    sink.of(id)
+        .afterShipped(
+            recovery,
+            () -> onDone.accept(isTaken && isHeldSince(id, epoch)),
+            () -> onDone.accept(false));
     return true;
   }
 

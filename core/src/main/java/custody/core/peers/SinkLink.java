@@ -118,6 +118,7 @@ public final class SinkLink {
   private long calendarHeardMs;
   private long latestRecordMs;
   private long standbyNoteVersion = -1;
+  private boolean isStandbyNoteShipped;
 
   SinkLink(Term term, Neighbours neighbours, RestoreCheck restores, Shards shards, int shard) {
     this.shards = shards;
@@ -196,25 +197,36 @@ public final class SinkLink {
       advert.onShown(seen);
     }
     standbyNoteVersion = seen.getStandbyNoteVersion();
+    isStandbyNoteShipped = !seen.getStandbyNoteUnshipped();
     if (toProbe.getAdvance().hasShipping()) {
       shipping.onAnswer(toProbe.getId(), toProbe.getAdvance().getShipping());
     }
     return lacksNothing;
   }
 
-  /** Runs the action once all that the shard has confirmed so far would survive its loss. */
-  public void afterShipped(Runnable action) {
+  /** How often the shard has been recovered, as far as this zone has heard. */
+  public int recoveries() {
+    return Marks.recovery(mark());
+  }
+
+  /**
+   * Runs {@code onShipped} once all that the shard has confirmed so far would survive its loss.
+   *
+   * @param recovery {@link #recoveries} from before the shard confirmed what the caller waits for.
+   *     A later recovery may have lost that, and runs {@code onLost} instead
+   */
+  public void afterShipped(int recovery, Runnable onShipped, Runnable onLost) {
     // A shard of an earlier format does not say how far it has shipped.
     if ((hasSaidItsFormat() ? format() : term.state().format()).has(Feature.SINK_RECOVERY)) {
-      shipping.add(lastProbeId, action);
+      shipping.addAfterProbe(lastProbeId, new ShippingWatch.Wait(recovery, onShipped, onLost));
     } else {
-      action.run();
+      onShipped.run();
     }
   }
 
-  /** The same for one entry of the shard's log. It counts as lost if a recovery comes first. */
+  /** The same for one entry of the shard's log. */
   public void afterShipped(int recovery, long position, Runnable onShipped, Runnable onLost) {
-    shipping.add(recovery, position, onShipped, onLost);
+    shipping.addEntry(position, new ShippingWatch.Wait(recovery, onShipped, onLost));
   }
 
   public Liveness liveness() {
@@ -286,6 +298,11 @@ public final class SinkLink {
   /** The version of the zone's standby note that the shard has, or -1 until it has said. */
   public long standbyNoteVersion() {
     return standbyNoteVersion;
+  }
+
+  /** Whether that note is of this version, and would survive the shard's loss. */
+  public boolean keepsStandbyNote(long version) {
+    return standbyNoteVersion == version && isStandbyNoteShipped;
   }
 
   private boolean lacksStandbyNote() {

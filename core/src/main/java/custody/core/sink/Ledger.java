@@ -24,6 +24,7 @@ import custody.core.sink.live.Inboxes;
 import custody.core.sink.restore.MarkChain;
 import custody.core.sink.restore.Processes;
 import custody.core.sink.restore.ZoneCheckpoints;
+import custody.core.sink.shipping.SiteChanges;
 import custody.core.sink.shipping.UnshippedEntries;
 import custody.core.sink.time.Offset;
 import custody.core.sink.time.SetBack;
@@ -53,6 +54,7 @@ public class Ledger {
   private final MarkChain history;
   private final LostZones lostZones;
   private final UnshippedEntries outbox;
+  private final SiteChanges siteChanges;
   private final SetBack setBack;
   private final Inboxes inboxes;
   private final HeldRow<SinkInfo> storedTotals;
@@ -69,13 +71,14 @@ public class Ledger {
     this.store = store;
     storedTotals = new HeldRow<>(store, TOTALS, () -> totals);
     totals = storedTotals.read(totals);
-    jobs = new JobTable(store, cacheBytes);
+    history = new MarkChain(store);
+    jobs = new JobTable(store, cacheBytes, history.lastDecided());
+    siteChanges = new SiteChanges(store);
     hashes = new RecordHashes(store);
     bundles = new Bundles(store);
     absences = new Absences(store);
     checkpoints = new ZoneCheckpoints(store);
     payments = new Payments(store, totals.getPayments());
-    history = new MarkChain(store);
     lostZones = new LostZones(store);
     inboxes = new Inboxes(store);
     outbox = new UnshippedEntries(store, history, payments, this::countKeptRecords);
@@ -101,6 +104,15 @@ public class Ledger {
 
   public UnshippedEntries outbox() {
     return outbox;
+  }
+
+  public SiteChanges siteChanges() {
+    return siteChanges;
+  }
+
+  /** Notes that the entry which is being applied has made this change. */
+  void onChanged(SiteChanges.Kind kind, String site) {
+    siteChanges.add(kind, site, history.position() + 1, has(Feature.SITE_CHANGES));
   }
 
   public List<TrustRow> trust() {
@@ -183,7 +195,7 @@ public class Ledger {
   }
 
   public void save(LedgerJob job) {
-    jobs.save(job);
+    jobs.save(job, history.position() + 1);
     if (job.isLive()) {
       inboxes.onChanged(job);
     }
@@ -269,7 +281,7 @@ public class Ledger {
       // Only a recovery enters such a step, and its caller saves the job.
       job.setLive(job.live().toBuilder().setInboxInDoubt(true).build());
     }
-    jobs.savePayment(job, payment, offset);
+    jobs.savePayment(job, payment, offset, history.position() + 1);
     changes++;
     job.lastFingerprint = addPayment(payment);
   }

@@ -55,9 +55,9 @@ import custody.core.sink.restore.Processes;
 import custody.core.sink.restore.RecoveringZones;
 import custody.core.sink.restore.RecoveryHandler;
 import custody.core.sink.shipping.Feed;
+import custody.core.sink.shipping.HeldReplies;
 import custody.core.sink.shipping.OffsiteChoice;
 import custody.core.sink.shipping.Shipper;
-import custody.core.sink.shipping.UnshippedTakeovers;
 import custody.core.sink.shipping.WaitingLists;
 import custody.core.sink.time.Calendar;
 import custody.core.sink.time.Clocks;
@@ -101,7 +101,7 @@ public final class SinkLeader implements Leader {
   private final MarkHandler marks;
   private final WriteOffHandler writeOffs;
   private final AbsenceHandler absences;
-  private final UnshippedTakeovers unshipped;
+  private final HeldReplies replies;
   private final LateReserves lateReserves = new LateReserves();
   private final ReservationNews reservationNews;
   private final Archive archive;
@@ -156,12 +156,12 @@ public final class SinkLeader implements Leader {
         new WriteOffHandler(
             state,
             proposals,
-            shipper::afterShipped,
+            shipper,
             recovery::awaitsMoreOf,
             host,
             new Silence.Log(metadata, clocks.process()));
-    this.absences = new AbsenceHandler(state, proposals, shipper::afterShipped, writeOffs, host);
-    this.unshipped = new UnshippedTakeovers(state.ledger(), shipper, absences);
+    this.absences = new AbsenceHandler(state, proposals, writeOffs, host);
+    this.replies = new HeldReplies(state.ledger(), shipper, host);
     this.files = files;
     long random = Hashes.sha256(secret).asReadOnlyByteBuffer().getLong();
     this.archive =
@@ -279,7 +279,7 @@ public final class SinkLeader implements Leader {
 
   @Override
   public void onRequest(Caller caller, Request marked, Answer toCaller) {
-    Answer answer = unshipped.hideFrom(caller, marked, marks.answer(caller, marked, toCaller));
+    Answer answer = replies.answer(caller, marked, marks.answer(caller, marked, toCaller));
     answer.attempt(() -> {
       SinkRequests.check(state.shard(), caller, marked);
       writeOffs.hear(caller, marked);
@@ -323,21 +323,20 @@ public final class SinkLeader implements Leader {
       String zone = request.getListHeads().getStrandedBy();
       ifStillServing(
           answer,
-          () ->
-              writeOffs.onceListIsFinal(
-                  caller, zone, answer, it -> listHeads(caller, request, it)));
+          () -> {
+            writeOffs.requireFinal(zone);
+            listHeads(caller, request, answer);
+          });
     } else if (request.hasListHeads()) {
       listHeads(caller, request, answer);
     } else if (request.hasGetTakenRecords()) {
       RecordPage.serve(caller, request, slowLookUp(request, answer), state, turns, files);
     } else if (request.hasListInDoubt()) {
-      long owed = state.ledger().payments().last();
-      onceCurrent(caller, request, owed, answer, it -> listInDoubt(caller, request, it));
+      onceCurrent(caller, request, answer, it -> read(caller, request, it));
     } else if (request.hasDeliver()) {
       delivery.onRequest(request, answer);
     } else if (DeliveryHandler.isDecision(request)) {
-      Answer shipped = absences.onceShipped(caller, request.getSerializedSize(), answer);
-      shipped.attempt(() -> delivery.decide(caller, request, shipped));
+      delivery.decide(caller, request, answer);
     } else if (request.hasExcuseZones()) {
       answer.send(Reply.newBuilder().setExcuseZones(gate.excuse(request.getExcuseZones())));
     } else if (request.hasReportSteps()) {
@@ -362,8 +361,11 @@ public final class SinkLeader implements Leader {
     } else if (request.hasOrderTakeover()) {
       ifStillServing(answer, () -> absences.onOrder(caller, request.getOrderTakeover(), answer));
     } else if (request.getAdvance().getHasTakeovers()) {
-      Answer shipped = absences.onceShipped(caller, request.getSerializedSize(), answer);
-      shipped.attempt(() -> submit(caller, request, shipped));
+      // A Takeover fences the running epoch at once, and nobody may run the next until it is
+      // shipped.
+      shipper.requireWorking("a takeover");
+      submit(
+          caller, request, deferredBytes.take(caller.site(), request.getSerializedSize(), answer));
     } else if (request.hasWriteOff()) {
       ifStillServing(answer, () -> writeOffs.onRequest(caller, request.getWriteOff(), answer));
     } else if (request.hasAddInstructions()) {
@@ -391,9 +393,7 @@ public final class SinkLeader implements Leader {
           slowLookUp(request, answer),
           to -> new StateHashRead(state, archive.reader(), request, to));
     } else if (request.getGetHeads().getOnceShipped()) {
-      Answer shipped =
-          absences.onceShipped(caller, request.getSerializedSize(), slowLookUp(request, answer));
-      shipped.attempt(() -> read(caller, request, shipped));
+      read(caller, request, slowLookUp(request, answer));
     } else if (!SinkRequests.changesState(request)) {
       read(caller, request, answer);
     } else if (request.hasWrite()) {
@@ -431,49 +431,19 @@ public final class SinkLeader implements Leader {
     if (request.getListHeads().getAllowIncomplete()) {
       readHeads(caller, request, answer);
     } else {
-      onceCurrent(caller, request, 0, answer, it -> readHeads(caller, request, it));
+      onceCurrent(caller, request, answer, it -> readHeads(caller, request, it));
     }
   }
 
-  /** A listed step is settled by hand, so no later recovery may lose its line and pay it as new. */
-  private void listInDoubt(Caller caller, Request request, Answer answer) {
-    requireAWitness(request);
-    // Nor may it lose the release of a step that was then posted, and let an operator settle it.
-    Answer to =
-        request.getListInDoubt().getReleased()
-            ? absences.onceShipped(caller, request.getSerializedSize(), answer)
-            : answer;
-    to.attempt(() -> readInDoubt(caller, request, to));
-  }
-
-  private void readInDoubt(Caller caller, Request request, Answer answer) {
-    turns.read(
-        caller,
-        request,
-        answer,
-        () -> {
-          Reply.Builder reply = state.read(request);
-          if (reply.getListInDoubt().getStepsList().stream()
-              .anyMatch(it -> it.getSequence() > shipper.lastPayment())) {
-            throw waitingLists.notShipped();
-          }
-          return reply;
-        });
-  }
-
-  /**
-   * Lists once the off-site log, if there is one, has shown that no other copy has gone on. It also
-   * waits a while for the log to get the payment that is owed.
-   */
-  private void onceCurrent(
-      Caller caller, Request request, long owed, Answer answer, Consumer<Answer> list) {
+  /** Lists once the off-site log, if there is one, has shown that no other copy has gone on. */
+  private void onceCurrent(Caller caller, Request request, Answer answer, Consumer<Answer> list) {
     if (!state.ledger().outbox().hasLog()) {
       list.accept(answer);
       return;
     }
     Answer counted = deferredBytes.take(caller.toString(), request.getSerializedSize(), answer);
     waitingLists.add(
-        owed,
+        /* owed= */ 0,
         isCurrent ->
             counted.attempt(() -> {
               gate.requireOpenFor(request);
@@ -528,27 +498,14 @@ public final class SinkLeader implements Leader {
             reservationNews.onApplied(caller.site(), request.getReserve(), applied.getReserve());
           }
           early.onAdvanced();
-          if (applied.hasSetSite()) {
-            answer.attempt(() -> confirmDescription(caller, applied, answer));
+          if (applied.hasSetSite() && !gate.isOpen()) {
+            // A shut shard may need a description to hear its zones, but may be running on a
+            // backup.
+            answer.send(gate.refusal().reply());
           } else {
             answer.send(dated(applied));
           }
         });
-  }
-
-  /**
-   * A shut shard may need a description to hear its zones, but may be running on a backup. And a
-   * recovery loses one that is not shipped.
-   */
-  private void confirmDescription(Caller caller, Reply.Builder applied, Answer answer) {
-    if (!gate.isOpen()) {
-      throw gate.refusal();
-    } else if (!state.format().has(Feature.SINK_RECOVERY)) {
-      answer.send(applied);
-    } else {
-      Answer counted = deferredBytes.take(caller.toString(), 0, answer);
-      counted.attempt(() -> shipper.afterSitesShipped(() -> counted.send(applied)));
-    }
   }
 
   /**
@@ -701,6 +658,7 @@ public final class SinkLeader implements Leader {
       instructions.tick();
     }
     shipper.tick();
+    replies.tick();
     gate.tick();
   }
 
@@ -721,6 +679,7 @@ public final class SinkLeader implements Leader {
     updateGate();
     metadata.flush();
     shipper.flush();
+    replies.flush();
     recovery.flush();
     waitingLists.flush();
     confirmedHeads.flush();

@@ -8,6 +8,7 @@ import custody.api.Request;
 import custody.api.SetSiteReply;
 import custody.api.Shards;
 import custody.api.SinkInfo;
+import custody.api.Site;
 import custody.api.WriteOffRequest;
 import custody.core.Committed;
 import custody.core.Feature;
@@ -27,8 +28,10 @@ import custody.core.sink.reads.Listings;
 import custody.core.sink.restore.DatabaseImport;
 import custody.core.sink.restore.Recovery;
 import custody.core.sink.restore.StepsInDoubt;
+import custody.core.sink.shipping.SiteChanges.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** The sink's state machine: reserve, advance and write, as decided in the order of its log. */
 public final class SinkState {
@@ -118,6 +121,7 @@ public final class SinkState {
         advances.owed().begin();
       }
       ledger.putTotals(totals.setFormat(entry.format()).build());
+      ledger.onChanged(Kind.FORMAT, shard.site());
     }
     var replies = new ArrayList<Reply.Builder>(entry.commands().size());
     long changes = ledger.changes();
@@ -148,8 +152,7 @@ public final class SinkState {
     } else if (command.hasFreePayments()) {
       ledger.payments().free(command.getFreePayments());
     } else if (command.hasDeclareLost()) {
-      ledger.lostZones().declare(command.getDeclareLost());
-      note(Absence.newBuilder().setZone(command.getDeclareLost()).build());
+      declareLost(command.getDeclareLost());
     } else if (command.hasNoteAbsence()) {
       note(command.getNoteAbsence());
     } else if (command.hasRecovery()) {
@@ -185,7 +188,12 @@ public final class SinkState {
             reservations.apply(call.getSite(), request.getReserve(), entry.timeMs()));
       }
       case ADVANCE -> {
+        String zone = request.getAdvance().getZone();
+        long noteVersion = trust.standbyNoteVersion(zone);
         reply.setAdvance(advances.apply(call, entry));
+        if (trust.standbyNoteVersion(zone) != noteVersion) {
+          ledger.onChanged(Kind.STANDBY_NOTE, zone);
+        }
         recovery.onAdvance(call.getSite(), request.getAdvance(), format());
         yield reply;
       }
@@ -212,7 +220,7 @@ public final class SinkState {
         yield reply;
       }
       case SET_SITE -> {
-        trust.learn(request.getSetSite().getSite());
+        learn(request.getSetSite().getSite());
         recovery.addNewZones();
         if (request.getSetSite().getSite().getWrittenOff()) {
           delivery.onWrittenOff();
@@ -223,13 +231,31 @@ public final class SinkState {
     };
   }
 
+  private void learn(Site site) {
+    Site before = trust.site(site.getName());
+    trust.learn(site);
+    if (!Objects.equals(before, trust.site(site.getName()))) {
+      ledger.onChanged(site.getWrittenOff() ? Kind.WRITTEN_OFF : Kind.DESCRIPTION, site.getName());
+    }
+  }
+
+  private void declareLost(String zone) {
+    if (!ledger.lostZones().contains(zone)) {
+      ledger.onChanged(Kind.DECLARED_LOST, zone);
+    }
+    ledger.lostZones().declare(zone);
+    note(Absence.newBuilder().setZone(zone).build());
+  }
+
   /** T10: the absence of a zone that is declared lost never ends. */
   private void note(Absence change) {
     String zone = change.getZone();
     if (change.getEnded() && !ledger.lostZones().contains(zone)) {
       ledger.absences().end(zone);
-    } else if (!change.getEnded() && ledger.outbox().hasLog()) {
-      ledger.absences().begin(change, trust.standbyNote(zone), recovery.number());
+    } else if (!change.getEnded()
+        && ledger.outbox().hasLog()
+        && ledger.absences().begin(change, trust.standbyNote(zone), recovery.number())) {
+      ledger.onChanged(Kind.ABSENCE_BEGUN, zone);
     }
   }
 

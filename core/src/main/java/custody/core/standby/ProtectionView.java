@@ -50,10 +50,10 @@ public final class ProtectionView {
     Protection.Builder protection =
         info.getProtectionBuilder()
             .setNote(state.standbyNote())
-            .setKnownToSink(atSink.getMin() == version && atSink.getMax() == version)
+            .setKnownToSink(sink.all().stream().allMatch(shard -> shard.keepsStandbyNote(version)))
             .setHighestVersion(Math.max(version, atSink.getMax()));
     sink.all().stream()
-        .filter(shard -> shard.standbyNoteVersion() >= 0 && shard.standbyNoteVersion() != version)
+        .filter(shard -> shard.standbyNoteVersion() >= 0 && !shard.keepsStandbyNote(version))
         .forEach(
             shard -> protection.addShardsWithoutNote(sink.shards().sites().get(shard.shard())));
     for (String standby : choices.named()) {

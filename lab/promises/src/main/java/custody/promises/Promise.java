@@ -27,6 +27,8 @@ public enum Promise {
   WARM_START_SERVES,
   /** A reader gets a payment only once it is in the off-site log, and then without delay. */
   SHIPPED_BEFORE_SEEN,
+  /** S2: a shard rebuilt from only the shipped files has every fact that a caller was told. */
+  TOLD_IS_SHIPPED,
   /** The off-site log's backup and entries give the rows that the shard has. */
   LOG_REBUILDS_ROWS,
   /** Promise 2: "done" means that the receiver has committed the Admit. */

@@ -25,7 +25,9 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The storage of one shard's off-site log. It outlasts whatever happens to the shard. */
 final class SimulatedOffsite {
@@ -57,6 +59,11 @@ final class SimulatedOffsite {
 
   private boolean hasLostItsEnd;
 
+  /** What the files up to {@link #followedFile} give. */
+  private @Nullable SinkState followed;
+
+  private long followedFile;
+
   SimulatedOffsite(World world, Shard shard) {
     this.world = world;
     this.shard = shard;
@@ -85,6 +92,7 @@ final class SimulatedOffsite {
     world.trace.note("the off-site log of %s is moved aside", shard.site());
     paidInEarlierLogs = lastShipped();
     logId = ByteString.EMPTY;
+    followed = null;
     storage.files().clear();
   }
 
@@ -256,6 +264,28 @@ final class SimulatedOffsite {
       throw new UncheckedIOException(e);
     }
     return rows;
+  }
+
+  /** The shard that the files give now. Empty if the log is not whole, or has no backup yet. */
+  Optional<SinkState> shippedShard() {
+    if (hasLostItsEnd) {
+      return Optional.empty();
+    }
+    try {
+      long last = lastFile().getEnd().getFile();
+      if (followed == null) {
+        followed = Rebuild.from(storage, shard, new MemoryStore());
+        followedFile = last;
+      }
+      while (followedFile < last) {
+        for (ByteString entry : new LogFiles(storage).read(++followedFile).getEntriesList()) {
+          var _ = followed.apply(Committed.parse(entry));
+        }
+      }
+    } catch (IOException _) {
+      followed = null;
+    }
+    return Optional.ofNullable(followed);
   }
 
   boolean hasBackup() {

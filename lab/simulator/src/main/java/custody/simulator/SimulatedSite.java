@@ -175,6 +175,7 @@ abstract class SimulatedSite<T extends Term> {
                     showWrites();
                   }
                   world.answers.onReply(name, request, reply);
+                  new ToldFacts(world).onReply(name, request, reply);
                   world.restoredZones.onReply(name, request, reply);
                   onReply(reply);
                   sendBack.accept(reply);

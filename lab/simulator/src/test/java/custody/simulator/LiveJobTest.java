@@ -227,9 +227,9 @@ class LiveJobTest extends Script {
   }
 
   @Test
-  void whileTheStorageIsAwayAHistoryIsWholeAndNoSkipIsConfirmed() {
+  void whileTheStorageHangsNoHistoryIsShownAndNoSkipIsConfirmed() {
     createLive(HOUR_MS);
-    requireNonNull(sink.offsite).fail(100);
+    requireNonNull(sink.offsite).hang();
     z1.operator.live().send(LIVE, List.of("a"));
     until(() -> consumed() == 1);
     z1.operator.live().send(LIVE, List.of("b", "c", "d"));
@@ -240,7 +240,7 @@ class LiveJobTest extends Script {
     seconds(5);
 
     assertThat(skip.isAnswered()).isFalse();
-    assertThat(history(z1, Part.STEPS, 1).getSteps(0).getInstructions(0).getKey()).isEqualTo("a");
+    assertThat(history(z1, Part.STEPS, 1).getStepsList()).isEmpty();
     assertThat(requireNonNull(sink.ledger().job(LIVE)).getLive().getSkippedInInbox()).isEqualTo(1);
     moveAndWait(z1, z2);
 

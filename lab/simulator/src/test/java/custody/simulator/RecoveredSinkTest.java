@@ -1075,7 +1075,10 @@ final class RecoveredSinkTest extends Script {
     offsite.heal();
     z2.operator.setStandbys(0, "z3").await();
     seconds(5);
-    offsite.fail(100);
+    // A standby builds only on what is shipped, so the gap needs a log that has lost its end.
+    network.hold(it -> it.body() instanceof Request request && request.hasWrite());
+    seconds(2);
+    Runnable loseTheEnd = offsite.snapshot();
     SimulatedSite.Backup backup = z1.backUp();
     reassignInZ1();
     moveAndWait(z1, z2);
@@ -1085,6 +1088,7 @@ final class RecoveredSinkTest extends Script {
     Network.Tap takeovers = network.hold(RecoveredSinkTest::hasTakeovers);
     sink.call(Call.CLIENT, OPERATOR, takeoverOf("z2"), _ -> {});
     awaitPacket(takeovers);
+    loseTheEnd.run();
     restore(z1, backup);
     replaceTheSink();
     takeovers.remove();

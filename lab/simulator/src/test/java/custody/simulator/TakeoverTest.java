@@ -441,10 +441,24 @@ class TakeoverTest extends Script {
   void aStandbyRunsNothingUntilItsTakeoverIsInTheOffsiteLog() {
     Network.Tap takeovers = takeOverUnjudged();
     SimulatedOffsite offsite = requireNonNull(world.sinks.get(world.shards.indexOf(JOB)).offsite);
-    offsite.fail(100);
+    offsite.hang();
     takeovers.deliver();
     seconds(10);
     assertThat(holds(z3)).as("held before it is shipped").isFalse();
+
+    offsite.heal();
+    awaitTakeoverBy(z3);
+  }
+
+  @Test
+  void aShardTakesNoTakeoverWhileItsOffsiteLogFails() {
+    Network.Tap takeovers = takeOverUnjudged();
+    SimulatedOffsite offsite = requireNonNull(world.sinks.get(world.shards.indexOf(JOB)).offsite);
+    offsite.fail(100);
+    seconds(3);
+    takeovers.deliver();
+    seconds(10);
+    assertThat(requireNonNull(world.books.head(JOB)).getZone()).isEqualTo("z1");
 
     offsite.heal();
     awaitTakeoverBy(z3);

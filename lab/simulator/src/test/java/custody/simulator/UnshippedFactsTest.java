@@ -3,8 +3,21 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.Caller;
+import custody.api.GetHeadsRequest;
+import custody.api.JobHistoryRequest;
+import custody.api.OrderTakeoverRequest;
+import custody.api.Payment;
 import custody.api.RecordType;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.ResolveInDoubtRequest;
+import custody.api.SetSiteRequest;
 import custody.api.SinkJob;
+import custody.api.Site;
+import custody.api.SkipInstructionRequest;
+import custody.api.WriteOffRequest;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +54,170 @@ final class UnshippedFactsTest extends Script {
     until(() -> row(LOAN).getHead().getType() == RecordType.RETIRE);
     assertThat(row(LOAN).getLastStep()).isEqualTo(2);
     assertThat(recovery.inDoubt()).noneMatch(step -> step.getJob().equals(LOAN));
+  }
+
+  @Test
+  void aRowThatTheLogLacksIsMarkedOrRefused() {
+    offsite.fail(100);
+    seconds(2);
+    SinkJob paying = head(JOB);
+    assertThat(paying.getUnshipped()).isTrue();
+    assertThat(paying.getHeadUnshipped()).isFalse();
+
+    moveAndWait(z1, z2);
+
+    assertThat(head(JOB).getHeadUnshipped()).isTrue();
+    var shipped = GetHeadsRequest.newBuilder().addJobs(JOB).setOnceShipped(true);
+    assertThat(ask(Request.newBuilder().setGetHeads(shipped)).getRefusal().getMessage())
+        .contains("not in the off-site log");
+    assertThat(head("unknown").getUnshipped()).isFalse();
+  }
+
+  @Test
+  void anInstructionThatTheLogLacksIsNeitherShownNorSkipped() {
+    z1.operator.createLive(LOAN, "eu", 3_600_000).await();
+    seconds(2);
+    offsite.fail(100);
+    z1.operator.live().send(LOAN, List.of("secret-1"));
+    seconds(2);
+
+    Call history =
+        z1.operator.call(
+            Request.newBuilder().setJobHistory(JobHistoryRequest.newBuilder().setJob(LOAN)));
+
+    assertThat(history.await().getJobHistory().getFound()).isFalse();
+    var skip = SkipInstructionRequest.newBuilder().setJob(LOAN).setNumber(1).setReason("a typo");
+    Reply toSkip = z1.operator.call(Request.newBuilder().setSkipInstruction(skip)).await();
+    assertThat(toSkip.getRefusal().getMessage()).contains("may lack that instruction");
+    offsite.heal();
+    seconds(2);
+    assertThat(history.again().await().getJobHistory().getStepsCount()).isEqualTo(2);
+  }
+
+  @Test
+  void aStepIsListedAsSettledOnlyOnceThatIsShipped() {
+    offsite.fail(100);
+    seconds(3);
+    recover();
+    Payment step = recovery.inDoubt().getFirst();
+    offsite.setFull(true);
+    var settle = ResolveInDoubtRequest.newBuilder().setReason("paid by hand").setCallId(1);
+    settle.addStepsBuilder().setJob(JOB).setStep(step.getStep());
+
+    Call settling = call(Request.newBuilder().setResolveInDoubt(settle));
+    seconds(1);
+
+    assertThat(recovery.inDoubt()).noneMatch(Payment::hasResolution);
+    offsite.setFull(false);
+    assertThat(settling.await().hasResolveInDoubt()).isTrue();
+    assertThat(recovery.inDoubt().getFirst().hasResolution()).isTrue();
+  }
+
+  @Test
+  void nobodyHearsOfAWriteOffThatIsNotShipped() {
+    z2.operator.create(LOAN, "eu").await();
+    seconds(2);
+    offsite.hang();
+    var writeOff = WriteOffRequest.newBuilder().setZone("z3").setForce(true);
+    Call call = call(Request.newBuilder().setWriteOff(writeOff));
+    until(() -> sink.ledger().lostZones().contains("z3"));
+    call.giveUp();
+    seconds(5);
+    sink.replaceLeader();
+    seconds(5);
+
+    assertThat(recovery.info().getDeclaredLostList()).isEmpty();
+    assertThat(recovery.info().getFederation().getZonesList()).noneMatch(Site::getWrittenOff);
+    offsite.heal();
+  }
+
+  @Test
+  void anOrderThatIsNotShippedStopsNoJob() {
+    z1.operator.setStandbys(0, "z2").await();
+    seconds(10);
+    offsite.setFull(true);
+    network.cut("z1", SINK);
+    seconds(5);
+    var order = OrderTakeoverRequest.newBuilder().setZone("z1");
+    Call call = call(Request.newBuilder().setOrderTakeover(order));
+    seconds(15);
+    call.giveUp();
+
+    assertThat(count(RecordType.TAKEOVER)).isZero();
+    network.heal();
+    assertPaysIn(z1);
+    offsite.setFull(false);
+  }
+
+  @Test
+  void aNewLeaderConfirmsNoDescriptionThatIsNotShipped() {
+    offsite.setFull(true);
+    var revoke = SetSiteRequest.newBuilder().setSite(z3.keys.revoking(2));
+    Call call = call(Request.newBuilder().setSetSite(revoke));
+    seconds(3);
+    sink.replaceLeader();
+    seconds(10);
+
+    assertThat(call.isAnswered()).isFalse();
+    offsite.setFull(false);
+    assertThat(call.await().hasSetSite()).isTrue();
+  }
+
+  @Test
+  void aStandbyNoteCountsAsKnownToTheSinkOnlyOnceItIsShipped() {
+    offsite.setFull(true);
+    z1.operator.setStandbys(0, "z2").await();
+    seconds(5);
+    assertThat(z1.operator.getZone().await().getGetZone().getProtection().getKnownToSink())
+        .isFalse();
+
+    offsite.setFull(false);
+    seconds(3);
+
+    assertThat(z1.operator.getZone().await().getGetZone().getProtection().getKnownToSink())
+        .isTrue();
+  }
+
+  @Test
+  void aPauseAndARetirementThatATakeoverMadeVoidAreNotAcknowledged() {
+    z1.operator.create(LOAN, "eu", 3_600_000, PayingJob.FOR_EVER).await();
+    z1.operator.setStandbys(0, "z2").await();
+    seconds(10);
+    offsite.fail(100);
+    Call pause = z1.operator.live().setPaused(JOB, true);
+    Call retirement = z1.operator.retire(LOAN);
+    until(() -> row(JOB).getPaused() && row(LOAN).getHead().getType() == RecordType.RETIRE);
+    seconds(2);
+    List.of(SINK, "z2", "z3").forEach(site -> network.cut("z1", site));
+    // The two records are lost with their zone and the sink, and the standby's take their places.
+    world.expectForks();
+    recover();
+    List.of(JOB, LOAN).forEach(job -> world.books.dropWhatBothHaveLost(job, row(job), _ -> true));
+    recovery.excuse("z1");
+    seconds(10);
+    var order = OrderTakeoverRequest.newBuilder().setZone("z1");
+    assertThat(ask(Request.newBuilder().setOrderTakeover(order)).hasOrderTakeover()).isTrue();
+    until(() -> holds(z2) && z2.view().holds(LOAN));
+
+    network.heal();
+    seconds(20);
+
+    assertThat(pause.await().getPauseJob().getDone()).isFalse();
+    assertThat(retirement.isAnswered() && retirement.await().getRetireJob().getRetired()).isFalse();
+    retirement.giveUp();
+  }
+
+  private SinkJob head(String job) {
+    var get = GetHeadsRequest.newBuilder().addJobs(job);
+    return ask(Request.newBuilder().setGetHeads(get)).getGetHeads().getJobs(0);
+  }
+
+  private Reply ask(Request.Builder request) {
+    return call(request).await();
+  }
+
+  private Call call(Request.Builder request) {
+    return new Call(world, sink, new Caller(SINK, Caller.Role.OPERATOR, "ada"), request.build());
   }
 
   private void recover() {

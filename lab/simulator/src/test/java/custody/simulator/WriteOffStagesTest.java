@@ -25,6 +25,7 @@ import custody.api.Request;
 import custody.api.SetSiteRequest;
 import custody.api.SinkInfo;
 import custody.api.SinkJob;
+import custody.api.Site;
 import custody.api.WriteOffReply.Stage;
 import custody.api.WriteOffRequest;
 import java.util.List;
@@ -534,19 +535,38 @@ class WriteOffStagesTest extends Script {
     SimulatedOffsite offsite = sink.setUpOffsiteLog();
     sink.replaceLeader();
     seconds(3);
-    offsite.fail(100);
+    offsite.setFull(true);
 
     Call declared = call(request("z1").setForce(true).setNoWait(true));
     Call madeFinal = call(request("z1").setForce(true));
-    seconds(5);
-    assertThat(stage("z1")).isEqualTo(FINAL);
-    var stranded = ListHeadsRequest.newBuilder().setStrandedBy("z1");
-    Call list = call(Request.newBuilder().setListHeads(stranded));
-    seconds(5);
-    assertThat(List.of(declared, madeFinal, list)).noneMatch(Call::isAnswered);
+    seconds(10);
+    assertThat(sink.ledger().lostZones().all()).containsExactly("z1");
+    assertThat(List.of(declared, madeFinal)).noneMatch(Call::isAnswered);
 
-    offsite.heal();
-    assertThat(List.of(declared, madeFinal, list)).noneMatch(call -> call.await().hasRefusal());
+    offsite.setFull(false);
+    until(() -> !info().getDeclaredLostList().isEmpty());
+    offsite.setFull(true);
+    seconds(10);
+    assertThat(info().getFederation().getZonesList()).anyMatch(Site::getWrittenOff);
+    assertThat(madeFinal.isAnswered()).isFalse();
+    assertThat(list("z1").getRefusal().getMessage()).contains("not in the off-site log");
+
+    offsite.setFull(false);
+    assertThat(madeFinal.await().getWriteOff().getStage()).isEqualTo(FINAL);
+    assertListsTheJob("z1");
+  }
+
+  @Test
+  void noWriteOffBeginsWhileTheOffsiteLogFails() {
+    SimulatedOffsite offsite = sink.setUpOffsiteLog();
+    sink.replaceLeader();
+    seconds(3);
+    offsite.fail(100);
+    seconds(3);
+
+    assertThat(call(request("z1").setForce(true)).await().getRefusal().getMessage())
+        .contains("needs the off-site log");
+    assertPaysIn(z1);
   }
 
   @Test

@@ -7,7 +7,6 @@ import custody.api.OrderTakeoverRequest;
 import custody.api.Reply;
 import custody.api.SinkInfo;
 import custody.api.Site;
-import custody.core.Allowance;
 import custody.core.Answer;
 import custody.core.Host;
 import custody.core.Inputs;
@@ -21,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /**
  * T5 and T6: begins a zone's absence on an order or after long silence, and ends it on hearing the
@@ -34,25 +32,17 @@ public final class AbsenceHandler {
   private final SinkState state;
   private final Absences absences;
   private final Proposals<Reply.Builder> proposals;
-  private final Consumer<Runnable> afterShipped;
   private final WriteOffHandler writeOffs;
   private final Host host;
   private final long ledSinceMs;
   private final Map<String, Long> calledMs = new HashMap<>();
   private final Set<String> beingLogged = new HashSet<>();
-  private final Allowance<String> openCalls =
-      new Allowance<>(32 << 20, "calls are waiting for the off-site log");
 
   public AbsenceHandler(
-      SinkState state,
-      Proposals<Reply.Builder> proposals,
-      Consumer<Runnable> afterShipped,
-      WriteOffHandler writeOffs,
-      Host host) {
+      SinkState state, Proposals<Reply.Builder> proposals, WriteOffHandler writeOffs, Host host) {
     this.state = state;
     this.absences = state.ledger().absences();
     this.proposals = proposals;
-    this.afterShipped = afterShipped;
     this.writeOffs = writeOffs;
     this.host = host;
     this.ledSinceMs = host.monotonicMs();
@@ -75,7 +65,6 @@ public final class AbsenceHandler {
           Reply.newBuilder().setOrderTakeover(OrderTakeoverReply.newBuilder().setWaitMs(waitMs)));
       return;
     }
-    Answer shipped = onceShipped(caller, 0, answer);
     proposals.submit(
         Command.newBuilder()
             .setNoteAbsence(
@@ -86,14 +75,8 @@ public final class AbsenceHandler {
         _ -> {
           var reply = OrderTakeoverReply.newBuilder();
           Optional.ofNullable(absences.of(zone)).ifPresent(reply::setAbsence);
-          shipped.send(Reply.newBuilder().setOrderTakeover(reply));
+          answer.send(Reply.newBuilder().setOrderTakeover(reply));
         });
-  }
-
-  /** S2: an answer that leaves only once all that came before it is in the off-site log. */
-  public Answer onceShipped(Caller caller, int bytes, Answer answer) {
-    Answer counted = openCalls.take(caller.site(), bytes, answer);
-    return answer.through(reply -> afterShipped.accept(() -> counted.send(reply.toBuilder())));
   }
 
   private void requirePossible(String zone) {

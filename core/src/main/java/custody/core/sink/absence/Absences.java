@@ -45,20 +45,23 @@ public final class Absences {
 
   /**
    * A zone that names no standby is never absent. The high bits of an absence's number count the
-   * shard's recoveries, since zones may have heard of absences that a recovery lost.
+   * shard's recoveries, since zones may have heard of absences that a recovery lost. Returns
+   * whether one began.
    */
-  public void begin(Absence asked, @Nullable StandbyNote note, int recoveries) {
-    if (!isAbsent(asked.getZone()) && note != null && !note.standbys().isEmpty()) {
-      long number = ((long) recoveries << Integer.SIZE) + count() + 1;
-      store.put(Key.of(NOTES, number), StringValue.of(note.note()));
-      put(
-          Absence.newBuilder()
-              .setZone(asked.getZone())
-              .setNumber(number)
-              .addAllStandbys(note.standbys())
-              .setRequestedBy(asked.getRequestedBy())
-              .setReason(asked.getReason()));
+  public boolean begin(Absence asked, @Nullable StandbyNote note, int recoveries) {
+    if (isAbsent(asked.getZone()) || note == null || note.standbys().isEmpty()) {
+      return false;
     }
+    long number = ((long) recoveries << Integer.SIZE) + count() + 1;
+    store.put(Key.of(NOTES, number), StringValue.of(note.note()));
+    put(
+        Absence.newBuilder()
+            .setZone(asked.getZone())
+            .setNumber(number)
+            .addAllStandbys(note.standbys())
+            .setRequestedBy(asked.getRequestedBy())
+            .setReason(asked.getReason()));
+    return true;
   }
 
   /** T11: the standby note under which each absence began, by its number. */

@@ -24,13 +24,14 @@ import custody.core.Setting;
 import custody.core.log.Command;
 import custody.core.sink.SinkRequests;
 import custody.core.sink.SinkState;
+import custody.core.sink.shipping.Shipper;
+import custody.core.sink.shipping.SiteChanges.Kind;
 import custody.lineage.Descriptions;
 import custody.lineage.StandbyNote;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -55,7 +56,7 @@ public final class WriteOffHandler {
   private final KnownSites trust;
   private final LostZones lost;
   private final Proposals<Reply.Builder> proposals;
-  private final Consumer<Runnable> afterShipped;
+  private final Shipper shipper;
   private final Predicate<String> owesLostRecords;
   private final Silence silence;
 
@@ -70,7 +71,7 @@ public final class WriteOffHandler {
   public WriteOffHandler(
       SinkState state,
       Proposals<Reply.Builder> proposals,
-      Consumer<Runnable> afterShipped,
+      Shipper shipper,
       Predicate<String> owesLostRecords,
       Host host,
       Silence.Log silences) {
@@ -78,7 +79,7 @@ public final class WriteOffHandler {
     this.trust = state.trust();
     this.lost = state.ledger().lostZones();
     this.proposals = proposals;
-    this.afterShipped = afterShipped;
+    this.shipper = shipper;
     this.owesLostRecords = owesLostRecords;
     this.silence = new Silence(state.shard().site(), this::zonesInService, host, silences);
   }
@@ -123,6 +124,10 @@ public final class WriteOffHandler {
     if (reply.getWaitMs() > 0) {
       throw Refused.notNow(reply.getObstacle());
     }
+    if (reply.getStage() == Stage.IN_SERVICE) {
+      // The zone would be fenced, and the others would not hear of it.
+      shipper.requireWorking("a write-off");
+    }
     var wait =
         new Wait(caller.site(), zone, !request.getNoWait() && reply.getStage() != Stage.FINAL);
     var waiter = new Waiter(zone, openCalls.take(wait, 0, answer));
@@ -166,13 +171,11 @@ public final class WriteOffHandler {
     }
   }
 
-  /** Runs the listing of a zone's stranded jobs, or throws {@link Refused} if it may yet change. */
-  public void onceListIsFinal(Caller caller, String zone, Answer answer, Consumer<Answer> listing) {
+  /** Throws {@link Refused} if the list of a zone's stranded jobs may yet change. */
+  public void requireFinal(String zone) {
     if (!trust.isWrittenOff(knownZone(zone))) {
       throw Refused.notNow("the write-off of " + zone + " is not final, so it has no list yet");
     }
-    Answer counted = openCalls.take(new Wait(caller.site(), zone, false), 0, answer);
-    afterShipped.accept(() -> counted.attempt(() -> listing.accept(counted)));
   }
 
   /** Call it only while the shard serves, since the last steps must be the true ones. */
@@ -182,13 +185,20 @@ public final class WriteOffHandler {
       silence.log(Math.clamp(longestMs, silenceMs, Integer.MAX_VALUE));
     }
     List<String> declared = state.declaredLost();
-    if (!declared.isEmpty() && !isFinishing && zonesBehind(declared).isEmpty()) {
+    if (!declared.isEmpty()
+        && !isFinishing
+        && zonesBehind(declared).isEmpty()
+        && declared.stream().allMatch(this::isDeclaredForGood)) {
       isFinishing = true;
       declared.forEach(zone -> proposals.submit(makeFinal(zone), _ -> isFinishing = false));
     }
     List<Waiter> done = awaitingFinal.stream().filter(it -> trust.isWrittenOff(it.zone())).toList();
     awaitingFinal.removeAll(done);
     done.forEach(this::acknowledge);
+  }
+
+  private boolean isDeclaredForGood(String zone) {
+    return !shipper.lacks(state.ledger().siteChanges().positionOf(Kind.DECLARED_LOST, zone));
   }
 
   /** The write-offs that are not final yet. */
@@ -228,8 +238,7 @@ public final class WriteOffHandler {
   }
 
   private void acknowledge(Waiter waiter) {
-    Reply.Builder reply = Reply.newBuilder().setWriteOff(replyAbout(waiter.zone()));
-    afterShipped.accept(() -> waiter.answer().send(reply));
+    waiter.answer().send(Reply.newBuilder().setWriteOff(replyAbout(waiter.zone())));
   }
 
   String knownZone(String name) {

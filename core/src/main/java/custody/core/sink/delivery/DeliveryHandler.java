@@ -77,7 +77,7 @@ public final class DeliveryHandler {
     return request.hasSetDelivery() || request.hasResolveInDoubt() || request.hasDismissAnswers();
   }
 
-  /** Takes an operator's call. Its answer must wait for the off-site log. */
+  /** Takes an operator's call. */
   public void decide(Caller caller, Request request, Answer answer) {
     requireFormat();
     Command.Builder command = command(request);

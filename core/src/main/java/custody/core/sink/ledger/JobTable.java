@@ -66,7 +66,12 @@ public final class JobTable {
 
   private String warmedThrough = "";
 
-  public JobTable(Store store, long capacityBytes) {
+  /** No job that is not in memory has changed since this position. */
+  private long forgottenAt;
+
+  /** No job in the store has changed since the given position of the shard's log. */
+  public JobTable(Store store, long capacityBytes, long position) {
+    this.forgottenAt = position;
     this.store = store;
     this.capacityBytes = capacityBytes;
     buckets =
@@ -136,6 +141,7 @@ public final class JobTable {
     var job = new LedgerJob(id.getBytes(UTF_8));
     if (row != null) {
       job.load(row);
+      job.changedAt = forgottenAt;
     }
     int bucket = bucketOf(id);
     job.next = buckets[bucket];
@@ -167,7 +173,8 @@ public final class JobTable {
     return rowsToWarm <= 0 || bytes >= capacityBytes;
   }
 
-  public void savePayment(LedgerJob job, Payment payment, Offset offset) {
+  public void savePayment(LedgerJob job, Payment payment, Offset offset, long position) {
+    job.changedAt = position;
     store.put(Key.of(LAST_PAYMENTS, payment.getJob()), job.onPayment(payment, offset));
   }
 
@@ -176,7 +183,8 @@ public final class JobTable {
     return gaps.computeIfAbsent(zone, _ -> new Gaps());
   }
 
-  public void save(LedgerJob job) {
+  public void save(LedgerJob job, long position) {
+    job.changedAt = position;
     if (!gaps.isEmpty() && job.hasHead()) {
       gaps.remove(job.zone());
       gaps.remove(Succession.nextWriter(job));
@@ -276,6 +284,7 @@ public final class JobTable {
         kept = job;
       } else {
         bytes -= job.chargedBytes;
+        forgottenAt = Math.max(forgottenAt, job.changedAt);
       }
     }
     buckets[bucket] = kept;

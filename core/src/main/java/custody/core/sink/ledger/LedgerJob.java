@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LedgerJob implements ChainEnd {
   private static final Interner<String> NAMES = Interners.newWeakInterner();
-  private static final int OBJECT_BYTES = 176;
+  private static final int OBJECT_BYTES = 184;
   private static final int LIVE_BYTES = 88;
 
   private static final int VERSION_BYTES = 56;
@@ -79,7 +79,8 @@ public final class LedgerJob implements ChainEnd {
   /** See {@link Fingerprints}. It is not stored, so it is 0 until the job next pays. */
   public long lastFingerprint;
 
-  // These three are the table's.
+  // These four are the table's.
+  long changedAt;
   @Nullable LedgerJob next;
   int chargedBytes;
   boolean heldBack;
@@ -190,6 +191,11 @@ public final class LedgerJob implements ChainEnd {
         + labels.length()
         + (live == null ? 0 : LIVE_BYTES)
         + (versions.getVersion() == 0 ? 0 : VERSION_BYTES * (2 + versions.getStartsCount()));
+  }
+
+  /** No later entry of the shard's log has changed it. It is not stored, so it may err late. */
+  public long changedAt() {
+    return changedAt;
   }
 
   /** Whether it has a row. */

@@ -75,6 +75,9 @@ public final class Tables {
   // SetBack
   public static final char SET_BACK = 'S';
 
+  // SiteChanges
+  public static final char SITE_CHANGES = 'T';
+
   // StepsInDoubt
   public static final char STEPS_IN_DOUBT = 'd';
   public static final char RELEASED_STEPS = 'F';

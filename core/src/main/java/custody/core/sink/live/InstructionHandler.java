@@ -80,6 +80,16 @@ public final class InstructionHandler {
       throw Refused.notNow("instructions need a sink that is finalized; see `custody status sink`");
     }
     DropInstructionRequest drop = request.getDropInstruction();
+    String job = drop.getSkip().getJob();
+    if (!shipper.problem().isEmpty()
+        && shipper.lacks(state.ledger().find(job).changedAt())
+        && state.ledger().inboxes().findSkipped(job, drop.getSkip().getNumber()) == null) {
+      // A caller that went on trying would skip whatever gets that number after a recovery.
+      throw Refused.notNow(
+          "the off-site log may lack that instruction, and a recovery would give its number to"
+              + " another. Mend the log, and look at `custody job history` again: "
+              + shipper.problem());
+    }
     Command.Builder command = SinkRequests.command(zone, request);
     command
         .getSinkCallBuilder()

@@ -78,7 +78,7 @@ public final class PaymentReads {
     list(new Read(caller, request, Reach.SHIPPED, null, /* fetched= */ false), answer);
   }
 
-  /** Only for a job's history, from which no money moves. */
+  /** Only for a job's history, whose reply waits for that job's changes to be shipped. */
   public void listUnshippedToo(Caller caller, Request request, Answer answer) {
     list(new Read(caller, request, Reach.ALL_AT_ONCE, null, /* fetched= */ false), answer);
   }

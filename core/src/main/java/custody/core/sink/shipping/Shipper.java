@@ -1,5 +1,6 @@
 package custody.core.sink.shipping;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import custody.api.Mark;
 import custody.api.OffsiteInfo;
@@ -24,7 +25,6 @@ import custody.core.sink.restore.MarkHandler;
 import custody.core.sink.restore.OutsideCopy;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
@@ -105,8 +105,6 @@ public final class Shipper implements OutsideCopy {
   /** A file is due if the log lacks this position. */
   private long wanted;
 
-  private int trustRevision;
-  private List<?> sites;
   private boolean noting;
   private boolean switchingLogs;
   private @Nullable Long workingSinceMs;
@@ -144,8 +142,6 @@ public final class Shipper implements OutsideCopy {
     this.choice = choice;
     this.hasPassed = hasPassed;
     shipped = outbox.shipped();
-    trustRevision = shard.trust().revision();
-    sites = describeSites();
     nextMs = host.monotonicMs();
     workedMs = nextMs;
   }
@@ -208,25 +204,21 @@ public final class Shipper implements OutsideCopy {
         : history.newest();
   }
 
-  /**
-   * Runs the action once every decision so far is in the log, or at once if the shard has no log.
-   * That makes no file due, so a read may call it. The storage may be away for long, so the caller
-   * bounds how many actions wait.
-   */
-  public void afterShipped(Runnable action) {
-    afterShipped(history.lastDecided(), action);
+  /** Whether a recovery could lose the entry at this position. */
+  public boolean lacks(long position) {
+    return outbox.hasLog() && !hasShipped(position);
   }
 
-  /** The same, once the log has every site's present description. */
-  public void afterSitesShipped(Runnable action) {
-    watchSites();
-    if (!outbox.hasLog() || hasShipped(wanted)) {
-      action.run();
-    } else if (problem().isEmpty()) {
-      afterShipped(wanted, action);
-    } else {
-      throw Refused.unavailable(
-          "the description is in force, but is not in the off-site log yet: " + problem());
+  /** Ships the entries up to this position without the usual pause. */
+  void hurryTo(long position) {
+    wanted = Math.max(wanted, position);
+    awaited = Math.max(awaited, position);
+  }
+
+  /** Throws {@link Refused} while the log is failing. */
+  public void requireWorking(String what) {
+    if (outbox.hasLog() && !problem().isEmpty()) {
+      throw Refused.unavailable(what + " needs the off-site log: " + problem());
     }
   }
 
@@ -234,8 +226,7 @@ public final class Shipper implements OutsideCopy {
     if (!outbox.hasLog()) {
       action.run();
     } else {
-      wanted = Math.max(wanted, position);
-      awaited = Math.max(awaited, position);
+      hurryTo(position);
       waiters.add(new Waiter(position, action));
     }
   }
@@ -367,7 +358,6 @@ public final class Shipper implements OutsideCopy {
         && (!outbox.hasLog() || waiters.element().position() <= shipped.getPosition())) {
       waiters.remove().action().run();
     }
-    watchSites();
     if (!isBehind(shipped)) {
       behindSinceMs = null;
     } else if (behindSinceMs == null) {
@@ -414,22 +404,10 @@ public final class Shipper implements OutsideCopy {
    * true data.
    */
   private long dueAfter(OffsiteEnd log) {
-    long due = Math.max(log.getPosition(), Math.max(wanted, history.lastDecided()));
+    // No mark covers a change of a site's keys, replicas or standbys, but a recovery needs it.
+    long ofSites = Math.min(shard.ledger().siteChanges().last(), history.position());
+    long due = Longs.max(log.getPosition(), wanted, ofSites, history.lastDecided());
     return history.position() - due > FILE_ENTRIES ? history.position() : due;
-  }
-
-  /** No mark covers a change of a site's keys, replicas or standbys, but a recovery needs it. */
-  private void watchSites() {
-    if (trustRevision != shard.trust().revision()) {
-      trustRevision = shard.trust().revision();
-      List<?> before = sites;
-      sites = describeSites();
-      wanted = sites.equals(before) ? wanted : history.position();
-    }
-  }
-
-  private List<?> describeSites() {
-    return List.of(List.copyOf(shard.trust().sites()), List.copyOf(shard.trust().standbyNotes()));
   }
 
   private void propose() {

@@ -345,8 +345,8 @@ final class ShipperTest {
     shard.pay(1);
     assertThat(shard.calls).as("a file that is never synced").isNotEmpty();
     shard.calls.clear();
-    List<Reply> replies =
-        shard.sink.ask(Request.newBuilder().setListHeads(ListHeadsRequest.getDefaultInstance()));
+    var count = ListHeadsRequest.newBuilder().setCountOnly(true);
+    List<Reply> replies = shard.sink.ask(Request.newBuilder().setListHeads(count));
     shard.sink.settle();
 
     shard.sink.pass(4000);
