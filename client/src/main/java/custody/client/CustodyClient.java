@@ -158,7 +158,7 @@ public final class CustodyClient implements AutoCloseable {
           } else if (lacksItsGuard(request, reply)) {
             throw CustodyException.unanswered(
                 Status.Code.FAILED_PRECONDITION,
-                site + " runs a release before 0.4.1, whose answer may be incomplete: upgrade it");
+                site + " runs a release before 0.5.0, whose answer may be incomplete: upgrade it");
           }
           return reply;
         });
@@ -181,7 +181,9 @@ public final class CustodyClient implements AutoCloseable {
   private static boolean lacksItsGuard(Request request, Reply reply) {
     return switch (reply.getResultCase()) {
       case LIST_PAYMENTS -> !reply.getListPayments().hasLastSequence();
-      case LIST_HEADS -> !reply.getListHeads().getGuarded();
+      case LIST_HEADS ->
+          !reply.getListHeads().getGuarded()
+              || (request.getListHeads().getCountOnly() && reply.getListHeads().getJobsCount() > 0);
       case GET_HEADS ->
           !reply.getGetHeads().getGuarded() && request.getGetHeads().getOverdueByMs() == 0;
       default -> false;

@@ -3,6 +3,7 @@ package custody.cli.zone;
 import static custody.client.CustodyClient.await;
 
 import custody.api.DrainInfo;
+import custody.api.DrainPlan;
 import custody.api.DrainProgress;
 import custody.api.LeftJob;
 import custody.api.LinkInfo;
@@ -15,6 +16,7 @@ import custody.cli.output.Table;
 import custody.client.Polling;
 import custody.client.ZoneClient;
 import custody.core.zone.Drains;
+import custody.core.zone.Governance;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
@@ -151,8 +153,20 @@ public record DrainWatch(String zone, ZoneClient source, Output output) {
       table.print();
       System.out.println(
           "No step of their kind has succeeded on their new workers. See `custody job show JOB`, and"
-              + " mend those workers or run `custody drain undo %s`.".formatted(zone));
+              + " mend those workers"
+              + wayBack(drain.getPlan())
+              + ".");
     }
+  }
+
+  private String wayBack(DrainPlan plan) {
+    return plan.hasUndoes()
+        ? ""
+        : " or %srun `custody drain undo %s %s`"
+            .formatted(
+                Governance.isEviction(plan.getId()) ? "lift the stay rule and " : "",
+                zone,
+                Text.printable(plan.getId()));
   }
 
   private void printSome(DrainInfo drain, String heading, List<LeftJob> left) {

@@ -128,7 +128,7 @@ final class UndoDrainCommand implements Callable<Integer> {
 
   /** The zone may have been emptied by several drains, as when the first was cancelled. */
   private void mentionEarlierDrain(CustodyClient client, DrainInfo undone) {
-    latestDrain(client.zone(zone), undone.getStartedMs())
+    latestDrain(await(client.zone(zone).info()).getDrainsList(), undone.getStartedMs())
         .ifPresent(earlier -> {
           long away = ReturnDrains.total(returnsOf(client, earlier).count());
           if (away > 0) {
@@ -141,22 +141,36 @@ final class UndoDrainCommand implements Callable<Integer> {
   }
 
   /** Of an operator's drains that began before this time, and may have moved a job. */
-  private static Optional<DrainInfo> latestDrain(ZoneClient home, long beforeMs) {
-    return await(home.info()).getDrainsList().stream()
+  private static Optional<DrainInfo> latestDrain(List<DrainInfo> drains, long beforeMs) {
+    return drains.stream()
         .filter(it -> it.getStartedMs() < beforeMs)
         .filter(it -> it.getMoved() + it.getUnsettled() > 0 || !Drains.hasEnded(it))
         .filter(it -> !it.getPlan().hasUndoes() && !Governance.isEviction(it.getPlan().getId()))
         .max(Comparator.comparingLong(DrainInfo::getStartedMs));
   }
 
+  /** The drain that an operator means by giving no id. It fails if that may be a later one. */
+  static DrainInfo defaultDrain(String zone, List<DrainInfo> drains) {
+    DrainInfo chosen =
+        latestDrain(drains, Long.MAX_VALUE)
+            .orElseThrow(() ->
+                Failure.failed("%s lists no drain that moved a job. Give the drain's id", zone));
+    for (DrainInfo later : drains) {
+      boolean evicted = Governance.isEviction(later.getPlan().getId()) && later.getMoved() > 0;
+      boolean closed =
+          Drains.takesEverything(later.getPlan()) && !Drains.takesEverything(chosen.getPlan());
+      if (later.getStartedMs() > chosen.getStartedMs() && (evicted || closed)) {
+        throw Failure.failed(
+            "%2$s came after %3$s, so it is not clear which you mean. Run `custody drain undo %1$s ID`",
+            zone, later.getPlan().getId(), chosen.getPlan().getId());
+      }
+    }
+    return chosen;
+  }
+
   private DrainInfo chosenDrain(ZoneClient home) {
     DrainInfo drain =
-        id != null
-            ? await(home.drain(id))
-            : latestDrain(home, Long.MAX_VALUE)
-                .orElseThrow(() ->
-                    Failure.failed(
-                        "%s lists no drain that moved a job. Give the drain's id", zone));
+        id != null ? await(home.drain(id)) : defaultDrain(zone, await(home.info()).getDrainsList());
     if (!Drains.hasEnded(drain)) {
       throw Failure.failed(
           "%2$s has not ended. Wait for it, or run `custody drain cancel %1$s %2$s`",

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Knows which jobs the {@code stay} rule forbids, and starts its eviction again whenever one that
- * was left behind could go. One scan for each rule finds them, but for those whose Takeovers the
- * sink had yet to judge.
+ * was left behind could go. One scan for each rule finds them, but for those that a Takeover or a
+ * recovery brings later.
  */
 public final class Evictor {
   private static final int FIRST_PAUSE_MS = 1000;
@@ -56,9 +56,16 @@ public final class Evictor {
   public void onChanged(ZoneJob job) {
     if (!isHere(job)) {
       outOfPlace.remove(job.id());
-    } else if (job.type() == RecordType.TAKEOVER && !eviction.isEmpty()) {
+    } else if (!eviction.isEmpty() && mayBeUnjudged(job)) {
       unjudged.add(job);
     }
+  }
+
+  /** A Create or an Admit is judged as it is written. A recovery resumes a job by a Reassign. */
+  private boolean mayBeUnjudged(ZoneJob job) {
+    return job.type() == RecordType.TAKEOVER
+        || (job.type() == RecordType.REASSIGN
+            && term.state().restoration().recovery().getRosterVersion() > 0);
   }
 
   /** A sealed job may yet be returned. */

@@ -36,6 +36,7 @@ import custody.core.zone.Governance;
 import custody.core.zone.Restoration;
 import custody.core.zone.Rules;
 import custody.core.zone.ZoneState;
+import custody.lineage.StandbyNote;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -336,6 +337,7 @@ record GovernanceHandler(
     } else if (namesAny) {
       term.state().routing().checkEveryZoneHas(Feature.TAKEOVERS, "naming a standby");
     }
+    requireUnusedVersion(request.getNote());
     term.commit(
         Command.newBuilder()
             .setSetStandbys(request.getNote())
@@ -346,6 +348,24 @@ record GovernanceHandler(
                 .setSetStandbys(
                     SetStandbysReply.newBuilder()
                         .setVersion(term.state().trust().standbyNoteVersion(zone))));
+  }
+
+  /** A restored zone may have forgotten a note, and no site takes a second one of its version. */
+  private void requireUnusedVersion(String note) {
+    if (note.equals(term.state().standbyNote())) {
+      return;
+    }
+    long version = StandbyNote.unchecked(note).version();
+    long own = term.state().trust().standbyNoteVersion(term.state().name());
+    for (SinkLink shard : sink.all()) {
+      if (shard.standbyNoteVersion() < 0 && term.state().restoration().isRestored()) {
+        throw Refused.unavailable("the zone has not heard from the sink; see `custody status`");
+      } else if (version > own && shard.standbyNoteVersion() >= version) {
+        throw Refused.notNow(
+            "the sink has standby note %d, which this zone had forgotten. Run this again"
+                .formatted(shard.standbyNoteVersion()));
+      }
+    }
   }
 
   void setSite(SetSiteRequest request, Answer answer) {

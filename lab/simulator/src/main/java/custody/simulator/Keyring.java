@@ -72,7 +72,11 @@ final class Keyring {
 
   /** Each call signs the next version. */
   String nextStandbyNote(List<String> standbys, long takeoverAfterMs) {
-    return StandbyNote.issue(zone, ++standbyNotes, standbys, takeoverAfterMs, root).note();
+    return standbyNote(++standbyNotes, standbys, takeoverAfterMs);
+  }
+
+  String standbyNote(long version, List<String> standbys, long takeoverAfterMs) {
+    return StandbyNote.issue(zone, version, standbys, takeoverAfterMs, root).note();
   }
 
   NoteSigner signer(long version, int replica) {

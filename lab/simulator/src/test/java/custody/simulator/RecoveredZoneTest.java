@@ -262,6 +262,24 @@ class RecoveredZoneTest extends Script {
   }
 
   @Test
+  void aJobThatItResumesIsEvictedIfTheStayRuleForbidsIt() {
+    z1.operator.setStandbys(0, "z3").await();
+    SimulatedSite.Backup backup = z1.backUp();
+    z1.operator.create("later", "us").await();
+    until(() -> z3.view().hasStateOf("later"));
+    restore(z1, backup);
+    z1.operator.forceNewKeys().await();
+    var stay = Policy.newBuilder().setStay("labels.region != 'us'");
+    assertThat(z1.operator.setPolicy(stay).await().hasRefusal()).isFalse();
+    seconds(5);
+
+    recover(z1);
+
+    until(() -> z2.view().holds("later") || z3.view().holds("later"));
+    awaitPayment("later");
+  }
+
+  @Test
   void aSecondRestoreNeedsASecondRecovery() {
     restoreToBeforeARestart();
     recover(z1);

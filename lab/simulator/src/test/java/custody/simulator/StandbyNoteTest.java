@@ -45,6 +45,22 @@ final class StandbyNoteTest extends Script {
   }
 
   @Test
+  void aRestoredZoneTakesNoSecondNoteOfAVersionThatItHasForgotten() {
+    SimulatedSite.Backup backup = z1.backUp();
+    String second = z1.keys.standbyNote(1, List.of("z3"), 0);
+    z1.operator.setStandbys(0, "z2").await();
+    until(() -> versionAtSink() == 1);
+    z1.restore(backup);
+    until(() -> z1.view().hasLoggedRestore());
+    z1.operator.forceNewKeys().await();
+
+    assertThat(refusalOf(second)).contains("had forgotten");
+
+    assertThat(z1.operator.setStandbys(0, "z3").await().hasSetStandbys()).isTrue();
+    until(() -> versionAtSink() == 2);
+  }
+
+  @Test
   void aNoteIsRefusedIfItIsOldOrAnothersOrNamesNoKnownZone() {
     String old = z1.keys.nextStandbyNote(List.of("z3"), 0);
     z1.operator.setStandbys(0, "z2").await();
