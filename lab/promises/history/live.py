@@ -14,8 +14,7 @@ class LiveLoad(Load):
         self.unsent = set()
         self.live, self.sent, self.paused = [f'v{n}' for n in range(live)], [], set()
 
-    async def found(self):
-        await super().found()
+    async def found_live(self):
         requests = [self.creation(job, random.choice([1000, 5000, 3600000])) for job in self.live]
         for request in requests:
             request.kind = 'inbox'
@@ -61,6 +60,8 @@ class LiveLoad(Load):
             found = await self.as_sender(shard(job, self.cluster.sinks), get_heads=K.GetHeadsRequest(jobs=[job]))
             if not found:
                 continue
+            if found.jobs[0].stranded_by:
+                return
             head = found.jobs[0].head
             zone = head.zone if chance(0.95) else random.choice(self.cluster.zones)
             if chance(0.1):
@@ -84,9 +85,18 @@ class LiveLoad(Load):
         if not zone:
             return
         request.job, request.reason = job, self.id('p')
-        reply = await self.client.ask(zone, **{name: request})
+        reply = await self.unless_lost(self.client.ask(zone, **{name: request}), zone)
         self.remember(zone, **{name: request})
         return reply and reply.done
+
+    async def unless_lost(self, call, zone):
+        """A zone that is written off may never answer, and its jobs go on elsewhere."""
+        task = self.client.spawn(call)
+        while not (await asyncio.wait([task], timeout=1))[0]:
+            if zone in self.cluster.lost:
+                task.cancel()
+                return None
+        return task.result()
 
     async def pause(self):
         job = self.pick_any()
@@ -103,7 +113,9 @@ class LiveLoad(Load):
         self.paused.discard(job)
 
     async def resume(self, job):
-        while not (row := await self.head(job)) or row.paused and row.head.type != L.RETIRE:
+        while not (row := await self.head(job)) or row.paused and row.head.type != L.RETIRE and not row.stranded_by:
+            if row and self.where[job] in self.cluster.lost:
+                self.where[job] = row.head.zone
             if not await self.reassign(job, 'pause_job', V.PauseJobRequest()):
                 await asyncio.sleep(0.5)
 
@@ -132,8 +144,7 @@ class LiveLoad(Load):
             if len(self.work) < 8000:
                 self.go(random.choices(list(calls), list(calls.values()))[0]())
 
-    def start(self):
-        super().start()
+    def start_live(self):
         self.go(self.live_traffic())
 
     async def settle(self):
@@ -150,6 +161,6 @@ class LiveLoad(Load):
             if all(
                 x.delivery.through >= ends[s].payments and not x.delivery.delayed_jobs and not x.released_in_doubt
                 for s, x in infos.items()
-            ) and all(row and row.live.accepted == row.live.consumed for row in rows):
+            ) and all(row and (row.stranded_by or row.live.accepted == row.live.consumed) for row in rows):
                 break
         return {s: x.payments for s, x in ends.items()}

@@ -502,7 +502,8 @@ class Load:
                 await self.follow(s, e['ledger'][s], False)
             after = [await ask(z, get_zone=Z.GetZoneRequest()) for z in self.cluster.zones]
             e['still'] = all(
-                a.tree_size == b.tree_size and not a.unconfirmed and not a.unsettled for a, b in zip(before, after)
+                z in self.cluster.lost or a.tree_size == b.tree_size and not a.unconfirmed and not a.unsettled
+                for z, a, b in zip(self.cluster.zones, before, after)
             )
             if e['still']:
                 break

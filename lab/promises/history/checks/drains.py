@@ -181,7 +181,7 @@ def a_finished_undo_left_nothing_unnamed(w):
                     not any(
                         r.time_ms <= o.r.drain.ended_ms + 1000
                         for r in rest
-                        if r.type in (L.RETIRE, L.TAKEOVER) or r.type == L.SEAL and after(w, r).type != L.ABORT
+                        if r.type in (L.RETIRE, L.TAKEOVER) or r.type == L.SEAL and (after(w, r) or r).type != L.ABORT
                     )
                     and f'{s.job} stayed: {show(o)}'
                 )

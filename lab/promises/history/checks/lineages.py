@@ -9,6 +9,7 @@ from api import L, Z
 from record import (
     INF,
     OPENS,
+    J,
     check,
     era,
     first,
@@ -21,6 +22,8 @@ from record import (
     sha,
     short,
     show,
+    when,
+    written_off_at,
 )
 
 
@@ -105,7 +108,7 @@ def trees_are_certified_and_only_grow(w):
 
 @check(lambda w: w.held['z02'].append(w.held['z01'][0]))
 def one_holder_and_the_sink_agrees(w):
-    holders = group((j for js in w.held.values() for j in js), lambda j: j.job)
+    holders = group((j for z, js in w.held.items() if z not in w.written_off for j in js if j.status != J.STRANDED), lambda j: j.job)
     for job in set(w.chains) | set(holders) | {j for j, h in w.heads.items() if h.HasField('head')}:
         r = w.chains[job][-1] if job in w.chains else None
         h = w.heads.get(job)
@@ -113,7 +116,7 @@ def one_holder_and_the_sink_agrees(w):
             not r
             or not h
             or h.head.hash != r.hash
-            or [(j.zone, j.epoch) for j in holders[job]] != ([] if r.type == L.RETIRE else [(r.zone, r.epoch)])
+            or [(j.zone, j.epoch) for j in holders[job]] != ([] if r.type == L.RETIRE or job in w.stranded else [(r.zone, r.epoch)])
         ) and f'{job}: ends {r}; head {short(h)}; held {short(holders[job])}'
 
 
@@ -146,6 +149,7 @@ def only_a_takeover_voids_a_record(w):
             r.hash not in taken
             and r.type != L.TAKEOVER
             and not {r.zone, r.peer} & set(w.restored)
+            and when(w, r) < written_off_at(w, [r.zone]) - 2
             and w.chains.get(r.job, [r])[-1].epoch >> 32 <= r.epoch >> 32
             and str(r)
         )
