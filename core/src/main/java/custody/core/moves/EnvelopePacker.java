@@ -13,7 +13,10 @@ import custody.api.PeerCall;
 import custody.api.Refusal;
 import custody.core.peers.Outbox;
 import custody.core.peers.PeerRoom;
+import custody.core.peers.ShippedLeaves;
+import custody.core.peers.SinkLinks;
 import custody.core.term.Term;
+import custody.core.zone.RecordsBeforeSeal;
 import custody.core.zone.Transfer;
 import custody.core.zone.Unconfirmed;
 import custody.core.zone.ZoneArchive;
@@ -27,7 +30,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Packs sealed moves for one destination, once a certificate covers them. */
-record EnvelopePacker(Term term, String zone, PeerRoom room)
+record EnvelopePacker(Term term, String zone, PeerRoom room, SinkLinks sink)
     implements Outbox.Packer<Move, PeerCall, PeerAnswer> {
   @Override
   public Outbox.@Nullable Letter<Move, PeerCall, PeerAnswer> pack(SequencedCollection<Move> line) {
@@ -121,6 +124,7 @@ record EnvelopePacker(Term term, String zone, PeerRoom room)
         if (move.followsUnconfirmed) {
           addUnconfirmed(move, certificate, earlier);
         }
+        addUnshipped(move, earlier);
       }
       line.removeFirst();
     }
@@ -149,6 +153,18 @@ record EnvelopePacker(Term term, String zone, PeerRoom room)
         earlier.add(record);
       }
     }
+  }
+
+  /**
+   * R10: so do those that the off-site log may lack, or a recovery without this zone would leave a
+   * gap before the Seal. The job's arrival is also in the zone that it came from, and travels only
+   * while the log is behind, since a job that moves often would otherwise carry every hop.
+   */
+  private void addUnshipped(Move move, Places earlier) {
+    ShippedLeaves shipped = sink.of(move.jobId).shippedLeaves();
+    new RecordsBeforeSeal(term.state(), move.job, transfer(move))
+        .since(shipped.below(), shipped.isBehind())
+        .forEach(earlier::add);
   }
 
   private Parcel parcel(Move move, boolean isRefused) {

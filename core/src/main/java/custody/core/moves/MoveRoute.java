@@ -55,7 +55,8 @@ public final class MoveRoute {
     this.waiting = new Waiting(term, all, this);
     this.admission = new Admission(term, neighbour, all.destinations().sink());
     this.ahead = new AheadStream(term, all.peeks(), all.unstored, neighbour);
-    var packer = new EnvelopePacker(term, neighbour.zone(), neighbour.room());
+    var packer =
+        new EnvelopePacker(term, neighbour.zone(), neighbour.room(), all.destinations().sink());
     this.express = new Outbox<>(term.host(), () -> neighbour.channel(Lane.EXPRESS), packer);
     this.bulk = new Outbox<>(term.host(), () -> neighbour.channel(Lane.BULK), packer);
   }

@@ -38,8 +38,16 @@ final class Places {
     if (record.isOwn()) {
       addLeaf(record.index());
     } else {
-      copied.add(record.place());
-      copies.add(record.copy());
+      add(record.place());
+    }
+  }
+
+  void add(Place record) {
+    if (record.getCopy() == 0) {
+      addLeaf(record.getIndex());
+    } else {
+      copied.add(record);
+      copies.add(record.getCopy());
     }
   }
 

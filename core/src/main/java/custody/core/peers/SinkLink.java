@@ -54,7 +54,7 @@ public final class SinkLink {
   /** The shard's reply, or what a peer says that it was. */
   public record Said(Reply reply, boolean relayed) {}
 
-  private record Probe(long sentMs, List<Mark> hearsay) {}
+  private record Probe(long sentMs, List<Mark> hearsay, long confirmedBelow) {}
 
   private final Term term;
   private final Neighbours neighbours;
@@ -65,6 +65,7 @@ public final class SinkLink {
   private final MarkKeeper marks;
   private final Liveness liveness;
   private final ShippingWatch shipping = new ShippingWatch();
+  private final ShippedLeaves shippedLeaves = new ShippedLeaves();
   private final Stoppage stoppage = new Stoppage();
   private final TimeWitness time;
   private final AdvertAtShard advert;
@@ -227,6 +228,10 @@ public final class SinkLink {
   /** The same for one entry of the shard's log. */
   public void afterShipped(int recovery, long position, Runnable onShipped, Runnable onLost) {
     shipping.addEntry(position, new ShippingWatch.Wait(recovery, onShipped, onLost));
+  }
+
+  public ShippedLeaves shippedLeaves() {
+    return shippedLeaves;
   }
 
   public Liveness liveness() {
@@ -579,7 +584,7 @@ public final class SinkLink {
     liveness.onEcho(probe.sentMs());
     stoppage.onProbeAnswered(reply, format(), term.nowMs());
     time.onReply(reply.getAdvance(), term.nowMs() - probe.sentMs());
-    var _ = compare(reply);
+    takeAnswer(probe, reply);
     if (reply.hasAdvance()) {
       // A shard that is waiting gives no mark, so for the marks that is no answer.
       if (reply.hasMark()) {
@@ -635,12 +640,21 @@ public final class SinkLink {
       answer(relayed.computeIfAbsent(peer, this::channelThrough), new Said(reply, true));
       return;
     }
-    var _ = compare(reply);
+    takeAnswer(probe, reply);
     if (reply.hasAdvance() && probe.sentMs() >= rumouredMs) {
       // The shard leaves out a view that the zone has.
       rumoured =
           (reply.getAdvance().hasView() ? reply.getAdvance().getView() : view).getZonesList();
       rumouredMs = probe.sentMs();
+    }
+  }
+
+  private void takeAnswer(Probe probe, Reply reply) {
+    var _ = compare(reply);
+    // A probe from before the zone heard of a recovery counts records that the shard may have lost.
+    if (reply.getAdvance().hasShipping() && (recovery == null || recovery.isDone())) {
+      shippedLeaves.onAnswer(
+          probe.confirmedBelow(), reply.getAdvance().getShipping(), term.nowMs());
     }
   }
 
@@ -674,16 +688,18 @@ public final class SinkLink {
       probedMs = term.nowMs();
       liveness.onAsked();
       marks.onProbing();
-      if (format().has(Feature.SINK_RECOVERY) && (recovery == null || recovery.isDone())) {
-        confirmedBelow =
+      long atShard = shippedLeaves.below();
+      if (recovery == null || recovery.isDone()) {
+        atShard =
             Longs.min(
                 term.state().jobs().firstUnconfirmedLeaf(),
                 term.state().restoration().firstLeafInDoubt(),
                 term.state().archive().tree().size());
+        confirmedBelow = format().has(Feature.SINK_RECOVERY) ? atShard : confirmedBelow;
       }
       lastProbeId += Channel.ID_STEP;
       List<Mark> hearsay = marks.hearsay();
-      probes.put(lastProbeId, new Probe(probedMs, hearsay));
+      probes.put(lastProbeId, new Probe(probedMs, hearsay, atShard));
       var probe = emptyAdvance().addAllHearsay(hearsay);
       if (lacksStandbyNote()) {
         probe.setStandbyNote(term.state().standbyNote());

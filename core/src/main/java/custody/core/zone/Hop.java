@@ -10,6 +10,7 @@ import custody.core.rows.Place;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The episode of an admitted move, at either end: the zone's own record and its peer's. It is
@@ -30,7 +31,7 @@ record Hop(long rank, long leaf, long copy, long offset) {
     var all = new ArrayList<Hop>();
     try {
       for (CodedInputStream in = hops.newCodedInput(); !in.isAtEnd(); ) {
-        all.add(new Hop(in.readUInt64(), in.readUInt64(), in.readUInt64(), in.readUInt64()));
+        all.add(read(in));
       }
     } catch (IOException e) {
       throw new IllegalStateException("a row's hops are damaged", e);
@@ -40,11 +41,21 @@ record Hop(long rank, long leaf, long copy, long offset) {
 
   /** The rank of the first, or -1 if there are none. */
   static long firstRank(byte[] hops) {
+    Hop first = first(hops);
+    return first == null ? -1 : first.rank();
+  }
+
+  /** Null if there are none. */
+  static @Nullable Hop first(byte[] hops) {
     try {
-      return hops.length == 0 ? -1 : CodedInputStream.newInstance(hops).readUInt64();
+      return hops.length == 0 ? null : read(CodedInputStream.newInstance(hops));
     } catch (IOException e) {
       throw new IllegalStateException("a row's hops are damaged", e);
     }
+  }
+
+  private static Hop read(CodedInputStream in) throws IOException {
+    return new Hop(in.readUInt64(), in.readUInt64(), in.readUInt64(), in.readUInt64());
   }
 
   byte[] before(byte[] earlier, Fields scratch) {

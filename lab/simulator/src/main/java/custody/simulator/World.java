@@ -55,6 +55,9 @@ final class World {
    */
   boolean zonesReadUnshippedHeads;
 
+  /** Set by a script, so that a recovery can leave a gap before a Seal, as one of 0.5.0's can. */
+  boolean sealsTravelAlone;
+
   /** How long a client waits for each copy of a change that it sends. */
   long timeoutOfCopiesMs = Long.MAX_VALUE;
 

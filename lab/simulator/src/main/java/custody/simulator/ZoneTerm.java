@@ -143,10 +143,16 @@ class ZoneTerm extends Term implements ZoneHost {
   }
 
   @Override
-  public boolean toPeer(String name, Lane lane, PeerCall call) {
+  public boolean toPeer(String name, Lane lane, PeerCall whole) {
     if (!world.hasZone(name) || world.network.drops()) {
       return false;
     }
+    PeerCall call =
+        world.sealsTravelAlone && whole.hasEnvelopes()
+            ? whole.toBuilder()
+                .setEnvelopes(whole.getEnvelopes().toBuilder().clearUnconfirmed())
+                .build()
+            : whole;
     if (call.hasEnvelopes()) {
       checkSigned(call.getEnvelopes().getSeals());
       world.trace.reachIf(isDeposed(), Rarity.DEPOSED_LEADER_SENT);

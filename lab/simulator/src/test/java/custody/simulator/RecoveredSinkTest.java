@@ -650,7 +650,9 @@ final class RecoveredSinkTest extends Script {
     awaitTheEnd();
   }
 
+  /** No other zone gets that record. */
   private void reassignInZ1() {
+    world.sealsTravelAlone = true;
     worker(z1).kill();
     z1.addWorker();
     until(() -> row(JOB).getHead().getType() == RecordType.REASSIGN);
@@ -732,6 +734,7 @@ final class RecoveredSinkTest extends Script {
 
   @Test
   void nothingPaysUntilAZoneThatIsDownIsExcusedAndItReportsWhenItReturns() {
+    world.sealsTravelAlone = true;
     String own = createJobs(z3, "eu", 1, 500).getFirst();
     moveAndWait(z1, z3);
     assertPaysIn(z3);
@@ -1053,12 +1056,16 @@ final class RecoveredSinkTest extends Script {
     z2.operator.setStandbys(0, "z3").await();
     seconds(5);
     loseZ1();
-    offsite.fail(100);
+    // A standby hears only of an absence that is shipped, so the log must lose its end.
+    Network.Tap writes = network.hold(it -> it.body() instanceof Request call && call.hasWrite());
     seconds(10);
+    Runnable loseTheEnd = offsite.snapshot();
     Network.Tap takeovers = network.hold(RecoveredSinkTest::hasTakeovers);
     sink.call(Call.CLIENT, OPERATOR, takeoverOf("z1"), _ -> {});
     awaitPacket(takeovers);
+    loseTheEnd.run();
     replaceTheSink();
+    writes.remove();
     List.of(SINK, "z2", "z3").forEach(site -> network.heal("z1", site));
     awaitTheEnd();
     network.cut("z2", SINK);

@@ -8,6 +8,7 @@ import custody.api.GetHeadsRequest;
 import custody.api.JobHistoryRequest;
 import custody.api.OrderTakeoverRequest;
 import custody.api.Payment;
+import custody.api.PeerCall;
 import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
@@ -205,6 +206,60 @@ final class UnshippedFactsTest extends Script {
     assertThat(pause.await().getPauseJob().getDone()).isFalse();
     assertThat(retirement.isAnswered() && retirement.await().getRetireJob().getRetired()).isFalse();
     retirement.giveUp();
+  }
+
+  @Test
+  void aMoveBetweenSoundZonesOutlastsTheSinkAndAZoneThatTheJobHadLeft() {
+    offsite.fail(100);
+    worker(z1).leave();
+    z1.addWorker();
+    until(() -> row(JOB).getHead().getType() == RecordType.REASSIGN);
+    assertPaysIn(z1);
+    moveAndWait(z1, z2);
+    moveAndWait(z2, z3);
+
+    recoverWithout("z1");
+
+    assertThat(row(JOB).getHead().getZone()).isEqualTo("z3");
+  }
+
+  @Test
+  void aJobThatTouredWhileTheLogWasBehindOutlastsAllTheZonesThatItHadLeft() {
+    offsite.fail(100);
+    seconds(3);
+    z1.operator.create(LOAN, "eu").await();
+    awaitPayment(LOAN);
+    for (List<SimulatedZone> hop : List.of(List.of(z1, z2), List.of(z2, z1), List.of(z1, z3))) {
+      hop.getFirst().operator.move(LOAN, hop.getLast().name).await();
+      awaitPayment(LOAN);
+    }
+
+    recoverWithout("z1", "z2");
+
+    assertThat(row(LOAN).getHead().getZone()).isEqualTo("z3");
+  }
+
+  @Test
+  void noRecordThatIsShippedTravelsWithASeal() {
+    z1.operator.live().setPaused(JOB, false).await();
+    seconds(2);
+    Network.Tap envelopes =
+        network.record(it -> it.body() instanceof PeerCall call && call.hasEnvelopes());
+
+    moveAndWait(z1, z2);
+
+    assertThat(envelopes.packets())
+        .isNotEmpty()
+        .allMatch(it -> ((PeerCall) it.body()).getEnvelopes().getUnconfirmedCount() == 0);
+  }
+
+  private void recoverWithout(String... lost) {
+    for (String zone : lost) {
+      List.of(SINK, "z1", "z2", "z3").forEach(site -> network.cut(zone, site));
+    }
+    recover();
+    List.of(lost).forEach(recovery::excuse);
+    seconds(20);
   }
 
   private SinkJob head(String job) {

@@ -177,6 +177,7 @@ public final class Shipper implements OutsideCopy {
     return Shipping.newBuilder()
         .setRecovery(shard.recovery().number())
         .setDecided(history.lastDecided())
+        .setWithoutLog(!outbox.hasLog())
         .setShipped(outbox.hasLog() ? shipped.getPosition() : history.lastDecided())
         .build();
   }
