@@ -164,6 +164,7 @@ interface Lineage {
   problem: string;
   stranded_by: string;
   place: string;
+  trouble: string;
   caveats: string[];
   checked_ms: number;
   kind: string;

@@ -16,7 +16,7 @@ export function figures(now, past, zones) {
   const notPaying = shards.filter((shard) => !pays(shard));
   const running = notPaying.length
     ? `but ${notPaying.map((shard) => shard.name).join(", ")} pays nothing`
-    : `${count(sum(zones.map((site) => site.zone?.running)))} running`;
+    : `${count(sum(zones.map((site) => site.zone?.running)))} started`;
   const held = silent ? `in ${count(answering)} of ${count(answering + silent)} zones` : running;
   const stranded = sum(now.sites.map((site) => site.write_off?.stranded?.count));
   const forgotten = sum(zones.map((site) => site.forgotten?.count));
@@ -72,9 +72,18 @@ export function figures(now, past, zones) {
 
 /**
  * A percentile counts only the steps that were paid, so a step that is long overdue replaces it.
+ * Only workers know of those.
  * @type {(now: Moment, zones: Reading[]) => Element}
  */
 function lateness(now, zones) {
+  const unwatched = zones.find(({ zone, stopped, write_off }) =>
+    zone ? zone.workers.length === 0 && Number(zone.held) > 0 : !stopped && !write_off,
+  );
+  if (unwatched)
+    return figure("Payments' lateness", "unknown", true, [
+      "no worker reports from ",
+      siteLink(unwatched.name),
+    ]);
   const [worst] = zones
     .flatMap(
       ({ name, zone }) => zone?.workers.map((it) => ({ name, ms: Number(it.overdue_ms) })) ?? [],

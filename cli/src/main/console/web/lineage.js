@@ -46,6 +46,7 @@ export function lineagePage(lineage, until) {
       ),
     ),
     lineage.stranded_by ? stranded(lineage.stranded_by) : paused(chain),
+    lineage.trouble && html("p", { class: "verdict warn trouble" }, lineage.trouble),
     verdict(lineage),
     page.length > 0 && [
       panel("route", "Route", pager(job, start, end, records), lanes(page.filter(isTrue))),

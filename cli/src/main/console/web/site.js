@@ -85,7 +85,7 @@ function replicas(site) {
 function jobs(zone) {
   return facts({
     Held: count(zone.held),
-    Running: count(zone.running),
+    Started: count(zone.running),
     Protected: count(zone.protection?.protected_jobs ?? 0),
     Unsettled: count(zone.unsettled),
     "Out of place": count(zone.out_of_place),
@@ -177,7 +177,7 @@ function carried(carrier) {
 /** @type {(zone: ZoneInfo) => Element} */
 function workers({ workers }) {
   return table(
-    ["Worker", "Kinds", ">Running", ">Room used", ">Overdue"],
+    ["Worker", "Kinds", ">Started", ">Room used", ">Overdue"],
     workers.map((it) => [
       it.id,
       [

@@ -10,7 +10,7 @@ export const stepsPanel = (rows) =>
   panel(
     "steps",
     "Steps",
-    "the last 20, and then its inbox; `custody job history` has the rest",
+    "the newest, and then the start of its inbox; custody job history has the rest",
     typeof rows === "string" || rows.length === 0
       ? empty(typeof rows === "string" ? rows : "It has taken no step.")
       : table(

@@ -49,5 +49,5 @@ const standby = (site) =>
     " ",
     badge(...condition(site)),
     site.zone &&
-      ` holds ${count(site.zone.held)} jobs in all, and runs ${count(site.zone.running)}`,
+      ` holds ${count(site.zone.held)} jobs in all, and has started ${count(site.zone.running)}`,
   );

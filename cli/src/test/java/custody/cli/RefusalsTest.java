@@ -95,12 +95,9 @@ class RefusalsTest {
           "zone open z01",
           "zone recover z01 --accept-risk --declare-restored");
 
-  private static final String READING =
-      "audit,code list,completion,console,delivery answers,delivery delayed,drain jobs,drain list,"
-          + "drain watch,job history,job list,job query,job show,keys list,ledger check-backup,"
-          + "ledger check-database,ledger in-doubt,lineage departures,lineage export,lineage show,"
-          + "lineage visits,lineage where,payments,policy show,replica may-stop,scenario,"
-          + "sender list,simulate,standby show,status,transfers,verify";
+  /** They ask no site, or only for what these sites cannot make up. */
+  private static final String OTHER_READING =
+      "completion,console,keys list,ledger check-backup,ledger check-database,scenario,simulate,verify";
 
   /** They run processes, or change only files, storage or single replicas. */
   private static final String ELSEWHERE =
@@ -234,8 +231,8 @@ class RefusalsTest {
   void everyCommandIsListed() {
     assertThat(names(Main.withEveryCommand()))
         .allMatch(name ->
-            List.of(String.join(",", READING, ELSEWHERE, OUT_OF_REACH).split(",")).contains(name)
-                || CHANGING.stream().anyMatch(it -> (it + " ").startsWith(name + " ")));
+            List.of(String.join(",", OTHER_READING, ELSEWHERE, OUT_OF_REACH).split(",")).contains(name)
+                || Stream.concat(CHANGING.stream(), UnknownAnswersTest.READING.stream()).anyMatch(it -> (it + " ").startsWith(name + " ")));
   }
 
   private static Stream<String> names(CommandLine outer) {

@@ -32,24 +32,24 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Two zones and two shards over real TLS, whose answers a test gives. */
-final class ScriptedFederation implements AutoCloseable {
+public final class ScriptedFederation implements AutoCloseable {
   static final List<String> SITES = List.of("z01", "z02", "sink-1-of-2", "sink-2-of-2");
 
   /** As an answer, it ends the stream instead, so that the client dials and asks again. */
   static final Reply LOST = Reply.newBuilder().setId(-1).build();
 
-  interface Script {
+  public interface Script {
     /** Null leaves the request unanswered. */
     @Nullable Reply answer(String site, Request request);
   }
 
   final Path home;
   final Directory directory;
-  volatile Script script = this::calmAnswer;
+  public volatile Script script = this::calmAnswer;
 
   private final List<Listener> listeners = new ArrayList<>();
 
-  ScriptedFederation(Path home) throws IOException {
+  public ScriptedFederation(Path home) throws IOException {
     this.home = home;
     var sites = new ArrayList<Site>();
     for (String name : SITES) {
@@ -68,7 +68,7 @@ final class ScriptedFederation implements AutoCloseable {
   }
 
   /** z01 runs every job that is asked for. Any other reply is as empty as it can be. */
-  Reply calmAnswer(String site, Request request) {
+  public Reply calmAnswer(String site, Request request) {
     var reply = Reply.newBuilder();
     var field =
         Calls.replyField(
@@ -101,7 +101,7 @@ final class ScriptedFederation implements AutoCloseable {
     return reply.build();
   }
 
-  CustodyClient client(Duration timeout) {
+  public CustodyClient client(Duration timeout) {
     var operators = SITES.stream().map(it -> Credentials.load(home.resolve(it + "/operator")));
     return new CustodyClient(directory, operators.toList(), _ -> Route.DIRECT, timeout);
   }

@@ -1,5 +1,9 @@
 package custody.cli;
 
+import custody.api.DrainInfo;
+import custody.cli.e2e.Result;
+import org.junit.jupiter.params.provider.FieldSource;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.JobInfo;
@@ -20,6 +24,36 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a site did not say is never shown as "no", "none" or zero. */
 class UnknownAnswersTest {
+  /** {@link RefusalsTest} fails if a command is missing here. */
+  static final List<String> READING =
+      List.of(
+          "audit",
+          "code list",
+          "delivery answers",
+          "delivery delayed",
+          "drain jobs d --zone=z01",
+          "drain list",
+          "drain watch z01 d",
+          "job history j",
+          "job list",
+          "job list --zone=z01",
+          "job query j",
+          "job show j",
+          "ledger in-doubt",
+          "lineage departures z01",
+          "lineage export j --out=-",
+          "lineage show j",
+          "lineage visits j",
+          "lineage where j --at=now",
+          "payments",
+          "payments j",
+          "policy show",
+          "replica may-stop sink-1-of-2 1",
+          "sender list",
+          "standby show z01",
+          "status",
+          "transfers");
+
   @TempDir Path home;
   @AutoClose ScriptedFederation sites;
 
@@ -39,6 +73,14 @@ class UnknownAnswersTest {
                 .addJobsBuilder()
                 .setJob("j")
                 .setStatus(JobInfo.Status.RUNNING);
+          } else if (request.hasJobHistory()) {
+            reply.getJobHistoryBuilder().setFound(true);
+          } else if (request.hasQueryJob()) {
+            reply.getQueryJobBuilder().setAnswer("well");
+          } else if (request.hasGetDrain()) {
+            reply.getGetDrainBuilder().getDrainBuilder().setState(DrainInfo.State.FINISHED);
+          } else if (request.hasWatchDrain()) {
+            reply.getWatchDrainBuilder().getDrainBuilder().setState(DrainInfo.State.FINISHED);
           } else if (request.hasRetireJob()) {
             reply
                 .getRetireJobBuilder()
@@ -69,6 +111,29 @@ class UnknownAnswersTest {
         refuse(reply);
       }
     });
+  }
+
+  /** A refusal of this kind stands in for silence, which a test would have to wait out. */
+  @ParameterizedTest
+  @FieldSource("READING")
+  void aCommandGivesItsWholeAnswerOrNamesTheSiteThatItLacks(String command) {
+    answer((_, _) -> {});
+    ScriptedFederation.Script calm = sites.script;
+    Result whole = sites.run(command);
+    System.out.println("WHOLE " + command + " " + whole.exitCode() + " " + whole.err().lines().findFirst());
+
+    for (String away : ScriptedFederation.SITES) {
+      Reply.Builder refusal = Reply.newBuilder();
+      refusal.getRefusalBuilder().setCode(Refusal.Code.DATA_LOSS).setMessage(away + " is away");
+      sites.script = (site, request) -> site.equals(away) ? refusal.build() : calm.answer(site, request);
+
+      Result partial = sites.run(command);
+
+      if (!partial.equals(whole)) {
+        boolean isAVerdict = command.startsWith("status") || command.startsWith("replica");
+        partial.exits(isAVerdict ? Exit.FAILED : Exit.NO_ANSWER).says(away);
+      }
+    }
   }
 
   @Test

@@ -1,5 +1,15 @@
 package custody.cli.console;
 
+import static java.util.Objects.requireNonNull;
+import custody.lineage.Succession;
+import custody.client.audit.Lineage;
+import custody.client.CustodyException;
+import custody.cli.Text;
+import custody.api.JobInfo;
+import custody.api.GetJobRequest;
+import custody.api.Request;
+import java.util.stream.Stream;
+import com.google.common.collect.EvictingQueue;
 import com.google.common.base.Throwables;
 import custody.cli.ConnectionOptions;
 import custody.cli.Exit;
@@ -54,7 +64,7 @@ public final class ConsoleCommand implements Callable<Integer> {
     try {
       return new ConsoleServer(
           overview::sites,
-          job -> LineageView.of(auditor(client, overview, job).lineage(job)),
+          job -> view(client, auditor(client, overview, job).lineage(job)),
           job -> history(client, job),
           port);
     } catch (UncheckedIOException e) {
@@ -77,11 +87,39 @@ public final class ConsoleCommand implements Callable<Integer> {
         isShut ? Overview.PATIENCE : client.timeout());
   }
 
-  private static List<HistoryRows.Row> history(CustodyClient client, String job) {
+  /** A lineage shows who holds a job, but only that zone knows whether it runs. */
+  private static LineageView view(CustodyClient client, Lineage lineage) {
+    var head = lineage.head();
+    boolean isHeld =
+        head != null && Succession.opensEpoch(head.getType()) && lineage.strandedBy().isEmpty();
+    return LineageView.of(lineage, isHeld ? trouble(client, requireNonNull(head).getZone(), lineage.job()) : "");
+  }
+
+  static String trouble(CustodyClient client, String zone, String job) {
+    var get = Request.newBuilder().setGetJob(GetJobRequest.newBuilder().setJob(job)).build();
+    try {
+      JobInfo info = CustodyClient.await(client.call(zone, get, Overview.PATIENCE)).getGetJob();
+      return switch (info.getStatus()) {
+        case FAILED, LOST, WAITING, DISPUTED ->
+            "Its status in %s is %s. %s".formatted(zone, Text.words(info.getStatus()), info.getProblem());
+        default -> info.getProblem();
+      };
+    } catch (CustodyException e) {
+      return "It may not be running: " + e.getMessage();
+    }
+  }
+
+  /** Twenty steps may have more rows than a page should, so it keeps the newest of those. */
+  static List<HistoryRows.Row> history(CustodyClient client, String job) {
     long lastStep = CustodyClient.await(client.sink().heads(List.of(job))).getFirst().getLastStep();
-    var rows = new ArrayList<HistoryRows.Row>();
-    HistoryRows.forEach(client.job(job), Math.max(0, lastStep - LAST_STEPS), MOST_ROWS, rows::add);
-    return rows;
+    var ofSteps = EvictingQueue.<HistoryRows.Row>create(MOST_ROWS);
+    var others = new ArrayList<HistoryRows.Row>();
+    HistoryRows.forEach(
+        client.job(job),
+        Math.max(0, lastStep - LAST_STEPS),
+        MOST_ROWS,
+        row -> (row.step() > 0 ? ofSteps : others).add(row));
+    return Stream.concat(ofSteps.stream(), others.stream()).toList();
   }
 
   private static void openBrowser(String link) {

@@ -9,13 +9,18 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 
-/** What the page shows of a lineage. The proofs are checked here, and stay here. */
+/**
+ * What the page shows of a lineage. The proofs are checked here, and stay here.
+ *
+ * @param trouble why the job is not running, or may not be, or ""
+ */
 record LineageView(
     String job,
     Lineage.Status status,
     String problem,
     String strandedBy,
     String place,
+    String trouble,
     List<String> caveats,
     long checkedMs,
     String kind,
@@ -37,7 +42,7 @@ record LineageView(
       int signatures,
       String mark) {}
 
-  static LineageView of(Lineage lineage) {
+  static LineageView of(Lineage lineage, String trouble) {
     var head = lineage.head();
     var bySink = lineage.bySink();
     Map<CertifiedRecord, String> marks = Timeline.marks(lineage);
@@ -47,6 +52,7 @@ record LineageView(
         lineage.problem(),
         lineage.strandedBy(),
         bySink == null ? "" : Timeline.describe(bySink),
+        trouble,
         Timeline.caveats(lineage),
         System.currentTimeMillis(),
         head == null ? "" : head.getKind(),

@@ -47,7 +47,7 @@ public final class HistoryRows {
   /**
    * Gives the steps after this one, and then the instructions that were skipped or still wait.
    *
-   * @param mostRows of each of those three
+   * @param mostRows of each of the last two
    */
   public static void forEach(JobClient job, long afterStep, long mostRows, Consumer<Row> action) {
     // The inbox is read first, or an instruction that is consumed meanwhile would be in neither.
@@ -55,7 +55,6 @@ public final class HistoryRows {
     job.inbox().limit(mostRows).forEach(it -> waiting.put(it.getNumber(), it));
     job.steps(afterStep)
         .flatMap(step -> of(step).stream())
-        .limit(mostRows)
         .forEach(row -> {
           waiting.remove(row.number());
           action.accept(row);

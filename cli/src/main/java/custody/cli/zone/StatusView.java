@@ -32,7 +32,7 @@ final class StatusView {
             "REPLICAS",
             "LEADER",
             "JOBS",
-            "RUNNING",
+            "STARTED",
             "UNSETTLED",
             "WORKERS",
             "HANDOFF P99");
@@ -125,7 +125,7 @@ final class StatusView {
 
   private static void addFacts(Table facts, ZoneInfo zone) {
     facts.add("Jobs", zone.getHeld());
-    facts.add("Running", zone.getRunning());
+    facts.add("Started", zone.getRunning());
     facts.add("Unsettled", zone.getUnsettled());
     facts.add("Unconfirmed", zone.getUnconfirmed());
     facts.add("Out of place", zone.getOutOfPlace());
@@ -201,7 +201,7 @@ final class StatusView {
   }
 
   private static Table workers(ZoneInfo zone) {
-    var table = new Table("WORKER", "RUNNING", "FULL", "KINDS");
+    var table = new Table("WORKER", "STARTED", "FULL", "KINDS");
     zone.getWorkersList()
         .forEach(it ->
             table.add(

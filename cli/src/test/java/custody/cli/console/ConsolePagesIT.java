@@ -68,7 +68,7 @@ class ConsolePagesIT {
     BROWSER.awaitText(".attention", "its steps are overdue because of sink");
     BROWSER.awaitText(".sites [data-key=sink] .bad", "sink halted");
     BROWSER.awaitText(".figures", "but sink pays nothing", "42.0 s", "still unpaid in z01");
-    assertThat(text("main")).doesNotContain("running", "worker");
+    assertThat(text("main")).doesNotContain("running", "started", "worker");
     screenshots("halted-sink");
   }
 
@@ -108,7 +108,7 @@ class ConsolePagesIT {
     open("");
     BROWSER.awaitText(".sites [data-key=z02] .bad", "absent");
     BROWSER.awaitText(".takeovers", "z02 is absent at sink, by order of sink/operator/ops");
-    BROWSER.awaitText(".takeovers", "Standby z01 healthy holds 1,800 jobs in all, and runs 1,000");
+    BROWSER.awaitText(".takeovers", "Standby z01 healthy holds 1,800 jobs in all, and has started 1,000");
     assertThat(text(".takeovers")).doesNotContain("z03");
     BROWSER.awaitText(".sites [data-key=z01] [data-name=Protected]", "950");
     screenshots("absent-zone");
@@ -125,7 +125,7 @@ class ConsolePagesIT {
     }
     open("");
     BROWSER.awaitText(".sites [data-key=z03]", "stopped");
-    BROWSER.awaitText(".figures", "9 / 9", "2,000 running");
+    BROWSER.awaitText(".figures", "9 / 9", "2,000 started");
     assertThat(BROWSER.texts(".attention, section :is(.warn, .bad, .down, .silent)")).isEmpty();
     screenshots("stopped-zone");
     open("&site=z03");
@@ -153,6 +153,13 @@ class ConsolePagesIT {
     sites.kill("z02");
     BROWSER.awaitText(".drain", "stalled", "z02 is down");
     assertThat(text(".drain")).doesNotContain("left");
+  }
+
+  @Test
+  void latenessIsUnknownWhileAZoneWithJobsHasNoWorker() {
+    sites.editZone("z01", zone -> zone.clearWorkers());
+    open("");
+    BROWSER.awaitText(".figures", "Payments' latenessunknown", "no worker reports from z01");
   }
 
   @Test
@@ -256,7 +263,7 @@ class ConsolePagesIT {
     lineages.put(
         "loan-7",
         new LineageView(
-            "loan-7", status, problem, "", "", List.of(), NOW_MS, "loan", "", List.of(records)));
+            "loan-7", status, problem, "", "", "", List.of(), NOW_MS, "loan", "", List.of(records)));
     open("&job=loan-7");
   }
 
@@ -271,11 +278,13 @@ class ConsolePagesIT {
     lineages.put(
         "till",
         new LineageView(
-            "till", Status.VERIFIED, "", "", "", List.of(), NOW_MS, "", "", List.of(create)));
+            "till", Status.VERIFIED, "", "", "", "It has failed", List.of(), NOW_MS, "", "", List.of(create)));
 
     open("&job=till");
 
     BROWSER.awaitText(".steps", "instruction 1", "z01/operator/ada", "<b>5", "T-2-1", "5 EUR");
+    BROWSER.awaitText(".trouble", "It has failed");
+    assertThat(BROWSER.box(".steps").width).isEqualTo(BROWSER.box(".timeline").width);
   }
 
   private static Entry entry(int position, RecordType type, String labels) {
