@@ -95,9 +95,11 @@ class RefusalsTest {
           "zone open z01",
           "zone recover z01 --accept-risk --declare-restored");
 
-  /** They ask no site, or only for what these sites cannot make up. */
+  /** They ask no site, or need real records. NoWithoutProofTest has the evidence's gaps. */
   private static final String OTHER_READING =
-      "completion,console,keys list,ledger check-backup,ledger check-database,scenario,simulate,verify";
+      "audit,completion,console,keys list,ledger check-backup,ledger check-database,"
+          + "lineage departures,lineage export,lineage show,lineage visits,lineage where,scenario,"
+          + "simulate,verify";
 
   /** They run processes, or change only files, storage or single replicas. */
   private static final String ELSEWHERE =
@@ -231,8 +233,10 @@ class RefusalsTest {
   void everyCommandIsListed() {
     assertThat(names(Main.withEveryCommand()))
         .allMatch(name ->
-            List.of(String.join(",", OTHER_READING, ELSEWHERE, OUT_OF_REACH).split(",")).contains(name)
-                || Stream.concat(CHANGING.stream(), UnknownAnswersTest.READING.stream()).anyMatch(it -> (it + " ").startsWith(name + " ")));
+            List.of(String.join(",", OTHER_READING, ELSEWHERE, OUT_OF_REACH).split(","))
+                    .contains(name)
+                || Stream.concat(CHANGING.stream(), UnknownAnswersTest.READING.stream())
+                    .anyMatch(it -> (it + " ").startsWith(name + " ")));
   }
 
   private static Stream<String> names(CommandLine outer) {

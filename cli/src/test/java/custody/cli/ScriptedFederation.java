@@ -14,6 +14,7 @@ import custody.api.SessionGrpc;
 import custody.api.Site;
 import custody.cli.e2e.Result;
 import custody.client.CustodyClient;
+import custody.keys.Rotation;
 import custody.keys.SiteKeys;
 import custody.loopback.Loopback;
 import custody.transport.Credentials;
@@ -95,7 +96,11 @@ public final class ScriptedFederation implements AutoCloseable {
         job.setEpoch(site.equals("z01") ? 1 : 0);
       }
       case GET_SINK -> reply.getGetSinkBuilder().setFederation(directory.federation());
-      case GET_ZONE -> reply.getGetZoneBuilder().setSite(Sites.site(directory, site));
+      case GET_ZONE ->
+          reply
+              .getGetZoneBuilder()
+              .setSite(Sites.site(directory, site))
+              .setRoster(Rotation.roster(home.resolve(site)).note());
       default -> {}
     }
     return reply.build();

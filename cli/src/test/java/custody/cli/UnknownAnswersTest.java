@@ -1,18 +1,17 @@
 package custody.cli;
 
-import custody.api.DrainInfo;
-import custody.cli.e2e.Result;
-import org.junit.jupiter.params.provider.FieldSource;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.DrainInfo;
 import custody.api.JobInfo;
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkJob;
+import custody.cli.e2e.Result;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a site did not say is never shown as "no", "none" or zero. */
@@ -27,7 +27,6 @@ class UnknownAnswersTest {
   /** {@link RefusalsTest} fails if a command is missing here. */
   static final List<String> READING =
       List.of(
-          "audit",
           "code list",
           "delivery answers",
           "delivery delayed",
@@ -40,14 +39,9 @@ class UnknownAnswersTest {
           "job query j",
           "job show j",
           "ledger in-doubt",
-          "lineage departures z01",
-          "lineage export j --out=-",
-          "lineage show j",
-          "lineage visits j",
-          "lineage where j --at=now",
           "payments",
           "payments j",
-          "policy show",
+          "policy show z01",
           "replica may-stop sink-1-of-2 1",
           "sender list",
           "standby show z01",
@@ -120,12 +114,13 @@ class UnknownAnswersTest {
     answer((_, _) -> {});
     ScriptedFederation.Script calm = sites.script;
     Result whole = sites.run(command);
-    System.out.println("WHOLE " + command + " " + whole.exitCode() + " " + whole.err().lines().findFirst());
+    assertThat(whole.exitCode()).as(whole.err()).isIn(Exit.OK, Exit.FAILED);
 
     for (String away : ScriptedFederation.SITES) {
       Reply.Builder refusal = Reply.newBuilder();
       refusal.getRefusalBuilder().setCode(Refusal.Code.DATA_LOSS).setMessage(away + " is away");
-      sites.script = (site, request) -> site.equals(away) ? refusal.build() : calm.answer(site, request);
+      sites.script =
+          (site, request) -> site.equals(away) ? refusal.build() : calm.answer(site, request);
 
       Result partial = sites.run(command);
 
@@ -195,6 +190,25 @@ class UnknownAnswersTest {
     sites.script = (site, request) -> site.equals("z02") ? null : sites.calmAnswer(site, request);
 
     sites.run("sender withdraw z01/gateway --zone=z01").exits(3).says("a grant in z02, which");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "job show j",
+        "job pause j",
+        "job retire j",
+        "job history j",
+        "move j --to=z02",
+        "payments j",
+        "lineage show j"
+      })
+  void aJobThatAnExcusedZoneMayHaveIsNotDenied(String command) {
+    haveTheSinkSay(job -> job.clearHead().addMayBeIn("z02"));
+    sites.run(command).exits(3).says("yet to hear from z02");
+
+    haveTheSinkSay(SinkJob.Builder::clearHead);
+    sites.run(command).exits(2);
   }
 
   @Test

@@ -144,7 +144,7 @@ public final class JobClient {
         () -> {
           SinkJob at = await(holders.lookUp(job));
           if (!at.hasHead()) {
-            throw Locator.unknown(job);
+            throw Locator.unknown(job, at);
           } else if (at.getStrandedBy().equals(at.getHead().getZone())) {
             throw CustodyException.refused(
                 Status.Code.FAILED_PRECONDITION,
@@ -260,7 +260,7 @@ public final class JobClient {
   private SinkJob unended() {
     SinkJob at = await(holders.lookUp(job));
     if (at.getReleased() || (at.getReservedBy().isEmpty() && !at.hasHead())) {
-      throw Locator.unknown(job);
+      throw Locator.unknown(job, at);
     } else if (!at.getStrandedBy().isEmpty()) {
       throw CustodyException.refused(
           Status.Code.FAILED_PRECONDITION, Locator.whyStranded(at.getStrandedBy()));

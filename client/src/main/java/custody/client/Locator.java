@@ -67,7 +67,16 @@ final class Locator {
       return locate(job, atSink);
     }
     var get = GetHeadsRequest.newBuilder().addJobs(job).setOnceShipped(true);
-    return locate(job, askSink(job, shard -> heads(shard, get, shortPatience()).get(job)));
+    AtSink shipped = askSink(job, shard -> heads(shard, get, shortPatience()).get(job));
+    if (shipped.job() == null
+        && known.getHeadUnshipped()
+        && known.getHead().getType() == RecordType.RETIRE) {
+      throw CustodyException.unanswered(
+          Status.Code.UNAVAILABLE,
+          "the end of the job \"%s\" is not in the off-site log yet: %s"
+              .formatted(job, shipped.problem()));
+    }
+    return locate(job, shipped);
   }
 
   static JobInfo withSinksPart(JobInfo job, SinkJob atSink) {
@@ -94,7 +103,7 @@ final class Locator {
           "the job \"%s\" was last in %s, which is declared lost: ask again once that write-off is final"
               .formatted(job, head.getZone()));
     } else if (!atSink.hasHead() && isOnlyReserved(job, atSink.getReservedBy())) {
-      throw unknown(job);
+      throw unknown(job, atSink);
     }
     return follow(job, atSink.hasHead() ? atSink.getHead().getZone() : atSink.getReservedBy());
   }
@@ -144,10 +153,10 @@ final class Locator {
     } catch (CustodyException e) {
       return new AtSink(null, e.getMessage());
     }
-    if (found == null
-        || found.getReleased()
-        || (found.getReservedBy().isEmpty() && !found.hasHead())) {
+    if (found == null) {
       throw unknown(job);
+    } else if (found.getReleased() || (found.getReservedBy().isEmpty() && !found.hasHead())) {
+      throw unknown(job, found);
     }
     if (!found.getStrandedBy().isEmpty()) {
       client.onWrittenOff(found.getStrandedBy());
@@ -307,6 +316,13 @@ final class Locator {
               .formatted(job, zone));
     }
     return client.zone(zone).job(job);
+  }
+
+  /** For a job of which the sink has no record. */
+  static CustodyException unknown(String job, SinkJob atSink) {
+    return atSink.getMayBeInCount() == 0
+        ? unknown(job)
+        : CustodyException.unanswered(Status.Code.UNAVAILABLE, SinkClient.doubtAbout(atSink));
   }
 
   static CustodyException unknown(String job) {

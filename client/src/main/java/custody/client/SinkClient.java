@@ -91,6 +91,14 @@ public final class SinkClient {
         });
   }
 
+  /** Why a job of which the sink has no record may exist all the same, or "". */
+  public static String doubtAbout(SinkJob job) {
+    return job.getMayBeInCount() == 0
+        ? ""
+        : "the sink was recovered and has yet to hear from %s, where the job \"%s\" may be: do not create it again, and see `custody status`"
+            .formatted(String.join(", ", job.getMayBeInList()), job.getJob());
+  }
+
   /** Every job in the federation, in order of id. */
   public Stream<SinkJob> heads() {
     return merge(ShardClient::heads, BY_ID);

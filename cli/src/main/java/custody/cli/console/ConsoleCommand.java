@@ -1,22 +1,22 @@
 package custody.cli.console;
 
 import static java.util.Objects.requireNonNull;
-import custody.lineage.Succession;
-import custody.client.audit.Lineage;
-import custody.client.CustodyException;
-import custody.cli.Text;
-import custody.api.JobInfo;
-import custody.api.GetJobRequest;
-import custody.api.Request;
-import java.util.stream.Stream;
-import com.google.common.collect.EvictingQueue;
+
 import com.google.common.base.Throwables;
+import com.google.common.collect.EvictingQueue;
+import custody.api.GetJobRequest;
+import custody.api.JobInfo;
+import custody.api.Request;
 import custody.cli.ConnectionOptions;
 import custody.cli.Exit;
 import custody.cli.Failure;
+import custody.cli.Text;
 import custody.cli.job.HistoryRows;
 import custody.client.CustodyClient;
+import custody.client.CustodyException;
 import custody.client.audit.Auditor;
+import custody.client.audit.Lineage;
+import custody.lineage.Succession;
 import custody.transport.FederationWatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,6 +24,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -92,7 +93,8 @@ public final class ConsoleCommand implements Callable<Integer> {
     var head = lineage.head();
     boolean isHeld =
         head != null && Succession.opensEpoch(head.getType()) && lineage.strandedBy().isEmpty();
-    return LineageView.of(lineage, isHeld ? trouble(client, requireNonNull(head).getZone(), lineage.job()) : "");
+    return LineageView.of(
+        lineage, isHeld ? trouble(client, requireNonNull(head).getZone(), lineage.job()) : "");
   }
 
   static String trouble(CustodyClient client, String zone, String job) {
@@ -101,7 +103,8 @@ public final class ConsoleCommand implements Callable<Integer> {
       JobInfo info = CustodyClient.await(client.call(zone, get, Overview.PATIENCE)).getGetJob();
       return switch (info.getStatus()) {
         case FAILED, LOST, WAITING, DISPUTED ->
-            "Its status in %s is %s. %s".formatted(zone, Text.words(info.getStatus()), info.getProblem());
+            "Its status in %s is %s. %s"
+                .formatted(zone, Text.words(info.getStatus()), info.getProblem());
         default -> info.getProblem();
       };
     } catch (CustodyException e) {

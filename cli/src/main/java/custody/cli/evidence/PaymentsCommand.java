@@ -5,7 +5,9 @@ import static custody.client.CustodyClient.await;
 import custody.api.Effect;
 import custody.api.Payment;
 import custody.api.PaymentIds;
+import custody.api.SinkJob;
 import custody.cli.ConnectionOptions;
+import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.Text;
@@ -60,8 +62,14 @@ public final class PaymentsCommand implements Runnable {
           shard -> sink.shard(shard).paymentsAfter(0),
           SinkClient.BY_TIME,
           each);
-    } else if (!job.isEmpty() && await(sink.heads(List.of(job))).getFirst().hasHead()) {
+      return;
+    }
+    SinkJob found =
+        job.isEmpty() ? SinkJob.getDefaultInstance() : await(sink.heads(List.of(job))).getFirst();
+    if (found.hasHead()) {
       sink.payments(job).forEach(each);
+    } else if (found.getMayBeInCount() > 0) {
+      throw new Failure(Exit.NO_ANSWER, SinkClient.doubtAbout(found));
     } else {
       throw Failure.badInput("the sink has no job \"%s\". Check the id", job);
     }

@@ -1,12 +1,12 @@
 package custody.cli.console;
 
-import custody.cli.e2e.Cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.JobHistoryRequest.Part;
 import custody.api.JobInfo;
 import custody.api.Reply;
 import custody.cli.ScriptedFederation;
+import custody.cli.e2e.Cluster;
 import custody.client.CustodyClient;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,12 +46,15 @@ class ConsoleCommandTest {
 
   @Test
   void aLongHistoryKeepsItsNewestRows() {
-    assertThat(ConsoleCommand.history(client, "till")).last().matches(it -> it.id().equals("T-2-1"));
+    assertThat(ConsoleCommand.history(client, "till"))
+        .last()
+        .matches(it -> it.id().equals("T-2-1"));
   }
 
   @Test
   void aFailedJobIsCalledFailed() {
     Cluster.eventually(() ->
-        assertThat(ConsoleCommand.trouble(client, "z01", "till")).contains("failed", "step 3 threw"));
+        assertThat(ConsoleCommand.trouble(client, "z01", "till"))
+            .contains("failed", "step 3 threw"));
   }
 }

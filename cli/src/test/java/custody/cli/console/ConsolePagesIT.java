@@ -108,7 +108,8 @@ class ConsolePagesIT {
     open("");
     BROWSER.awaitText(".sites [data-key=z02] .bad", "absent");
     BROWSER.awaitText(".takeovers", "z02 is absent at sink, by order of sink/operator/ops");
-    BROWSER.awaitText(".takeovers", "Standby z01 healthy holds 1,800 jobs in all, and has started 1,000");
+    BROWSER.awaitText(
+        ".takeovers", "Standby z01 healthy holds 1,800 jobs in all, and has started 1,000");
     assertThat(text(".takeovers")).doesNotContain("z03");
     BROWSER.awaitText(".sites [data-key=z01] [data-name=Protected]", "950");
     screenshots("absent-zone");
@@ -263,7 +264,17 @@ class ConsolePagesIT {
     lineages.put(
         "loan-7",
         new LineageView(
-            "loan-7", status, problem, "", "", "", List.of(), NOW_MS, "loan", "", List.of(records)));
+            "loan-7",
+            status,
+            problem,
+            "",
+            "",
+            "",
+            List.of(),
+            NOW_MS,
+            "loan",
+            "",
+            List.of(records)));
     open("&job=loan-7");
   }
 
@@ -278,7 +289,17 @@ class ConsolePagesIT {
     lineages.put(
         "till",
         new LineageView(
-            "till", Status.VERIFIED, "", "", "", "It has failed", List.of(), NOW_MS, "", "", List.of(create)));
+            "till",
+            Status.VERIFIED,
+            "",
+            "",
+            "",
+            "It has failed",
+            List.of(),
+            NOW_MS,
+            "",
+            "",
+            List.of(create)));
 
     open("&job=till");
 

@@ -6,10 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonObject;
+import com.google.protobuf.util.JsonFormat;
 import custody.api.SinkJob;
+import custody.api.Site;
 import custody.cli.Sites;
 import custody.drill.Node;
+import custody.keys.Rotation;
+import custody.keys.SiteKeys;
 import custody.lineage.Descriptions;
+import custody.transport.FederationFile;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -119,7 +125,26 @@ class WriteOffIT {
       cluster.ok("lineage", "show", "held").says("stranded by the write-off of z02");
       cluster.ok("audit", "--federation", old).says("z02 is written off", "has stranded 1 job,");
       assertThat(cluster.ok("job", "list").out()).contains("gone").doesNotContain("held");
+      revokeTheLostZonesKeys(cluster);
     }
+  }
+
+  private static void revokeTheLostZonesKeys(Cluster cluster) throws IOException {
+    Path auditors =
+        Files.copy(cluster.home().resolve("federation.json"), cluster.file("auditor.json"));
+    Path keys = cluster.home().resolve("z02");
+    Site revoking =
+        FederationFile.readSite(keys.resolve(SiteKeys.SITE)).toBuilder()
+            .addAllRevokedKeys(Rotation.installedRoster(keys).keys())
+            .build();
+    Files.writeString(keys.resolve(SiteKeys.SITE), JsonFormat.printer().print(revoking));
+    cluster.ok("keys", "sign", "z02");
+    cluster.ok("federation", "announce", "z02");
+    cluster.ok("verify", "gone.jsonl", "--federation", auditors);
+
+    cluster.ok("federation", "refresh", "--federation", auditors).says("z02 has given up");
+
+    cluster.run("verify", "gone.jsonl", "--federation", auditors).exits(1).says("revoked");
   }
 
   @Test

@@ -13,6 +13,7 @@ import custody.api.RecordType;
 import custody.api.SinkJob;
 import custody.api.WantedRecord;
 import custody.client.Polling;
+import custody.client.SinkClient;
 import custody.client.audit.Lineage.Status;
 import custody.client.audit.ZoneRecords.Scope;
 import custody.lineage.CertifiedRecord;
@@ -272,6 +273,9 @@ final class LineageFetcher {
         row.getReservedBy().isEmpty() || row.getReleased()
             ? inquiry.whyUnreachable(inquiry.shards().siteOf(job))
             : row.getReservedBy() + " has begun to create the job, and has yet to tell the sink";
+    if (why == null && row.getMayBeInCount() > 0) {
+      why = SinkClient.doubtAbout(row);
+    }
     if (why != null) {
       String problem = "the head is missing because " + why;
       return new Lineage(job, Status.INCOMPLETE, problem, null, List.of(), "");

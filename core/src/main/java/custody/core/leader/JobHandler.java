@@ -5,6 +5,7 @@ import custody.api.Caller;
 import custody.api.CreateJobReply;
 import custody.api.CreateJobRequest;
 import custody.api.CustodyRecord;
+import custody.api.Head;
 import custody.api.JobInfo;
 import custody.api.Limits;
 import custody.api.RecordType;
@@ -262,7 +263,12 @@ final class JobHandler {
   private CreateJobReply.Builder repeated(CreateJob command, ReservationRequests.Owner owner) {
     Episode creation = term.state().ending(command.getJob(), 0);
     if (creation == null) {
-      return ownedBy(owner);
+      // A zone that was rebuilt has lost its Creates.
+      Head head = term.jobs().get(command.getJob()).getHead();
+      return ownedBy(owner)
+          .setUncompared(
+              head.getKind().equals(command.getKind())
+                  && head.getLabels().equals(command.getLabels()));
     }
     CustodyRecord create = term.state().archive().record(creation.getRecords(0));
     // A Create of 0.2.0 has no salt.

@@ -41,6 +41,7 @@ final class SenderLookUps {
             .setJob(job.getJob())
             .setReservedBy(job.getReservedBy())
             .setReleased(job.getReleased())
+            .addAllMayBeIn(job.getMayBeInList())
             .setStrandedBy(job.getStrandedBy());
     Head head = job.getHead();
     return job.hasHead()

@@ -588,6 +588,9 @@ public final class SinkLeader implements Leader {
     if (request.getGetHeads().getOnceShipped() && recovery.awaitsMore()) {
       reply.getGetHeadsBuilder().setAwaitsRecords(true);
     }
+    if (reply.hasGetHeads()) {
+      recovery.markUnknown(reply.getGetHeadsBuilder());
+    }
     if (reply.hasGetSink()) {
       reply
           .getGetSinkBuilder()

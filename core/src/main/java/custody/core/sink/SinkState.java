@@ -233,8 +233,9 @@ public final class SinkState {
 
   private void learn(Site site) {
     Site before = trust.site(site.getName());
-    trust.learn(site);
-    if (!Objects.equals(before, trust.site(site.getName()))) {
+    trust.learn(site, format());
+    boolean isOfALostZone = trust.isWrittenOff(site.getName()) && !site.getWrittenOff();
+    if (!Objects.equals(before, trust.site(site.getName())) || isOfALostZone) {
       ledger.onChanged(site.getWrittenOff() ? Kind.WRITTEN_OFF : Kind.DESCRIPTION, site.getName());
     }
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import custody.api.AcceptClocksRequest;
 import custody.api.Caller;
+import custody.api.GetHeadsRequest;
 import custody.api.Head;
 import custody.api.KnownStep;
 import custody.api.ListInDoubtRequest;
@@ -28,6 +29,7 @@ import custody.api.WriteOffRequest;
 import custody.api.WriteRequest;
 import custody.api.Written;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.AfterEach;
@@ -790,6 +792,27 @@ final class RecoveredSinkTest extends Script {
     z2.operator.recover();
 
     until(() -> !z2.view().isRestored());
+  }
+
+  @Test
+  void aJobThatTheSinkLacksMayBeInAnExcusedZoneUntilThatReturns() {
+    var get = Request.newBuilder().setGetHeads(GetHeadsRequest.newBuilder().addJobs("lost"));
+    var auditor = new Caller(SINK, Caller.Role.AUDITOR, "ada");
+    Supplier<SinkJob> asked =
+        () -> new Call(world, sink, auditor, get.build()).await().getGetHeads().getJobs(0);
+    network.cut("z2", SINK);
+    network.cut("z2", "z1");
+    network.cut("z2", "z3");
+    replaceTheSink();
+    seconds(2);
+    recovery.excuse("z2");
+    assertPaysIn(z1);
+    assertThat(asked.get().getMayBeInList()).containsExactly("z2");
+
+    network.heal();
+    seconds(20);
+
+    assertThat(asked.get().getMayBeInList()).isEmpty();
   }
 
   @Test

@@ -292,6 +292,21 @@ class RecoveredZoneTest extends Script {
   }
 
   @Test
+  void itSaysThatItCannotCompareTheRepeatOfACreateThatItHasForgotten() {
+    SimulatedSite.Backup backup = z1.backUp();
+    Call create = z1.operator.create("later", "eu");
+    create.await();
+    assertThat(z1.operator.move("later", "z2").outcome()).isEqualTo(Outcome.DONE);
+    restore(z1, backup);
+    recover(z1);
+    seconds(61);
+    assertThat(z2.operator.move("later", "z1").outcome()).isEqualTo(Outcome.DONE);
+
+    assertThat(create.again().await().getCreateJob().getUncompared()).isTrue();
+    assertThat(z1.operator.create("later", "us").await().getCreateJob().getUncompared()).isFalse();
+  }
+
+  @Test
   void aJobKeepsAPauseThatTheZoneHasForgotten() {
     SimulatedSite.Backup backup = z1.backUp();
     z1.operator.live().setPaused(JOB, true).await();

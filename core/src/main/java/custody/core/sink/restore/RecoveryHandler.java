@@ -1,6 +1,7 @@
 package custody.core.sink.restore;
 
 import custody.api.Caller;
+import custody.api.HeadsReply;
 import custody.api.KnownStep;
 import custody.api.Limits;
 import custody.api.Payment;
@@ -11,6 +12,7 @@ import custody.api.Reply;
 import custody.api.ReportStepsReply;
 import custody.api.ReportStepsRequest;
 import custody.api.Request;
+import custody.api.SinkJob;
 import custody.core.Answer;
 import custody.core.Host;
 import custody.core.Inputs;
@@ -218,10 +220,27 @@ public final class RecoveryHandler {
 
   /** Whether any zone that is not declared lost {@linkplain #awaitsMoreOf may bring more}. */
   public boolean awaitsMore() {
+    return !zonesWithMore().isEmpty();
+  }
+
+  /** A job that the shard lacks may have been created after the off-site log's end. */
+  public void markUnknown(HeadsReply.Builder heads) {
+    if (heads.getJobsList().stream().allMatch(SinkJob::hasHead)) {
+      return;
+    }
+    List<String> zones = zonesWithMore();
+    heads.getJobsBuilderList().stream()
+        .filter(job -> !job.hasHead())
+        .forEach(job -> job.addAllMayBeIn(zones));
+  }
+
+  private List<String> zonesWithMore() {
     RecoveryInfo info = recovery.describe();
     return info.getZonesList().stream()
-        .filter(part -> !state.ledger().lostZones().contains(part.getZone()))
-        .anyMatch(part -> isAwaited(part, info));
+        .filter(
+            part -> !state.ledger().lostZones().contains(part.getZone()) && isAwaited(part, info))
+        .map(RecoveringZone::getZone)
+        .toList();
   }
 
   /** Whether the zone, even an excused one, may yet bring something that the shard can take. */
