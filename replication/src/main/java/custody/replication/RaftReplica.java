@@ -71,6 +71,7 @@ final class RaftReplica<E> implements Replica {
   private final Set<String> heard = ConcurrentHashMap.newKeySet();
   private volatile View view;
   private volatile List<Member> stragglers = List.of();
+  private volatile Set<Member> unheard = Set.of();
   private volatile Capacity capacity;
   private volatile double slowdown = 1;
   private volatile double lastingSlowdown = 1;
@@ -277,6 +278,7 @@ final class RaftReplica<E> implements Replica {
           applier.appliedIndex(),
           "a restart, since " + reason,
           List.of(),
+          List.of(),
           List.of());
     }
     return new Status(
@@ -287,7 +289,8 @@ final class RaftReplica<E> implements Replica {
         applier.appliedIndex(),
         now.waitingFor(),
         now.newest().getSuspendedList().stream().map(Member::getNumber).toList(),
-        stragglers.stream().map(Member::getNumber).toList());
+        stragglers.stream().map(Member::getNumber).toList(),
+        unheard.stream().map(Member::getNumber).sorted().toList());
   }
 
   @Override
@@ -346,7 +349,8 @@ final class RaftReplica<E> implements Replica {
     double shareBefore = cpuWaitShare;
     cpuWaitShare = shareBefore + (late.waiting() - shareBefore) / CPU_WAIT_TICKS;
     compactor.tick(view.voters());
-    copier.tick(mesh.silent(graceTicks));
+    unheard = mesh.silent(graceTicks);
+    copier.tick(unheard);
     scrubber.tick();
     if (applier.leadingTerm() != 0) {
       threads.loop().execute(machine::onTick);

@@ -18,7 +18,9 @@ public interface Replica extends AutoCloseable {
    * @param leaderNumber its number, or 0. A newcomer may have the address that it once had
    * @param waitingFor what keeps it from voting, signing and serving, or empty if nothing does
    * @param suspended the numbers of the members that its newest membership suspends
-   * @param stragglers if it leads, those of the voters that have yet to catch up
+   * @param stragglers those of the voters that have yet to catch up. A follower knows only of
+   *     itself
+   * @param unheard those of the members that have not answered it for seconds
    */
   record Status(
       boolean leading,
@@ -28,7 +30,8 @@ public interface Replica extends AutoCloseable {
       long appliedIndex,
       String waitingFor,
       List<Integer> suspended,
-      List<Integer> stragglers) {}
+      List<Integer> stragglers,
+      List<Integer> unheard) {}
 
   /** The service that the other replicas call. The host must let in only its own site. */
   ServerServiceDefinition service();

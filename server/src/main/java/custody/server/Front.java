@@ -99,6 +99,7 @@ final class Front implements Backend {
         .setAppliedIndex(status.appliedIndex())
         .addAllSuspended(status.suspended())
         .addAllStragglers(status.stragglers())
+        .addAllUnheard(status.unheard())
         .setUnnoted(stateMachine.machine().isUnnoted())
         .setWarming(!warm.isDone())
         .setTimeMs(System.currentTimeMillis())

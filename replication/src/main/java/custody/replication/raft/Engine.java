@@ -163,6 +163,7 @@ final class Engine {
       answering = message.getAppend().toBuilder().clearRecords().build();
       checkAgreement(message.getTerm(), message.getAppend());
       node.silences.onTold(message.getAppend());
+      node.isStraggling = message.getAppend().getStraggling();
     }
     if (elections.shouldAskAgain(message)) {
       var preVote = Canvass.newBuilder().setTrial(true).setLast(node.log.last());
@@ -302,6 +303,7 @@ final class Engine {
     append.setTermStart(requireNonNull(leadership).termStart);
     append.setCommittedIfStored(leadership.committedIfStoredBy(to));
     append.setSpareThrough(leadership.spareThrough());
+    append.setStraggling(leadership.isOverdue(to));
     if (append.getCompacted()) {
       // The library's commit index can be behind the rows, whose terms the follower must inherit.
       append.addAllTermEnds(node.past.termEnds()).setCommitted(node.committed());

@@ -133,7 +133,11 @@ final class Leadership {
 
   /** The voters that lack the term's first entry, or one that was committed a second or two ago. */
   List<Member> stragglers() {
-    return otherVoters().filter(voter -> stored(voter) < Math.max(termStart, overdue)).toList();
+    return otherVoters().filter(voter -> stored(voter) < termStart || isOverdue(voter)).toList();
+  }
+
+  boolean isOverdue(Member member) {
+    return stored(member) < overdue;
   }
 
   Capacity capacity() {

@@ -27,6 +27,10 @@ final class Node {
   final RaftHost host;
   final ReplicaHealth replicaHealth = new ReplicaHealth();
   final Silences silences = new Silences();
+
+  /** As its leader last told it. */
+  boolean isStraggling;
+
   final Recall recall = new Recall(this);
   final TermTags tags;
   final Past past;

@@ -105,10 +105,16 @@ public final class Raft {
     return node.membership();
   }
 
-  /** If it leads, the voters that would first have to catch up to make a majority with it. */
+  /**
+   * If it leads, the voters that would first have to catch up to make a majority with it. Otherwise
+   * itself, if its leader says that it is one.
+   */
   public List<Member> stragglers() {
     Leadership leadership = leadership();
-    return leadership == null ? List.of() : leadership.stragglers();
+    if (leadership != null) {
+      return leadership.stragglers();
+    }
+    return node.isStraggling ? List.of(node.self) : List.of();
   }
 
   /** If it leads, that of the poorest replica in the best majority. Otherwise its own. */

@@ -408,6 +408,17 @@ class StandingTest {
   }
 
   @Test
+  void aFollowerHearsFromItsLeaderThatItIsBehind() {
+    leaveCBehind();
+    world.pass(LONG);
+    assertThat(world.run(c.number).raft.stragglers()).containsExactly(c.self);
+    assertThat(b.raft.stragglers()).isEmpty();
+
+    world.copiesFinish = true;
+    world.await("it has caught up", () -> world.run(c.number).raft.stragglers().isEmpty());
+  }
+
+  @Test
   void theLeaderNamesAVoterUntilItHasCaughtUp() {
     assertThat(a.raft.stragglers()).isEmpty();
     leaveCBehind();

@@ -50,8 +50,32 @@ public final class ReplicaProblems {
         .forEach(replica -> checkServes(site, replica, problems));
     if (problems.isEmpty()) {
       KeyProblems.checkSignsWithout(number, site, problems);
+      checkElectsWithout(number, site, problems);
     }
     return problems;
+  }
+
+  /** Followers that each reach the leader may not reach each other. */
+  private static void checkElectsWithout(int number, SiteReport site, List<Problem> problems) {
+    List<ReplicaInfo> rest =
+        site.answers().stream().filter(it -> it.getNumber() != number).toList();
+    int all = site.replicas().size();
+    if (rest.stream()
+        .noneMatch(one -> rest.stream().filter(it -> areInTouch(one, it)).count() > all / 2)) {
+      problems.add(
+          NO_SPARE.saying(
+              "no other replica is in touch with enough of the rest to lead. Check the links between them"));
+    }
+  }
+
+  private static boolean areInTouch(ReplicaInfo one, ReplicaInfo other) {
+    return !one.getUnheardList().contains(other.getNumber())
+        && !other.getUnheardList().contains(one.getNumber());
+  }
+
+  /** Whether the site would have to wait for it, by the word of its leader or of itself. */
+  public static boolean isCatchingUp(ReplicaInfo replica, ReplicaInfo judge) {
+    return judge.getStragglersList().contains(replica.getNumber()) || replica.getUnnoted();
   }
 
   private static boolean checkServes(
@@ -84,8 +108,7 @@ public final class ReplicaProblems {
           REPLICA_WAITING.saying(
               "replica %d runs, but %s. Check its links to the others",
               number, suspended ? "is suspended for its silence" : "hears no leader"));
-    } else if (leaders.stream()
-        .anyMatch(it -> it.getStragglersList().contains(number) || info.getUnnoted())) {
+    } else if (leaders.stream().anyMatch(leader -> isCatchingUp(info, leader))) {
       problems.add(
           REPLICA_WAITING.saying(
               "replica %d has yet to catch up with its leader. If that lasts, check its disk and its links",

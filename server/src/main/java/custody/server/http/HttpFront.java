@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import custody.api.Caller;
 import custody.api.ReplicaInfo;
+import custody.server.health.ReplicaProblems;
 import custody.transport.Addresses;
 import custody.transport.Credentials;
 import custody.transport.Denials;
@@ -53,11 +54,12 @@ public final class HttpFront implements HttpListener.Handler {
     }
   }
 
-  /** Whether it leads or follows a leader, so that another replica may be restarted. */
+  /** Whether it leads or keeps up with a leader, so that another replica may be restarted. */
   public static boolean isReady(ReplicaInfo replica) {
     boolean follows =
         replica.getRole() == ReplicaInfo.Role.FOLLOWER && !replica.getLeader().isEmpty();
-    return (follows || replica.getRole() == ReplicaInfo.Role.LEADER) && !replica.getUnnoted();
+    return (follows || replica.getRole() == ReplicaInfo.Role.LEADER)
+        && !ReplicaProblems.isCatchingUp(replica, /* judge= */ replica);
   }
 
   @Override

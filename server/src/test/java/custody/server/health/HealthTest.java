@@ -82,6 +82,22 @@ class HealthTest {
   }
 
   @Test
+  void aFollowerThatHearsThatItIsBehindIsNotReady() {
+    replica(2).setLeader("a:1").addStragglers(2);
+
+    assertThat(HttpFront.isReady(replica(2).build())).isFalse();
+  }
+
+  @Test
+  void noReplicaMayStopIfThoseThatRemainCannotReachEachOther() {
+    replica(2).addUnheard(3);
+
+    assertThat(obstaclesToStopping(1)).singleElement().asString().contains("in touch with enough");
+    assertThat(obstaclesToStopping(2)).isEmpty();
+    assertThat(obstaclesToStopping(3)).isEmpty();
+  }
+
+  @Test
   void aFollowerWhoseStartIsNotLoggedIsNeitherReadyNorASpare() {
     replica(2).setLeader("a:1");
     assertThat(HttpFront.isReady(replica(2).build())).isTrue();
