@@ -56,9 +56,9 @@ The review expected about 350 lines to go. Only 113 did, since a drain of any si
 ## What it costs
 
 - Up to eight jobs stop on a broken worker, or one if another zone is sound. Rehearsals stopped none. They pay again when the worker is mended, or after `drain undo`.
-- A drain that leaves no job exits with 0, even if a canary has stopped, since the sender cannot tell a failed step from a slow one. It waits up to 2 s for its last canary, and lists those in doubt.
+- The sender cannot tell a failed step from a slow one. So the command waits 20 s for a canary in doubt, and [then exits with 1](bugs/election-hides-stopped-canaries.md).
 - A drain to a zone that has never run the kind begins one move and one step later. The jobs pay meanwhile.
-- A worker that has paid and then breaks is never closed by rule 4. So it gets eight more canaries from each new drain, and each new leader of the sender. An eviction [keeps its count when it starts again](bugs/eviction-stops-its-jobs-eight-at-a-time.md).
+- A worker that has paid and then breaks is never closed by rule 4. So it gets eight more canaries from each new drain. An eviction [keeps its count when it starts again](bugs/eviction-stops-its-jobs-eight-at-a-time.md).
 - One failed live job no longer keeps the others away. It takes eight.
 
 ## Wrong guesses

@@ -134,7 +134,10 @@ public enum Feature {
   BARE_ABSENCES(8),
 
   /** A sender keeps a state for the receiver's standby even if it names no standby itself. */
-  KEPT_FOR_RECEIVERS(8);
+  KEPT_FOR_RECEIVERS(8),
+
+  /** A zone logs its drains' canaries, so that an election hides none. */
+  LOGGED_CANARIES(8);
 
   private final int format;
 

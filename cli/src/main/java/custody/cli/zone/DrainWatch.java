@@ -17,6 +17,7 @@ import custody.client.Polling;
 import custody.client.ZoneClient;
 import custody.core.zone.Drains;
 import custody.core.zone.Governance;
+import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,22 +28,42 @@ import java.util.function.Supplier;
 public record DrainWatch(String zone, ZoneClient source, Output output) {
   private static final int LEFT_JOBS_SHOWN = 20;
 
+  /**
+   * A step that is only slow, as on a worker that has just started, should not fail the command.
+   */
+  private static final Duration CANARIES_PATIENCE = Duration.ofSeconds(20);
+
   record Ending(DrainInfo drain, List<LeftJob> leftJobs) {
     boolean isComplete() {
-      return drain.getState() == DrainInfo.State.FINISHED && drain.getLeft() == 0;
+      return hasMovedAll(drain) && drain.getCanariesInDoubtCount() == 0;
     }
   }
 
-  /** Shows progress until the drain ends. Returns the exit code: OK only if it left nothing. */
+  private static boolean hasMovedAll(DrainInfo drain) {
+    return drain.getState() == DrainInfo.State.FINISHED && drain.getLeft() == 0;
+  }
+
+  /**
+   * Shows progress until the drain ends. Its exit code is OK only if no job is left or in doubt.
+   */
   public int follow(DrainInfo start) {
-    Ending ending = awaitEnding(() -> awaitEnd(start), () -> leftJobs(start));
+    Ending ending = awaitEnding(() -> awaitCanaries(awaitEnd(start)), () -> leftJobs(start));
     output.show(ending, () -> print(ending));
     return ending.isComplete() ? Exit.OK : Exit.FAILED;
   }
 
   /** For a drain that has ended, and cannot start again. */
   Ending ending(DrainInfo ended) {
-    return new Ending(ended, leftJobs(ended));
+    return new Ending(awaitCanaries(ended), leftJobs(ended));
+  }
+
+  private DrainInfo awaitCanaries(DrainInfo ended) {
+    return hasMovedAll(ended) && ended.getCanariesInDoubtCount() > 0
+        ? Polling.until(
+            () -> await(source.drain(ended.getPlan().getId())),
+            drain -> drain.getCanariesInDoubtCount() == 0,
+            CANARIES_PATIENCE)
+        : ended;
   }
 
   private List<LeftJob> leftJobs(DrainInfo drain) {

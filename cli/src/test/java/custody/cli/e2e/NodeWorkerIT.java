@@ -91,7 +91,8 @@ class NodeWorkerIT {
       eventually(() -> cluster.ok("drain", "z01", "--to=z02", "--dry-run").says("13  to z02"));
 
       cluster
-          .ok("drain", "z01", "--to=z02", "--label=set=bad")
+          .run("drain", "z01", "--to=z02", "--label=set=bad")
+          .exits(1)
           .says("MAY HAVE STOPPED", "node-canary");
       cluster.ok("drain", "z01", "--to=z02", "--label=set=sound").says("12 of 12");
 

@@ -84,6 +84,9 @@ final class RunningJob {
 
   boolean hasPaid;
 
+  /** Whether it is live, and has computed a step before its time to prove its kind. */
+  boolean hasSteppedEarly;
+
   /** The most time that one of its steps has been seen to take here. */
   long longestStepMs;
 

@@ -101,18 +101,13 @@ final class RunningJobs {
   /** Adds what the zone ranks this worker by. */
   Inventory.Builder describeKinds(Inventory.Builder inventory, long nowMs) {
     listedToProve.clear();
-    kinds.stream().filter(this::isToProve).forEach(listedToProve::add);
+    kinds.stream().filter(failingKinds::isUnproven).forEach(listedToProve::add);
     listedToProve.forEach(kind -> inventory.putUnprovenKinds(kind, rehearsals.countEnded(kind)));
     return inventory
         .addAllFailingKinds(failingKinds.list(nowMs, runs.values()))
         .addAllKindsToProve(listedToProve)
         .addAllThreadlessKinds(stalls.threadlessKinds(nowMs))
         .addAllStalledJobs(stalls.nextJobs());
-  }
-
-  /** A live job cannot step before it is due, so its kind cannot be proved on demand. */
-  private boolean isToProve(String kind) {
-    return failingKinds.isUnproven(kind) && !versionsOf(kind).hasLive();
   }
 
   /** A drain may be waiting for this news. */
@@ -215,7 +210,20 @@ final class RunningJobs {
 
   /** A kind that has yet to be proved does not wait. The sink pays nothing early. */
   void onVersionsKnown(RunningJob run, long dueInMs, long nowMs) {
-    goOn(run, isToProve(run.kind) ? 0 : firstWaitMs(dueInMs), nowMs);
+    goOn(run, failingKinds.isUnproven(run.kind) ? 0 : firstWaitMs(dueInMs), nowMs);
+  }
+
+  /**
+   * Nor does a live job wait for its first input to fall due. That step is a guess, so it can prove
+   * the kind, and cannot fail the job.
+   */
+  void onOtherInput(RunningJob run, boolean hasStepped, long waitMs, long nowMs) {
+    if (hasStepped) {
+      onSucceeded(run.kind); // A paused job's step gets no better answer.
+    }
+    boolean stepsEarly = waitMs > 0 && !run.hasSteppedEarly && failingKinds.isUnproven(run.kind);
+    run.hasSteppedEarly |= stepsEarly;
+    goOn(run, stepsEarly ? 0 : waitMs, nowMs);
   }
 
   private static long firstWaitMs(long dueInMs) {

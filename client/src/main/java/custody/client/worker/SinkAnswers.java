@@ -58,7 +58,7 @@ final class SinkAnswers {
         if (write.getAsksVersions()) {
           onVersions(run, written, nowMs);
         } else {
-          runs.goOn(run, written.getWaitMs(), nowMs);
+          runs.onOtherInput(run, stepped.task().takesOfferedInput(), written.getWaitMs(), nowMs);
         }
       }
       case PAID, REPEATED -> {

@@ -101,6 +101,7 @@ final class DrainDestinations {
       if (isSuspect(move.job(), to) && mayGo(move.job(), to) && isDue.test(to)) {
         // Once its state had gone ahead, it would be judged unfit to follow.
         move.allowAhead(false);
+        move.setReplayed(canaries.isNextReplayed(to, move.job().kind()));
         if (spread.offer(move, jobsLeft, to::equals)) {
           canaries.onSent(to, move);
           return true;

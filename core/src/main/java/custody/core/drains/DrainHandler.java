@@ -1,5 +1,7 @@
 package custody.core.drains;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import custody.api.Caller;
@@ -25,6 +27,7 @@ import custody.core.zone.Governance;
 import custody.core.zone.ZoneJob;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -70,6 +73,10 @@ public final class DrainHandler {
     this.evictor = evictor;
     this.hasEndedDispute = hasEndedDispute;
     this.feed = new DrainFeed(term, queries);
+    for (DrainRow drain : term.state().drains().recent()) {
+      String id = drain.getInfo().getPlan().getId();
+      canaries.put(id, new Canaries(term, moves, id));
+    }
   }
 
   public void start(Caller caller, DrainPlan plan, Answer answer) {
@@ -279,9 +286,11 @@ public final class DrainHandler {
     feed.tick();
     startDrains();
     active.values().forEach(Drain::tick);
-    canaries
-        .entrySet()
-        .removeIf(it -> !active.containsKey(it.getKey()) && it.getValue().inDoubt().isEmpty());
+    for (String id : List.copyOf(canaries.keySet())) {
+      if (!active.containsKey(id) && requireNonNull(canaries.get(id)).inDoubt().isEmpty()) {
+        canaries.remove(id).forgetAll();
+      }
+    }
     if (!isNotingEmptied && term.state().hasOutdatedEmptied()) {
       isNotingEmptied = true;
       term.proposals()
@@ -296,7 +305,7 @@ public final class DrainHandler {
     for (DrainRow drain : term.state().drains().recent()) {
       String id = drain.getInfo().getPlan().getId();
       if (!Drains.hasEnded(drain.getInfo()) && !active.containsKey(id)) {
-        Canaries sent = canaries.computeIfAbsent(id, _ -> new Canaries(term));
+        Canaries sent = canaries.computeIfAbsent(id, _ -> new Canaries(term, moves, id));
         active.put(id, new Drain(term, moves, feed, sent, drain, hasEndedDispute));
       }
     }

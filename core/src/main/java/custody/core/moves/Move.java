@@ -103,6 +103,9 @@ public final class Move {
   /** T12: it is sealed with the stored state that its destination has, and not the latest. */
   boolean usesCopy;
 
+  /** It is sealed with its stored state, so that its next worker replays the steps since. */
+  boolean isReplayed;
+
   /** The destination lacks its copy, or the state that was sent ahead. */
   boolean needsState;
 
@@ -151,6 +154,15 @@ public final class Move {
   public void useCopy() {
     usesCopy = true;
     leaveStateOut();
+  }
+
+  /** Call it before the move is in a run. */
+  public void setReplayed(boolean replayed) {
+    isReplayed = replayed;
+  }
+
+  boolean keepsStoredState() {
+    return usesCopy || isReplayed;
   }
 
   void leaveStateOut() {

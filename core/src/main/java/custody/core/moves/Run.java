@@ -169,7 +169,7 @@ public final class Run {
   private static Stop.Builder stopOf(Move move, int dueWithinMs) {
     return Stop.newBuilder()
         .setUnlessDueWithinMs(move.mayBeDeclined ? dueWithinMs : 0)
-        .setWithoutState(move.usesCopy)
+        .setWithoutState(move.keepsStoredState())
         .setKnownStep(move.ahead == null ? 0 : move.ahead.step());
   }
 
@@ -213,7 +213,7 @@ public final class Run {
   /** Returns the size of the state that it logs. */
   private int addTo(SealJobs.Builder command, Move move, Checkpoint handed, boolean mayLeaveOut) {
     // A job that starts from its copy needs the sink's last step, so it must not start early (R5).
-    Checkpoint checkpoint = move.usesCopy ? Checkpoint.getDefaultInstance() : handed;
+    Checkpoint checkpoint = move.keepsStoredState() ? Checkpoint.getDefaultInstance() : handed;
     checkpoint = move.ahead == null ? checkpoint : move.ahead.toSeal(checkpoint);
     int stateBytes = checkpoint.getState().size();
     // The windows go by a move's expected size, so they do not bound states that have grown much.

@@ -16,6 +16,7 @@ import custody.api.UpdateDrainRequest;
 import custody.core.Key;
 import custody.core.Refused;
 import custody.core.Store;
+import custody.core.log.DrainCanaries;
 import custody.core.log.LeaveBehind;
 import custody.core.rows.CountedMoves;
 import custody.core.rows.DrainRow;
@@ -242,6 +243,20 @@ public final class Drains {
         row.toBuilder().setIdleMs(command.getIdleMs()).build(),
         command.getLast() ? drain.setState(State.FINISHED).setEndedMs(timeMs) : drain);
     forgetOldest();
+  }
+
+  public List<DrainCanaries.Canary> canariesOf(String id) {
+    DrainCanaries row = store.get(Key.of(Keys.CANARIES, id), DrainCanaries.parser());
+    return row == null ? List.of() : row.getCanariesList();
+  }
+
+  void note(DrainCanaries canaries) {
+    ByteString key = Key.of(Keys.CANARIES, canaries.getDrain());
+    if (canaries.getCanariesCount() == 0) {
+      store.delete(key);
+    } else {
+      store.put(key, canaries);
+    }
   }
 
   void restartEviction(String id, Policy policy, long horizon) {

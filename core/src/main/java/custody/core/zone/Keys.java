@@ -75,6 +75,9 @@ final class Keys {
 
   static final char LEFT_JOBS = 'e';
 
+  /** By drain: DrainCanaries. */
+  static final char CANARIES = 'C';
+
   /** By drain and number: CountedMoves. */
   static final char COUNTED_MOVES = 'k';
 

@@ -292,6 +292,7 @@ public final class ZoneState {
       case NOTE_EMPTIED -> readvertise().setEmptied(isEmptied());
       case UPDATE_DRAIN -> drains.update(command.getUpdateDrain(), entry.timeMs());
       case LEAVE_BEHIND -> drains.leaveBehind(command.getLeaveBehind(), entry.timeMs());
+      case NOTE_CANARIES -> drains.note(command.getNoteCanaries());
       case REOPEN -> governance.reopen();
       case CLOSE -> readvertise().setClosed(true);
       case SET_SENDER -> senders().apply(command.getSetSender());

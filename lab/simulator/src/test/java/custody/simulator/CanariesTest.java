@@ -99,6 +99,31 @@ final class CanariesTest extends Script {
     mendWorkerOfZ2();
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, 5", "20, 8"})
+  void anElectionHidesNoCanaryAndAddsNone(int jobs, int canaries) {
+    createJobs(z1, "eu", jobs - 1, 600_000);
+    worker(z2).setJob(BROKEN);
+    drainToZ2(0);
+    until(() -> z2.view().countHeld() == 4);
+
+    z1.replaceLeader();
+    awaitGivingUp();
+    assertThat(z2.view().countHeld()).isEqualTo(canaries);
+    assertThat(canariesInDoubt()).hasSize(canaries).allMatch(z2.view()::holds);
+
+    z1.replaceLeader();
+    seconds(3);
+    assertThat(canariesInDoubt()).hasSize(canaries);
+
+    mendWorkerOfZ2();
+    until(() -> canariesInDoubt().isEmpty());
+    seconds(1);
+    network.cut("z1", "z2");
+    z1.replaceLeader();
+    assertThat(canariesInDoubt()).isEmpty();
+  }
+
   private List<String> canariesInDoubt() {
     return awaitEnd(z1, "all").getDrain().getCanariesInDoubtList().stream()
         .map(DrainedJob::getJob)
@@ -154,7 +179,7 @@ final class CanariesTest extends Script {
     seconds(2);
 
     int sent = 0;
-    while (sent < 3 * MOST_CANARIES && !kindsThatZ2WantsOfRelease041().isEmpty()) {
+    while (sent < 3 * MOST_CANARIES && kindsThatZ2WantsOfRelease041().contains(PayingJob.KIND)) {
       createBadJobs(z2, List.of("test-" + sent++), 1000);
       seconds(1);
     }

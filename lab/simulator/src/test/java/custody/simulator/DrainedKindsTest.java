@@ -1,5 +1,6 @@
 package custody.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -96,8 +97,8 @@ final class DrainedKindsTest extends Script {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 0", "8, 20"})
-  void liveJobsStayOnlyIfManyOfTheirKindHaveFailedThere(int failed, int left) {
+  @CsvSource({"0, 12", "1, 12", "8, 20"})
+  void aWorkerThatFailsALiveKindGetsOnlyCanaries(int failed, int left) {
     z1.operator.retire(JOB).await();
     createLiveJobs(20);
     worker(z2).setLiveJob(new BrokenLiveJob());
@@ -107,6 +108,49 @@ final class DrainedKindsTest extends Script {
 
     assertThat(drainToZ2().getLeftJobsList()).hasSize(left);
     replaceWorkerOfZ2();
+  }
+
+  @Test
+  void pausedLiveJobsProveANewWorker() {
+    z1.operator.retire(JOB).await();
+    createLiveJobs(12);
+    IntStream.range(0, 12).forEach(i -> z1.operator.live().setPaused("live-" + i, true).await());
+    // They arrive with no step to replay.
+    IntStream.range(0, 12).forEach(i -> z1.operator.move("live-" + i, "z3").await());
+    z3.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
+
+    GetDrainReply end = awaitEnd(z3, "all");
+
+    assertThat(end.getLeftJobsList()).isEmpty();
+    assertThat(end.getDrain().getCanariesInDoubtList()).isEmpty();
+  }
+
+  @Test
+  void liveJobsThatCannotStepEarlyAreDrainedAndDoNotFail() {
+    z1.operator.retire(JOB).await();
+    createLiveJobs(20);
+    worker(z2).setLiveJob(new NeverEarly());
+
+    GetDrainReply end = drainToZ2();
+
+    assertThat(end.getLeftJobsList()).isEmpty();
+    assertThat(end.getDrain().getCanariesInDoubtList()).isEmpty();
+    assertThat(z2.operator.getZone().await().getGetZone().getFailed()).isZero();
+    replaceWorkerOfZ2();
+  }
+
+  /** Like a job that counts on an instruction before its deadline. */
+  private static final class NeverEarly implements LiveJob {
+    @Override
+    public String kind() {
+      return ListeningJob.KIND;
+    }
+
+    @Override
+    public Step step(ByteString state, StepContext context) {
+      checkState(context.number() == 1, "nothing has come");
+      return new ListeningJob().step(state, context);
+    }
   }
 
   private static final class BrokenLiveJob implements LiveJob {
