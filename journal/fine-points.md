@@ -200,7 +200,7 @@ The list has each stranded job that still owes a step, with its last paid step a
 - A job whose Create never reached the sink was never reported as created, and is on no list. A zone that holds one shows it as stranded.
 - The 90 s are the setting `write_off_silence_ms`. A new leader of the shard counts on, but listens for 10 s itself. After a restart of the whole shard, the silence starts again.
 - A remaining zone that is down, or cannot sign, keeps the write-off from becoming final. So does one that has yet to bring what a [recovery](../docs/off-site-log.md#recovery) of the shard lost, even if it was excused. `status` names it.
-- A standby of the lost zone keeps it from becoming final too, while it needs a zone that it does not hear, or that does not reach the shard. It needs the other end of each open move, and every zone while it lacks a job's state. It also waits for such an end that is restored. Mend the link, or recover that zone.
+- A zone that may yet save a job keeps it from becoming final too, [by T10](../docs/protocol.md#takeovers). It says why.
 - A shard that has halted, or waits after a cold start, takes no write-off, makes none final and gives no list. A write-off does not end that wait.
 - With an off-site log, a shard acknowledges a stage and gives the list only once that stage is in the log.
 - The command and the Java client also refuse if they can reach the zone themselves, or a zone that hears it. A zone that is cut off from the sink, the other zones and the operator cannot be told from a lost one.

@@ -89,6 +89,11 @@ final class StandbyShare {
         if (problems.isEmpty()) {
           checkRoom("these jobs", neededBytes, freeBytes);
         }
+        if (zone.hasSpare() && jobs > zone.getSpare().getJobs()) {
+          problems.add(
+              "%s has room on its replicas for %d more jobs, and would get %d"
+                  .formatted(standby, zone.getSpare().getJobs(), jobs));
+        }
       } catch (CustodyException e) {
         if (e.code() == Status.Code.PERMISSION_DENIED) {
           throw CustodyException.refused(

@@ -53,11 +53,11 @@ final class TakeoverLeftovers {
 
   List<Takeover.Left> explain(List<SinkJob> jobs) {
     var reasons = new HashMap<String, Set<String>>();
-    var headsByZone = new TreeMap<String, List<Head>>();
+    var jobsByZone = new TreeMap<String, List<SinkJob>>();
     for (SinkJob job : jobs) {
       Head head = job.getHead();
       zonesFor(head)
-          .forEach(zone -> headsByZone.computeIfAbsent(zone, _ -> new ArrayList<>()).add(head));
+          .forEach(zone -> jobsByZone.computeIfAbsent(zone, _ -> new ArrayList<>()).add(job));
       if (head.getType() == RecordType.SEAL) {
         add(
             reasons,
@@ -65,10 +65,12 @@ final class TakeoverLeftovers {
             "its move from %s to %s has no verdict".formatted(head.getZone(), head.getPeer()));
       }
     }
-    headsByZone.forEach((zone, heads) -> {
-      for (List<Head> page : Lists.partition(heads, Limits.OBSTACLE_HEADS)) {
+    jobsByZone.forEach((zone, some) -> {
+      for (List<SinkJob> page : Lists.partition(some, Limits.OBSTACLE_HEADS)) {
         Streams.forEachPair(
-            page.stream(), ask(zone, page).stream(), (head, why) -> add(reasons, head, why));
+            page.stream(),
+            ask(zone, page).stream(),
+            (job, why) -> add(reasons, job.getHead(), why));
       }
     });
     Set<String> fallback = Set.of(otherwise);
@@ -100,17 +102,17 @@ final class TakeoverLeftovers {
         .distinct();
   }
 
-  private List<String> ask(String zone, List<Head> heads) {
+  private List<String> ask(String zone, List<SinkJob> jobs) {
     if (!unasked.containsKey(zone)) {
-      var request =
-          Request.newBuilder()
-              .setGetTakeoverObstacles(GetTakeoverObstaclesRequest.newBuilder().addAllHeads(heads));
+      var question = GetTakeoverObstaclesRequest.newBuilder();
+      jobs.forEach(job -> question.addHeads(job.getHead()).addSaltTags(job.getSaltTag()));
+      var request = Request.newBuilder().setGetTakeoverObstacles(question);
       try {
         return await(client.call(zone, request.build())).getGetTakeoverObstacles().getReasonsList();
       } catch (CustodyException e) {
         unasked.put(zone, zone + " cannot be asked: " + e.getMessage());
       }
     }
-    return Collections.nCopies(heads.size(), unasked.get(zone));
+    return Collections.nCopies(jobs.size(), unasked.get(zone));
   }
 }

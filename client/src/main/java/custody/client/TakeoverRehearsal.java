@@ -86,7 +86,7 @@ final class TakeoverRehearsal {
 
   private Page ask(List<SinkJob> jobs) {
     var preview = PreviewTakeoverRequest.newBuilder();
-    jobs.forEach(job -> preview.addHeads(job.getHead()));
+    jobs.forEach(job -> preview.addHeads(job.getHead()).addSaltTags(job.getSaltTag()));
     Request request = Request.newBuilder().setPreviewTakeover(preview).build();
     var previews = new HashMap<String, TakeoverPreview>();
     Maps.toMap(

@@ -14,6 +14,7 @@ import custody.api.Site;
 import custody.api.WriteOffReply;
 import custody.api.WriteOffReply.Stage;
 import custody.api.WriteOffRequest;
+import custody.api.WriteOffWaits;
 import custody.api.ZoneInfo;
 import custody.transport.Changes;
 import io.grpc.Status;
@@ -29,9 +30,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Gives up a lost zone at every shard of the sink. Each shard decides for itself, so this only asks
@@ -40,6 +43,8 @@ import java.util.function.Supplier;
 public final class WriteOff {
   /** How long a zone gets to show this client that it runs. */
   private static final Duration LOOK = Duration.ofSeconds(3);
+
+  private static final int JOBS_NAMED = 20;
 
   private static final String WARNING =
       "Create none of its jobs again until a write-off has listed them";
@@ -60,6 +65,7 @@ public final class WriteOff {
   private final Map<String, Long> added = new LinkedHashMap<>();
 
   private String reason = "";
+  private long jobsToGiveUp;
 
   WriteOff(CustodyClient client, String zone, Consumer<String> progress) {
     this.client = client;
@@ -70,6 +76,15 @@ public final class WriteOff {
   /** Gives the reason that each shard keeps as it declares the zone lost. */
   public WriteOff because(String why) {
     reason = why;
+    return this;
+  }
+
+  /**
+   * Has {@link #complete} stop waiting for the zones that may yet save jobs, which are then
+   * stranded. It fails unless just so many are left, as its last failure said.
+   */
+  public WriteOff givingUp(long jobs) {
+    jobsToGiveUp = jobs;
     return this;
   }
 
@@ -99,6 +114,9 @@ public final class WriteOff {
    */
   public List<SinkJob> complete(boolean force) {
     return sayingWhatIsDone(() -> {
+      if (jobsToGiveUp > 0) {
+        giveUp();
+      }
       declareLost(force);
       failFor(down);
       awaitFinal();
@@ -243,8 +261,65 @@ public final class WriteOff {
           "the write-off is not final yet: "
               + late.entrySet().stream()
                   .map(shard -> shard.getKey() + " " + whyNotFinal(shard.getValue()))
-                  .collect(joining("; ")));
+                  .collect(joining("; "))
+              + offerToGiveUp(late));
     }
+  }
+
+  private String offerToGiveUp(Map<String, SinkInfo> late) {
+    if (late.values().stream()
+        .flatMap(shard -> shard.getDeclaredLostList().stream())
+        .allMatch(lost -> lost.getSavingCount() == 0)) {
+      return "";
+    }
+    long count = countLeft(late);
+    List<String> first =
+        left(late, (shard, lost) -> shard.waitingFor(lost).limit(JOBS_NAMED).toList())
+            .flatMap(List::stream)
+            .limit(JOBS_NAMED)
+            .map(SinkJob::getJob)
+            .toList();
+    return count == 0
+        ? ""
+        : ". The jobs that are left are %s%s. `custody takeover %s` gives the reason for each. To strand them even if they could be saved, add --give-up %d"
+            .formatted(
+                String.join(", ", first),
+                count > first.size() ? " and " + (count - first.size()) + " more" : "",
+                zone,
+                count);
+  }
+
+  /** A shard makes all its write-offs final at once, so the jobs of every lost zone count. */
+  private <T> Stream<T> left(Map<String, SinkInfo> late, BiFunction<ShardClient, String, T> read) {
+    return late.entrySet().stream()
+        .flatMap(shard ->
+            shard.getValue().getDeclaredLostList().stream()
+                .map(lost -> read.apply(client.sink().shard(shard.getKey()), lost.getZone())));
+  }
+
+  private long countLeft(Map<String, SinkInfo> late) {
+    return left(late, ShardClient::countWaitingFor).mapToLong(it -> it.jobs()).sum();
+  }
+
+  /** Each stamp is from before the count, so a shard refuses if a job has joined since. */
+  private void giveUp() {
+    Map<String, SinkInfo> late = notFinal();
+    if (late.values().stream().anyMatch(shard -> stageIn(shard, zone) == Stage.IN_SERVICE)) {
+      throw refusal(zone + " is not declared lost yet, so first run this without --give-up");
+    }
+    long count = countLeft(late);
+    if (!late.isEmpty() && count != jobsToGiveUp) {
+      throw refusal(
+          "%d jobs are left, and not %d. Run this without --give-up to see them"
+              .formatted(count, jobsToGiveUp));
+    }
+    late.forEach((shard, info) -> {
+      long stamp = info.getDeclaredLost(0).getStamp();
+      if (stamp != 0) {
+        var giveUp = WriteOffRequest.newBuilder().setZone(zone).setGiveUp(stamp).setNoWait(true);
+        await(client.sink().shard(shard).writeOff(giveUp.build()));
+      }
+    });
   }
 
   private Map<String, SinkInfo> notFinal() {
@@ -259,15 +334,11 @@ public final class WriteOff {
     } else if (!shard.getAwaiting().isEmpty()) {
       return shard.getAwaiting();
     }
-    List<String> behind =
-        shard.getDeclaredLostList().stream()
-            .flatMap(lost -> lost.getWaitingForList().stream())
-            .distinct()
-            .toList();
-    return behind.isEmpty()
-        ? "has yet to log it"
-        : "waits for the records of %s. Bring each back, or write it off too"
-            .formatted(String.join(", ", behind));
+    return shard.getDeclaredLostList().stream()
+        .filter(lost -> lost.getWaitingForCount() > 0)
+        .map(WriteOffWaits::describe)
+        .findFirst()
+        .orElse("has yet to log it");
   }
 
   /** Calls the shards that are up, side by side. It fails if any refuses, or if none answers. */

@@ -12,6 +12,7 @@ import custody.api.WriteOffReply.Stage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AutoClose;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 class WriteOffTest {
   private static final String FIRST = "sink-1-of-2";
   private static final String SECOND = "sink-2-of-2";
+  private static final long STAMP = 7;
 
   @AutoClose private final ScriptedSites sites;
   private final WriteOff writeOff;
@@ -61,6 +63,53 @@ class WriteOffTest {
 
     assertThatThrownBy(() -> writeOff.complete(true)).hasMessageContaining("Nothing was changed");
     assertThat(declaredAt).isEmpty();
+  }
+
+  @Test
+  void onlyTheJobsThatWereListedAreGivenUp() {
+    List.of(FIRST, SECOND).forEach(shard -> sites.serve(shard, it -> heldUp(shard, it)));
+    WriteOff brief =
+        sites
+            .client(Duration.ofSeconds(3), FIRST + "/operator", SECOND + "/operator")
+            .sink()
+            .writeOff("z02", _ -> {});
+
+    assertThatThrownBy(() -> brief.complete(false))
+        .hasMessageContainingAll(
+            "waits for z03 to save jobs: z03 is closed",
+            "are job-at-" + FIRST + ", job-at-" + SECOND,
+            "--give-up 2");
+    assertThatThrownBy(() -> writeOff.givingUp(1).complete(false))
+        .hasMessageContaining("2 jobs are left, and not 1");
+    assertThat(declaredAt).isEmpty();
+
+    var _ = writeOff.givingUp(2).complete(false);
+
+    assertThat(declaredAt).containsExactlyInAnyOrder(FIRST, SECOND);
+  }
+
+  /** A shard whose write-off waits for a standby, until its one job is given up. */
+  private Reply.Builder heldUp(String shard, Request request) {
+    var reply = Reply.newBuilder();
+    if (declaredAt.contains(shard) || request.getWriteOff().getGiveUp() == STAMP) {
+      return answer(shard, request);
+    } else if (request.hasGetSink()) {
+      reply
+          .getGetSinkBuilder()
+          .addDeclaredLostBuilder()
+          .setZone("z02")
+          .addWaitingFor("z03")
+          .putSaving("z03", "z03 is closed")
+          .setStamp(STAMP);
+    } else {
+      reply
+          .getListHeadsBuilder()
+          .setGuarded(true)
+          .setCount(1)
+          .addJobsBuilder()
+          .setJob("job-at-" + shard);
+    }
+    return reply;
   }
 
   /** A shard that makes a write-off final at once. */

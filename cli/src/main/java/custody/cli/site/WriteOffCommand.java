@@ -43,13 +43,24 @@ final class WriteOffCommand implements Runnable {
       description = "Why. The sink keeps it, and `status` shows it.")
   String reason = "";
 
+  @Option(
+      names = "--give-up",
+      paramLabel = "JOBS",
+      description =
+          "Stop waiting for standbys, and strand the jobs that are left. Give their number.")
+  long givenUp;
+
   @Mixin ConnectionOptions connection;
   @Mixin Listing listing;
 
   @Override
   public void run() {
+    if (givenUp < 0 || (givenUp > 0 && !accepted)) {
+      throw Failure.badInput("--give-up needs the number of jobs that are left, and --accept-risk");
+    }
     try (CustodyClient client = connection.open()) {
-      WriteOff writeOff = client.sink().writeOff(zone, System.err::println).because(reason);
+      WriteOff writeOff =
+          client.sink().writeOff(zone, System.err::println).because(reason).givingUp(givenUp);
       List<SinkInfo> shards = List.copyOf(writeOff.shards().values());
       Directory known = Sites.newestIn(shards);
       Site site = Sites.site(known, Sites.zone(known, zone));

@@ -21,6 +21,7 @@ import custody.client.CustodyClient;
 import custody.client.ZoneClient;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -102,7 +103,9 @@ final class RecoverZoneCommand implements Runnable {
     ZoneInfo info = await(zone.info());
     while (info.getRecovery().getSearching()) {
       String progress =
-          progress(info.getRecovery()) + adviceOnRevokedKeys(client, info.getRecovery());
+          progress(info.getRecovery())
+              + adviceOnUnknownZones(info)
+              + adviceOnRevokedKeys(client, info.getRecovery());
       if (!progress.equals(shown)) {
         System.err.println(Text.printable(progress));
         shown = progress;
@@ -121,6 +124,16 @@ final class RecoverZoneCommand implements Runnable {
             recovery.getWaitingForCount() == 0
                 ? ""
                 : " It waits for " + String.join(", ", recovery.getWaitingForList()) + ".");
+  }
+
+  private String adviceOnUnknownZones(ZoneInfo info) {
+    return info.getRecovery().getWaitingForList().stream()
+        .filter(site -> !Shards.isSink(site))
+        .filter(site -> info.getLinksList().stream().noneMatch(it -> it.getZone().equals(site)))
+        .map(site ->
+            " It has not been told of %1$s, so run `custody federation announce %1$s`."
+                .formatted(site))
+        .collect(Collectors.joining());
   }
 
   /** The sink cannot tell a forgotten record under revoked keys from a thief's. */

@@ -24,7 +24,7 @@ import java.util.Set;
 /**
  * A zone's part in another's write-off. Once a shard declares a zone lost, this zone logs that, and
  * from then on neither seals to it nor admits from it. It then brings the shard its earlier
- * records, and reports that it has caught up.
+ * records, takes over what it can, and reports that it has caught up.
  */
 final class WriteOffs {
   private final Term term;
@@ -90,6 +90,7 @@ final class WriteOffs {
 
   /** The shard has seen all of the job's records, and lacks one that only a lost zone can write. */
   void onAwaitsLostZone(ZoneJob job) {
+    takeovers.onAwaitsLostZone(job.id());
     CatchUp catchUp = catchUpByShard.get(sink.shards().indexOf(job.id()));
     if (catchUp != null) {
       catchUp.giveUp(job);
@@ -100,7 +101,7 @@ final class WriteOffs {
     List<String> lost = shard.declaredLost();
     if (lost.isEmpty() || lost.stream().anyMatch(this::isBeingLogged)) {
       catchUpByShard.remove(shard.shard());
-      shard.reportCaughtUpWith(List.of());
+      shard.reportOnWriteOffs(null);
       return;
     }
     CatchUp catchUp = catchUpByShard.get(shard.shard());
@@ -108,8 +109,11 @@ final class WriteOffs {
       catchUp = new CatchUp(term, lost, job -> sink.shards().indexOf(job.id()) == shard.shard());
       catchUpByShard.put(shard.shard(), catchUp);
     }
-    shard.reportCaughtUpWith(
-        catchUp.isDone() && takeovers.haveFinished(shard.shard()) ? lost : List.of());
+    shard.reportOnWriteOffs(
+        takeovers
+            .report(shard.shard())
+            .addAllBroughtFor(catchUp.isDone() ? lost : List.of())
+            .build());
   }
 
   private boolean isBeingLogged(String zone) {

@@ -140,7 +140,7 @@ public final class ZoneLeader implements Leader {
     var arrivals = new Arrivals(term, sink);
     aheadIntake = new AheadIntake(term, arrivals);
     standbys = new Standbys(term, neighbours, sink, arrivals, restores);
-    takeovers = new Takeovers(term, sink, neighbours, moves, arrivals, standbys::fetch);
+    takeovers = new Takeovers(term, sink, neighbours, moves, arrivals, standbys);
     moves.ignoreVerdictsWhile(takeovers::isUnderWay);
     recoveries = new Recoveries(term, sink, neighbours, standbys);
     writeOffs = new WriteOffs(term, sink, takeovers);
@@ -293,13 +293,13 @@ public final class ZoneLeader implements Leader {
               caller,
               request,
               answer,
-              to -> new Obstacles(term, sink, request.getGetTakeoverObstacles(), to));
+              to -> new Obstacles(term, sink, takeovers, request.getGetTakeoverObstacles(), to));
       case PREVIEW_TAKEOVER ->
           queries.work(
               caller,
               request,
               answer,
-              to -> new Preview(term, sink, request.getPreviewTakeover(), to));
+              to -> new Preview(term, takeovers, request.getPreviewTakeover(), to));
       case REPLAY_COPY ->
           queries.work(
               caller,

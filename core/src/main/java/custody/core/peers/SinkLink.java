@@ -20,6 +20,7 @@ import custody.api.Request;
 import custody.api.ShardView;
 import custody.api.Shards;
 import custody.api.SinkJob;
+import custody.api.WriteOffReport;
 import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Lru;
@@ -36,6 +37,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps up with one shard of the sink, and calls it directly or through a peer. */
@@ -97,7 +99,8 @@ public final class SinkLink {
   private List<String> rumoured = List.of();
 
   private long rumouredMs = Long.MIN_VALUE;
-  private List<String> caughtUpWith = List.of();
+  private @Nullable WriteOffReport writeOffReport;
+  private long writeOffStamp;
 
   /** No later than the zone's roster. */
   private long adoptableRoster = 1;
@@ -360,8 +363,23 @@ public final class SinkLink {
   }
 
   /** Each probe from now on tells the shard so. */
-  public void reportCaughtUpWith(List<String> lostZones) {
-    caughtUpWith = lostZones;
+  public void reportOnWriteOffs(@Nullable WriteOffReport report) {
+    writeOffReport = report;
+  }
+
+  /** T10: as in its answer to the latest probe. */
+  public long writeOffStamp() {
+    return writeOffStamp;
+  }
+
+  /** The signed note that the shard has of a zone that is absent, or "". Nothing has checked it. */
+  public String standbyNoteOfAbsent(String zone) {
+    return view.getStandbyNotesOrDefault(zone, "");
+  }
+
+  /** The zones that can pay at the shard, and that this zone has not been told of. */
+  public Stream<String> zonesUnknownHere() {
+    return view.getZonesList().stream().filter(zone -> !term.state().trust().isZone(zone));
   }
 
   /** The shard has every record from before this roster, so it may retire the older ones. */
@@ -597,6 +615,9 @@ public final class SinkLink {
       view = reply.getAdvance().getView();
       viewVersion = view.getVersion();
     }
+    if (reply.hasAdvance() && probe.sentMs() >= Math.max(viewedMs, connectedMs)) {
+      writeOffStamp = reply.getAdvance().getWriteOffStamp();
+    }
     if (reply.hasAdvance() && view.getVersion() > 0) {
       viewedMs = Math.max(viewedMs, probe.sentMs());
     }
@@ -718,7 +739,12 @@ public final class SinkLink {
                     .setAdvance(probe.clone().addHearsay(0, mark())));
       }
       probe.setTestimony(coldStartReply.given());
-      probe.addAllCaughtUpWith(caughtUpWith);
+      if (writeOffReport != null) {
+        probe.setWriteOff(writeOffReport);
+        if (writeOffReport.getWait().isEmpty()) {
+          probe.addAllCaughtUpWith(writeOffReport.getBroughtForList());
+        }
+      }
       if (recoveryClaim.getChallengesList().contains(recoveryChallenge)) {
         probe.setRecoveryClaim(recoveryClaim);
       }

@@ -4,6 +4,7 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Shards;
 import custody.core.peers.SinkLink;
+import custody.core.standby.MissingStates;
 import custody.core.standby.Standbys;
 import custody.core.term.Term;
 import java.util.function.Consumer;

@@ -44,7 +44,7 @@ public final class Recoveries {
                     sink.shards(),
                     link,
                     standbys,
-                    new MissingStates(standbys),
+                    standbys.newMissingStates(),
                     new LostBranches(term)))
             .toList();
     this.searches = shards.stream().map(shard -> new Search(shard, neighbours)).toList();

@@ -324,7 +324,7 @@ final class Repairs {
     } else if (!shard.missing().isNowhere(job.id())) {
       withoutState.add(job.id());
       findings.unsettled.add(job.id());
-      findings.awaitedZones.addAll(shard.missing().unsureZones());
+      findings.awaitedZones.addAll(shard.missing().unsureZones(job.id()));
     }
   }
 

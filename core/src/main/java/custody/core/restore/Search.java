@@ -70,9 +70,12 @@ final class Search {
         : Stream.of(shard.site());
   }
 
+  /** A zone that joined after the backup was made is not heard until it is announced again. */
   private Stream<String> silentZones() {
-    return zone.otherZones().stream()
-        .filter(peer -> !zone.trust().isWrittenOff(peer) && neighbours.get(peer).isSilent());
+    return Stream.concat(
+        zone.otherZones().stream()
+            .filter(peer -> !zone.trust().isWrittenOff(peer) && neighbours.get(peer).isSilent()),
+        shard.link().zonesUnknownHere());
   }
 
   private boolean isRecovering() {

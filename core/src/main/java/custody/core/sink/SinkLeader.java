@@ -152,6 +152,7 @@ public final class SinkLeader implements Leader {
             recovery,
             host,
             secret);
+    long random = Hashes.sha256(secret).asReadOnlyByteBuffer().getLong();
     this.writeOffs =
         new WriteOffHandler(
             state,
@@ -159,11 +160,11 @@ public final class SinkLeader implements Leader {
             shipper,
             recovery::awaitsMoreOf,
             host,
-            new Silence.Log(metadata, clocks.process()));
+            new Silence.Log(metadata, clocks.process()),
+            random);
     this.absences = new AbsenceHandler(state, proposals, writeOffs, host);
     this.replies = new HeldReplies(state.ledger(), shipper, host);
     this.files = files;
-    long random = Hashes.sha256(secret).asReadOnlyByteBuffer().getLong();
     this.archive =
         new Archive(
             state,
@@ -526,6 +527,8 @@ public final class SinkLeader implements Leader {
     }
     if (direct) {
       recoveringZones.onProbe(probe, reply);
+      reply.setWriteOffStamp(writeOffs.stamp());
+      absences.addNotes(reply);
       reply.addAllWoken(instructions.takeReminders(probe.getZone()));
       reservationNews.tell(probe.getZone(), reply);
       reply.setInquiry(gate.onCall(probe));

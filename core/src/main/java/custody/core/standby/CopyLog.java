@@ -59,7 +59,10 @@ final class CopyLog {
       arrivals.betweenPolicies(this::judge);
     }
 
-    /** T3: no state enters the log unless the policy now in force allows it. */
+    /**
+     * T3: no state enters the log unless the policy now in force allows it. So must the holder's,
+     * as this zone has heard it, since a takeover goes by that.
+     */
     private void judge() {
       long policyVersion = term.state().policy().getVersion();
       if (command.getPolicyVersion() != policyVersion) {
@@ -74,9 +77,10 @@ final class CopyLog {
           continue;
         }
         Routing routing = term.state().routing();
+        String name = term.state().name();
         // Z4: a job that is this zone's already does not enter it.
-        if (head.getZone().equals(term.state().name())
-            || term.ruleTime().spend(() -> routing.objectionToEntry(head, head.getZone()))
+        if (head.getZone().equals(name)
+            || term.ruleTime().spend(() -> routing.objectionToCopy(head, head.getZone(), name))
                 == null) {
           acceptedBytes = bytes;
           command

@@ -8,12 +8,11 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
-import custody.api.CopyCall;
+import custody.api.CopyAnswer;
 import custody.api.CustodyRecord;
 import custody.api.GetHeadsRequest;
 import custody.api.GetTakenRecordsRequest;
 import custody.api.JobCopy;
-import custody.api.JobIds;
 import custody.api.Limits;
 import custody.api.Reply;
 import custody.api.Request;
@@ -23,6 +22,8 @@ import custody.core.Committed;
 import custody.core.Feature;
 import custody.core.Refused;
 import custody.core.peers.Neighbours;
+import custody.core.peers.SinkLink;
+import custody.core.peers.SinkLinks;
 import custody.core.rows.Episode;
 import custody.core.term.Term;
 import custody.core.zone.ZoneState;
@@ -32,6 +33,7 @@ import custody.lineage.StandbyNote;
 import custody.lineage.Succession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -59,28 +61,43 @@ final class Fetcher {
   /** {@code unsure} gathers the zones that may have a state which did not come. */
   private record Call(String zone, List<String> jobs, Set<String> unsure, Runnable then) {}
 
+  /** Hears that every zone has been asked for the states of some jobs. */
+  interface Listener {
+    /** Any of the {@code unsure} zones may have a state that did not come. */
+    void onEnded(List<String> stillMissing, Set<String> unsure);
+  }
+
   private final Term term;
   private final Neighbours neighbours;
+  private final SinkLinks sink;
   private final Questions questions;
   private final CopyLog log;
   private final Set<String> wanted = new HashSet<>();
   private final Queue<Call> waiting = new ArrayDeque<>();
   private int open;
 
-  Fetcher(Term term, Neighbours neighbours, Questions questions, CopyLog log) {
+  Fetcher(Term term, Neighbours neighbours, SinkLinks sink, Questions questions, CopyLog log) {
     this.term = term;
     this.neighbours = neighbours;
+    this.sink = sink;
     this.questions = questions;
     this.log = log;
   }
 
-  void fetch(List<String> jobs, Standbys.FetchListener listener) {
+  /** The listener hears nothing of a job that is being fetched already, or must wait. */
+  void fetch(List<String> jobs, Listener listener) {
     var zones = new ArrayList<String>();
     var silent = new ArrayList<String>();
+    sink.all().stream().flatMap(SinkLink::zonesUnknownHere).forEach(silent::add);
     for (String zone : term.state().otherZones()) {
-      if (!term.state().trust().isWrittenOff(zone)
-          && term.state().peers().format(zone).has(Feature.STANDBYS)) {
-        (neighbours.get(zone).isSilent() ? silent : zones).add(zone);
+      if (term.state().trust().isWrittenOff(zone)) {
+        continue;
+      }
+      // What a silent zone last said of its format may be out of date, or it has said nothing.
+      if (neighbours.get(zone).isSilent()) {
+        silent.add(zone);
+      } else if (term.state().peers().format(zone).has(Feature.STANDBYS)) {
+        zones.add(zone);
       }
     }
     var added = new ArrayList<String>();
@@ -96,7 +113,7 @@ final class Fetcher {
               zones.size(),
               () -> {
                 some.forEach(wanted::remove);
-                listener.onEnded(some, unsure);
+                listener.onEnded(withoutCopy(some), unsure);
               });
       zones.forEach(zone -> waiting.add(new Call(zone, some, unsure, unanswered)));
     }
@@ -108,29 +125,37 @@ final class Fetcher {
     }
   }
 
+  private List<String> withoutCopy(Collection<String> jobs) {
+    return jobs.stream().filter(job -> term.state().copies().find(job) == null).toList();
+  }
+
   private void ask(Call call) {
-    List<String> jobs =
-        call.jobs().stream().filter(job -> term.state().copies().find(job) == null).toList();
+    List<String> jobs = withoutCopy(call.jobs());
     if (jobs.isEmpty()) {
       call.then().run();
       return;
     }
     open++;
-    questions.askPeer(
+    Runnable doubt = () -> call.unsure().add(call.zone());
+    questions.askForStates(
         call.zone(),
-        CopyCall.newBuilder().setFetch(JobIds.newBuilder().addAllJobs(jobs)),
+        jobs,
         answer -> {
-          var offered = new LinkedHashMap<String, JobCopy>();
-          answer.getFetchedList().forEach(copy -> offered.put(copy.getJob(), copy));
-          offered.keySet().retainAll(jobs);
-          Runnable doubt = () -> call.unsure().add(call.zone());
           if (!answer.getHasNoOther() || answer.getLeft() >= jobs.size()) {
             doubt.run();
           }
-          Set<String> holders = namingAsStandby(call.zone(), answer.getStandbyNotesList());
-          new Check(call.zone(), holders, offered, doubt, () -> goOn(call, jobs, answer.getLeft()))
-              .askLedger();
-        });
+          check(call.zone(), jobs, answer, doubt, () -> goOn(call, jobs, answer.getLeft()));
+        },
+        late -> check(call.zone(), jobs, late, () -> {}, () -> {}));
+  }
+
+  private void check(
+      String giver, List<String> asked, CopyAnswer answer, Runnable doubt, Runnable then) {
+    var offered = new LinkedHashMap<String, JobCopy>();
+    answer.getFetchedList().forEach(copy -> offered.put(copy.getJob(), copy));
+    offered.keySet().retainAll(asked);
+    Set<String> holders = namingAsStandby(giver, answer.getStandbyNotesList());
+    new Check(giver, holders, offered, doubt, then).askLedger();
   }
 
   /** The zones whose root keys have signed one of the notes, if it names this standby. */
@@ -336,7 +361,16 @@ final class Fetcher {
       if (checked.isEmpty()) {
         then.run();
       } else {
-        log.store(term.state().name(), checked, _ -> then.run());
+        log.store(
+            term.state().name(),
+            checked,
+            stored -> {
+              // This zone may be short of disk. The giver still has those states.
+              if (stored.size() < checked.size()) {
+                onUnanswered.run();
+              }
+              then.run();
+            });
       }
     }
   }

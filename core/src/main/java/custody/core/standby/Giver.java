@@ -5,14 +5,20 @@ import custody.api.Head;
 import custody.api.JobCopy;
 import custody.api.RecordType;
 import custody.api.SinkJob;
+import custody.core.Lru;
+import custody.core.Refused;
 import custody.core.peers.Outbox;
+import custody.core.peers.SinkLink;
+import custody.core.peers.SinkLinks;
 import custody.core.rows.CopyRow;
 import custody.core.term.Term;
+import custody.core.zone.Routing;
 import custody.core.zone.ZoneJob;
 import custody.lineage.StandbyNote;
 import custody.lineage.Succession;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +27,27 @@ final class Giver {
   private static final int ANSWER_BYTES = 512 << 10;
   private static final int MAX_WAITING = 256;
 
+  private static final int NOTES_KEPT = 64;
+
+  /** What a shard gives as a holder's standby note. */
+  private record Shown(String holder, String note) {}
+
+  /** Whether the asker may have a job's state. */
+  private enum Leave {
+    GIVEN,
+    REFUSED,
+    UNKNOWN
+  }
+
   private final Term term;
+  private final SinkLinks sink;
   private final Questions questions;
+  private final Lru<Shown, Optional<StandbyNote>> shownNotes = new Lru<>(NOTES_KEPT);
   private int waiting;
 
-  Giver(Term term, Questions questions) {
+  Giver(Term term, SinkLinks sink, Questions questions) {
     this.term = term;
+    this.sink = sink;
     this.questions = questions;
   }
 
@@ -52,19 +73,25 @@ final class Giver {
             term.barriers()
                 .after(() -> {
                   waiting--;
+                  CopyAnswer.Builder answer = answer(asker, jobs, heads);
                   reply.accept(
-                      answer(asker, jobs, heads).setHasNoOther(heads.keySet().containsAll(here)));
+                      heads.keySet().containsAll(here) ? answer : answer.clearHasNoOther());
                 }));
   }
 
   private CopyAnswer.Builder answer(String asker, List<String> jobs, Map<String, SinkJob> heads) {
-    var answer = CopyAnswer.newBuilder();
+    // The original disks of a restored zone may have states that its backup lacks.
+    var answer = CopyAnswer.newBuilder().setHasNoOther(!term.state().restoration().isRestored());
     long turnEndsMs = term.nowMs() + Outbox.TURN_MS;
     int bytes = 0;
     int next = 0;
     while (next < jobs.size() && bytes < ANSWER_BYTES && term.nowMs() < turnEndsMs) {
       SinkJob job = heads.get(jobs.get(next++));
-      JobCopy state = job != null && mayHave(asker, job) ? stateOf(job.getJob()) : null;
+      Leave leave = job == null ? Leave.REFUSED : leave(asker, job);
+      if (leave == Leave.UNKNOWN) {
+        answer.clearHasNoOther();
+      }
+      JobCopy state = job != null && leave == Leave.GIVEN ? stateOf(job.getJob()) : null;
       if (job != null && state != null) {
         answer.addFetched(state);
         bytes += state.getSerializedSize();
@@ -85,14 +112,44 @@ final class Giver {
   }
 
   /** T13: the holder's note and rules decide, with the asker's. This zone's own do not. */
-  private boolean mayHave(String asker, SinkJob job) {
+  private Leave leave(String asker, SinkJob job) {
     Head head = byLatestHolder(job.getHead());
-    if (head.getZone().equals(asker)) {
+    String holder = head.getZone();
+    if (holder.equals(asker)) {
       // Z4: the holder has lost its own state in a restore.
-      return head.getType() != RecordType.RETIRE;
+      return head.getType() == RecordType.RETIRE ? Leave.REFUSED : Leave.GIVEN;
     }
-    return term.state().trust().isStandby(head.getZone(), asker)
-        && term.state().routing().objectionToCopy(head, head.getZone(), asker) == null;
+    SinkLink shard = sink.of(job.getJob());
+    if (!isStandby(asker, holder, shard)) {
+      // The holder's absence brings its note, and the asker may have heard of that first.
+      return shard.absenceOf(holder) == null ? Leave.UNKNOWN : Leave.REFUSED;
+    }
+    Routing routing = term.state().routing();
+    if (routing.objectionToCopy(head, holder, asker) == null) {
+      return Leave.GIVEN;
+    }
+    // A zone asks only for what its own rules allow, so its next advert will say so.
+    return routing.objectionToLeaving(head, holder, asker) == null ? Leave.UNKNOWN : Leave.REFUSED;
+  }
+
+  /** T1: by the newest note that the holder signed, which a holder that is gone cannot bring. */
+  private boolean isStandby(String asker, String holder, SinkLink shard) {
+    StandbyNote heard = term.state().trust().standbyNote(holder);
+    StandbyNote shown =
+        shownNotes
+            .get(new Shown(holder, shard.standbyNoteOfAbsent(holder)), this::open)
+            .orElse(null);
+    StandbyNote newest =
+        shown != null && (heard == null || shown.version() > heard.version()) ? shown : heard;
+    return newest != null && newest.standbys().contains(asker);
+  }
+
+  private Optional<StandbyNote> open(Shown shown) {
+    try {
+      return Optional.of(term.state().trust().openStandbyNote(shown.holder(), shown.note()));
+    } catch (Refused _) {
+      return Optional.empty();
+    }
   }
 
   /**

@@ -4,11 +4,13 @@ import com.google.common.collect.Maps;
 import custody.api.CopyAnswer;
 import custody.api.CopyCall;
 import custody.api.GetHeadsRequest;
+import custody.api.JobIds;
 import custody.api.PeerAnswer;
 import custody.api.PeerCall;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkJob;
+import custody.core.Lru;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
 import custody.core.term.Lane;
@@ -29,7 +31,8 @@ import java.util.stream.Collectors;
  */
 public final class Questions {
   private static final int PATIENCE_MS = 5000;
-  private static final int PATIENCE_FOR_STATES_MS = 15_000;
+  private static final int LEAST_PATIENCE_FOR_STATES_MS = 15_000;
+  private static final int MAX_OVERDUE_FETCHES = 1024;
 
   /** The ids of channels and probes leave this remainder free. */
   private static final int ID_REMAINDER = 7;
@@ -45,6 +48,11 @@ public final class Questions {
   private final SinkLinks sink;
   private final Map<Asked, Open<CopyAnswer>> toPeers = new LinkedHashMap<>();
   private final Map<Long, Open<Reply>> toSink = new LinkedHashMap<>();
+  private final Lru<Asked, Consumer<CopyAnswer>> overdueFetches = new Lru<>(MAX_OVERDUE_FETCHES);
+
+  /** By zone, how long its last states took to come. */
+  private final Map<String, Long> fetchMs = new HashMap<>();
+
   private long lastId;
 
   Questions(Term term, SinkLinks sink) {
@@ -55,11 +63,46 @@ public final class Questions {
 
   /** The listener gets an empty answer if none comes in time. */
   void askPeer(String zone, CopyCall.Builder question, Consumer<CopyAnswer> listener) {
+    ask(nextTo(zone), question, PATIENCE_MS, listener);
+  }
+
+  /**
+   * The same for a fetch. Only its states' arrival shows how narrow the link is. So an answer that
+   * comes too late goes to {@code onLate}, and the zone then gets twice as long as that took.
+   */
+  void askForStates(
+      String zone, List<String> jobs, Consumer<CopyAnswer> listener, Consumer<CopyAnswer> onLate) {
+    Asked asked = nextTo(zone);
+    long askedMs = term.nowMs();
+    Consumer<CopyAnswer> timing =
+        answer -> {
+          if (answer.getFetchedCount() > 0) {
+            fetchMs.put(zone, term.nowMs() - askedMs);
+          }
+        };
+    ask(
+        asked,
+        CopyCall.newBuilder().setFetch(JobIds.newBuilder().addAllJobs(jobs)),
+        Math.max(LEAST_PATIENCE_FOR_STATES_MS, 2 * fetchMs.getOrDefault(zone, 0L)),
+        timing
+            .andThen(answer -> {
+              if (answer.equals(CopyAnswer.getDefaultInstance())) {
+                overdueFetches.put(asked, timing.andThen(onLate));
+              }
+            })
+            .andThen(listener));
+  }
+
+  private Asked nextTo(String zone) {
     lastId += ID_STEP;
-    PeerCall call = PeerCall.newBuilder().setId(lastId).setCopies(question).build();
-    if (term.host().toPeer(zone, Lane.BULK, call)) {
-      int patienceMs = question.hasFetch() ? PATIENCE_FOR_STATES_MS : PATIENCE_MS;
-      toPeers.put(new Asked(zone, call.getId()), new Open<>(term.nowMs() + patienceMs, listener));
+    return new Asked(zone, lastId);
+  }
+
+  private void ask(
+      Asked asked, CopyCall.Builder question, long patienceMs, Consumer<CopyAnswer> listener) {
+    PeerCall call = PeerCall.newBuilder().setId(asked.id()).setCopies(question).build();
+    if (term.host().toPeer(asked.zone(), Lane.BULK, call)) {
+      toPeers.put(asked, new Open<>(term.nowMs() + patienceMs, listener));
     } else {
       listener.accept(CopyAnswer.getDefaultInstance());
     }
@@ -108,7 +151,14 @@ public final class Questions {
   }
 
   void onPeerAnswer(String zone, PeerAnswer answer) {
-    end(toPeers, new Asked(zone, answer.getId()), answer.getCopies());
+    var asked = new Asked(zone, answer.getId());
+    Consumer<CopyAnswer> late = overdueFetches.get(asked);
+    if (late == null) {
+      end(toPeers, asked, answer.getCopies());
+    } else {
+      overdueFetches.remove(asked);
+      late.accept(answer.getCopies());
+    }
   }
 
   void onSinkReply(Reply reply) {

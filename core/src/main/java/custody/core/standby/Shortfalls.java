@@ -26,6 +26,9 @@ record Shortfalls(Choices choices) {
       return "";
     } else if (zone.peers().get(standby).getAdvert().getClosed()) {
       return "is closed to arrivals";
+    } else if (jobsOf(standby) > room.spareJobs()) {
+      return "has room on its replicas for %d more jobs, and would get %d"
+          .formatted(room.spareJobs(), jobsOf(standby));
     } else if (room.isInDoubt()) {
       return "";
     } else if (room.hasNoWorker()) {
@@ -49,13 +52,28 @@ record Shortfalls(Choices choices) {
     ZoneJobs jobs = choices.term().state().jobs();
     List<String> named = choices.named();
     SortedMap<String, Long> share = jobs.footprints(standby::equals);
-    List<String> open = named.stream().filter(not(choices::isClosed)).toList();
-    List<String> takers = open.isEmpty() ? named : open;
+    List<String> takers = takers();
     if (takers.contains(standby)) {
       jobs.footprints(other -> !named.contains(other) && !other.equals(Copies.FORBIDDEN))
           .forEach((kind, bytes) -> share.merge(kind, bytes / takers.size(), Long::sum));
     }
     return share;
+  }
+
+  /** The same, as a count. */
+  private long jobsOf(String standby) {
+    ZoneJobs jobs = choices.term().state().jobs();
+    long placed = choices.named().stream().mapToLong(jobs::countHeldWithStandby).sum();
+    long unplaced = jobs.countHeld() - placed - choices.countForbidden();
+    List<String> takers = takers();
+    return jobs.countHeldWithStandby(standby)
+        + (takers.contains(standby) ? unplaced / takers.size() : 0);
+  }
+
+  /** The standbys that get new copies. */
+  private List<String> takers() {
+    List<String> open = choices.named().stream().filter(not(choices::isClosed)).toList();
+    return open.isEmpty() ? choices.named() : open;
   }
 
   private static String lackOfRoom(Map<String, Long> share, PeerRoom room) {

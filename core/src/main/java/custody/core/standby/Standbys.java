@@ -16,7 +16,6 @@ import custody.core.term.Term;
 import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** All of one leader's work on standby copies. This class only routes. */
@@ -56,8 +55,8 @@ public final class Standbys {
     loans = new Loans(term, neighbours, eraser);
     replaced = new ReplacedCopies(term, eraser);
     losses = new LossCheck(term, choices, questions);
-    fetcher = new Fetcher(term, neighbours, questions, log);
-    giver = new Giver(term, questions);
+    fetcher = new Fetcher(term, neighbours, sink, questions, log);
+    giver = new Giver(term, sink, questions);
     protection = new ProtectionView(term, sink, choices, copier);
     copying = new SpareWork(term.host(), copier::tick);
     erasing = new SpareWork(term.host(), this::reviewCopies);
@@ -67,23 +66,9 @@ public final class Standbys {
     return protection;
   }
 
-  /**
-   * Tries once to get copies of these jobs from other zones, as their holder or its standby. Those
-   * that come appear among the zone's copies. Call it again for any that are still needed.
-   */
-  public void fetch(List<String> jobs) {
-    fetch(jobs, (_, _) -> {});
-  }
-
-  /** The same. The listener hears nothing of a job that is being fetched already, or must wait. */
-  public void fetch(List<String> jobs, FetchListener listener) {
-    fetcher.fetch(jobs, listener);
-  }
-
-  /** Hears that every zone has been asked for the states of some jobs. */
-  public interface FetchListener {
-    /** Any of the {@code unsure} zones may have a state that did not come. */
-    void onEnded(List<String> jobs, Set<String> unsure);
+  /** Each remembers by itself what its fetches have found. */
+  public MissingStates newMissingStates() {
+    return new MissingStates(fetcher);
   }
 
   public Questions questions() {

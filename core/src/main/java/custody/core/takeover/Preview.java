@@ -4,32 +4,27 @@ import custody.api.Head;
 import custody.api.Limits;
 import custody.api.PreviewTakeoverRequest;
 import custody.api.Reply;
+import custody.api.SinkJob;
 import custody.api.TakeoverPreview;
 import custody.core.Answer;
-import custody.core.Feature;
 import custody.core.Inputs;
-import custody.core.peers.SinkLink;
-import custody.core.peers.SinkLinks;
 import custody.core.queries.Work;
-import custody.core.rows.CopyRow;
 import custody.core.term.Term;
-import custody.core.workers.Footprints;
 import custody.core.zone.ZoneState;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Says what this zone would do with some jobs if their holder were absent, one job in each step.
  */
 public final class Preview implements Work {
-  private final ZoneState zone;
-  private final SinkLinks sink;
+  private final Term term;
+  private final Takeovers takeovers;
   private final PreviewTakeoverRequest request;
   private final Answer answer;
   private final TakeoverPreview.Builder found = TakeoverPreview.newBuilder();
 
-  public Preview(Term term, SinkLinks sink, PreviewTakeoverRequest request, Answer answer) {
-    this.zone = term.state();
-    this.sink = sink;
+  public Preview(Term term, Takeovers takeovers, PreviewTakeoverRequest request, Answer answer) {
+    this.term = term;
+    this.takeovers = takeovers;
     this.request = request;
     this.answer = answer;
   }
@@ -41,34 +36,25 @@ public final class Preview implements Work {
       answer.send(Reply.newBuilder().setPreviewTakeover(found));
       return false;
     }
-    Head head = Obstacles.checked(request.getHeads(found.getJobsCount()));
-    CopyRow copy = zone.copies().find(head.getJob());
-    String obstacle = obstacle(head);
-    if (obstacle != null || copy == null) {
-      found.addJobsBuilder().setObstacle(obstacle == null ? whyNoCopy(head) : obstacle);
-    } else {
-      found
-          .addJobsBuilder()
-          .setStep(copy.getStep())
-          .setLocksOut(zone.senders().lockedOut(head, head.getZone(), zone.name()).orElse(""))
-          .setFootprintBytes(
-              Footprints.toStart(copy.getState().getBytes(), copy.getFootprintBytes()));
+    SinkJob job =
+        Obstacles.asked(request.getHeadsList(), request.getSaltTagsList(), found.getJobsCount());
+    Judge judge = takeovers.judgeOf(job.getJob());
+    TakeoverPreview.Job.Builder preview = found.addJobsBuilder();
+    // The caller adds up the room that all its pages need.
+    switch (judge.judge(job.getHead(), job, 0)) {
+      case Verdict.Take take -> describe(job.getHead(), take, preview);
+      case Verdict.Fetch _ -> preview.setObstacle(judge.noCopy());
+      case Verdict.NotNow(String why, _) -> preview.setObstacle(why);
+      case Verdict.Never(String why) -> preview.setObstacle(why);
     }
     return true;
   }
 
-  private @Nullable String obstacle(Head head) {
-    SinkLink shard = sink.of(head.getJob());
-    if (!zone.format().has(Feature.TAKEOVERS)) {
-      return zone.name() + " is not finalized";
-    } else if (!shard.hasCompared() || !shard.isReachable()) {
-      return zone.name() + " cannot reach " + sink.shards().siteOf(head.getJob());
-    }
-    return Obstacles.objection(zone, head, zone.jobs().findActive(head.getJob()));
-  }
-
-  private String whyNoCopy(Head head) {
-    String forbidden = zone.routing().objectionToCopy(head, head.getZone(), zone.name());
-    return zone.name() + " has no copy" + (forbidden == null ? "" : ", since that is " + forbidden);
+  private void describe(Head head, Verdict.Take take, TakeoverPreview.Job.Builder preview) {
+    ZoneState zone = term.state();
+    preview
+        .setStep(take.step(zone, head.getJob()))
+        .setLocksOut(zone.senders().lockedOut(head, head.getZone(), zone.name()).orElse(""))
+        .setFootprintBytes(take.footprintBytes(term, head.getJob()));
   }
 }

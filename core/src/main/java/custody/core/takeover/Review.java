@@ -1,7 +1,5 @@
 package custody.core.takeover;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import custody.api.Absence;
@@ -17,6 +15,7 @@ import custody.api.Request;
 import custody.api.ReviewMoves;
 import custody.api.SinkJob;
 import custody.core.Committed;
+import custody.core.Feature;
 import custody.core.TakeoverRule;
 import custody.core.log.TakenOverJobs;
 import custody.core.log.TakeoverStep;
@@ -30,15 +29,14 @@ import custody.core.rows.Episode;
 import custody.core.rows.JobRow;
 import custody.core.rows.Place;
 import custody.core.standby.ForeignCopies;
+import custody.core.takeover.Verdict.NotNow;
 import custody.core.term.Term;
-import custody.core.workers.Footprints;
 import custody.core.zone.Transfer;
 import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import custody.lineage.ChainEnd;
 import custody.lineage.HashedRecord;
 import custody.lineage.OpenBundle;
-import custody.lineage.SaltTags;
 import custody.lineage.Succession;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,6 +44,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -62,6 +61,7 @@ final class Review {
   record Context(
       Term term,
       SinkLink shard,
+      Judge judge,
       Neighbours neighbours,
       ShardCalls calls,
       TakeoverLog log,
@@ -75,8 +75,11 @@ final class Review {
   /** By zone, the jobs whose moves with an absent zone wait for it. */
   final Map<String, ReviewMoves.Builder> ofOthers = new TreeMap<>();
 
-  /** Whether it found anything to log or to send, or to read again. */
+  /** Whether it found anything to log or to send. */
   boolean hasActed;
+
+  /** T10: why one of the jobs that a write-off would strand may yet be saved, if one may. */
+  @Nullable NotNow holdsUp;
 
   private final Context context;
   private final ZoneState zone;
@@ -88,9 +91,15 @@ final class Review {
   private final Set<ByteString> toReclaim = new HashSet<>();
   private final Map<String, HashedRecord> seals = new HashMap<>();
 
+  /** The jobs whose Seals were read, and are certified by keys that still count. */
+  private final Set<String> certified = new HashSet<>();
+
+  private final Set<String> lostZones;
+
   Review(Context context) {
     this.context = context;
     this.zone = context.term().state();
+    this.lostZones = Set.copyOf(context.shard().declaredLost());
     this.rule =
         new TakeoverRule(context.shard()::absenceOf, context.shard().declaredLost()::contains);
   }
@@ -100,7 +109,9 @@ final class Review {
     List<SinkJob> heads = jobs.stream().filter(SinkJob::hasHead).toList();
     var wanted = GetTakenRecordsRequest.newBuilder();
     for (Head head : Lists.transform(heads, SinkJob::getHead)) {
-      if (head.getType() == RecordType.ABORT || isSealFromAbsentZone(head)) {
+      if (head.getType() == RecordType.ABORT
+          || isSealFromAbsentZone(head)
+          || isSealFromLostZone(head)) {
         wanted
             .addRecordsBuilder()
             .setJob(head.getJob())
@@ -116,7 +127,10 @@ final class Review {
               Request.newBuilder().setGetTakenRecords(wanted),
               reply -> {
                 // A Seal that it could not read this time may yet save its job.
-                hasActed = reply.getGetTakenRecords().getNextIndex() < wanted.getRecordsCount();
+                if (reply.getGetTakenRecords().getNextIndex() < wanted.getRecordsCount()) {
+                  hasActed = true;
+                  heads.forEach(job -> holdUp(job.getHead(), underWay()));
+                }
                 decide(heads, reply.getGetTakenRecords(), done);
               });
     }
@@ -130,8 +144,12 @@ final class Review {
     bundles.stream()
         .flatMap(it -> it.records().stream())
         .forEach(seal -> seals.put(seal.record().getJob(), seal));
+    bundles.stream()
+        .filter(bundle -> !lostZones.isEmpty() && rosterOf(bundle, fetched).isPresent())
+        .flatMap(it -> it.records().stream())
+        .forEach(seal -> certified.add(seal.record().getJob()));
     heads.forEach(this::decide);
-    bundles.forEach(bundle -> reclaim(bundle, fetched.getRostersList()));
+    bundles.forEach(bundle -> reclaim(bundle, fetched));
     bringVerdicts();
     context.moves().closeEnded(context.shard(), passed);
     hasActed |= takeovers.getJobsCount() + verdicts.size() > 0;
@@ -158,6 +176,7 @@ final class Review {
     Head head = atSink.getHead();
     String id = head.getJob();
     if (context.proposed().contains(id)) {
+      holdUp(head, underWay());
       return;
     }
     // A pending Takeover may need a verdict that has since been lost with the sink.
@@ -171,6 +190,10 @@ final class Review {
       } else {
         takenOver.addJobs(id).addEpochs(lastTakeover);
       }
+      if (rule.permitting(zone.name(), new ChainEnd.Of(head)) != null
+          || head.getType() == RecordType.SEAL) {
+        holdUp(head, underWay());
+      }
       return;
     }
     Absence absence = rule.permitting(zone.name(), new ChainEnd.Of(head));
@@ -181,15 +204,41 @@ final class Review {
       addAdmitOf(cited);
     }
     if (absence != null && cited != null) {
-      takeOver(cited, absence, job, atSink);
+      takeOver(cited, absence, atSink);
     } else if (isSealFromAbsentZone(head)) {
       reclaimOrBringVerdict(head);
     } else if (head.getType() == RecordType.SEAL) {
       Stream.of(head.getZone(), head.getPeer())
           .filter(end -> !end.equals(zone.name()) && context.shard().absenceOf(end) == null)
           .filter(end -> !context.shard().hasGivenUp(end))
-          .forEach(end -> ofOthers.computeIfAbsent(end, _ -> ReviewMoves.newBuilder()).addJobs(id));
+          .forEach(end -> remind(end, head));
     }
+  }
+
+  /** Only the move's other end can take the job back, or give the verdict that frees it. */
+  private void remind(String end, Head seal) {
+    ofOthers.computeIfAbsent(end, _ -> ReviewMoves.newBuilder()).addJobs(seal.getJob());
+    boolean isTooOld =
+        !context.neighbours().get(end).isSilent()
+            && !zone.peers().format(end).has(Feature.TAKEOVERS);
+    if (!isTooOld && (end.equals(seal.getZone()) || certified.contains(seal.getJob()))) {
+      holdUp(
+          seal,
+          new NotNow(
+              "%s needs %s to end the move of %s".formatted(zone.name(), end, seal.getJob()),
+              "If that lasts, see `custody status %s`, and mend that zone and its links"
+                  .formatted(end)));
+    }
+  }
+
+  private void holdUp(Head head, NotNow wait) {
+    if (!lostZones.isEmpty() && Succession.involves(head, lostZones)) {
+      holdsUp = NotNow.worse(holdsUp, wait);
+    }
+  }
+
+  private NotNow underWay() {
+    return context.judge().underWay();
   }
 
   private static boolean hasWorkBefore(long epoch, ZoneJob job) {
@@ -197,42 +246,40 @@ final class Review {
         || job.transfers().stream().anyMatch(transfer -> transfer.epoch() < epoch);
   }
 
-  private void takeOver(Head cited, Absence absence, @Nullable ZoneJob job, SinkJob atSink) {
-    if (zone.takeovers().isPending(cited.getJob())
-        || Obstacles.objection(zone, cited, job) != null) {
-      return;
-    }
-    boolean isSealedHere = job != null && job.standing() == JobRow.Standing.SEALED;
-    if (cited.getZone().equals(zone.name())) {
+  private void takeOver(Head cited, Absence absence, SinkJob atSink) {
+    String id = cited.getJob();
+    Verdict verdict = context.judge().judge(cited, atSink, context.proposed().size());
+    if (cited.getZone().equals(zone.name()) && !(verdict instanceof NotNow)) {
       // T9: a sender that knows of an Admit brings that instead.
-      if (!isSealedHere || context.moves().isAdmitted(cited)) {
-        addAdmitOf(cited);
-        return;
+      addAdmitOf(cited);
+      verdict = context.moves().isAdmitted(cited) ? underWay() : verdict;
+    }
+    switch (verdict) {
+      case Verdict.Take take -> {
+        holdUp(cited, underWay());
+        context.proposed().add(id);
+        takeovers
+            .addJobsBuilder()
+            .setCited(cited)
+            .setAbsence(absence.getNumber())
+            .setReason(
+                absence.getReason().isEmpty()
+                    ? absence.getZone() + " is absent"
+                    : absence.getReason())
+            .setFootprintBytes(take.footprintBytes(context.term(), id));
       }
+      case Verdict.Fetch fetch -> {
+        holdUp(cited, context.judge().fetching(id));
+        CopyRow foreign = fetch.foreignCopy();
+        if (foreign == null) {
+          lacking.add(id);
+        } else {
+          hasActed |= ForeignCopies.eraseIfForeign(context.term(), foreign, atSink);
+        }
+      }
+      case NotNow wait -> holdUp(cited, wait);
+      case Verdict.Never _ -> {}
     }
-    CopyRow copy = zone.copies().find(cited.getJob());
-    if (copy != null && ForeignCopies.eraseIfForeign(context.term(), copy, atSink)) {
-      hasActed = true;
-      return;
-    }
-    if (isSealedHere && SaltTags.isOfAnotherJob(requireNonNull(job).stay().getSalt(), atSink)) {
-      return;
-    }
-    if (copy == null && !isSealedHere) {
-      lacking.add(cited.getJob());
-      return;
-    }
-    context.proposed().add(cited.getJob());
-    takeovers
-        .addJobsBuilder()
-        .setCited(cited)
-        .setAbsence(absence.getNumber())
-        .setReason(
-            absence.getReason().isEmpty() ? absence.getZone() + " is absent" : absence.getReason())
-        .setFootprintBytes(
-            copy == null
-                ? context.term().pool().footprints().toStart(requireNonNull(job))
-                : Footprints.toStart(copy.getState().getBytes(), copy.getFootprintBytes()));
   }
 
   /** Does nothing unless the head is this zone's Seal, and the zone knows of its Admit. */
@@ -241,6 +288,7 @@ final class Review {
     Episode ending = isOwnSeal ? zone.ending(head.getJob(), head.getEpoch()) : null;
     if (ending != null && ending.getOutcome() == RecordType.ADMIT && ending.getRecordsCount() > 1) {
       verdicts.add(ending.getRecords(1));
+      holdUp(head, underWay());
     }
   }
 
@@ -262,6 +310,13 @@ final class Review {
     } else {
       toReclaim.add(head.getHash());
     }
+    if (leaf >= 0 || certified.contains(head.getJob())) {
+      holdUp(head, underWay());
+    }
+  }
+
+  private boolean isSealFromLostZone(Head head) {
+    return head.getType() == RecordType.SEAL && lostZones.contains(head.getZone());
   }
 
   private boolean isSealFromAbsentZone(Head head) {
@@ -275,7 +330,7 @@ final class Review {
    * The sink has no copy from before format 7, and one under revoked keys proves nothing. Nobody
    * can save such a job, so a write-off does not wait for it.
    */
-  private void reclaim(OpenBundle bundle, List<String> rosters) {
+  private void reclaim(OpenBundle bundle, RecordsReply fetched) {
     int[] offsets =
         IntStream.range(0, bundle.records().size())
             .filter(i -> toReclaim.contains(bundle.records().get(i).hash()))
@@ -288,13 +343,17 @@ final class Review {
         Envelopes.newBuilder()
             .setSeals(bundle.select(offsets))
             .addAllParcels(Collections.nCopies(offsets.length, Parcel.getDefaultInstance()));
-    rosters.stream()
-        .filter(note -> zone.trust().certifiesUnder(note, bundle.bundle().getCertificate()))
-        .findFirst()
+    rosterOf(bundle, fetched)
         .ifPresent(note -> {
           hasActed = true;
           context.arrivals().reclaimFor(sender, envelopes.setRoster(note).build());
         });
+  }
+
+  private Optional<String> rosterOf(OpenBundle bundle, RecordsReply fetched) {
+    return fetched.getRostersList().stream()
+        .filter(note -> zone.trust().certifiesUnder(note, bundle.bundle().getCertificate()))
+        .findFirst();
   }
 
   /** A later round sends them again if the sink's head has not moved. */

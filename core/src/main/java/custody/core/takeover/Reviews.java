@@ -6,10 +6,12 @@ import custody.api.Request;
 import custody.api.SinkJob;
 import custody.core.BacklogReads;
 import custody.core.zone.Copies;
+import custody.core.zone.Taker;
 import custody.core.zone.ZoneState;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Looks jobs up at one shard in batches, a few at a time, and has each batch reviewed. */
 final class Reviews {
@@ -69,11 +71,12 @@ final class Reviews {
           done.accept(review);
         };
     ZoneState zone = context.term().state();
-    List<ByteString> copies =
+    List<ByteString> rows =
         zone.copies().isEmpty()
             ? List.of()
-            : jobs.stream().map(job -> Copies.key(job.getJob())).toList();
-    new BacklogReads(context.term().host(), zone.store())
-        .before(copies, () -> review.run(jobs, end));
+            : jobs.stream()
+                .flatMap(job -> Stream.of(Copies.key(job.getJob()), Taker.keyOfPast(job.getJob())))
+                .toList();
+    new BacklogReads(context.term().host(), zone.store()).before(rows, () -> review.run(jobs, end));
   }
 }

@@ -2,8 +2,9 @@ package custody.core.takeover;
 
 import com.google.common.math.LongMath;
 import custody.api.Absence;
+import custody.api.WriteOffReport;
+import custody.core.takeover.Verdict.NotNow;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -13,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Rounds {
   private static final int LEAST_PAUSE_MS = 500;
-  private static final int MOST_DOUBLINGS = 5;
+  private static final int LONGEST_PAUSE_MS = 16_000;
 
-  /** About 7 s without progress, which leaves time for a lost message to be sent again. */
-  private static final int IDLE_ROUNDS_AT_END = 4;
+  /** While a write-off waits for the zone, unless a round itself takes longer. */
+  private static final int LONGEST_HURRIED_PAUSE_MS = 1000;
 
   /** It doubles with each round. At first, most waiting jobs have a copy in another standby. */
   private static final long FIRST_FETCHES = 1000;
@@ -24,30 +25,40 @@ final class Rounds {
   private final Review.Context context;
   private final Reviews reviews;
   private final Predicate<String> isOfShard;
-  private final Consumer<List<String>> fetch;
   private List<Absence> absences = List.of();
   private List<String> lost = List.of();
+  private long policyVersion;
   private @Nullable TakeoverRound round;
+
+  /** The shard's, as it was before the latest round began. */
+  private long stamp;
+
+  /** What the last whole round under that stamp found. */
+  private @Nullable NotNow holdsUp;
+
+  private long beganMs;
   private long nextRoundMs;
+  private long pauseMs;
   private long mostFetches;
   private long waitingJobs;
-  private int idleRounds;
 
-  Rounds(
-      Review.Context context,
-      Reviews reviews,
-      Predicate<String> isOfShard,
-      Consumer<List<String>> fetch) {
+  Rounds(Review.Context context, Reviews reviews, Predicate<String> isOfShard) {
     this.context = context;
     this.reviews = reviews;
     this.isOfShard = isOfShard;
-    this.fetch = fetch;
   }
 
-  /** Whether the zone has taken over all that it can. */
-  boolean haveFinished() {
+  /**
+   * T10: the zone has finished once a whole round has found no job of a lost zone that it may yet
+   * save. The shard believes that only if no such job has had a record since the round began.
+   */
+  WriteOffReport.Builder report() {
     restartIfChanged();
-    return absences.isEmpty() || (idleRounds >= IDLE_ROUNDS_AT_END && reviews.isIdle());
+    if (absences.isEmpty()) {
+      return WriteOffReport.newBuilder().setStamp(context.shard().writeOffStamp());
+    }
+    var report = WriteOffReport.newBuilder().setStamp(stamp);
+    return holdsUp == null ? report : report.setWait(holdsUp.withRemedy());
   }
 
   boolean canGoOn() {
@@ -57,27 +68,59 @@ final class Rounds {
   void tick() {
     restartIfChanged();
     long nowMs = context.term().nowMs();
-    if (round == null && !absences.isEmpty() && nowMs >= nextRoundMs) {
-      round = new TakeoverRound(context, reviews, isOfShard, fetch, absences, mostFetches);
+    if (round == null && !absences.isEmpty() && isDue(nowMs)) {
+      begin(nowMs);
     }
     if (round != null && round.tick()) {
-      idleRounds = round.hasActed() || round.waitingJobs() != waitingJobs ? 0 : idleRounds + 1;
-      waitingJobs = round.waitingJobs();
-      mostFetches = LongMath.saturatedMultiply(mostFetches, 2);
-      nextRoundMs = nowMs + ((long) LEAST_PAUSE_MS << Math.min(idleRounds, MOST_DOUBLINGS));
+      onOver(round, nowMs);
       round = null;
     }
   }
 
+  private boolean isDue(long nowMs) {
+    return nowMs >= nextRoundMs
+        || (stamp != context.shard().writeOffStamp() && nowMs >= beganMs + LEAST_PAUSE_MS);
+  }
+
+  private void begin(long nowMs) {
+    if (stamp != context.shard().writeOffStamp()) {
+      stamp = context.shard().writeOffStamp();
+      forgetFindings();
+    }
+    beganMs = nowMs;
+    round = new TakeoverRound(context, reviews, isOfShard, absences, mostFetches);
+  }
+
+  private void onOver(TakeoverRound over, long nowMs) {
+    holdsUp = over.holdsUp();
+    long longestMs =
+        holdsUp == null ? LONGEST_PAUSE_MS : Math.max(LONGEST_HURRIED_PAUSE_MS, nowMs - beganMs);
+    boolean hasProgressed = over.hasActed() || over.waitingJobs() != waitingJobs;
+    pauseMs = hasProgressed ? LEAST_PAUSE_MS : Math.min(2 * pauseMs, longestMs);
+    waitingJobs = over.waitingJobs();
+    mostFetches = LongMath.saturatedMultiply(mostFetches, 2);
+    nextRoundMs = nowMs + pauseMs;
+  }
+
   private void restartIfChanged() {
     List<Absence> now = context.shard().absences().stream().filter(it -> !it.getEnded()).toList();
-    if (!now.equals(absences) || !lost.equals(context.shard().declaredLost())) {
+    long policyNow = context.term().state().policy().getVersion();
+    if (!now.equals(absences)
+        || !lost.equals(context.shard().declaredLost())
+        || policyNow != policyVersion) {
+      policyVersion = policyNow;
       absences = now;
       lost = context.shard().declaredLost();
       round = null;
       nextRoundMs = context.term().nowMs();
+      pauseMs = LEAST_PAUSE_MS;
       mostFetches = FIRST_FETCHES;
-      idleRounds = 0;
+      forgetFindings();
     }
+  }
+
+  private void forgetFindings() {
+    holdsUp = context.judge().underWay();
+    context.judge().missing().forget();
   }
 }

@@ -9,7 +9,6 @@ import custody.api.ListHeadsRequest;
 import custody.api.PeerCall;
 import custody.api.Request;
 import custody.api.SinkJob;
-import custody.core.peers.Neighbour;
 import custody.core.term.Lane;
 import custody.core.zone.Transfer;
 import custody.core.zone.ZoneState;
@@ -18,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +35,6 @@ final class TakeoverRound {
   private final Review.Context context;
   private final Reviews reviews;
   private final Predicate<String> isOfShard;
-  private final Consumer<List<String>> fetch;
   private final Iterator<List<String>> transfers;
   private final LaterJobs later;
 
@@ -51,18 +48,17 @@ final class TakeoverRound {
   private long fetchesLeft;
   private boolean hasActed;
   private long waitingJobs;
+  private Verdict.@Nullable NotNow holdsUp;
 
   TakeoverRound(
       Review.Context context,
       Reviews reviews,
       Predicate<String> isOfShard,
-      Consumer<List<String>> fetch,
       List<Absence> absences,
       long mostFetches) {
     this.context = context;
     this.reviews = reviews;
     this.isOfShard = isOfShard;
-    this.fetch = fetch;
     this.fetchesLeft = mostFetches;
     this.later = new LaterJobs(context.shard());
     ZoneState zone = context.term().state();
@@ -83,6 +79,11 @@ final class TakeoverRound {
 
   boolean hasActed() {
     return hasActed;
+  }
+
+  /** T10: null if every job of a lost zone that it found has had a final no from this zone. */
+  Verdict.@Nullable NotNow holdsUp() {
+    return holdsUp;
   }
 
   /** How many jobs its lists had. */
@@ -168,36 +169,23 @@ final class TakeoverRound {
 
   private void onReviewed(Review review) {
     hasActed |= review.hasActed;
+    if (review.holdsUp != null) {
+      holdsUp = Verdict.NotNow.worse(holdsUp, review.holdsUp);
+    }
     if (!review.lacking.isEmpty()) {
       // Work that is put off to the next round counts too.
-      hasActed |= fetchesLeft <= 0 || writeOffAwaitsAFetch();
+      hasActed |= fetchesLeft <= 0;
       if (fetchesLeft > 0) {
         fetchesLeft -= review.lacking.size();
-        fetch.accept(review.lacking);
+        context.judge().missing().fetch(review.lacking);
       }
     }
     review.ofOthers.forEach((zone, moves) -> {
-      // T10: a write-off that became final before that zone has answered would strand these jobs.
-      hasActed |= !context.shard().declaredLost().isEmpty() && cannotAnswer(zone);
       var _ =
           context
               .term()
               .host()
               .toPeer(zone, Lane.BULK, PeerCall.newBuilder().setReviewMoves(moves).build());
     });
-  }
-
-  /** T10: any zone may have the only state of a job, and gives none without asking the shard. */
-  private boolean writeOffAwaitsAFetch() {
-    ZoneState state = context.term().state();
-    return !context.shard().declaredLost().isEmpty()
-        && state.otherZones().stream()
-            .filter(it -> context.shard().absenceOf(it) == null && !state.trust().isWrittenOff(it))
-            .anyMatch(it -> !context.neighbours().get(it).reaches(context.shard().shard()));
-  }
-
-  private boolean cannotAnswer(String zone) {
-    Neighbour neighbour = context.neighbours().get(zone);
-    return !neighbour.reaches(context.shard().shard()) || neighbour.room().isRestored();
   }
 }

@@ -3,6 +3,7 @@ package custody.core.takeover;
 import custody.api.Limits;
 import custody.api.Reply;
 import custody.api.ReviewMoves;
+import custody.api.WriteOffReport;
 import custody.core.Feature;
 import custody.core.SpareWork;
 import custody.core.moves.Arrivals;
@@ -10,12 +11,12 @@ import custody.core.moves.Moves;
 import custody.core.peers.Neighbours;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
+import custody.core.standby.Standbys;
 import custody.core.term.Term;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -25,6 +26,7 @@ import java.util.function.Predicate;
 public final class Takeovers {
   private record AtShard(
       SinkLink link,
+      Judge judge,
       ShardCalls calls,
       Deliveries deliveries,
       Reviews reviews,
@@ -37,14 +39,13 @@ public final class Takeovers {
   private final List<AtShard> shards = new ArrayList<>();
   private final SpareWork work;
 
-  /** {@code fetch} asks the other zones for the states of some jobs, and logs them as copies. */
   public Takeovers(
       Term term,
       SinkLinks sink,
       Neighbours neighbours,
       Moves moves,
       Arrivals arrivals,
-      Consumer<List<String>> fetch) {
+      Standbys standbys) {
     this.term = term;
     this.sink = sink;
     this.work = new SpareWork(term.host(), this::work);
@@ -52,17 +53,20 @@ public final class Takeovers {
     for (SinkLink link : sink.all()) {
       Predicate<String> isOfShard = job -> sink.shards().indexOf(job) == link.shard();
       var calls = new ShardCalls(term, link);
+      String site = sink.shards().sites().get(link.shard());
+      var judge = new Judge(term.state(), link, site, standbys.newMissingStates());
       var context =
-          new Review.Context(term, link, neighbours, calls, log, moves, arrivals, proposed);
+          new Review.Context(term, link, judge, neighbours, calls, log, moves, arrivals, proposed);
       var deliveries = new Deliveries(term, link, calls, log, isOfShard);
       var reviews = new Reviews(context, deliveries);
       shards.add(
           new AtShard(
               link,
+              judge,
               calls,
               deliveries,
               reviews,
-              new Rounds(context, reviews, isOfShard, fetch),
+              new Rounds(context, reviews, isOfShard),
               new Comeback(term, link, reviews, isOfShard)));
     }
   }
@@ -74,9 +78,20 @@ public final class Takeovers {
   }
 
   /** T10: a write-off becomes final only once each zone has taken over all that it can. */
-  public boolean haveFinished(int shard) {
-    return !term.state().format().has(Feature.TAKEOVERS)
-        || shards.get(shard).rounds().haveFinished();
+  public WriteOffReport.Builder report(int shard) {
+    AtShard at = shards.get(shard);
+    return term.state().format().has(Feature.TAKEOVERS)
+        ? at.rounds().report()
+        : WriteOffReport.newBuilder().setStamp(at.link().writeOffStamp());
+  }
+
+  /** The shard can never take this zone's records of the job. */
+  public void onAwaitsLostZone(String job) {
+    judgeOf(job).onAwaitsLostZone(job);
+  }
+
+  Judge judgeOf(String job) {
+    return shards.get(sink.shards().indexOf(job)).judge();
   }
 
   /** Takes a standby's reminder. The zone believes only what the sink then says. */
@@ -133,8 +148,6 @@ public final class Takeovers {
   }
 
   private boolean canWork(AtShard shard) {
-    return term.state().format().has(Feature.TAKEOVERS)
-        && shard.link().hasCompared()
-        && shard.link().isReachable();
+    return shard.judge().whyIdle() == null;
   }
 }

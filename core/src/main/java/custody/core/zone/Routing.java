@@ -84,10 +84,15 @@ public final class Routing {
    * T3: why the two zones' rules, as this zone knows them, keep the job's copy from the standby.
    */
   public @Nullable String objectionToCopy(Head job, String holder, String standby) {
-    String objection = rules.objectionToExit(policyOf(holder), job, holder, standby);
+    String objection = objectionToLeaving(job, holder, standby);
     return objection != null
         ? objection
         : rules.objectionToEntry(policyOf(standby), job, holder, standby);
+  }
+
+  /** The same, by the holder's rule alone. */
+  public @Nullable String objectionToLeaving(Head job, String holder, String standby) {
+    return rules.objectionToExit(policyOf(holder), job, holder, standby);
   }
 
   private Policy policyOf(String name) {

@@ -4,6 +4,9 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import custody.api.Head;
 import custody.api.RecordType;
+import custody.core.Feature;
+import custody.core.Format;
+import custody.core.Key;
 import custody.core.log.SettleTakeovers;
 import custody.core.log.TakenOverJobs;
 import custody.core.log.TakeoverBatch;
@@ -19,13 +22,23 @@ import java.util.Map;
 /** Applies the steps of takeovers: of other zones' jobs by this one, and of its own by others. */
 public record Taker(ZoneState zone, RecordWriter recordWriter) {
   /** T9: whether nothing that the zone has of the job must be dealt with before a Takeover. */
-  public static boolean isFreeToTakeOver(ZoneJob job, Head cited) {
+  public static boolean isFreeToTakeOver(ZoneJob job, Head cited, Format format) {
     boolean isElsewhere =
         switch (job.standing) {
           case STRANGER, SEALED, DEPARTED, TAKEN_OVER, LOST -> true;
           case HELD, RETIRED, DISPUTED, STRANDED, UNRECOGNIZED -> false;
         };
-    return isElsewhere && job.unconfirmed.isEmpty() && job.epoch <= cited.getEpoch();
+    // A recovered sink may have lost the job's visit here, which the Takeover then makes void.
+    boolean yields =
+        job.standing == Standing.DEPARTED
+            && Math.max(job.epoch, job.endedEpoch) < Succession.nextTakeoverEpoch(cited.getEpoch())
+            && format.has(Feature.LOST_VISITS);
+    return isElsewhere && job.unconfirmed.isEmpty() && (job.epoch <= cited.getEpoch() || yields);
+  }
+
+  /** The row from which the zone reads a job that it has finished with. */
+  public static ByteString keyOfPast(String job) {
+    return Key.of(Keys.PAST_JOBS, job);
   }
 
   void apply(TakeoverStep step) {
@@ -45,7 +58,7 @@ public record Taker(ZoneState zone, RecordWriter recordWriter) {
       Head cited = item.getCited();
       ZoneJob job = zone.jobs().find(cited.getJob());
       if (zone.takeovers().isPending(job.id)
-          || !isFreeToTakeOver(job, cited)
+          || !isFreeToTakeOver(job, cited, zone.format())
           || !hasState(job, cited)) {
         continue;
       }

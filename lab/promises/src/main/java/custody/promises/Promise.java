@@ -55,6 +55,10 @@ public enum Promise {
   LAST_COPY_KEPT,
   /** A write-off lists exactly the jobs that it strands, and none of them pays again. */
   EXACT_WRITE_OFF,
+  /** T10: no remaining zone had a state of a stranded job that the rules let a standby run. */
+  SAVABLE_IS_SAVED,
+  /** In a quiet run, a takeover's dry run and the takeover give each job the same outcome. */
+  DRY_RUN_AGREES,
   /** Exactly one step consumes each acknowledged instruction, in order of number and of time. */
   INSTRUCTED_ONCE,
   /** A paused job pays nothing. */

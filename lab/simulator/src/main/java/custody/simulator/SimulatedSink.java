@@ -160,9 +160,7 @@ final class SimulatedSink extends SimulatedSite<SinkTerm> {
     if (offsite != null) {
       offsite.onEntry(entry, ledger().totals().getPayments());
     }
-    entry.commands().stream()
-        .filter(Command::hasDeclareLost)
-        .forEach(command -> world.writeOffs.onDeclared(this, command.getDeclareLost()));
+    entry.commands().forEach(command -> world.writeOffs.beforeApply(this, command));
   }
 
   private void noteOffset(long offsetMs) {

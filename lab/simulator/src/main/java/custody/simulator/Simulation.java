@@ -234,6 +234,9 @@ public final class Simulation {
     if (dice.percent(25)) {
       world.sites().forEach(SimulatedSite::checkReplay);
     }
+    if (namesStandbys) {
+      new Rehearsal(world).play();
+    }
   }
 
   private void scatterWorkAndFaults(

@@ -83,6 +83,9 @@ final class StandbyCopies {
   }
 
   void beforeApply(SimulatedZone zone, Command command) {
+    if (command.hasAdoptPolicy()) {
+      world.writeOffs.savable.beforeNewPolicy(zone);
+    }
     StoreCopies store = command.getStoreCopies();
     for (int i = 0; i < store.getCopiesCount(); i++) {
       JobCopy copy = store.getCopies(i);

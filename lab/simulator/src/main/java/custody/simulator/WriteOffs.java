@@ -6,18 +6,23 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import custody.api.Caller;
 import custody.api.CustodyRecord;
+import custody.api.GetSinkRequest;
 import custody.api.ListHeadsRequest;
+import custody.api.LostZone;
 import custody.api.OrderTakeoverRequest;
 import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkJob;
+import custody.api.Site;
 import custody.api.WriteOffReply.Stage;
 import custody.api.WriteOffRequest;
+import custody.core.log.Command;
 import custody.lineage.Chain;
 import custody.promises.Promise;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +42,8 @@ final class WriteOffs {
   /** One zone's write-off at one shard. */
   private record Part(SimulatedSink shard, String zone) {}
 
+  final SavableJobs savable;
+
   private final World world;
   private final Dice dice;
   private final List<Part> parts = new ArrayList<>();
@@ -48,11 +55,13 @@ final class WriteOffs {
   private final Map<Part, Map<String, Long>> lists = new HashMap<>();
 
   private final Set<String> lost = new TreeSet<>();
+  private final Set<Part> finished = new HashSet<>();
   private boolean healed;
 
   WriteOffs(World world, Dice dice) {
     this.world = world;
     this.dice = dice;
+    this.savable = new SavableJobs(world);
   }
 
   /** Whether some shard has declared the zone lost. */
@@ -203,8 +212,21 @@ final class WriteOffs {
         });
   }
 
-  /** A shard is applying the entry that declares a zone lost. */
-  void onDeclared(SimulatedSink shard, String zone) {
+  void beforeApply(SimulatedSink shard, Command command) {
+    Site site = command.getSinkCall().getRequest().getSetSite().getSite();
+    if (command.hasDeclareLost()) {
+      onDeclared(shard, command.getDeclareLost());
+    } else if (site.getWrittenOff() && isFinishing(shard, site.getName())) {
+      savable.check(shard, site.getName());
+    }
+  }
+
+  /** True only once, and never for a write-off that has no stages. */
+  private boolean isFinishing(SimulatedSink shard, String zone) {
+    return shard.ledger().lostZones().contains(zone) && finished.add(new Part(shard, zone));
+  }
+
+  private void onDeclared(SimulatedSink shard, String zone) {
     lost.add(zone);
     var part = new Part(shard, zone);
     Promise.EXACT_WRITE_OFF.require(
@@ -254,7 +276,42 @@ final class WriteOffs {
     List<Part> unfinished =
         parts.stream().filter(it -> hasBegun(it.zone()) && !lists.containsKey(it)).toList();
     unfinished.forEach(part -> writeOff(part, WriteOffRequest.newBuilder().setForce(true)));
+    unfinished.forEach(this::endWaitsForClosedZones);
     return unfinished.isEmpty();
+  }
+
+  /**
+   * A standby is opened. If a drain keeps it closed, the jobs that only it could save are given up.
+   */
+  private void endWaitsForClosedZones(Part part) {
+    var get = Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance());
+    send(
+        part,
+        get,
+        reply ->
+            reply.getGetSink().getDeclaredLostList().stream()
+                .filter(it -> it.getZone().equals(part.zone()))
+                .forEach(it -> endWaitsForClosedZones(part, it)));
+  }
+
+  private void endWaitsForClosedZones(Part part, LostZone writeOff) {
+    List<String> closed =
+        writeOff.getWaitingForList().stream()
+            .filter(it -> writeOff.getSavingOrDefault(it, "").contains("custody zone open"))
+            .toList();
+    world.trace.reachIf(!closed.isEmpty(), Rarity.WRITE_OFF_AWAITED_A_CLOSED_ZONE);
+    for (String zone : closed) {
+      world
+          .zone(zone)
+          .operator
+          .reopen()
+          .then(reply -> {
+            if (reply.hasRefusal() && closed.equals(writeOff.getWaitingForList())) {
+              savable.onGivenUp(closed);
+              writeOff(part, WriteOffRequest.newBuilder().setGiveUp(writeOff.getStamp()));
+            }
+          });
+    }
   }
 
   /** A call that a shard has accepted may have yet to be logged. */

@@ -103,7 +103,7 @@ final class FetchCopyTest extends Script {
 
   private void fetch(List<String> jobs) {
     seconds(1);
-    z3.deliver(term -> term.leader().standbys().fetch(jobs));
+    z3.deliver(term -> term.leader().standbys().newMissingStates().fetch(jobs));
     seconds(2);
   }
 

@@ -12,6 +12,8 @@ import custody.api.Request;
 import custody.api.SetSiteRequest;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** z1 begins without knowing z3. */
 class JoiningZoneTest extends Script {
@@ -35,6 +37,36 @@ class JoiningZoneTest extends Script {
 
     assertThat(replies).allMatch(Reply::hasRefusal);
     assertPaysIn(z1);
+  }
+
+  /** The backup has never heard z3, and its federation file may lack that zone too. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRecoveryCallsNoJobLostUntilItHasAskedAStandbyThatJoinedSinceTheBackup(boolean isInFile) {
+    SimulatedSite.Backup backup = z1.backUp();
+    z1.operator.call(introduction()).await();
+    seconds(3);
+    z1.operator.setStandbys(0, "z3").await();
+    z1.operator.create("later", "eu").await();
+    until(() -> z3.view().hasStateOf("later"));
+    network.cut("z1", "z3");
+    if (isInFile) {
+      world.strangers.clear();
+    }
+    z1.restore(backup);
+    worker(z1).kill();
+    z1.addWorker();
+    until(() -> z1.view().hasLoggedRestore());
+
+    z1.operator.recover();
+    seconds(30);
+
+    assertThat(z1.operator.getZone().await().getGetZone().getRecovery().getWaitingForList())
+        .containsExactly("z3");
+    network.heal();
+    z1.operator.call(introduction()).await();
+    until(() -> !z1.view().recovery().getSearching());
+    assertThat(z1.view().holds("later")).isTrue();
   }
 
   private Request.Builder introduction() {

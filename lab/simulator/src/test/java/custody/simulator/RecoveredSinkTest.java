@@ -1593,6 +1593,27 @@ final class RecoveredSinkTest extends Script {
         .hasSize((int) (paidSteps - shippedSteps - recovery.stepsPaidAgain()));
   }
 
+  @Test
+  void soIsAJobWhoseVisitToTheStandbyTheSinkHasLost() {
+    offsite.heal();
+    z1.operator.setStandbys(0, "z3").await();
+    seconds(5);
+    offsite.fail(100);
+    reassignInZ1();
+    moveAndWait(z1, z3);
+    moveAndWait(z3, z1);
+    until(() -> z1.view().standbyOf(JOB).equals("z3"));
+    loseZ1();
+
+    loseTheForgottenRecords();
+    seconds(2);
+    recovery.excuse("z1");
+    takeZ1Over();
+
+    long step = row(JOB).getLastStep();
+    until(() -> row(JOB).getLastStep() > step);
+  }
+
   private void loseZ1() {
     List.of(SINK, "z2", "z3").forEach(site -> network.cut("z1", site));
   }

@@ -315,8 +315,10 @@ final class StandbyCopiesTest extends Script {
   void aLateCopyIsSweptAwayAfterItWasWithdrawn() {
     Network.Tap copies = network.record(packet -> copyCall(packet).hasStore());
     protectIn(z2);
-    z1.operator.setPolicy(Policy.newBuilder().setLeave(ONLY_US)).await();
+    z1.operator.setStandbys(0, "z2", "z3").await();
+    z1.operator.setPolicy(Policy.newBuilder().setLeave("to != 'z2'")).await();
     until(() -> !hasCopy(z2));
+    z1.operator.setPolicy(Policy.newBuilder()).await();
     seconds(20);
 
     copies.deliver();

@@ -55,6 +55,7 @@ class WriteOffStagesTest extends Script {
     assertPaysNothingFor(100);
     assertThat(writeOff.isAnswered()).isFalse();
     assertThat(info().getDeclaredLostList())
+        .map(it -> it.toBuilder().clearStamp().build())
         .containsExactly(LostZone.newBuilder().setZone("z1").addWaitingFor("z3").build());
     assertThat(list("z1").getRefusal().getMessage()).contains("not final");
 

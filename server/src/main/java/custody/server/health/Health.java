@@ -39,6 +39,7 @@ import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.api.Versions;
 import custody.api.WorkerInfo;
+import custody.api.WriteOffWaits;
 import custody.api.ZoneInfo;
 import custody.core.zone.ZoneRoom;
 import java.util.ArrayList;
@@ -368,10 +369,7 @@ public final class Health {
           CHANGE_UNFINISHED.saying(
               "its write-off of %s is not final%s. See \"A zone is lost for good\" in the manual",
               lost.getZone(),
-              lost.getWaitingForCount() == 0
-                  ? ""
-                  : ", and waits for the records of "
-                      + String.join(", ", lost.getWaitingForList())));
+              lost.getWaitingForCount() == 0 ? "" : ", and " + WriteOffWaits.describe(lost)));
     }
     if (sink.getOwedOldRecordsCount() > 0) {
       problems.add(

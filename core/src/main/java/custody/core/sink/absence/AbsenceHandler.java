@@ -1,6 +1,7 @@
 package custody.core.sink.absence;
 
 import custody.api.Absence;
+import custody.api.AdvanceReply;
 import custody.api.Caller;
 import custody.api.OrderTakeoverReply;
 import custody.api.OrderTakeoverRequest;
@@ -14,6 +15,7 @@ import custody.core.Proposals;
 import custody.core.Refused;
 import custody.core.log.Command;
 import custody.core.sink.SinkState;
+import custody.lineage.StandbyNote;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -103,6 +105,16 @@ public final class AbsenceHandler {
       }
     }
     zonesInService().forEach(zone -> info.putZoneSilenceMs(zone, silenceMs(zone)));
+  }
+
+  /** T13: a zone that has an absent zone's states may have missed that zone's last note. */
+  public void addNotes(AdvanceReply.Builder reply) {
+    for (Absence absence : reply.getView().getAbsencesList()) {
+      StandbyNote note = state.trust().standbyNote(absence.getZone());
+      if (note != null && !absence.getEnded()) {
+        reply.getViewBuilder().putStandbyNotes(absence.getZone(), note.note());
+      }
+    }
   }
 
   private long silenceMs(String zone) {

@@ -11,6 +11,7 @@ import custody.core.sink.ledger.Tables;
 import custody.lineage.Succession;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * The zones that a shard has declared lost, which is the first stage of a write-off. The second
@@ -21,6 +22,7 @@ public final class LostZones {
 
   private final Store store;
   private LostZonesRow row;
+  private long recordsTaken;
 
   public LostZones(Store store) {
     this.store = store;
@@ -43,6 +45,20 @@ public final class LostZones {
       row = row.toBuilder().addZones(zone).build();
       store.put(ROW, row);
     }
+  }
+
+  /** The job has just taken a record. */
+  public void onExtended(LedgerJob job) {
+    if (!all().isEmpty() && Succession.involves(job.row().getHead(), Set.copyOf(all()))) {
+      recordsTaken++;
+    }
+  }
+
+  /**
+   * How many records have left a job to a lost zone. It is not stored, so only its changes count.
+   */
+  long recordsTaken() {
+    return recordsTaken;
   }
 
   /** Throws {@link Refused} if a lost zone or its worker makes the request, even by a relay. */

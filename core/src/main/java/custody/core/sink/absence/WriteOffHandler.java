@@ -29,7 +29,6 @@ import custody.core.sink.shipping.SiteChanges.Kind;
 import custody.lineage.Descriptions;
 import custody.lineage.StandbyNote;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -39,8 +38,9 @@ import java.util.function.Predicate;
  *
  * <ol>
  *   <li>On an operator's call, a zone that has long been silent is <b>declared lost</b>.
- *   <li>Once every remaining zone has caught up with that, the write-off becomes <b>final</b>. Only
- *       then are the jobs stranded and listed, since until then those zones can change the list.
+ *   <li>Once every remaining zone has caught up with that, and saved the jobs that it can, the
+ *       write-off becomes <b>final</b>. Only then are the jobs stranded and listed, since until
+ *       then those zones can change the list.
  * </ol>
  */
 public final class WriteOffHandler {
@@ -60,9 +60,7 @@ public final class WriteOffHandler {
   private final Predicate<String> owesLostRecords;
   private final Silence silence;
 
-  /** By zone, the lost zones that it has caught up with. Every probe repeats them. */
-  private final Map<String, List<String>> caughtUp = new HashMap<>();
-
+  private final CatchUpReports reports;
   private final Allowance<Wait> openCalls = new Allowance<>(2 << 20, "write-offs are waiting");
   private final List<Waiter> awaitingFinal = new ArrayList<>();
   private int silenceMs = Setting.WRITE_OFF_SILENCE_MS.in(Map.of());
@@ -74,10 +72,12 @@ public final class WriteOffHandler {
       Shipper shipper,
       Predicate<String> owesLostRecords,
       Host host,
-      Silence.Log silences) {
+      Silence.Log silences,
+      long random) {
     this.state = state;
     this.trust = state.trust();
     this.lost = state.ledger().lostZones();
+    this.reports = new CatchUpReports(lost, state.ledger().absences(), random);
     this.proposals = proposals;
     this.shipper = shipper;
     this.owesLostRecords = owesLostRecords;
@@ -100,10 +100,15 @@ public final class WriteOffHandler {
         silence.onHeard(zone, caller.site());
       }
     }
-    // A relay could make such a report up.
-    if (advance.getCaughtUpWithCount() > 0 && advance.getZone().equals(caller.site())) {
-      caughtUp.put(caller.site(), advance.getCaughtUpWithList());
+    // Only a zone's own probes have a testimony. A relay could make a report up.
+    if (advance.hasTestimony() && advance.getZone().equals(caller.site())) {
+      reports.hear(caller.site(), advance);
     }
+  }
+
+  /** For the answer to a zone's own probe. */
+  public long stamp() {
+    return reports.stamp();
   }
 
   /** Every refusal comes before the first change. */
@@ -128,9 +133,16 @@ public final class WriteOffHandler {
       // The zone would be fenced, and the others would not hear of it.
       shipper.requireWorking("a write-off");
     }
+    boolean givesUp = request.getGiveUp() != 0 && reply.getStage() != Stage.FINAL;
+    if (givesUp && (reply.getStage() == Stage.IN_SERVICE || request.getGiveUp() != stamp())) {
+      throw Refused.notNow("the jobs that are left may have changed, so list them again");
+    }
     var wait =
         new Wait(caller.site(), zone, !request.getNoWait() && reply.getStage() != Stage.FINAL);
     var waiter = new Waiter(zone, openCalls.take(wait, 0, answer));
+    if (givesUp) {
+      reports.giveUp();
+    }
     Runnable onceDeclared =
         request.getNoWait() ? () -> acknowledge(waiter) : () -> awaitingFinal.add(waiter);
     if (reply.getStage() == Stage.IN_SERVICE) {
@@ -204,9 +216,16 @@ public final class WriteOffHandler {
   /** The write-offs that are not final yet. */
   public List<LostZone> describe() {
     List<String> declared = state.declaredLost();
-    return declared.stream()
-        .map(zone ->
-            LostZone.newBuilder().setZone(zone).addAllWaitingFor(zonesBehind(declared)).build())
+    var shared = LostZone.newBuilder().addAllWaitingFor(zonesBehind(declared)).setStamp(stamp());
+    shared.getWaitingForList().stream()
+        .filter(zone -> hasBroughtRecords(zone, declared))
+        .forEach(zone -> shared.putSaving(zone, reports.waitOf(zone)));
+    return declared.stream().map(zone -> shared.setZone(zone).build()).toList();
+  }
+
+  private List<String> zonesBehind(List<String> declared) {
+    return zonesInService().stream()
+        .filter(zone -> !hasBroughtRecords(zone, declared) || !reports.waitOf(zone).isEmpty())
         .toList();
   }
 
@@ -215,12 +234,8 @@ public final class WriteOffHandler {
    * one, a job with a Seal to the first. After a recovery it must also have brought what the shard
    * lost.
    */
-  private List<String> zonesBehind(List<String> declared) {
-    return zonesInService().stream()
-        .filter(zone ->
-            !caughtUp.getOrDefault(zone, List.of()).containsAll(declared)
-                || owesLostRecords.test(zone))
-        .toList();
+  private boolean hasBroughtRecords(String zone, List<String> declared) {
+    return reports.hasBroughtRecords(zone, declared) && !owesLostRecords.test(zone);
   }
 
   private List<String> zonesInService() {

@@ -185,6 +185,7 @@ public record Advances(
       }
       ledger.save(job);
       GrownLists.onExtended(job, trust, totals);
+      ledger.lostZones().onExtended(job);
       if (job.isStranded(trust)) {
         ledger.inboxes().answers().keepInboxOf(job);
       }
