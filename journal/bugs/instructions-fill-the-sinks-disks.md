@@ -6,7 +6,7 @@
 
 **Cause.** Each inbox had a bound, and their sum had none. Nor had the entries that wait for the off-site log.
 
-**Fix.** `SinkRoom` sees every call. [Short of disk](../room.md), the sink refuses instructions and new ids. With half of its margin gone, payments wait too, which bounds what waits to be shipped. It always takes records, so moves end.
+**Fix.** `SinkRoom` sees every call. [Short of disk](../room.md), the sink refuses instructions and new ids. With half of its margin gone, payments wait too, which bounds what waits to be shipped. It always takes records, so moves end. Its answers to probes tell the zones, which refuse creates at once, and at the second level begin no move.
 
 **Tests.** `SmallDisksTest.theSinkRefusesInstructionsBeforeItStopsPaying` and `paymentsWaitRatherThanFillTheSinksLastDisk`.
 

@@ -113,6 +113,10 @@ final class JobHandler {
       } else if (!job.hasHead()) {
         term.state().routing().checkMayCreate(command);
         checkVersion(command);
+        String lack = sink.of(job.id()).lackOfDisk();
+        if (lack != null) {
+          return Refused.notNow(lack + "; see `custody status`");
+        }
         return answer.hasExpired() ? Refused.expired() : null;
       }
       return null;

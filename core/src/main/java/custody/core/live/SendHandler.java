@@ -104,6 +104,11 @@ public final class SendHandler {
       answer.send(reply(Added.getDefaultInstance()));
       return;
     }
+    String lack = sink.of(job.id()).lackOfDisk();
+    if (lack != null) {
+      // The sink's own refusals would slow the calls of moves, which share their channel.
+      throw Refused.unavailable(lack);
+    }
     int shard = sink.shards().indexOf(job.id());
     Answer counted = open.take(shard, request.getSerializedSize(), answer);
     var key = new InboxKey(job.salt());

@@ -130,6 +130,9 @@ public record Destinations(
     if (!sink.of(job.getJob()).hasCompared() || !restores.hasCompared(zone)) {
       return Restoration.notCompared(term.state().name());
     }
+    if (sink.of(job.getJob()).isOutOfDisk()) {
+      return sink.of(job.getJob()).lackOfDisk();
+    }
     if (!sink.of(job.getJob()).accepts(zone)) {
       return "the sink has not said that it knows " + zone;
     }
@@ -171,6 +174,7 @@ public record Destinations(
     return term.pool().hasHeardAll()
             && term.state().workers().quarantined().isEmpty()
             && sink.haveCompared()
+            && sink.all().stream().noneMatch(SinkLink::isOutOfDisk)
             && neighbours.get(to).room().uncomparedShards() == 0
             && shardsLostIn(to, job.getKind()) == 0
             && sink.all().stream().allMatch(shard -> shard.accepts(to) && shard.canAdvance())

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import custody.api.Absence;
 import custody.api.AdvanceReply;
 import custody.api.AdvanceRequest;
+import custody.api.DiskLevel;
 import custody.api.GetHeadsRequest;
 import custody.api.Inventory;
 import custody.api.LastSeen;
@@ -25,6 +26,7 @@ import custody.core.Feature;
 import custody.core.Format;
 import custody.core.Lru;
 import custody.core.Refused;
+import custody.core.sink.SinkRoom;
 import custody.core.term.Lane;
 import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
@@ -108,6 +110,7 @@ public final class SinkLink {
   private long adoptedRoster;
   private ByteString recoveryChallenge = ByteString.EMPTY;
   private boolean believesRecovery;
+  private DiskLevel disk = DiskLevel.DISK_LEVEL_ENOUGH;
   private RecoveryClaim recoveryClaim = RecoveryClaim.getDefaultInstance();
 
   /** For the recovery that the newest mark names. */
@@ -327,6 +330,18 @@ public final class SinkLink {
       throw Refused.notNow(
           what + " needs the zone and the sink to be finalized; see `custody finalize --help`");
     }
+  }
+
+  /** Why the shard has no disk for new jobs and instructions, as it last said, or null. */
+  public @Nullable String lackOfDisk() {
+    return disk == DiskLevel.DISK_LEVEL_ENOUGH
+        ? null
+        : shards.site(shard) + " " + SinkRoom.describe(disk);
+  }
+
+  /** Whether it has none for new moves either. */
+  public boolean isOutOfDisk() {
+    return disk == DiskLevel.DISK_LEVEL_OUT;
   }
 
   public boolean hasSaidItsFormat() {
@@ -624,6 +639,7 @@ public final class SinkLink {
     if (reply.hasAdvance() && probe.sentMs() >= connectedMs) {
       adoptedRoster = reply.getAdvance().getAdoptedRosterVersion();
       recoveryChallenge = reply.getAdvance().getRecoveryChallenge();
+      disk = reply.getAdvance().getDisk();
       believesRecovery = reply.getAdvance().getBelievesRecovery();
       oldRecords.onReply(reply.getAdvance());
       latestRecordMs = reply.getAdvance().getLastSeen().getLatestTimeMs();

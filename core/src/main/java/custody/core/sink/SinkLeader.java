@@ -533,6 +533,7 @@ public final class SinkLeader implements Leader {
       reservationNews.tell(probe.getZone(), reply);
       reply.setInquiry(gate.onCall(probe));
       reply.setCountMs(calendar.countMs()).setNotedMs(metadata.note.getElapsedMs());
+      reply.setDisk(room.level());
     }
     return reply;
   }
@@ -605,6 +606,7 @@ public final class SinkLeader implements Leader {
           .setNoOffsiteLog(gate.hasResumed() && !offsiteChoice.expectsLog() ? noOffsiteLog() : "")
           .addAllDeclaredLost(writeOffs.describe())
           .addAllAwaitedZones(gate.awaitedZones())
+          .setDisk(room.level())
           .setArchiveProblem(archive.problem());
       absences.describe(reply.getGetSinkBuilder());
       shipper.describe(calendar.reachedMs()).ifPresent(reply.getGetSinkBuilder()::setOffsite);

@@ -160,14 +160,4 @@ class SinkTerm extends Term implements Clocks {
   private int oneWayMs() {
     return world.dice.between(0, site.quorumDelayMs() / 2);
   }
-
-  @Override
-  public long freeDiskBytes() {
-    return site.disk.freeBytes();
-  }
-
-  @Override
-  public long diskMarginBytes() {
-    return site.disk.marginBytes();
-  }
 }

@@ -165,6 +165,16 @@ abstract class Term implements Host {
     return world.core.waitShare(site.name);
   }
 
+  @Override
+  public long freeDiskBytes() {
+    return site.disk.freeBytes();
+  }
+
+  @Override
+  public long diskMarginBytes() {
+    return site.disk.marginBytes();
+  }
+
   private void whileLeading(Runnable action) {
     loop.run(() -> {
       if (!deposed) {

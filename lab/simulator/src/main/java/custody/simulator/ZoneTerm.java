@@ -245,14 +245,4 @@ class ZoneTerm extends Term implements ZoneHost {
       world.zone(bundle.getCertificate().getZone()).checkCommitted(bundle.getCertificate());
     }
   }
-
-  @Override
-  public long freeDiskBytes() {
-    return zone.disk.freeBytes();
-  }
-
-  @Override
-  public long diskMarginBytes() {
-    return zone.disk.marginBytes();
-  }
 }

@@ -179,6 +179,9 @@ final class SmallDisksTest extends Script {
 
     assertThat(replies.getFirst().getSendToJob().getAcceptedCount()).isOne();
     assertThat(replies.getLast().getRefusal().getMessage()).contains("sink is short of disk");
+    seconds(1);
+    assertThat(z1.operator.create("new", "eu").await().getRefusal().getMessage())
+        .contains("sink is short of disk");
     awaitPayment(JOB);
     moveAndWait(z1, z2);
   }
@@ -187,10 +190,13 @@ final class SmallDisksTest extends Script {
   void paymentsWaitRatherThanFillTheSinksLastDisk() {
     sink.disk.limit(MARGIN_BYTES, -MARGIN_BYTES / 2);
     seconds(1);
+    Call move = z1.operator.move(JOB, "z2");
     assertPaysNothingFor(10);
+    assertThat(lineage()).isEqualTo("z1 CREATE");
 
     leaveRoomFor(4, sink);
-    awaitPayment(JOB);
+    assertThat(move.outcome()).isEqualTo(MoveReply.Outcome.DONE);
+    assertPaysIn(z2);
   }
 
   private static void leaveRoomFor(int states, SimulatedSite<?> site) {

@@ -6,6 +6,7 @@ import static custody.server.health.Problem.Kind.CHANGE_UNFINISHED;
 import static custody.server.health.Problem.Kind.CLOCKS_DISAGREE;
 import static custody.server.health.Problem.Kind.CLOCKS_JUMPED;
 import static custody.server.health.Problem.Kind.DATABASE_BEHIND;
+import static custody.server.health.Problem.Kind.DISK_LOW;
 import static custody.server.health.Problem.Kind.JOBS_CATCHING_UP;
 import static custody.server.health.Problem.Kind.JOBS_DISPUTED;
 import static custody.server.health.Problem.Kind.JOBS_FAILED;
@@ -28,6 +29,7 @@ import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 
 import custody.api.Alarm;
+import custody.api.DiskLevel;
 import custody.api.DrainInfo;
 import custody.api.GrownList;
 import custody.api.HistoryPlace;
@@ -41,6 +43,7 @@ import custody.api.Versions;
 import custody.api.WorkerInfo;
 import custody.api.WriteOffWaits;
 import custody.api.ZoneInfo;
+import custody.core.sink.SinkRoom;
 import custody.core.zone.ZoneRoom;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -389,6 +392,10 @@ public final class Health {
                 String.join(", ", list.getJobsList()),
                 list.getAdded() - list.getNoted() > list.getJobsCount() ? " and others" : ""));
       }
+    }
+    if (sink.getDisk() != DiskLevel.DISK_LEVEL_ENOUGH) {
+      problems.add(
+          DISK_LOW.saying("it %s. Give its replicas more disk", SinkRoom.describe(sink.getDisk())));
     }
     if (sink.getClocksDisagree()) {
       problems.add(CLOCKS_DISAGREE.saying("no majority of its clocks agrees, so steps may wait"));
