@@ -69,9 +69,15 @@ public final class DeliveryClient {
       List<StepOfJob> steps, boolean release, String reason) {
     var request =
         ResolveInDoubtRequest.newBuilder().addAllSteps(steps).setRelease(release).setReason(reason);
-    return call(
-        Request.newBuilder().setResolveInDoubt(request.setCallId(newCallId())),
-        reply -> reply.getResolveInDoubt().getRefusalsList());
+    return CustodyClient.inBackground(() -> {
+      if (release) {
+        SoleBuilds.tell(client, request);
+      }
+      return CustodyClient.await(
+          call(
+              Request.newBuilder().setResolveInDoubt(request.setCallId(newCallId())),
+              reply -> reply.getResolveInDoubt().getRefusalsList()));
+    });
   }
 
   private static long newCallId() {

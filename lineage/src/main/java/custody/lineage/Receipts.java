@@ -2,6 +2,9 @@ package custody.lineage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import custody.api.Write;
+import custody.api.Effect;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
@@ -13,7 +16,7 @@ import java.nio.ByteBuffer;
  * it gains by writing that step. See journal/replay-proof.md.
  */
 public final class Receipts {
-  private static final int BYTES = 16;
+  public static final int BYTES = 16;
 
   private Receipts() {}
 
@@ -25,6 +28,12 @@ public final class Receipts {
     fields.putLong(step).putLong(dueMs).put((byte) (finishes ? 1 : 0));
     stateHash.copyTo(fields);
     return Hashes.sha256(UnsafeByteOperations.unsafeWrap(fields.put(id).array()))
+        .substring(0, BYTES);
+  }
+
+  /** See {@code ConfirmedStep.effects_hash}. */
+  public static ByteString ofEffects(List<Effect> effects) {
+    return Hashes.sha256(Write.newBuilder().addAllEffects(effects).build().toByteString())
         .substring(0, BYTES);
   }
 }

@@ -360,6 +360,9 @@ final class RunningJobs {
       lateness.clear(run);
     }
     onSucceeded(run.kind);
+    if (!written.getReceipt().isEmpty()) {
+      stepReports.get(run.shard).onConfirmed(write);
+    }
     if (written.getResult() == Written.Result.PAID) {
       paidSteps++;
       run.hasPaid = true;

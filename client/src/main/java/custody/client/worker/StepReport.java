@@ -1,5 +1,7 @@
 package custody.client.worker;
 
+import custody.api.Write;
+import custody.api.ConfirmedStep;
 import com.google.common.collect.Lists;
 import custody.api.KnownStep;
 import custody.api.Limits;
@@ -34,16 +36,19 @@ final class StepReport {
 
   private static final class Call {
     final List<Known> steps;
+    final List<ConfirmedStep> confirmed;
     long sendAtMs = Long.MIN_VALUE;
 
-    Call(List<Known> steps) {
+    Call(List<Known> steps, List<ConfirmedStep> confirmed) {
       this.steps = steps;
+      this.confirmed = confirmed;
     }
   }
 
   private final int shard;
   private final Queue<Known> dropped = new ArrayDeque<>();
   private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private final UnshippedSteps unshipped = new UnshippedSteps();
   private long lastId = FIRST_ID;
 
   /** When the shard last answered a write, if it ever has. */
@@ -59,6 +64,11 @@ final class StepReport {
   /** The newest recovery for which the shard has all of this worker's steps. */
   int reported() {
     return reported;
+  }
+
+  /** The shard has given a receipt for this step. */
+  void onConfirmed(Write write) {
+    unshipped.add(write);
   }
 
   /** The job is remembered until the shard has gone on answering for a while. */
@@ -87,9 +97,13 @@ final class StepReport {
         steps.add(known(run));
       }
     }
+    var confirmed = new ArrayList<>(unshipped.takeAll());
+    calls.values().forEach(unanswered -> confirmed.addAll(unanswered.confirmed));
     calls.clear();
+    Lists.partition(confirmed, Limits.WRITES_PER_REQUEST)
+        .forEach(it -> calls.put(++lastId, new Call(List.of(), it)));
     Lists.partition(steps, Limits.WRITES_PER_REQUEST)
-        .forEach(it -> calls.put(++lastId, new Call(it)));
+        .forEach(it -> calls.put(++lastId, new Call(it, List.of())));
     reported = calls.isEmpty() ? recovery : reported;
   }
 
@@ -99,6 +113,7 @@ final class StepReport {
   boolean onReply(Reply reply, long nowMs, Consumer<String> replay) {
     if (reply.hasWrite()) {
       heardMs = nowMs;
+      unshipped.onReply(reply.getWrite());
       while (calls.isEmpty()
           && !dropped.isEmpty()
           && dropped.element().heardMs() < nowMs - REMEMBERS_DROPPED_MS) {
@@ -127,7 +142,7 @@ final class StepReport {
         .forEach(call -> {
           call.getValue().sendAtMs = nowMs + RESEND_MS;
           var request = Request.newBuilder().setId(call.getKey()).setMark(mark);
-          request.setReportSteps(report(call.getValue().steps));
+          request.setReportSteps(report(call.getValue().steps).addAllConfirmed(call.getValue().confirmed));
           out.add(
               new WorkerCore.ToShard(shard, Requests.newBuilder().addRequests(request).build()));
         });

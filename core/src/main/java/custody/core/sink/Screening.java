@@ -184,7 +184,10 @@ final class Screening {
   /** The reply to the whole request, given the results of the writes that were logged. */
   Reply.Builder reply(List<Written> ofLogged) {
     Iterator<Written> logged = ofLogged.iterator();
-    var reply = WriteReply.newBuilder();
+    var reply =
+        WriteReply.newBuilder()
+            .setPayments(steps.countPayments())
+            .setShippedPayments(shipper.lastPayment());
     for (Item item : items) {
       Written.Builder written = item.answer == null ? logged.next().toBuilder() : item.answer;
       if (item.write.hasInput()) {

@@ -3,6 +3,11 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.client.worker.Step;
+import custody.client.worker.Job;
+import custody.api.RecordType;
+import custody.api.Effect;
+import com.google.protobuf.ByteString;
 import custody.api.AnswerForJob;
 import custody.api.BankAnswer;
 import custody.api.Caller;
@@ -243,6 +248,63 @@ final class DeliveryTest extends Script {
         .allMatch(it -> it.getKeptBecause().contains("already dealt with"));
   }
 
+  @Test
+  void aReplayWithOtherAmountsThanItsWorkerHeardConfirmedStaysUnknown() {
+    begin();
+    offsite.fail(100);
+    seconds(3);
+    network.hold(it -> it.body() instanceof Request call && call.hasWrite());
+    seconds(1);
+    worker(z1).setJob(new OtherFees(world.books.steps(JOB)));
+    network.heal();
+    offsite.heal();
+    recovery.run();
+
+    awaitPayment(JOB);
+
+    Payment step = recovery.inDoubt().getLast();
+    assertThat(step.getEffectsList()).isEmpty();
+    assertThat(refusal(resolve(step, true))).contains("not known");
+    assertThat(refusal(resolve(step, false))).isEmpty();
+  }
+
+  /** Another build, which pays one step twice over. */
+  private record OtherFees(long changedStep) implements Job {
+    @Override
+    public String kind() {
+      return PayingJob.KIND;
+    }
+
+    @Override
+    public Step step(ByteString state, long number) {
+      var right = (Step.Continue) PayingJob.next(state, number);
+      Effect fee = right.effects().getFirst();
+      return number != changedStep
+          ? right
+          : new Step.Continue(List.of(fee, fee), right.state(), right.delay());
+    }
+  }
+
+  @Test
+  void aStepThatNoWorkerReportedIsReleasedOnlyIfItsKindHasOneBuild() {
+    begin();
+    offsite.fail(100);
+    seconds(3);
+    worker(z1).kill();
+    z1.addWorker();
+    until(() -> count(RecordType.REASSIGN) > 0);
+    awaitPayment(JOB);
+    loseTheSink(0);
+    Payment step = recovery.inDoubt().getFirst();
+    until(() -> recovery.inDoubt().getFirst().getEffectsCount() > 0);
+
+    assertThat(refusal(resolve(step, true))).contains("not every zone has said");
+    var checked = ResolveInDoubtRequest.newBuilder().setRelease(true).setBuildsChecked(true);
+    assertThat(refusal(resolve(step, checked.clone().addKindsWithSeveralBuilds(PayingJob.KIND))))
+        .contains("another build");
+    assertThat(refusal(resolve(step, checked))).isEmpty();
+  }
+
   private void recoverFromOldLog(Runnable putBack) {
     putBack.run();
     offsite.claim(/* importsDatabase= */ false);
@@ -435,10 +497,12 @@ final class DeliveryTest extends Script {
   }
 
   private Call resolve(Payment step, boolean release) {
+    return resolve(step, ResolveInDoubtRequest.newBuilder().setRelease(release));
+  }
+
+  private Call resolve(Payment step, ResolveInDoubtRequest.Builder how) {
     var request =
-        ResolveInDoubtRequest.newBuilder()
-            .addSteps(StepOfJob.newBuilder().setJob(step.getJob()).setStep(step.getStep()))
-            .setRelease(release)
+        how.addSteps(StepOfJob.newBuilder().setJob(step.getJob()).setStep(step.getStep()))
             .setReason("why")
             .setCallId(++callId);
     return call(Request.newBuilder().setResolveInDoubt(request));

@@ -140,7 +140,7 @@ public final class Delivery {
       reply.addRefusals(
           request.getRelease() && !hasBegun()
               ? "nothing delivers this shard's payments. Settle it, and pay it yourself"
-              : inDoubt.resolve(step, request.getRelease(), call.getDecision()));
+              : inDoubt.resolve(step, request, call.getDecision()));
     }
     ledger.onDecided();
     return reply;

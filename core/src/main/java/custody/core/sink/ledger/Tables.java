@@ -82,6 +82,7 @@ public final class Tables {
   public static final char STEPS_IN_DOUBT = 'd';
   public static final char RELEASED_STEPS = 'F';
   public static final char UNPROVEN_STEPS = 'G';
+  public static final char CONFIRMED_EFFECTS = 'U';
 
   // ZoneCheckpoints
   public static final char CHECKPOINTS = 'C';

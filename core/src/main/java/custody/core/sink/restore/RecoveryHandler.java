@@ -1,5 +1,7 @@
 package custody.core.sink.restore;
 
+import custody.lineage.Receipts;
+import custody.api.ConfirmedStep;
 import custody.api.Caller;
 import custody.api.HeadsReply;
 import custody.api.KnownStep;
@@ -81,12 +83,12 @@ public final class RecoveryHandler {
       // A step in doubt would take the sequence of a payment that the database has.
       throw Refused.unavailable("the sink is reading its database");
     }
-    if (isWarmingUp() && report.getStepsCount() > 0) {
+    if (isWarmingUp() && report.getStepsCount() + report.getConfirmedCount() > 0) {
       throw Refused.unavailable("the sink is reading its jobs");
     }
     var news = ReportStepsRequest.newBuilder();
     if (caller.role() == Caller.Role.PEER) {
-      news = report.toBuilder().clearSteps();
+      news = report.toBuilder().clearSteps().clearConfirmed();
       reports.put(caller.site(), news.build());
     }
     var reply = ReportStepsReply.newBuilder();
@@ -103,7 +105,10 @@ public final class RecoveryHandler {
         reply.addToReplay(known.getJob());
       }
     }
-    if (news.getStepsCount() == 0 && !recovery.isNews(caller.site(), news.build())) {
+    report.getConfirmedList().stream()
+        .filter(state.inDoubt()::wantsHashOf)
+        .forEach(news::addConfirmed);
+    if (news.getStepsCount() + news.getConfirmedCount() == 0 && !recovery.isNews(caller.site(), news.build())) {
       send(caller, reply, answer);
     } else if (proposals.isBacklogged()) {
       throw Refused.overloaded("reports are waiting at the sink");
@@ -158,6 +163,11 @@ public final class RecoveryHandler {
     report.getUnheardWorkersList().forEach(worker -> Inputs.name("a worker's id", worker));
     for (KnownStep known : report.getStepsList()) {
       state.shard().requireOwn(Inputs.name("a job's id", known.getJob()));
+    }
+    Inputs.atMost("the request", report.getConfirmedCount(), Limits.WRITES_PER_REQUEST, "hashes");
+    for (ConfirmedStep step : report.getConfirmedList()) {
+      state.shard().requireOwn(Inputs.name("a job's id", step.getJob()));
+      Inputs.atMost("a hash of effects", step.getEffectsHash().size(), Receipts.BYTES, "bytes");
     }
   }
 

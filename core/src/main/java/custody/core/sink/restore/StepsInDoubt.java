@@ -1,5 +1,9 @@
 package custody.core.sink.restore;
 
+import custody.core.sink.restore.ConfirmedEffects.Verdict;
+import custody.core.Feature;
+import custody.api.ResolveInDoubtRequest;
+import custody.api.ConfirmedStep;
 import com.google.protobuf.ByteString;
 import custody.api.Decision;
 import custody.api.JobVersions;
@@ -60,6 +64,7 @@ public final class StepsInDoubt {
   private final KnownSites trust;
   private final Recovery recovery;
   private final SinkInfo.Builder totals;
+  private final ConfirmedEffects confirmed;
 
   public StepsInDoubt(Ledger ledger, KnownSites trust, Recovery recovery, SinkInfo.Builder totals) {
     this.ledger = ledger;
@@ -67,12 +72,20 @@ public final class StepsInDoubt {
     this.trust = trust;
     this.recovery = recovery;
     this.totals = totals;
+    this.confirmed = new ConfirmedEffects(store);
   }
 
   /** Whether the ledger lacks this step, and may have lost it. */
   boolean isLost(KnownStep known) {
     LedgerJob job = ledger.find(known.getJob());
     return believed(job, known).getStep() > job.lastStep() && mayHaveLostSteps(job);
+  }
+
+  /** Whether the step is in doubt, or may turn out to be. */
+  boolean wantsHashOf(ConfirmedStep step) {
+    return ledger.has(Feature.PROVEN_REPLAYS)
+        && (has(step.getJob(), step.getStep())
+            || isLost(KnownStep.newBuilder().setJob(step.getJob()).setStep(step.getStep()).build()));
   }
 
   /** Whether the job's holder knows when the step after an imported one falls due. */
@@ -141,6 +154,10 @@ public final class StepsInDoubt {
         ledger.save(job);
       }
       room -= room > 0 && isLost(known) ? take(zone, known, room, timeMs) : 0;
+    }
+    if (ledger.has(Feature.PROVEN_REPLAYS) && report.getConfirmedCount() > 0) {
+      report.getConfirmedList().forEach(confirmed::add);
+      ledger.onDecided();
     }
     recovery.onReport(zone, report);
     return ReportStepsReply.newBuilder().setMore(room == 0);
@@ -311,6 +328,11 @@ public final class StepsInDoubt {
     if (doubted == null || !doubted.getStateHash().isEmpty() || !Steps.isHashed(write)) {
       return;
     }
+    if (confirmed.judge(write.getJob(), write.getStep(), write.getEffectsList()) == Verdict.OTHER) {
+      return;
+    } else if (ledger.has(Feature.PROVEN_REPLAYS)) {
+      ledger.onDecided();
+    }
     if (write.getEffectsCount() == 0 && !doubted.hasResolution()) {
       totals.setOpenInDoubt(totals.getOpenInDoubt() - 1);
     }
@@ -323,7 +345,8 @@ public final class StepsInDoubt {
   }
 
   /** D4. Returns why not, or empty. */
-  public String resolve(StepOfJob which, boolean release, Decision decision) {
+  public String resolve(StepOfJob which, ResolveInDoubtRequest request, Decision decision) {
+    boolean release = request.getRelease();
     Payment step = find(which.getJob(), which.getStep());
     if (step == null) {
       return "it is not in doubt";
@@ -335,6 +358,10 @@ public final class StepsInDoubt {
       return "it pays nothing, so there is nothing to decide";
     } else if (release && step.getEffectsCount() == 0) {
       return "its payments are not known. If they are still unknown once its job pays again, settle it";
+    }
+    String doubt = release ? doubtAboutReplay(step, request) : "";
+    if (!doubt.isEmpty()) {
+      return doubt;
     }
     totals.setOpenInDoubt(totals.getOpenInDoubt() - 1);
     Payment.Builder resolved = step.toBuilder();
@@ -348,6 +375,23 @@ public final class StepsInDoubt {
       store.put(Key.of(RELEASED, step.getJob(), step.getStep()), resolved.build());
     }
     return "";
+  }
+
+  /** Why the step's replay may differ from what was confirmed, or empty. */
+  private String doubtAboutReplay(Payment step, ResolveInDoubtRequest request) {
+    Verdict verdict = confirmed.judge(step.getJob(), step.getStep(), step.getEffectsList());
+    String kind = ledger.find(step.getJob()).kind();
+    if (verdict == Verdict.SAME || !ledger.has(Feature.PROVEN_REPLAYS)) {
+      return "";
+    } else if (verdict == Verdict.OTHER) {
+      return "its replay paid other amounts than were confirmed. Settle it";
+    } else if (!request.getBuildsChecked()) {
+      return "its worker has not reported it, and not every zone has said which builds it runs. Try again once all answer, or settle it";
+    }
+    return request.getKindsWithSeveralBuildsList().contains(kind)
+        ? "its worker has not reported it, and another build of %s may have replayed it. Check its amounts, and settle it"
+            .formatted(kind)
+        : "";
   }
 
   private static boolean paysNothing(Payment step) {
