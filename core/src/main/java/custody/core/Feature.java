@@ -122,6 +122,9 @@ public enum Feature {
   /** A live job that sleeps may take any part of its inbox in a step. */
   SPLIT_INBOXES(8),
 
+  /** After an import from its database, a shard holds the jobs whose skips it may have lost. */
+  CHECKED_INBOXES(8),
+
   /** A zone honours senders, and tells its peers which. */
   SENDERS(7),
   /** A drain counts bytes, and can be undone. */

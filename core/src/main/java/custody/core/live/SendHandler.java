@@ -257,7 +257,14 @@ public final class SendHandler {
                         "%s has had the key %s with another body, so nothing was added; see `custody job history`"
                             .formatted(job, sending.keys.get(added.getConflict())))
                     .reply();
-            case ACCEPTED, NOT_NOW, RESULT_UNSPECIFIED, UNRECOGNIZED -> reply(added);
+            case NOT_NOW ->
+                added.getAwaitsResuming()
+                    ? Refused.notNow(
+                            "%1$s was paused before its first step, and takes instructions only after that step: run `custody job resume %1$s`"
+                                .formatted(job))
+                        .reply()
+                    : reply(added);
+            case ACCEPTED, RESULT_UNSPECIFIED, UNRECOGNIZED -> reply(added);
           });
     }
   }

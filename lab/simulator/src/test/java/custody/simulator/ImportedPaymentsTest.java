@@ -3,6 +3,9 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.SkipInstructionRequest;
+import custody.api.Request;
+import java.util.List;
 import custody.api.Head;
 import custody.api.JobInfo;
 import custody.api.JobVersions;
@@ -217,6 +220,36 @@ final class ImportedPaymentsTest extends Script {
     restoreAndRecoverZ1(z1.backUp());
 
     recoverAndAssertThatTheChainIsWhole();
+  }
+
+  @Test
+  void aJobWhoseSkipMayBeLostWaitsUntilItsOperatorHasLooked() {
+    List.of("till", "idle").forEach(job -> z1.operator.createLive(job, "eu", 3_600_000).await());
+    seconds(2);
+    LiveCalls calls = z1.operator.live();
+    calls.setPaused("till", true).await();
+    calls.send("till", List.of("wrong")).await();
+    seconds(1);
+    putBackTheLog = offsite.snapshot();
+    world.books.live("till").onSkipped(1);
+    var skip = SkipInstructionRequest.newBuilder().setJob("till").setNumber(1).setReason("wrong");
+    Call skipping = z1.operator.call(Request.newBuilder().setSkipInstruction(skip));
+    skipping.await();
+
+    recover();
+    seconds(5);
+    calls.setPaused("till", false).await();
+    calls.send("idle", List.of("sound")).await();
+    seconds(10);
+
+    assertThat(world.books.steps("idle")).isEqualTo(2);
+    assertThat(world.books.steps("till")).isOne();
+    assertThat(z1.operator.getJob("till").await().getGetJob().getProblem()).contains("skips");
+    calls.send("till", List.of("right")).await();
+    skipping.again().await();
+    calls.setPaused("till", true).await();
+    calls.setPaused("till", false).await();
+    until(() -> world.books.steps("till") == 2);
   }
 
   private void reassignInZ1() {

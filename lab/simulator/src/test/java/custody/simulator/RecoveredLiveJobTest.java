@@ -295,6 +295,15 @@ final class RecoveredLiveJobTest extends Script {
     assertThat(holdersWhenFound).containsExactly("z1");
   }
 
+  @Test
+  void aJobThatWasPausedBeforeItsFirstStepSaysSoToASender() {
+    worker(z1).cutFromSink();
+    z1.operator.createLive(LIVE, "eu", HOUR_MS).await();
+    setPaused(LIVE, true);
+
+    assertThat(send(z1, "secret-1").await().getRefusal().getMessage()).contains("paused");
+  }
+
   private void createLive(int periodMs) {
     z1.operator.createLive(LIVE, "eu", periodMs).await();
     until(() -> world.books.steps(LIVE) == 1);

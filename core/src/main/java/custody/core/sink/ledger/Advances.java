@@ -257,6 +257,9 @@ public record Advances(
     if (ledger.has(Feature.SECOND_DATES)) {
       ledger.checkpoints().onTaken(record.record());
     }
+    if (Pauses.isPausedAfter(record.record(), /* wasPaused= */ false)) {
+      inDoubt.onPaused(job);
+    }
     if (ledger.has(Feature.CODE_VERSIONS)) {
       job.setVersions(Upgrades.after(record.record(), job.versions()));
     }

@@ -252,6 +252,10 @@ public final class Steps {
     return inDoubt.mayHaveLostInput(job, ofLiveJob.getStep());
   }
 
+  public boolean mayHaveLostSkip(LedgerJob job) {
+    return inDoubt.mayHaveLostSkip(job);
+  }
+
   private boolean endsInDoubt(LedgerJob job) {
     return inDoubt.endsInDoubtOrImported(job);
   }

@@ -2,6 +2,7 @@ package custody.core.sink.live;
 
 import static java.util.Objects.requireNonNull;
 
+import custody.api.LiveStateOrBuilder;
 import com.google.protobuf.ByteString;
 import custody.api.Decision;
 import custody.api.EncryptedInstruction;
@@ -200,5 +201,10 @@ public final class Inboxes {
 
   private static ByteString keyOf(String job, EncryptedInstruction instruction) {
     return Key.of(KEYS, job).concat(instruction.getKeyHash());
+  }
+
+  /** How many of its instructions a step has yet to see. */
+  public static long countWaiting(LiveStateOrBuilder live) {
+    return live.getAccepted() - live.getConsumed() - live.getSkippedInInbox();
   }
 }

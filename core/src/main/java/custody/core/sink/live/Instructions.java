@@ -1,5 +1,6 @@
 package custody.core.sink.live;
 
+import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import custody.api.AcceptedInstruction;
 import custody.api.AddInstructionsReply;
@@ -37,13 +38,14 @@ public record Instructions(Ledger ledger, KnownSites trust) {
     LedgerJob job = ledger.find(id);
     var added = Added.newBuilder().setResult(judge(call.getSite(), job, addition));
     if (added.getResult() != Added.Result.ACCEPTED) {
-      return added;
+      return added.setAwaitsResuming(
+          job.isPaused() && job.lastStep() == 0 && job.isOpenTo(call.getSite(), addition.getOpening()));
     }
     int conflict = firstConflict(addition);
     if (conflict >= 0) {
       return added.setResult(Added.Result.CONFLICT).setConflict(conflict);
     }
-    LiveState.Builder live = job.live().toBuilder();
+    LiveState.Builder live = beforeAdding(job);
     long timeMs = timeOfArrivalMs(job, call);
     long callId = addition.getCallId();
     var answered = new HashSet<Long>();
@@ -62,6 +64,14 @@ public record Instructions(Ledger ledger, KnownSites trust) {
     ledger.save(job);
     // The leader fills in the input, which the followers need not read.
     return job.isWoken() && !wasWoken ? added.setWoken(StepInput.getDefaultInstance()) : added;
+  }
+
+  /** An empty inbox has lost no skip. */
+  private LiveState.Builder beforeAdding(LedgerJob job) {
+    LiveState.Builder live = job.live().toBuilder();
+    return Inboxes.countWaiting(live) == 0 && ledger.has(Feature.CHECKED_INBOXES)
+        ? live.setCheckedRecovery(ledger.history().recoveries())
+        : live;
   }
 
   /** The first instruction whose key has come with another body, or -1. */
@@ -128,7 +138,7 @@ public record Instructions(Ledger ledger, KnownSites trust) {
 
   /** Adds one that the sink has made. The zone hears that the job is woken from a reminder. */
   public void addOwn(SinkCall call, LedgerJob job, EncryptedInstruction instruction) {
-    LiveState.Builder live = job.live().toBuilder();
+    LiveState.Builder live = beforeAdding(job);
     var dated = instruction.toBuilder().setTimeMs(timeOfArrivalMs(job, call)).build();
     var _ = ledger.inboxes().add(job.id(), live, dated, /* callId= */ 0);
     job.setLive(live.build());

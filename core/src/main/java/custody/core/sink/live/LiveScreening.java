@@ -22,6 +22,9 @@ public final class LiveScreening {
   private static final String INPUT_LOST =
       "is of a live job whose last step is in doubt or was imported, so nobody knows what that step saw: retire the job, and create it again";
 
+  private static final String SKIP_LOST =
+      "would take instructions whose skips a recovery from an older log may have lost: read `custody job history`, make any skip again, and then pause and resume the job";
+
   /** How soon a step that waits only for the date asks again. The date may be set at any time. */
   private static final long RETRY_FOR_DATE_MS = 5000;
 
@@ -52,6 +55,8 @@ public final class LiveScreening {
       return written.setResult(Result.INVALID).setProblem(NOT_FINALIZED);
     } else if (steps.mayHaveLostInput(job, question)) {
       return written.setResult(Result.INVALID).setProblem(INPUT_LOST);
+    } else if (steps.mayHaveLostSkip(job)) {
+      return written.setResult(Result.INVALID).setProblem(SKIP_LOST);
     } else if (question.getStep() < 1 || question.getStep() > job.lastStep() + 1) {
       return written.setResult(Result.OUT_OF_ORDER);
     }
@@ -83,6 +88,8 @@ public final class LiveScreening {
       return NOT_FINALIZED;
     } else if (steps.mayHaveLostInput(job, write)) {
       return INPUT_LOST;
+    } else if (steps.mayHaveLostSkip(job)) {
+      return SKIP_LOST;
     } else if (write.getStep() == job.lastStep() + 1 && next(job).abandonsInstructions(write)) {
       return "ends the job, but more instructions wait than one step can take";
     }

@@ -1,5 +1,7 @@
 package custody.core.sink.restore;
 
+import custody.core.sink.live.Inboxes;
+import custody.api.LiveState;
 import custody.api.AdvanceRequest;
 import custody.api.ImportedPayments;
 import custody.api.Payment;
@@ -105,6 +107,11 @@ public final class Recovery {
     return null;
   }
 
+  /** Whether the log may have lost an operator's skip of an instruction that still waits. */
+  boolean mayHaveLostSkipIn(LiveState live) {
+    return Inboxes.countWaiting(live) > 0 && live.getCheckedRecovery() < latest.getLastImport();
+  }
+
   boolean hasUnprovenSteps() {
     return unprovenSteps > 0;
   }
@@ -164,6 +171,8 @@ public final class Recovery {
               .build());
     }
     RecoveryInfo.Builder next = begun.toBuilder().addAllImported(latest.getImportedList());
+    boolean losesSkips = begun.getImportsDatabase() && ledger.has(Feature.CHECKED_INBOXES);
+    next.setLastImport(losesSkips ? begun.getNumber() : latest.getLastImport());
     if (begun.getImportsDatabase()) {
       long last = ledger.payments().last();
       next.setImporting(true).addImportedBuilder().setAfter(last).setThrough(last);

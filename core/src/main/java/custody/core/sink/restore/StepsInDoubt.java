@@ -282,6 +282,18 @@ public final class StepsInDoubt {
     return recovery.hasImported() && endsInDoubtOrImported(job);
   }
 
+  /** J7: whether the job must wait until an operator has looked at its inbox. */
+  public boolean mayHaveLostSkip(LedgerJob job) {
+    return recovery.mayHaveLostSkipIn(job.live());
+  }
+
+  /** A pause is the operator's word for that, unless its zone is bringing back a lost one. */
+  public void onPaused(LedgerJob job) {
+    if (mayHaveLostSkip(job) && recovery.hasAllOf(job.zone())) {
+      job.setLive(job.live().toBuilder().setCheckedRecovery(recovery.number()).build());
+    }
+  }
+
   /** See {@link Recovery#delayBeginsMs}. */
   public long delayBeginsMs(Payment payment) {
     return recovery.delayBeginsMs(payment);
